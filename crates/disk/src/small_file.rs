@@ -8,7 +8,8 @@ use std::io::{self, ErrorKind};
 
 use crate::{Disk, split_path};
 
-const MAGIC: &[u8; 4] = b"FLF1";
+/// How every such file begins.
+pub const MAGIC: &[u8; 4] = b"FLF1";
 
 /// Durably replaces the file at `path`. Calls for the same path must not overlap.
 pub fn write_atomic(disk: &dyn Disk, path: &str, contents: &[u8]) -> io::Result<()> {

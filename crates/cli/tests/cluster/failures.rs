@@ -183,3 +183,12 @@ async fn a_shard_whose_majority_is_dead_answers_neither_reads_nor_writes() {
 async fn a_shard_whose_majority_is_silent_answers_neither_reads_nor_writes() {
     without_a_majority(Signal::STOP).await;
 }
+
+#[tokio::test]
+async fn a_node_that_is_not_secured_outlives_a_hang_up() {
+    let mut cluster = Cluster::stopped(1, "");
+    cluster.found(1, 2).await;
+    rustix::process::kill_process(cluster.pid(0), rustix::process::Signal::HUP).unwrap();
+    cluster.run("put room key value").await.text();
+    assert!(cluster.is_running(0));
+}

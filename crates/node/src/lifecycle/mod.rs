@@ -111,6 +111,8 @@ pub fn run(options: Options) -> ! {
 async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Result<(), Failure> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
+    // A secured node reloads its files at this signal. Any other has none, and must not die of it.
+    let _hang_up = signal(SignalKind::hangup())?;
 
     let security = options.certs.as_deref().map(auth::start).transpose()?;
     let addresses = Addresses::resolve(&options)?;

@@ -9,9 +9,12 @@
 //! set-aside/              files that could not be read, until the node is whole again
 //! ```
 
-use std::fs::{File, TryLockError};
+mod foreign_files;
+
+use std::fs::{self, File, Permissions, TryLockError};
 use std::io::{self, ErrorKind};
-use std::path::Path;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use flotilla_control::{
@@ -26,6 +29,7 @@ use flotilla_witness::set_aside::{self, Cleared};
 use flotilla_witness::{Custody, CustodyError, LogEnd, Safeguards, StampFiles, Suspicion};
 use parking_lot::Mutex;
 
+use self::foreign_files::in_the_way;
 use crate::Config;
 use crate::lifecycle::engine;
 
@@ -59,6 +63,11 @@ pub enum DataDirError {
          again. Otherwise restore a backup into a new cluster, which loses all later writes"
     )]
     Unplaced,
+    #[error(
+        "it holds {0:?}, which Flotilla did not write and would have to replace. That was left untouched: \
+         move it away, or give the node a directory of its own"
+    )]
+    Foreign(PathBuf),
     #[error(transparent)]
     Custody(#[from] CustodyError),
     #[error("cannot take over the files of its last life: {0}")]
@@ -106,6 +115,10 @@ impl DataDir {
             TryLockError::Error(error) => error.into(),
         })?;
         check_format(&disk)?;
+        if !path.join("identity").try_exists()? {
+            refuse_foreign_files(path)?;
+        }
+        keep_from_other_users(path);
         if path.join(ENGINE_CONDEMNED).try_exists()? {
             condemn(&disk, Doubt::Engine)?;
         }
@@ -154,7 +167,12 @@ impl DataDir {
     /// seat: one that founded or joined afresh holds no copy of what was set aside.
     pub fn on_healed(&self, refilled: bool) -> io::Result<()> {
         self.custody.lock().rejoined()?;
-        if refilled {
+        if refilled && let Some(foreign) = foreign_files::among_set_aside(self.disk.root())? {
+            tracing::warn!(
+                ?foreign,
+                "set-aside/ holds a file that Flotilla did not write, so it is kept until you delete it"
+            );
+        } else if refilled {
             match set_aside::clear(&*self.disk)? {
                 Cleared::Nothing => {}
                 Cleared::Deleted => {
@@ -178,6 +196,23 @@ fn check_format(disk: &RealDisk) -> Result<(), DataDirError> {
     };
     let is_rocksdbs = |name: &String| name == "CURRENT" || name.ends_with(".sst");
     if names.iter().any(is_rocksdbs) { Err(DataDirError::RocksDb) } else { Ok(()) }
+}
+
+fn refuse_foreign_files(root: &Path) -> Result<(), DataDirError> {
+    in_the_way(root)?.map_or(Ok(()), |path| Err(DataDirError::Foreign(path)))
+}
+
+/// Earlier releases let everyone read these folders. Only their owner can change that, and a node that
+/// runs as another user of their group must still start.
+fn keep_from_other_users(root: &Path) {
+    for folder in DATA.into_iter().chain([set_aside::DIRECTORY]).map(|name| root.join(name)) {
+        let Ok(mode) = folder.metadata().map(|it| it.permissions().mode()) else { continue };
+        if mode & 0o007 != 0
+            && let Err(error) = fs::set_permissions(&folder, Permissions::from_mode(mode & !0o007))
+        {
+            tracing::warn!(?folder, %error, "other users can read this folder");
+        }
+    }
 }
 
 /// A life makes its engine first and then its log, which never exists without a segment.
@@ -222,6 +257,7 @@ fn reincarnate(
     safeguards: &Safeguards,
     config: &Config,
 ) -> Result<(Custody, StampFiles), DataDirError> {
+    refuse_foreign_files(disk.root())?;
     condemn(disk, Doubt::Log)?;
     let map = stored_map(&**disk);
     if let Ok(None) = map {
