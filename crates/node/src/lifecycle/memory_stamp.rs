@@ -6,14 +6,13 @@
 //!
 //! Deleting the file is always safe. The next start then counts as a reboot.
 
-use std::fs::{self, DirBuilder, File, TryLockError};
+use std::fs::{self, File, TryLockError};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use flotilla_disk::RealDisk;
+use flotilla_disk::{RealDisk, claim_folder, private_folder};
 use flotilla_witness::{Place, STAMP_FILE_BYTES};
 use rustix::fs::FallocateFlags;
 
@@ -42,22 +41,13 @@ pub struct MemoryStamp {
 
 impl MemoryStamp {
     pub fn claim(addr: &str, data_dir: &Path) -> Result<MemoryStamp, Nowhere> {
-        // systemd sets it, and may list several.
-        let root = std::env::var_os("RUNTIME_DIRECTORY").filter(|it| !it.is_empty());
-        let root = root.and_then(|it| std::env::split_paths(&it).next());
-        let folder = format!("flotilla-{}", rustix::process::geteuid().as_raw());
-        let folder = root.unwrap_or("/dev/shm".into()).join(folder);
+        let folder = private_folder("RUNTIME_DIRECTORY", "/dev/shm");
         let claimed = file_name(addr, data_dir).and_then(|it| MemoryStamp::claim_in(&folder, it));
         claimed.map_err(|cause| Nowhere { folder, cause })
     }
 
     fn claim_in(folder: &Path, name: String) -> io::Result<MemoryStamp> {
-        DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-        let owned = fs::symlink_metadata(folder)?;
-        let is_ours = owned.uid() == rustix::process::geteuid().as_raw();
-        if !(owned.is_dir() && is_ours && owned.mode() & 0o077 == 0) {
-            return Err(io::Error::other("it is not private to this user"));
-        }
+        claim_folder(folder)?;
         // On a disk it could be rolled back together with the log.
         if rustix::fs::statfs(folder)?.f_type as u64 != TMPFS {
             return Err(io::Error::other("it is not on a tmpfs"));
