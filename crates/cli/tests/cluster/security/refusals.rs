@@ -376,6 +376,17 @@ async fn the_http_port_shows_strangers_only_its_health() {
 }
 
 #[tokio::test]
+async fn only_an_admin_may_confirm_the_rules_of_a_recovered_directory() {
+    let mut secured = Secured::start().await;
+    secured.cluster.kill([0, 1]);
+    crate::recover::recover_without(&secured.cluster, &[0, 1]).await;
+    let mut writer = AdminClient::new(secured.channel(&secured.token(&secured.writer), 2));
+    let answer = writer.confirm_max_ages(v1::SetMaxAgesRequest::default()).await;
+    assert_eq!(code(answer), Code::PermissionDenied);
+    assert!(secured.cluster.run("max-age --confirm").await.text().starts_with("confirmed"));
+}
+
+#[tokio::test]
 async fn commands_say_at_once_what_they_lack() {
     let Secured { cluster, writer, .. } = Secured::start().await;
     // Were a refusal retried, this timeout would outlast the test's patience.
