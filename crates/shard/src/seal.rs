@@ -33,6 +33,12 @@ pub(crate) const SEAL: Range<usize> = 17..21;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Fingerprint(NonZeroU32);
 
+impl From<Fingerprint> for u32 {
+    fn from(fingerprint: Fingerprint) -> u32 {
+        fingerprint.0.get()
+    }
+}
+
 impl Fingerprint {
     #[inline]
     fn of(hash: u64) -> Fingerprint {

@@ -34,6 +34,8 @@ use crate::telemetry::metrics::Metrics;
 
 /// For calls that name none.
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A header that only forwarding nodes send.
+const FINGERPRINT: &str = "flotilla-fingerprint";
 
 pub struct Front {
     pub host: Arc<HostHandle>,
@@ -58,6 +60,8 @@ pub struct Context {
     pub buffers: Buffers,
     pub deadline: Moment,
     pub may_forward: bool,
+    /// Of a forwarded write, as the first node saw it.
+    pub fingerprint: Option<u32>,
     /// `None` on a node that is not secured. On one that is, no call gets here without a pass.
     pub pass: Option<Arc<Pass>>,
 }
@@ -137,6 +141,7 @@ impl Front {
             buffers: request.extensions().get().cloned().expect("and buffers"),
             deadline: clock::moment() + timeout,
             may_forward: !headers.contains_key(metadata::NO_FORWARD),
+            fingerprint: headers.get(FINGERPRINT).and_then(|it| it.to_str().ok()?.parse().ok()),
             pass: request.extensions().get().cloned(),
         };
         Ok((context, membership))

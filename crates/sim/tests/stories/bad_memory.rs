@@ -212,3 +212,32 @@ fn a_snapshot_that_is_altered_on_its_way_is_sent_again() {
         assert_all_hold(sim, &["the truth"]);
     });
 }
+
+/// The final check holds every answer of the load against the history.
+#[test]
+fn a_node_whose_memory_keeps_failing_under_load_gives_no_wrong_answer() {
+    let mut shape = Shape::plain(3, 2);
+    (shape.config.row_cache_bytes, shape.config.scrub_interval) = (1 << 20, Some(secs(5)));
+    for victim in 0..2 {
+        tell(shape.clone(), |sim| {
+            let (victim, mut flips) = (cast(sim, ROOM)[victim], 0);
+            let Query::Read { partition, log, .. } = sim.whole_log(ROOM) else { panic!() };
+            let rows = Memory::Rows { partition: &partition, name: &log };
+            sim.start_load();
+            for round in 0..30 {
+                let write = sim.new_append(ROOM, format!("the truth {round}"));
+                sim.send_to(sim.leader(ROOM).unwrap_or(victim), write);
+                sim.run_for(ms(1) / 8 * round);
+                let memory = [Memory::Entries, Memory::Buffer, rows][round as usize % 3];
+                flips += usize::from(
+                    sim.host(victim).is_some() && sim.flip(victim, ROOM, memory, "the truth"),
+                );
+                sim.call(write).unwrap();
+                assert!(sim.read_log(ROOM).iter().all(|it| !it.starts_with(b"uhe")));
+                sim.run_for(ms(300));
+            }
+            sim.stop_load();
+            assert!(flips >= 5, "only {flips} flips");
+        });
+    }
+}
