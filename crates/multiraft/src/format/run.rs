@@ -34,6 +34,12 @@ pub struct Run<B = Bytes> {
 }
 
 impl<'a> Entry<'a> {
+    /// Whether it passes its seal, if it has one.
+    #[inline]
+    pub fn is_intact(self) -> bool {
+        self.kind != EntryKind::Command || flotilla_shard::is_intact(self.data)
+    }
+
     #[inline]
     pub fn encode(self, out: &mut Vec<u8>) {
         out.reserve(self.data.len() + 8);
@@ -83,10 +89,9 @@ impl<'a> Run<&'a [u8]> {
         (0..self.count).map(move |_| Entry::decode(&mut input).expect("a run is well formed"))
     }
 
-    /// Whether each command passes its seal.
     #[inline]
     pub fn is_intact(self) -> bool {
-        self.iter().all(|it| it.kind != EntryKind::Command || flotilla_shard::is_intact(it.data))
+        self.iter().all(Entry::is_intact)
     }
 
     pub fn len(self) -> usize {

@@ -1,7 +1,7 @@
 //! A value that is altered in a node's memory is never served, and its replica is refilled.
 
 use flotilla_multiraft::Memory;
-use flotilla_sim::{Fault, Rare, Shape, Sim, ms, secs};
+use flotilla_sim::{Fault, Rare, Seed, Shape, Sim, ms, secs};
 use flotilla_types::{Answer, LogRange, Mutation, NodeId, Query};
 
 use crate::{ROOM, append, append_many, cast, tell};
@@ -10,6 +10,15 @@ fn with_rare_checkpoints() -> Shape {
     let mut shape = Shape::plain(3, 1);
     shape.config.checkpoint_interval = secs(3600);
     shape
+}
+
+/// For stories whose faults showed in only a few timings.
+fn tell_often(shape: Shape, story: impl Fn(&mut Sim)) {
+    for seed in 0..60 {
+        let mut sim = Sim::new(Seed(seed), shape.clone());
+        story(&mut sim);
+        sim.finish();
+    }
 }
 
 fn installed(sim: &Sim, node: NodeId) -> u64 {
@@ -143,7 +152,7 @@ fn an_entry_that_is_altered_after_it_was_logged_is_not_applied() {
 
 #[test]
 fn a_follower_does_not_acknowledge_an_entry_that_was_altered_on_its_way() {
-    tell(with_rare_checkpoints(), |sim| {
+    tell_often(with_rare_checkpoints(), |sim| {
         let [leader, victim, third] = cast(sim, ROOM);
         let absence = sim.inject(Fault::Kill(third));
         sim.garble(victim, "the truth");
@@ -162,7 +171,7 @@ fn a_follower_does_not_acknowledge_an_entry_that_was_altered_on_its_way() {
 
 #[test]
 fn a_leader_whose_only_copy_of_an_entry_is_altered_gives_way() {
-    tell(with_rare_checkpoints(), |sim| {
+    tell_often(with_rare_checkpoints(), |sim| {
         let [leader, one, other] = cast(sim, ROOM);
         // Its first copies are refused, so it sends the one that it kept.
         [one, other].into_iter().for_each(|node| sim.garble(node, "the truth"));

@@ -48,6 +48,23 @@ fn a_quarantined_copy_is_used_when_the_majority_is_damaged() {
 }
 
 #[test]
+fn a_loan_ends_before_an_entry_that_was_altered() {
+    each_seed(Shape::plain(3, 1), |sim| {
+        let [a, b, c] = fill(sim);
+        sim.back_up(c);
+        append(sim, ROOM, "sound");
+        append(sim, ROOM, "the truth");
+        sim.run_for(ms(500));
+        sim.inject(Fault::Restore(c, Restore::Blocks));
+        stop_for_damage(sim, a);
+        stop_for_damage(sim, b);
+        sim.garble(c, "the truth");
+        recover(sim);
+        assert_eq!(sim.read_log(ROOM), ["old", "sound"]);
+    });
+}
+
+#[test]
 fn a_sound_copy_is_used_when_a_damaged_leader_has_no_log_to_bring_it_up_to_date() {
     each_seed(Shape::plain(3, 1).with_checkpoints_of(64 << 10), |sim| {
         let [a, b, c] = fill(sim);

@@ -207,7 +207,9 @@ impl Replica {
         loan.is_over = true;
         // Whatever was logged after an earlier rescue may rest on another state.
         let is_before_rescue = |entry: &Entry| entry.term < previous.term + RESCUE_TERMS;
-        let entries: Run = entries.as_slice().iter().take_while(is_before_rescue).collect();
+        // An altered entry would stop the only replica, so it ends the loan as a bad batch would.
+        let is_usable = |entry: &Entry| is_before_rescue(entry) && entry.is_intact();
+        let entries: Run = entries.as_slice().iter().take_while(is_usable).collect();
         let Some(term) = entries.as_slice().iter().last().map(|entry| entry.term) else { return };
         let end = EntryId { term, index: previous.index + entries.as_slice().len() as u64 };
         // Without what followed that rescue, the lender's log may be the earlier of the two.

@@ -21,6 +21,7 @@ impl Replica {
         if is_altered {
             out.counters.altered_appends += 1;
             self.tell(message.from, Body::Altered, out);
+            out.dropped_messages = true;
         }
         is_altered
     }
@@ -41,7 +42,7 @@ impl Replica {
             self.step_down(Reason::Stopped, env, out);
             return self.stop(StopReason::Damaged, env, out);
         }
-        // What came from the cache is sent again as if it had been lost. What came from the WAL may
+        // What came from the cache is sent again after the resync. What came from the WAL may
         // have been written so, and a snapshot passes over it.
         self.as_leader(|this, lead| {
             let to = message.from;
@@ -56,9 +57,8 @@ impl Replica {
     /// Its log may be the longest, and would win each election, though no follower can take it.
     pub(in crate::replica) fn would_lead_in_vain(&self, env: &Env) -> bool {
         let entries = self.consensus.entries();
-        self.stopped.is_some()
+        !entries.from(entries.applied().next()).is_intact()
             && self.membership.has_quorum(|it| it.id != self.id && env.is_up(it))
-            && !entries.from(entries.applied().next()).is_intact()
     }
 
     pub fn flip_in_memory(&mut self, memory: Memory, text: &[u8], view: &dyn View) -> bool {
