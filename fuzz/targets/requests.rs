@@ -12,7 +12,7 @@ use flotilla_fuzz::replica::{Replica, START, queries, write};
 use flotilla_fuzz::sow;
 use flotilla_proto::{PlainMessage, Request, v1};
 use flotilla_shard::Command;
-use flotilla_types::{Error, NodeId, ShardId, WallTime, Write, Written};
+use flotilla_types::{Error, NodeId, Query, ShardId, WallTime, Write, Written};
 use prost::Message;
 
 fn seeds() -> impl Iterator<Item = Vec<u8>> {
@@ -29,10 +29,20 @@ fn seeds() -> impl Iterator<Item = Vec<u8>> {
     })
 }
 
-fn apply(replicas: &mut [Replica; 2], write: &Write, now: WallTime, tag: u64) -> v1::Reply {
+fn apply(replicas: &mut [Replica; 2], sent: &[Write], now: WallTime, tag: u64) -> v1::Reply {
+    let (write, earlier) = sent.split_last().unwrap();
     let command = Command::write(write);
+    let forwarded = Request::try_from(v1::call::Request::from(write.clone()));
+    assert_eq!(forwarded, Ok(Request::Write(write.clone())), "its fingerprint would change");
     let outcome = replicas[0].apply(command.clone(), now);
-    assert!(!matches!(outcome, Err(Error::Invalid(_))), "validation let it through: {outcome:?}");
+    if let Err(Error::Invalid(why)) = &outcome {
+        let shares_id = |it: &Write| (it.id, &it.partition) == (write.id, &write.partition);
+        let is_reused = earlier.iter().any(|it| shares_id(it) && it != write);
+        assert!(
+            is_reused && why.contains("first write stands"),
+            "validation let it through: {why}"
+        );
+    }
     assert_eq!(replicas[1].apply(command.clone(), now), outcome);
     assert_eq!(replicas[1].apply(command, now), outcome, "a retry");
     match outcome {
@@ -51,7 +61,7 @@ libfuzzer_sys::fuzz_target!(init: sow("requests", seeds()), |input: &[u8]| {
         assert_eq!(decoded, Ok(v1::StreamRequest { timeout_ms: plain.timeout_ms(), calls }));
     }
     let Ok(message) = decoded else { return };
-    let (mut replicas, mut now) = (<[Replica; 2]>::default(), START);
+    let (mut replicas, mut now, mut sent) = (<[Replica; 2]>::default(), START, Vec::new());
     for call in message.calls {
         let tag = call.tag;
         now = now + Duration::from_secs(tag >> 1 & 0xff);
@@ -61,11 +71,20 @@ libfuzzer_sys::fuzz_target!(init: sow("requests", seeds()), |input: &[u8]| {
         }
         let reply = match Request::try_from(call) {
             Err(error) => v1::Reply::new(tag, error),
-            Ok(Request::Write(write)) => apply(&mut replicas, &write, now, tag),
+            Ok(Request::Write(write)) => {
+                sent.push(write);
+                apply(&mut replicas, &sent, now, tag)
+            }
             Ok(Request::Read(query)) => {
                 let answer = replicas[0].read(query.clone());
-                assert_eq!(replicas[1].read(query), answer);
-                v1::Reply::new(tag, answer.unwrap())
+                assert_eq!(replicas[1].read(query.clone()), answer);
+                match answer {
+                    // Only a shard can judge a listing's cursor.
+                    Err(error @ Error::Invalid(_)) if matches!(query, Query::ListPartitions { .. }) => {
+                        v1::Reply::new(tag, error)
+                    }
+                    answer => v1::Reply::new(tag, answer.unwrap()),
+                }
             }
         };
         assert_eq!(v1::Reply::decode(&reply.encode_to_vec()[..]).unwrap(), reply);
