@@ -80,6 +80,8 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [HTTP/2](http2.md) | A server of our own runs a connection and all its calls in one task | hyper: `842fb50` |
 | [The front end](front-end.md) | The host parses plain messages in place, and front threads work in rounds | Waking for each message, and prost on the front end: `fabd81e` |
 | [Open calls](open-calls.md) | A connection ends with its credentials, and memory for messages is shared out by credential | Resetting single streams, charging bytes as they arrive, a deadline alone: on paper |
+| [Fingerprints](decisions/fingerprints.md) | A request id is remembered with 32 bits of its write's hash, and another write under it is refused | Hashing the request as sent, or comparing before proposing: on paper |
+| [Checksums](decisions/checksums.md) | A command is sealed on its first node, and each value keeps a checksum that comes from that seal | A checksum after each value, or a flat seal: on paper |
 | [Name lookups](decisions/name-lookups.md) | Each lookup has a thread of its own, and the last good answer serves meanwhile | A larger pool, our own resolver, or a cache with a lifetime: on paper |
 | [Forwarding past silence](decisions/forwarding-past-silence.md) | A node watches those that it forwards to, apart from any call | A probe for each failed call: on paper |
 | [Calls behind a balancer](decisions/calls-behind-a-balancer.md) | Only the bytes that a call itself causes show that it is alive | Resending on a timer: on paper |

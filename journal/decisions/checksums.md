@@ -45,8 +45,43 @@ A follower that refuses an entry cannot know whose copy is bad, so it tells the 
 - Dropping the append silently was the first plan. A catch-up never sends again what a follower dropped, so that follower would have lagged for ever.
 - Having the follower stop itself would stop both followers for a fault of the leader's.
 - The first version had the leader stop and step down. It then won every election, since the altered entry made its log the longest, and the shard never resumed. Such a replica now does not campaign while the others are a majority.
+- Five seeds of each story passed, and 150 found three more gaps. That replica ran again a second later, since its stored state was readable, and stood again, so the rule no longer asks whether it is stopped. It also lent its altered entry
+  to a peer, so a loan now ends before one. And an idle leader did not send a refused entry again for seconds, so a refusal now asks for a resync.
 
 A digest checks each value as it reads it. So a scrub stops the altered replica by itself, with no vote, and even if two replicas hold the same altered bytes. The vote remains for everything else.
+
+## Forwarding
+
+A plain gRPC write may wait on its first node for seconds, and is encoded again for each attempt. A test flipped it there, in a real process, and the altered write was acknowledged. That node now
+works out the fingerprint on arrival and sends it in a header, and the leader refuses a write that does not match. Forwarding the sealed command itself would save an encoding, but needs a call of its own
+that skips validation. Replies are not checked again on their way back: they wait only for a socket, or half a second at most for a subscriber. Closing that gap needs a checksum that clients verify.
+
+## What it costs
+
+Instructions under callgrind, from `cargo run --release -p flotilla-shard --example chat --features rustix/use-libc-auxv -- --shards 400 --writes 300000 --checkpoint-mib 8`, one run of each commit. Without that feature it crashes in valgrind.
+Values average 115 bytes. About 2,500 of each apply are SHA-256, which valgrind runs without the processor's help.
+
+| For each | Seal and fingerprint: `15b32fb5^` to `15b32fb5` | Checksums: `53ed0130^` to `53ed0130` |
+|---|---|---|
+| Write, encoded on the first node | 488 to 783 | 782 to 783 |
+| Write, applied on one replica | 4,261 to 4,625 | 4,641 to 4,838 |
+| Write, checkpointed on one replica | 1,465 to 1,464 | 1,484 to 1,509 |
+| Read | None | 290 more |
+| Bytes in an entry | 5 more, and 6 for a body of 128 bytes or more | None |
+| Bytes stored | 5 more for an id, and none in memory | 5 more for an item, and 4 for a record |
+
+That example has no Raft. A follower's check before it acknowledges is one more pass like the first node's, and was not measured. With those two, a write on three replicas takes about 2,600 more instructions.
+
+Both together, with the other changes that lie between `15b32fb5^` and `53ed0130`: six alternating runs of `--shards 40000 --writes 5000000` on an idle machine, as medians and ranges.
+
+| | Before | After |
+|---|---|---|
+| Applying on one replica, µs | 1.40 (1.26 to 1.47) | 1.48 (1.34 to 1.63) |
+| With its checkpoint and compaction, µs | 2.20 (2.07 to 2.30) | 2.28 (2.18 to 2.44) |
+| A write on three replicas and its cold read, µs | 25.0 (23.4 to 27.2) | 24.4 (23.5 to 25.6) |
+| On the disk, MB | 864 | 904 |
+
+The ranges overlap, so the time is known only to be small: perhaps 0.3 µs of a write on three replicas. The 4.6% of disk is certain, and is the larger price.
 
 ## What is left
 

@@ -8,7 +8,7 @@ The contract allowed that, but it is a wrong answer to anyone who erases data.
 | Option | Verdict |
 |---|---|
 | Hash the request as it was sent | On paper. A put and a batch of one differ on the wire, as do the stream's calls and unary ones. Forwarding nodes and the Rust client turn one into the other |
-| **Hash the command's body and values** | Built. Every route ends in one encoder, and the [seal](checksums.md) needs that hash anyway |
+| **Hash the command's body and values** | Built. Every route ends in one encoder, and the [seal](checksums.md) needs that hash anyway. That entry has the costs |
 | Make the fingerprint part of the scoped id | On paper. The second write would then take effect, which breaks "at most once" |
 | Compare at the leader, before proposing | On paper. The first write may still be in the log, and an old id is only in the engine |
 | 64 bits, or SHA-256 | On paper. An id takes 32 bytes in memory, of which four were padding. A collision only gives the answer that every reuse used to get, and a client can arrange one only for its own ids |
