@@ -90,7 +90,9 @@ impl Command {
         let growth_bytes = (further * (write.partition.len() + OPERATION_BYTES)) as u32;
         let sets_max_age =
             write.mutations.iter().any(|it| matches!(it, Mutation::SetMaxAge { .. }));
-        let cuts = |it: &Mutation| matches!(it, Mutation::Trim { .. } | Mutation::DropLog { .. });
+        let cuts = |it: &Mutation| {
+            matches!(it, Mutation::Trim { .. } | Mutation::DropLog { .. } | Mutation::DropPartition)
+        };
         Command {
             fingerprint: seal::fingerprint(&bytes),
             bytes,
