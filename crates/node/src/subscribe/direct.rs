@@ -131,6 +131,7 @@ impl Direct {
             }
         }
         if !calls.is_empty() {
+            self.front.metrics.subscriptions.reads.inc_by(calls.len() as u64);
             let (calls, reply_to) = (Calls::Checked(calls), self.answers.clone());
             let deadline = now + READ_PATIENCE;
             self.front.host.submit(Submission { calls, admitted, deadline, reply_to });

@@ -9,6 +9,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 pub struct SubscriptionMetrics {
     pub joining: Gauge,
     pub deliveries: Counter,
+    pub reads: Counter,
     pub lag_seconds: Histogram,
     /// Subscriptions and whole calls that ended as overloaded.
     pub refused: Counter,
@@ -19,6 +20,7 @@ impl Default for SubscriptionMetrics {
         SubscriptionMetrics {
             joining: Gauge::default(),
             deliveries: Counter::default(),
+            reads: Counter::default(),
             lag_seconds: Histogram::new(exponential_buckets(50e-6, 2.0, 17)),
             refused: Counter::default(),
         }

@@ -112,6 +112,7 @@ impl Exporter {
         out.refusals("flotilla_refusals", "The same, by the limit that was reached", refusals)?;
         out.add("flotilla_follows_refused", "Follows and subscriptions refused or ended because a node was overloaded, or their client was too slow", &own.subscriptions.refused)?;
         out.add("flotilla_subscriptions_catching_up", "Subscriptions that are not yet live", &own.subscriptions.joining)?;
+        out.add("flotilla_subscription_reads", "Pages that subscriptions read to catch up", &own.subscriptions.reads)?;
         out.add("flotilla_deliveries", "Records and changes of keys sent to subscribers by this node as leader", &own.subscriptions.deliveries)?;
         out.add("flotilla_delivery_lag_seconds", "Time that the oldest change in a message to a subscriber had waited", &own.subscriptions.lag_seconds)?;
         out.add("flotilla_forwarded", "Calls passed on to another node", &own.forwarded)?;
