@@ -95,6 +95,8 @@ type Client struct {
 	// The latest that any node has been in. It changes only under mu.
 	epoch atomic.Uint32
 
+	hub hub
+
 	// mu guards the rest, and all that it leads to. Nothing waits while holding it.
 	mu       sync.Mutex
 	routes   *routes
@@ -142,6 +144,7 @@ func Connect(ctx context.Context, addrs []string, options Options) (*Client, err
 	c.routes, c.clusterID = known, fmt.Sprintf("%016x", known.ClusterId)
 	c.epoch.Store(known.Epoch)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.hub.init(c)
 	go c.keepRoutesFresh()
 	go c.watch()
 	return c, nil

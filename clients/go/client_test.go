@@ -114,12 +114,12 @@ func TestACancelledFollowDoesNotBlameTheCluster(t *testing.T) {
 	equal(t, errors.Is(err, context.Canceled) && !errors.Is(err, flotilla.ErrUnavailable), true)
 }
 
-// followRooms follows so many rooms, and sends the errors that end any of them.
+// followRooms follows so many rooms, under the longest names, and sends the errors that end any of them.
 func followRooms(ctx context.Context, client *flotilla.Client, rooms int) <-chan error {
 	outcomes := make(chan error, rooms)
 	for room := range rooms {
 		go func() {
-			for _, err := range client.Follow(ctx, fmt.Sprint(room), "messages", 0) {
+			for _, err := range client.Follow(ctx, fmt.Sprintf("%01024d", room), strings.Repeat("m", 1024), 0) {
 				if err != nil {
 					outcomes <- err
 				}
@@ -136,7 +136,7 @@ func TestFollowersThatAFullNodeKeepsRefusingAreTold(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	client := cluster.connect(flotilla.Options{Timeout: 3 * time.Second})
-	err := <-followRooms(ctx, client, 2000)
+	err := <-followRooms(ctx, client, 12_000)
 	refused(t, err, flotilla.ErrOverloaded)
 	if overloaded := new(flotilla.OverloadedError); !errors.As(err, &overloaded) || overloaded.Limit != "connections" {
 		t.Fatalf("got %v, want the limit on connections", err)

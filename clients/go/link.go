@@ -43,9 +43,10 @@ type link struct {
 
 	// store is nil until the node has answered a ping. Nothing is sent before then, so a node that is
 	// down never makes a write's outcome unknown.
-	store  pb.StoreClient
-	hangUp context.CancelCauseFunc
-	bulk   *bulk
+	store         pb.StoreClient
+	subscriptions pb.SubscriptionsClient // On the same connection.
+	hangUp        context.CancelCauseFunc
+	bulk          *bulk
 
 	outbox              []*call
 	crowd               []*call // Middling calls that found no room in the window.
@@ -192,7 +193,7 @@ func (l *link) receive(ctx context.Context) error {
 				return
 			}
 			if l.store == nil {
-				l.store, l.window = store, newWindow()
+				l.store, l.subscriptions, l.window = store, pb.NewSubscriptionsClient(conn), newWindow()
 				go l.transmit(ctx, stream)
 			}
 			now := time.Now()
