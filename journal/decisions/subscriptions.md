@@ -47,7 +47,7 @@ memory has the rest. A prefix cannot be: the buffers have no order, so they cann
 | A list for each shard and checkpoint | An allocation for each, and no bound for the node as a whole |
 | **One list for each checkpoint, made while it is written** | Four bytes for each changed room, on keys that are already sorted and in the cache |
 
-A snapshot has no trace of deleted keys, so a slot's first list proves nothing. A jump of the counter may hide a lost history, so no cursor from before one counts as quiet.
+A snapshot has no trace of deleted keys, so it leaves no list. We first distrusted every slot's first list instead, and on a young cluster the first failover read all 333,000 rooms. A jump of the counter may hide a lost history, so no cursor from before one counts as quiet.
 
 ## A wrong guess about heartbeats
 

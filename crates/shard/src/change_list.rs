@@ -92,9 +92,7 @@ impl ChangeLists {
                 continue;
             }
             let tokens = &list.tokens[tokens.start as usize..tokens.end as usize];
-            // A slot's first checkpoint may be of a snapshot, in which deletes have left no trace.
-            if counters.end < through || counters.start == 0 || tokens.binary_search(&token).is_ok()
-            {
+            if counters.end < through || tokens.binary_search(&token).is_ok() {
                 return false;
             }
             through = counters.start;

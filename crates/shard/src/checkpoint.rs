@@ -27,8 +27,8 @@ pub struct Frozen {
     pub(crate) slot: Slot,
     /// Among its replica's freezes.
     pub(crate) number: u32,
-    /// The shard's counter at the freeze before.
-    pub(crate) stored_counter: u64,
+    /// The shard's counter at the freeze before. `None` for a snapshot, in which deletes have left no trace.
+    pub(crate) stored_counter: Option<u64>,
     pub(crate) header: Header,
     /// The wall time of its first change.
     pub(crate) changed_at: WallTime,
@@ -126,7 +126,9 @@ impl Checkpoint {
                 let (others, records) = entries.split_at(first_record);
                 others.iter().try_for_each(|entry| store(entry.key, entry.value))?;
                 write_records(records, &mut joiner, store)?;
-                list.add(frozen.slot, frozen.stored_counter..frozen.header.counter, &entries);
+                if let Some(before) = frozen.stored_counter {
+                    list.add(frozen.slot, before..frozen.header.counter, &entries);
+                }
                 entries.clear();
             }
             // The replicas of a slot share its packs.

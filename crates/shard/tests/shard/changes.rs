@@ -5,7 +5,7 @@ use std::time::Duration;
 use flotilla_shard::*;
 use flotilla_types::*;
 
-use crate::replica::{LOG, ROOM, Replica, append, put};
+use crate::replica::{LOG, ROOM, Replica, append, chunks, put};
 
 fn describe(change: &Change) -> String {
     assert_eq!((change.token, change.partition), (Token::of(&ROOM), &ROOM[..]));
@@ -60,4 +60,39 @@ fn a_retry_or_a_failed_guard_reports_no_change() {
     let mut guarded = replica.new_write(replica.wall(), append(1));
     guarded.guards.push(Guard { key: "a".into(), condition: Condition::Absent });
     assert_eq!(reported(&mut replica, &guarded), [""; 0]);
+}
+
+/// Checkpoints as a host does, and keeps the list.
+fn checkpoint(replica: &mut Replica<MemEngine>, lists: &mut ChangeLists) {
+    let shards = replica.shard.freeze().into_iter().collect();
+    let checkpoint = Checkpoint { shards, ..Checkpoint::default() };
+    let list = checkpoint.list.clone();
+    replica.view = replica.engine.commit(checkpoint).unwrap();
+    replica.shard.checkpointed();
+    *lists = lists.with(list.get().unwrap().clone(), usize::MAX);
+}
+
+#[test]
+fn a_room_is_known_to_be_quiet_only_as_far_back_as_the_lists_reach() {
+    let (mut replica, mut lists) = (Replica::in_memory(), ChangeLists::default());
+    let first = replica.write(put("a", 1));
+    checkpoint(&mut replica, &mut lists);
+    let last = replica.write(Mutation::Delete { key: "a".into() });
+    checkpoint(&mut replica, &mut lists);
+    let is_quiet = |shard: &Shard, room: &[u8], after, lists: &ChangeLists| {
+        shard.is_unchanged(room, None, Some(after), lists).unwrap()
+    };
+    assert!(is_quiet(&replica.shard, b"other", 0, &lists));
+    assert!(is_quiet(&replica.shard, &ROOM, last, &lists));
+    assert!(!is_quiet(&replica.shard, &ROOM, first, &lists));
+    assert!(!is_quiet(&replica.shard, b"other", first, &ChangeLists::default()));
+
+    // The delete has left no trace in a snapshot.
+    let (mut copy, mut lists) = (Replica::in_memory(), ChangeLists::default());
+    for chunk in chunks(replica.shard.snapshot(&replica.view), 1 << 20) {
+        copy.shard.install(&chunk).unwrap();
+    }
+    checkpoint(&mut copy, &mut lists);
+    assert_eq!(copy.shard.counter(), last);
+    assert!(!is_quiet(&copy.shard, &ROOM, first, &lists));
 }
