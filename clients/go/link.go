@@ -20,6 +20,8 @@ const (
 	outOfReachAfter = 2 * time.Second
 	// Redialling beats TCP's own backoff after an outage.
 	hangUpAfter = 2 * time.Second
+	// At a shared address the next connection may well lead to another node.
+	sharedHangUpAfter = time.Second
 
 	// A message ends with the call that takes it past this size.
 	messageBytes = 64 << 10
@@ -46,6 +48,7 @@ type link struct {
 	store         pb.StoreClient
 	subscriptions pb.SubscriptionsClient // On the same connection.
 	hangUp        context.CancelCauseFunc
+	silenceLimit  time.Duration
 	bulk          *bulk
 
 	outbox              []*call
@@ -69,7 +72,7 @@ type link struct {
 func newLink(c *Client, addr string) *link {
 	l := &link{
 		client: c, addr: addr, wake: make(chan struct{}, 1), wanted: make(chan struct{}, 1),
-		hangUp: func(error) {}, asked: time.Now(), answerWithin: answerWithin, served: time.Now(),
+		hangUp: func(error) {}, asked: time.Now(), answerWithin: answerWithin, silenceLimit: hangUpAfter, served: time.Now(),
 	}
 	l.ctx, l.close = context.WithCancel(c.ctx)
 	l.alive, l.endAlive = context.WithCancel(l.ctx)
@@ -130,7 +133,7 @@ func (l *link) checkSilence(now time.Time, mayJudge bool) {
 		l.hear(now)
 	}
 	if !l.asked.IsZero() {
-		if mayJudge && now.Sub(l.asked) >= hangUpAfter {
+		if mayJudge && now.Sub(l.asked) >= l.silenceLimit {
 			l.hangUp(errSilent)
 		} else if mayJudge && now.Sub(l.asked) >= l.answerWithin && l.lost == nil {
 			l.lose(errSilent)
@@ -149,7 +152,7 @@ func (l *link) checkSilence(now time.Time, mayJudge bool) {
 func (l *link) run() {
 	for failures := 1; l.ctx.Err() == nil; failures++ {
 		ctx, hangUp := context.WithCancelCause(l.ctx)
-		l.client.locked(func() { l.hangUp, l.asked = hangUp, time.Now() })
+		l.client.locked(func() { l.hangUp, l.asked, l.silenceLimit = hangUp, time.Now(), hangUpAfter })
 		hangUp(l.receive(ctx))
 		l.client.locked(func() {
 			if l.store != nil {
@@ -181,6 +184,11 @@ func (l *link) receive(ctx context.Context) error {
 	if err != nil {
 		return explain(err)
 	}
+	c.locked(func() {
+		if l.isShared() {
+			l.asked, l.silenceLimit = time.Now(), sharedHangUpAfter
+		}
+	})
 	stream.Send(&pb.StreamRequest{}) // Recv reports its error, in more detail.
 	for {
 		message, err := stream.Recv()

@@ -26,8 +26,9 @@ const (
 	// Its first byte takes several round trips, and the stream puts up with 2 s for one.
 	bulkHandshakeSteps = 6
 	// At a shared address it is not pinged, since a balancer or another node would answer.
-	sharedBulkStep        = bulkStep / 2
-	sharedBulkSilentSteps = 4
+	sharedBulkStep           = bulkStep / 4
+	sharedBulkSilentSteps    = 6
+	sharedBulkHandshakeSteps = 8
 )
 
 // A bulk is the connection for large calls. It is closed once it is distrusted and they have ended.
@@ -50,8 +51,8 @@ func (l *link) forward(k *call, now time.Time) {
 	}
 	ctx, stop := context.WithDeadline(l.ctx, until)
 	k.setUnary(stop)
-	if !k.isWrite() && l.isShared() { // Each attempt waits as long as all before it, in case the read is slow.
-		ctx = context.WithValue(ctx, beginWithin{}, max(patience, now.Sub(k.began)))
+	if !k.isWrite() && l.isShared() { // The wait grows, in case the read is slow.
+		ctx = context.WithValue(ctx, beginWithin{}, max(patience, now.Sub(k.began)/2))
 	}
 	go l.callUnary(ctx, l.store, k.request)
 }
@@ -110,11 +111,11 @@ func (l *link) distrustBulk() {
 
 // closeWhenSilent is a goroutine. The connection may have died without a word.
 func (b *bulk) closeWhenSilent(ctx context.Context) {
-	step, steps := bulkStep, bulkSilentSteps
+	step, steps, handshakeSteps := bulkStep, bulkSilentSteps, bulkHandshakeSteps
 	if b.isShared {
-		step, steps = sharedBulkStep, sharedBulkSilentSteps
+		step, steps, handshakeSteps = sharedBulkStep, sharedBulkSilentSteps, sharedBulkHandshakeSteps
 	}
-	for silentSteps := 0; silentSteps < steps || b.received.Load() == 0 && silentSteps < bulkHandshakeSteps; {
+	for silentSteps := 0; silentSteps < steps || b.received.Load() == 0 && silentSteps < handshakeSteps; {
 		counted := b.received.Load()
 		if !sleep(ctx, step) {
 			return

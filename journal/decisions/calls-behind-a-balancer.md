@@ -15,9 +15,9 @@ gives the probe to another node. Reading the code showed that forwarded reads st
 | A connection for each large call | Exact, and what Python has. In Rust and Go it needs a pool |
 | **Count only the bytes that the call itself causes** | Chosen |
 
-While a call trickles in, the node or the balancer keeps sending bytes. So without pings, 2 s of silence means that it has arrived and is not being answered. Other large calls on the
+While a call trickles in, the node or the balancer keeps sending bytes. So without pings, 1.5 s of silence means that it has arrived and is not being answered. Other large calls on the
 connection would hide that, so later ones move to a new connection once one has waited 500 ms.
 
-A read's limit is on the start of its reply, which leaves a long reply all the time that it needs. That limit doubles, since a slow read, unlike a slow write, gains nothing from an earlier attempt.
+A read's limit is on the start of its reply, which leaves a long reply all the time that it needs. That limit grows with the call's age, since a slow read, unlike a slow write, gains nothing from an earlier attempt.
 
-The cost: at such an address, a large write whose commit takes over 2 s is sent twice. Calls to advertised addresses are as they were.
+The cost: at such an address, a large write whose commit takes over 1.5 s is sent twice. Calls to advertised addresses are as they were.

@@ -27,6 +27,8 @@ use crate::retry::backoff;
 const SEND_QUEUE: usize = 64;
 /// A stream is pinged more often than this. Redialling beats TCP's own backoff after an outage.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
+/// At a shared address the next connection may well lead to another node.
+const SHARED_GIVE_UP_AFTER: Duration = Duration::from_secs(1);
 /// That silence is counted in steps, so that a pause of this process is not blamed on the node.
 const STEPS: u32 = 4;
 const MIN_REDIAL_PAUSE: Duration = Duration::from_millis(20);
@@ -144,9 +146,10 @@ impl Connection {
         answer: impl Future<Output = Result<T, Status>>,
     ) -> Result<T, String> {
         let (mut answer, mut silent_steps) = (pin!(answer), 0);
+        let limit = if self.is_shared { SHARED_GIVE_UP_AFTER } else { GIVE_UP_AFTER };
         while silent_steps < STEPS {
             let before = self.signals.received.load(Relaxed);
-            if let Ok(answer) = timeout(GIVE_UP_AFTER / STEPS, &mut answer).await {
+            if let Ok(answer) = timeout(limit / STEPS, &mut answer).await {
                 return answer.map_err(|status| explain(&status));
             }
             let is_silent = self.signals.received.load(Relaxed) == before;

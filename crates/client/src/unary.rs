@@ -35,8 +35,9 @@ const BULK_PAUSE: Duration = Duration::from_millis(900);
 /// Its first byte takes up to three round trips, and the stream puts up with 2 s for one.
 const BULK_HANDSHAKE_STEPS: u32 = 6;
 /// At a shared address it is not pinged, since a balancer or another node would answer.
-const SHARED_BULK_STEP: Duration = Duration::from_millis(500);
-const SHARED_BULK_SILENT_STEPS: u32 = 4;
+const SHARED_BULK_STEP: Duration = Duration::from_millis(250);
+const SHARED_BULK_SILENT_STEPS: u32 = 6;
+const SHARED_BULK_HANDSHAKE_STEPS: u32 = 8;
 
 /// The connection for large calls.
 #[derive(Clone)]
@@ -83,13 +84,13 @@ impl Bulk {
 
     /// Returns once the connection seems to have died without a word.
     async fn silence(&self, history: &History) {
-        let (step, steps) = match self.is_shared {
-            true => (SHARED_BULK_STEP, SHARED_BULK_SILENT_STEPS),
-            false => (BULK_STEP, BULK_SILENT_STEPS),
+        let (step, steps, handshake_steps) = match self.is_shared {
+            true => (SHARED_BULK_STEP, SHARED_BULK_SILENT_STEPS, SHARED_BULK_HANDSHAKE_STEPS),
+            false => (BULK_STEP, BULK_SILENT_STEPS, BULK_HANDSHAKE_STEPS),
         };
         let mut silent_steps = 0;
         let is_new = || self.received.load(Relaxed) == 0;
-        while silent_steps < if is_new() { BULK_HANDSHAKE_STEPS } else { steps } {
+        while silent_steps < if is_new() { handshake_steps } else { steps } {
             let counted = self.received.load(Relaxed);
             sleep(step).await;
             let is_silent = self.received.load(Relaxed) == counted;
@@ -115,7 +116,7 @@ impl Connection {
         let until = if call.is_write { call.deadline.min(now + PATIENCE) } else { call.deadline };
         call.place = Place::Sent(self.node, now + call.patience());
         // Tonic limits only the wait for a reply to begin. That grows, in case the read is slow.
-        let patience = PATIENCE.max(self.timeout.saturating_sub(call.deadline - now));
+        let patience = PATIENCE.max(self.timeout.saturating_sub(call.deadline - now) / 2);
         let begin_by = if self.is_shared { until.min(now + patience) } else { until };
         let attempt = unary(channel, self.history.clone(), begin_by, call.encoded.clone());
         call.unary = Some(self.spawn(tag, until, attempt));
