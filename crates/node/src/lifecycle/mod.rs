@@ -96,7 +96,6 @@ pub fn run(options: Options) -> ! {
     allocator::postpone_huge_pages();
     allocator::tidy_seldom();
     let logging = process::log_to_stderr();
-    options.config.report();
     let pause = Arc::new(Pause::default());
     let runtimes = runtime::start(&pause).unwrap_or_else(|error| failure::stop(error));
     let threads = runtimes.iter().map(|runtime| runtime.handle().clone()).collect();
@@ -169,6 +168,7 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
         host,
     });
 
+    node.config.report();
     allocator::keep_within(node.config.memory.as_u64(), node.rows.clone());
     let (front, clients) = node.open(doors, threads, &control, security);
     control.confirm_seat().await?;
