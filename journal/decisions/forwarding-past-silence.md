@@ -21,3 +21,14 @@ the frozen one loses no call to it either. The pings cost four small frames a se
 On paper, and not taken: a probe with its own deadline for each failed call, which costs a read for each shard and still loses each shard's first call; and
 the host's view of its neighbours, which covers only 16 of 300 nodes. A node that holds a replica always asks itself first. Moving on after its own
 `DEADLINE_PASSED` would send an overloaded leader's calls round by its followers.
+
+## Measured
+
+Six nodes and 3,000 shards. A plain stub appended to a new partition every 5 ms through one node, and another node was frozen for 15 s. One run each.
+
+| Deadline | Before: calls that failed, and when the last was sent | After |
+|---|---|---|
+| 100 ms | 277, at 14.9 s | 12, at 0.4 s |
+| 1 s | 236, at 14.0 s | 7, at 0.2 s |
+
+With that node cut off from four of the others instead, old and new did alike: 9 failures at 100 ms, and none at 1 s. So the second row of the first table is from reasoning, and no run has needed it yet.
