@@ -11,7 +11,7 @@ const EXAMPLES: &[(&str, &[&str])] = &[
     ("scan", &["lobby --prefix member/", "lobby --start a --end n --limit 100", "lobby --prefix pin/ --reverse --limit 5"]),
     ("increment", &["lobby visitors", "lobby credit 25"]),
     ("append", &["lobby messages 'ada: hello'"]),
-    ("read", &["lobby messages --latest 10", "lobby messages --from 120 --limit 50", "lobby messages --since 2027-01-08"]),
+    ("read", &["lobby messages --latest 10", "lobby messages --from 120 --limit 50", "lobby messages --since 2027-01-08", "--many rooms.tsv --latest 1"]),
     ("follow", &["lobby messages --latest 10", "lobby messages --from 120 --json"]),
     ("watch", &["lobby topic", "lobby --prefix online/ --json"]),
     ("trim", &["lobby messages --before 120"]),

@@ -282,3 +282,24 @@ async fn each_of_many_reads_is_answered_or_fails_by_itself_even_with_nodes_down(
     })
     .await;
 }
+
+#[tokio::test]
+async fn the_command_reads_many_logs_from_a_file_as_windows_saves_it() {
+    let (cluster, file) = (Cluster::start().await, tempfile::NamedTempFile::new().unwrap());
+    let client = cluster.client().await;
+    client.append("a", "log", "old").await.unwrap();
+    let first = client.append("a", "log", "new").await.unwrap();
+    let second = client.append("b c", "log", "hi").await.unwrap();
+    let read = async |lines: &str, flags: &str| {
+        std::fs::write(&file, lines).unwrap();
+        cluster.run(&format!("read --many {} --latest 1{flags}", file.path().display())).await
+    };
+    let text = read("\u{feff}b c\tlog\r\n\r\nempty\tlog\r\na\tlog\r\n", "").await.text();
+    assert_eq!(text, format!("b c\tlog\t{second}\thi\na\tlog\t{first}\tnew\n"));
+    read("a\tlog\na log\n", "").await.fails(2, "line 2");
+
+    let partly = read(&format!("{}\tlog\na\tlog\n", "x".repeat(2000)), " --json").await;
+    let lines = Vec::from_iter(partly.stdout.lines().map(|it| it.parse::<Value>().unwrap()));
+    assert!(partly.status == Some(1) && lines[0]["error"].is_string(), "{partly:?}");
+    assert_eq!((&lines[1]["partition"], &lines[1]["end"]), (&json!("a"), &json!(first)));
+}

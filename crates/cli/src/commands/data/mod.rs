@@ -3,8 +3,10 @@
 mod batch;
 mod follow;
 mod import;
+mod input;
 mod list;
 mod max_age;
+mod read_many;
 mod reads;
 mod removal;
 mod show;

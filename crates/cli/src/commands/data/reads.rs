@@ -1,14 +1,16 @@
 //! The commands that read.
 
+use std::path::PathBuf;
+
 use bytes::Bytes;
 use flotilla_client::Client;
 use flotilla_proto::v1::ScanRequest;
 use flotilla_types::{Error, LogPage, LogRange, Query, WallTime, limits};
 use serde_json::{Value, json};
 
-use super::raw;
-use super::show::{item_json, note_trim, print_line, print_record, record_json, set_bytes};
+use super::show::{item_json, note_trim, page_json, print_line, print_record, set_bytes};
 use super::times::parse_since;
+use super::{raw, read_many};
 use crate::ClientOptions;
 use crate::exit::Failure;
 
@@ -47,10 +49,13 @@ pub struct Scan {
 
 #[derive(clap::Args)]
 pub struct Read {
-    #[arg(value_parser = raw())]
-    partition: Bytes,
-    #[arg(value_parser = raw())]
-    log: Bytes,
+    #[arg(value_parser = raw(), required_unless_present = "many")]
+    partition: Option<Bytes>,
+    #[arg(value_parser = raw(), required_unless_present = "many")]
+    log: Option<Bytes>,
+    /// Read many logs at once. Each line is a partition, a tab and a log. `-` reads them from stdin
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["partition", "log"])]
+    many: Option<PathBuf>,
     /// The records from this position on [default: the whole log]
     #[arg(long, value_name = "P", conflicts_with_all = ["before", "latest"])]
     from: Option<u64>,
@@ -131,20 +136,20 @@ impl Read {
                 self.since.map_or(LogRange::From(self.from.unwrap_or(0)), LogRange::Since)
             }
         };
-        let client = self.options.connect().await?;
         let limit = self.latest.or(self.limit);
-        let LogPage { records, trimmed_before, more, end } =
-            read_pages(&client, &self.partition, &self.log, range, limit, self.edits).await?;
-
+        let (Some(partition), Some(log)) = (self.partition, self.log) else {
+            let file = self.many.expect("clap requires one or the other");
+            return read_many::run(&file, range, limit, self.edits, &self.options).await;
+        };
+        let client = self.options.connect().await?;
+        let page = read_pages(&client, &partition, &log, range, limit, self.edits).await?;
         if self.options.json {
-            let records = Value::from_iter(records.iter().map(|it| record_json(it, self.edits)));
-            let object = json!({ "records": records, "trimmed_before": trimmed_before, "more": more, "end": end });
-            return self.options.print(&object, "");
+            return self.options.print(&page_json(&page, self.edits), "");
         }
-        if let Some(mark) = trimmed_before {
+        if let Some(mark) = page.trimmed_before {
             note_trim(mark);
         }
-        records.iter().try_for_each(|record| print_record(record, self.edits))
+        page.records.iter().try_for_each(|record| print_record(record, self.edits))
     }
 }
 

@@ -6,7 +6,7 @@
 use std::io::{self, Write};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use flotilla_types::{Item, Record, RecordKind};
+use flotilla_types::{Item, LogPage, Record, RecordKind};
 use serde_json::{Value, json};
 
 use crate::terminal;
@@ -32,6 +32,12 @@ pub fn record_json(record: &Record, edits: bool) -> Value {
     object
 }
 
+pub fn page_json(page: &LogPage, edits: bool) -> Value {
+    let LogPage { records, trimmed_before, more, end } = page;
+    let records = Value::from_iter(records.iter().map(|record| record_json(record, edits)));
+    json!({ "records": records, "trimmed_before": trimmed_before, "more": more, "end": end })
+}
+
 pub fn set_bytes(object: &mut Value, field: &str, bytes: &[u8]) {
     object[field] = String::from_utf8_lossy(bytes).into();
     if str::from_utf8(bytes).is_err() {
@@ -39,14 +45,17 @@ pub fn set_bytes(object: &mut Value, field: &str, bytes: &[u8]) {
     }
 }
 
-/// With `edits` its kind is a column too, so that no value can pass for a marker.
 pub fn print_record(record: &Record, edits: bool) -> anyhow::Result<()> {
-    let (position, kind) = (record.position.to_string(), kind_name(record.kind).as_bytes());
-    match record.kind.target() {
-        _ if !edits => print_line(&[position.as_bytes(), &record.value]),
-        None => print_line(&[position.as_bytes(), kind, &record.value]),
-        Some(target) => print_line(&[position.as_bytes(), kind, target.to_string().as_bytes()]),
-    }
+    print_record_after(&[], record, edits)
+}
+
+/// With `edits` its kind is a column too, so that no value can pass for a marker.
+pub fn print_record_after(columns: &[&[u8]], record: &Record, edits: bool) -> anyhow::Result<()> {
+    let (position, target) =
+        (record.position.to_string(), record.kind.target().map(|it| it.to_string()));
+    let kind = edits.then_some(kind_name(record.kind).as_bytes());
+    let last = target.as_ref().map_or(&record.value[..], String::as_bytes);
+    print_line(&[columns, &[position.as_bytes()], kind.as_slice(), &[last]].concat())
 }
 
 pub fn print_line(columns: &[&[u8]]) -> anyhow::Result<()> {

@@ -2,12 +2,11 @@
 
 use std::borrow::Cow;
 use std::collections::HashMap;
-use std::io::{BufRead, BufReader, Read};
+use std::io::{BufRead, Read};
 
 use anyhow::{Context, anyhow};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
-use encoding_rs_io::DecodeReaderBytesBuilder;
 use flotilla_types::{Mutation, WallTime, limits};
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -57,10 +56,7 @@ pub struct Lines {
 }
 
 impl Lines {
-    /// It is UTF-8, unless a byte order mark says otherwise.
-    pub fn new(input: impl Read + 'static) -> Lines {
-        let text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
-        let input = Box::new(BufReader::with_capacity(256 << 10, text));
+    pub fn new(input: Box<dyn BufRead>) -> Lines {
         Lines { input, text: Vec::new(), number: 0, last_records: HashMap::new() }
     }
 
@@ -205,11 +201,12 @@ pub fn hash(seed: u64, parts: &[&[u8]]) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::commands::data::input;
 
     const PLAIN: &str = r#"{"partition":"42","log":"m","value":"é","time_ms":1700000000000}"#;
 
     fn read(file: impl Into<Vec<u8>>) -> Result<Vec<(Bytes, Mutation, u64)>, String> {
-        let window = Lines::new(std::io::Cursor::new(file.into())).next_window();
+        let window = Lines::new(input::text(std::io::Cursor::new(file.into()))).next_window();
         let rooms = window.map_err(|error| error.to_string())?.into_iter();
         let entries = rooms.flat_map(|(room, all)| {
             all.into_iter().map(move |it| (room.clone(), it.mutation, it.hash))

@@ -7,8 +7,6 @@ mod room;
 use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::HashMap;
-use std::fs::File;
-use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -22,6 +20,7 @@ use tokio::time::{Instant, sleep};
 
 use self::lines::{Lines, Window};
 use self::room::{CALL_BYTES, Importer, Room, SENDING_BYTES};
+use super::input::open;
 use crate::ClientOptions;
 use crate::terminal::escaped;
 
@@ -58,7 +57,8 @@ impl Import {
         let mut total = None;
         if self.file != Path::new("-") && self.file.is_file() {
             let file = self.file.clone();
-            let checked = tokio::task::spawn_blocking(move || open(&file)?.check()).await?;
+            let checked =
+                tokio::task::spawn_blocking(move || Lines::new(open(&file)?).check()).await?;
             total = Some(checked.context("nothing was imported")?);
         }
         let (sending, timeout) = (Semaphore::new(SENDING_BYTES), self.options.timeout);
@@ -80,19 +80,12 @@ impl Import {
     }
 }
 
-fn open(file: &Path) -> anyhow::Result<Lines> {
-    if file == Path::new("-") {
-        return Ok(Lines::new(io::stdin()));
-    }
-    Ok(Lines::new(File::open(file).with_context(|| format!("cannot open {}", file.display()))?))
-}
-
 /// The last window is empty, or an error.
 fn read_ahead(file: PathBuf) -> mpsc::Receiver<anyhow::Result<Window>> {
     let (sender, windows) = mpsc::channel(1);
     std::thread::spawn(move || {
         let read = || {
-            let mut lines = open(&file)?;
+            let mut lines = Lines::new(open(&file)?);
             loop {
                 let window = lines.next_window()?;
                 let is_last = window.is_empty();
