@@ -1222,6 +1222,8 @@ fn a_rescue_does_not_wait_for_entries_that_went_with_a_damaged_tail() {
     each_seed(with_rare_checkpoints(), |sim| {
         let [_, third, _] = cast(sim, ROOM);
         let (last, slow) = become_log_only(sim, "in a sound batch");
+        // Its snapshot begins again, and so has "in its tail", which the first may have come too soon for.
+        sim.inject(Fault::Reset(sim.leader(ROOM).unwrap(), last));
         sim.run_for(secs(1));
         let text = "in the bad block".repeat(12);
         append(sim, ROOM, &text);
