@@ -190,7 +190,9 @@ impl Host {
             ),
             congested: self.vitals.log_congested || self.vitals.pressure.compaction >= 1.0,
             keeps_room: (pressure.checkpoints > 0.0 || pressure.compaction > THROTTLED)
-                && (was.keeps_room || config.is_slow_sync(self.syncs.usual_wait)),
+                && (was.keeps_room || config.is_slow_sync(self.syncs.usual_wait))
+                // A debt outlasts many syncs, so a disk that is only rather slow cannot pay it off either.
+                || pressure.compaction > THROTTLED && config.is_slow_sync(4 * self.syncs.usual_wait),
             catching_up: self.intake.is_active() || awake < self.vitals.fetches.backlog_until,
             reads_ail: awake < self.vitals.reads_ail_until,
             syncs_ail: awake < self.vitals.syncs_ail_until,
