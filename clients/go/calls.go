@@ -100,16 +100,19 @@ func (k *call) setUnary(stop context.CancelFunc) {
 // do tries a request until it succeeds, fails for good or runs out of time. With an error, it also
 // reports whether any attempt may have taken effect.
 func (c *Client) do(ctx context.Context, partition string, request *pb.Call) (_ *pb.Reply, unknown bool, _ error) {
-	k := &call{request: request, size: proto.Size(request), partition: partition, began: time.Now(), done: make(chan struct{})}
-	if k.size > maxMessageBytes/2 { // No node would even read it.
-		return nil, false, fmt.Errorf("%w: too large", ErrInvalid)
-	}
+	k := &call{request: request, partition: partition, began: time.Now(), done: make(chan struct{})}
 	if ctx.Err() != nil {
 		return nil, false, ctx.Err()
 	}
 	k.deadline = k.began.Add(c.options.Timeout)
 	if deadline, set := ctx.Deadline(); set && deadline.Before(k.deadline) {
 		k.deadline = deadline
+	}
+	if err := c.checkAllowance(ctx, request.GetBatch(), k.began, k.deadline); err != nil {
+		return nil, false, err
+	}
+	if k.size = proto.Size(request); k.size > maxMessageBytes/2 { // No node would even read it.
+		return nil, false, fmt.Errorf("%w: too large", ErrInvalid)
 	}
 
 	c.mu.Lock()
@@ -137,6 +140,9 @@ func (c *Client) finish(k *call, reply *pb.Reply, err error) {
 	delete(c.calls, k.request.Tag)
 	k.place, k.reply, k.err = finished, reply, err
 	k.setUnary(nil)
+	if k.inDoubt && err != nil {
+		c.doubts.add(k.request.GetBatch().GetRequestId())
+	}
 	if !k.isProbe() {
 		close(k.done)
 	}
@@ -160,7 +166,15 @@ func (c *Client) send(k *call, addr string) bool {
 }
 
 func (c *Client) onReply(l *link, reply *pb.Reply, now time.Time) {
-	switch k, failure := c.calls[reply.Tag], reply.GetError(); {
+	k, failure := c.calls[reply.Tag], reply.GetError()
+	if failure.GetLimit() == pb.Error_LIMIT_REQUESTS {
+		l.allowance.onRefusal(now)
+		c.refused = now
+		c.wasRefused.Store(true)
+	} else if k != nil && k.isWrite() {
+		l.allowance.onAnswer()
+	}
+	switch {
 	case k == nil:
 	case failure == nil: // A success is good even from an attempt that we had given up on.
 		l.served, l.newestServed = now, max(l.newestServed, reply.Tag)
@@ -189,13 +203,8 @@ func (c *Client) onFailure(k *call, l *link, failure *pb.Error, now time.Time) {
 	switch overloaded := failure.Reason == pb.Error_OVERLOADED; {
 	case failure.Reason == pb.Error_NOT_LEADER:
 		c.redirect(k, l, c.routes.addrs[failure.Leader], now)
-	case overloaded && (k.inDoubt || c.budget.spend()): // A write in doubt is worth more than the load that it adds.
-		k.place = paused
-		c.after(backoff(k.failures, 20*time.Millisecond, 500*time.Millisecond), func() {
-			if k.place == paused {
-				c.route(k)
-			}
-		})
+	case overloaded && (k.inDoubt || c.budget.spend()): // A write in doubt pays when its pause ends.
+		c.pause(k)
 		c.endSearch(k.shard, l.addr, now)
 	case overloaded || isFinal(failure):
 		c.finish(k, nil, k.err)

@@ -94,6 +94,10 @@ type Client struct {
 	staleRoutes chan struct{}
 	// The latest that any node has been in. It changes only under mu.
 	epoch atomic.Uint32
+	// Whether any link may be limited by its allowance. Likewise.
+	wasRefused atomic.Bool
+	// A flood of new writes queues here, so that replies do not wait for mu behind all of it.
+	turnstile sync.Mutex
 
 	hub hub
 
@@ -109,6 +113,8 @@ type Client struct {
 	// When a long search last succeeded, which gives the others hope.
 	recovered time.Time
 	budget    budget
+	doubts    doubts
+	refused   time.Time // When a node last had no room for a call.
 }
 
 // Connect learns the cluster's layout from any one of addrs, each a HOST:PORT. From then on the

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_types::{Error, Limit, NodeId, ShardId, Token};
+use flotilla_types::{Error, Limit, NodeId, RequestId, ShardId, Token};
 use slab::Slab;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -61,6 +61,8 @@ pub struct Call<T> {
     /// The connection of that attempt, if the call is large.
     pub bulk: Option<Box<Bulk>>,
     pub is_write: bool,
+    /// Of a write.
+    pub id: RequestId,
     /// An earlier attempt may have been applied. Never cleared: only the outcome ends the doubt.
     pub in_doubt: bool,
 }

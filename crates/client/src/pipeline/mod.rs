@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use flotilla_proto::v1::{self, StreamReply};
 use flotilla_proto::{Request, Response};
-use flotilla_types::{Error, Limit, NodeId, ShardId, Token};
+use flotilla_types::{Error, Limit, NodeId, RequestId, ShardId, Token};
 use foldhash::HashMap;
 use prost::Message;
 use tokio::sync::mpsc;
@@ -31,7 +31,7 @@ use crate::calls::{Call, Calls, MOST_CALLS, PATIENCE, Place, Tag};
 use crate::connection::Event;
 use crate::link::Attachment;
 use crate::options::LONGEST_TIMEOUT;
-use crate::retry::{Budget, backoff};
+use crate::retry::{Budget, Doubts, backoff};
 use crate::{ConnectError, Options, Routes};
 
 /// How often deadlines and silence are checked.
@@ -64,6 +64,7 @@ pub struct Pipeline<T> {
     /// When a long search last succeeded, which gives the others hope.
     recovered: Instant,
     budget: Budget,
+    doubts: Doubts,
     timers: BinaryHeap<Reverse<(Instant, Timer)>>,
     next_tick: Instant,
     /// No call reaches its deadline, or runs out of patience, before this.
@@ -102,6 +103,7 @@ impl<T> Pipeline<T> {
             doubted: HashMap::default(),
             recovered: now,
             budget: Budget::new(),
+            doubts: Doubts::default(),
             timers: BinaryHeap::new(),
             next_tick: now + TICK,
             next_sweep: now,
@@ -128,6 +130,8 @@ impl<T> Pipeline<T> {
         let full = parts * self.calls.len() >= self.options.max_pending_calls
             || parts * self.calls.bytes() >= self.options.max_pending_bytes
             || self.nodes.is_leader_swamped(shard, now);
+        let full = full
+            || matches!(&request, Request::Write(write) if !self.may_send_write(shard, Some(write.id), now));
         let room = if full { Err(Error::Overloaded(Limit::Client)) } else { Ok(()) };
         if let Err(error) = request.validate().and(request.check_sendable()).and(room) {
             self.finished.push(Completion { token, result: Err(error) });
@@ -146,6 +150,7 @@ impl<T> Pipeline<T> {
         deadline: Instant,
     ) -> Tag {
         let is_write = matches!(request, Request::Write(_));
+        let id = if let Request::Write(write) = &request { write.id } else { RequestId::NONE };
         self.calls.insert(|tag| Call {
             token,
             encoded: v1::Call { tag: tag.0, request: Some(request.into()) }.encode_to_vec().into(),
@@ -161,6 +166,7 @@ impl<T> Pipeline<T> {
             unary: None,
             bulk: None,
             is_write,
+            id,
             in_doubt: false,
         })
     }
@@ -198,6 +204,31 @@ impl<T> Pipeline<T> {
         }
     }
 
+    /// Pays for a new write, or for another attempt at one that is in doubt. What a client has saved in
+    /// its budget carries it through a short stall.
+    fn may_send_write(&mut self, shard: ShardId, new: Option<RequestId>, now: Instant) -> bool {
+        let in_doubt = || new.is_none_or(|id| self.doubts.contains(id));
+        let leader = self.nodes.leader(shard, now);
+        let link = self.nodes.link(leader).filter(|link| link.is_answering());
+        link.is_none_or(|link| link.allowance.try_spend(in_doubt, now)) || self.budget.try_spend()
+    }
+
+    fn pause(&mut self, tag: Tag, failures: u32, now: Instant) {
+        let pause = backoff(failures, MIN_OVERLOAD_PAUSE, MAX_OVERLOAD_PAUSE);
+        self.timers.push(Reverse((now + pause, Timer::Retry(tag))));
+    }
+
+    /// A write in doubt is never failed for want of an allowance: it waits.
+    fn resume(&mut self, tag: Tag, now: Instant) {
+        let Some(call) = self.calls.get(tag) else { return };
+        let (shard, failures) = (call.shard, call.failures + 1);
+        if !call.in_doubt || self.may_send_write(shard, None, now) {
+            return self.route(tag, shard, now);
+        }
+        self.calls.get(tag).expect("it is still there").failures = failures;
+        self.pause(tag, failures, now);
+    }
+
     /// False if `node` is lost or unknown.
     fn send(&mut self, tag: Tag, node: NodeId, now: Instant) -> bool {
         let queued = self.nodes.enqueue(node, tag, now);
@@ -210,6 +241,9 @@ impl<T> Pipeline<T> {
     fn finish(&mut self, tag: Tag, result: Result<Response, Error>) {
         if let Some(call) = self.calls.remove(tag) {
             let result = result.map_err(|error| call.verdict(error));
+            if result.as_ref().is_err_and(Error::is_outcome_unknown) {
+                self.doubts.insert(call.id);
+            }
             self.finished.extend(call.token.map(|token| Completion { token, result }));
         }
     }
@@ -249,7 +283,20 @@ impl<T> Pipeline<T> {
         {
             link.on_served(Tag(success.tag), now);
         }
+        self.update_allowance(node, &replies, now);
         replies.into_iter().for_each(|reply| self.on_reply(node, reply, now));
+    }
+
+    fn update_allowance(&mut self, node: NodeId, replies: &[v1::Reply], now: Instant) {
+        let Some(link) = self.nodes.link(node) else { return };
+        for v1::Reply { tag, result } in replies {
+            if matches!(result, Some(v1::reply::Result::Error(it)) if it.limit() == v1::error::Limit::Requests)
+            {
+                link.allowance.on_refusal(now);
+            } else if self.calls.get(Tag(*tag)).is_some_and(|call| call.is_write) {
+                link.allowance.on_answer();
+            }
+        }
     }
 
     fn on_reply(&mut self, node: NodeId, reply: v1::Reply, now: Instant) {
@@ -287,11 +334,10 @@ impl<T> Pipeline<T> {
         }
         match error {
             Error::NotLeader { leader } => self.redirect(tag, node, leader, now),
-            // A write in doubt is worth more than the load that it adds.
+            // A write in doubt pays when its pause ends.
             Error::Overloaded(limit) if call.in_doubt || self.budget.try_spend() => {
                 call.place = Place::BackingOff(limit);
-                let pause = backoff(failures, MIN_OVERLOAD_PAUSE, MAX_OVERLOAD_PAUSE);
-                self.timers.push(Reverse((now + pause, Timer::Retry(tag))));
+                self.pause(tag, failures, now);
                 self.end_search(shard, node, now);
             }
             error if error.is_retryable() && !matches!(error, Error::Overloaded(_)) => {
@@ -370,11 +416,7 @@ impl<T> Pipeline<T> {
             self.timers.pop();
             match timer {
                 Timer::Scout(shard) => self.send_scout(shard, now),
-                Timer::Retry(tag) => {
-                    if let Some(&mut Call { shard, .. }) = self.calls.get(tag) {
-                        self.route(tag, shard, now);
-                    }
-                }
+                Timer::Retry(tag) => self.resume(tag, now),
             }
         }
     }
