@@ -5,9 +5,10 @@
 //! that is known of them, so it can check every answer without sharing anything.
 //!
 //! ```text
-//! schedule ─► traffic ─► transport ─► the cluster ─► judge, followers, sample ─► stats
+//! schedule ─► traffic ─► callers ─► transport ─► the cluster ─► judge, followers, sample ─► stats
 //! ```
 
+mod callers;
 mod counters;
 mod deletes;
 mod expiry;

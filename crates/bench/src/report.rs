@@ -31,6 +31,8 @@ pub struct Report {
     pub guards_failed: u64,
     pub records_followed: u64,
     pub probes: u64,
+    /// The longest that any shard acknowledged no write or probe.
+    pub longest_silence_ms: f64,
     pub read_back: ReadBack,
     /// The furthest that sending fell behind the plan. It is part of the latencies.
     pub generator_lag_ms: f64,
@@ -51,6 +53,7 @@ pub struct Conditions {
     pub duration_s: f64,
     pub warmup_s: f64,
     pub transport: &'static str,
+    pub attempt_timeout_ms: Option<u64>,
     pub probe_interval_ms: u64,
     /// The clients that carried the load.
     pub connections: usize,
@@ -71,6 +74,10 @@ pub struct Period {
 pub struct Figures {
     pub offered_writes_per_s: f64,
     pub writes_per_s: f64,
+    /// Those that were acknowledged while their caller was still waiting.
+    pub useful_writes_per_s: f64,
+    /// Of writes, reads and probes, with the callers' retries but not the client's own.
+    pub attempts_per_s: f64,
     pub reads_per_s: f64,
     pub write_p50_ms: f64,
     pub write_p99_ms: f64,
@@ -88,10 +95,12 @@ pub struct Figures {
 
 impl Figures {
     fn new(seconds: &[Stretch], length_s: f64) -> Figures {
-        let Stretch { writes, reads, errors, stall } = Stretch::sum(seconds);
+        let Stretch { writes, reads, errors, attempts, stall } = Stretch::sum(seconds);
         Figures {
             offered_writes_per_s: writes.latencies.count() as f64 / length_s,
             writes_per_s: writes.done as f64 / length_s,
+            useful_writes_per_s: writes.useful as f64 / length_s,
+            attempts_per_s: attempts as f64 / length_s,
             reads_per_s: reads.done as f64 / length_s,
             write_p50_ms: writes.latencies.ms_at(0.5),
             write_p99_ms: writes.latencies.ms_at(0.99),
@@ -152,6 +161,7 @@ impl Report {
             guards_failed: stats.guards_failed,
             records_followed: stats.records_followed,
             probes: stats.probes,
+            longest_silence_ms: stats.silence.as_micros() as f64 / 1e3,
             read_back,
             generator_lag_ms: stats.lag.as_micros() as f64 / 1e3,
             servers,
@@ -212,6 +222,14 @@ impl fmt::Display for Report {
         let Figures { writes_per_s, write_p50_ms, write_p99_ms, write_p999_ms, .. } = self.total;
         write!(f, "writes     {writes_per_s:.0}/s, p50 {write_p50_ms:.2} ms, ")?;
         writeln!(f, "p99 {write_p99_ms:.2} ms, p99.9 {write_p999_ms:.2} ms")?;
+        if let Some(attempt_ms) = self.conditions.attempt_timeout_ms {
+            let Figures { useful_writes_per_s: useful, attempts_per_s: attempts, .. } = self.total;
+            write!(
+                f,
+                "useful     {useful:.0} writes/s from {attempts:.0} attempts/s of {attempt_ms} ms, "
+            )?;
+            writeln!(f, "no shard silent for over {:.0} ms", self.longest_silence_ms)?;
+        }
         if self.reads_answered > 0 {
             let Figures { reads_per_s, read_p50_ms, read_p99_ms, .. } = self.total;
             let found = 100.0 * self.reads_found as f64 / self.reads_answered as f64;
@@ -255,6 +273,7 @@ mod tests {
     /// 100 writes a second for 30 s, after 5 s of warm-up. `latency` is `None` for a refusal.
     fn report(latency: impl Fn(Duration) -> Option<Duration>) -> Report {
         let mut stats = Stats::new(5 * SECOND, 30 * SECOND, 10 * SECOND);
+        stats.watch_shards(&[flotilla_types::ShardId(0)]);
         for planned in (0..3500).map(|write| write * SECOND / 100) {
             match latency(planned) {
                 Some(latency) => stats.on_success(Kind::Write, Some(0), planned, planned + latency),
@@ -266,6 +285,7 @@ mod tests {
                 ),
             }
         }
+        stats.end_silences();
         let conditions = Conditions {
             workload: "test".into(),
             rate: 100.0,
@@ -275,6 +295,7 @@ mod tests {
             duration_s: 30.0,
             warmup_s: 5.0,
             transport: "stream",
+            attempt_timeout_ms: None,
             probe_interval_ms: 0,
             connections: 1,
             preloaded_bytes: 0,
@@ -289,6 +310,23 @@ mod tests {
         let report = report(|planned| (planned >= 5 * SECOND).then_some(SECOND / 1000));
         assert!(report.holds);
         assert_eq!((report.total.writes_per_s, report.warmup_errors), (100.0, 500));
+    }
+
+    #[test]
+    fn a_write_that_is_acknowledged_after_its_timeout_is_not_useful() {
+        let late = report(|planned| {
+            Some(if planned.as_secs() == 20 { 11 * SECOND } else { Duration::ZERO })
+        });
+        assert_eq!(
+            (late.total.writes_per_s, late.total.useful_writes_per_s),
+            (100.0, 2900.0 / 30.0)
+        );
+    }
+
+    #[test]
+    fn a_silence_that_lasts_to_the_end_of_the_run_counts() {
+        let report = report(|planned| (planned <= 28 * SECOND).then_some(Duration::ZERO));
+        assert_eq!(report.longest_silence_ms, 7000.0);
     }
 
     #[test]

@@ -50,6 +50,8 @@ pub struct Settings {
     pub skip_preload: bool,
     /// One gRPC call for each request, instead of the stream.
     pub unary: bool,
+    /// Callers give up on an attempt after this long, and retry until the client's timeout.
+    pub attempt_timeout: Option<Duration>,
     /// How long a shard may go without a write before it is probed.
     pub probe_interval: Option<Duration>,
     /// The nodes' HTTP addresses, to read their metrics from.
@@ -179,6 +181,7 @@ impl Bench {
             duration_s: settings.duration.as_secs_f64(),
             warmup_s: settings.warmup.as_secs_f64(),
             transport: if settings.unary { "unary" } else { "stream" },
+            attempt_timeout_ms: settings.attempt_timeout.map(|it| it.as_millis() as u64),
             probe_interval_ms: self.0.probe_interval.as_millis() as u64,
             connections: self.0.connections(),
             preloaded_bytes: self.0.workload.preloaded_bytes(),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::mem::{Discriminant, discriminant};
 use std::time::Duration;
 
-use flotilla_types::{Error, Limit};
+use flotilla_types::{Error, Limit, ShardId};
 use hdrhistogram::Histogram;
 
 use crate::judge::Wrong;
@@ -58,6 +58,8 @@ pub struct Flow {
     pub latencies: Latencies,
     /// The requests that *succeeded* in the stretch.
     pub done: u64,
+    /// Those of them that did so within the timeout of their planned time.
+    pub useful: u64,
 }
 
 #[derive(Clone, Default)]
@@ -65,6 +67,8 @@ pub struct Stretch {
     pub writes: Flow,
     pub reads: Flow,
     pub errors: u64,
+    /// What the callers gave the client, retries included.
+    pub attempts: u64,
     /// The longest wait of a write or a probe, and its shard if it succeeded.
     pub stall: (Duration, Option<u32>),
 }
@@ -80,8 +84,10 @@ impl Stretch {
         for (ours, theirs) in [(&mut self.writes, &other.writes), (&mut self.reads, &other.reads)] {
             ours.latencies.add(&theirs.latencies);
             ours.done += theirs.done;
+            ours.useful += theirs.useful;
         }
         self.errors += other.errors;
+        self.attempts += other.attempts;
         self.stall = self.stall.max(other.stall);
     }
 
@@ -123,6 +129,10 @@ pub struct Stats {
     pub records_undelivered: u64,
     /// The furthest that sending fell behind the plan.
     pub lag: Duration,
+    /// By shard: when it last acknowledged a write or a probe. Only for this thread's shards.
+    acknowledged_at: Vec<Option<Duration>>,
+    /// The longest that any shard went without.
+    pub silence: Duration,
 }
 
 impl Stats {
@@ -136,11 +146,35 @@ impl Stats {
     }
 
     pub fn on_success(&mut self, kind: Kind, shard: Option<u32>, planned: Duration, now: Duration) {
+        let (waited, timeout) = (now.saturating_sub(planned), self.timeout);
         if let Some(flow) = self.second(now).and_then(|second| second.flow(kind)) {
             flow.done += 1;
+            flow.useful += u64::from(waited <= timeout);
         }
-        let waited = now.saturating_sub(planned);
+        shard.inspect(|&shard| self.end_silence(shard as usize, now));
         self.record(kind, planned, waited, (waited, shard));
+    }
+
+    pub fn on_attempts(&mut self, count: u64, now: Duration) {
+        self.second(now).into_iter().for_each(|second| second.attempts += count);
+    }
+
+    pub fn watch_shards(&mut self, shards: &[ShardId]) {
+        let count = shards.iter().map(|shard| shard.0 as usize + 1).max().unwrap_or(0);
+        self.acknowledged_at = vec![None; count];
+        shards.iter().for_each(|shard| self.acknowledged_at[shard.0 as usize] = Some(self.warmup));
+    }
+
+    /// For the end of the run.
+    pub fn end_silences(&mut self) {
+        (0..self.acknowledged_at.len()).for_each(|shard| self.end_silence(shard, Duration::MAX));
+    }
+
+    fn end_silence(&mut self, shard: usize, now: Duration) {
+        let now = now.clamp(self.warmup, self.warmup + self.duration);
+        if let Some(Some(last)) = self.acknowledged_at.get_mut(shard) {
+            self.silence = self.silence.max(now.saturating_sub(std::mem::replace(last, now)));
+        }
     }
 
     pub fn on_failure(&mut self, kind: Kind, error: &Error, planned: Duration, now: Duration) {
@@ -178,6 +212,7 @@ impl Stats {
         self.records_followed += other.records_followed;
         self.records_undelivered += other.records_undelivered;
         self.lag = self.lag.max(other.lag);
+        self.silence = self.silence.max(other.silence);
     }
 
     fn record(

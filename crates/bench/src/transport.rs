@@ -1,5 +1,7 @@
 //! The ways to reach the cluster: by stream or by unary calls, as one client or as many.
 
+use std::time::Duration;
+
 use flotilla_client::{Completion, Options, Pipeline, Request, Response, Routes};
 use flotilla_proto::v1::store_client::StoreClient;
 use flotilla_proto::v1::{call, reply};
@@ -50,7 +52,12 @@ impl<T: Send + 'static> Transport<T> {
                 StoreClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES),
             );
         }
-        Ok(Transport::Unary(Box::new(Unary { routes, stubs, calls: JoinSet::new() })))
+        Ok(Transport::Unary(Box::new(Unary {
+            routes,
+            stubs,
+            timeout: options.timeout,
+            calls: JoinSet::new(),
+        })))
     }
 
     pub fn submit(&mut self, request: Request, token: T) {
@@ -85,7 +92,11 @@ impl<T: Send + 'static> Transport<T> {
         match self {
             Transport::Stream(pipeline) => pipeline.drive(completions).await,
             Transport::Unary(unary) => match unary.calls.join_next().await {
-                Some(joined) => completions.push(joined.expect("a call does not panic")),
+                Some(first) => {
+                    let others = std::iter::from_fn(|| unary.calls.try_join_next());
+                    let joined = [first].into_iter().chain(others);
+                    completions.extend(joined.map(|it| it.expect("a call does not panic")));
+                }
                 None => std::future::pending().await,
             },
             Transport::Many(clients) => {
@@ -147,6 +158,7 @@ async fn serve<T: Send + 'static>(
 pub struct Unary<T> {
     routes: Routes,
     stubs: HashMap<NodeId, StoreClient<Channel>>,
+    timeout: Duration,
     calls: JoinSet<Completion<T>>,
 }
 
@@ -154,11 +166,12 @@ impl<T: Send + 'static> Unary<T> {
     fn submit(&mut self, request: Request, token: T) {
         let node = self.routes.replicas(self.routes.shard_of(request.partition()))[0];
         let stub = self.stubs.get(&node).filter(|_| self.calls.len() < MOST_UNARY_CALLS).cloned();
+        let timeout = self.timeout;
         self.calls.spawn(async move {
             let Some(stub) = stub else {
                 return Completion { token, result: Err(Error::Overloaded(Limit::Client)) };
             };
-            let result = match call(stub, request.into()).await {
+            let result = match call(stub, request.into(), timeout).await {
                 Ok(reply) => Response::try_from(reply),
                 Err(status) => Err(error_from_status(&status).unwrap_or(Error::Interrupted)),
             };
@@ -170,20 +183,34 @@ impl<T: Send + 'static> Unary<T> {
 async fn call(
     mut stub: StoreClient<Channel>,
     request: call::Request,
+    timeout: Duration,
 ) -> Result<reply::Result, Status> {
     use call::Request::*;
     let written = match request {
-        Get(get) => return Ok(reply::Result::Get(stub.get(get).await?.into_inner())),
-        Scan(scan) => return Ok(reply::Result::Scan(stub.scan(scan).await?.into_inner())),
-        Read(read) => return Ok(reply::Result::Read(stub.read(read).await?.into_inner())),
-        Put(put) => stub.put(put).await,
-        Delete(delete) => stub.delete(delete).await,
-        Increment(increment) => stub.increment(increment).await,
-        Append(append) => stub.append(append).await,
-        Trim(trim) => stub.trim(trim).await,
-        SetMaxAge(set) => stub.set_max_age(set).await,
-        Batch(batch) => stub.batch(batch).await,
+        Get(get) => {
+            return Ok(reply::Result::Get(stub.get(within(timeout, get)).await?.into_inner()));
+        }
+        Scan(scan) => {
+            return Ok(reply::Result::Scan(stub.scan(within(timeout, scan)).await?.into_inner()));
+        }
+        Read(read) => {
+            return Ok(reply::Result::Read(stub.read(within(timeout, read)).await?.into_inner()));
+        }
+        Put(put) => stub.put(within(timeout, put)).await,
+        Delete(delete) => stub.delete(within(timeout, delete)).await,
+        Increment(increment) => stub.increment(within(timeout, increment)).await,
+        Append(append) => stub.append(within(timeout, append)).await,
+        Trim(trim) => stub.trim(within(timeout, trim)).await,
+        SetMaxAge(set) => stub.set_max_age(within(timeout, set)).await,
+        Batch(batch) => stub.batch(within(timeout, batch)).await,
         other => unreachable!("no workload makes {other:?}"),
     };
     Ok(reply::Result::Write(written?.into_inner()))
+}
+
+/// Tells the node the timeout, as generated stubs do.
+fn within<T>(timeout: Duration, message: T) -> tonic::Request<T> {
+    let mut request = tonic::Request::new(message);
+    request.set_timeout(timeout);
+    request
 }

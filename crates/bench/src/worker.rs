@@ -9,6 +9,7 @@ use flotilla_client::{Client, Completion, Followed, Request, Response};
 use flotilla_types::{Answer, Effect, Error, NodeId, Query, ShardId, WallTime, Written};
 use foldhash::HashMap;
 
+use crate::callers::Callers;
 use crate::counters;
 use crate::expiry::Expiry;
 use crate::followers::{Delivery, Followers};
@@ -21,7 +22,6 @@ use crate::sample::Sampler;
 use crate::schedule::Schedule;
 use crate::stats::{Kind, Stats};
 use crate::traffic::{Change, Purpose, Traffic};
-use crate::transport::Transport;
 use crate::value::{Place, Slot, Stamp};
 
 /// The least time between two rounds of sending, so that a high rate is not one wake-up a request.
@@ -56,7 +56,7 @@ pub struct Worker<'a> {
     schedule: Peekable<Schedule>,
     traffic: Traffic<'a>,
     probes: Probes<'a>,
-    transport: Transport<Ticket>,
+    callers: Callers<Ticket>,
     followers: Followers,
     judge: Judge,
     sampler: Sampler,
@@ -96,12 +96,19 @@ impl<'a> Worker<'a> {
                 plan.probe_interval,
                 warmup + duration,
             ),
-            transport: Transport::new(routes, &settings.client, settings.unary, clients)?,
+            callers: Callers::new(
+                routes,
+                &settings.client,
+                settings.unary,
+                clients,
+                settings.attempt_timeout,
+            )?,
             followers: followers.context("cannot start the followers")?,
             judge,
             sampler: Sampler::new(),
             stats: Stats::new(warmup, duration, settings.client.timeout),
         };
+        worker.stats.watch_shards(&rooms.shards);
         worker.touch_leaders(&rooms.shards, clients).await;
         Ok(worker)
     }
@@ -116,16 +123,16 @@ impl<'a> Worker<'a> {
                 let partition = self.plan.probe_partitions[shard.0 as usize].clone();
                 let get = Request::Read(Query::Get { partition, key: "probe".into() });
                 let ticket = Ticket { planned: Duration::ZERO, purpose: Purpose::Probe };
-                self.transport.submit_from(client, get, ticket);
+                self.callers.submit_from(client, get, ticket);
             }
-            while self.transport.pending() >= CLIENTS_DIALLING * shards.len()
+            while self.callers.pending() >= CLIENTS_DIALLING * shards.len()
                 && Instant::now() < give_up
             {
-                self.transport.drive(&mut Vec::new()).await;
+                self.callers.drive(&mut Vec::new()).await;
             }
         }
-        while self.transport.pending() > 0 {
-            self.transport.drive(&mut Vec::new()).await;
+        while self.callers.pending() > 0 {
+            self.callers.drive(&mut Vec::new()).await;
         }
     }
 
@@ -137,7 +144,7 @@ impl<'a> Worker<'a> {
             tokio::select! {
                 // Driving comes first, since that is what sends the last round's requests.
                 biased;
-                () = self.transport.drive(&mut completions) => {
+                () = self.callers.drive(&mut completions) => {
                     self.on_completions(&mut completions, start.elapsed(), progress);
                 }
                 () = self.followers.receive(&mut deliveries) => {
@@ -155,6 +162,7 @@ impl<'a> Worker<'a> {
         let unexplained = self.followers.unexplained() as u64;
         self.stats
             .on_wrong("a follower got a record that no acknowledgement explains", unexplained);
+        self.stats.end_silences();
         let mut sample = self.sampler.into_writes();
         sample.retain(|&(place, ack)| !self.judge.may_be_deleted(place, ack));
         let (now, wall) = (start.elapsed(), WallTime::now());
@@ -176,7 +184,7 @@ impl<'a> Worker<'a> {
             self.stats.lag = self.stats.lag.max(now - planned);
             let (request, purpose) = self.traffic.next(&mut self.judge, now, wall);
             if now - planned < timeout {
-                self.transport.submit(request, Ticket { planned, purpose });
+                self.callers.submit(request, Ticket { planned, purpose });
             } else {
                 self.on_error(&purpose, &Error::DeadlinePassed, planned, now);
             }
@@ -184,7 +192,7 @@ impl<'a> Worker<'a> {
         while let Some((shard, planned)) = self.probes.due(now) {
             let probe =
                 self.traffic.probe(self.plan.probe_partitions[shard.0 as usize].clone(), wall);
-            self.transport.submit(probe, Ticket { planned, purpose: Purpose::Probe });
+            self.callers.submit(probe, Ticket { planned, purpose: Purpose::Probe });
             self.stats.probes += u64::from(self.stats.is_measured(planned));
         }
 
@@ -195,7 +203,7 @@ impl<'a> Worker<'a> {
         }
         let end = self.plan.settings.warmup + self.plan.settings.duration;
         let following = self.followers.awaited() > 0 && now < end + timeout;
-        (self.transport.pending() > 0 || following).then_some(now + DRAIN_PAUSE)
+        (self.callers.pending() > 0 || following).then_some(now + DRAIN_PAUSE)
     }
 
     fn on_completions(
@@ -205,6 +213,7 @@ impl<'a> Worker<'a> {
         progress: &Progress,
     ) {
         let (mut writes, mut errors) = (0, 0);
+        self.stats.on_attempts(self.callers.take_attempts(), now);
         for Completion { token: Ticket { planned, purpose }, result } in completions.drain(..) {
             let (shard, verdict) = match (result, &purpose) {
                 (Ok(Response::Answer(answer)), _) => {
@@ -247,7 +256,7 @@ impl<'a> Worker<'a> {
                 let version = item.as_ref().map(|item| item.version);
                 let (request, purpose) =
                     self.traffic.guarded(place, version, bytes, &mut self.judge);
-                self.transport.submit(request, Ticket { planned: now, purpose });
+                self.callers.submit(request, Ticket { planned: now, purpose });
                 self.judge.check_item(place, floor, item.as_ref())
             }
             (&Purpose::ReadCounter(place, acknowledged), Answer::Item(item)) => {

@@ -75,6 +75,9 @@ pub struct Args {
     /// Make one gRPC call for each request, instead of using the stream
     #[arg(long)]
     unary: bool,
+    /// Give up on each attempt after this long, and retry with the same id until --timeout
+    #[arg(long, value_parser = parse_wait)]
+    attempt_timeout: Option<Duration>,
     /// [default: by the rate and the cores]
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..))]
     threads: Option<u8>,
@@ -127,9 +130,13 @@ impl Args {
         if duration.is_zero() || duration.saturating_add(self.warmup) > LONGEST_RUN {
             return Err(Failure::Usage("a run must last more than 0s, and at most a day".into()));
         }
+        if self.attempt_timeout.is_some_and(|timeout| timeout.is_zero()) {
+            return Err(Failure::Usage("--attempt-timeout must be more than 0s".into()));
+        }
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         // Unbatched, a request costs the generator many times as much.
-        let is_batched = !self.unary && self.connections.is_none();
+        let is_batched =
+            !self.unary && self.connections.is_none() && self.attempt_timeout.is_none();
         let needed = match self.rate {
             Some(rate) if !self.find_rate && is_batched => {
                 (f64::from(rate) * workload.cost_per_write() / REQUESTS_PER_THREAD).ceil() as usize
@@ -153,6 +160,7 @@ impl Args {
             connections: self.connections.map(usize::from),
             skip_preload: self.skip_preload,
             unary: self.unary,
+            attempt_timeout: self.attempt_timeout,
             probe_interval: self.probe_interval,
             metrics: self.metrics.clone(),
             save_sample: self.save_sample.clone(),
