@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::AcqRel;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::task::{Wake, Waker};
 
 use parking_lot::Mutex;
@@ -15,7 +15,11 @@ use crate::incoming::Inbox;
 pub const CONNECTION: u32 = 0;
 
 #[derive(Default)]
-pub struct Agenda(Mutex<State>);
+pub struct Agenda {
+    state: Mutex<State>,
+    /// See [`crate::Incoming::behind_for`].
+    pub behind_micros: AtomicU64,
+}
 
 #[derive(Default)]
 struct State {
@@ -27,7 +31,7 @@ struct State {
 impl Agenda {
     /// Moves the woken calls to `queue`. Returns whether the connection itself was woken.
     pub fn collect(&self, queue: &mut VecDeque<u32>) -> bool {
-        let State { woken, task } = &mut *self.0.lock();
+        let State { woken, task } = &mut *self.state.lock();
         *task = None;
         let is_connection_woken = woken.contains(&CONNECTION);
         queue.extend(woken.drain(..).filter(|&stream| stream != CONNECTION));
@@ -36,7 +40,7 @@ impl Agenda {
 
     /// Returns whether nothing has been woken. If so, whatever is next wakes `task`.
     pub fn prepare_to_sleep(&self, task: &Waker) -> bool {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         state.task = state.woken.is_empty().then(|| task.clone());
         state.woken.is_empty()
     }
@@ -45,7 +49,7 @@ impl Agenda {
 /// The part of a call that other tasks and threads can reach: its waker, and its request's body.
 pub struct Slot {
     stream: u32,
-    agenda: Arc<Agenda>,
+    pub agenda: Arc<Agenda>,
     /// So that it is on the agenda, or in the queue, only once.
     is_due: AtomicBool,
     pub inbox: Mutex<Inbox>,
@@ -80,7 +84,7 @@ impl Wake for Slot {
         if !self.make_due() {
             return;
         }
-        let mut state = self.agenda.0.lock();
+        let mut state = self.agenda.state.lock();
         state.woken.push(self.stream);
         let task = state.task.take();
         drop(state);

@@ -4,6 +4,7 @@ use std::io::{self, ErrorKind};
 use std::mem::MaybeUninit;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Wake, Waker, ready};
 use std::time::Duration;
 
@@ -49,6 +50,7 @@ pub async fn serve(
         is_flushed: true,
         silent_ticks: 0,
         unanswered_since: None,
+        reading_since: None,
         slot,
         tick: pin!(sleep(TICK)),
         closing: Some(pin!(closing)),
@@ -67,6 +69,8 @@ struct Connection<'a, T, S: Service, C> {
     silent_ticks: u32,
     /// The first read since anything was written.
     unanswered_since: Option<Instant>,
+    /// The first read since one found nothing.
+    reading_since: Option<Instant>,
     /// Wakes for `tick` and `closing`, so that a call pays for polling neither.
     slot: Arc<Slot>,
     tick: Pin<&'a mut Sleep>,
@@ -126,7 +130,11 @@ where
         }
         let mut buffer = [MaybeUninit::uninit(); READ_BYTES];
         let mut buffer = ReadBuf::uninit(&mut buffer);
+        let reading_since = self.reading_since.take();
         ready!(Pin::new(&mut self.socket).poll_read(context, &mut buffer))?;
+        let now = Instant::now();
+        let behind = now - *self.reading_since.insert(reading_since.unwrap_or(now));
+        self.session.agenda.behind_micros.store(behind.as_micros() as u64, Relaxed);
         let rest = self.feed(context, buffer.filled())?;
         self.backlog = (!rest.is_empty()).then(|| Bytes::copy_from_slice(rest));
         Poll::Ready(Ok(buffer.filled().len()))

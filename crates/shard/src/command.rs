@@ -226,6 +226,13 @@ impl Command {
         self.fingerprint
     }
 
+    /// Whether `stamped` is this very command, but for its stamp and its seal.
+    #[inline]
+    pub fn repeats(&self, stamped: &[u8]) -> bool {
+        let own = &self.bytes;
+        own.len() == stamped.len() && own[0] == stamped[0] && own[SEAL.end..] == stamped[SEAL.end..]
+    }
+
     #[inline]
     pub fn prefetch(&self) {
         prefetch_start(&self.bytes[..], self.len().min(256));

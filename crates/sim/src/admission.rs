@@ -11,9 +11,9 @@ use flotilla_multiraft::admission::{
 };
 use flotilla_multiraft::{Operation, Reply};
 use flotilla_placement::ClusterMap;
-use flotilla_types::{Limit, NodeId, ShardId};
+use flotilla_types::{Limit, Moment, NodeId};
 
-use crate::clients::Asker;
+use crate::clients::{Asker, Attempt};
 use crate::shape::Shape;
 
 /// The connection that all `follow` streams share. Other clients count from 1.
@@ -21,7 +21,7 @@ const FOLLOWERS: u64 = 0;
 
 pub(crate) struct FrontEnd {
     admission: Arc<Admission>,
-    ledger: Ledger,
+    pub ledger: Ledger,
     /// By client.
     accounts: BTreeMap<u64, Arc<Account>>,
     /// Each request that is admitted and unanswered, by its ticket's tag.
@@ -35,6 +35,7 @@ struct Charged {
     admitted: Admitted,
     charge: Charge,
     bytes: usize,
+    since: Moment,
 }
 
 impl FrontEnd {
@@ -52,10 +53,10 @@ impl FrontEnd {
 
     pub fn admit(
         &mut self,
-        asker: Asker,
+        &Attempt { asker, shard, timeout, .. }: &Attempt,
         tag: u64,
-        shard: ShardId,
         operation: &Operation,
+        now: Moment,
     ) -> Result<(), Limit> {
         let client = match asker {
             Asker::Call { client, .. } => client,
@@ -63,12 +64,19 @@ impl FrontEnd {
             Asker::Nobody => return Ok(()),
         };
         let account = self.accounts.entry(client).or_insert_with(|| self.admission.open_account());
+        if let Operation::Write(command) = operation
+            && account.room_for_writes(timeout) == 0
+            && !command.id().is_some_and(|id| account.let_retry_pass(id))
+        {
+            account.on_refused_writes();
+            return Err(Limit::Requests);
+        }
         // As for a stream's message, room is reserved by a guess, which may be too high or too low.
         let mut admitted = account.admit(Load::one(2 * OVERHEAD_BYTES))?;
         let charge = self.ledger.enter(&mut admitted, shard, operation)?;
         admitted.settle();
         let bytes = operation.cost().bytes;
-        self.charged.insert(tag, Charged { admitted, charge, bytes });
+        self.charged.insert(tag, Charged { admitted, charge, bytes, since: now });
         self.bytes += bytes;
         assert!(
             self.bytes <= self.byte_limit,
@@ -79,7 +87,7 @@ impl FrontEnd {
     }
 
     pub fn look_up(&mut self, tag: u64) -> Result<(), Limit> {
-        if let Some(Charged { admitted, charge, bytes }) = self.charged.get_mut(&tag) {
+        if let Some(Charged { admitted, charge, bytes, .. }) = self.charged.get_mut(&tag) {
             *charge = self.ledger.look_up(admitted, *charge)?;
             admitted.settle();
             self.bytes -= std::mem::take(bytes);
@@ -87,8 +95,14 @@ impl FrontEnd {
         Ok(())
     }
 
-    pub fn on_reply(&mut self, tag: u64, reply: &Reply) {
-        if let Some(Charged { mut admitted, charge, bytes }) = self.charged.remove(&tag) {
+    pub fn on_reply(&mut self, tag: u64, reply: &Reply, is_retry: bool, now: Moment) {
+        if is_retry {
+            self.ledger.on_retry_answered();
+        }
+        if let Some(Charged { mut admitted, charge, bytes, since }) = self.charged.remove(&tag) {
+            if !is_retry && reply.ends_a_proposal() {
+                self.ledger.record_wait(&admitted, now - since);
+            }
             self.ledger.finish(&mut admitted, charge, reply);
             self.bytes -= bytes;
         }

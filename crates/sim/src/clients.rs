@@ -80,6 +80,9 @@ pub(crate) struct Clients {
     /// The call that a story waits for, and its latest reply.
     awaited: (u64, Option<Reply>),
     refusals: BTreeMap<Limit, usize>,
+    /// The calls of [`Sim::send_as`] that are open, with their deadlines.
+    lone_writes: BTreeMap<u64, (WriteNo, Moment)>,
+    timely: Vec<WriteNo>,
 }
 
 impl Clients {
@@ -128,22 +131,49 @@ impl Sim {
 
     /// Like [`Self::send_to`], but on the connection of `client`, and so subject to admission.
     pub fn send_as(&mut self, client: u64, node: NodeId, write: WriteNo) {
-        self.send_once(client, node, self.shard_of_write(write), Ask::Write(write));
+        self.send_as_with_timeout(client, node, write, secs(5));
+    }
+
+    pub fn send_as_with_timeout(
+        &mut self,
+        client: u64,
+        node: NodeId,
+        write: WriteNo,
+        timeout: Duration,
+    ) {
+        self.send_once(client, node, self.shard_of_write(write), Ask::Write(write), timeout);
     }
 
     /// The same for a read.
     pub fn ask_as(&mut self, client: u64, node: NodeId, query: Query) {
-        self.send_once(client, node, self.shard_of(query.partition()), Ask::Read(query));
+        self.send_once(client, node, self.shard_of(query.partition()), Ask::Read(query), secs(5));
     }
 
-    fn send_once(&mut self, client: u64, node: NodeId, shard: ShardId, ask: Ask) {
-        let asker = Asker::Call { client, call: self.clients.next_serial(), attempt: 1 };
-        self.send_attempt(node, Attempt { asker, shard, ask, timeout: secs(5) });
+    fn send_once(
+        &mut self,
+        client: u64,
+        node: NodeId,
+        shard: ShardId,
+        ask: Ask,
+        timeout: Duration,
+    ) {
+        let call = self.clients.next_serial();
+        if let Ask::Write(write) = ask {
+            self.clients.lone_writes.insert(call, (write, self.now() + timeout));
+        }
+        let asker = Asker::Call { client, call, attempt: 1 };
+        self.send_attempt(node, Attempt { asker, shard, ask, timeout });
     }
 
     /// How many requests all nodes have refused at `limit`.
     pub fn refusals(&self, limit: Limit) -> usize {
         self.clients.refusals.get(&limit).copied().unwrap_or(0)
+    }
+
+    /// The writes of [`Self::send_as`] that have had their outcome within an attempt's timeout, since
+    /// this was last called. A caller that had left would have heard nothing.
+    pub fn take_timely(&mut self) -> Vec<WriteNo> {
+        std::mem::take(&mut self.clients.timely)
     }
 
     /// Whether some host has acknowledged `write`, heard or not.
@@ -222,6 +252,12 @@ impl Sim {
     }
 
     fn hear(&mut self, number: u64, attempt: u32, from: NodeId, reply: Reply) {
+        if let Some((write, deadline)) = self.clients.lone_writes.remove(&number)
+            && matches!(reply, Reply::Written(_) | Reply::Failed(Error::GuardFailed { .. }))
+            && self.now() <= deadline
+        {
+            self.clients.timely.push(write);
+        }
         let Some(call) = self.clients.calls.get(&number) else { return };
         let route = (call.client, call.shard);
         match &reply {
@@ -267,8 +303,9 @@ impl Sim {
             Everything, "n{node} s{} request {}: {:?}", attempt.shard, ticket.tag, attempt.ask
         );
         let deadline = self.host_clocks(node).moment + attempt.timeout;
+        let now = self.now();
         let (process, shard) = (self.machines[node].running(), attempt.shard);
-        let admitted = process.front_end.admit(attempt.asker, ticket.tag, shard, &operation);
+        let admitted = process.front_end.admit(&attempt, ticket.tag, &operation, now);
         process.pending.insert(ticket.tag, (attempt, began));
         if let Err(limit) = admitted {
             self.coverage.hit(Rare::NotAdmitted);
@@ -281,11 +318,13 @@ impl Sim {
     /// Records a host's reply, and sends it on.
     pub(crate) fn on_reply(&mut self, node: NodeId, ticket: Ticket, reply: Reply, ended: Tick) {
         trace!(self, Everything, "n{node} reply {}: {:.300}", ticket.tag, format!("{reply:?}"));
+        let (_, is_retry) = ticket.split_retry();
         if let Reply::Failed(Error::Overloaded(limit)) = reply {
             *self.clients.refusals.entry(limit).or_default() += 1;
         }
+        let now = self.now();
         let process = self.machines[node].running();
-        process.front_end.on_reply(ticket.tag, &reply);
+        process.front_end.on_reply(ticket.tag, &reply, is_retry, now);
         let Some((attempt, began)) = process.pending.remove(&ticket.tag) else {
             panic!("node {node} replied twice to one request: {reply:?}");
         };

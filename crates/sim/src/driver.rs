@@ -140,6 +140,12 @@ impl Sim {
         process.turns += 1;
         process.turn_at = Moment::NEVER;
         process.rests_until = process.started + (process.host.rests_until() - Moment(0));
+        if !self.shape.apply_time.is_zero() {
+            let applied =
+                process.host.counters().entries_applied - process.counters.entries_applied;
+            let busy_until = self.agenda.now() + self.shape.apply_time * applied as u32;
+            process.rests_until = process.rests_until.max(busy_until);
+        }
         let idle = (process.host.next_turn() - now.moment).clamp(SHORTEST_TURN, ms(60_000));
         let is_gathering = process.host.takes_requests_at() > now.moment;
         self.coverage.hit_if(process.host.awaits_sync(), Rare::HeldFrames);
@@ -197,6 +203,8 @@ impl Sim {
             let ended = self.history.tick(self.now());
             self.on_reply(node, ticket, reply, ended);
         }
+        let process = self.machines[node].running();
+        process.front_end.ledger.count_retries(process.host.retries_found());
     }
 
     fn count(&mut self, node: NodeId) {

@@ -44,6 +44,8 @@ pub struct Shape {
     pub turn_time: Duration,
     /// How busy the nodes are told that they are. A busy one rests between turns.
     pub cpu_share: f64,
+    /// What applying an entry adds to the time until a node's next turn.
+    pub apply_time: Duration,
     /// The longest that a new map takes to reach a node.
     pub map_delay: Duration,
     /// The most that an ordinary wall clock is off.
@@ -83,6 +85,7 @@ impl Shape {
             checkpoint_time: ms(5),
             turn_time: us(200),
             cpu_share: 0.0,
+            apply_time: Duration::ZERO,
             map_delay: ms(200),
             clock_skew: ms(100),
             wild_clock: None,
@@ -171,6 +174,7 @@ impl Shape {
             checkpoint_time: dice.span(ms(1), ms(400)),
             turn_time: dice.span(us(20), ms(5)),
             cpu_share: dice.pick(&[0.0, 0.9]),
+            apply_time: Duration::ZERO,
             map_delay: dice.span(ms(1), secs(2)),
             clock_skew: dice.span(ms(1), (config.request_id_window / 8).min(secs(10))),
             wild_clock: (nodes >= 3).then(|| NodeId(dice.within(1..=nodes.into()) as u32)),

@@ -11,6 +11,7 @@ use flotilla_types::{Limit, NodeId, Query, ShardId};
 use super::budget::{Budget, Load};
 use super::copysets::Copysets;
 use super::queue_limit::QueueLimit;
+use super::wait_limit::Waits;
 use super::{Account, Admission, Admitted, LARGE_READ_BYTES};
 use crate::{Operation, Reply};
 
@@ -95,6 +96,8 @@ pub struct Ledger {
     slow_bytes: Arc<Budget>,
     requests: Queue,
     reads: [Queue; 2],
+    waits: Waits,
+    retries_answered: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -121,6 +124,8 @@ impl Ledger {
             slow_bytes: admission.requests.share(1),
             requests: queue,
             reads: [queue; 2],
+            waits: Waits::default(),
+            retries_answered: 0,
             admission,
         }
     }
@@ -138,6 +143,12 @@ impl Ledger {
         let flags = if is_scan(operation) { Charge::SCAN } else { 0 };
         let charge = Charge(flags | u64::from(place) << 23 | cost.bytes as u64);
         let Some(account) = &admitted.account else { return Ok(charge) };
+        if account.limits_waits()
+            && let Operation::Write(command) = operation
+            && let Some(id) = command.id()
+        {
+            self.admission.taken_ids.insert(id);
+        }
         if self.copysets.at(place).is_slow() {
             return self.charge_copyset(charge);
         }
@@ -187,6 +198,30 @@ impl Ledger {
         self.release(admitted, charge, !matches!(reply, Reply::Failed(_)));
     }
 
+    /// For each reply that the host has marked as a retry's.
+    pub fn on_retry_answered(&mut self) {
+        self.retries_answered += 1;
+    }
+
+    /// Call it after a turn's replies, with [`Host::retries_found`](crate::Host::retries_found).
+    #[inline]
+    pub fn count_retries(&self, found: u64) {
+        let (joined, shared) =
+            ((found - self.retries_answered) as usize, &self.admission.joined_retries);
+        if shared.load(Relaxed) != joined {
+            shared.store(joined, Relaxed);
+        }
+    }
+
+    /// Says how long some of `admitted` waited: writes that went through the log, or requests that
+    /// ran out of time before they reached the host. Once for all that end together is enough.
+    #[inline]
+    pub fn record_wait(&mut self, admitted: &Admitted, wait: Duration) {
+        if admitted.account.is_some() {
+            self.waits.record(admitted.ahead, wait);
+        }
+    }
+
     #[cold]
     fn charge_copyset(&mut self, charge: Charge) -> Result<Charge, Limit> {
         let (budget, one) = (&self.copysets.at(charge.copyset()).budget, Load::requests(1));
@@ -234,6 +269,7 @@ impl Ledger {
     /// Fits the limits to what happened in the `elapsed` since the last call, about ten times a second.
     pub fn adapt(&mut self, elapsed: Duration, map: Option<&Arc<ClusterMap>>) {
         map.inspect(|map| self.copysets.follow(map));
+        self.waits.adapt(&self.admission.wait_limit, self.admission.queue_length(), elapsed);
         let stuck = self.copysets.adapt(elapsed);
         self.requests.adapt(&self.admission.requests, stuck, elapsed);
         for (queue, budget) in self.reads.iter_mut().zip(&self.admission.reads) {

@@ -9,6 +9,8 @@
 //! is passed on to its leader ─► forwards, of which each leader has a share, and each connection a share of that
 //! ```
 //!
+//! A write must also be likely to [finish in time](wait_limit).
+//!
 //! The front end admits whole messages through a connection's [`Account`], on any thread. The host's
 //! driver then follows each request in the [`Ledger`]. Nothing here reads a clock, so the simulator
 //! runs it too.
@@ -17,17 +19,22 @@ mod budget;
 mod copysets;
 mod ledger;
 mod queue_limit;
+mod taken_ids;
+mod wait_limit;
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
-use flotilla_types::{Limit, NodeId};
+use flotilla_types::{Error, Limit, NodeId, RequestId};
 
 pub use self::budget::{Budget, Load, Permit};
 pub use self::ledger::{Charge, Ledger};
 use self::queue_limit::QueueLimit;
-use crate::Operation;
+use self::taken_ids::TakenIds;
+use self::wait_limit::WaitLimit;
+use crate::{Operation, Reply};
 
 /// About what a request, reply, item or record takes beyond its own bytes.
 pub const OVERHEAD_BYTES: usize = 128;
@@ -51,6 +58,17 @@ impl Operation {
     }
 }
 
+impl Reply {
+    /// Whether it is what a write gets after waiting in the log.
+    #[inline]
+    pub fn ends_a_proposal(&self) -> bool {
+        matches!(
+            self,
+            Reply::Written(_) | Reply::Failed(Error::GuardFailed { .. } | Error::Interrupted)
+        )
+    }
+}
+
 /// For the count of forwarded calls, and for their bytes.
 type SharesByLeader = Mutex<BTreeMap<NodeId, [Arc<Budget>; 2]>>;
 
@@ -63,6 +81,12 @@ pub struct Admission {
     forwards: Arc<Budget>,
     /// Each leader's shares of `forwards`, and of the bytes of `requests`.
     by_leader: SharesByLeader,
+    /// Only counts unary writes, from their headers until their answer, wherever they are served.
+    unary_writes: Arc<Budget>,
+    /// Those of `requests` that only wait for their first attempt, and so delay nobody.
+    joined_retries: AtomicUsize,
+    wait_limit: WaitLimit,
+    taken_ids: TakenIds,
     /// How each limit on requests begins.
     first_limit: QueueLimit,
     least_requests: usize,
@@ -81,6 +105,10 @@ impl Admission {
             reads: [Limit::ColdReads, Limit::LargeReads].map(for_reads),
             forwards: Budget::new(Limit::Copyset, Load::requests(forwards)),
             by_leader: Mutex::default(),
+            unary_writes: Budget::new(Limit::Requests, Load::default()),
+            joined_retries: AtomicUsize::new(0),
+            wait_limit: WaitLimit::default(),
+            taken_ids: TakenIds::default(),
             first_limit,
             least_requests,
         }
@@ -89,6 +117,17 @@ impl Admission {
     /// What is charged to the node itself.
     pub fn in_flight(&self) -> Load {
         self.requests.used()
+    }
+
+    /// Writes with a shorter timeout than this are taken only as fast as they can be answered in time.
+    pub fn limits_waits_below(&self) -> Duration {
+        self.wait_limit.on_below()
+    }
+
+    /// The requests that a new write would queue behind. A unary write may be in both counts.
+    fn queue_length(&self) -> usize {
+        let all = self.requests.used().requests.max(self.unary_writes.used().requests);
+        all.saturating_sub(self.joined_retries.load(Relaxed))
     }
 
     pub fn open_account(self: &Arc<Self>) -> Arc<Account> {
@@ -126,10 +165,43 @@ impl Account {
         self.requests.check(load)
     }
 
+    /// Whether [`Self::room_for_writes`] may set a limit, for some timeout.
+    #[inline]
+    pub fn limits_waits(&self) -> bool {
+        !self.node.wait_limit.on_below().is_zero()
+    }
+
+    /// How many more writes could be answered within `timeout`. Like any share, it leaves room for a
+    /// quieter connection. Whoever refuses one for want of it must [say so](Self::on_refused_writes).
+    #[inline]
+    pub fn room_for_writes(&self, timeout: Duration) -> usize {
+        let Some(most) = self.node.wait_limit.most_in_flight(timeout) else { return usize::MAX };
+        let bound = HELD_PER_FREE * most.saturating_sub(self.node.queue_length());
+        bound.saturating_sub(self.requests.used().requests).div_ceil(HELD_PER_FREE + 1)
+    }
+
+    pub fn on_refused_writes(&self) {
+        self.node.wait_limit.on_refusal();
+    }
+
+    /// Whether a write with this id has probably been taken already, so that this attempt may do
+    /// without such room. Only a few attempts at each may.
+    pub fn let_retry_pass(&self, id: RequestId) -> bool {
+        self.node.taken_ids.use_pass(id)
+    }
+
+    /// For a unary write of which only the headers have come. It must still be [admitted](Self::admit).
+    pub fn count_unary_write(&self) -> Permit {
+        let mut permit = self.node.unary_writes.permit();
+        permit.resize(Load::requests(1));
+        permit
+    }
+
     /// `load` may be a guess. The ledger asks for more if it is too low, and gives back the rest.
     pub fn admit(self: &Arc<Self>, load: Load) -> Result<Admitted, Limit> {
         self.requests.take(load)?;
-        Ok(Admitted { account: Some(self.clone()), taken: load, held: Load::default() })
+        let (account, ahead) = (Some(self.clone()), self.node.queue_length());
+        Ok(Admitted { account, taken: load, held: Load::default(), ahead })
     }
 
     /// For a request that is passed on to `leader`. It waits for that node and not for this one, so
@@ -159,13 +231,18 @@ pub struct Admitted {
     taken: Load,
     /// By those of the requests that are charged to the node now.
     held: Load,
+    /// The node's queue when they joined it, themselves included.
+    ahead: usize,
 }
 
 impl Admitted {
     /// Admits more.
     pub fn add(&mut self, load: Load) -> Result<(), Limit> {
         let Some(account) = &self.account else { return Ok(()) };
-        account.requests.take(load).map(|()| self.taken += load)
+        account.requests.take(load)?;
+        self.taken += load;
+        self.ahead += load.requests;
+        Ok(())
     }
 
     /// Whether some of the requests are no longer charged to the node, or never were.

@@ -137,7 +137,7 @@ pub enum Channel {
     Bulk,
 }
 
-/// Says where a reply goes.
+/// Says where a reply goes. The top bit of `caller` is the host's, which marks retries with it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket {
     pub caller: u64,
@@ -147,6 +147,21 @@ pub struct Ticket {
 impl Ticket {
     /// The one `caller` that no driver may use: the host's own, for reads that only confirm a leader.
     pub const PROBE: u64 = u64::MAX;
+    const RETRY: u64 = 1 << 63;
+
+    pub(crate) fn for_retry(self) -> Ticket {
+        Ticket { caller: self.caller | Ticket::RETRY, ..self }
+    }
+
+    /// The ticket as it was given, and whether the host has found its write to be a retry.
+    #[inline]
+    pub fn split_retry(self) -> (Ticket, bool) {
+        let is_retry = self.caller & Ticket::RETRY != 0 && self.caller != Ticket::PROBE;
+        (
+            if is_retry { Ticket { caller: self.caller & !Ticket::RETRY, ..self } } else { self },
+            is_retry,
+        )
+    }
 }
 
 pub struct Request {

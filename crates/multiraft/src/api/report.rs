@@ -37,6 +37,9 @@ counters! {
     /// Writes that were proposed, and reads that were confirmed, on the fast path.
     fast_writes,
     fast_reads,
+    /// Retries that were kept out of the log: of finished writes, and of unfinished ones.
+    retries_remembered,
+    retries_joined,
     /// Appends that came in a multi-append, and had to be handed to the ordinary path.
     exceptions,
     /// Times that the ordinary path has run a replica.

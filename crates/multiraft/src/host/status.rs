@@ -42,6 +42,12 @@ impl Host {
         counters
     }
 
+    /// The writes so far that it has found to be retries. Each gets a [marked](crate::Ticket::split_retry) reply.
+    pub fn retries_found(&self) -> u64 {
+        let counters = self.lanes.iter().map(|lane| &lane.out.counters);
+        counters.map(|it| it.retries_remembered + it.retries_joined).sum()
+    }
+
     /// For whoever measures it, or shares out memory.
     pub fn row_cache(&self) -> &RowCache {
         &self.checkpointer.rows

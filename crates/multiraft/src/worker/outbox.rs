@@ -10,9 +10,9 @@ use crate::api::report::Counters;
 use crate::catch_up::Notice;
 use crate::format::message::{Message, ReplicaStatus};
 use crate::format::run::Run;
-use crate::replica::Proposal;
 use crate::replica::pool::Pool;
 use crate::replica::raft::membership::ReplicaId;
+use crate::replica::{LastWrites, Proposal};
 use crate::subscribe::registry::Registry;
 use crate::{Job, MalformedCommand, Map, Reply, Ticket};
 
@@ -67,6 +67,7 @@ pub struct Outbox {
     pub counters: Counters,
     pub spare_entries: Pool<Vec<u8>>,
     pub spare_proposals: Pool<VecDeque<Proposal>>,
+    pub last_writes: LastWrites,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -153,7 +153,7 @@ fn timeout_of<T>(request: &tonic::Request<T>) -> Option<Duration> {
 }
 
 /// gRPC's format: up to eight digits and a letter for the unit.
-fn parse_timeout(text: &str) -> Option<Duration> {
+pub fn parse_timeout(text: &str) -> Option<Duration> {
     let (digits, unit) = text.split_at_checked(text.len().checked_sub(1)?)?;
     let unit = match unit {
         "H" => Duration::from_secs(3600),

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use flotilla_multiraft::admission::Admitted;
@@ -84,6 +84,8 @@ pub struct HostHandle {
     alone_since: Mutex<Option<Instant>>,
     is_cut_off: AtomicBool,
     pub latencies: Latencies,
+    /// Calls that never reached the host, because their time was up or their caller had left.
+    pub dropped: AtomicU64,
     pub(super) front_pause: Arc<Pause>,
 }
 
@@ -119,6 +121,7 @@ impl HostHandle {
             alone_since: Mutex::default(),
             is_cut_off: AtomicBool::new(false),
             latencies: Latencies::default(),
+            dropped: AtomicU64::new(0),
             front_pause,
         })
     }

@@ -186,7 +186,8 @@ impl HostThread {
         while cost < TURN_COST
             && let Some((submission, submitted)) = self.handle.take_submission()
         {
-            cost += callers.enter(submission, submitted, |request| self.host.handle(now, request));
+            let host = |request| self.host.handle(now, request);
+            cost += callers.enter(submission, submitted, now.moment, host);
         }
     }
 
@@ -246,6 +247,7 @@ impl HostThread {
             self.handle.front_pause.end();
         }
         out.replies.drain(..).for_each(|(ticket, reply)| callers.reply(ticket, reply));
+        callers.ledger.count_retries(self.host.retries_found());
 
         out.lookups.retain_mut(|(ticket, ..)| callers.look_up(ticket));
         let is_large = |(ticket, ..): &mut (_, _, _)| callers::charge_of(*ticket).is_large_read();

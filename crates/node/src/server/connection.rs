@@ -22,6 +22,7 @@ use crate::server::limits::buffers::{ConnectionBuffers, Leaving, Sheddable};
 use crate::server::limits::by_pass::ByPass;
 use crate::server::limits::read_limit::ReadLimited;
 use crate::server::limits::slot::ConnectionSlot;
+use crate::server::limits::unary_writes;
 
 const STREAM: &str = "/flotilla.v1.Store/Stream";
 const FOLLOW: &str = "/flotilla.v1.Store/Follow";
@@ -83,7 +84,7 @@ impl Connection {
     }
 
     fn call(
-        &self,
+        self: &Arc<Self>,
         mut request: Request<Incoming>,
     ) -> impl Future<Output = Response<Leaving<Revocable<Body>, Option<Permit>>>> + use<> {
         let user = self.caller.as_ref().and_then(|caller| caller.relayed_for(&request));
@@ -101,25 +102,37 @@ impl Connection {
             (Sheddable::of(path, pass.as_deref()), matches!(path, STREAM | SUBSCRIBE));
         let most_bytes = grpc_rules::most_bytes(path);
         let admitted = is_grpc.map_err(Refusal::Http).and(admitted.map_err(Refusal::Grpc));
-        let call = admitted.map(|(_, permit)| {
-            request.extensions_mut().insert(self.account_of(user.as_ref()));
-            request.extensions_mut().insert(buffers.clone());
-            request.extensions_mut().insert(self.addresses.clone());
-            let guard = |body| Revocable {
-                body: buffers.receive(body, is_stream, most_bytes),
-                pass: pass.clone(),
-            };
-            (self.routes.call(request.map(guard)), permit)
-        });
+        let admitted = admitted.map(|(_, permit)| (self.account_of(user.as_ref()), permit));
+        let this = self.clone();
+        // The rest waits for the first poll, which a call that is cancelled at once never gets.
         async move {
-            let (response, permit) = match call {
-                Ok((response, permit)) => {
-                    let Ok(response) = response.await;
-                    (response, Some(permit))
+            let (account, permit) = match admitted {
+                Ok(admitted) => admitted,
+                Err(refusal) => {
+                    drop(request);
+                    let response = refusal.into_response().map(|body| Revocable { body, pass });
+                    return buffers.send(response, sheddable, None);
                 }
-                Err(refusal) => (refusal.into_response(), None),
             };
-            buffers.send(response.map(|body| Revocable { body, pass }), sheddable, permit)
+            let response =
+                match unary_writes::admit(&request, &account, this.is_forwarded(&request)).await {
+                    Ok(_counted) => {
+                        request.extensions_mut().insert(account);
+                        request.extensions_mut().insert(buffers.clone());
+                        request.extensions_mut().insert(this.addresses.clone());
+                        let guard = |body| Revocable {
+                            body: buffers.receive(body, is_stream, most_bytes),
+                            pass: pass.clone(),
+                        };
+                        let Ok(response) = this.routes.call(request.map(guard)).await;
+                        response
+                    }
+                    Err(no_room) => {
+                        drop(request);
+                        no_room.respond().await
+                    }
+                };
+            buffers.send(response.map(|body| Revocable { body, pass }), sheddable, Some(permit))
         }
     }
 

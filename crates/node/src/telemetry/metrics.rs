@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -110,6 +111,8 @@ impl Exporter {
         out.add("flotilla_frames_dropped", "Frames that found no link or a full queue", &own.frames_dropped)?;
         out.counter("flotilla_overloaded", "Requests refused as overloaded, at any limit", refusals.total())?;
         out.refusals("flotilla_refusals", "The same, by the limit that was reached", refusals)?;
+        out.counter("flotilla_requests_dropped", "Requests dropped unread, because their time was up or their caller had left", self.host.dropped.load(Relaxed))?;
+        out.gauge("flotilla_wait_limit_milliseconds", "Writes with a shorter timeout are taken only as fast as they can be answered in time; 0 if none are", self.admission.limits_waits_below().as_millis() as u64)?;
         out.add("flotilla_follows_refused", "Follows and subscriptions refused or ended because a node was overloaded, or their client was too slow", &own.subscriptions.refused)?;
         out.add("flotilla_subscriptions_catching_up", "Subscriptions that are not yet live", &own.subscriptions.joining)?;
         out.add("flotilla_subscription_reads", "Pages that subscriptions read to catch up", &own.subscriptions.reads)?;
@@ -145,6 +148,8 @@ impl Exporter {
 fn encode_host(host: &Counters, out: &mut Page) -> fmt::Result {
     out.counter("flotilla_writes", "Writes served as leader", host.writes)?;
     out.counter("flotilla_reads", "Reads served as leader", host.reads)?;
+    out.counter("flotilla_retries_remembered", "Retries of finished writes that were answered from memory", host.retries_remembered)?;
+    out.counter("flotilla_retries_joined", "Retries that were joined to a write still in the log", host.retries_joined)?;
     out.counter("flotilla_fast_path_writes", "Writes proposed on the fast path", host.fast_writes)?;
     out.counter("flotilla_fast_path_reads", "Reads confirmed on the fast path", host.fast_reads)?;
     out.counter("flotilla_fast_path_exceptions", "Appends that a follower here handed to the ordinary path", host.exceptions)?;

@@ -23,7 +23,7 @@ impl Tick {
     pub const NEVER: Tick = Tick { at: Moment::NEVER, number: 0 };
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct WriteNo(pub(crate) usize);
 
 #[derive(Debug)]

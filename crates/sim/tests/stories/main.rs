@@ -25,6 +25,7 @@ mod recover;
 mod regressions;
 mod requests;
 mod resources;
+mod retry_storms;
 mod seeds;
 mod slow_disks;
 mod slow_nodes;

@@ -4,3 +4,4 @@ pub mod read_budget;
 pub mod read_index;
 mod reads;
 pub mod requests;
+pub mod retries;

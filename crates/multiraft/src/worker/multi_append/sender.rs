@@ -15,7 +15,7 @@ use crate::format::multi_append::{
     READS,
 };
 use crate::replica::raft::numbers::Term;
-use crate::replica::{Event, Need, Replica, Sent, Step};
+use crate::replica::{Event, Need, Outcome, Replica, Sent, Step};
 use crate::worker::env::Env;
 use crate::worker::lane::{Lane, for_each_prefetched, for_each_prefetched_with};
 use crate::{Map, Operation, Request};
@@ -96,7 +96,10 @@ impl Draft {
             items.push(sent(append));
             append.encode(bytes);
         };
-        lane.fast(shard, env, |replica, out| replica.propose_fast(request, env, out, send));
+        lane.fast(shard, env, |replica, out| match replica.take_retry(&request, env, out) {
+            true => Outcome::Done,
+            false => replica.propose_fast(request, env, out, send),
+        });
     }
 
     #[inline]

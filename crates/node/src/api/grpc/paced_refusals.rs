@@ -16,20 +16,38 @@ const INTERVAL: Duration = Duration::from_millis(50);
 /// More than this are sent without waiting, as are any that there is no room to keep.
 const MOST_BYTES: usize = 256 << 10;
 
+/// How long to keep back the refusal of a write that would have waited too long. A caller
+/// that is waiting sends no retry.
+pub fn delay_for(timeout: Duration) -> Duration {
+    (timeout / 2).min(Duration::from_millis(500))
+}
+
 pub struct PacedRefusals {
     pub waiting: EncodedReplies,
     permit: Permit,
     /// Since the last were sent.
     pause: Option<Pin<Box<Sleep>>>,
+    /// After the next are sent.
+    next_pause: Duration,
 }
 
 impl PacedRefusals {
     pub fn new(permit: Permit) -> PacedRefusals {
-        PacedRefusals { waiting: EncodedReplies::default(), permit, pause: None }
+        PacedRefusals {
+            waiting: EncodedReplies::default(),
+            permit,
+            pause: None,
+            next_pause: INTERVAL,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
         self.waiting.count() == 0
+    }
+
+    /// For writes that were refused because they would have waited too long.
+    pub fn slow_down(&mut self, timeout: Duration) {
+        self.next_pause = delay_for(timeout).max(INTERVAL);
     }
 
     /// Poll it again after adding any.
@@ -44,7 +62,7 @@ impl PacedRefusals {
         {
             ready!(pause.as_mut().poll(context));
         }
-        self.pause = Some(Box::pin(sleep(INTERVAL)));
+        self.pause = Some(Box::pin(sleep(std::mem::replace(&mut self.next_pause, INTERVAL))));
         self.permit.resize(Load::default());
         Poll::Ready(std::mem::take(&mut self.waiting))
     }

@@ -1,8 +1,8 @@
 //! The batched stream. A message of calls becomes one submission to the host, and the replies of
 //! a turn come back as one buffer, with no task, timer or lock for each call.
 //!
-//! As much of a plain message as has room goes to the host as its bytes. Any other is decoded
-//! here, so that neither a hostile message nor an overload costs the host's thread anything extra.
+//! The calls that find no room are [shed](shedding) first. What is left of a plain message goes to the
+//! host as its bytes. Any other is decoded here, so that neither a hostile message nor an overload costs the host's thread anything extra.
 //!
 //! Requests are read only while replies are being sent, so a client that stops reading stops
 //! being served, and holds a bounded amount of memory.
@@ -17,13 +17,14 @@ use bytes::Bytes;
 use flotilla_multiraft::admission::{Account, Admitted, Load, OVERHEAD_BYTES};
 use flotilla_proto::{PlainMessage, v1};
 use flotilla_security::Pass;
-use flotilla_types::{Error, TokenMap};
+use flotilla_types::{Error, Limit, TokenMap};
 use futures::Stream;
 use tokio_util::sync::WaitForCancellationFutureOwned;
 use tonic::Status;
 
 use super::framing::Messages;
 use super::paced_refusals::PacedRefusals;
+use super::shedding::{self, Room, Shed};
 use crate::api::grpc::encoded_replies::EncodedReplies;
 use crate::api::{Context, DEFAULT_TIMEOUT, Front};
 use crate::driver::{Call, Calls, Mailbox, Submission};
@@ -32,6 +33,8 @@ use crate::server::limits::refusals::{self, refuse};
 
 /// Calls can be two bytes long, and their refusals must fit in a message too.
 const CALLS_PER_MESSAGE: usize = 100_000;
+/// With a tag and a partition. Shorter ones that do not fit are refused later, and are cheap to decode.
+const SHORTEST_CALL_BYTES: usize = 16;
 
 /// Its items are messages of replies. It ends once no more calls will be taken and all are answered.
 /// So an error that ends it speaks only for the calls that it never took.
@@ -147,6 +150,36 @@ impl Exchange {
 
     /// Returns how many calls it had. With none it is a ping.
     fn on_message(&mut self, message: Bytes) -> Result<usize, Status> {
+        let Some(Shed { kept, refused_tags }) = self.shed(&message) else {
+            return self.take_calls(message);
+        };
+        // First, since a message that is malformed gets no replies.
+        let count = self.take_calls(kept.into())? + refused_tags.len();
+        refusals::count(Limit::Requests, refused_tags.len());
+        self.refusals
+            .waiting
+            .push_all(refused_tags.into_iter(), Error::Overloaded(Limit::Requests));
+        Ok(count)
+    }
+
+    fn shed(&mut self, message: &[u8]) -> Option<Shed> {
+        let calls = self.account.room().requests;
+        let is_roomy = calls >= message.len() / SHORTEST_CALL_BYTES && !self.account.limits_waits();
+        if is_roomy || self.front.host.is_cut_off() {
+            return None;
+        }
+        let timeout = timeout_of(shedding::timeout_ms(message)?);
+        let room = Room { calls, writes: self.account.room_for_writes(timeout) };
+        let shed =
+            shedding::shed(message, room, CALLS_PER_MESSAGE, |id| self.account.let_retry_pass(id))?;
+        if room.writes < room.calls {
+            self.account.on_refused_writes();
+            self.refusals.slow_down(timeout);
+        }
+        Some(shed)
+    }
+
+    fn take_calls(&mut self, message: Bytes) -> Result<usize, Status> {
         let tokens = self.tokens();
         if let Some(mut message) = PlainMessage::check(&message) {
             let count = message.call_count();
@@ -209,12 +242,8 @@ impl Exchange {
     }
 
     fn submit(&mut self, calls: Calls, admitted: Admitted, count: usize, timeout_ms: u32) {
-        let timeout = match timeout_ms {
-            0 => DEFAULT_TIMEOUT,
-            milliseconds => Duration::from_millis(milliseconds.into()),
-        };
         self.unanswered += count;
-        let (deadline, reply_to) = (clock::moment() + timeout, self.mailbox.clone());
+        let (deadline, reply_to) = (clock::moment() + timeout_of(timeout_ms), self.mailbox.clone());
         self.front.host.submit(Submission { calls, admitted, deadline, reply_to });
     }
 
@@ -228,5 +257,12 @@ impl Exchange {
             return Err(Error::NoQuorum);
         }
         self.front.with_membership(|membership| membership.map.tokens().clone())
+    }
+}
+
+fn timeout_of(timeout_ms: u32) -> Duration {
+    match timeout_ms {
+        0 => DEFAULT_TIMEOUT,
+        milliseconds => Duration::from_millis(milliseconds.into()),
     }
 }

@@ -11,3 +11,4 @@ pub mod provisional;
 pub mod read_limit;
 pub mod refusals;
 pub mod slot;
+pub mod unary_writes;
