@@ -47,6 +47,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | | Merges wait for their own writes, so that they cannot stall the log | A fixed limit on their rate `1d9daea` |
 | [Leader balance](leader-balance.md) | Load moves leaders only within 10% of an even count | No such limit `19f797a^` |
 | [Overload](overload.md) | A node admits what it gets through in 50 ms, and a swamped node's clients refuse too | No allowance for bursts `3209801`; admission alone `6574036^` |
+| [Storms of retries](decisions/retry-storms.md) | A write is taken only if it can be answered in a quarter of its timeout. Retries stay out of the log, and clients send a refusing node less | A limit on the number of requests alone `5a2d934e` |
 | [Budgets](budgets.md) | A request is charged to what it waits for: the node, a slow copyset or the disk | One limit for all `22cc793`; charging large reads only at the disk `0fe50a3` |
 | | A hot shard has at most 1,024 entries under way | A bound in bytes alone `4055333^` |
 | [Memory](memory.md) | Connections pay a fixed price, and free pages go back only near the limit | Always returning them: still `MIMALLOC_PURGE_DELAY=0` |

@@ -1,5 +1,7 @@
 # Overload
 
+[Storms of retries](decisions/retry-storms.md) adds a limit on how long writes wait.
+
 Past capacity a store should refuse early, keep its throughput, and be quick again as soon as the load drops. All figures are
 **measured**, one run each, with the drills and rounds of [resilience.md](../docs/resilience.md).
 

@@ -1,0 +1,59 @@
+# Storms of retries
+
+## The problem
+
+Three nodes share one core, and no node fails. Go callers send batches of an append and 100 increments, give each attempt 200 ms, and retry with
+the same id for 8 s. They offer 0.4 of the capacity for 5 s, twice the capacity for 15 s, and 0.4 again for 30 s. At `5a2d934e` all 96 shards
+acknowledged nothing for 45 s.
+
+## The causes, as measured
+
+These were found on a busy machine, so only their order of size counts.
+
+1. **The limit on requests had a floor of 4,096, whatever they cost.** A node held 3,400 to 4,000 while it finished 300 to 1,000 a second, and refused
+   6 requests in the first 20 s of the storm. Writes took 0.3 to 0.9 s on average, so nearly all were finished after their callers had left.
+2. **A large call was decoded before it was refused or dropped.** The front end took 38% of a node's time, and its largest item was prost's `merge`.
+   So it fell behind its sockets. A timeout counts from when the node reads the call, so the node could not see that wait.
+3. **Each retry went through the log again,** on three nodes, only to find its first outcome there.
+4. **The storm's capacity is not a constant.** With 200 patient callers and no storm, 3,213 writes/s in the first 5 s were followed by 2,264, 1,731, 1,154,
+   1,386, 1,762 and 1,428 (idle machine). A million counters outgrow the processor's caches, and then checkpoints and cold reads begin. So the surge is four to six times the real
+   capacity, and the "0.4" afterwards is about all of it. No admission rule can acknowledge half of the first figure throughout.
+
+## The design
+
+- **The wait limit** (`admission/wait_limit.rs`). Each write reports how many were ahead of it and how long it took. A new one is taken if, at the
+  median pace, it needs at most a quarter of its own timeout. Patient callers are as they were, and an ordinary write pays one load.
+- **Shedding** reads only a call's tag, kind and id. A unary write is refused before it is routed. A connection that has not run dry for half of a
+  timeout has all such writes refused.
+- **Expired calls are dropped** before they are parsed, and refusals are held back for half of the timeout.
+- **Retries** are answered from memory, or joined to their entry. Three for each write may pass the wait limit. Otherwise, with twenty attempts for each
+  free place, a finished write would seldom be acknowledged.
+- **The clients' allowance.** They already had a budget for their own retries, but for writes in doubt. A caller's retries look like new writes, though.
+  So while a node refuses, it is sent three writes for each that it answers, with those in doubt first.
+
+## What failed, and wrong guesses
+
+None of these was committed. The figures are acknowledged writes/s in the surge's three periods of 5 s, from single runs on an idle machine unless they say otherwise.
+
+| Tried | What happened |
+|---|---|
+| The nodes' rules alone, at half of the timeout | 1,568, 787, 90. The callers' 140,000 attempts a second starved their own process, and replies were read late |
+| Go's client refuses at once, after measuring the request | 1,037, 61, 57. Quick refusals made the callers spin faster, at up to 270,000 a second. It now holds its refusal back, and refuses before it measures |
+| Half of the timeout as the target | 1,398, 238, 575, against 1,009, 1,255, 951 for a quarter. With 2 s, 1,653, 1,181, 1,037 against 1,585, 1,022, 1,056 |
+| Any number of retries may pass | Unary callers who heard nothing in time were all let past in the end: a node answered 9,000 from memory in 10 s, and none was in time (busy machine) |
+| Joined retries count as queue, and as samples | In the simulator they made the pace look twenty times better than it was, and useful work went to zero. The host now marks their tickets |
+| The time with no queue is learnt whenever few are in flight | A node at its floor waits behind the other nodes' queues, takes that for slowness, and outbids them: zero again, after 6 simulated seconds. It is now capped by the timeout |
+| Joining, and nothing more | A write whose append was lost stalled for over 5 s beside a lossy voter. Its retries' new entries had been what showed the loss. A join now brings the leader's tick forward |
+
+Little's law on the whole node was rejected on paper: one stuck shard with 4,096 patient requests would have had every impatient write refused. So was
+a fixed target of 50 ms for all, which refuses patient callers of a slow disk.
+
+## What stays open
+
+- **Plain stubs with no budget can bury their own process.** With grpc-go at 45,000 to 80,000 attempts a second, megabytes of replies lay unread in its sockets while the nodes' were empty.
+- **Narrow links.** With 80 kB/s between simulated nodes, attempts of 1 s kept 75 to 100% of the capacity after the first 2 s. Attempts of 100 and 200 ms got 6 to 110% from second to second,
+  and leaders moved. That was before the last changes to the limit, and has no test. A commit needs only one follower, so the limit cannot see the other's queue.
+- Patient callers can keep a queue that shuts out impatient ones. Ordering unproposed writes by deadline would mend that.
+
+Retries that stay out of the log change every story's timing. One story then showed that a disk with syncs of up to 300 ms was noticed as slow only by luck, while its refill
+outran compaction. A quarter of the usual threshold now counts when compaction is behind.
