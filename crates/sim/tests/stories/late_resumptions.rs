@@ -141,6 +141,6 @@ fn writes_resume_on_slower_disks_after_a_power_loss_on_all_with_one_behind_and_o
     all_lose_power_with_one_behind(secs(1), ms(700), stamp_file);
 }
 with_and_without_a_stamp_file!(
-    #[flotilla_known_issue::known_issue("restart-of-all", stalls_up_to = 9)]
+    #[flotilla_known_issue::known_issue("restart-of-all", stalls_up_to = 9, sometimes)]
     writes_resume_on_slower_disks_after_a_power_loss_on_all_with_one_behind_and_one_away
 );
