@@ -10,10 +10,9 @@
 //!
 //! Groups are never ticked and send no heartbeats, so an idle one costs only memory.
 //!
-//! From the top down: `host` runs turns and owns what is per node (`multi_append`, `peers`, `links`,
-//! `balance`, `syncs`, `checkpoint`, `catch_up`, `stoppable`); a `lane` owns a sixteenth of the replicas; a
-//! `replica` is one member of one group, which reads an `env` and writes to an `outbox`; `consensus`
-//! is the only module that knows the `raft` crate.
+//! From the top down: `host` outlines a turn; the `supervisor` owns what is per node; the `worker` owns
+//! the replicas, a sixteenth in each lane, and their multi-appends; a `replica` is one member of one group,
+//! which reads an `Env` and writes to an `Outbox`; `replica::raft` is the only module that knows the `raft` crate.
 //! `format` draws every byte that is logged or sent, and
 //! [`inspect`] reads those bytes for the simulator. [`admission`] stands in front of it all.
 
@@ -30,6 +29,7 @@ mod supervisor;
 mod worker;
 
 pub use api::config::Config;
+pub use api::order::{Order, ReplicaOrder};
 pub use api::report::{
     CatchUpReport, Condition, Counters, Kept, LoanReport, PeerReport, Pledge, Report, ShardReport,
 };

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use flotilla_multiraft::{Done, Input, Job, OneCore, Output, Reply, Ticket};
+use flotilla_multiraft::{Done, Input, Job, OneCore, Order, Output, ReplicaOrder, Reply, Ticket};
 use flotilla_shard::Lookup;
 use flotilla_types::{BatchNo, Error, Moment, NodeId, Now, ShardId};
 
@@ -100,10 +100,12 @@ impl Sim {
             self.note_received(node, *peer, *channel, payload);
             *payload = self.as_received(node, std::mem::take(payload));
         }
-        if let Input::Rescue(shard, ..) | Input::StartAfresh(shard) = input {
+        if let Input::Order(shard, Order::Replica(ReplicaOrder::Rescue(..)))
+        | Input::Order(shard, Order::StartAfresh) = input
+        {
             self.allow_divergence(shard);
         }
-        if let Input::KeepLog(shard) = input {
+        if let Input::Order(shard, Order::KeepLog) = input {
             self.machines[node].data.orders_to_keep.give(shard);
         }
         let now = self.read_beats(node);

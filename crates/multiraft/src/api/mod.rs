@@ -1,6 +1,7 @@
 //! What goes into the host and what comes out.
 
 pub mod config;
+pub mod order;
 pub mod report;
 
 use std::sync::Arc;
@@ -11,9 +12,10 @@ use flotilla_shard::{Command, Lookup};
 use flotilla_types::codec::Malformed;
 use flotilla_types::{Answer, BatchNo, Error, Life, Moment, NodeId, Query, ShardId, Written};
 
+use self::order::Order;
 use crate::Storage;
 use crate::subscribe::{Notice, StreamId, Wish};
-use crate::{Done, HighWater, Job, ReadFailure};
+use crate::{Done, Job, ReadFailure};
 
 /// No frame is larger. Most are a few kilobytes.
 pub const MAX_FRAME_BYTES: usize = 256 << 20;
@@ -87,24 +89,9 @@ pub enum Input {
     Retire,
     /// A lookup or a backup could not read a shard's state, so its replica here must stop.
     ReadFailed(ReadFailure),
-    /// An operator's order, for a group that has lost its majority for good: the replica here
-    /// carries on alone. Writes that it lacks are lost. Ignored if it has a leader. It begins the epoch
-    /// of the host's map, so the recovery's map must come first, as for `StartAfresh`.
-    Rescue(ShardId, HighWater),
-    /// An operator's order, for a shard that has lost every replica: it begins again here, empty.
-    StartAfresh(ShardId),
-    /// An operator's order: a replica that rejoins strictly waits for no peer that has yet to report.
-    Excuse(ShardId),
+    Order(ShardId, Order),
     /// An operator's word that an [unproved](crate::Suspicion::Unproved) disk was not rolled back.
     Vouch,
-    /// An operator's order: this replica is about to be passed over, and must take no further part.
-    Fence(ShardId),
-    /// An operator's order: this replica is about to be rescued, and should first take
-    /// the entries that follow its own from the replica with this node and serial.
-    /// Last comes the term of the rescue's [`HighWater`].
-    Borrow(ShardId, NodeId, u32, u64),
-    /// An operator's order: this replica's entries have yet to be borrowed, so the WAL must keep them.
-    KeepLog(ShardId),
 }
 
 /// Why a replica has stopped applying and answering. It keeps its vote and its log.

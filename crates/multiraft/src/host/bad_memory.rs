@@ -3,7 +3,6 @@
 use flotilla_types::ShardId;
 
 use super::Host;
-use crate::format::lane_of;
 
 /// Where a replica keeps values.
 #[derive(Clone, Copy, Debug)]
@@ -21,7 +20,7 @@ pub enum Memory<'a> {
 impl Host {
     /// Returns whether `text` was there to [flip](flotilla_shard::flip).
     pub fn flip_in_memory(&mut self, shard: ShardId, memory: Memory, text: &[u8]) -> bool {
-        let replica = self.lanes[lane_of(shard)].replica_mut(shard);
-        replica.is_some_and(|replica| replica.flip_in_memory(memory, text, &*self.view))
+        let replica = self.worker.replica_mut(shard);
+        replica.is_some_and(|replica| replica.flip_in_memory(memory, text, &*self.supervisor.view))
     }
 }

@@ -1,104 +1,66 @@
 //! What the host can be asked.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use flotilla_placement::{ClusterMap, NodeState};
+use flotilla_placement::ClusterMap;
 use flotilla_shard::{MaxAgeHistory, Read, RowCache, SnapshotReader};
 use flotilla_types::{MaxAgeRules, NodeId, Query, ShardId};
 
 use super::Host;
-use crate::Suspicion;
 use crate::api::report::{Condition, Counters, PeerReport, Pledge, Report, ShardReport};
-use crate::catch_up::{Clients, IoUrgency};
-use crate::format::frame::Want;
-use crate::format::{LANES, lane_of};
-use crate::supervisor::balance::Capacity;
-use crate::supervisor::peers::{Peer, Progress};
-use crate::supervisor::refill::Refill;
+use crate::format::LANES;
 use crate::supervisor::stoppable::RoundNo;
-use crate::worker::lane::Lane;
 
 impl Host {
     pub const REPORT_PARTS: usize = LANES;
 
+    pub fn counters(&self) -> Counters {
+        self.supervisor.counters(&self.worker)
+    }
+
+    pub fn peers(&self) -> Vec<PeerReport> {
+        self.supervisor.peers()
+    }
+
+    pub fn condition(&self) -> Condition {
+        self.supervisor.condition()
+    }
+
+    /// A report with no replica in it yet.
+    pub fn begin_report(&self) -> Report {
+        self.supervisor.begin_report(&self.worker)
+    }
+
     /// The nodes to keep links to: those that share a group with this one, or are meant to.
     pub fn neighbours(&self) -> Vec<NodeId> {
-        self.neighbours.clone()
+        self.supervisor.neighbours.clone()
     }
 
     pub fn node(&self) -> NodeId {
-        self.me.node
+        self.supervisor.me.node
     }
 
     /// The newest that it has been given.
     pub fn map(&self) -> Option<&Arc<ClusterMap>> {
-        self.map.as_ref()
-    }
-
-    pub fn counters(&self) -> Counters {
-        let mut counters = self.counters;
-        self.lanes.iter().for_each(|lane| counters += &lane.out.counters);
-        counters
+        self.supervisor.map.as_ref()
     }
 
     /// The writes so far that it has found to be retries. Each gets a [marked](crate::Ticket::split_retry) reply.
     pub fn retries_found(&self) -> u64 {
-        let counters = self.lanes.iter().map(|lane| &lane.out.counters);
+        let counters = self.worker.lanes.iter().map(|lane| &lane.out.counters);
         counters.map(|it| it.retries_remembered + it.retries_joined).sum()
     }
 
     /// For whoever measures it, or shares out memory.
     pub fn row_cache(&self) -> &RowCache {
-        &self.checkpointer.rows
-    }
-
-    pub fn peers(&self) -> Vec<PeerReport> {
-        self.peers.report(self.vitals.awake.now())
-    }
-
-    pub fn condition(&self) -> Condition {
-        let meter = &self.vitals.meter;
-        let is_cut = meter.controller.capacity < Capacity::FULL;
-        let working = |&node| self.peers.up(node).filter(|it| it.progress != Progress::Stalled);
-        let is_quick = |Peer { beat, .. }: &Peer| {
-            let is_left_out = beat.health.congested || beat.health.keeps_room;
-            !(is_left_out || beat.health.disk_critical || self.config.is_slow_sync(beat.wait))
-        };
-        Condition {
-            pressure: self.vitals.pressure,
-            snapshots: self.snapshot_urgency(),
-            disk_full: self.vitals.health.disk_low,
-            disk_stalled: self.vitals.health.disk_stalled,
-            is_needed: !self.neighbours.iter().all(|it| working(it).is_some_and(is_quick)),
-            lost_peers: self.neighbours.iter().filter(|it| working(it).is_none()).count(),
-            damaged: self.refill != Refill::NotNeeded,
-            stoppable: self.stoppable.verdict,
-            capacity: meter.capacity(),
-            limited_by: meter.trouble.or(is_cut.then_some(meter.controller.reason)),
-            clock_skew_ms: self.peers.clock_skew_ms(self.vitals.now.wall, self.vitals.awake.now()),
-            max_ages_unconfirmed: self
-                .map
-                .as_ref()
-                .is_some_and(|it| it.proposed_max_ages().is_some()),
-            catch_up: self.intake.report(),
-            unproved: self.is_unproved,
-            restored: self.suspicion == Some(Suspicion::Restored),
-            duplicate: self.gate.check.duplicates().next(),
-        }
-    }
-
-    fn snapshot_urgency(&self) -> IoUrgency {
-        let sending = Want::sum(self.sessions.values().filter_map(|session| session.feed.want()));
-        let here = self.vitals.traffic.requests_per_s > 0;
-        let clients = Clients { here, nearby: self.peers.any_has_load() };
-        IoUrgency::of(sending, self.intake.snapshot_want(), clients)
+        &self.supervisor.checkpointer.rows
     }
 
     /// Has the other replicas asked whether they could do without this node. The verdict appears
     /// in [`Condition::stoppable`] within a few seconds.
     pub fn check_stoppable(&mut self) -> RoundNo {
-        self.stoppable.request()
+        self.supervisor.stoppable.request()
     }
 
     /// Walks every replica, so it is for operators and not for every turn.
@@ -108,78 +70,54 @@ impl Host {
         report
     }
 
-    /// A report with no replica in it yet.
-    pub fn begin_report(&self) -> Report {
-        let env = self.env();
-        Report {
-            counters: self.counters(),
-            map_version: env.map.map_or(0, |map| map.version()),
-            epoch: env.epoch(),
-            peers: self.peers(),
-            condition: self.condition(),
-            waits_for: self.awaited.keys().copied().collect(),
-            ..Report::default()
-        }
-    }
-
     /// Turns may come between the parts, so that a node with many replicas need not pause for all.
     pub fn add_to_report(&self, part: usize, report: &mut Report) {
-        let env = self.env();
-        self.lanes[part].replicas().for_each(|(_, replica)| replica.add_to_report(&env, report));
+        let env = self.supervisor.env();
+        self.worker.lanes[part]
+            .replicas()
+            .for_each(|(_, replica)| replica.add_to_report(&env, report));
     }
 
     pub fn shard_report(&self, shard: ShardId) -> Option<ShardReport> {
-        let replica = self.lanes[lane_of(shard)].replica(shard)?;
-        let first = replica.first_to_lend(self.vitals.storage.oldest_batch);
-        Some(replica.report(self.syncs.synced, self.retention.kept(shard, first)))
+        let replica = self.worker.replica(shard)?;
+        let first = replica.first_to_lend(self.supervisor.vitals.storage.oldest_batch);
+        Some(
+            replica
+                .report(self.supervisor.syncs.synced, self.supervisor.retention.kept(shard, first)),
+        )
     }
 
     /// Shards have much the same, so it takes the most recent of a few. `None` if it has no replica.
     pub fn max_age_history(&self) -> Option<MaxAgeHistory> {
-        let few = self.lanes.iter().flat_map(|lane| lane.replicas().take(4));
+        let few = self.worker.lanes.iter().flat_map(|lane| lane.replicas().take(4));
         let histories = few.map(|(_, replica)| replica.max_age_history());
         histories.max_by_key(|&(version, _)| version).map(|(_, history)| history)
     }
 
     /// The latest list that any replica here goes by.
     pub fn newest_max_ages(&self) -> Option<MaxAgeRules> {
-        let replicas = self.lanes.iter().flat_map(|lane| lane.replicas());
+        let replicas = self.worker.lanes.iter().flat_map(|lane| lane.replicas());
         let lists = replicas.filter_map(|(_, replica)| replica.max_ages());
         lists.max_by_key(|list| list.version).cloned()
     }
 
     pub fn pledge(&self, shard: ShardId) -> Option<Pledge> {
-        self.lanes[lane_of(shard)].replica(shard).map(|replica| replica.pledge())
+        self.worker.replica(shard).map(|replica| replica.pledge())
     }
 
     /// This node's own copy as it is now. It is as recent as any read that was answered here.
     pub fn snapshot(&mut self, shard: ShardId) -> Option<SnapshotReader> {
-        let replica = self.lanes[lane_of(shard)].replica_mut(shard)?;
-        replica.stop_reason().is_none().then(|| replica.state().snapshot(&self.view))
+        let replica = self.worker.replica_mut(shard)?;
+        replica.stop_reason().is_none().then(|| replica.state().snapshot(&self.supervisor.view))
     }
 
     /// Reads this node's own copy, however stale. It is for comparing replicas, never for clients.
     pub fn peek(&self, shard: ShardId, query: Query) -> Option<Read> {
-        self.lanes[lane_of(shard)].replica(shard)?.peek(query, &self.view)
+        self.worker.replica(shard)?.peek(query, &self.supervisor.view)
     }
 
-    /// Returns whether they have changed.
-    pub(super) fn find_neighbours(&mut self) -> bool {
-        let Some(map) = self.map.as_deref() else { return false };
-        let env = self.env();
-        let mut nodes = BTreeSet::new();
-        for (shard, replica) in self.lanes.iter().flat_map(Lane::replicas) {
-            nodes.extend(replica.membership().members.iter().map(|member| member.id.node));
-            nodes.extend(env.target(shard));
-        }
-        map.shards_on(self.me.node).for_each(|shard| nodes.extend(map.replicas(shard)));
-        let is_gone = |node| map.node(node).is_some_and(|it| it.state == NodeState::Removed);
-        let found: Vec<_> =
-            nodes.into_iter().filter(|&it| it != self.me.node && !is_gone(it)).collect();
-        self.neighbours_are_stale = false;
-        self.await_witnesses(&found);
-        let has_changed = found != self.neighbours;
-        self.neighbours = found;
-        has_changed
+    /// The peers out of reach that replicas here wait to be confirmed by, and how many wait for each.
+    pub fn awaited_peers(&self) -> &BTreeMap<NodeId, u64> {
+        &self.supervisor.awaited
     }
 }

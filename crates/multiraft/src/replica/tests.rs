@@ -76,7 +76,7 @@ fn commits(mut leader: Replica, term: Term, env: &Env) -> bool {
 #[test]
 fn an_acknowledgement_from_an_earlier_term_commits_nothing() {
     let host = empty_host();
-    let env = &host.env();
+    let env = &host.supervisor.env();
     let commits = |term| commits(leader_of(three_voters(), env), term, env);
     assert_eq!([Term(1), Term(2)].map(commits), [false, true]);
 }
@@ -85,7 +85,7 @@ fn an_acknowledgement_from_an_earlier_term_commits_nothing() {
 fn an_outgoing_voter_and_the_leader_are_no_majority_of_a_joint_group() {
     let (host, grown) = (empty_host(), three_voters().with_learner(NodeId(4), Life(0)));
     let joint = grown.entering_joint(Some(grown.members[3].id), Some(grown.members[1].id));
-    assert!(!commits(leader_of(joint, &host.env()), Term(2), &host.env()));
+    assert!(!commits(leader_of(joint, &host.supervisor.env()), Term(2), &host.supervisor.env()));
 }
 
 /// A log that ends in a later term may have replaced the end of ours.
@@ -93,7 +93,7 @@ fn an_outgoing_voter_and_the_leader_are_no_majority_of_a_joint_group() {
 fn a_vote_is_acknowledged_only_as_far_as_the_candidate_must_hold_our_log() {
     let (host, far) = (empty_host(), NodeId(2));
     let peers = distant(far);
-    let env = &Env { peers: &peers, ..host.env() };
+    let env = &Env { peers: &peers, ..host.supervisor.env() };
     let acknowledged = |(term, index)| {
         let out = &mut Outbox::default();
         let mut voter = Replica::found(ShardId(0), three_voters(), Shard::new(Slot(0)), env, out);
@@ -123,7 +123,7 @@ fn a_distant_leader_that_is_heard_again_during_the_pre_vote_is_kept() {
     let (host, [far, other], out) = (empty_host(), [2, 3].map(NodeId), &mut Outbox::default());
     let (config, beat) = (Config::default(), LiveHeader { hears_you: true, ..Default::default() });
     let mut peers = distant(far);
-    let env = &Env { peers: &peers, ..host.env() };
+    let env = &Env { peers: &peers, ..host.supervisor.env() };
     let mut follower = Replica::found(ShardId(0), three_voters(), Shard::new(Slot(0)), env, out);
     let [to, from] = [0, 1].map(|member| follower.membership.members[member].id);
     let body = Body::Ping { commit: LogIndex::FIRST, replicated: LogIndex::ZERO };
@@ -137,7 +137,7 @@ fn a_distant_leader_that_is_heard_again_during_the_pre_vote_is_kept() {
         peers.on_beat(node, &beat, later, later);
         peers.suspect(later, config.suspect_after, &[far, other]);
         assert!(peers.up(far).is_some());
-        follower.advance(&Env { peers: &peers, ..host.env() }, out);
+        follower.advance(&Env { peers: &peers, ..host.supervisor.env() }, out);
         follower.consensus.leader()
     };
     assert_eq!([other, far].map(leader_once_heard), [None, Some(from)]);
@@ -156,7 +156,7 @@ fn distant(far: NodeId) -> Peers {
 fn an_old_request_for_a_vote_is_not_acknowledged_because_another_was_just_granted() {
     let (host, far) = (empty_host(), NodeId(2));
     let peers = distant(far);
-    let env = &Env { peers: &peers, ..host.env() };
+    let env = &Env { peers: &peers, ..host.supervisor.env() };
     let is_acknowledged = |term| {
         let out = &mut Outbox::default();
         let mut voter = Replica::found(ShardId(0), three_voters(), Shard::new(Slot(0)), env, out);
@@ -183,7 +183,7 @@ fn an_old_request_for_a_vote_is_not_acknowledged_because_another_was_just_grante
 #[test]
 fn a_snapshot_that_the_log_has_overtaken_does_not_shorten_it() {
     let (host, shard, out) = (empty_host(), ShardId(0), &mut Outbox::default());
-    let (env, membership, term) = (&host.env(), three_voters(), Term(2));
+    let (env, membership, term) = (&host.supervisor.env(), three_voters(), Term(2));
     let mut follower = Replica::found(shard, membership.clone(), Shard::new(Slot(0)), env, out);
     let [to, from] = [0, 1].map(|member| membership.members[member].id);
     let entry = Entry { term, kind: EntryKind::Command, data: &[] };
@@ -212,7 +212,7 @@ fn map_with_long_ages() -> ClusterMap {
 /// On a node with many leaders.
 fn env_at<'a>(seconds: u64, host: &'a Host, map: &'a ClusterMap) -> Env<'a> {
     let now = Moment(0) + Duration::from_secs(seconds);
-    Env { now, unpaused: now, map: Some(map), even_share: 40_000.0, ..host.env() }
+    Env { now, unpaused: now, map: Some(map), even_share: 40_000.0, ..host.supervisor.env() }
 }
 
 fn apply_all(leader: &mut Replica, env: &Env) {
@@ -235,7 +235,7 @@ fn tick(leader: &mut Replica, env: &Env) -> u64 {
 fn a_turn_takes_few_long_lists_of_ages_and_the_wait_of_the_rest_ages_nothing() {
     let (host, map, out) = (empty_host(), map_with_long_ages(), &mut Outbox::default());
     let at = |seconds| env_at(seconds, &host, &map);
-    let mut leaders = [(); 20].map(|()| leader_of(three_voters(), &host.env()));
+    let mut leaders = [(); 20].map(|()| leader_of(three_voters(), &host.supervisor.env()));
     let mut turn = |leaders: &mut [Replica], seconds| {
         out.list_bytes = 0;
         for leader in &mut *leaders {
@@ -262,8 +262,8 @@ fn a_turn_takes_few_long_lists_of_ages_and_the_wait_of_the_rest_ages_nothing() {
 fn a_new_leader_does_not_count_the_time_for_which_a_list_of_ages_may_have_been_queued() {
     let (host, map) = (empty_host(), map_with_long_ages());
     let counted = |env: &Env| {
-        let mut leader = leader_of(three_voters(), &host.env());
-        leader.uncounted.resume(&host.env());
+        let mut leader = leader_of(three_voters(), &host.supervisor.env());
+        leader.uncounted.resume(&host.supervisor.env());
         leader.as_leader(|it, lead| it.inherit_time(lead, env));
         tick(&mut leader, env)
     };
@@ -276,7 +276,7 @@ fn a_new_leader_does_not_count_the_time_for_which_a_list_of_ages_may_have_been_q
 fn a_new_leader_does_not_count_its_own_wait_to_propose_a_list_of_ages() {
     let (host, map) = (empty_host(), map_with_long_ages());
     let at = |seconds| env_at(seconds, &host, &map);
-    let mut leader = leader_of(three_voters(), &host.env());
+    let mut leader = leader_of(three_voters(), &host.supervisor.env());
     leader.uncounted.resume(&at(0));
     leader.as_leader(|it, lead| it.inherit_time(lead, &at(100)));
     for seconds in [100, 105] {
@@ -291,7 +291,8 @@ fn a_new_leader_does_not_count_its_own_wait_to_propose_a_list_of_ages() {
 #[test]
 fn a_shard_that_is_being_restored_is_not_said_to_go_by_the_latest_ages() {
     let (host, map) = (empty_host(), map_with_long_ages());
-    let (env, mut leader) = (&env_at(0, &host, &map), leader_of(three_voters(), &host.env()));
+    let (env, mut leader) =
+        (&env_at(0, &host, &map), leader_of(three_voters(), &host.supervisor.env()));
     let is_behind_after = |command| {
         let (wall, mut report) = (leader.wall_bounds(env), Report::default());
         leader.as_leader(|it, lead| it.propose_commands(lead, [command], wall, env));
@@ -309,7 +310,8 @@ fn a_shard_that_is_being_restored_is_not_said_to_go_by_the_latest_ages() {
 #[test]
 fn a_rescued_replica_takes_the_rules_of_the_recovery_before_any_time_passes() {
     let (host, mut map, out) = (empty_host(), map_with_long_ages(), &mut Outbox::default());
-    let (mut survivor, env) = (leader_of(three_voters(), &host.env()), &host.env());
+    let (mut survivor, env) =
+        (leader_of(three_voters(), &host.supervisor.env()), &host.supervisor.env());
     let (list, wall) = (Command::set_max_ages(map.max_ages()), survivor.wall_bounds(env));
     survivor.as_leader(|it, lead| it.propose_commands(lead, [list], wall, env));
     apply_all(&mut survivor, env);
@@ -326,7 +328,7 @@ fn a_rescued_replica_takes_the_rules_of_the_recovery_before_any_time_passes() {
 #[test]
 fn a_refusal_from_an_earlier_term_still_says_what_is_committed() {
     let (host, out) = (empty_host(), &mut Outbox::default());
-    let env = &host.env();
+    let env = &host.supervisor.env();
     let mut voter = Replica::found(ShardId(0), three_voters(), Shard::new(Slot(0)), env, out);
     let [to, leader, other] = [0, 1, 2].map(|member| voter.membership.members[member].id);
     let (previous, term) = (voter.consensus.last(), Term(2));
@@ -348,7 +350,7 @@ fn a_refusal_from_an_earlier_term_still_says_what_is_committed() {
 fn a_log_only_leader_does_not_keep_asking_a_follower_that_is_absent() {
     let (host, gone, out) = (empty_host(), NodeId(2), &mut Outbox::default());
     let peers = distant(gone);
-    let env = &Env { peers: &peers, ..host.env() };
+    let env = &Env { peers: &peers, ..host.supervisor.env() };
     let mut it = Replica::found(ShardId(0), three_voters(), Shard::new(Slot(0)), env, out);
     let [to, from] = [0, 1].map(|member| it.membership.members[member].id);
     let (base, message) = (it.consensus.last(), |body| Message { from, to, term: Term(2), body });

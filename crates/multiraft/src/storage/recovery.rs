@@ -16,12 +16,13 @@ use crate::format::record::{
 };
 use crate::format::run::Run;
 use crate::format::{LANES, lane_of, sections};
-use crate::host::Recovered;
 use crate::replica::raft::entries::{Entries, EntryId, LogSpan};
 use crate::replica::raft::membership::ReplicaId;
 use crate::replica::{EarlierLog, Replica};
 use crate::supervisor::checkpoint::Checkpointer;
 use crate::supervisor::retention::{Lenders, Retention};
+use crate::supervisor::{Recovered, Supervisor};
+use crate::worker::Worker;
 use crate::worker::lane::{Grave, Lane};
 use crate::worker::syncs::Syncs;
 use crate::{Config, Cores, Host, Identity, Map};
@@ -225,7 +226,6 @@ impl Recovery {
             gate.raise_fence();
         }
         let recovered = Recovered {
-            lanes,
             checkpointer,
             syncs: Syncs::new(last),
             view,
@@ -233,7 +233,8 @@ impl Recovery {
             retention: Retention::new(self.lenders),
             suspicion: self.suspicion,
         };
-        Ok(Host::new(self.config, self.me, self.seed, now, recovered))
+        let supervisor = Supervisor::new(self.config, self.me, self.seed, now, recovered);
+        Ok(Host { supervisor, worker: Worker::new(lanes, now.moment) })
     }
 }
 

@@ -7,8 +7,8 @@ use flotilla_control::LocalNode;
 use flotilla_disk::Disk;
 use flotilla_multiraft::admission::Admitted;
 use flotilla_multiraft::{
-    Condition, HighWater, Host, Input, MaxAgeHistory, Operation, PeerReport, Reply, Report,
-    ShardReport,
+    Condition, HighWater, Host, Input, MaxAgeHistory, Operation, Order, PeerReport, ReplicaOrder,
+    Reply, Report, ShardReport,
 };
 use flotilla_placement::ClusterMap;
 use flotilla_proto::internal::v1::{Activity, DiskUsage};
@@ -88,27 +88,28 @@ impl LocalNode for Local {
     }
 
     fn rescue(&self, shard: ShardId, high_water: HighWater) {
-        self.0.input(Input::Rescue(shard, high_water));
+        self.0.input(Input::Order(shard, Order::Replica(ReplicaOrder::Rescue(high_water))));
     }
 
     fn start_afresh(&self, shard: ShardId) {
-        self.0.input(Input::StartAfresh(shard));
+        self.0.input(Input::Order(shard, Order::StartAfresh));
     }
 
     fn borrow_log(&self, shard: ShardId, node: NodeId, serial: u32, highest_term: u64) {
-        self.0.input(Input::Borrow(shard, node, serial, highest_term));
+        let borrow = ReplicaOrder::Borrow { node, serial, planned_in: highest_term };
+        self.0.input(Input::Order(shard, Order::Replica(borrow)));
     }
 
     fn keep_log(&self, shard: ShardId) {
-        self.0.input(Input::KeepLog(shard));
+        self.0.input(Input::Order(shard, Order::KeepLog));
     }
 
     fn fence(&self, shard: ShardId) {
-        self.0.input(Input::Fence(shard));
+        self.0.input(Input::Order(shard, Order::Replica(ReplicaOrder::Fence)));
     }
 
     fn excuse(&self, shard: ShardId) {
-        self.0.input(Input::Excuse(shard));
+        self.0.input(Input::Order(shard, Order::Replica(ReplicaOrder::Excuse)));
     }
 
     async fn vouch(&self) -> Option<Condition> {

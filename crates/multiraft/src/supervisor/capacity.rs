@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use flotilla_types::Moment;
 
-use super::Host;
+use super::Supervisor;
+use super::balance::{BUSY_LOAD, Capacity, Controller, Neighbours, Reason, Signs};
+use super::peers::Peer;
+use super::pressure::{SLOWED, THROTTLED};
 use crate::Config;
 use crate::api::report::Counters;
-use crate::supervisor::balance::{BUSY_LOAD, Capacity, Controller, Neighbours, Reason, Signs};
-use crate::supervisor::peers::Peer;
-use crate::supervisor::pressure::{SLOWED, THROTTLED};
 
 #[derive(Default)]
 pub struct CapacityMeter {
@@ -43,7 +43,7 @@ impl CapacityMeter {
     }
 }
 
-impl Host {
+impl Supervisor {
     /// Call in every turn, once the node's health is known.
     pub(super) fn note_trouble(&mut self, awake: Moment) {
         let (health, limit) = (self.vitals.health, self.config.disk_stall_after);

@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use flotilla_types::Moment;
 
-use super::{Host, Session};
+use super::Supervisor;
+use super::sessions::Session;
 use crate::catch_up::Surroundings;
 use crate::format::frame::Beat;
 use crate::format::put_section;
 use crate::format::record::TESTIMONY;
+use crate::worker::Worker;
 use crate::worker::lane::Lane;
 use crate::worker::outbox::recycle;
 use crate::{Channel, Frame, Job, JobKind, Output};
@@ -18,17 +20,17 @@ const IDLE_DISK_TEST_EVERY: Duration = Duration::from_secs(5);
 /// may each have 3 MiB on the way by then.
 const SLOW_CATCH_UP_BYTES: usize = 10 << 20;
 
-impl Host {
-    pub(super) fn collect(&mut self, awake: Moment, out: &mut Output) {
-        self.issue_batch(awake, out);
+impl Supervisor {
+    pub(super) fn collect(&mut self, worker: &mut Worker, awake: Moment, out: &mut Output) {
+        self.issue_batch(worker, awake, out);
         out.release = self.release.take().or(out.release);
-        self.collect_news(out);
+        worker.collect_news(out);
         // Multi-appends and older held messages go first, to keep each replica's in order.
         for (&peer, Session { link, feed, .. }) in &mut self.sessions {
-            self.multi_appends.flush(peer, link, &mut feed.stream.outgoing, self.syncs.issued);
+            worker.multi_appends.flush(peer, link, &mut feed.stream.outgoing, self.syncs.issued);
             link.release(self.syncs.synced);
         }
-        for (lane, tag) in self.lanes.iter_mut().map(|lane| &mut lane.out).zip(0..) {
+        for (lane, tag) in worker.lanes.iter_mut().map(|lane| &mut lane.out).zip(0..) {
             (lane.read_bytes, lane.applied_bytes) = (0, 0);
             out.replies.append(&mut lane.replies);
             out.lookups.append(&mut lane.lookups);
@@ -74,12 +76,12 @@ impl Host {
         }
     }
 
-    fn issue_batch(&mut self, awake: Moment, out: &mut Output) {
-        let bytes: usize = self.lanes.iter().map(|lane| lane.out.records.len()).sum();
+    fn issue_batch(&mut self, worker: &mut Worker, awake: Moment, out: &mut Output) {
+        let bytes: usize = worker.lanes.iter().map(|lane| lane.out.records.len()).sum();
         // Or else a node that keeps losing power would outgrow the cap, by a fence for each start.
         let is_fence_due = self.gate.needs_batch() && !self.is_log_full();
-        let is_needed = bytes > 0 || is_fence_due || self.should_test_disk(awake);
-        for lane in &mut self.lanes {
+        let is_needed = bytes > 0 || is_fence_due || self.should_test_disk(worker, awake);
+        for lane in &mut worker.lanes {
             if std::mem::take(&mut lane.out.has_attested) {
                 self.gate.save_stamps();
             }
@@ -90,12 +92,12 @@ impl Host {
             return;
         }
         let testimony_bytes = testimony.as_ref().map_or(0, Vec::len);
-        let mut batch = Vec::with_capacity(bytes + testimony_bytes + 6 * (self.lanes.len() + 3));
+        let mut batch = Vec::with_capacity(bytes + testimony_bytes + 6 * (worker.lanes.len() + 3));
         self.checkpointer.log_if_written(&mut batch);
         if let Some(testimony) = &testimony {
             put_section(&mut batch, TESTIMONY, testimony);
         }
-        for (records, tag) in self.lanes.iter_mut().map(|lane| &mut lane.out.records).zip(0..) {
+        for (records, tag) in worker.lanes.iter_mut().map(|lane| &mut lane.out.records).zip(0..) {
             if !records.is_empty() {
                 put_section(&mut batch, tag, records);
                 recycle(records);
@@ -119,21 +121,22 @@ impl Host {
     /// A hung disk shows as a sync that does not end. A node that only reads, or refuses writes
     /// until a checkpoint ends, would never find out, so it syncs an empty batch now and then.
     /// So does an idle one that knows of maximum ages, since records must not age while their shard is down.
-    fn should_test_disk(&mut self, awake: Moment) -> bool {
-        let reads = self.lanes.iter().any(|lane| !lane.out.lookups.is_empty());
+    fn should_test_disk(&mut self, worker: &Worker, awake: Moment) -> bool {
+        let reads = worker.lanes.iter().any(|lane| !lane.out.lookups.is_empty());
         let patience = if reads || self.is_backlogged() {
             Some(self.config.disk_stall_after / 2)
         } else {
             let has_max_ages = self.map.as_ref().is_some_and(|it| !it.max_ages().rules.is_empty())
-                || self.lanes.iter().any(|lane| lane.out.counters.with_own_ages > 0);
+                || worker.lanes.iter().any(|lane| lane.out.counters.with_own_ages > 0);
             has_max_ages.then_some(IDLE_DISK_TEST_EVERY)
         };
         self.syncs.is_test_due(awake, patience)
     }
 
-    pub(super) fn catch_up(&mut self, is_beat: bool, out: &mut Output) {
+    pub(super) fn catch_up(&mut self, worker: &mut Worker, is_beat: bool, out: &mut Output) {
         let now = self.vitals.now.moment;
-        let Host { vitals, config, view, lanes, .. } = self;
+        let (vitals, config, view, lanes) =
+            (&self.vitals, &self.config, &self.view, &mut worker.lanes);
         let node = Surroundings {
             strain: vitals.traffic.strain,
             is_reviewing: lanes.iter().any(Lane::is_reviewing),
@@ -152,7 +155,7 @@ impl Host {
         }
         let is_keeping_up =
             (self.counters.unflushed_bytes as usize) < self.config.catch_up_yields_bytes();
-        let gap_bytes: u64 = self.lanes.iter().map(|lane| lane.out.counters.gap_bytes).sum();
+        let gap_bytes: u64 = worker.lanes.iter().map(|lane| lane.out.counters.gap_bytes).sum();
         let is_applying = (gap_bytes as usize) < self.config.stopped_backlog_bytes();
         let has_room = is_keeping_up && is_applying && self.has_disk_room_for_catch_up();
         let is_slow = self.config.is_slow_sync(self.syncs.usual_wait);
@@ -185,17 +188,24 @@ impl Host {
         }
     }
 
-    pub(super) fn send_frames(&mut self, is_beat: bool, fires: bool, out: &mut Output) {
+    pub(super) fn send_frames(
+        &mut self,
+        worker: &mut Worker,
+        is_beat: bool,
+        fires: bool,
+        out: &mut Output,
+    ) {
         let now = self.vitals.now;
         if fires {
             self.sessions.values_mut().for_each(|session| session.link.hurry());
         }
-        if self.batching.hold(now.moment, fires, self.syncs.synced, self.syncs.issued) && !is_beat {
+        if worker.batching.hold(now.moment, fires, self.syncs.synced, self.syncs.issued) && !is_beat
+        {
             return;
         }
         let beat = self.own_beat();
         let quiet_since = is_beat.then(|| now.moment - self.config.beat_interval / 2);
-        let (mut stamp, settled) = (None, self.multi_appends.sender.settled());
+        let (mut stamp, settled) = (None, worker.multi_appends.sender.settled());
         for (&peer, session) in &mut self.sessions {
             let hears = self.peers.hears(peer);
             session.link.excused = self.peers.excused(peer);

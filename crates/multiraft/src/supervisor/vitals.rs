@@ -6,13 +6,14 @@ use flotilla_placement::NodeState;
 use flotilla_shard::Debt;
 use flotilla_types::{BatchNo, Moment, Now};
 
-use super::Host;
+use super::Supervisor;
 use super::capacity::CapacityMeter;
+use super::checkpoint::Demand;
+use super::health::Health;
+use super::pressure::{Pressure, Storage, THROTTLED};
 use super::traffic::Traffic;
 use crate::api::report::Counters;
-use crate::supervisor::checkpoint::Demand;
-use crate::supervisor::health::Health;
-use crate::supervisor::pressure::{Pressure, Storage, THROTTLED};
+use crate::worker::Worker;
 use crate::worker::ration::Ration;
 
 /// How long a node counts as ailing after the last sign of it.
@@ -101,11 +102,11 @@ impl Vitals {
     }
 }
 
-impl Host {
+impl Supervisor {
     /// Weighs up memory and the disk, and starts a checkpoint if they call for one.
-    pub(super) fn take_stock(&mut self, awake: Moment) {
+    pub(super) fn take_stock(&mut self, worker: &mut Worker, awake: Moment) {
         let total = |gauge: fn(&Counters) -> u64| {
-            self.lanes.iter().map(|lane| gauge(&lane.out.counters)).sum::<u64>() as usize
+            worker.lanes.iter().map(|lane| gauge(&lane.out.counters)).sum::<u64>() as usize
         };
         let buffered_bytes = total(|it| it.buffered_bytes);
         let cached_bytes = total(|it| it.cached_bytes);
@@ -126,7 +127,7 @@ impl Host {
         if std::mem::replace(&mut self.vitals.buffers_full, are_full) && !are_full {
             (self.needs_review, self.reviews.is_urgent) = (true, true);
         }
-        let rationed = self.lanes.iter_mut().map(|it| std::mem::take(&mut it.out.rationed_bytes));
+        let rationed = worker.lanes.iter_mut().map(|it| std::mem::take(&mut it.out.rationed_bytes));
         self.vitals.ration.settle(self.vitals.now.moment, rationed.sum());
 
         self.note_ailments(awake);
@@ -145,7 +146,8 @@ impl Host {
             disk_low: health.disk_low,
             has_unsaved_lenders: self.retention.is_unsaved(),
         };
-        let Host { config, lanes, intake, syncs, vitals, .. } = self;
+        let Supervisor { config, intake, syncs, vitals, .. } = self;
+        let lanes = &mut worker.lanes;
         self.checkpointer.begin_if_due(vitals.now.moment, config, demand, lanes, intake, syncs);
     }
 

@@ -10,8 +10,8 @@ use bytes::Bytes;
 use flotilla_types::codec::Malformed;
 use flotilla_types::{BatchNo, Life, Moment, NodeId};
 
-use super::Host;
-use crate::format::lane_of;
+use super::Supervisor;
+use crate::worker::Worker;
 use crate::worker::lane::Lane;
 use crate::{Channel, Frame, Output, Suspicion};
 
@@ -26,29 +26,34 @@ pub enum Healing {
     Done,
 }
 
-impl Host {
-    pub(super) fn on_link_up(&mut self, peer: NodeId, life: Life) {
-        self.end_session(peer);
+impl Supervisor {
+    pub(super) fn on_link_up(&mut self, worker: &mut Worker, peer: NodeId, life: Life) {
+        self.end_session(worker, peer);
         self.gate.link_up(peer, life);
     }
 
-    pub(super) fn on_link_down(&mut self, peer: NodeId) {
-        self.end_session(peer);
+    pub(super) fn on_link_down(&mut self, worker: &mut Worker, peer: NodeId) {
+        self.end_session(worker, peer);
         self.gate.check.link_down(peer);
     }
 
-    pub(super) fn on_stamped_frame(&mut self, peer: NodeId, frame: Bytes) -> Result<(), Malformed> {
+    pub(super) fn on_stamped_frame(
+        &mut self,
+        worker: &mut Worker,
+        peer: NodeId,
+        frame: Bytes,
+    ) -> Result<(), Malformed> {
         match self.gate.receive(self.vitals.now.moment, peer, frame)? {
-            Some(payload) => self.on_live_frame(peer, &payload),
+            Some(payload) => self.on_live_frame(worker, peer, &payload),
             None => {
-                self.admit_peers();
+                self.admit_peers(worker);
                 Ok(())
             }
         }
     }
 
     /// Returns false if the disk is convicted, and the host must do nothing more.
-    pub(super) fn tend_gate(&mut self, out: &mut Output) -> bool {
+    pub(super) fn tend_gate(&mut self, worker: &mut Worker, out: &mut Output) -> bool {
         self.gate.poll(self.vitals.now.moment, |peer, frame| {
             out.frames.push(Frame {
                 peer,
@@ -57,7 +62,7 @@ impl Host {
                 can_wait: false,
             });
         });
-        self.admit_peers();
+        self.admit_peers(worker);
         self.needs_review |= self.gate.take_opened();
         out.convicted = self.gate.check.conviction();
         out.convicted.is_none()
@@ -79,29 +84,29 @@ impl Host {
         }
     }
 
-    fn admit_peers(&mut self) {
+    fn admit_peers(&mut self, worker: &mut Worker) {
         while let Some((peer, life)) = self.gate.admit_next() {
-            self.begin_session(peer, life);
+            self.begin_session(worker, peer, life);
         }
     }
 
     /// Call once the turn's batch has been issued.
-    pub(super) fn check_healing(&mut self, out: &mut Output) {
+    pub(super) fn check_healing(&mut self, worker: &Worker, out: &mut Output) {
         let now = self.vitals.now.moment;
-        let is_rejoining = || self.lanes.iter().any(|lane| lane.out.counters.rejoining > 0);
+        let is_rejoining = || worker.lanes.iter().any(|lane| lane.out.counters.rejoining > 0);
         self.healing = match self.healing {
             Healing::Rejoining { .. } if !is_rejoining() => {
                 self.awaited.clear();
                 Healing::Underway { check_at: now }
             }
             Healing::Rejoining { count_at } if count_at <= now => {
-                self.count_awaited();
+                self.count_awaited(worker);
                 Healing::Rejoining { count_at: now + CHECK_INTERVAL }
             }
             Healing::Underway { .. } if is_rejoining() => {
                 Healing::Rejoining { count_at: now + self.config.suspect_after }
             }
-            Healing::Underway { check_at } if check_at <= now && self.is_whole() => {
+            Healing::Underway { check_at } if check_at <= now && self.is_whole(worker) => {
                 self.suspicion = None;
                 Healing::Syncing { through: self.syncs.issued }
             }
@@ -120,28 +125,22 @@ impl Host {
         }
     }
 
-    fn count_awaited(&mut self) {
+    fn count_awaited(&mut self, worker: &Worker) {
         let (env, mut awaited) = (self.env(), BTreeMap::new());
-        for (_, replica) in self.lanes.iter().flat_map(Lane::replicas) {
+        for (_, replica) in worker.lanes.iter().flat_map(Lane::replicas) {
             replica.awaited_peers(&env).for_each(|peer| *awaited.entry(peer).or_default() += 1);
         }
         self.awaited = awaited;
     }
 
-    /// The peers out of reach that replicas here wait to be confirmed by, and how many wait for each.
-    pub fn awaited_peers(&self) -> &BTreeMap<NodeId, u64> {
-        &self.awaited
-    }
-
     /// Whether no group can need anything from this node that it does not hold, once none is being rejoined.
-    fn is_whole(&self) -> bool {
+    fn is_whole(&self, worker: &Worker) -> bool {
         let Some(map) = self.map.as_deref() else { return false };
         let me = self.me.node;
-        let is_seated =
-            |shard| self.lanes[lane_of(shard)].replica(shard).is_some_and(|it| it.is_seated());
+        let is_seated = |shard| worker.replica(shard).is_some_and(|it| it.is_seated());
         self.gate.check.is_open()
             && self.peers().iter().all(|peer| peer.map_version <= map.version())
-            && self.counters().quarantined == 0
+            && self.counters(worker).quarantined == 0
             && map.shards_on(me).all(is_seated)
             && map
                 .moving()

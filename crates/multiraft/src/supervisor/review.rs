@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use flotilla_types::{Moment, NodeId};
 
-use super::Host;
+use super::Supervisor;
+use super::balance::Capacity;
+use super::health::Health;
+use super::peers::Progress;
 use crate::catch_up::Strain;
 use crate::format::frame::Beat;
-use crate::supervisor::balance::Capacity;
-use crate::supervisor::health::Health;
-use crate::supervisor::peers::Progress;
+use crate::worker::Worker;
 use crate::worker::env::Review;
 use crate::worker::lane::Lane;
 
@@ -36,11 +37,11 @@ pub struct Reviews {
     next_step_at: Moment,
 }
 
-impl Host {
+impl Supervisor {
     /// Returns whether one has begun.
-    pub(super) fn tend_review(&mut self) -> bool {
-        let began = self.begin_review_if_due();
-        if !self.is_reviewing() {
+    pub(super) fn tend_review(&mut self, worker: &mut Worker) -> bool {
+        let began = self.begin_review_if_due(worker);
+        if !worker.is_reviewing() {
             return began;
         }
         let (now, most) = (self.vitals.now.moment, self.config.review_stride);
@@ -52,7 +53,7 @@ impl Host {
             (most, Moment(0))
         } else if began || reviews.stepped_at + interval <= now {
             let share = (now - reviews.stepped_at).div_duration_f64(SPREAD_OVER * slowdown);
-            let due = (self.lanes[0].out.counters.replicas as f64 * share).round() as usize;
+            let due = (worker.lanes[0].out.counters.replicas as f64 * share).round() as usize;
             (if began { 1 } else { due.clamp(1, most) }, now + interval)
         } else {
             (0, reviews.stepped_at + interval)
@@ -63,8 +64,8 @@ impl Host {
         began
     }
 
-    pub(super) fn review_due_at(&self) -> Moment {
-        match self.is_reviewing() {
+    pub(super) fn review_due_at(&self, worker: &Worker) -> Moment {
+        match worker.is_reviewing() {
             true => self.reviews.next_step_at,
             false if self.needs_review || self.peers.has_changed() => Moment(0),
             false => self.resync_due_at(),
@@ -73,10 +74,6 @@ impl Host {
 
     fn resync_due_at(&self) -> Moment {
         self.sessions.values().map(|it| it.link.resync_due()).min().unwrap_or(Moment::NEVER)
-    }
-
-    fn is_reviewing(&self) -> bool {
-        self.lanes.iter().any(Lane::is_reviewing)
     }
 
     /// Every shard has a leader and a majority, as long as no more than one node is behind.
@@ -109,8 +106,8 @@ impl Host {
     }
 
     /// Whatever happens during one review waits for the next, unless that one is slow and has barely begun.
-    fn begin_review_if_due(&mut self) -> bool {
-        let (now, is_restart) = (self.vitals.now.moment, self.is_reviewing());
+    fn begin_review_if_due(&mut self, worker: &mut Worker) -> bool {
+        let (now, is_restart) = (self.vitals.now.moment, worker.is_reviewing());
         let is_slow = self.reviews.next_step_at > Moment(0);
         if is_restart && !(is_slow && now < self.reviews.began_at + RESTART_WITHIN) {
             return false;
@@ -127,7 +124,7 @@ impl Host {
         let is_cut_off = self.vitals.meter.links_stalled;
         for &peer in self.sessions.keys() {
             if is_cut_off || resync.contains(&peer) || self.peers.up(peer).is_none() {
-                self.multi_appends.sender.abandon_reads(peer, &mut self.lanes);
+                worker.multi_appends.sender.abandon_reads(peer, &mut worker.lanes);
             }
         }
         if is_restart {
@@ -138,7 +135,7 @@ impl Host {
             self.reviews.began_at = now;
         }
         self.reviews.current = Review { resync };
-        self.lanes.iter_mut().for_each(Lane::begin_review);
+        worker.lanes.iter_mut().for_each(Lane::begin_review);
         true
     }
 }

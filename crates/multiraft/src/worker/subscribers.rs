@@ -3,15 +3,16 @@
 use std::sync::Arc;
 
 use flotilla_shard::ChangeList;
+use flotilla_types::Moment;
 
-use super::Host;
-use crate::Output;
+use super::Worker;
 use crate::format::lane_of;
 use crate::subscribe::{Notice, StreamId, Wish};
+use crate::{Config, Output};
 
-impl Host {
-    pub(super) fn on_wish(&mut self, stream: StreamId, wish: Wish) {
-        let (now, sender) = (self.vitals.now.moment, &mut self.multi_appends.sender);
+impl Worker {
+    pub fn on_wish(&mut self, stream: StreamId, wish: Wish, now: Moment) {
+        let sender = &mut self.multi_appends.sender;
         let mut registries = self.lanes.iter_mut().map(|lane| &mut lane.out.subscriptions);
         match wish {
             Wish::Add(shard, adds) => {
@@ -29,14 +30,14 @@ impl Host {
         }
     }
 
-    pub(super) fn keep_change_list(&mut self, list: Arc<ChangeList>) {
+    pub fn keep_change_list(&mut self, list: Arc<ChangeList>, config: &Config) {
         let lists = &self.lanes[0].out.subscriptions.lists;
-        let lists = Arc::new(lists.with(list, self.config.change_list_bytes()));
+        let lists = Arc::new(lists.with(list, config.change_list_bytes()));
         self.lanes.iter_mut().for_each(|lane| lane.out.subscriptions.lists = lists.clone());
     }
 
     /// A stream gets one batch, in which each lane's notices keep their order.
-    pub(super) fn collect_news(&mut self, out: &mut Output) {
+    pub fn collect_news(&mut self, out: &mut Output) {
         for lane in self.lanes.iter_mut().map(|lane| &mut lane.out) {
             lane.subscriptions.collect(&mut out.news);
             lane.counters.subscriptions = lane.subscriptions.len() as u64;

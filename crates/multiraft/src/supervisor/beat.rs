@@ -6,22 +6,22 @@ use std::time::Duration;
 use flotilla_placement::NodeState;
 use flotilla_types::{Moment, NodeId, ShardId};
 
-use super::Host;
-use crate::format::lane_of;
+use super::Supervisor;
+use super::health::Health;
+use super::pressure::of_majority;
 use crate::replica::Event;
-use crate::supervisor::health::Health;
-use crate::supervisor::pressure::of_majority;
+use crate::worker::Worker;
 
 /// A tick is a visit, so a node with very many leaders has each tick less often.
 const ROUTINE_TICKS_PER_S: u64 = 1000;
 /// If the wall clock has leapt, any further scrubs that fell due are skipped.
 const MAX_SCRUBS_PER_BEAT: usize = 4;
 
-impl Host {
-    pub(super) fn beat(&mut self, awake: Moment) {
+impl Supervisor {
+    pub(super) fn beat(&mut self, worker: &mut Worker, awake: Moment) {
         let now = self.vitals.now.moment;
         self.next_beat_at = now + self.config.beat_interval;
-        let counters = self.counters();
+        let counters = self.counters(worker);
         let is_catching_up = self.intake.is_active() || self.is_feeding();
         self.vitals.traffic.sample(now, counters, is_catching_up);
         self.measure_capacity(counters, awake);
@@ -31,7 +31,7 @@ impl Host {
         self.intake.on_beat(now, awake, self.config.beat_interval, strain, &self.peers);
         self.entry_window.widen_if_roomy(counters.cached_bytes as usize);
         if let Some(map) = &self.map {
-            let directory = self.lanes[lane_of(ShardId::DIRECTORY)].replica(ShardId::DIRECTORY);
+            let directory = worker.replica(ShardId::DIRECTORY);
             let leads_directory = directory.is_some_and(|it| it.footprint().leads);
             let active = map.nodes().iter().filter(|node| node.state == NodeState::Active).count();
             self.vitals.leaders = counters.leaders - u64::from(leads_directory);
@@ -44,10 +44,10 @@ impl Host {
             self.retention.hold();
         }
         self.transfer_budget.refill(self.config.beat_interval, self.vitals.traffic.requests_per_s);
-        self.begin_scrubs();
-        self.stoppable.on_beat(now, &mut self.lanes, &self.peers);
+        self.begin_scrubs(worker);
+        self.stoppable.on_beat(now, &mut worker.lanes, &self.peers);
         let random = foldhash::quality::FixedState::with_seed(self.seed).hash_one(now);
-        let are_copies_read = || self.copies.have_all_been_read(now, &mut self.lanes);
+        let are_copies_read = || self.copies.have_all_been_read(now, &mut worker.lanes);
         self.refill.on_beat(now, random, &mut self.stoppable, are_copies_read);
     }
 
@@ -66,7 +66,7 @@ impl Host {
 
     /// Shards take turns by the wall clock, so the cluster scrubs about one at a time, and no
     /// restart or change of leader sends it back to the beginning.
-    fn begin_scrubs(&mut self) {
+    fn begin_scrubs(&mut self, worker: &mut Worker) {
         let since = std::mem::replace(&mut self.scrubbed_until, self.vitals.now.wall);
         let (Some(interval), Some(map)) = (self.config.scrub_interval, &self.map) else { return };
         // The directory's turn is the last.
@@ -75,7 +75,7 @@ impl Host {
         let turns = since.0 / turn_millis..self.scrubbed_until.0 / turn_millis;
         for place in turns.take(MAX_SCRUBS_PER_BEAT).map(|turn| turn % (count + 1)) {
             let shard = if place < count { ShardId(place as u32) } else { ShardId::DIRECTORY };
-            self.push(shard, Event::Scrub);
+            worker.push(shard, Event::Scrub);
         }
     }
 }
