@@ -51,6 +51,23 @@ The fence now waits while the log is full, as votes do.
 
 A peer that is back with an empty disk counts as having answered, unless our own disk is known to be old. Otherwise one lost disk beside one honest reboot would need an operator.
 
+## The cross-check stays
+
+With the fence it is not needed for safety, and deleting it would have ended one stall: a witness on a crawling link still heard a restarted node's old process, and kept the new one out for over 4 s.
+But without it any clone could convict or displace its running original. Exempting every proved process was no good either, since a clone that has begun a new life is proved at its next restart.
+So a process names the boot whose stamp in memory it took over, which must have ended, and a witness does not object to that one.
+
+## What it costs
+
+`restart-all-large` kills three nodes of 40,000 replicas under 20,000 writes/s, with two idle cores each, and times their start until every shard has a leader that has committed. Nine runs each, at `c1f7b51a`:
+
+| | Medians of three sets | Range | Target |
+|---|---|---|---|
+| With their stamps | 0.76 to 0.83 s | 0.68 to 0.97 s | 5 s |
+| Without, as after a reboot | 1.38 to 1.60 s | 1.23 to 1.97 s | 5 s |
+
+The page cache survived in both, and the stores were nearly empty. The stamp's cost on the write path was not timed.
+
 ## Vouching
 
 We first treated it as the end of a rejoin. Six stories then never resumed: a replica that has rejoined doubts every peer, since it may have forgotten which is log-only, and so one that was behind

@@ -324,6 +324,7 @@ impl Sim {
             }
             opened => opened.expect("a healthy disk can be read"),
         };
+        recovery.succeed(stamps.predecessor());
         let suspicion = custody.judge(recovery.log_end(wal.last()), &mut stamps);
         let suspicion = suspicion.expect("no trap is set here");
         self.check_suspicion(node, suspicion);

@@ -1,10 +1,10 @@
 //! What the rollback checks of two nodes say to each other, on the live channel.
 //!
 //! ```text
-//! greeting   0, boot: 8 bytes, stamp, [check], then to the end: (witness, stamp)*
+//! greeting   0, boot: 8 bytes, predecessor: 8 bytes, stamp, [check], then to the end: (witness, stamp)*
 //! stamped    1, the sender's own stamp, then the host's frame
 //! honoured   2, [check]
-//! query      3, check, node, life: 8 bytes, boot: 8 bytes
+//! query      3, check, node, life: 8 bytes, boot: 8 bytes, predecessor: 8 bytes
 //! reply      4, check, node, stamp, other process: 1 byte
 //! check      session, restarts. In brackets: 0, or 1 and a check
 //! ```
@@ -41,6 +41,8 @@ pub enum Message {
 pub struct Greeting {
     /// The sender's.
     pub boot: BootId,
+    /// A boot of the sender's own machine that is known to have ended, or the default.
+    pub predecessor: BootId,
     /// The sender's stamp of the receiver.
     pub stamp: Stamp,
     /// Set once the receiver has passed the sender's cross-check.
@@ -56,6 +58,8 @@ pub struct Query {
     pub node: NodeId,
     pub life: Life,
     pub boot: BootId,
+    /// From its greeting. Frames of that boot that are still arriving are no sign of a second copy.
+    pub predecessor: BootId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -94,6 +98,7 @@ impl LiveFrame<'_> {
                 node: NodeId(input.varint32()?),
                 life: Life(input.fixed()?),
                 boot: BootId(input.fixed()?),
+                predecessor: BootId(input.fixed()?),
             }),
             REPLY => Message::Reply(Reply::decode(input)?),
             _ => return Err(Malformed("unknown kind of live frame")),
@@ -114,9 +119,10 @@ impl Message {
     pub(crate) fn encode(&self) -> Bytes {
         let mut out = Vec::with_capacity(32);
         match self {
-            Message::Greeting(Greeting { boot, stamp, passed, relayed }) => {
+            Message::Greeting(Greeting { boot, predecessor, stamp, passed, relayed }) => {
                 out.push(GREETING);
                 out.fixed(boot.0);
+                out.fixed(predecessor.0);
                 stamp.encode(&mut out);
                 encode_optional(*passed, &mut out);
                 for (witness, stamp) in relayed {
@@ -128,12 +134,13 @@ impl Message {
                 out.push(HONOURED);
                 encode_optional(*check, &mut out);
             }
-            Message::Query(Query { check, node, life, boot }) => {
+            Message::Query(Query { check, node, life, boot, predecessor }) => {
                 out.push(QUERY);
                 check.encode(&mut out);
                 out.varint(node.0.into());
                 out.fixed(life.0);
                 out.fixed(boot.0);
+                out.fixed(predecessor.0);
             }
             Message::Reply(Reply { check, node, stamp, other }) => {
                 out.push(REPLY);
@@ -149,13 +156,13 @@ impl Message {
 
 impl Greeting {
     fn decode(input: &mut Decoder) -> Result<Greeting, Malformed> {
-        let (boot, stamp) = (BootId(input.fixed()?), Stamp::decode(input)?);
-        let passed = decode_optional(input)?;
+        let (boot, predecessor) = (BootId(input.fixed()?), BootId(input.fixed()?));
+        let (stamp, passed) = (Stamp::decode(input)?, decode_optional(input)?);
         let mut relayed = Vec::new();
         while !input.is_empty() {
             relayed.push((NodeId(input.varint32()?), Stamp::decode(input)?));
         }
-        Ok(Greeting { boot, stamp, passed, relayed })
+        Ok(Greeting { boot, predecessor, stamp, passed, relayed })
     }
 }
 
@@ -203,18 +210,19 @@ mod tests {
     #[test]
     fn each_message_decodes_as_it_was_sent() {
         let (check, node, boot) = (CheckNo { session: 300, restarts: 1 }, NodeId(4), BootId(5));
-        let stamp = Stamp { boot, batch: BatchNo(600) };
+        let (stamp, predecessor) = (Stamp { boot, batch: BatchNo(600) }, BootId(6));
         for message in [
-            Message::Greeting(Greeting { boot, stamp, passed: None, relayed: vec![] }),
+            Message::Greeting(Greeting { boot, predecessor, stamp, passed: None, relayed: vec![] }),
             Message::Greeting(Greeting {
                 boot,
+                predecessor,
                 stamp,
                 passed: Some(check),
                 relayed: vec![(node, stamp); 2],
             }),
             Message::Honoured(None),
             Message::Honoured(Some(check)),
-            Message::Query(Query { check, node, life: Life(7), boot }),
+            Message::Query(Query { check, node, life: Life(7), boot, predecessor }),
             Message::Reply(Reply { check, node, stamp, other: OtherProcess::Passed }),
         ] {
             assert_eq!(LiveFrame::decode(&message.encode()), Ok(LiveFrame::Check(message)));

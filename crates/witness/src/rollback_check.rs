@@ -45,6 +45,8 @@ pub struct Duplicate {
 pub struct RollbackCheck {
     testimony: Testimony,
     boot: BootId,
+    /// See [`Greeting::predecessor`].
+    pub predecessor: BootId,
     pub(crate) marks: Marks,
     /// The log ended here at the start, so the next batch is this boot's first.
     recovered: BatchNo,
@@ -68,6 +70,7 @@ struct Session {
     life: Life,
     /// Known once the peer has greeted us.
     boot: Option<BootId>,
+    predecessor: BootId,
     rounds_until_silent: u32,
     cross_check: CrossCheck,
     greeting_due: bool,
@@ -96,6 +99,7 @@ impl RollbackCheck {
         RollbackCheck {
             testimony,
             boot,
+            predecessor: BootId::default(),
             marks: Marks::default(),
             recovered: last,
             synced: last,
@@ -125,6 +129,7 @@ impl RollbackCheck {
         let session = Session {
             life,
             boot: None,
+            predecessor: BootId::default(),
             rounds_until_silent: self.silence_rounds,
             cross_check: CrossCheck::new(CheckNo { session: number, restarts: 0 }),
             greeting_due: true,
@@ -200,7 +205,7 @@ impl RollbackCheck {
             return;
         }
         let session = self.sessions.get_mut(&peer).expect("it was heard just now");
-        session.boot = Some(greeting.boot);
+        (session.boot, session.predecessor) = (Some(greeting.boot), greeting.predecessor);
         session.we_honoured |= greeting.passed.is_some();
         if let Some(awaited) = &mut self.awaited {
             awaited.remove(&peer);
@@ -223,8 +228,10 @@ impl RollbackCheck {
         }
     }
 
-    fn on_query(&mut self, asker: NodeId, Query { check, node, life, boot }: Query) {
-        let is_other = |session: &&mut Session| session.boot.is_some_and(|ours| ours != boot);
+    fn on_query(&mut self, asker: NodeId, query: Query) {
+        let Query { check, node, life, boot, predecessor } = query;
+        let is_other =
+            |it: &&mut Session| it.boot.is_some_and(|ours| ours != boot && ours != predecessor);
         let other = match self.sessions.get_mut(&node).filter(is_other) {
             None => OtherProcess::None,
             // It may only be paused. The asker goes ahead, so if it wakes it must pass again.
@@ -267,8 +274,9 @@ impl RollbackCheck {
         let heard: Vec<NodeId> = heard.map(|(&peer, _)| peer).collect();
         for (&node, session) in self.sessions.iter_mut().filter(|(_, session)| session.is_heard()) {
             let Some(boot) = session.boot else { continue };
+            let Session { life, predecessor, .. } = *session;
             let query =
-                Query { check: session.cross_check.number(), node, life: session.life, boot };
+                Query { check: session.cross_check.number(), node, life, boot, predecessor };
             let witnesses = heard.iter().copied().filter(|&witness| witness != node);
             for witness in witnesses.clone().filter(|&it| session.cross_check.should_ask(it)) {
                 self.outbox.push((witness, Message::Query(query)));
@@ -282,6 +290,7 @@ impl RollbackCheck {
             if std::mem::take(&mut session.greeting_due) {
                 let greeting = Greeting {
                     boot: self.boot,
+                    predecessor: self.predecessor,
                     stamp: self.testimony.stamp_of(peer, session.life),
                     passed: session.cross_check.passed(),
                     relayed: session.cross_check.stamps_to_relay(),

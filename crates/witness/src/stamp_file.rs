@@ -76,6 +76,14 @@ impl StampFiles {
         if std::mem::replace(&mut self.is_confirmed, true) { Ok(()) } else { self.write() }
     }
 
+    /// The boot that last held the stamp in memory, and so has ended. Ask before the disk is judged.
+    pub fn predecessor(&self) -> Option<BootId> {
+        let pages = self.memory.iter().flat_map(|it| it.pages).flatten();
+        let boots = pages.filter_map(|it| Some((it.batch, it.boots?)));
+        // A boot that has written nothing is later than the one that wrote the batch.
+        Some(boots.max_by_key(|&(batch, [writer, running])| (batch, writer != running))?.1[1])
+    }
+
     /// Those that no copy of the data directory holds.
     pub(crate) fn outside(&self) -> impl Iterator<Item = &StampFile> {
         self.memory.iter().chain(&self.elsewhere)

@@ -50,6 +50,19 @@ async fn a_failover_can_be_watched_on_the_console() {
 }
 
 #[tokio::test]
+async fn the_console_names_the_node_that_rebooted_ones_wait_for_and_the_way_out() {
+    let mut cluster = Cluster::start().await;
+    cluster.cut_power(0..3);
+    (0..2).for_each(|node| cluster.restart(node));
+    eventually("it listens", async || !cluster.http_get(0, "/healthz").await.is_empty()).await;
+    let mut page = Browser::open(&format!("http://{}/", cluster.http(0))).await;
+    page.await_text("#verdict.bad", "rebooted nodes (1, 2) wait for node 3").await;
+    page.await_text("#verdict.bad", "flotilla vouch 1 2").await;
+    page.await_text(".node.bad", "waits for node 3").await;
+    page.close().await;
+}
+
+#[tokio::test]
 async fn three_hundred_nodes_fit_on_one_screen() {
     let surveys = Arc::<AtomicU64>::default();
     let survey = move || std::future::ready(Some(large_cluster(surveys.fetch_add(1, Relaxed))));

@@ -55,6 +55,7 @@ pub struct Recovery {
     testimony: Testimony,
     lenders: Lenders,
     suspicion: Option<Suspicion>,
+    predecessor: Option<BootId>,
     states: Map<Slot, Shard>,
     lanes: Vec<LaneReplay>,
     replayed_bytes: usize,
@@ -115,6 +116,7 @@ impl Recovery {
             testimony,
             lenders,
             suspicion: None,
+            predecessor: None,
             states,
             lanes,
             replayed_bytes: 0,
@@ -126,6 +128,11 @@ impl Recovery {
     /// before it takes part. Ask for this at every start until [`Output::confirmed`](crate::Output).
     pub fn rejoin_strictly(&mut self, suspicion: Suspicion) {
         self.suspicion = Some(suspicion);
+    }
+
+    /// Names a boot on this machine that has ended, so that its late frames do not keep this one out.
+    pub fn succeed(&mut self, predecessor: Option<BootId>) {
+        self.predecessor = predecessor;
     }
 
     /// Call once every batch up to `last` has been replayed.
@@ -222,6 +229,7 @@ impl Recovery {
         let checkpointer = Checkpointer::new(self.node, self.replayed_bytes, rows);
         let (boot, suspect_after) = (BootId(self.seed), self.config.suspect_after);
         let mut gate = Gate::new(self.testimony, boot, last, suspect_after, now.moment);
+        gate.check.predecessor = self.predecessor.unwrap_or_default();
         if self.suspicion.is_some() {
             gate.raise_fence();
         }

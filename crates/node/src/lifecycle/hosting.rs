@@ -193,6 +193,7 @@ impl Node {
         let replay = |number, payload| recovery.replay(number, payload);
         let mut wal =
             Wal::open_lifting_cap(disk, self.config.log(), lifts_cap, from, must_reach, replay)?;
+        recovery.succeed(stamps.predecessor());
         let suspicion = self.data_dir.suspicion(recovery.log_end(wal.last()), stamps);
         if let Some(suspicion) = suspicion.map_err(Failure::Stamp)? {
             tracing::warn!("{suspicion}, so each replica waits to hear from its peers");

@@ -108,3 +108,22 @@ fn a_rebooted_node_does_not_wait_for_a_peer_that_is_back_with_an_empty_disk() {
         assert_eq!(sim.read_log(ROOM), ["before"]);
     });
 }
+
+/// The old process's last frames take many seconds to reach a neighbour outside the group.
+#[test]
+fn a_process_that_restarts_is_admitted_though_a_witness_on_a_crawling_link_still_hears_the_old_one()
+{
+    tell(Shape::plain(4, 24), |sim| {
+        let nodes @ [a, b, c] = cast(sim, ROOM);
+        let witness = sim.nodes().into_iter().find(|it| !nodes.contains(it)).unwrap();
+        let is_busy = |it: &_| sim.leader(*it) == Some(a) && !sim.map().replicas(*it).contains(&c);
+        let busy = sim.map().shards().find(is_busy).unwrap();
+        sim.inject(Fault::SlowLink(witness, 2048));
+        (0..60).for_each(|_| append(sim, busy, &"x".repeat(600)));
+        sim.inject(Fault::Kill(b));
+        bounce(sim, Fault::Kill(a));
+        // The gate and the cross-check may each wait a second for a node that is silent.
+        assert!(sim.run_until(ms(10), secs(3), |sim| sim.leader(ROOM).is_some()));
+        sim.expect_progress();
+    });
+}

@@ -86,7 +86,6 @@ fn two_sound_voters_do_not_wait_for_a_candidate_behind_a_crawling_link() {
 }
 
 #[test]
-#[known_issue("crawling-witness", stalls_up_to = 9, sometimes)]
 fn a_node_that_restarts_is_admitted_though_a_witness_still_hears_its_old_process() {
     run_seed(Seed(1_100_045_698), Detail::Nothing);
 }
