@@ -65,7 +65,7 @@ target/venv/installed: clients/python/pyproject.toml
 stubs:
 	go -C clients/go generate ./...
 	go -C faults generate ./...
-	protoc -I proto --python_out=clients/python --pyi_out=clients/python flotilla/v1/store.proto
+	protoc -I proto --python_out=clients/python --pyi_out=clients/python flotilla/v1/store.proto flotilla/v1/subscribe.proto
 
 # Regenerates the fixtures of the current formats, after a change to one: see docs/formats.md.
 fixtures: build

@@ -9,10 +9,10 @@ from .client import Client
 from .errors import Error, GuardFailed, OutcomeUnknown, Overloaded
 from .ids import new_request_id
 from .queries import Get, ReadLog, Scan
-from .results import Effect, Item, Page, Record, Trimmed
+from .results import Absent, AbsentPrefix, CaughtUp, Effect, Item, Page, Record, Reset, Trimmed
 
 __all__ = [
-    "ABSENT", "AsyncClient", "Batch", "Client", "Effect", "Error", "Get", "GuardFailed", "Item",
-    "OutcomeUnknown", "Overloaded", "Page", "ReadLog", "Record", "Scan", "Trimmed",
-    "new_request_id",
+    "ABSENT", "Absent", "AbsentPrefix", "AsyncClient", "Batch", "CaughtUp", "Client", "Effect",
+    "Error", "Get", "GuardFailed", "Item", "OutcomeUnknown", "Overloaded", "Page", "ReadLog",
+    "Record", "Reset", "Scan", "Trimmed", "new_request_id",
 ]

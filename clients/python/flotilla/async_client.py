@@ -13,14 +13,15 @@ from .call import (
     SCAN, Method,
 )
 from .errors import CLOSED, Error
-from .follow import Follower
+from .follow import Hub
 from .ids import new_id_bytes
 from .pipeline import Pipeline
 from .queries import Get, Query, ReadLog
-from .results import Effect, Item, Page, Record, Trimmed, to_page
+from .results import Effect, Event, Item, Page, Record, Trimmed, Watched, to_page
 from .routes import discover
 from .rpc import Dialer, File
 from .v1 import store_pb2 as pb
+from .v1 import subscribe_pb2 as wire
 
 # Of one `read_many`.
 READS_AT_ONCE = 1000
@@ -61,12 +62,14 @@ class AsyncClient:
                 self._dialer.headers.append(("flotilla-cluster-id", f"{routes.cluster_id:016x}"))
                 self._dialer.admit_epoch(routes.epoch)
                 self._connected = Pipeline(routes, self._seeds, self._dialer, self._timeout)
+                self._hub = Hub(self._connected)
         return self
 
     async def close(self) -> None:
         """Calls in progress, and later ones, raise an `Error` whose reason is "CLOSED"."""
         if self._connected:
             await self._connected.close()
+            await self._hub.close()
 
     async def __aenter__(self) -> "AsyncClient":
         return await self.connect()
@@ -332,22 +335,56 @@ class AsyncClient:
             request.cursor = reply.next
 
     async def follow(
-        self, partition: Data, log: Data, start: int = 0, *, heartbeats: bool = False
+        self, partition: Data, log: Data, start: int = 0, *, heartbeats: bool = False,
+        edits: bool = False,
     ) -> AsyncGenerator[Record | Trimmed | None, None]:
         """A log's records from `start` on, with no gap or repeat, for ever.
 
         It carries on by itself after a failover, and raises only if it is refused for good, or if
         no node has served it for the client's timeout. With `heartbeats`, it yields None once it
         has begun and after each second of quiet, which gives the caller a chance to stop.
+        With `edits`, it also yields erased records and markers.
         """
-        async with aclosing(self._batches(partition, log, start)) as batches:
+        async with aclosing(self._batches(partition, log, start, heartbeats, edits)) as batches:
             async for batch in batches:
                 for event in batch:
                     yield event
                 if heartbeats and not batch:
                     yield None
 
-    def _batches(
-        self, partition: Data, log: Data, start: int
+    async def watch(
+        self, partition: Data, key: Data, *, prefix: bool = False
+    ) -> AsyncGenerator[Watched, None]:
+        """A key's state and then its changes, for ever. It raises as `follow` does.
+
+        With `prefix`, those of every key that starts with `key`.
+        """
+        async with aclosing(self._watched(partition, key, prefix)) as batches:
+            async for batch in batches:
+                for event in batch:
+                    yield event
+
+    async def _batches(
+        self, partition: Data, log: Data, start: int, heartbeats: bool, edits: bool
     ) -> AsyncGenerator[list[Record | Trimmed], None]:
-        return Follower(self._pipeline, to_bytes(partition), to_bytes(log), start).batches()
+        wanted = wire.Subscription(partition=to_bytes(partition), log=to_bytes(log), edits=edits)
+        setattr(wanted, "from", start)
+        async with aclosing(self._subscribe(wanted, heartbeats)) as batches:
+            async for batch in batches:
+                yield [event for event in batch if isinstance(event, (Record, Trimmed))]
+
+    async def _watched(
+        self, partition: Data, key: Data, prefix: bool
+    ) -> AsyncGenerator[list[Watched], None]:
+        wanted = wire.Subscription(partition=to_bytes(partition))
+        setattr(wanted, "prefix" if prefix else "key", to_bytes(key))
+        async with aclosing(self._subscribe(wanted, heartbeats=False)) as batches:
+            async for batch in batches:
+                yield [event for event in batch if not isinstance(event, (Record, Trimmed))]
+
+    def _subscribe(
+        self, wanted: wire.Subscription, heartbeats: bool
+    ) -> AsyncGenerator[list[Event], None]:
+        if self._pipeline.is_closed:
+            raise Error(*CLOSED)
+        return self._hub.batches(wanted, heartbeats)

@@ -11,7 +11,7 @@ from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 from .async_client import AsyncClient
 from .batch import Data
 from .errors import CLOSED, Error
-from .results import Item, Record, Trimmed
+from .results import Item, Record, Trimmed, Watched
 from .rpc import File
 
 P = ParamSpec("P")
@@ -189,10 +189,19 @@ class Client:
             yield from page
 
     def follow(
-        self, partition: Data, log: Data, start: int = 0, *, heartbeats: bool = False
+        self, partition: Data, log: Data, start: int = 0, *, heartbeats: bool = False,
+        edits: bool = False,
     ) -> Generator[Record | Trimmed | None, None, None]:
         """See `AsyncClient.follow`."""
-        for batch in self._runner.iterate(self._runner.client._batches(partition, log, start)):
+        batches = self._runner.client._batches(partition, log, start, heartbeats, edits)
+        for batch in self._runner.iterate(batches):
             yield from batch
             if heartbeats and not batch:
                 yield None
+
+    def watch(
+        self, partition: Data, key: Data, *, prefix: bool = False
+    ) -> Generator[Watched, None, None]:
+        """See `AsyncClient.watch`."""
+        for batch in self._runner.iterate(self._runner.client._watched(partition, key, prefix)):
+            yield from batch

@@ -1,117 +1,166 @@
-"""Following a log across failovers.
+"""A client's subscriptions, on one stream for each node, across failovers.
 
-The only state that matters is the next position wanted. Whenever a stream ends, for any reason, a
-new one starts from there, so nothing is missed or repeated.
+The only state that matters is each one's cursor. Whenever a subscription or its stream ends, it is
+added again from there, so nothing is missed or repeated. Those of one shard share one search for
+its leader.
 """
 
 import asyncio
-import itertools
+import random
 from collections.abc import AsyncGenerator
-from contextlib import aclosing
 from time import monotonic
 
 from .call import READ
-from .errors import RETRYABLE, Error, exception_for, unanswered
+from .errors import CLOSED, RETRYABLE, Error, exception_for, unanswered
+from .link import Link
 from .pipeline import Pipeline, probe_request
-from .results import Record, Trimmed, to_record
+from .results import Event
 from .retry import backoff
+from .subscription import SILENCE_LIMIT, Stage, Stream, Subscription
 from .v1 import store_pb2 as pb
+from .v1 import subscribe_pb2 as wire
 
-# Ends a stream. A leader sends a sign of life every second.
-SILENCE_LIMIT = 3.0
-# After this many, the leader is taken to be out of our reach, and another replica may relay.
+# After this many, the leader is taken to be out of our reach, and another node may forward.
 DIRECT_ATTEMPTS = 8
 # The most that the read which finds the leader brings along.
 OWED_RECORDS = 100
 
 
-class Follower:
-    def __init__(self, pipeline: Pipeline, partition: bytes, log: bytes, start: int):
-        self.pipeline, self.partition, self.log, self.start = pipeline, partition, log, start
-        self.attempts = 0  # Since a stream last said anything.
+def may_pass(error: Error) -> bool:
+    return error.reason in map(pb.Error.Reason.Name, RETRYABLE)
+
+
+class Hub:
+    def __init__(self, pipeline: Pipeline):
+        self.pipeline = pipeline
+        self.all: set[Subscription] = set()
+        self.streams: dict[tuple[Link, bool], Stream] = {}
+        self.routes: dict[int, Stream] = {}  # Where each shard's subscriptions last went.
+        self.waiting: dict[int, set[Subscription]] = {}  # By shard, each with a search.
+        self.searches: set[asyncio.Task[None]] = set()
         # Doubles whenever it runs out, since a large reply on a slow link looks like silence.
         self.patience = SILENCE_LIMIT
-        # The last stream was not refused for lack of room. The next may fail as it did, where reads
-        # get through.
-        self.reads_owed = False
 
-    async def batches(self) -> AsyncGenerator[list[Record | Trimmed], None]:
-        """Yields what each reply brings, which may be nothing."""
-        give_up_at = monotonic() + self.pipeline.timeout
-        while True:
-            await asyncio.sleep(backoff(self.attempts, 0.005, 0.25))
-            self.attempts, was_served = self.attempts + 1, False
-            try:
-                async with aclosing(self.attempt()) as replies:
-                    async for reply in replies:
-                        yield self.accept(reply)
-                        was_served = True
-            except Error as error:
-                if was_served:
-                    give_up_at = monotonic() + self.pipeline.timeout
-                self.reads_owed = error.reason != "OVERLOADED"
-                may_pass = error.reason in map(pb.Error.Reason.Name, RETRYABLE)
-                if not may_pass or monotonic() >= give_up_at:
-                    raise
+    async def batches(
+        self, wanted: wire.Subscription, heartbeats: bool = False
+    ) -> AsyncGenerator[list[Event], None]:
+        """With `heartbeats`, an empty one follows each second of quiet while it is served."""
+        subscription = Subscription(wanted)
+        self.all.add(subscription)
+        try:
+            while True:
+                if batch := subscription.take():
+                    yield batch
+                elif self.pipeline.is_closed:
+                    raise Error(*CLOSED)
+                elif subscription.error:
+                    raise subscription.error
+                else:
+                    if subscription.stage is Stage.PAUSED:
+                        subscription.failures, subscription.unserved = 0, monotonic()
+                        self.route(subscription, None)
+                    has_news = await subscription.wait(1 if heartbeats else None)
+                    if not has_news and subscription.stage is Stage.LIVE:
+                        yield []
+        finally:
+            self.all.discard(subscription)
+            subscription.detach()
 
-    def accept(self, reply: pb.FollowReply) -> list[Record | Trimmed]:
-        batch: list[Record | Trimmed] = []
-        if reply.trimmed_before > self.start:
-            self.start = reply.trimmed_before
-            batch.append(Trimmed(self.start))
-        for record in reply.records:
-            self.start = record.position + 1
-            batch.append(to_record(record))
-        return batch
+    async def close(self) -> None:
+        for subscription in self.all:
+            subscription.wake()
+        for search in self.searches:
+            search.cancel()
+        if self.searches:
+            await asyncio.wait(self.searches)
 
-    async def attempt(self) -> AsyncGenerator[pb.FollowReply, None]:
-        """Follows one leader for as long as that works, and raises why it no longer does."""
+    def route(self, subscription: Subscription, failed_on: Stream | None) -> None:
+        """Sends it where its shard's others went, unless it has just failed there."""
+        shard = subscription.shard = self.shard_of(subscription)
+        stream = self.routes.get(shard)
+        if stream and stream is not failed_on and subscription.failures <= 1:
+            return stream.enqueue(subscription)
+        self.routes.pop(shard, None)
+        if shard not in self.waiting:
+            self.waiting[shard] = set()
+            search = asyncio.create_task(self.search(shard))
+            self.searches.add(search)
+            search.add_done_callback(self.searches.discard)
+        subscription.stage = Stage.WAITING
+        self.waiting[shard].add(subscription)
+
+    def shard_of(self, subscription: Subscription) -> int:
+        return self.pipeline.nodes.routes.shard_of(subscription.wanted.partition)
+
+    def fail(
+        self, subscription: Subscription, failed_on: Stream | None, error: Error, served_at: float
+    ) -> None:
+        subscription.detach()
+        # One that was being served gets another attempt, however long its stream was silent.
+        is_patient = subscription.unserved is None or not self.is_overdue(subscription)
+        subscription.unserved = subscription.unserved or served_at
+        subscription.failures, subscription.last_error = subscription.failures + 1, error
+        # A watch loses nothing by starting afresh, as it must in another history.
+        starts_afresh = error.reason == "INVALID" and subscription.forget_cursor_of_watch()
+        if not self.pipeline.is_closed and (starts_afresh or may_pass(error) and is_patient):
+            self.route(subscription, failed_on)
+        else:
+            subscription.end(error)
+
+    def is_overdue(self, subscription: Subscription) -> bool:
+        return monotonic() >= (subscription.unserved or 0) + self.pipeline.timeout
+
+    def on_closed(self, stream: Stream) -> None:
+        self.streams = {key: it for key, it in self.streams.items() if it is not stream}
+        self.routes = {shard: it for shard, it in self.routes.items() if it is not stream}
+
+    async def search(self, shard: int) -> None:
+        """Runs while any of a shard's subscriptions wait."""
+
+        def waiters() -> list[Subscription]:
+            return [it for it in self.waiting[shard] if (it.stage, it.shard) == (Stage.WAITING, shard)]
+
+        try:
+            while candidates := waiters():
+                scout = random.choice(candidates)  # Each has its turn, since it may read for itself.
+                try:
+                    stream = await self.find_leader(scout)
+                except Error as error:
+                    scout.failures += 1
+                    for each in waiters():
+                        if self.is_overdue(each) if may_pass(error) else each is scout:
+                            each.end(error)
+                    continue
+                self.routes[self.shard_of(scout)] = stream
+                for each in waiters():
+                    if self.shard_of(each) == self.shard_of(scout):
+                        each.shard = self.shard_of(each)
+                        stream.enqueue(each)
+                    else:
+                        self.route(each, None)
+        finally:
+            del self.waiting[shard]
+
+    async def find_leader(self, scout: Subscription) -> Stream:
+        await asyncio.sleep(backoff(max(scout.failures - 1, 0), 0.005, 0.25))
         # A read that succeeds has found the leader, with all the care that any call takes.
-        read = probe_request(self.partition)
-        if self.reads_owed:
-            read.log, read.limit = self.log, OWED_RECORDS
-            setattr(read, "from", self.start)
+        read = probe_request(scout.wanted.partition)
+        # Streams that were not refused for lack of room may go on failing, where reads get through.
+        was_refused = scout.last_error is not None and scout.last_error.reason == "OVERLOADED"
+        reads_owed = scout.failures > 1 and not was_refused and scout.is_of_data()
+        if reads_owed:
+            read.log, read.limit = scout.wanted.log, OWED_RECORDS
+            setattr(read, "from", scout.next_position)
         page = await self.pipeline.call(READ, read)
-        if self.reads_owed and page.records:
-            yield pb.FollowReply(records=page.records, trimmed_before=page.trimmed_before)
-        nodes = self.pipeline.nodes
-        shard = nodes.routes.shard_of(self.partition)
+        if reads_owed and page.records and scout.stage is Stage.WAITING:
+            scout.take_page(page)
+        nodes, shard = self.pipeline.nodes, self.shard_of(scout)
         link = nodes.links.get(nodes.leader(shard))
         if not (link and link.is_answering and link.connection):
             raise exception_for(unanswered("no leader"), nodes.describe_lost(shard))
-        # Through a relay, we would be watching the wrong node for silence.
-        needs_relay = nodes.has_replica_out_of_reach(shard, monotonic())
-        is_direct = self.attempts <= DIRECT_ATTEMPTS and not needs_relay
-        headers = [("flotilla-no-forward", "1")] if is_direct else []
-
-        inbox: asyncio.Queue[bytes | None] = asyncio.Queue()
-        rpc = link.connection.start("Follow", inbox.put_nowait, headers)
-        rpc.ended.add_done_callback(lambda _: inbox.put_nowait(None))
-        request = pb.FollowRequest(partition=self.partition, log=self.log)
-        setattr(request, "from", self.start)
-        rpc.send(request.SerializeToString(), is_last=True)
-
-        def on_silence() -> None:
-            self.patience = max(min(2 * self.patience, self.pipeline.timeout), SILENCE_LIMIT)
-            rpc.cancel("no answer")
-
-        link.followers.add(rpc)
-        try:
-            for count in itertools.count():
-                rpc.set_reading(inbox.empty())
-                silence = self.pipeline.loop.call_later(self.patience, on_silence)
-                try:
-                    message = await inbox.get()
-                finally:
-                    silence.cancel()  # The consumer's time is not the leader's.
-                rpc.set_reading(False)
-                if message is None:
-                    failure = rpc.ended.result() or unanswered("the stream ended")
-                    raise exception_for(failure, f"at {link.addr}")
-                self.attempts = 0
-                if count and not message:
-                    self.patience = SILENCE_LIMIT
-                yield pb.FollowReply.FromString(message)
-        finally:
-            link.followers.discard(rpc)
-            rpc.cancel()
+        # Through another node, we would be watching the wrong one for silence.
+        forwards = scout.failures > DIRECT_ATTEMPTS
+        key = link, forwards or nodes.has_replica_out_of_reach(shard, monotonic())
+        if key not in self.streams:
+            self.streams[key] = Stream(self, link, link.connection, forwards=key[1])
+        return self.streams[key]

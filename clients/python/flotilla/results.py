@@ -1,5 +1,6 @@
 """What calls return."""
 
+from dataclasses import dataclass
 from datetime import datetime, timedelta, timezone
 from typing import Literal, NamedTuple
 
@@ -69,6 +70,34 @@ class Trimmed(NamedTuple):
     """Any records between the last one followed and this position were trimmed unseen."""
 
     before: int
+
+
+@dataclass(frozen=True)
+class Absent:
+    """The key is deleted, dropped or expired, or never was."""
+
+    key: bytes
+
+
+@dataclass(frozen=True)
+class AbsentPrefix:
+    """Every key that starts with this has been dropped."""
+
+    prefix: bytes
+
+
+@dataclass(frozen=True)
+class Reset:
+    """Forget all of the watched prefix's keys, since its whole state follows."""
+
+
+@dataclass(frozen=True)
+class CaughtUp:
+    """All that was acknowledged before the watch began, or last resumed, has come."""
+
+
+Watched = Item | Absent | AbsentPrefix | Reset | CaughtUp
+Event = Record | Trimmed | Watched
 
 
 class Effect(NamedTuple):

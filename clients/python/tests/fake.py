@@ -76,7 +76,7 @@ class Session(asyncio.Protocol):
         if self.headers[stream][":path"].endswith("/Routes"):
             self.send(stream, self.node.routes())
             return self.h2.send_headers(stream, [("grpc-status", "0")], end_stream=True)
-        if self.headers[stream][":path"].endswith("/Follow"):
+        if self.headers[stream][":path"].endswith("/Subscribe"):
             return self.h2.reset_stream(stream)
         if not self.headers[stream][":path"].endswith("/Stream"):
             return self.node.asked_to_forward.set()

@@ -36,6 +36,26 @@ class AsyncClientTest(unittest.IsolatedAsyncioTestCase):
             followed += filter(None, [await anext(follower)])
         self.assertTrue(followed == sorted(map(Record, positions, values)))
 
+    async def test_a_watch_gives_the_state_and_then_its_changes(self):
+        await self.client.put("watched", "user/ann", "here")
+        users = self.client.watch("watched", "user/", prefix=True)
+        reset, item, caught_up = [await anext(users) for _ in range(3)]
+        self.assertEqual((reset, item.value, caught_up), (flotilla.Reset(), b"here", flotilla.CaughtUp()))
+        await self.client.delete("watched", "user/ann")
+        await self.client.drop_keys("watched", "user/b")
+        changes = [await anext(users) for _ in range(2)]
+        self.assertEqual(changes, [flotilla.Absent(b"user/ann"), flotilla.AbsentPrefix(b"user/b")])
+        bob = self.client.watch("watched", "user/bob")
+        self.assertEqual(await anext(bob), flotilla.Absent(b"user/bob"))
+
+    async def test_only_a_follower_that_asks_for_edits_gets_them(self):
+        erased = await self.client.append("edited", "log", "secret")
+        await self.client.erase("edited", "log", erased)
+        await self.client.append("edited", "log", "kept")
+        self.assertEqual((await anext(self.client.follow("edited", "log"))).value, b"kept")
+        follower = self.client.follow("edited", "log", edits=True)
+        self.assertEqual([(await anext(follower)).kind for _ in range(3)], ["erased", "erasure", "data"])
+
     async def test_followers_take_no_threads(self):
         threads = threading.active_count()
         followers = [self.client.follow(f"quiet/{n}", "log", heartbeats=True) for n in range(200)]

@@ -183,8 +183,8 @@ class ClientTest(unittest.TestCase):
         client, followers = self.connect(cluster.addrs, timeout=2), []
 
         def fill():
-            for _ in range(2000):
-                followers.append(client.follow("room", "messages", heartbeats=True))
+            for _ in range(12_000):
+                followers.append(client.follow("r" * 1024, "m" * 1024, heartbeats=True))
                 next(followers[-1])
 
         self.assertEqual(self.assert_refused("OVERLOADED", fill).limit, "connections")
