@@ -6,7 +6,7 @@ Each followed log was a gRPC stream with a task, a mailbox, a timer and a shared
 and with 140,000 rooms one node's death left 22,000 unserved. Keys could not be watched. The tail also kept bytes that an erasure had removed from the shard.
 
 The aim is a million rooms on three nodes, at 175 bytes each. That leaves room for one small record for each subscription, in one place. Most choices follow from that.
-All rivals below were weighed on paper.
+All rivals below were weighed on paper. The measurements are in [the run](../runs/subscriptions.md).
 
 ## Where the record lives
 
