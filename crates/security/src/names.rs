@@ -235,13 +235,16 @@ mod tests {
             answer.send(found).unwrap();
             changes.changed().await.unwrap();
         };
+        let resolve = async || {
+            timeout(Duration::from_secs(20), names.resolve("slow:1")).await.unwrap().unwrap()
+        };
         assert!(names.resolve("slow:1").now_or_never().is_none());
         end_lookup(Ok(vec![at(1)])).await;
-        assert_eq!(names.resolve("slow:1").await.unwrap(), [at(1)]);
+        assert_eq!(resolve().await, [at(1)]);
         end_lookup(Err(io::Error::other("no such name"))).await;
-        assert_eq!(names.resolve("slow:1").await.unwrap(), [at(1)]);
+        assert_eq!(resolve().await, [at(1)]);
         end_lookup(Ok(vec![at(2)])).await;
-        assert_eq!(names.resolve("slow:1").await.unwrap(), [at(2)]);
+        assert_eq!(resolve().await, [at(2)]);
     }
 
     #[tokio::test]
