@@ -31,6 +31,34 @@ These were found on a busy machine, so only their order of size counts.
 - **The clients' allowance.** They already had a budget for their own retries, but for writes in doubt. A caller's retries look like new writes, though.
   So while a node refuses, it is sent three writes for each that it answers, with those in doubt first.
 
+## Results
+
+**Real processes,** on an idle machine, one run each, in acknowledged writes/s for each 5 s. The build was a little before the last: it lacked the cap on the
+time with no queue, and a lock that keeps Go's new writes from delaying its replies. The last four rows also still aimed at half of the timeout. The final build has not been measured so.
+
+| Callers | First capacity | The surge | 15 to 30 s after it, and what was offered | Shards silent for 5 s |
+|---|---|---|---|---|
+| `5a2d934e`, 200 ms (busy machine) | 2,995 | 42, 68, 26 | 0, 0, 0 of 1,198 | 96 |
+| 200 ms | 3,582 | 1,009, 1,255, 951 | 1,258, 1,410, 1,310 of 1,433 | 0; longest 2.4 s |
+| 2 s | 3,557 | 1,585, 1,022, 1,056 | 1,772, 1,561, 1,321 of 1,423 | 0; longest 3.9 s |
+| 100 ms | 3,540 | 918, 265, 154 | 1,263, 1,183, 1,303 of 1,416 | 10; 5.4 s |
+| 100 ms, batches of 11 | 17,465 | 9,508, 60, 12 | 4,523, 4,216, 4,176 of 6,986 | 92 |
+| grpc-go stubs, 2 s | 3,312 | 1,858, 869, 661 | 1,126, 1,554, 1,338 of 1,325 | 34; 8.0 s |
+| grpc-go stubs, 100 ms | 3,135 | 853, 16, 0 | 591, 298, 338 of 1,254 | 96 |
+
+So the stream no longer stops at 200 ms and 2 s, but **half of the first capacity was not reached.** In the surge the callers' own process ran up to 0.5 s late.
+
+**What each rule gains, in the simulator.** Applying takes 2.5 ms, so the capacity is 400 writes/s. Twice that is offered for 10 s, by callers with no allowance.
+The figures are the means of the surge's last 4 s, and of the last 3 s of the run, when 160 are offered.
+
+| | 100 ms | 200 ms, guarded | 1 s |
+|---|---|---|---|
+| Neither rule | 0, 0 | 0, 0 | 0, 0 |
+| Retries from memory, and joined | 73, 316 | 208, 284 | 181, 0 |
+| The wait limit too | Over 320, 160 | Over 320, 160 | Over 320, 160 |
+
+Dropping, shedding and holding refusals back were not measured by themselves, nor was the cost to an ordinary write.
+
 ## What failed, and wrong guesses
 
 None of these was committed. The figures are acknowledged writes/s in the surge's three periods of 5 s, from single runs on an idle machine unless they say otherwise.
