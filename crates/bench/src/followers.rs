@@ -12,6 +12,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use crate::judge::{Ack, Judge, Wrong};
+use crate::stats::Latencies;
 use crate::value::{LOG, Place, Slot, Stamp, room_name};
 
 /// When it is full, followers stop reading.
@@ -24,6 +25,8 @@ pub struct Followers {
     audits: Vec<Audit>,
     by_room: HashMap<u32, Range<usize>>,
     deliveries: mpsc::Receiver<Delivery>,
+    /// From each record's acknowledgement to its arrival, which is none if that came first.
+    pub lag: Latencies,
     /// Keeps the queue open even if there are no followers.
     _sender: mpsc::Sender<Delivery>,
     _tasks: JoinSet<()>,
@@ -49,7 +52,14 @@ impl Followers {
             }
             by_room.insert(room, numbers);
         }
-        Ok(Followers { audits, by_room, deliveries, _sender: sender, _tasks: tasks })
+        Ok(Followers {
+            audits,
+            by_room,
+            deliveries,
+            lag: Latencies::default(),
+            _sender: sender,
+            _tasks: tasks,
+        })
     }
 
     /// Cancel safe.
@@ -63,12 +73,13 @@ impl Followers {
         followed: Followed,
         judge: &Judge,
         now: Duration,
+        is_measured: bool,
     ) -> Result<(), Wrong> {
         let audit = &mut self.audits[number];
         match followed {
             Followed::Trimmed { before } => {
                 let mut skipped = audit.awaited.range(..before);
-                let verdict = skipped.try_for_each(|(&version, &stamp)| {
+                let verdict = skipped.try_for_each(|(&version, &(stamp, _))| {
                     judge.expiry.check_gone(audit.room, Ack { version, stamp }, now)
                 });
                 audit.on_trimmed(before);
@@ -77,15 +88,19 @@ impl Followers {
             Followed::Record(record) => {
                 let stamp = judge
                     .check_value(Place { room: audit.room, slot: Slot::Log }, &record.value)?;
+                if is_measured && judge.is_ours(stamp) {
+                    let acknowledged = audit.awaited.get(&record.position).map_or(now, |it| it.1);
+                    self.lag.record(now.saturating_sub(acknowledged));
+                }
                 audit.on_record(Ack { version: record.position, stamp }, judge.is_ours(stamp))
             }
         }
     }
 
-    pub fn on_acknowledged(&mut self, place: Place, ack: Ack) -> Result<(), Wrong> {
+    pub fn on_acknowledged(&mut self, place: Place, ack: Ack, now: Duration) -> Result<(), Wrong> {
         self.audits_of(place)
             .iter_mut()
-            .map(|audit| audit.on_acknowledged(ack))
+            .map(|audit| audit.on_acknowledged(ack, now))
             .fold(Ok(()), Result::and)
     }
 
@@ -96,6 +111,11 @@ impl Followers {
     /// Acknowledged records that have yet to arrive.
     pub fn awaited(&self) -> usize {
         self.audits.iter().map(|audit| audit.awaited.len()).sum()
+    }
+
+    /// Acknowledged records that a follower has passed over, though they were not trimmed.
+    pub fn skipped(&self) -> usize {
+        self.audits.iter().map(|audit| audit.skipped).sum()
     }
 
     /// Once every write has ended: records of ours that no write accounts for.
@@ -126,9 +146,11 @@ struct Audit {
     /// The follower has passed every position below this.
     next: u64,
     trimmed_before: u64,
-    /// By position: acknowledged and not yet delivered, and the other way round.
-    awaited: BTreeMap<u64, Stamp>,
+    /// By position: acknowledged, and when, but not yet delivered, and the other way round.
+    awaited: BTreeMap<u64, (Stamp, Duration)>,
     early: BTreeMap<u64, Stamp>,
+    /// Acknowledged appends that it has passed without getting them.
+    skipped: usize,
     /// Appends that may be delivered without ever being acknowledged.
     in_doubt: usize,
 }
@@ -137,13 +159,16 @@ const GAP: Wrong = "a follower skipped a record";
 const MISMATCH: Wrong = "a follower got another record than was acknowledged at its position";
 
 impl Audit {
-    fn on_acknowledged(&mut self, Ack { version, stamp }: Ack) -> Result<(), Wrong> {
+    fn on_acknowledged(&mut self, Ack { version, stamp }: Ack, now: Duration) -> Result<(), Wrong> {
         if version >= self.next {
-            return self.awaited.insert(version, stamp).map_or(Ok(()), |_| Err(MISMATCH));
+            return self.awaited.insert(version, (stamp, now)).map_or(Ok(()), |_| Err(MISMATCH));
         }
         match self.early.remove(&version) {
             Some(delivered) if delivered != stamp => Err(MISMATCH),
-            None if version >= self.trimmed_before => Err(GAP),
+            None if version >= self.trimmed_before => {
+                self.skipped += 1;
+                Err(GAP)
+            }
             _ => Ok(()),
         }
     }
@@ -153,13 +178,14 @@ impl Audit {
             return Err("a follower got a record twice, or out of order");
         }
         let skipped = self.pass(version);
+        self.skipped += skipped;
         self.next = version + 1;
         match self.awaited.remove(&version) {
-            Some(acknowledged) if acknowledged != stamp => return Err(MISMATCH),
+            Some((acknowledged, _)) if acknowledged != stamp => return Err(MISMATCH),
             None if is_ours => drop(self.early.insert(version, stamp)),
             _ => {}
         }
-        if skipped { Err(GAP) } else { Ok(()) }
+        if skipped > 0 { Err(GAP) } else { Ok(()) }
     }
 
     fn on_trimmed(&mut self, before: u64) {
@@ -168,9 +194,9 @@ impl Audit {
         self.trimmed_before = before;
     }
 
-    /// Stops waiting for records below `position`. True if there were any.
-    fn pass(&mut self, position: u64) -> bool {
-        self.awaited.extract_if(..position, |_, _| true).count() > 0
+    /// Stops waiting for records below `position`. Returns how many there were.
+    fn pass(&mut self, position: u64) -> usize {
+        self.awaited.extract_if(..position, |_, _| true).count()
     }
 
     fn unexplained(&self) -> usize {
@@ -189,8 +215,14 @@ mod tests {
     #[test]
     fn a_record_and_its_acknowledgement_match_in_either_order() {
         let mut audit = Audit::default();
-        assert_eq!(audit.on_acknowledged(at(1)).and(audit.on_record(at(1), true)), Ok(()));
-        assert_eq!(audit.on_record(at(2), true).and(audit.on_acknowledged(at(2))), Ok(()));
+        assert_eq!(
+            audit.on_acknowledged(at(1), Duration::ZERO).and(audit.on_record(at(1), true)),
+            Ok(())
+        );
+        assert_eq!(
+            audit.on_record(at(2), true).and(audit.on_acknowledged(at(2), Duration::ZERO)),
+            Ok(())
+        );
         assert_eq!(audit.on_record(at(3), false), Ok(()), "another generator's");
         assert_eq!((audit.awaited.len(), audit.unexplained()), (0, 0));
     }
@@ -198,12 +230,12 @@ mod tests {
     #[test]
     fn gaps_repeats_and_second_copies_are_found() {
         let mut audit = Audit::default();
-        audit.on_acknowledged(at(1)).unwrap();
+        audit.on_acknowledged(at(1), Duration::ZERO).unwrap();
         assert_eq!(audit.on_record(at(3), true), Err(GAP));
-        assert_eq!(audit.on_acknowledged(at(2)), Err(GAP));
+        assert_eq!(audit.on_acknowledged(at(2), Duration::ZERO), Err(GAP));
         assert!(audit.on_record(at(3), true).is_err());
 
-        audit.on_acknowledged(at(3)).unwrap();
+        audit.on_acknowledged(at(3), Duration::ZERO).unwrap();
         audit.on_record(Ack { version: 4, stamp: Stamp(3) }, true).unwrap();
         assert_eq!(audit.unexplained(), 1);
     }
@@ -211,8 +243,20 @@ mod tests {
     #[test]
     fn an_announced_trim_is_not_a_gap() {
         let mut audit = Audit::default();
-        audit.on_acknowledged(at(1)).unwrap();
+        audit.on_acknowledged(at(1), Duration::ZERO).unwrap();
         audit.on_trimmed(3);
-        assert_eq!(audit.on_record(at(3), true).and(audit.on_acknowledged(at(2))), Ok(()));
+        assert_eq!(
+            audit.on_record(at(3), true).and(audit.on_acknowledged(at(2), Duration::ZERO)),
+            Ok(())
+        );
+    }
+
+    #[test]
+    fn a_record_that_is_passed_over_counts_as_missed_whenever_it_is_acknowledged() {
+        let mut audit = Audit::default();
+        audit.on_acknowledged(at(1), Duration::ZERO).unwrap();
+        assert_eq!(audit.on_record(at(3), true), Err(GAP));
+        assert_eq!(audit.on_acknowledged(at(2), Duration::ZERO), Err(GAP));
+        assert_eq!(audit.skipped, 2);
     }
 }

@@ -30,6 +30,10 @@ pub struct Report {
     /// Guarded writes that rightly found their key changed. They count as writes, not as errors.
     pub guards_failed: u64,
     pub records_followed: u64,
+    /// From a record's acknowledgement to its arrival at a follower.
+    pub follow_lag_p99_ms: f64,
+    /// Acknowledged appends that a follower never got.
+    pub records_missed: u64,
     pub probes: u64,
     /// The longest that any shard acknowledged no write or probe.
     pub longest_silence_ms: f64,
@@ -160,6 +164,8 @@ impl Report {
             reads_found: stats.reads_found,
             guards_failed: stats.guards_failed,
             records_followed: stats.records_followed,
+            follow_lag_p99_ms: stats.follow_lag.ms_at(0.99),
+            records_missed: stats.records_undelivered + stats.records_skipped,
             probes: stats.probes,
             longest_silence_ms: stats.silence.as_micros() as f64 / 1e3,
             read_back,
@@ -240,7 +246,12 @@ impl fmt::Display for Report {
             writeln!(f, "guards     {} failed", self.guards_failed)?;
         }
         if self.records_followed > 0 {
-            writeln!(f, "followed   {} records", self.records_followed)?;
+            let (count, lag, missed) =
+                (self.records_followed, self.follow_lag_p99_ms, self.records_missed);
+            writeln!(
+                f,
+                "followed   {count} records, p99 {lag:.1} ms after the writer heard, {missed} missed"
+            )?;
         }
         writeln!(f, "stall      {:.0} ms at the longest", self.total.longest_stall_ms)?;
         writeln!(f, "read back  {}", self.read_back)?;

@@ -42,7 +42,7 @@ impl Latencies {
         counts
     }
 
-    fn record(&mut self, latency: Duration) {
+    pub fn record(&mut self, latency: Duration) {
         self.0.record(latency.as_micros() as u64).expect("the histogram grows");
     }
 
@@ -127,6 +127,8 @@ pub struct Stats {
     pub records_followed: u64,
     /// Acknowledged, but not delivered to a follower within the timeout after the run.
     pub records_undelivered: u64,
+    pub records_skipped: u64,
+    pub follow_lag: Latencies,
     /// The furthest that sending fell behind the plan.
     pub lag: Duration,
     /// By shard: when it last acknowledged a write or a probe. Only for this thread's shards.
@@ -211,6 +213,8 @@ impl Stats {
         self.probes += other.probes;
         self.records_followed += other.records_followed;
         self.records_undelivered += other.records_undelivered;
+        self.records_skipped += other.records_skipped;
+        self.follow_lag.add(&other.follow_lag);
         self.lag = self.lag.max(other.lag);
         self.silence = self.silence.max(other.silence);
     }

@@ -159,6 +159,8 @@ impl<'a> Worker<'a> {
             }
         }
         self.stats.records_undelivered = self.followers.awaited() as u64;
+        self.stats.records_skipped = self.followers.skipped() as u64;
+        self.stats.follow_lag = std::mem::take(&mut self.followers.lag);
         let unexplained = self.followers.unexplained() as u64;
         self.stats
             .on_wrong("a follower got a record that no acknowledgement explains", unexplained);
@@ -315,7 +317,7 @@ impl<'a> Worker<'a> {
                 self.sampler.on_acknowledged(place, ack);
                 self.judge
                     .on_acknowledged(place, ack)
-                    .and(self.followers.on_acknowledged(place, ack))
+                    .and(self.followers.on_acknowledged(place, ack, now))
             }
             Change::Increment(place, acknowledged) => {
                 let count = counter.ok_or(counters::NOT_A_COUNT)?;
@@ -359,7 +361,8 @@ impl<'a> Worker<'a> {
             Ok(followed) => {
                 let counts = matches!(followed, Followed::Record(_)) && self.stats.is_measured(now);
                 self.stats.records_followed += u64::from(counts);
-                let verdict = self.followers.on_delivered(follower, followed, &self.judge, now);
+                let verdict =
+                    self.followers.on_delivered(follower, followed, &self.judge, now, counts);
                 verdict.unwrap_or_else(|wrong| self.stats.on_wrong(wrong, 1));
             }
             Err(error) => self.stats.on_failure(Kind::Follow, &error, now, now),
