@@ -11,6 +11,9 @@ const MEASURES = {
   requests: { format: rough, of: ({ rates }) => rates && rates.writes.per_s + rates.reads.per_s },
   leaders: { format: exact, of: (node) => node.leaders },
   latency: { format: millis, of: ({ rates }) => rates?.writes.p99_ms },
+  subscriptions: { format: rough, of: ({ rates }) => rates?.subscriptions },
+  deliveries: { format: rough, of: ({ rates }) => rates?.deliveries.per_s },
+  lag: { format: millis, of: ({ rates }) => rates?.deliveries.p99_ms },
   cores: { format: cores, of: ({ rates }) => rates?.cores },
   memory: { format: bytes, of: (node) => node.memory },
 };
@@ -145,6 +148,11 @@ function facts(node) {
     fact(millis(MEASURES.latency.of(node)), "p99"),
     fact(node.rates?.cores.toFixed(2) ?? "–", "cores"),
     fact(bytes(node.memory), ""),
+    ...(node.rates?.subscriptions ? [
+      fact(rough(node.rates.subscriptions), "subscribed"),
+      fact(rough(MEASURES.deliveries.of(node)), "sent/s"),
+      fact(millis(MEASURES.lag.of(node)), "lag"),
+    ] : []),
   ];
 }
 

@@ -11,6 +11,9 @@ use serde::Serialize;
 pub struct Rates {
     pub writes: Flow,
     pub reads: Flow,
+    pub deliveries: Flow,
+    /// At the second reading.
+    pub subscriptions: u64,
     pub cores: f32,
     /// By the name of each limit that was reached.
     pub refusals_per_s: BTreeMap<String, u64>,
@@ -43,6 +46,8 @@ impl Rates {
             refusals_per_s: refusals.collect(),
             writes: flow(&before.writes, &after.writes)?,
             reads: flow(&before.reads, &after.reads)?,
+            deliveries: flow(&before.deliveries, &after.deliveries)?,
+            subscriptions: after.subscriptions,
             cores: after.cpu_micros.checked_sub(before.cpu_micros)? as f32 / micros as f32,
         })
     }

@@ -27,6 +27,9 @@ async fn a_failover_can_be_watched_on_the_console() {
     })
     .await;
     page.await_text("#hottest .leader", "3").await;
+    let mut watch = cluster.client().await.watch("lobby", "topic");
+    watch.next().await.unwrap();
+    page.await_text(".node", "1 subscribed").await;
 
     cluster.kill([2]);
     page.await_text(".node.bad", "Node 3").await;

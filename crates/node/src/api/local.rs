@@ -136,6 +136,8 @@ impl LocalNode for Local {
             cpu_micros: (process::cpu_seconds() * 1e6) as u64,
             writes: self.0.latencies.writes.counts(),
             reads: self.0.latencies.reads.counts(),
+            deliveries: self.0.latencies.deliveries.counts(),
+            subscriptions: self.0.status().map_or(0, |it| it.counters.subscriptions),
             resident_bytes: process::resident_bytes().unwrap_or(0),
             refusals: (Refusals::so_far().by_limit().filter(|&(_, count)| count > 0))
                 .map(|(limit, count)| (limit.name().into(), count))

@@ -93,7 +93,8 @@ impl Direct {
             self.wish(wishes);
             may_have_more |= self.read(reads, now).is_err();
             if let Some(delivery) = delivery {
-                self.front.metrics.subscriptions.count(&delivery);
+                let changes = delivery.events.iter().filter(|(_, it)| it.is_change()).count();
+                self.front.host.latencies.deliveries.add(changes as u64, delivery.waited);
                 return Poll::Ready(Ok(delivery));
             }
             if std::mem::replace(&mut self.timer_at, wake_at) != wake_at || self.timer.is_elapsed()

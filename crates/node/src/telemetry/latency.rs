@@ -16,6 +16,8 @@ use prometheus_client::metrics::MetricType;
 pub struct Latencies {
     pub writes: Histogram,
     pub reads: Histogram,
+    /// Changes sent to subscribers, by how long the oldest of each message had waited.
+    pub deliveries: Histogram,
 }
 
 impl Latencies {
@@ -39,7 +41,7 @@ impl Default for Histogram {
 }
 
 impl Histogram {
-    fn add(&self, count: u64, took: Duration) {
+    pub fn add(&self, count: u64, took: Duration) {
         if count > 0 {
             self.counts[bucket_of(took)].fetch_add(count, Relaxed);
             self.total_micros.fetch_add(count * took.as_micros() as u64, Relaxed);

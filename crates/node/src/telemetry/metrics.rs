@@ -116,8 +116,8 @@ impl Exporter {
         out.add("flotilla_follows_refused", "Follows and subscriptions refused or ended because a node was overloaded, or their client was too slow", &own.subscriptions.refused)?;
         out.add("flotilla_subscriptions_catching_up", "Subscriptions that are not yet live", &own.subscriptions.joining)?;
         out.add("flotilla_subscription_reads", "Pages that subscriptions read to catch up", &own.subscriptions.reads)?;
-        out.add("flotilla_deliveries", "Records and changes of keys sent to subscribers by this node as leader", &own.subscriptions.deliveries)?;
-        out.add("flotilla_delivery_lag_seconds", "Time that the oldest change in a message to a subscriber had waited", &own.subscriptions.lag_seconds)?;
+        out.counter("flotilla_deliveries", "Records and changes of keys sent to subscribers by this node as leader", self.host.latencies.deliveries.counts().iter().sum())?;
+        out.add("flotilla_delivery_lag_seconds", "The same, by how long the oldest in its message had waited", &self.host.latencies.deliveries)?;
         out.add("flotilla_forwarded", "Calls passed on to another node", &own.forwarded)?;
         out.add("flotilla_log_bytes", "Size of the shared log on disk", &own.log_bytes)?;
         out.add("flotilla_disk_free_bytes", "Free space on the data directory's disk", &own.disk_free_bytes)?;
