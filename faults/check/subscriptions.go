@@ -35,6 +35,8 @@ func (r *room) checkSubscriptions(found *findings) {
 				waitingSince = min(waitingSince, event.At)
 			case history.CaughtUp:
 				waitingSince = history.Never
+			case history.Delivered: // It is being served, however far it has to go.
+				waitingSince = max(waitingSince, event.At)
 			}
 			broken, fault := promise, reader.take(event, added.At)
 			if event.Kind == history.Ended && !slices.Contains(worthRetrying, event.Reason) {
@@ -59,7 +61,7 @@ func (r *room) whyItShouldHaveEnded(event history.Event, added, waitingSince his
 		return ""
 	}
 	if event.At-waitingSince > ResumeWithin {
-		return "has neither caught up nor ended"
+		return "has had nothing for 5 s, and has neither caught up nor ended"
 	}
 	from := event.At - ResumeWithin
 	if from > added && len(r.operations) > 0 && lackedMajority(r.record, r.operations[0].Shard, history.Span{From: from, To: event.At}) {

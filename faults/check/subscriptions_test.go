@@ -112,6 +112,7 @@ var doctoredSubscriptions = []struct {
 	{DeliversOrFails, "a watch that ends short of the latest", func(s *subscriptionStory) { leaveOut(s.watch, 5, 8) }},
 	{DeliversOrFails, "a watch that never hears of a delete", func(s *subscriptionStory) { leaveOut(s.watch, 6, 8) }},
 	{DeliversOrFails, "a subscription that never catches up", func(s *subscriptionStory) { leaveOut(s.fromNow, 1, 4) }},
+	{DeliversOrFails, "a subscription that gets its records but no word of it", func(s *subscriptionStory) { leaveOut(s.fromNow, 1, 2) }},
 	{DeliversOrFails, "a subscription that outlives its majority", func(s *subscriptionStory) {
 		s.Conditions = append(s.Conditions, history.Condition{At: time.Second / 2, Harm: history.Harm{Down: []string{"a", "b"}}})
 	}},
