@@ -60,3 +60,9 @@ A node that forwards must keep names and cursors, find leaders and resume: it is
 since progress from one leader says nothing of a subscription that is still at another.
 
 Streams that are not read leave their adds in the shared connection's window. Each is limited to 256 KiB, so sixteen stalled ones could fill it. That has not been seen.
+
+## Two ways to be stuck without failing
+
+The fault runs showed logs that were served by reads for over a second before they caught up. We did not find the cause of those, and suspect checkpoints that kept overtaking the cursor. Looking for it turned up two others.
+After a restore the buffers cannot be searched until the next checkpoint, so even a follower that had everything read in a loop. And a read that waits for a hung disk has no deadline, so its
+subscription was neither served nor ended while the heartbeats went on. A cursor at the shard's counter now joins at once, and the session gives up a read after 3 s.

@@ -121,6 +121,9 @@ impl Shard {
         const FEW: u32 = 100;
         let partition = self.served(partition)?;
         self.header.check_cursor(after.saturating_add(1), self.header.counter + 1)?;
+        if after >= self.header.counter {
+            return Ok(Some(LogPage::default()));
+        }
         if !self.is_stored_quiet(partition, after, lists) {
             return Ok(None);
         }

@@ -27,6 +27,8 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const POLL_PATIENCE: Duration = Duration::from_secs(3);
 /// Bounds what one stream adds to a turn.
 const MOST_ASKED: usize = 4096;
+/// The host cannot call off a read that waits for a hung disk. With a poll each second, it is given up within 5 s.
+const READ_PATIENCE: Duration = Duration::from_secs(3);
 const MOST_READS: usize = 256;
 /// After an answer of this size, fewer reads run at once.
 const LARGE_ANSWER_BYTES: usize = 64 << 10;
@@ -200,6 +202,7 @@ impl Session {
         if self.awaits_poll && self.polled_at.is_some_and(|then| now >= then + POLL_PATIENCE) {
             return Err(Error::DeadlinePassed);
         }
+        self.end_hung_reads(now);
         let mut delivery =
             Delivery { waited: self.backlog.longest_wait(now), ..Delivery::default() };
         let mut bytes = 0;
@@ -371,7 +374,7 @@ impl Session {
         now: Moment,
         events: &mut Vec<(u64, Event)>,
     ) -> usize {
-        let began = self.reading.remove(&id).expect("it was asked for");
+        let Some(began) = self.reading.remove(&id) else { return 0 };
         let joining = self.joining.get_mut(&id).filter(|_| !self.backlog.has_ended(id));
         let Some(joining) = joining else { return 0 };
         let answer = match answer {
@@ -418,9 +421,46 @@ impl Session {
         bytes
     }
 
+    /// Those that wait for their turn go too, since each would wait as long again.
+    fn end_hung_reads(&mut self, now: Moment) {
+        let is_hung = |began: Moment| now >= began.max(self.unblocked_at) + READ_PATIENCE;
+        if self.answers.is_empty() && self.reading.values().any(|&began| is_hung(began)) {
+            let mut ids = Vec::from_iter(self.reading.drain().map(|(id, _)| id));
+            ids.extend(self.to_read.drain(..));
+            ids.into_iter().for_each(|id| self.give_up(id, Some(Error::DeadlinePassed)));
+        }
+    }
+
     fn read_again(&mut self, id: u64) -> usize {
         self.more_reads /= 2;
         self.to_read.push_front(id);
         0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flotilla_types::LogPage;
+
+    use super::*;
+
+    #[test]
+    fn subscriptions_whose_reads_hang_are_ended_and_a_late_answer_is_ignored() {
+        let (mut session, mut reads) = (Session::default(), Vec::new());
+        for id in [1, 2] {
+            session.add(id, ShardId(0), Subscription::log("room", "log", 0));
+        }
+        session.start(Moment(0), Ok(()), &mut Vec::new(), &mut reads);
+        let behind = [1, 2].map(|id| Notice::Behind { id, through: 9 });
+        session.on_notices(behind.into(), 0, Moment(0));
+        session.start(Moment(0), Ok(()), &mut Vec::new(), &mut reads);
+        assert_eq!(reads.len(), 1);
+
+        let later = Moment(0) + Duration::from_secs(4);
+        let events = session.take(later).unwrap().map(|it| it.events);
+        assert_eq!(events, Some([1, 2].map(|id| (id, Event::Ended(Error::DeadlinePassed))).into()));
+        session.on_answer(1, Ok(Answer::Log(LogPage::default())));
+        assert!(session.take(later).unwrap().is_none());
+        assert_eq!((session.joining(), session.held_bytes()), (0, 0));
     }
 }

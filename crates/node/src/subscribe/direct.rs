@@ -18,7 +18,7 @@ use crate::driver::{Call, Calls, Mailbox, Submission, Subscriber, Wishes};
 use crate::os::clock;
 use crate::server::limits::refusals::refuse;
 
-/// With a poll's own limit, a subscription whose past cannot be read is told within 5 s.
+/// The session has given a read up by then.
 const READ_PATIENCE: std::time::Duration = std::time::Duration::from_secs(4);
 
 static NEXT_STREAM: AtomicU64 = AtomicU64::new(0);

@@ -96,3 +96,16 @@ fn a_room_is_known_to_be_quiet_only_as_far_back_as_the_lists_reach() {
     assert_eq!(copy.shard.counter(), last);
     assert!(!is_quiet(&copy.shard, &ROOM, first, &lists));
 }
+
+/// The buffers are then out of order until the next checkpoint, and cannot be searched.
+#[test]
+fn a_follower_that_has_everything_needs_no_read_just_after_a_state_was_installed() {
+    let (mut replica, mut copy) = (Replica::in_memory(), Replica::in_memory());
+    let last = replica.write(append(1));
+    for chunk in chunks(replica.shard.snapshot(&replica.view), 1 << 20) {
+        copy.shard.install(&chunk).unwrap();
+    }
+    let lists = ChangeLists::default();
+    let page = copy.shard.recent_records(&ROOM, &LOG, last, true, &lists, &copy.view);
+    assert_eq!(page, Ok(Some(LogPage::default())));
+}
