@@ -51,6 +51,18 @@ The fence now waits while the log is full, as votes do.
 
 A peer that is back with an empty disk counts as having answered, unless our own disk is known to be old. Otherwise one lost disk beside one honest reboot would need an operator.
 
+## The best log may never lead
+
+A replica that has been confirmed votes only for a log as good as the best reported. That may end in entries that nobody else has, so only its owner can win. Reboots were rare in the rejoin's
+old use, and 3,000 seeds passed. The next 12,000 showed two consequences:
+
+- That disk is lost before it has won (seeds 46001037 and 46002417 at `3c15ed56`). The other two waited for ever, with no absent node to name. Its report is now forgotten, as if the disk had been lost before it was asked.
+- Its node has just stalled, so it left the shard to the others, and they withheld their pre-votes in favour of each other. A replica now stands if a peer that asked to be confirmed has taken no part since,
+  and one that is rejoining withholds nothing.
+
+Two waits remain. If that node is congested or its disk hangs, the shard waits for it or for `vouch`, and `status` names nobody, since it is up. And a replica doubts its peers once it has caught up. If one has gone by then,
+the third cannot become log-only, which is the known issue `catch-up-first`. Doubting them when they answer would mend that, but needs the model of log-only voters to say that it is safe.
+
 ## The cross-check stays
 
 With the fence it is not needed for safety, and deleting it would have ended one stall: a witness on a crawling link still heard a restarted node's old process, and kept the new one out for over 4 s.

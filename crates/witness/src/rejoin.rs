@@ -6,7 +6,8 @@
 //! 1. It ignores Raft until such a majority has reported, all of it linked before any was asked.
 //!    Otherwise a leader could still count a forgotten acknowledgement after the first report.
 //! 2. It enters their highest term, with its vote already spent.
-//! 3. Until its own log is as good as the best reported, it votes only for one that is.
+//! 3. Until its own log is as good as the best reported, it votes only for one that is. A report whose
+//!    disk is then lost no longer counts, just as if it had been lost before it was asked.
 //!
 //! Nothing here is durable. After a restart it begins again. These are only the decisions: the
 //! host and `tests/model` each bring their own kind of `Peer`, and of `Last` entry of a log.
@@ -28,20 +29,20 @@ pub struct StrictRejoin<Peer, Last> {
     round: u64,
     /// The highest that anyone has reported.
     term: u64,
-    /// The best log reported, once enough have.
-    floor: Option<Last>,
+    /// The voters' logs, once enough have reported.
+    reports: Option<Vec<(Peer, Last)>>,
 }
 
 impl<Peer, Last> Default for StrictRejoin<Peer, Last> {
     fn default() -> Self {
-        StrictRejoin { panel: Vec::new(), round: 0, term: 0, floor: None }
+        StrictRejoin { panel: Vec::new(), round: 0, term: 0, reports: None }
     }
 }
 
-impl<Peer: Copy + Eq, Last: Copy + Ord + Default> StrictRejoin<Peer, Last> {
+impl<Peer: Copy + Eq, Last: Copy + Ord> StrictRejoin<Peer, Last> {
     /// While it is, Raft must see no message at all.
     pub fn is_asking(&self) -> bool {
-        self.floor.is_none()
+        self.reports.is_none()
     }
 
     /// Call whenever the voters `in_reach` may have changed. Returns whom to ask, and the round.
@@ -74,16 +75,21 @@ impl<Peer: Copy + Eq, Last: Copy + Ord + Default> StrictRejoin<Peer, Last> {
         is_enough.then_some(())?;
         // A peer that has become a learner may have a better log. But nothing that only a learner
         // holds was committed, and no voter could ever match it.
-        let floor = voters.others().filter_map(report_of).max().unwrap_or_default();
+        let reports = voters.others().filter_map(|it| Some((it, report_of(it)?))).collect();
         let term = self.term;
-        *self = StrictRejoin { floor: Some(floor), ..StrictRejoin::default() };
+        *self = StrictRejoin { reports: Some(reports), ..StrictRejoin::default() };
         Some(term)
+    }
+
+    /// Nobody could ever match the log of a peer that `is_lost`.
+    pub fn forget(&mut self, is_lost: impl Fn(Peer) -> bool) {
+        self.reports.iter_mut().for_each(|reports| reports.retain(|it| !is_lost(it.0)));
     }
 
     /// Whether the replica may vote for a log that ends with `last`. If its own does, the rejoin
     /// is over.
     pub fn is_good_enough(&self, last: Last) -> bool {
-        self.floor.is_some_and(|floor| last >= floor)
+        self.reports.as_ref().is_some_and(|reports| reports.iter().all(|it| last >= it.1))
     }
 }
 

@@ -127,3 +127,45 @@ fn a_process_that_restarts_is_admitted_though_a_witness_on_a_crawling_link_still
         sim.expect_progress();
     });
 }
+
+/// All lose power while only the leader, which is returned first, holds the last entry.
+fn lose_power_with_an_entry_on_the_leader_alone(sim: &mut Sim) -> [NodeId; 3] {
+    let nodes @ [a, b, c] = cast(sim, ROOM);
+    append(sim, ROOM, "on all three");
+    sim.run_for(ms(500));
+    let losses = [b, c].map(|node| sim.inject(Fault::PowerLoss(node)));
+    let write = sim.new_append(ROOM, "never acknowledged");
+    sim.send_to(a, write);
+    sim.run_for(ms(50));
+    sim.inject(Fault::PowerLoss(a));
+    losses.iter().for_each(|loss| sim.heal(loss));
+    nodes
+}
+
+#[test]
+fn rebooted_replicas_do_not_wait_to_match_a_log_whose_disk_has_since_been_lost() {
+    for moment in 0..10 {
+        tell(Shape::plain(3, 1), |sim| {
+            let [a, ..] = lose_power_with_an_entry_on_the_leader_alone(sim);
+            sim.heal(&Fault::PowerLoss(a));
+            sim.run_for(ms(2 * moment));
+            bounce(sim, Fault::Wipe(a));
+            sim.run_for(secs(3));
+            assert_eq!(sim.read_log(ROOM)[0], "on all three");
+        });
+    }
+}
+
+/// It would rather leave the shard to the others, but they vote only for a log as good as its own.
+#[test]
+fn a_replica_whose_disk_has_just_stalled_stands_if_rebooted_peers_must_match_its_log() {
+    tell(Shape::plain(3, 1), |sim| {
+        let [a, ..] = lose_power_with_an_entry_on_the_leader_alone(sim);
+        let hang = Fault::HungDisk(a);
+        sim.heal(&Fault::PowerLoss(a));
+        sim.inject(hang.clone());
+        sim.run_for(secs(2));
+        sim.heal(&hang);
+        assert!(sim.run_until(ms(10), secs(2), |sim| sim.leader(ROOM).is_some()));
+    });
+}

@@ -239,7 +239,8 @@ impl Replica {
     fn campaign_when_due(&mut self, election: &mut Election, env: &Env) {
         // Each of these changes only with an event that brings another visit.
         // A congested node could not serve, and each campaign would add to a log that is full.
-        let is_stalled = env.trouble.is_some_and(Reason::is_stall);
+        // A stalled one leaves the shard to the others, unless one of them has yet to take part.
+        let is_stalled = env.trouble.is_some_and(Reason::is_stall) && self.asker.is_none();
         let is_able = !(env.health.congested || is_stalled && self.can_elect_without(self.id, env));
         // The gate holds back the votes of others, but a sole voter needs none.
         let is_able = is_able && !self.would_lead_in_vain(env);
@@ -353,7 +354,11 @@ impl Replica {
         self.give_up_on_leader(env);
         if ballot == Ballot::Trial {
             self.give_up_on_slow_leader(candidate, env);
-            if self.can_elect_without_newcomer(candidate, env) || self.passes_over(candidate, env) {
+            // One that is rejoining may have no other candidate whose log it can vote for.
+            if self.rejoin.is_none()
+                && (self.can_elect_without_newcomer(candidate, env)
+                    || self.passes_over(candidate, env))
+            {
                 return;
             }
         }

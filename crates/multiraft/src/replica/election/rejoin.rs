@@ -54,18 +54,19 @@ impl Voters<ReplicaId> for Group<'_> {
         self.membership.has_quorum(|voter| agrees(voter.id))
     }
 
-    /// A peer whose disk is gone will never answer. Without any sign that ours is the second bad
-    /// disk of the group, that must not stop the shard for ever.
     fn is_excused(&self, peer: ReplicaId) -> bool {
-        let is_lost = self.membership.get(peer).is_some_and(|member| self.env.has_lost(member));
-        self.excuses_all || (is_lost && self.env.suspicion == Some(Suspicion::Unproved))
+        self.excuses_all || self.membership.get(peer).is_some_and(|it| is_given_up(it, self.env))
     }
 }
 
-/// A peer whose disk is gone is not waited for, unless ours is known to be old too.
+/// A peer whose disk is gone will never answer. Without any sign that ours is the second bad
+/// disk of the group, that must not stop the shard for ever.
+fn is_given_up(peer: &Member, env: &Env) -> bool {
+    env.has_lost(peer) && env.suspicion != Some(Suspicion::Restored)
+}
+
 fn absent_voters(membership: &Membership, env: &Env) -> impl Iterator<Item = NodeId> {
-    let is_awaited = |it: &&Member| !env.has_lost(it) || env.suspicion == Some(Suspicion::Restored);
-    membership.voters().filter(|it| !env.is_up(it)).filter(is_awaited).map(|it| it.id.node)
+    membership.voters().filter(|it| !env.is_up(it) && !is_given_up(it, env)).map(|it| it.id.node)
 }
 
 impl Replica {
@@ -114,11 +115,13 @@ impl Replica {
         Some(Error::Unconfirmed { node, absent })
     }
 
-    /// A peer that rejoins says nothing of Raft until it has been confirmed.
+    /// A peer that rejoins takes no part in Raft until it has been confirmed. After that it stands in no
+    /// election, and may vote for no other log than this one, until it has caught up.
     pub(in crate::replica) fn note_asker(&mut self, message: &Message) {
         match message.body {
             Body::Enquire { .. } => self.asker = Some(message.from.node),
             Body::Attest { .. } | Body::AskStatus { .. } | Body::Status(_) | Body::NotLeading => {}
+            Body::AskIfComplete | Body::Complete { .. } => {}
             _ => _ = self.asker.take_if(|it| *it == message.from.node),
         }
     }
@@ -167,6 +170,8 @@ impl Replica {
                 self.ask(&mut rejoin, env, out);
             }
         }
+        let Rejoin { rules, membership, .. } = &mut *rejoin;
+        rules.forget(|peer| membership.get(peer).is_some_and(|it| is_given_up(it, env)));
         if rejoin.rules.is_good_enough(self.consensus.last()) {
             self.doubt_everyone(&rejoin.membership);
         } else {
