@@ -204,9 +204,9 @@ impl GroupModel {
         self.check_copies(shard);
     }
 
-    /// The old voters, if the last change that was committed is a joint step to more of them.
-    pub fn growing_from(&self) -> Option<&[Serial]> {
-        self.memberships.last().filter(|it| it.old.len() < it.new.len()).map(|it| &it.old[..])
+    /// As of the last change that was committed.
+    pub fn voters(&self) -> Option<&Voters> {
+        self.memberships.last()
     }
 
     fn commit(&self) -> u64 {

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use flotilla_multiraft::inspect::{self, Claim, Sent, Serial};
+use flotilla_multiraft::inspect::{self, Claim, Sent, Voters};
 use flotilla_multiraft::{Channel, Host, Output, Reply, Ticket};
 use flotilla_types::{BatchNo, NodeId, ShardId};
 
@@ -28,8 +28,8 @@ impl Groups {
         (!self.excused.contains(&shard)).then(|| self.models.entry(shard).or_default())
     }
 
-    pub(super) fn growing_from(&self, shard: ShardId) -> Option<&[Serial]> {
-        self.models.get(&shard).filter(|_| !self.excused.contains(&shard))?.growing_from()
+    pub(super) fn voters(&self, shard: ShardId) -> Option<&Voters> {
+        self.models.get(&shard).filter(|_| !self.excused.contains(&shard))?.voters()
     }
 }
 

@@ -47,7 +47,7 @@ impl Sim {
             }
             let stalled: Vec<_> =
                 waiting.keys().copied().filter(|it| self.has_majority(*it)).collect();
-            let owed = || stalled.iter().copied().filter(|it| !self.lacks_an_old_voter(*it));
+            let owed = || stalled.iter().copied().filter(|it| !self.lacks_committed_voters(*it));
             let cleared = |shard| self.narrow_backlog_end(shard, since);
             if let Some(shard) = owed().find(|it| cleared(*it).is_none()) {
                 let state = self.describe(shard);
@@ -226,14 +226,16 @@ impl Sim {
             && (0..1 << fit.len()).any(is_majority)
     }
 
-    /// A group that grows needs a majority of its old voters, until the end of its joint step is committed.
-    fn lacks_an_old_voter(&self, shard: ShardId) -> bool {
-        self.groups.growing_from(shard).is_some_and(|old| {
+    /// The voters that were last committed may be known only to replicas that are down. In a joint step,
+    /// both halves need a majority.
+    fn lacks_committed_voters(&self, shard: ShardId) -> bool {
+        let is_short = |voters: &Vec<_>| {
             let fit = self
                 .replicas(shard)
                 .filter(|&(node, _)| self.is_fit(node) && self.is_confirmed(shard, node));
-            2 * fit.filter(|(_, report)| old.contains(&report.serial)).count() <= old.len()
-        })
+            2 * fit.filter(|(_, report)| voters.contains(&report.serial)).count() <= voters.len()
+        };
+        self.groups.voters(shard).is_some_and(|it| is_short(&it.old) || is_short(&it.new))
     }
 
     /// When the members' links will have carried what was queued under a limit that was not mild, and
