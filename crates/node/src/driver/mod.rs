@@ -83,7 +83,6 @@ impl HostThread {
         let mut last_upkeep = Instant::now();
         let mut last_awake = clock::since_boot();
         self.follow_neighbours();
-        self.handle.publish(Status::of(&self.host));
         loop {
             self.wait(&mut events);
             let (began, now) = (Instant::now(), clock::now());
@@ -261,5 +260,6 @@ impl HostThread {
 
     fn follow_neighbours(&mut self) {
         self.links.set_neighbours(self.host.neighbours());
+        self.handle.publish(Status::of(&self.host));
     }
 }
