@@ -69,6 +69,18 @@ Reading from a time bisects each *era* of a log, and an era begins whenever the 
 - An earlier era's records were judged by the newest record's date, less the shard's time between them. An old date on the newest record then made them all seem earlier than they were, and a read skipped them.
   The first record of the newest era must now agree.
 
+## A late retry dated its record
+
+The independent check saw one record in 4.5 million answers whose time was 5 s before that of the record before it, with every clock right. It was exactly the time in its request id. A command's stamp has one wall time,
+for ids and for records, and where the voters' clocks disagree the id decides between them. A leader that had just woken from a pause took its peers' old beats for disagreement. That was harmless while nobody saw the times.
+
+| Option | Verdict |
+|---|---|
+| A record's date never goes back to that of its own id | With one node down the id nearly always decides, so a clock that was put right would not be believed |
+| A stamp never goes below the last one, while the leader's clock is past that | A leader with a wrong clock would hold the reading ahead until the shard believed it, and ids would expire early |
+| A second time in the stamp, for records alone | The cleanest, and it would also cover beats that a slow link delays. Not built: it adds bytes to every command |
+| **While the other clocks are stale or unheard, an id that may be a retry's does not overrule the leader's** | Chosen. Commands with no id already used that reading, so nothing new is asked of the expiry of ids |
+
 ## A full disk
 
 A drop of a partition leaves a mark for good, like a trim, and no bounded read shows whether there was anything to drop. So once a full shard has spent half of its reserve, it refuses those, and still drops keys and logs.
