@@ -66,6 +66,7 @@ def parse_options():
     option("--bench-flags", str.split, [], "more for the generator, as --bench-flags='--linger 0s'")
     option("--engine-threads", re.compile, ENGINE_THREADS, "their names")
     option("--port", int, 7400, "the first; each node takes two")
+    option("--results", path, None, "a file to which each run adds its figures, as a line of JSON")
     option("--dir", path, WORK / "data", "on the disk to be measured")
     options = parser.parse_args()
     if options.fault and options.fault_at + options.fault_for >= options.duration:
@@ -202,7 +203,7 @@ def seconds_until_whole(cluster, limit_s):
 
 
 def measure(binary, options, kept):
-    """Returns the generator's report, the nodes' CPU, and what a fault adds to the figures."""
+    """Returns the generator's report, the nodes' CPU, and the figures of their memory and of a fault."""
     os.sched_setaffinity(0, options.cores)
     config = options.config.read_text() if options.config else ""
     with Cluster(options, options.shards, binary, secure=options.secure, config=config,
@@ -222,7 +223,8 @@ def measure(binary, options, kept):
         with CpuMeter(cluster.pids, start + options.duration) as cpu:
             fault = inject_fault(cluster, options, start) if options.fault else {}
         print(bench.communicate(timeout=300)[1], end="", file=sys.stderr)
-    return json.loads(kept.read_text()), cpu, fault
+        memory = {"peak_rss_mb": cluster.peak_rss_mb() or 0}
+    return json.loads(kept.read_text()), cpu, memory | fault
 
 
 def run(binary, options):
@@ -245,6 +247,10 @@ def run(binary, options):
     print(f"  {'held' if report['holds'] else 'NOT HELD'}: {listed(figures)}")
     by_thread = {name: s * us_per_write for name, s in cpu.by_name.most_common() if s}
     print(f"  us by thread: {listed(by_thread)}")
+    if options.results:
+        with open(options.results, "a") as results:
+            threads = {f"{name}_thread_us": us for name, us in by_thread.items()}
+            print(json.dumps({"held": report["holds"]} | figures | threads), file=results)
     if "whole_s" in fault:
         back = options.fault_at + options.fault_for
         late = ", after the load had ended" * (back + fault["whole_s"] > options.duration)
