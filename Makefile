@@ -8,11 +8,16 @@ DURATION := 1h
 STAGE_LIMIT := 30m
 stage = scripts/within.sh $(STAGE_LIMIT)
 
-.PHONY: drills build test lint sim planted test-clients stubs fixtures test-faults known-stalls long-checks faults client-faults drivers faults-tool bench fuzz demo audit tools
+.PHONY: drills build release test lint sim planted test-clients stubs fixtures test-faults known-stalls long-checks faults client-faults drivers faults-tool bench fuzz demo audit tools
 
 # Leaves the binary at target/release/flotilla.
 build: tools
 	cargo build $(CARGO_FLAGS) --package flotilla
+
+# A faster binary, optimised by a profile of real clusters, at target/pgo/flotilla. It needs four cores and Python.
+release: tools
+	@scripts/install-tools.sh release
+	scripts/build-release.sh
 
 test: tools
 	@$(stage) scripts/install-tools.sh browser

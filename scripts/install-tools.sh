@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Installs what the build lacks, or says what to install. Does nothing if all is there.
 # With the argument `faults`, it sees to what the fault runs need as well, with `browser` to what
-# the tests of the console and of clocks need, and with `clients` to Go and Python.
+# the tests of the console and of clocks need, with `clients` to Go and Python, and with `release`
+# to what a profile-guided build needs.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -54,6 +55,7 @@ have_rust || have rustup || have curl || packages+=(curl ca-certificates)
 [[ ${1:-} != browser ]] || have "${CHROMIUM:-chromium}" || packages+=(chromium fonts-inter)
 [[ ${1:-} != browser ]] || have_faketime || packages+=(libfaketime)
 [[ ${1:-} != clients ]] || python3 -c 'import ensurepip' 2>/dev/null || packages+=(python3-venv)
+[[ $purpose != release ]] || have python3 || packages+=(python3)
 ! needs_go || have go || packages+=(golang-go)
 if [[ ${1:-} == faults ]]; then
   if ((EUID == 0)); then # Only root can run the faults that use these.
@@ -76,3 +78,9 @@ if ! { cargo fmt --version && cargo clippy --version; } >/dev/null 2>&1; then
 fi
 
 ! needs_go || have_go || fail "Install Go 1.21 or later: see https://go.dev/dl"
+
+if [[ $purpose == release && ! -x ${LLVM_PROFDATA:-$(rustc --print target-libdir)/../bin/llvm-profdata} ]]; then
+  rustup component add llvm-tools ||
+    fail "Install llvm-profdata: rustup component add llvm-tools" \
+      "Without rustup, set LLVM_PROFDATA to the path of one from $(rustc -vV | grep LLVM)."
+fi
