@@ -7,6 +7,7 @@
 mod policy;
 mod timetable;
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -33,11 +34,12 @@ pub enum IoClass {
 pub struct IoScheduler {
     began: Instant,
     policy: Mutex<Policy>,
+    logged_bytes: AtomicU64,
 }
 
 impl Default for IoScheduler {
     fn default() -> IoScheduler {
-        IoScheduler { began: Instant::now(), policy: Mutex::default() }
+        IoScheduler { began: Instant::now(), policy: Mutex::default(), logged_bytes: 0.into() }
     }
 }
 
@@ -59,12 +61,18 @@ impl IoScheduler {
 
     /// The WAL has written and synced `bytes`.
     pub fn on_sync(&self, bytes: usize, latency: Duration) {
+        self.logged_bytes.fetch_add(bytes as u64, Relaxed);
         self.policy.lock().on_sync(self.began.elapsed(), bytes, latency);
     }
 
     /// From 0, for work that is keeping up, to 1, for work that must go as fast as it can.
     pub fn set_urgency(&self, class: IoClass, urgency: f64) {
         self.policy.lock().set_urgency(class, urgency);
+    }
+
+    /// All that the WAL has synced.
+    pub fn logged_bytes(&self) -> u64 {
+        self.logged_bytes.load(Relaxed)
     }
 
     /// What the disk is believed to have to spare.

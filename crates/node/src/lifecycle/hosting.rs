@@ -21,7 +21,8 @@ use crate::driver::{Alarm, HostThread, Message};
 use crate::lifecycle::data_dir::{self, DataDirError};
 use crate::lifecycle::engine;
 use crate::lifecycle::failure::{self, Failure};
-use crate::os::{allocator, clock, process};
+use crate::os::huge_pages::HugeHeap;
+use crate::os::{clock, process};
 use crate::telemetry::chronicle::Chronicle;
 use crate::transport::{Connector, Links, Member};
 
@@ -96,7 +97,7 @@ impl Node {
         // With a thread on every core, one is often put aside in mid-lane, and the turn waits for it.
         let crew = Crew::new((process::cores() * 3).div_ceil(4).min(8))?;
         let replicas = map.shards_on(node).count();
-        let _huge_pages = allocator::prepare_for(replicas);
+        let huge_pages = HugeHeap::for_node(replicas, self.config.memory.as_u64());
         let config = self.config.beside(replicas);
         let engine = self.open_engine(&config)?;
         let (mut host, wal) =
@@ -117,6 +118,9 @@ impl Node {
         }
 
         let workers = self.start_workers(wal, stamps, engine);
+        if let Some(heap) = huge_pages {
+            heap.touch_when_needed(self.scheduler.clone());
+        }
         tracing::info!(%node, took = ?began.elapsed(), "recovered");
         Ok(HostThread {
             handle: self.host.clone(),

@@ -62,9 +62,13 @@ pub fn postpone_huge_pages() {
     HUGE_PAGES_POSTPONED.store(allow_huge_pages(false), Relaxed);
 }
 
+pub fn wants_huge_pages(replicas: usize) -> bool {
+    replicas >= REPLICAS_FOR_HUGE_PAGES && HUGE_PAGES_POSTPONED.load(Relaxed)
+}
+
 /// Keep it while making the replicas, so that they lie in huge pages if there are to be any.
 pub fn prepare_for(replicas: usize) -> Option<HugePages> {
-    (replicas >= REPLICAS_FOR_HUGE_PAGES && HUGE_PAGES_POSTPONED.load(Relaxed)).then(|| {
+    wants_huge_pages(replicas).then(|| {
         allow_huge_pages(true);
         HugePages
     })

@@ -31,10 +31,8 @@ impl Pages {
         let bytes = (most_pages * page_bytes).next_multiple_of(HUGE_PAGE_BYTES);
         let memory = MmapOptions::new().len(bytes).no_reserve_swap().map_anon();
         let memory = memory.expect("there are addresses to spare");
-        // Only a hint. The start is left out, so that a cache that is little used stays small.
-        if let Some(rest) = bytes.checked_sub(HUGE_PAGE_BYTES) {
-            memory.advise_range(Advice::HugePage, HUGE_PAGE_BYTES, rest).ok();
-        }
+        // A new huge page would hold up a turn, and part of one cannot be given back for good.
+        memory.advise(Advice::NoHugePage).ok();
         Pages { memory, page_bytes, frames: Vec::new(), vacant: Vec::new(), touched: 0 }
     }
 
