@@ -31,7 +31,8 @@ impl HugeHeap {
     pub fn for_node(replicas: usize, memory_bytes: u64) -> Option<HugeHeap> {
         let bytes = (memory_bytes / SHARE_OF_MEMORY).min(LARGEST_ARENA_BYTES);
         // First, or each of its fillers would make a huge page resident.
-        let arena = allocator::wants_huge_pages(replicas).then(|| Arena::reserve(bytes as usize))?;
+        let arena =
+            allocator::wants_huge_pages(replicas).then(|| Arena::reserve(bytes as usize))?;
         Some(HugeHeap { arena, _allowed: allocator::prepare_for(replicas)? })
     }
 
@@ -67,5 +68,25 @@ impl Need {
             logged_bytes - std::mem::replace(&mut self.logged_bytes, logged_bytes) >= BUSY_BYTES;
         let stays_busy = std::mem::replace(&mut self.was_busy, is_busy) && is_busy;
         stays_busy || resident_bytes.is_none_or(|bytes| bytes >= arena_bytes as u64)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_arena_is_touched_only_for_a_lasting_load_or_once_it_is_full() {
+        // At each look, the MiB logged so far and the MiB resident. The arena has 100.
+        let touched_at = |looks: &[(u64, u64)]| {
+            let mut need = Need::default();
+            looks.iter().position(|(logged, resident)| {
+                need.has_come(logged << 20, Some(resident << 20), 100 << 20)
+            })
+        };
+        assert_eq!(touched_at(&[(0, 30), (0, 30), (0, 99)]), None);
+        assert_eq!(touched_at(&[(9, 30), (9, 30), (18, 30), (18, 30)]), None);
+        assert_eq!(touched_at(&[(0, 30), (1, 30), (2, 30)]), Some(2));
+        assert_eq!(touched_at(&[(0, 30), (0, 100)]), Some(1));
     }
 }
