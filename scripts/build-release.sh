@@ -26,7 +26,7 @@ build() {
 
 rm -rf "$work/counts" "$work/flotilla" "$work"/*.profdata
 # A node ends without running exit handlers, or is killed, so the counters live in a mapped file (%c).
-# Such a file has no room for profiles of values.
+# Such a file has no room for profiles of values, so both builds do without.
 build counting '"-Cprofile-generate", "-Cllvm-args=-runtime-counter-relocation", "-Cllvm-args=-disable-vp"'
 
 # Code that no load reaches is optimised for size, so every common path needs a load here.
@@ -59,5 +59,5 @@ LLVM_PROFILE_FILE="$work/counts/%p%c.profraw" python3 -B benchmarks/compare/side
 profile=$work/$(date +%s).profdata
 "$profdata" merge --output "$profile" "$work/counts"
 rm -r "$work/counts"
-build flotilla "'-Cprofile-use=$profile'"
+build flotilla "'-Cprofile-use=$profile', '-Cllvm-args=-disable-vp'"
 echo "Built target/pgo/flotilla"

@@ -25,7 +25,7 @@ use foldhash::quality::FoldHasher;
 use parking_lot::{Mutex, MutexGuard};
 
 use self::index::{Bucket, Index, MOST_CREDIT};
-use self::pages::{HUGE_PAGE_BYTES, Pages, SPARE_PAGES};
+use self::pages::{Pages, SLACK_BYTES, SPARE_PAGES};
 use self::slab::{Cell, LARGEST_PAGE_BYTES, Slab};
 
 /// Smaller stripes would waste too much in pages that are partly used, above all when they shrink.
@@ -74,8 +74,6 @@ struct Stripe {
     slab: Slab,
     hasher: SecretHasher,
     capacity_bytes: usize,
-    /// Differs between stripes, so that together they round their sizes neither up nor down.
-    rounding_bytes: usize,
     /// Of the cells in use, and of those whose rows have no credit.
     cell_bytes: usize,
     probation_bytes: usize,
@@ -116,22 +114,18 @@ impl Table {
         let page_bytes = (bytes / count / 128).next_power_of_two();
         let page_bytes = page_bytes.clamp(SMALLEST_PAGE_BYTES, LARGEST_PAGE_BYTES);
         let hasher = SecretHasher(seed, SharedSeed::from_u64(seed));
-        let stripe = |number| Stripe {
+        let stripe = || Stripe {
             index: Index::new(),
-            slab: Slab::new(Pages::new(
-                (bytes / count + HUGE_PAGE_BYTES) / page_bytes + 1,
-                page_bytes,
-            )),
+            slab: Slab::new(Pages::new((bytes / count + SLACK_BYTES) / page_bytes + 1, page_bytes)),
             hasher: hasher.clone(),
             capacity_bytes: bytes / count,
-            rounding_bytes: HUGE_PAGE_BYTES * number / count,
             cell_bytes: 0,
             probation_bytes: 0,
             hand: 0,
             evictions: 0,
         };
         Table {
-            stripes: (0..count).map(|number| Aligned(Mutex::new(stripe(number)))).collect(),
+            stripes: (0..count).map(|_| Aligned(Mutex::new(stripe()))).collect(),
             hasher,
             most_bytes: bytes,
             page_bytes,
@@ -272,11 +266,7 @@ impl Stripe {
     }
 
     fn is_overfull(&self) -> bool {
-        let mut room = self.capacity_bytes.saturating_sub(self.index.bytes());
-        // The kernel keeps all of a huge page that is partly used.
-        if room >= 2 * HUGE_PAGE_BYTES {
-            room = (room + self.rounding_bytes) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
-        }
+        let room = self.capacity_bytes.saturating_sub(self.index.bytes());
         (self.slab.pages.used() + SPARE_PAGES) * self.slab.pages.page_bytes() > room
     }
 

@@ -9,7 +9,8 @@ use memmap2::{Advice, MmapMut, MmapOptions, UncheckedAdvice};
 
 /// So many pages may lie vacant before their memory is given back.
 pub(super) const SPARE_PAGES: usize = 4;
-pub(super) const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// Addresses beyond a stripe's capacity, for the row that overfills it.
+pub(super) const SLACK_BYTES: usize = 2 << 20;
 /// A multiple of any kernel's page size.
 const KERNEL_PAGE_BYTES: usize = 64 << 10;
 
@@ -28,7 +29,7 @@ pub(super) struct Pages {
 impl Pages {
     /// Takes only addresses, until pages are used.
     pub fn new(most_pages: usize, page_bytes: usize) -> Pages {
-        let bytes = (most_pages * page_bytes).next_multiple_of(HUGE_PAGE_BYTES);
+        let bytes = (most_pages * page_bytes).next_multiple_of(KERNEL_PAGE_BYTES);
         let memory = MmapOptions::new().len(bytes).no_reserve_swap().map_anon();
         let memory = memory.expect("there are addresses to spare");
         // A new huge page would hold up a turn, and part of one cannot be given back for good.
