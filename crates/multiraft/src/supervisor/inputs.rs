@@ -46,7 +46,7 @@ impl Supervisor {
             Input::Order(shard, order) => self.on_order(worker, shard, order),
             Input::Vouch => self.on_vouch(),
             Input::CpuUsed { share, host_share } => {
-                worker.batching.on_cpu_used(share);
+                worker.batching.on_cpu_used(share, host_share);
                 self.vitals.traffic.cpu_share = share;
                 let utilisation = &mut self.vitals.meter.utilisation;
                 *utilisation += (share.max(host_share) - *utilisation) / 4.0;

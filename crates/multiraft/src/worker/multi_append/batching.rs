@@ -5,8 +5,8 @@
 //! period grows with the requests in flight, and a lone request never waits.
 //!
 //! Appending, acknowledging, committing and answering happen at once, if the node can afford a turn
-//! for each. As its cores fill, or if it has many neighbours for them, it *rests* between turns, until
-//! in the end it takes only one for each firing.
+//! for each. As its loop or its cores fill, or if it has many neighbours for them, it *rests* between turns,
+//! until in the end it takes only one for each firing.
 //!
 //! A frame sent in that turn could not yet acknowledge what the turn has logged, and the next leaves
 //! a whole period later. So where the period is long, frames are *held* for the turn's sync.
@@ -19,7 +19,7 @@ use crate::Config;
 
 /// From this many requests in flight to that many, the period grows from nothing to its longest.
 const CROWD: [f64; 2] = [4.0, 32.0];
-/// From this share of the cores in use to that, the rest grows from nothing to the whole period.
+/// From this share of the loop or the cores in use to that, the rest grows from nothing to the whole period.
 const BUSY: [f64; 2] = [0.55, 0.75];
 /// From this share to that, the period of a node with few neighbours doubles.
 const FULL: [f64; 2] = [0.65, 0.85];
@@ -76,8 +76,9 @@ impl Batching {
         self.is_holding()
     }
 
-    pub fn on_cpu_used(&mut self, share: f64) {
-        self.cpu_share += (share - self.cpu_share) / 2.0;
+    /// The loop can be full while other cores idle, and on one core the rest of the process can fill it.
+    pub fn on_cpu_used(&mut self, process_share: f64, loop_share: f64) {
+        self.cpu_share += (process_share.max(loop_share) - self.cpu_share) / 2.0;
     }
 
     pub fn fire(&mut self, now: Moment, in_flight: usize, neighbours: usize, config: &Config) {
@@ -117,11 +118,21 @@ mod tests {
         for ((in_flight, neighbours, cores, cpu_share), expected) in cases {
             let (mut batching, config) = (Batching::default(), Config { cores, ..<_>::default() });
             for _ in 0..50 {
-                batching.on_cpu_used(cpu_share);
+                batching.on_cpu_used(cpu_share, 0.0);
                 batching.fire(Moment(0), in_flight, neighbours, &config);
             }
             assert_eq!((batching.fires_at().0, batching.rests_until(Moment(0)).0), expected);
         }
+    }
+
+    #[test]
+    fn a_full_loop_rests_however_idle_the_other_cores_are() {
+        let (mut batching, config) = (Batching::default(), Config { cores: 8, ..<_>::default() });
+        for _ in 0..50 {
+            batching.on_cpu_used(0.2, 0.9);
+            batching.fire(Moment(0), 1000, 2, &config);
+        }
+        assert_eq!((batching.fires_at().0, batching.rests_until(Moment(0)).0), (2000, 2000));
     }
 
     #[test]
