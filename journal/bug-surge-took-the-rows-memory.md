@@ -1,5 +1,7 @@
 # What a surge had freed was taken from the row cache for good
 
+When a node takes huge pages is superseded by [the cheap gains](decisions/cheap-gains.md).
+
 **How it showed.** An hour of `chat-steady` began to refuse requests after 18 minutes, as its row cache shrank. At a third of the size, a load that had been
 served was still refused in part five minutes after a surge. At rest, a node with `memory = "700 MiB"` kept 443 MiB beside its caches, where one without huge pages kept 266.
 

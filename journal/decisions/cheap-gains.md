@@ -1,0 +1,51 @@
+# The cheap gains: huge pages, resting, priorities and a guided build
+
+**The problem.** The design study found that settings alone took a sixth off a write's CPU, and raised the rate that held by 1.4 times. But its huge pages came from a preloaded
+library that never gave memory back, and its checkpoints could starve. Neither could be shipped.
+
+## Each change by itself
+
+`chat` at 130,000 writes/s on 40,000 shards, three nodes of two cores, default settings, data in memory. Four clusters ran at once on a 32-core virtual machine, one of them the control,
+and changed cores between three rounds of 20 s. The changes were switches in one binary, which were not kept. One generator served all. The builds are plain but for the last row.
+Figures are the median and the range. The first round was the slowest for every variant: the machine was new, and so was its memory.
+
+| | CPU against the control | µs | p50 (ms) | p99 (ms) | Held |
+|---|---|---|---|---|---|
+| The control: `1513466a` | | 28.4 (27.2-31.7) | 4.6 (3.6-7.2) | 23 (13-198) | 4 of 6 |
+| `5a2d934e` | 1.00 (1.00-1.05) | 28.4 (28.4-31.8) | 5.0 (4.9-8.1) | 22 (20-248) | 2 of 3 |
+| The arena | 0.95 (0.93-0.99) | 26.9 (26.9-29.6) | 3.4 (3.2-4.3) | 12 (12-51) | 2 of 3 |
+| The arena, and huge pages for the rows | 0.95 (0.92-0.97) | 26.6 (26.6-27.7) | 3.0 (2.9-3.6) | 12 (12-17) | 3 of 3 |
+| Resting by the fuller of the loop and the cores | 0.89 (0.88-0.94) | 25.0 (24.1-29.9) | 7.3 (6.3-10.2) | 21 (17-129) | 2 of 3 |
+| Resting by the loop alone | 0.89 (0.88-0.94) | 25.3 (24.2-27.9) | 7.9 (6.3-10.0) | 20 (15-42) | 2 of 3 |
+| Checkpoints at nice 5 | 1.00 (1.00-1.00) | 28.4 (27.6-29.7) | 4.4 (3.9-6.0) | 23 (16-40) | 1 of 3 |
+| Checkpoints at `SCHED_IDLE`, never raised | 1.00 (1.00-1.01) | 28.5 (27.6-30.1) | 4.8 (3.9-6.7) | 14 (11-20) | 3 of 3 |
+| The arena, the fuller of the two, and nice 5 | 0.83 (0.83-0.84) | 23.1 (22.9-25.3) | 5.2 (3.9-6.6) | 13 (11-21) | 3 of 3 |
+| The same, guided | 0.80 (0.78-0.80) | 22.3 (22.1-23.3) | 3.7 (3.4-4.3) | 11 (11-15) | 3 of 3 |
+
+So checksums, fingerprints, subscriptions, the new stamp and overload control together left the cost of a write where it was.
+
+## Huge pages
+
+| Option | |
+|---|---|
+| Allow them everywhere | The study's p99 was 180 to 370 ms, since the hypervisor takes 5 ms to supply each. And [a surge keeps its memory](../bug-surge-took-the-rows-memory.md) |
+| Touch the allocator's own arena | On paper. Each sweep of free pages would split them again |
+| Collapse small pages once the node is busy | On paper. The kernel holds up the process while it copies each |
+| **An arena that the allocator never purges** | Its size bounds what a surge can keep, and the rows' budget sees it as resident memory |
+| The rows' mappings too | No less CPU. They shrink in steps of 64 KiB, which would bring the bug back. Their request for huge pages, and their rounding to them, are gone |
+
+The arena is touched on a thread of its own, once the node is busy or has filled it. So a restart waits for nothing new, and takes huge pages on demand as it did before.
+The price is that a busy node's peak went from 857 to 1,317 MB of its 4 GiB, until its heap grows into the arena.
+
+mimalloc tries its arenas from the oldest on, and has made one of 1 GiB before a node knows its replicas. So we fill that one with blocks that are never written to.
+At first this was done with huge pages allowed, and an idle node took 60 MiB more than before. `huge_pages::` in the cluster tests fails if the heap stops landing in the arena.
+
+## Resting
+
+A node rested by the share of all its cores in use, so on two cores or more a full loop never rested. The loop's share alone measured the same as the fuller of the two.
+We keep both, because on one core the study's loop was 43% busy when the core was 62%. It is a trade: the median write takes 2.7 ms longer, which the other changes win back.
+
+## The guided build
+
+A node ends without running exit handlers, and the training kills some. So the counters live in a mapped file, and the product has no code for them. That mode cannot hold profiles
+of values: with them on, `llvm-profdata` found the file truncated. So indirect calls are not promoted, which may be why this gains 4% where the study, training on `chat` alone, gained 7%.
