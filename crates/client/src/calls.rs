@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use flotilla_types::prefetch::prefetch;
 use flotilla_types::{Error, Limit, NodeId, RequestId, ShardId, Token};
 use slab::Slab;
 use tokio::time::Instant;
@@ -154,6 +155,11 @@ impl<T> Calls<T> {
     pub fn get(&mut self, tag: Tag) -> Option<&mut Call<T>> {
         let (current, call) = self.slots.get_mut(tag.slot())?;
         (*current == tag).then_some(call)
+    }
+
+    /// By the time of its reply, a call has usually left the cache.
+    pub fn prefetch(&self, tag: Tag) {
+        self.slots.get(tag.slot()).inspect(|slot| prefetch(*slot));
     }
 
     pub fn remove(&mut self, tag: Tag) -> Option<Call<T>> {

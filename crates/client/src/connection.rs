@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use bytes::Bytes;
 use flotilla_proto::MAX_MESSAGE_BYTES;
 use flotilla_proto::v1::{Reply, RoutesReply, StreamReply};
 use flotilla_security::{Channel, Dialer, names, root_cause};
@@ -18,9 +17,9 @@ use tonic::Status;
 use tonic::client::Grpc;
 use tonic::codegen::http::uri::PathAndQuery;
 use tonic::transport::Endpoint;
-use tonic_prost::ProstCodec;
 
 use crate::history::History;
+use crate::message::{StreamCodec, StreamRequest};
 use crate::retry::backoff;
 
 /// Messages on their way to the socket. When it is full, calls wait in the link's outbox.
@@ -39,16 +38,6 @@ const MAX_REDIAL_PAUSE: Duration = Duration::from_secs(1);
 static NEXT_ID: AtomicU32 = AtomicU32::new(1);
 
 pub const NO_ANSWER: &str = "no answer";
-
-/// `v1::StreamRequest`, with each call already encoded. The bytes on the wire are the same, and a
-/// call that is kept for retries is then one buffer instead of four.
-#[derive(prost::Message)]
-pub struct StreamRequest {
-    #[prost(uint32, tag = 1)]
-    pub timeout_ms: u32,
-    #[prost(bytes = "bytes", repeated, tag = 2)]
-    pub calls: Vec<Bytes>,
-}
 
 /// What the pipeline hears from its tasks. A node's events arrive in order.
 pub enum Event {
@@ -124,7 +113,7 @@ impl Connection {
         store.ready().await.map_err(|error| root_cause(&error))?;
         let request = self.history.request(ReceiverStream::new(queue));
         let path = PathAndQuery::from_static("/flotilla.v1.Store/Stream");
-        let call = store.streaming(request, path, ProstCodec::default());
+        let call = store.streaming(request, path, StreamCodec);
         let mut replies = self.unless_silent(call).await?.into_inner();
 
         let mut unannounced = Some(Open { id: NEXT_ID.fetch_add(2, Relaxed), stream, channel });

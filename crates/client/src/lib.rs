@@ -29,6 +29,7 @@ mod connection;
 mod follow;
 mod history;
 mod link;
+mod message;
 mod options;
 mod pipeline;
 mod queries;

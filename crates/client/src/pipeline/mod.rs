@@ -277,6 +277,7 @@ impl<T> Pipeline<T> {
     }
 
     fn on_replies(&mut self, node: NodeId, replies: Vec<v1::Reply>, now: Instant) {
+        replies.iter().for_each(|reply| self.calls.prefetch(Tag(reply.tag)));
         let failed = |reply: &v1::Reply| matches!(reply.result, Some(v1::reply::Result::Error(_)));
         if let Some(success) = replies.iter().rfind(|reply| !failed(reply))
             && let Some(link) = self.nodes.link(node)
