@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use flotilla_types::prefetch::prefetch;
 use flotilla_types::{Answer, Item, LogPage};
 use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
@@ -99,6 +100,11 @@ impl Judge {
 
     pub fn is_ours(&self, stamp: Stamp) -> bool {
         stamp.has_same_writer(self.next_stamp)
+    }
+
+    /// The table is far larger than the cache, so a caller names many places before it uses one.
+    pub fn prefetch(&self, place: Place) {
+        prefetch(&self.cells[place.cell(CELL_BITS)]);
     }
 
     pub fn newest(&self, place: Place) -> Option<Ack> {

@@ -4,9 +4,10 @@ use std::ops::Range;
 use std::str::FromStr;
 
 use flotilla_client::Routes;
+use flotilla_types::prefetch::prefetch;
 use flotilla_types::{NodeId, ShardId, TokenMap};
-use rand::distr::weighted::WeightedIndex;
 use rand::{Rng, RngExt};
+use rand_distr::weighted::WeightedAliasIndex;
 
 use crate::value::write_room_name;
 use crate::workload::RoomSpec;
@@ -121,7 +122,8 @@ impl Rooms {
 
     /// `None` if there are no rooms here.
     pub fn popularity(&self) -> Option<Popularity<'_>> {
-        let band = WeightedIndex::new(self.bands.iter().map(|(_, weight)| weight)).ok()?;
+        let weights = self.bands.iter().map(|&(_, weight)| weight).collect();
+        let band = WeightedAliasIndex::new(weights).ok()?;
         Some(Popularity { rooms: self, band, drawn: Vec::new() })
     }
 
@@ -137,7 +139,7 @@ impl Rooms {
 
 pub struct Popularity<'a> {
     rooms: &'a Rooms,
-    band: WeightedIndex<f64>,
+    band: WeightedAliasIndex<f64>,
     drawn: Vec<u32>,
 }
 
@@ -154,7 +156,9 @@ impl Popularity<'_> {
             let Rooms { bands, ranks, .. } = self.rooms;
             let indexes: [usize; 64] = std::array::from_fn(|_| {
                 let (band, _) = &bands[rng.sample(&self.band)];
-                rng.random_range(band.clone())
+                let index = rng.random_range(band.clone());
+                prefetch(&ranks[index]);
+                index
             });
             self.drawn.extend(indexes.map(|index| ranks[index]));
         }

@@ -20,6 +20,8 @@ use crate::workload::{ReadOp, RoomSpec, Size, Workload, WriteOp, shares};
 
 /// How many snapshots of the shards' positions span the greatest age that is trimmed.
 const SNAPSHOTS: u32 = 30;
+/// So that what the judge knows of a place is in the cache when a read of it is made.
+const DRAWN_AHEAD: usize = 16;
 
 /// What a request is for, and so how its reply is checked.
 pub enum Purpose {
@@ -58,6 +60,8 @@ pub struct Traffic<'a> {
     key_order: &'a KeyOrder,
     ops: Vec<Op<'a>>,
     op_index: WeightedIndex<f64>,
+    /// The next operations, with their rooms and keys.
+    drawn: VecDeque<(Op<'a>, u32, u16)>,
     positions: Positions,
     rng: SmallRng,
 }
@@ -83,21 +87,17 @@ impl<'a> Traffic<'a> {
             key_order,
             ops,
             op_index: WeightedIndex::new(weights).expect("weights are validated"),
+            drawn: VecDeque::new(),
             positions: Positions::new(tokens, ages.max()),
             rng: rand::make_rng(),
         }
     }
 
     pub fn next(&mut self, judge: &mut Judge, now: Duration, wall: WallTime) -> (Request, Purpose) {
-        let popularity = self.popularity.as_mut().expect("a thread without rooms has no arrivals");
-        let op = self.ops[self.rng.sample(&self.op_index)];
-        let rank = match op {
-            Op::Write(WriteOp::Insert { scattered: true, .. }) => {
-                popularity.draw_any(&mut self.rng)
-            }
-            _ => popularity.draw(&mut self.rng),
-        };
-        let (room, key) = (self.spec.room(rank), self.spec.key(rank, &mut self.rng));
+        while self.drawn.len() < DRAWN_AHEAD {
+            self.draw(judge);
+        }
+        let (op, room, key) = self.drawn.pop_front().expect("just refilled");
         match op {
             Op::Read(&op) => self.read(op, room, key, judge),
             Op::Write(WriteOp::Guarded { size }) => {
@@ -118,6 +118,24 @@ impl<'a> Traffic<'a> {
                 (Request::Write(write), Purpose::Write(change))
             }
         }
+    }
+
+    fn draw(&mut self, judge: &Judge) {
+        let popularity = self.popularity.as_mut().expect("a thread without rooms has no arrivals");
+        let op = self.ops[self.rng.sample(&self.op_index)];
+        let rank = match op {
+            Op::Write(WriteOp::Insert { scattered: true, .. }) => {
+                popularity.draw_any(&mut self.rng)
+            }
+            _ => popularity.draw(&mut self.rng),
+        };
+        let (room, key) = (self.spec.room(rank), self.spec.key(rank, &mut self.rng));
+        match op {
+            Op::Read(ReadOp::Get {}) => judge.prefetch(Place { room, slot: Slot::Key(key) }),
+            Op::Read(ReadOp::Latest { .. }) => judge.prefetch(Place { room, slot: Slot::Log }),
+            _ => {}
+        }
+        self.drawn.push_back((op, room, key));
     }
 
     /// The write that follows a `ReadForUpdate`, which found the key at `version`.

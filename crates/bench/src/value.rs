@@ -7,7 +7,7 @@
 //! Every byte looks random, so nothing compresses. The proof does not depend on the run, so values
 //! left by earlier runs pass too.
 
-use std::io::Write;
+use std::sync::LazyLock;
 
 use bytes::Bytes;
 use rand::{Rng, RngExt};
@@ -57,12 +57,25 @@ impl Stamp {
     }
 }
 
+/// The names of the first keys, which are all that most workloads have.
+static KEY_NAMES: LazyLock<[String; 256]> =
+    LazyLock::new(|| std::array::from_fn(|key| key_name(key as u16)));
+
+fn key_name(key: u16) -> String {
+    format!("cursor-{key}")
+}
+
 pub fn write_room_name(room: u32, name: &mut Vec<u8>) {
-    write!(name, "{ROOM_PREFIX}{room}").expect("a Vec takes any write");
+    let mut digits = itoa::Buffer::new();
+    let digits = digits.format(room).as_bytes();
+    // With room to spare, `Bytes` would need a second allocation.
+    name.reserve_exact(ROOM_PREFIX.len() + digits.len());
+    name.extend_from_slice(ROOM_PREFIX.as_bytes());
+    name.extend_from_slice(digits);
 }
 
 pub fn room_name(room: u32) -> Bytes {
-    let mut name = Vec::with_capacity(16);
+    let mut name = Vec::new();
     write_room_name(room, &mut name);
     name.into()
 }
@@ -99,7 +112,10 @@ impl Place {
     pub fn name(self, stamp: Stamp) -> Bytes {
         match self.slot {
             Slot::Log => LOG,
-            Slot::Key(key) => format!("cursor-{key}").into(),
+            Slot::Key(key) => match KEY_NAMES.get(usize::from(key)) {
+                Some(name) => Bytes::from_static(name.as_bytes()),
+                None => key_name(key).into(),
+            },
             Slot::NewKey => [u64::from(self.room), stamp.0].map(u64::to_be_bytes).concat().into(),
             Slot::NewKeyAfter(key) => format!("cursor-{key}+{:016x}", stamp.0).into(),
             Slot::Counter(key) => format!("counter-{key}").into(),
@@ -131,6 +147,13 @@ fn seal(stamp: Stamp) -> u128 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn names_end_with_their_number_in_decimal() {
+        assert_eq!([0, u32::MAX].map(room_name), ["bench-0", "bench-4294967295"]);
+        let name = |key| Place { room: 1, slot: Slot::Key(key) }.name(Stamp(0));
+        assert_eq!([0, 255, 256].map(name), ["cursor-0", "cursor-255", "cursor-256"]);
+    }
 
     #[test]
     fn a_value_passes_only_intact_and_in_its_place() {

@@ -28,6 +28,8 @@ use crate::value::{Place, Slot, Stamp};
 const ROUND_PAUSE: Duration = Duration::from_micros(250);
 /// A thread that has fallen behind still turns to its sockets after this many.
 const ROUND_REQUESTS: usize = 2048;
+/// How many completions ahead the judge's memory is fetched.
+const LOOK_AHEAD: usize = 16;
 /// How often to look whether the last replies are in.
 const DRAIN_PAUSE: Duration = Duration::from_millis(5);
 /// A node lets only so many new connections wait for their first call.
@@ -216,7 +218,14 @@ impl<'a> Worker<'a> {
     ) {
         let (mut writes, mut errors) = (0, 0);
         self.stats.on_attempts(self.callers.take_attempts(), now);
-        for Completion { token: Ticket { planned, purpose }, result } in completions.drain(..) {
+        let mut completions = completions.drain(..);
+        completions.as_slice().iter().take(LOOK_AHEAD).for_each(|it| self.prefetch(&it.token));
+        while let Some(Completion { token: Ticket { planned, purpose }, result }) =
+            completions.next()
+        {
+            if let Some(later) = completions.as_slice().get(LOOK_AHEAD - 1) {
+                self.prefetch(&later.token);
+            }
             let (shard, verdict) = match (result, &purpose) {
                 (Ok(Response::Answer(answer)), _) => {
                     (None, self.on_answer(&purpose, &answer, planned, now))
@@ -240,6 +249,12 @@ impl<'a> Worker<'a> {
         }
         progress.writes.fetch_add(writes, Ordering::Relaxed);
         progress.errors.fetch_add(errors, Ordering::Relaxed);
+    }
+
+    fn prefetch(&self, ticket: &Ticket) {
+        if let Purpose::Write(Change::Value(place, _)) = ticket.purpose {
+            self.judge.prefetch(place);
+        }
     }
 
     fn on_answer(
