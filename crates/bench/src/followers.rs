@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use flotilla_client::{Client, Followed, Follower};
+use flotilla_client::{Client, Followed, Follower, Options, Routes};
 use flotilla_types::{Error, LogRange};
 use foldhash::HashMap;
 use futures::future::try_join_all;
@@ -12,6 +12,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use crate::judge::{Ack, Judge, Wrong};
+use crate::plain_follow::PlainFollows;
 use crate::stats::Latencies;
 use crate::value::{LOG, Place, Slot, Stamp, room_name};
 
@@ -34,7 +35,15 @@ pub struct Followers {
 
 impl Followers {
     /// Starts at the present end of each room's log.
-    pub async fn start(client: &Client, rooms: &[u32], per_room: u32) -> Result<Followers, Error> {
+    pub async fn start(
+        routes: &Routes,
+        options: Options,
+        rooms: &[u32],
+        per_room: u32,
+    ) -> anyhow::Result<Followers> {
+        let plain =
+            if rooms.is_empty() { None } else { PlainFollows::if_needed(routes, &options).await? };
+        let client = Client::new(routes.clone(), options);
         let latest = |&room| client.read(room_name(room), LOG, LogRange::LATEST, 1);
         let pages = try_join_all(rooms.iter().map(latest)).await?;
         let (sender, deliveries) = mpsc::channel(QUEUE);
@@ -44,11 +53,15 @@ impl Followers {
             let numbers = audits.len()..audits.len() + per_room as usize;
             for number in numbers.clone() {
                 audits.push(Audit { room, next, ..Audit::default() });
-                tasks.spawn(relay(
-                    number,
-                    client.follow(room_name(room), LOG, next),
-                    sender.clone(),
-                ));
+                let sender = sender.clone();
+                match &plain {
+                    Some(plain) => tasks.spawn(plain.relay(number, room, next, sender)),
+                    None => tasks.spawn(relay(
+                        number,
+                        client.follow(room_name(room), LOG, next),
+                        sender,
+                    )),
+                };
             }
             by_room.insert(room, numbers);
         }

@@ -16,6 +16,7 @@ mod followers;
 mod html;
 mod judge;
 mod pacer;
+mod plain_follow;
 mod preload;
 mod probes;
 mod report;

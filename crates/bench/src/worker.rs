@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use flotilla_client::{Client, Completion, Followed, Request, Response};
+use flotilla_client::{Completion, Followed, Request, Response};
 use flotilla_types::{Answer, Effect, Error, NodeId, Query, ShardId, WallTime, Written};
 use foldhash::HashMap;
 
@@ -77,8 +77,8 @@ impl<'a> Worker<'a> {
         let Plan { workload, settings, routes, .. } = plan;
         let (warmup, duration, spec) = (settings.warmup, settings.duration, workload.rooms);
         let followed = rooms.below(spec.followed, &spec);
-        let client = Client::new(routes.clone(), plan.quiet_options());
-        let followers = Followers::start(&client, followed, spec.followers_per_room).await;
+        let followers =
+            Followers::start(routes, plan.quiet_options(), followed, spec.followers_per_room).await;
         let rate = writes_per_s * workload.arrivals_per_write();
         let schedule = Schedule::new(workload.arrivals, rate, &workload.phases, warmup, duration);
         let mut judge = Judge::new(preloaded);
