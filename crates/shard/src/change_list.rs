@@ -102,9 +102,10 @@ impl ChangeLists {
 }
 
 impl Shard {
-    /// The last version or position handed out.
+    /// The last version or position handed out. A blank shard says 0 in any epoch, since a restore
+    /// may yet give it records from below that epoch's start.
     pub fn counter(&self) -> u64 {
-        self.header.counter
+        if self.header.is_blank() { 0 } else { self.header.counter }
     }
 
     /// All of a log's records after a position, with its markers, if memory has them and they are few.
@@ -121,7 +122,7 @@ impl Shard {
         const FEW: u32 = 100;
         let partition = self.served(partition)?;
         self.header.check_cursor(after.saturating_add(1), self.header.counter + 1)?;
-        if after >= self.header.counter {
+        if after >= self.counter() {
             return Ok(Some(LogPage::default()));
         }
         if !self.is_stored_quiet(partition, after, lists) {

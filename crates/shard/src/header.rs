@@ -118,6 +118,11 @@ impl Header {
         self.counter == self.spans.as_ref().map_or(Epoch::of(self.counter).base(), |it| it.floor())
     }
 
+    /// Whether it has been neither written to nor claimed by a restore.
+    pub fn is_blank(&self) -> bool {
+        self.origin == Origin::NONE && self.is_unused()
+    }
+
     /// Whether the id, if it was ever applied, is this shard's and must still be kept.
     pub fn keeps(&self, id: ScopedId) -> bool {
         self.tokens.contains(id.token()) && self.ids.keeps(id.time())

@@ -119,7 +119,7 @@ impl Shard {
     pub(crate) fn restore(&mut self, backup: u64, step: RestoreStep) -> Result<Effects, Error> {
         let Header { origin, ref ids, .. } = self.header;
         let is_ours = backup != 0 && origin.backup == backup;
-        let is_blank = origin == Origin::NONE && self.header.is_unused() && ids.is_empty();
+        let is_blank = self.header.is_blank() && ids.is_empty();
         match step {
             _ if !is_ours && !is_blank => {
                 return Err(invalid("the shard already holds data; restore into a new cluster"));

@@ -177,7 +177,13 @@ async fn a_clients_followers_that_are_not_read_leave_room_for_its_calls() {
         streams.push(plain);
     }
     let picture = v1::GetRequest { partition: "lobby".into(), key: "picture".into() };
-    assert!(stub.get(picture).await.unwrap().into_inner().found);
+    assert!(stub.get(picture.clone()).await.unwrap().into_inner().found);
+    // The shipped clients make their calls so.
+    let calls = vec![v1::Call { tag: 0, request: Some(call::Request::Get(picture)) }];
+    let message = stream::iter([v1::StreamRequest { timeout_ms: 60_000, calls }]);
+    let mut replies = stub.stream(message).await.unwrap().into_inner();
+    let result = replies.message().await.unwrap().unwrap().replies.remove(0).result;
+    assert!(matches!(&result, Some(v1::reply::Result::Get(it)) if it.found), "{result:?}");
 }
 
 /// They all share one stream.
@@ -298,4 +304,26 @@ async fn a_follower_that_came_before_a_restore_is_told_and_then_misses_nothing()
     }
     let again = client.follow("lobby", "messages", 0).next().await;
     assert!(matches!(again, Ok(Followed::Record(record)) if record.position == restored));
+}
+
+/// A restore moves every shard to its epoch, and only then claims them one by one.
+#[tokio::test]
+async fn a_follower_of_a_blank_shard_that_has_begun_an_epoch_gets_what_is_restored() {
+    let (old, new) = tokio::join!(Cluster::start(), Cluster::start());
+    let parent = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let backup = parent.path().join("backup").display().to_string();
+    let restored = old.client().await.append("lobby", "messages", "old").await.unwrap();
+    old.run(&format!("backup {backup}")).await.text();
+
+    new.run("recover --accept-data-loss").await.text();
+    let client = new.client().await;
+    let mut follower = client.follow("lobby", "messages", 0);
+    timeout(Duration::from_secs(3), follower.next()).await.expect_err("the log is empty");
+    new.run(&format!("restore {backup}")).await.text();
+    client.append("lobby", "messages", "new").await.unwrap();
+    let first = match follower.next().await {
+        Err(error) if error.to_string().contains("being restored") => follower.next().await,
+        first => first,
+    };
+    assert!(matches!(&first, Ok(Followed::Record(it)) if it.position == restored), "{first:?}");
 }

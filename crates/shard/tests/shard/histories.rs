@@ -1,7 +1,7 @@
 //! Histories that part at a recovery or a restore know nothing of each other, and no clock orders them.
 //! What a client holds from one must do no harm in another.
 
-use flotilla_shard::{Command, MemEngine, RestoreStep};
+use flotilla_shard::{ChangeLists, Command, MemEngine, RestoreStep};
 use flotilla_types::{Condition, Epoch, EpochStart, Error, Guard, LogRange, Mutation, Write};
 
 use crate::replica::*;
@@ -23,11 +23,19 @@ fn recover(mut shard: Shard, epoch: u16, random: u64) -> Shard {
     shard
 }
 
-fn restore(mut original: Shard, epoch: u16, random: u64) -> Shard {
+fn blank_in(epoch: u16, random: u64) -> Shard {
+    let mut shard = Replica::in_memory();
+    shard.propose(Command::start_epoch(EpochStart::drawn(Epoch(epoch), random))).unwrap();
+    shard
+}
+
+fn restore(original: Shard, epoch: u16, random: u64) -> Shard {
+    restore_into(blank_in(epoch, random), original, epoch)
+}
+
+fn restore_into(mut copy: Shard, mut original: Shard, epoch: u16) -> Shard {
     let chunks = chunks(original.shard.snapshot(&original.view), 100);
-    let mut copy = Replica::in_memory();
     copy.now = original.now;
-    copy.propose(Command::start_epoch(EpochStart::drawn(Epoch(epoch), random))).unwrap();
     let loads = chunks.iter().map(|chunk| RestoreStep::Chunk(chunk));
     let finish = RestoreStep::Finish { chunks: chunks.len() as u32 };
     for step in [RestoreStep::Claim(Epoch(epoch))].into_iter().chain(loads).chain([finish]) {
@@ -124,6 +132,21 @@ fn a_shard_that_began_again_empty_takes_every_earlier_cursor() {
     let mut empty = recover(with_records(0), 2, 1 << 35);
     append_to(&mut empty);
     assert!(takes_cursor(&empty, LogRange::From(cursor)));
+}
+
+/// A subscriber resumes from there, whether or not it has been sent anything.
+#[test]
+fn the_progress_of_a_blank_shard_passes_over_nothing_that_is_then_restored() {
+    let (mut blank, lists) = (blank_in(32, 1 << 35), ChangeLists::default());
+    blank.reload();
+    let through = blank.shard.counter();
+    let rest = |it: &Shard| it.shard.recent_records(&ROOM, &LOG, through, true, &lists, &it.view);
+    assert!(rest(&blank).unwrap().is_some(), "a follower can never catch up");
+
+    let copy = restore_into(blank, with_records(3), 32);
+    assert!(through < copy.positions()[0], "a follower skips the restored records");
+    assert!(takes_cursor(&copy, LogRange::From(through + 1)));
+    assert_eq!(copy.shard.is_unchanged(&ROOM, None, Some(through), &lists), Ok(false));
 }
 
 #[test]
