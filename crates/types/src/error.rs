@@ -52,6 +52,13 @@ pub enum Error {
 }
 
 impl Error {
+    /// For a write whose id a shard remembers as that of a different one.
+    pub fn reused_request_id() -> Error {
+        let why = "the request id was already used for a different write in this partition, and \
+                   that first write stands; give this one a new id";
+        Error::Invalid(why.into())
+    }
+
     /// Whether the write may have taken effect.
     pub fn is_outcome_unknown(&self) -> bool {
         use Error::*;

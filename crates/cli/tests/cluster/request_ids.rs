@@ -52,3 +52,16 @@ async fn a_retry_gets_the_first_outcome_by_any_route_and_as_a_batch() {
         assert_eq!(refusal.metadata().get("flotilla-reason").unwrap(), "INVALID");
     }
 }
+
+/// The command adds a guard, to learn whether there was a key. Libraries and its earlier releases add none.
+#[tokio::test]
+async fn the_command_can_retry_a_delete_that_was_first_sent_with_no_guard() {
+    let (cluster, id) = (Cluster::start().await, RequestId::generate());
+    cluster.run("put room key old").await.text();
+    cluster.run(&format!("batch room delete key --request-id {id}")).await.text();
+    cluster.run("put room key new").await.text();
+    let retry = format!("delete room key --request-id {id}");
+    assert_eq!(cluster.run(&retry).await.text(), "already done by an earlier attempt\n");
+    cluster.run(&format!("{retry} --if-exists")).await.fails(1, "first write stands");
+    assert_eq!(cluster.run("get room key").await.text(), "new\n");
+}

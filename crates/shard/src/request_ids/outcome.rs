@@ -40,12 +40,7 @@ impl FirstWrite {
     }
 
     pub fn answer(self, later: Option<Fingerprint>) -> Outcome {
-        if self.is_repeated_by(later) {
-            return self.outcome;
-        }
-        let why = "the request id was already used for a different write in this partition, and \
-                   that first write stands; give this one a new id";
-        Err(Error::Invalid(why.into()))
+        if self.is_repeated_by(later) { self.outcome } else { Err(Error::reused_request_id()) }
     }
 }
 

@@ -205,6 +205,14 @@ impl Delete {
                 );
             }
             Ok(written) => Some(written),
+            // Any other client sends no guard. The id is taken, so this can only fetch its outcome.
+            Err(error)
+                if !is_guarded && error.downcast_ref() == Some(&Error::reused_request_id()) =>
+            {
+                let written = send(&client, Write { guards: Vec::new(), ..write }).await?;
+                let text = "already done by an earlier attempt".into();
+                return print(&self.options, &written, json!({ "deleted": null }), text);
+            }
             Err(error)
                 if is_guarded
                     || !matches!(error.downcast_ref(), Some(Error::GuardFailed { .. })) =>
