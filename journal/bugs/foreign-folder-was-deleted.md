@@ -13,3 +13,6 @@ The cost is that a damaged node with a stray file in `wal/` or `state/` waits fo
 and small files by their first four bytes unless a log or an engine lies beside them, since damage must still lead to a new life.
 
 Tests: `foreign_files::` in the cluster tests.
+
+A second look found three more names. Every start deleted a file named `seal`, which only formats 3 and 4 had, and it is now deleted only at the upgrade.
+`recovery` and `identity.condemned` were missing from the small files. Drafts, such as `membership.new`, are still replaced unseen, since a crash may leave anything in ours.

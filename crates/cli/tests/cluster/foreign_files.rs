@@ -9,7 +9,8 @@ use crate::harness::{Cluster, eventually};
 async fn a_replacement_node_refuses_a_directory_with_another_programs_files_and_leaves_them() {
     let mut cluster = Cluster::start().await;
     cluster.kill([2]);
-    for name in ["state/notes.txt", "wal/000001.log", "identity", "membership", "stamp"] {
+    let small = ["identity", "identity.condemned", "membership", "recovery", "stamp"];
+    for name in ["state/notes.txt", "wal/000001.log"].into_iter().chain(small) {
         cluster.wipe(2);
         let foreign = cluster.data_dir(2).join(name);
         fs::create_dir_all(foreign.parent().unwrap()).unwrap();
@@ -17,9 +18,12 @@ async fn a_replacement_node_refuses_a_directory_with_another_programs_files_and_
         cluster.try_node(2, 2).await.fails(1, &format!("{name}\", which Flotilla did not write"));
         assert_eq!(fs::read_to_string(&foreign).unwrap(), "not ours");
     }
-    fs::remove_file(cluster.data_dir(2).join("stamp")).unwrap();
+    // Only a directory of format 3 or 4 has one of Flotilla's by this name.
+    let (stamp, seal) = (cluster.data_dir(2).join("stamp"), cluster.data_dir(2).join("seal"));
+    fs::rename(stamp, &seal).unwrap();
     cluster.restart(2);
     cluster.await_whole().await;
+    assert_eq!(fs::read_to_string(seal).unwrap(), "not ours");
 }
 
 #[tokio::test]

@@ -11,7 +11,8 @@ const WAL: &str = flotilla_wal::DIRECTORY;
 const ENGINE: &str = super::ENGINE;
 const SET_ASIDE: &str = flotilla_witness::set_aside::DIRECTORY;
 /// A node replaces or removes these, if it cannot read them.
-const SMALL_FILES: [&str; 4] = ["identity", "membership", "founding", "seat"];
+const SMALL_FILES: [&str; 6] =
+    ["identity", "identity.condemned", "membership", "founding", "seat", "recovery"];
 
 /// The first file that a new life in `root` would move or delete, though Flotilla did not write it.
 pub fn in_the_way(root: &Path) -> io::Result<Option<PathBuf>> {
