@@ -13,12 +13,14 @@ use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use std::{fs, io};
 
 use flotilla_disk::{RealDisk, claim_folder, private_folder, read_checked, write_atomic};
 use flotilla_placement::NodeState;
 use flotilla_types::ClusterId;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
+use tokio::time::timeout;
 
 use crate::control::Shared;
 use crate::{MEMBERSHIP_FILE, blocking, wire};
@@ -27,6 +29,7 @@ const FORMAT: u8 = 1;
 const SUFFIX: &str = ".cluster";
 /// No node can know that another's file is of no more use, so the oldest beyond these are deleted.
 const KEPT_FILES: usize = 2048;
+const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 /// One node's file.
 #[derive(Clone, Debug)]
@@ -137,25 +140,29 @@ impl Record {
     }
 }
 
-/// Keeps a member's file in step with its map.
+/// Keeps a member's file in step with its map, and writes it again if it is cleaned away.
 pub(crate) async fn run<L>(node: &Shared<L>) {
-    let (mut membership, mut last) = (node.seat.subscribe(), None);
+    let (mut membership, mut last, mut is_saved) = (node.seat.subscribe(), None, false);
     loop {
         let (map, memo) = (node.member().map, node.memo.clone());
         let seats = map.nodes().iter().filter(|seat| seat.state != NodeState::Removed);
         let addrs = seats.map(|seat| seat.addr.clone()).collect();
         let record = Record { cluster: map.cluster(), data_dir: memo.data_dir.clone(), addrs };
-        if last.replace(record.clone()).is_none_or(|last| last != record)
-            && let Err(error) = blocking(move || memo.save(&record)).await
-        {
-            tracing::warn!(
-                "cannot record the cluster's addresses in {}: {error}. If this node loses its disk \
+        let path = memo.folder.join(&memo.name);
+        let is_gone = is_saved && !blocking(move || path.exists()).await;
+        if last.replace(record.clone()).is_none_or(|last| last != record) || is_gone {
+            let saved = blocking(move || memo.save(&record)).await;
+            is_saved = saved.is_ok();
+            if let Err(error) = saved {
+                tracing::warn!(
+                    "cannot record the cluster's addresses in {}: {error}. If this node loses its disk \
                  while the others are down, `flotilla init` may found a second cluster on it. Set \
                  CACHE_DIRECTORY to a writable folder outside the data volume",
-                node.memo.folder.display()
-            );
+                    node.memo.folder.display()
+                );
+            }
         }
-        if membership.changed().await.is_err() {
+        if let Ok(Err(_)) = timeout(CHECK_INTERVAL, membership.changed()).await {
             return;
         }
     }

@@ -81,6 +81,25 @@ async fn a_script_on_one_machine_may_wipe_everything_and_start_fewer_nodes() {
     init(&cluster, "").await.text();
 }
 
+/// Many systems delete old files in /var/tmp.
+#[tokio::test]
+async fn a_record_that_is_cleaned_away_under_a_running_node_is_written_again() {
+    let mut cluster = Cluster::with_one_seed(3, "");
+    cluster.found(3, 8).await;
+    let cache = cluster.data_dir(0).with_extension("cache");
+    let entries = |folder| fs::read_dir(folder).into_iter().flatten().map(|it| it.unwrap().path());
+    let records = || {
+        let files = entries(cache.clone()).flat_map(entries);
+        Vec::from_iter(files.filter(|it| it.extension().is_some_and(|it| it == "cluster")))
+    };
+    eventually("it is recorded", async || records().len() == 1).await;
+    fs::remove_file(&records()[0]).unwrap();
+    eventually("it is recorded again", async || records().len() == 1).await;
+    cluster.kill(cluster.nodes());
+    restart_empty(&mut cluster, 0);
+    await_refusal(&cluster, "", "--abandon").await;
+}
+
 #[tokio::test]
 async fn a_node_remembers_those_that_joined_and_one_that_was_decommissioned_is_free() {
     let mut cluster = Cluster::with_one_seed(4, "");
