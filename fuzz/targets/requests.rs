@@ -80,7 +80,9 @@ libfuzzer_sys::fuzz_target!(init: sow("requests", seeds()), |input: &[u8]| {
                 assert_eq!(replicas[1].read(query.clone()), answer);
                 match answer {
                     // Only a shard can judge a listing's cursor.
-                    Err(error @ Error::Invalid(_)) if matches!(query, Query::ListPartitions { .. }) => {
+                    Err(error @ Error::Invalid(_))
+                        if matches!(&query, Query::ListPartitions { cursor, .. } if !cursor.is_empty()) =>
+                    {
                         v1::Reply::new(tag, error)
                     }
                     answer => v1::Reply::new(tag, answer.unwrap()),

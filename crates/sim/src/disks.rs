@@ -128,11 +128,12 @@ impl Sim {
         self.machines[node].forges = true;
     }
 
-    pub(crate) fn as_received(&self, node: NodeId, payload: Bytes) -> Bytes {
+    pub(crate) fn as_received(&mut self, node: NodeId, payload: Bytes) -> Bytes {
         let find = |text: &[u8]| payload.windows(text.len()).position(|window| window == text);
         let Some(at) = self.machines[node].garbled.and_then(find) else { return payload };
         let mut garbled = payload.to_vec();
         garbled[at] ^= 1;
+        self.machines[node].misread_frames += 1;
         if let Some(command) = command_around(at, &payload).filter(|_| self.machines[node].forges) {
             flotilla_shard::reseal(&mut garbled[command]);
         }

@@ -210,12 +210,12 @@ impl Sim {
     }
 
     fn count(&mut self, node: NodeId) {
-        let is_garbled = self.machines[node].garbled.is_some();
+        let misread_frames = self.machines[node].misread_frames;
         let process = self.machines[node].running();
         let new = process.host.counters();
         let old = std::mem::replace(&mut process.counters, new);
         assert!(
-            new.bad_frames == 0 || is_garbled,
+            new.bad_frames <= misread_frames,
             "node {node} could not decode a frame that a peer made"
         );
         if new.elections > old.elections {

@@ -91,6 +91,8 @@ pub(crate) struct Machine {
     pub garbled: Option<&'static [u8]>,
     /// Whether what it garbles passes its checksums.
     pub forges: bool,
+    /// Only so many may fail to decode.
+    pub misread_frames: u64,
     pub process: Option<Process>,
     pub boots: u64,
     /// Whether its supervisor restarts the process when it stops.
@@ -125,6 +127,7 @@ impl Machine {
             other_disk: disk,
             garbled: None,
             forges: false,
+            misread_frames: 0,
             process: None,
             boots: 0,
             wanted: true,

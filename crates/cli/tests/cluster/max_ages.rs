@@ -214,6 +214,32 @@ async fn a_shard_forgets_request_ids_while_the_rules_await_confirmation() {
     }
 }
 
+/// The room's shard is on none of the lost nodes, so it has no outage to make up for.
+#[tokio::test]
+async fn a_shard_that_stayed_up_forgets_request_ids_on_time_while_the_rules_await_confirmation() {
+    let mut cluster = Cluster::stopped(5, "request_id_window = '1s'");
+    cluster.found(5, 40).await;
+    let ([a, b, ..], map) = (roles(&cluster), map_of(&cluster, 0));
+    let is_spared = |room: &String| {
+        let replicas = map.replicas(map.tokens().shard_of(room.as_bytes()));
+        [a, b].iter().all(|&node| !replicas.contains(&NodeId(node as u32 + 1)))
+    };
+    let room = (0..1000).map(|it| format!("room/{it}")).find(is_spared).unwrap();
+    cluster.run("max-age --prefix room/ 1day").await.text();
+    cluster.kill([a, b]);
+    recover_without(&cluster, &[a, b]).await;
+    assert!(cluster.status().await.max_ages_unconfirmed);
+
+    let write = format!("put {room} key value --request-id {}", RequestId::generate());
+    cluster.run(&write).await.text();
+    for _ in 0..8 {
+        sleep(Duration::from_millis(500)).await;
+        cluster.run(&format!("put {room} key other")).await.text();
+    }
+    let retry = cluster.run(&write).await;
+    assert!(retry.stderr.contains("too old"), "it is remembered long after its window");
+}
+
 /// The directory's survivor missed the raising of a rule. Two other nodes know of it, and are away at first.
 #[tokio::test]
 async fn a_raise_that_any_surviving_node_knows_of_is_proposed() {
@@ -225,6 +251,7 @@ async fn a_raise_that_any_surviving_node_knows_of_is_proposed() {
     };
     let mut rooms = (0..1000).map(|it| format!("room/{it}"));
     let room = rooms.find(|it| holds(it, c) && holds(it, d)).unwrap();
+    cluster.run("max-age --prefix older/ 2days").await.text();
     cluster.run("max-age --prefix room/ 1ms").await.text();
     await_list(&cluster, survivor).await;
     cluster.kill([survivor]);
@@ -243,7 +270,9 @@ async fn a_raise_that_any_surviving_node_knows_of_is_proposed() {
     assert!(is_kept(&cluster, &room).await, "the record has expired");
     cluster.run("max-age --confirm").await.text();
     cluster.run("max-age --prefix other/ 1day").await.text();
-    assert!(shown(&cluster, "room/").await.starts_with("10years"));
+    for (prefix, age) in [("room/", "10years"), ("older/", "2days"), ("other/", "1day")] {
+        assert!(shown(&cluster, prefix).await.starts_with(age), "{prefix}");
+    }
     assert!(is_kept(&cluster, &room).await, "the confirmation has expired it");
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_shard::{Command, MemEngine, Shard, Slot, is_intact, reseal};
+use flotilla_shard::{Applied, Command, MemEngine, Shard, Slot, is_intact, reseal};
 use flotilla_types::limits::{BATCH_OPERATIONS, NAME_BYTES, VALUE_BYTES};
 use flotilla_types::{
     Condition, Guard, LogRange, MaxAgeRule, MaxAgeRules, Mutation, Query, Token, Write,
@@ -168,7 +168,11 @@ proptest! {
         let before = digest(&mut replica);
         let mut command = mangle(&command, edits);
         reseal(&mut command);
-        if is_intact(&command) && replica.try_apply(&command.into()).is_err() {
+        if !is_intact(&command) {
+            let applied = replica.shard.apply(&command, &replica.view, None);
+            assert!(matches!(applied, Applied::Needs(_)), "{applied:?}");
+            assert_eq!(digest(&mut replica), before);
+        } else if replica.try_apply(&command.into()).is_err() {
             assert_eq!(digest(&mut replica), before);
         }
         exercise(replica, &write);
