@@ -61,7 +61,7 @@ Dropping, shedding and holding refusals back were not measured by themselves, no
 
 ## What failed, and wrong guesses
 
-None of these was committed. The figures are acknowledged writes/s in the surge's three periods of 5 s, from single runs on an idle machine unless they say otherwise.
+All but one were mended before they were committed. The figures are acknowledged writes/s in the surge's three periods of 5 s, from single runs on an idle machine unless they say otherwise.
 
 | Tried | What happened |
 |---|---|
@@ -71,6 +71,7 @@ None of these was committed. The figures are acknowledged writes/s in the surge'
 | Any number of retries may pass | Unary callers who heard nothing in time were all let past in the end: a node answered 9,000 from memory in 10 s, and none was in time (busy machine) |
 | Joined retries count as queue, and as samples | In the simulator they made the pace look twenty times better than it was, and useful work went to zero. The host now marks their tickets |
 | The time with no queue is learnt whenever few are in flight | A node at its floor waits behind the other nodes' queues, takes that for slowness, and outbids them: zero again, after 6 simulated seconds. It is now capped by the timeout |
+| A quarter of the timeout on any node (this one was committed, as `1513466a`) | The fault runs caught it. Beside a dead node, flushes of 400 ms made writes take 1.6 s, and 95% of those with 3 s were refused: 16 shards stalled for up to 7.1 s. Patient writes kept the queue long, so the time with no queue was never learnt. The quarter now holds only for a host that is in turns for 60% of its time. In the storm that was 70 to 87% |
 | Joining, and nothing more | A write whose append was lost stalled for over 5 s beside a lossy voter. Its retries' new entries had been what showed the loss. A join now brings the leader's tick forward |
 
 Little's law on the whole node was rejected on paper: one stuck shard with 4,096 patient requests would have had every impatient write refused. So was

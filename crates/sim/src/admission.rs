@@ -29,6 +29,8 @@ pub(crate) struct FrontEnd {
     /// What they hold in the host, by a count of our own.
     bytes: usize,
     byte_limit: usize,
+    /// The time of the host's turns, until admission has been told of it.
+    pub busy: Duration,
 }
 
 struct Charged {
@@ -47,6 +49,7 @@ impl FrontEnd {
             accounts: BTreeMap::new(),
             charged: BTreeMap::new(),
             bytes: 0,
+            busy: Duration::ZERO,
             byte_limit: shape.admission_limits.bytes,
         }
     }
@@ -109,7 +112,9 @@ impl FrontEnd {
     }
 
     pub fn adapt(&mut self, elapsed: Duration, map: Option<&Arc<ClusterMap>>) {
-        self.ledger.adapt(elapsed, map);
+        let busy = self.busy.min(elapsed);
+        self.busy -= busy;
+        self.ledger.adapt(elapsed, busy.div_duration_f64(elapsed), map);
     }
 
     /// Once the node is quiet, each client has as much room as one that has never called.

@@ -145,8 +145,9 @@ impl Sim {
         if !self.shape.apply_time.is_zero() {
             let applied =
                 process.host.counters().entries_applied - process.counters.entries_applied;
-            let busy_until = self.agenda.now() + self.shape.apply_time * applied as u32;
-            process.rests_until = process.rests_until.max(busy_until);
+            let busy = self.shape.apply_time * applied as u32;
+            process.front_end.busy += busy;
+            process.rests_until = process.rests_until.max(self.agenda.now() + busy);
         }
         let idle = (process.host.next_turn() - now.moment).clamp(SHORTEST_TURN, ms(60_000));
         let is_gathering = process.host.takes_requests_at() > now.moment;

@@ -267,9 +267,15 @@ impl Ledger {
     }
 
     /// Fits the limits to what happened in the `elapsed` since the last call, about ten times a second.
-    pub fn adapt(&mut self, elapsed: Duration, map: Option<&Arc<ClusterMap>>) {
+    /// The host spent `host_share` of that time in turns.
+    pub fn adapt(&mut self, elapsed: Duration, host_share: f64, map: Option<&Arc<ClusterMap>>) {
         map.inspect(|map| self.copysets.follow(map));
-        self.waits.adapt(&self.admission.wait_limit, self.admission.queue_length(), elapsed);
+        self.waits.adapt(
+            &self.admission.wait_limit,
+            self.admission.queue_length(),
+            host_share,
+            elapsed,
+        );
         let stuck = self.copysets.adapt(elapsed);
         self.requests.adapt(&self.admission.requests, stuck, elapsed);
         for (queue, budget) in self.reads.iter_mut().zip(&self.admission.reads) {

@@ -5,6 +5,9 @@
 //! only if, at that pace, it will need at most a quarter of its timeout. The rest is for the slower
 //! writes, and for the delays in the caller, which a node cannot see.
 //!
+//! That is for a busy host. An idle one is waiting for a disk or a peer, which fewer writes would
+//! seldom hurry. So it refuses only those that even a retry would not hear of in time.
+//!
 //! The rule is off until writes really have waited that long, and for longer than they do with no
 //! queue. It goes by the median write, so a few stuck shards do not refuse the others' writes.
 
@@ -12,7 +15,10 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-const SHARE_OF_TIMEOUT: u32 = 4;
+/// From this share of its time in turns to that, a host goes from idle to busy.
+const BUSY: [f64; 2] = [0.35, 0.6];
+/// What a write may wait, as a share of its timeout, on an idle host and on a busy one.
+const SHARE_OF_TIMEOUT: [f64; 2] = [2.0, 0.25];
 /// This many may always be in flight, so that there is always something to measure.
 const LEAST: usize = 8;
 /// Within twice its timeout, a write may take this many times as long as one that meets no queue. Without
@@ -40,6 +46,7 @@ struct Pace {
     /// What a write takes with next to nothing ahead of it.
     unqueued: Duration,
     least: usize,
+    share_of_timeout: f64,
 }
 
 impl WaitLimit {
@@ -47,10 +54,11 @@ impl WaitLimit {
     #[inline]
     pub fn most_in_flight(&self, timeout: Duration) -> Option<usize> {
         (timeout < self.on_below()).then(|| {
-            let Pace { per_s, unqueued, least } =
+            let Pace { per_s, unqueued, least, share_of_timeout } =
                 *self.pace.lock().expect("nothing panics under it");
-            let wait =
-                (timeout / SHARE_OF_TIMEOUT).max(unqueued.mul_f64(OVER_UNQUEUED).min(2 * timeout));
+            let wait = timeout
+                .mul_f64(share_of_timeout)
+                .max(unqueued.mul_f64(OVER_UNQUEUED).min(2 * timeout));
             least.max((per_s * wait.as_secs_f64()) as usize)
         })
     }
@@ -75,6 +83,8 @@ pub struct Waits {
     /// The median wait, or the longest such since the refusals began.
     queued: Duration,
     stays_on_for: Duration,
+    /// Averaged over a few intervals.
+    host_share: f64,
     /// The last median wait, if next to nothing was in flight then.
     short_wait: Option<Duration>,
 }
@@ -87,7 +97,17 @@ impl Waits {
         }
     }
 
-    pub fn adapt(&mut self, limit: &WaitLimit, in_flight: usize, elapsed: Duration) {
+    pub fn adapt(
+        &mut self,
+        limit: &WaitLimit,
+        in_flight: usize,
+        host_share: f64,
+        elapsed: Duration,
+    ) {
+        self.host_share += (host_share - self.host_share) / 2.0;
+        let busy = ((self.host_share - BUSY[0]) / (BUSY[1] - BUSY[0])).clamp(0.0, 1.0);
+        self.pace.share_of_timeout =
+            SHARE_OF_TIMEOUT[0] * (1.0 - busy) + SHARE_OF_TIMEOUT[1] * busy;
         self.stays_on_for = match limit.has_refused.swap(false, Relaxed) {
             true => STAYS_ON_FOR,
             false => self.stays_on_for.saturating_sub(elapsed),
@@ -117,7 +137,8 @@ impl Waits {
             self.samples.clear();
         }
         *limit.pace.lock().expect("nothing panics under it") = self.pace;
-        limit.on_below_micros.store((SHARE_OF_TIMEOUT * self.queued).as_micros() as u64, Relaxed);
+        let on_below = self.queued.div_f64(self.pace.share_of_timeout);
+        limit.on_below_micros.store(on_below.as_micros() as u64, Relaxed);
     }
 
     fn median(&mut self, of: impl Fn(usize, f64) -> f64) -> f64 {
@@ -160,11 +181,12 @@ mod tests {
             ("nothing finishes", &[(QUEUED, false), (&[], true)], [Some(701), None]),
         ];
         for (name, steps, expected) in cases {
-            let (limit, mut waits) = (WaitLimit::default(), Waits::default());
+            let (limit, mut waits) =
+                (WaitLimit::default(), Waits { host_share: 1.0, ..Waits::default() });
             for &(samples, has_refused) in steps {
                 samples.iter().for_each(|&(ahead, wait)| waits.record(ahead, ms(wait)));
                 has_refused.then(|| limit.on_refusal());
-                waits.adapt(&limit, samples.first().map_or(700, |it| it.0), ms(100));
+                waits.adapt(&limit, samples.first().map_or(700, |it| it.0), 1.0, ms(100));
             }
             assert_eq!([200, 10_000].map(|it| limit.most_in_flight(ms(it))), expected, "{name}");
         }
@@ -175,7 +197,7 @@ mod tests {
         let (limit, mut waits) = (WaitLimit::default(), Waits::default());
         waits.record(1000, ms(1000));
         limit.on_refusal();
-        (0..40).for_each(|_| waits.adapt(&limit, 0, ms(100)));
+        (0..40).for_each(|_| waits.adapt(&limit, 0, 1.0, ms(100)));
         assert_eq!(limit.on_below(), Duration::ZERO);
     }
 }

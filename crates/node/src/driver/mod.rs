@@ -192,9 +192,9 @@ impl HostThread {
 
     fn do_upkeep(&mut self, began: Instant, elapsed: Duration, now: Now, callers: &mut Callers) {
         self.links.tend(began);
-        callers.ledger.adapt(elapsed, self.host.map());
         let share = self.cpu.share_of(elapsed);
         let host_share = std::mem::take(&mut self.in_turns).div_duration_f64(elapsed);
+        callers.ledger.adapt(elapsed, host_share, self.host.map());
         self.host.handle(now, Input::CpuUsed { share, host_share });
         let status = Status::of(&self.host);
         for (class, urgency) in status.condition.urgencies() {

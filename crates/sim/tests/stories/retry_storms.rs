@@ -114,6 +114,32 @@ fn attempts_that_are_shorter_than_a_commit_still_get_their_writes_acknowledged()
     sim.finish();
 }
 
+/// Patient writes keep many in flight, so the node never sees what a write takes with no queue.
+#[test]
+fn a_slow_disk_beside_a_dead_node_is_not_taken_for_overload() {
+    tell(Shape::plain(3, SHARDS).with_checkpoints_of(16 << 20), |sim| {
+        let [_, slow, dead] = cast(sim, ROOM);
+        sim.inject(Fault::SlowDisk(slow, ms(700)));
+        sim.inject(Fault::Kill(dead));
+        sim.run_for(secs(6));
+        for step in 0..1500 {
+            let shard = ShardId(step / 2 % SHARDS);
+            let (write, client) = (append_of(sim, shard), step % 2);
+            if let Some(leader) = sim.leader(shard) {
+                sim.send_as_with_timeout(
+                    CLIENT + u64::from(client),
+                    leader,
+                    write,
+                    secs(2 + 8 * u64::from(client)),
+                );
+            }
+            sim.run_for(ms(5));
+        }
+        assert_eq!(sim.refusals(Limit::Requests), 0);
+        assert!(sim.take_timely().len() > 1000);
+    });
+}
+
 #[test]
 fn the_retry_of_a_finished_write_is_answered_without_the_log() {
     tell(Shape::plain(3, 2), |sim| {
