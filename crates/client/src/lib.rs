@@ -26,6 +26,7 @@
 mod calls;
 mod client;
 mod connection;
+mod encode;
 mod follow;
 mod history;
 mod link;

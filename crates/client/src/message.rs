@@ -5,10 +5,12 @@
 
 use bytes::BufMut;
 use flotilla_proto::v1::StreamReply;
-use prost::encoding::{WireType, encode_key, encode_varint, uint32};
+use prost::encoding::uint32;
 use tonic::Status;
 use tonic::codec::{Codec, EncodeBuf, Encoder};
 use tonic_prost::ProstDecoder;
+
+use crate::encode::begin_delimited;
 
 const TIMEOUT_MS_FIELD: u32 = 1;
 const CALLS_FIELD: u32 = 2;
@@ -29,8 +31,7 @@ impl StreamRequest {
 
     /// `call` is a `v1::Call`.
     pub fn push(&mut self, call: &[u8]) {
-        encode_key(CALLS_FIELD, WireType::LengthDelimited, &mut self.calls);
-        encode_varint(call.len() as u64, &mut self.calls);
+        begin_delimited(CALLS_FIELD, call.len(), &mut self.calls);
         self.calls.extend_from_slice(call);
         self.count += 1;
     }

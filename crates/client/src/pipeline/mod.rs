@@ -21,7 +21,6 @@ use flotilla_proto::v1::{self, StreamReply};
 use flotilla_proto::{Request, Response};
 use flotilla_types::{Error, Limit, NodeId, RequestId, ShardId, Token};
 use foldhash::HashMap;
-use prost::Message;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
@@ -29,6 +28,7 @@ use self::nodes::Nodes;
 use self::search::Search;
 use crate::calls::{Call, Calls, MOST_CALLS, PATIENCE, Place, Tag};
 use crate::connection::Event;
+use crate::encode::encode_call;
 use crate::link::Attachment;
 use crate::options::LONGEST_TIMEOUT;
 use crate::retry::{Budget, Doubts, backoff};
@@ -153,7 +153,7 @@ impl<T> Pipeline<T> {
         let id = if let Request::Write(write) = &request { write.id } else { RequestId::NONE };
         self.calls.insert(|tag| Call {
             token,
-            encoded: v1::Call { tag: tag.0, request: Some(request.into()) }.encode_to_vec().into(),
+            encoded: encode_call(tag, request).into(),
             partition,
             shard,
             deadline,
@@ -182,6 +182,9 @@ impl<T> Pipeline<T> {
             self.run_timers(now);
             let next_flush = self.nodes.flush(&mut self.calls, now);
             if !self.finished.is_empty() {
+                if completions.is_empty() {
+                    return std::mem::swap(completions, &mut self.finished);
+                }
                 return completions.append(&mut self.finished);
             }
             let next_timer = self.timers.peek().map(|Reverse((at, _))| *at);
