@@ -149,3 +149,16 @@ async fn a_node_with_no_tmpfs_says_so_and_takes_each_restart_for_a_reboot() {
     (0..2).for_each(|node| cluster.restart(node));
     await_waiting(&cluster, &[1, 2]).await;
 }
+
+/// The stamp that it no longer writes would prove an image from just before, and nothing has fenced that off.
+#[tokio::test]
+async fn a_node_that_gives_up_its_stamp_dir_waits_as_after_a_reboot() {
+    let mut cluster = Cluster::with_config("stamp_dir = 'stamps'").await;
+    cluster.run("put lobby topic news").await.text();
+    cluster.kill([1, 2]);
+    cluster.configure("");
+    cluster.restart(1);
+    assert_refuses(&cluster).await;
+    cluster.restart(2);
+    assert_resumes_in_time(&cluster).await;
+}

@@ -1,7 +1,7 @@
 //! Where a node keeps the stamp that outlives its process, and not its machine's boot.
 //!
 //! ```text
-//! $RUNTIME_DIRECTORY or /dev/shm / flotilla-USER / HASH.stamp, of the node's address and data directory
+//! $RUNTIME_DIRECTORY or /dev/shm / flotilla-USER / HASH.stamp, of the node's address and directories
 //! ```
 //!
 //! Deleting the file is always safe. The next start then counts as a reboot.
@@ -40,9 +40,14 @@ pub struct MemoryStamp {
 }
 
 impl MemoryStamp {
-    pub fn claim(addr: &str, data_dir: &Path) -> Result<MemoryStamp, Nowhere> {
+    pub fn claim(
+        addr: &str,
+        data_dir: &Path,
+        stamp_dir: Option<&Path>,
+    ) -> Result<MemoryStamp, Nowhere> {
         let folder = private_folder("RUNTIME_DIRECTORY", "/dev/shm");
-        let claimed = file_name(addr, data_dir).and_then(|it| MemoryStamp::claim_in(&folder, it));
+        let claimed =
+            file_name(addr, data_dir, stamp_dir).and_then(|it| MemoryStamp::claim_in(&folder, it));
         claimed.map_err(|cause| Nowhere { folder, cause })
     }
 
@@ -70,10 +75,15 @@ impl MemoryStamp {
     }
 }
 
-fn file_name(addr: &str, data_dir: &Path) -> io::Result<String> {
-    let data_dir = PathBuf::from_iter(&std::path::absolute(data_dir)?);
-    let [addr, data_dir] = [addr.as_bytes(), data_dir.as_os_str().as_bytes()].map(crc32fast::hash);
-    Ok(format!("{addr:08x}{data_dir:08x}.stamp"))
+/// A `stamp_dir` that is given up goes on proving the disk as it was then. So that start must find no
+/// proof here, and have its peers fence that disk off.
+fn file_name(addr: &str, data_dir: &Path, stamp_dir: Option<&Path>) -> io::Result<String> {
+    let mut name = format!("{:08x}", crc32fast::hash(addr.as_bytes()));
+    for directory in [data_dir].into_iter().chain(stamp_dir) {
+        let directory = PathBuf::from_iter(&std::path::absolute(directory)?);
+        name += &format!("{:08x}", crc32fast::hash(directory.as_os_str().as_bytes()));
+    }
+    Ok(name + ".stamp")
 }
 
 /// Spares those of running nodes. Other nodes may be doing the same.

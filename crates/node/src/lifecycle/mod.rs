@@ -118,7 +118,7 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
     let dialer = security.as_deref().map(Security::dialer).unwrap_or_default();
     let dialer = dialer.bound_to(addresses.source());
     let Options { data_dir: path, join, rack, new_rack, config, .. } = options;
-    let memory_stamp = MemoryStamp::claim(&addresses.advertise, &path);
+    let memory_stamp = MemoryStamp::claim(&addresses.advertise, &path, config.stamp_dir());
     let place = memory_stamp.as_ref().ok().map(|it| it.place.clone());
     let safeguards = config.safeguards(&addresses.advertise, place).map_err(Failure::Stamp)?;
     let (data_dir, stamps) = DataDir::open(&path, &safeguards, &config)
