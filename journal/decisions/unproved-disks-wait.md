@@ -116,6 +116,10 @@ Others failed though nothing in them restarts. Fewer frames are sent now, so the
 So about one run in 40 has always missed, and any change of timing had one chance in five of failing each test. They keep their seeds and limits, and are marked as the known issue `slow-disk-elections`.
 Beside each is a new test, which allows 12 misses in 200 runs.
 
+A second count, beside the released source, agrees. The three missed in 73 of 2,000, 33 of 1,500 and 42 of 2,000 runs there, and in 55, 42 and 36 with this rule.
+But the new tests put no limit on a miss, and most of the second story's were still stalled when its 28 s ended. Told for longer, 29 misses in 1,000 runs took 25 to 56 s.
+So a miss may now take 6 s, 60 s and three terms at most.
+
 Two more had premises that held by luck. A catch-up that "takes up to 10,000 s" arrived within the story's 1,220 s. And exactly ten of 60 crashes fell within a snapshot, where the test wants ten.
 The first now takes far longer, and the second crashes every 2 ms in place of every 10.
 

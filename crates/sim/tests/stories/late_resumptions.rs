@@ -135,12 +135,14 @@ with_and_without_a_stamp_file!(
 );
 
 /// The start, the gate, an election and the wait for a rebase come one after another.
-fn writes_resume_on_slower_disks_after_a_power_loss_on_all_with_one_behind_and_one_away(
-    stamp_file: bool,
-) {
-    all_lose_power_with_one_behind(secs(1), ms(700), stamp_file);
+#[test]
+#[flotilla_known_issue::known_issue("restart-of-all", stalls_up_to = 9)]
+fn writes_resume_on_slower_disks_after_a_power_loss_on_all_with_one_behind_and_one_away() {
+    all_lose_power_with_one_behind(secs(1), ms(700), true);
 }
-with_and_without_a_stamp_file!(
-    #[flotilla_known_issue::known_issue("restart-of-all", stalls_up_to = 9, sometimes)]
-    writes_resume_on_slower_disks_after_a_power_loss_on_all_with_one_behind_and_one_away
-);
+
+#[test]
+fn vouching_resumes_writes_on_slower_disks_after_a_power_loss_on_all_with_one_behind_and_one_away()
+{
+    all_lose_power_with_one_behind(secs(1), ms(700), false);
+}

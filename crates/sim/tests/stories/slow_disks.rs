@@ -67,22 +67,20 @@ fn a_slow_disk_that_has_fallen_behind_takes_writes_when_it_is_needed() {
     }
 }
 
-/// The stall in each of so many tellings, once `count` disks have been slow for a while and the third dies.
-fn stalls_beside_dead(seeds: u64, count: usize, sync: Duration) -> impl Iterator<Item = Duration> {
-    (0..seeds).map(move |seed| {
-        let mut sim = cluster(seed);
-        let [dead, others @ ..] = cast(&sim, ROOM);
-        others[..count].iter().for_each(|&node| drop(sim.inject(Fault::SlowDisk(node, sync))));
-        write_for(&mut sim, secs(4), ms(50), 10);
-        sim.inject(Fault::Kill(dead));
-        let stall = write_for(&mut sim, 7 * sync, ms(50), 10);
-        sim.finish();
-        stall
-    })
+/// The longest stall within `span`, once `count` disks have been slow for a while and the third dies.
+fn stall_beside_dead(seed: u64, count: usize, sync: Duration, span: Duration) -> Duration {
+    let mut sim = cluster(seed);
+    let [dead, others @ ..] = cast(&sim, ROOM);
+    others[..count].iter().for_each(|&node| drop(sim.inject(Fault::SlowDisk(node, sync))));
+    write_for(&mut sim, secs(4), ms(50), 10);
+    sim.inject(Fault::Kill(dead));
+    let stall = write_for(&mut sim, span, ms(50), 10);
+    sim.finish();
+    stall
 }
 
 fn longest_stall_beside_dead(seeds: u64, count: usize, sync: Duration) -> Duration {
-    stalls_beside_dead(seeds, count, sync).max().unwrap()
+    (0..seeds).map(|seed| stall_beside_dead(seed, count, sync, 7 * sync)).max().unwrap()
 }
 
 #[test]
@@ -111,8 +109,12 @@ fn two_busy_disks_whose_syncs_take_up_to_four_seconds_resume_within_six_syncs() 
 
 #[test]
 fn two_busy_disks_whose_syncs_take_up_to_four_seconds_seldom_need_over_six_syncs() {
-    let late = stalls_beside_dead(200, 2, secs(4)).filter(|&it| it > secs(24)).count();
-    assert!(late <= 12, "{late} runs of 200");
+    let stall = |seed, span| stall_beside_dead(seed, 2, secs(4), span);
+    let late: Vec<_> = (0..200).filter(|&seed| stall(seed, secs(28)) > secs(24)).collect();
+    assert!(late.len() <= 12, "{} runs of 200", late.len());
+    // Most of these are still stalled as their run ends.
+    let stalls: Vec<_> = late.into_iter().map(|seed| stall(seed, secs(80))).collect();
+    assert!(stalls.iter().all(|&it| it <= secs(60)), "{stalls:?}");
 }
 
 /// Leaders move as the two stall in turn. Now and then a successor is so long about its vote that
@@ -179,9 +181,9 @@ fn replace_hung_leader_in_time(syncs: &[Duration]) {
 
 #[test]
 fn a_slow_follower_seldom_needs_over_five_seconds_to_replace_a_hung_leader() {
-    let late =
-        (0..200).filter(|&seed| stall_behind_hung_leader(seed, &[secs(1)]) > secs(5)).count();
-    assert!(late <= 12, "{late} runs of 200");
+    let stalls = (0..200).map(|seed| stall_behind_hung_leader(seed, &[secs(1)]));
+    let late: Vec<_> = stalls.filter(|&it| it > secs(5)).collect();
+    assert!(late.len() <= 12 && late.iter().all(|&it| it <= secs(6)), "of 200 runs: {late:?}");
 }
 
 #[test]
