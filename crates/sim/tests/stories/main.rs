@@ -18,6 +18,7 @@ mod late_resumptions;
 mod log_only;
 mod max_ages;
 mod membership;
+mod moved_shards;
 mod overload;
 mod progress;
 mod reboots;

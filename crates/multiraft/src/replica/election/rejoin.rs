@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use flotilla_placement::NodeState;
-use flotilla_types::{Error, Moment, NodeId};
+use flotilla_types::{Error, Moment, NodeId, ShardId};
 use flotilla_witness::{StrictRejoin, Voters};
 
 use crate::Suspicion;
@@ -42,6 +42,7 @@ struct Group<'a> {
     membership: &'a Membership,
     me: ReplicaId,
     env: &'a Env<'a>,
+    shard: ShardId,
     excuses_all: bool,
 }
 
@@ -55,7 +56,17 @@ impl Voters<ReplicaId> for Group<'_> {
     }
 
     fn is_excused(&self, peer: ReplicaId) -> bool {
-        self.excuses_all || self.membership.get(peer).is_some_and(|it| is_given_up(it, self.env))
+        let is_lost = self.membership.get(peer).is_some_and(|it| is_given_up(it, self.env));
+        self.excuses_all || is_lost && !self.may_have_moved_on()
+    }
+}
+
+impl Group<'_> {
+    /// The group may have left a peer before that was emptied. Only the map then says where to.
+    fn may_have_moved_on(&self) -> bool {
+        let mut peers = self.others().filter_map(|it| self.env.peers.up(it.node));
+        peers.any(|it| it.beat.map_version > self.env.map_version())
+            || absent_successors(self.shard, self.membership, self.env).next().is_some()
     }
 }
 
@@ -63,6 +74,22 @@ impl Voters<ReplicaId> for Group<'_> {
 /// disk of the group, that must not stop the shard for ever.
 fn is_given_up(peer: &Member, env: &Env) -> bool {
     env.has_lost(peer) && env.suspicion != Some(Suspicion::Restored)
+}
+
+/// The nodes out of reach that the map names, and that are not voters in `membership`. The group may
+/// have grown or moved to them since a copy was made, and any of them could then convict it.
+fn absent_successors(
+    shard: ShardId,
+    membership: &Membership,
+    env: &Env,
+) -> impl Iterator<Item = NodeId> {
+    let is_seated = move |node| env.map?.node(node).map(|it| it.state != NodeState::Removed);
+    env.target(shard).iter().copied().filter(move |&node| {
+        node != env.me.node
+            && membership.voters().all(|it| it.id.node != node)
+            && is_seated(node) == Some(true)
+            && env.peers.up(node).is_none()
+    })
 }
 
 fn absent_voters(membership: &Membership, env: &Env) -> impl Iterator<Item = NodeId> {
@@ -96,9 +123,14 @@ impl Replica {
         self.rejoin.iter_mut().for_each(|rejoin| rejoin.excuses_all = true);
     }
 
-    /// The voters that this replica's rejoin waits for, and that are out of reach.
+    /// The nodes that this replica's rejoin waits for, and that are out of reach.
     pub fn awaited_peers(&self, env: &Env) -> impl Iterator<Item = NodeId> {
-        self.rejoin.iter().flat_map(|rejoin| absent_voters(&rejoin.membership, env))
+        self.rejoin.iter().flat_map(|rejoin| {
+            let membership = &rejoin.membership;
+            let has_lost_one = membership.voters().any(|it| env.has_lost(it));
+            let successors = absent_successors(self.shard, membership, env);
+            absent_voters(membership, env).chain(successors.filter(move |_| has_lost_one))
+        })
     }
 
     /// Why the shard can have no leader, if one replica waits to be confirmed by another that is absent.
@@ -160,8 +192,11 @@ impl Replica {
         }
         if rejoin.rules.is_asking() {
             let (membership, excuses_all) = (&rejoin.membership, rejoin.excuses_all);
-            let group = Group { membership, me: self.id, env, excuses_all };
-            let may_conclude = group.others().next().is_some() || self.reaches_targets(env);
+            let group = Group { membership, me: self.id, env, shard: self.shard, excuses_all };
+            // A sole voter has nobody to ask.
+            let may_conclude = group.others().next().is_some()
+                || env.map.is_some()
+                    && absent_successors(self.shard, membership, env).next().is_none();
             if may_conclude && let Some(term) = rejoin.rules.conclude(&group) {
                 self.consensus.enter_term_without_vote(Term(term));
                 rejoin.ask_at = Moment::NEVER;
@@ -177,16 +212,6 @@ impl Replica {
         } else {
             self.rejoin = Some(rejoin);
         }
-    }
-
-    /// A sole voter has nobody to ask, but its group may have grown since the copy was made. It would
-    /// have grown to the nodes that the map names, and any of those could then convict this disk.
-    fn reaches_targets(&self, env: &Env) -> bool {
-        let Some(map) = env.map else { return false };
-        let is_gone = |node| map.node(node).is_none_or(|it| it.state == NodeState::Removed);
-        let is_awaited =
-            |&node: &NodeId| node != env.me.node && !is_gone(node) && env.peers.up(node).is_none();
-        !env.target(self.shard).iter().any(is_awaited)
     }
 
     fn ask(&self, rejoin: &mut Rejoin, env: &Env, out: &mut Outbox) {

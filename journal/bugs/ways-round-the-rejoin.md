@@ -1,0 +1,28 @@
+# Two ways round the rejoin
+
+We read [the rule](../decisions/unproved-disks-wait.md) for every way in which a replica counts without having heard both peers. Two lost a write.
+
+## An emptied node that the shard had left
+
+A is down. B is imaged, the shard moves from C to D, and C is emptied. B and D acknowledge a write. D stops, B is rolled back, and A returns.
+B takes C for a member that has lost its disk, so A's word is enough, and the two commit other entries. The model of the rule has no changes of membership, and no emptied disk.
+
+| Option | Result |
+|---|---|
+| Never excuse an emptied peer | Safe, but 11 of 419 stories failed. One bad disk beside one honest reboot would need an operator |
+| Excuse it only once the map is as new as the peers', and every node that it names for the shard is in reach | Chosen. D holds a stamp of B, and convicts it |
+
+That does not help if A, B and C all have the old map and reach nobody else. They then hold the very bytes that they would hold had B only rebooted and C lost its disk, with no move.
+No rule can tell the two apart, so the assumption now says that a disk which a shard has left counts until every member has caught up.
+
+## A `stamp_dir` that was given up
+
+B stops, is imaged, and starts without its `stamp_dir`. The stamp in memory proves it, so no peer fences the disk as it was. The image brings the old setting back, and the abandoned stamp
+proves it. With real processes, B and a stale C then served the old value. The name of the stamp in memory now includes `stamp_dir`, so a change of it counts as a reboot.
+
+A stamp that stays on a machine which a volume has left is harmless, since both peers fence the volume at its new place. A vouch skips that, and the old machine cannot know. It is now a stated assumption.
+
+## What held
+
+A node that is rolled back to before it had any replica has nobody to ask, and confirms itself. A paused leader that had never heard it might then make it a voter again by a snapshot.
+In 317 runs, with the leader waking from 0 to 2.4 s after that boot, none answered or committed anything.
