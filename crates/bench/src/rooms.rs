@@ -1,5 +1,6 @@
 //! Dividing shards and rooms among load generators and their threads, and drawing rooms.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::str::FromStr;
 
@@ -14,6 +15,8 @@ use crate::workload::RoomSpec;
 
 /// Rooms whose weights differ by less than about one part in this many are drawn as equals.
 const BAND_FINENESS: f64 = 128.0;
+/// So that a room has been fetched from the long list by the time that it is wanted.
+const DRAWN_AHEAD: usize = 16;
 
 /// One load generator's share of the nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -124,7 +127,7 @@ impl Rooms {
     pub fn popularity(&self) -> Option<Popularity<'_>> {
         let weights = self.bands.iter().map(|&(_, weight)| weight).collect();
         let band = WeightedAliasIndex::new(weights).ok()?;
-        Some(Popularity { rooms: self, band, drawn: Vec::new() })
+        Some(Popularity { rooms: self, band, drawn: VecDeque::new() })
     }
 
     fn end_band(&mut self, weight_of_each: f64) {
@@ -140,7 +143,8 @@ impl Rooms {
 pub struct Popularity<'a> {
     rooms: &'a Rooms,
     band: WeightedAliasIndex<f64>,
-    drawn: Vec<u32>,
+    /// The next indexes into `ranks`.
+    drawn: VecDeque<usize>,
 }
 
 impl Popularity<'_> {
@@ -151,18 +155,14 @@ impl Popularity<'_> {
 
     /// A rank.
     pub fn draw(&mut self, rng: &mut impl Rng) -> u32 {
-        if self.drawn.is_empty() {
-            // Many at once, so that the cache misses in the long list of rooms overlap.
-            let Rooms { bands, ranks, .. } = self.rooms;
-            let indexes: [usize; 64] = std::array::from_fn(|_| {
-                let (band, _) = &bands[rng.sample(&self.band)];
-                let index = rng.random_range(band.clone());
-                prefetch(&ranks[index]);
-                index
-            });
-            self.drawn.extend(indexes.map(|index| ranks[index]));
+        let Rooms { bands, ranks, .. } = self.rooms;
+        while self.drawn.len() < DRAWN_AHEAD {
+            let (band, _) = &bands[rng.sample(&self.band)];
+            let index = rng.random_range(band.clone());
+            prefetch(&ranks[index]);
+            self.drawn.push_back(index);
         }
-        self.drawn.pop().expect("just refilled")
+        ranks[self.drawn.pop_front().expect("just refilled")]
     }
 }
 
