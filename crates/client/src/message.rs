@@ -3,12 +3,12 @@
 //! The bytes on the wire are the same. A call that is kept for retries is then one buffer instead of
 //! four, and copying it costs less than sharing it would.
 
-use bytes::BufMut;
+use bytes::{Buf, BufMut};
 use flotilla_proto::v1::StreamReply;
+use prost::Message;
 use prost::encoding::uint32;
 use tonic::Status;
-use tonic::codec::{Codec, EncodeBuf, Encoder};
-use tonic_prost::ProstDecoder;
+use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
 
 use crate::encode::begin_delimited;
 
@@ -54,14 +54,14 @@ impl Codec for StreamCodec {
     type Encode = StreamRequest;
     type Decode = StreamReply;
     type Encoder = StreamCodec;
-    type Decoder = ProstDecoder<StreamReply>;
+    type Decoder = StreamCodec;
 
     fn encoder(&mut self) -> StreamCodec {
         StreamCodec
     }
 
-    fn decoder(&mut self) -> Self::Decoder {
-        ProstDecoder::default()
+    fn decoder(&mut self) -> StreamCodec {
+        StreamCodec
     }
 }
 
@@ -75,10 +75,20 @@ impl Encoder for StreamCodec {
     }
 }
 
+impl Decoder for StreamCodec {
+    type Item = StreamReply;
+    type Error = Status;
+
+    /// Stepping through a `Bytes` costs less than through tonic's buffer. Neither copies a value.
+    fn decode(&mut self, buffer: &mut DecodeBuf) -> Result<Option<StreamReply>, Status> {
+        let message = buffer.copy_to_bytes(buffer.remaining());
+        StreamReply::decode(message).map(Some).map_err(|error| Status::internal(error.to_string()))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use flotilla_proto::v1::{self, call};
-    use prost::Message;
 
     use super::*;
 
