@@ -98,6 +98,8 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Qualifying the engine](engine-qualification.md) | Each fault at every operation, two engines side by side, and the real one in the simulator | Random histories alone, which passed with seven bugs in |
 | [Reads in flight](read-queue-depth.md) | One limit for all direct reads, set by how long they take | Limiting only the batched ones: stalls of 14 s |
 | [Fault runs](fault-runs.md) | A judge written from the documents alone, and real ext4 on a drive that we can cut | Copied images, or our own file system: on paper |
+| [Judging reboots and edits](decisions/judging-reboots-and-edits.md) | A rebooted node counts when it says so, with two checks on its word, and a key expires only when a step needs it to | A fixed time, or sets of states: on paper |
+| [An independent check of format 5](runs/independent-check-of-format-5.md) | None: what the judge found | |
 
 [bugs.md](bugs.md) lists the bugs that lost data, gave a wrong answer or hung, with how each was found and the test that guards it.
 [suspicions.md](suspicions.md) lists what reviews suspected, and what came of each.
