@@ -1,4 +1,4 @@
-# Two ways round the rejoin
+# Ways round the rejoin
 
 We read [the rule](../decisions/unproved-disks-wait.md) for every way in which a replica counts without having heard both peers. Two lost a write.
 
@@ -26,3 +26,8 @@ A stamp that stays on a machine which a volume has left is harmless, since both 
 
 A node that is rolled back to before it had any replica has nobody to ask, and confirms itself. A paused leader that had never heard it might then make it a voter again by a snapshot.
 In 317 runs, with the leader waking from 0 to 2.4 s after that boot, none answered or committed anything.
+
+## A test that the rule had blinded
+
+A story which demands that nobody leads after a reboot now passes for the wrong reason, since rebooted replicas wait anyway. We listed every story in which an honest node waits and nobody vouches.
+One was of that kind, and no longer caught the planted bug `fence-is-not-saved`. It is now told with a stamp file too.

@@ -826,7 +826,12 @@ fn an_order_that_leaves_no_room_to_leap_is_ignored() {
 /// The survivor is out of reach from the start, so it can tell them nothing.
 #[test]
 fn two_damaged_replicas_that_were_passed_over_never_act_as_the_old_group() {
-    each_seed(Shape::plain(3, 1), |sim| {
+    // With a stamp file, nothing but the fence holds them back after a reboot.
+    [false, true].into_iter().for_each(two_damaged_replicas_are_passed_over);
+}
+
+fn two_damaged_replicas_are_passed_over(stamp_file: bool) {
+    each_seed(Shape { stamp_file, ..Shape::plain(3, 1) }, |sim| {
         let [a, b, c] = fill(sim);
         sim.back_up(c);
         append(sim, ROOM, "on the damaged ones");
