@@ -92,11 +92,15 @@ impl Lines {
         let read = (&mut self.input).take(LINE_BYTES as u64 + 1).read_until(b'\n', &mut self.text);
         if read.with_context(|| format!("line {line}"))? == 0 {
             return Ok(false);
-        } else if self.text.trim_ascii().is_empty() {
+        } else if self.text.len() > LINE_BYTES {
+            anyhow::bail!("line {line}: it is longer than {LINE_BYTES} bytes");
+        }
+        // Files that were joined with `cat` each keep their byte order mark.
+        let text = self.text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&self.text);
+        if text.trim_ascii().is_empty() {
             return Ok(true);
         }
-        let (partition, entry) =
-            parse(&self.text, line).map_err(|why| anyhow!("line {line}: {why}"))?;
+        let (partition, entry) = parse(text, line).map_err(|why| anyhow!("line {line}: {why}"))?;
         if let Mutation::AppendAt { log, time, .. } = &entry.mutation {
             let name = (hash(0, &[&partition, log]), hash(1, &[&partition, log]));
             let last = self.last_records.insert(name, (*time, line));
@@ -114,17 +118,12 @@ impl Lines {
 fn parse(text: &[u8], line: u64) -> Result<(Cow<'_, [u8]>, Entry), String> {
     if text.trim_ascii_start().starts_with(b"[") {
         return Err("it begins an array; put one object on each line, as `jq -c '.[]'` does".into());
-    } else if text.len() > LINE_BYTES {
-        return Err(format!("it is longer than {LINE_BYTES} bytes"));
     }
     let text = str::from_utf8(text).map_err(|error| {
         format!("it is not UTF-8, at byte {}; save the file as UTF-8", error.valid_up_to() + 1)
     })?;
     let fields: Line =
-        serde_json::from_str(text.trim_ascii_end()).map_err(|error| match error.is_eof() {
-            true => "it ends too soon; each object must be whole, on one line".into(),
-            false => error.to_string().replace("at line 1 column", "at column"),
-        })?;
+        serde_json::from_str(text.trim_ascii_end()).map_err(|error| why_not_json(text, &error))?;
     let partition = name(fields.partition.ok_or("it has no \"partition\"")?, "partition")?;
     let value = match (fields.value_base64, fields.value) {
         (Some(encoded), _) => {
@@ -150,6 +149,18 @@ fn parse(text: &[u8], line: u64) -> Result<(Cow<'_, [u8]>, Entry), String> {
         None => Mutation::Put { key: name, value },
     };
     Ok((partition, Entry { line, mutation, bytes, hash }))
+}
+
+fn why_not_json(text: &str, error: &serde_json::Error) -> String {
+    if !text.trim_ascii_start().starts_with('{') {
+        "it does not begin with {; remove any line that is not a JSON object".into()
+    } else if error.is_eof() {
+        "it ends too soon; each object must be whole, on one line".into()
+    } else if text.trim_ascii().contains("}\r") {
+        "it ends in a carriage return alone; save the file with Unix or Windows line ends".into()
+    } else {
+        error.to_string().replace("at line 1 column", "at column")
+    }
 }
 
 /// A string's own bytes, or any other JSON as it was written.
@@ -228,6 +239,8 @@ mod tests {
             PLAIN.into(),
             windows.encode_utf16().flat_map(u16::to_le_bytes).collect(),
             windows.encode_utf16().flat_map(u16::to_be_bytes).collect(),
+            format!("\u{feff}\r\n{windows}\u{feff}").into(),
+            format!("\n\u{feff}{PLAIN}").into(),
             windows.into_bytes(),
             br#"{"id": 7, "time": "2023-11-14 23:13:20+01", "value": "\u00e9", "log": "m", "key": null, "partition": 42}"#.into(),
             br#"{"partition":"42","log":"m","value":"?","value_base64":"w6k=","time_ms":"1700000000000"}"#.into(),
@@ -248,6 +261,9 @@ mod tests {
             (format!("[{PLAIN}]").into(), "begins an array"),
             (b"{".into(), "on one line"),
             (with("}", "},"), "at column"),
+            (format!("{PLAIN}\r{PLAIN}").into(), "carriage return"),
+            (b"// Exported on Monday".into(), "does not begin with {"),
+            (b"```json".into(), "does not begin with {"),
             (with("partition", "room"), "no \"partition\""),
             (with("\"42\"", "{}"), "neither a string"),
             (with("log", "channel"), "either a"),
