@@ -90,6 +90,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Calls behind a balancer](decisions/calls-behind-a-balancer.md) | Only the bytes that a call itself causes show that it is alive | Resending on a timer: on paper |
 | [Ambiguous settings](decisions/ambiguous-settings.md) | What has two likely meanings is refused, and a likely slip is logged | Guessing: on paper |
 | [Edits and markers](decisions/edits-and-markers.md) | A replacement lives in its mark, the shard hides edits from old calls, and each new meaning is a new call or kind | Bytes in markers, or folded into packs: on paper |
+| [Importing](decisions/importing.md) | A guarded progress key in each partition, and a log's stored end found without a fetch of its own | A fetch for each batch `8c9b2cc4^`; a checkpoint file: on paper |
 | [Silent follows](silent-follows.md) | A node refuses before HTTP/2 would queue, and a follower that is not served tells its caller | A pool of connections in each client: on paper |
 | [The console](console.md) | A node surveys the cluster only while somebody watches | Gossip, or pushing figures: on paper |
 | [The simulator](simulator.md) | Versions and a ledger give the order of writes, so the check needs no search | A general checker: on paper |
