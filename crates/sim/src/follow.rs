@@ -41,6 +41,8 @@ struct Subscribed {
     is_live: bool,
     /// The highest version that was acknowledged in its room before it was last added.
     owed: u64,
+    /// Its shard lost every replica, and with them all versions up to this one.
+    lost: u64,
     /// The keys that it holds, and those of them that a reset has yet to confirm.
     keys: BTreeSet<Bytes>,
     unconfirmed: BTreeSet<Bytes>,
@@ -66,7 +68,16 @@ impl Sim {
             self.history.streams.push(Stream { wanted: wanted.clone(), steps: Vec::new() });
             let (stream, keys, unconfirmed) =
                 (self.history.streams.len() - 1, [].into(), [].into());
-            Subscribed { wanted, stream, id: 0, is_live: false, owed: 0, keys, unconfirmed }
+            Subscribed {
+                wanted,
+                stream,
+                id: 0,
+                is_live: false,
+                owed: 0,
+                lost: 0,
+                keys,
+                unconfirmed,
+            }
         });
         let (subscriptions, now) = (subscriptions.into(), self.now());
         self.followers.push(Follower {
@@ -198,6 +209,16 @@ impl Sim {
         self.read_soon(follower);
     }
 
+    /// For a shard that begins again empty, in the map's new epoch.
+    pub(crate) fn owe_followers_nothing_earlier(&mut self, shard: ShardId) {
+        for follower in 0..self.followers.len() {
+            if self.shard_of_follower(follower) == shard {
+                let subscriptions = self.followers[follower].subscriptions.iter_mut();
+                subscriptions.for_each(|it| it.lost = self.map.epoch().base());
+            }
+        }
+    }
+
     fn add_again(&mut self, follower: usize, at: usize) {
         let (id, shard) = (self.clients.next_serial(), self.shard_of_follower(follower));
         let Follower { subscriptions, connection, .. } = &mut self.followers[follower];
@@ -317,7 +338,7 @@ impl Subscribed {
             }
             Event::CaughtUp { through, .. } => {
                 assert!(
-                    through >= self.owed,
+                    through >= self.owed || self.owed <= self.lost,
                     "a subscription was called caught up at {through}, short of {}",
                     self.owed
                 );
