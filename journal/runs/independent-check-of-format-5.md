@@ -18,12 +18,13 @@ Subscriptions were not yet served at the first commit.
 | `724a7a43` | 29 | 145 | 1,671,361 | 418,662 | 2 |
 | `c2bb2514` | 19 | 83 | 942,947 | 232,517 | 0 |
 | `2de9c69e` | 5 | 49 | 659,364 | 160,713 | 1 |
-| In all | 118 | 652 | 7,527,603 | 1,587,488 | 7 |
+| `078b544d` | 5 | 24 | 446,665 | 96,075 | 0 |
+| In all | 123 | 676 | 7,974,268 | 1,683,563 | 7 |
 
 | Commit, load | Seed and fault | What the record showed | Since |
 |---|---|---|---|
 | `0f647483`, 106 | 990011, `paused-clone` | **A wrong time.** A late retry's marker was dated by its request id, 5 s before the record that it followed, with every clock right | Fixed by `9965cd13`. Two small scripts with late ids and paused or killed leaders had not brought it back |
-| `724a7a43`, 69 and 123 | 880118, `slow-disk-beside-dead`; 660103, `long-slow-disk-beside-dead` | **Stalls of up to 7.1 and 7.6 s.** The two live nodes refused nearly every probe as overloaded, under a light load. The first passed three repeats, and three on `5a2d934e` | Fixed by `79b886ca` |
+| `724a7a43`, 69 and 123 | 880118, `slow-disk-beside-dead`; 660103, `long-slow-disk-beside-dead` | **Stalls of up to 7.1 and 7.6 s.** The two live nodes refused nearly every probe as overloaded, under a light load. The first passed three repeats, and three on `5a2d934e` | Fixed by `79b886ca`. In four runs since, no probe was refused, against 1,440 and 3,718 |
 | `63bc7ce1`, 175 | 1, `erratic-under-ballast` and then `erratic-node` | **Every shard stalled for 8.8 s.** A connection that had been held to 100 kbit/s seems to have stayed stuck for 21 s after that was lifted. The third node was then cut off, and writes resumed when the link was dialled again | Open. Three repeats passed, as did three on `5a2d934e` |
 | `2de9c69e`, 72 | 992101, `crawling-link` | **A forwarded subscription got a record after 5.4 s,** while its stream gave signs of life. Its leader could send 500 kbit/s. Nothing was missed | Open |
 | `efeb60e6`, 137 | 880102, `crowd` | Followers were added one by one, and a minute did not fill the node. Shards served throughout. At a load of 100 that took 18 s, and 14 s on `5a2d934e` | Taken for the load, and not repeated |
