@@ -31,3 +31,4 @@ In 317 runs, with the leader waking from 0 to 2.4 s after that boot, none answer
 
 A story which demands that nobody leads after a reboot now passes for the wrong reason, since rebooted replicas wait anyway. We listed every story in which an honest node waits and nobody vouches.
 One was of that kind, and no longer caught the planted bug `fence-is-not-saved`. It is now told with a stamp file too.
+The stories also missed two planted bugs of the rejoin itself, since a leader steps down before it asks an unconfirmed replica about a read, and a new voter prompts a fresh report. Each now has a unit test.

@@ -179,6 +179,33 @@ fn an_old_request_for_a_vote_is_not_acknowledged_because_another_was_just_grante
     assert_eq!([Term(2), Term(5)].map(is_acknowledged), [false, true]);
 }
 
+/// Whether a replica that has yet to be confirmed by its peers answers its leader's `question` with `answer`.
+fn unconfirmed_replica_answers(question: Body, answer: Body) -> bool {
+    let (host, out) = (empty_host(), &mut Outbox::default());
+    let env = &host.supervisor.env();
+    let mut it = Replica::found(ShardId(0), three_voters(), Shard::new(Slot(0)), env, out);
+    it.rejoin_strictly();
+    let [to, from] = [0, 1].map(|member| it.membership.members[member].id);
+    let message = Message { from, to, term: Term::FIRST, body: question };
+    it.handle(Event::Message(message, Channel::Live), env, out);
+    let mut expected = Vec::new();
+    it.message(from, answer).encode(ShardId(0), None, &mut expected);
+    out.messages.get(&from.node).is_some_and(|routes| routes.contains(&expected))
+}
+
+/// Its leader steps down once it misses the third voter, so a run seldom gets to ask.
+#[test]
+fn an_unconfirmed_replica_confirms_no_read() {
+    assert!(!unconfirmed_replica_answers(Body::Confirm { round: 1 }, Body::Confirmed { round: 1 }));
+}
+
+/// The leader may have removed, since it reported, a voter that the replica waits for.
+#[test]
+fn an_unconfirmed_replica_asks_its_leader_again_at_each_ping() {
+    let ping = Body::Ping { commit: LogIndex::FIRST, replicated: LogIndex::ZERO };
+    assert!(unconfirmed_replica_answers(ping, Body::Enquire { round: 0 }));
+}
+
 /// The entries past it may have been acknowledged. A damaged replica takes such a snapshot all the same.
 #[test]
 fn a_snapshot_that_the_log_has_overtaken_does_not_shorten_it() {
