@@ -9,7 +9,7 @@ use flotilla_disk::SimDisk;
 use flotilla_multiraft::*;
 use flotilla_placement::{ClusterMap, NodeInfo, NodeState};
 use flotilla_shard::{Command, Engine, MemEngine};
-use flotilla_types::{BatchNo, ClusterId, Life, Moment, NodeId, Now, ShardId};
+use flotilla_types::{BatchNo, ClusterId, Incarnation, Moment, NodeId, Now, ShardId};
 use flotilla_wal::Wal;
 
 use crate::replica::{START, queries, write};
@@ -24,7 +24,7 @@ static MAP: LazyLock<Arc<ClusterMap>> = LazyLock::new(|| {
         id: NodeId(id),
         addr: id.to_string(),
         rack: String::new(),
-        life: Life(id.into()),
+        incarnation: Incarnation(id.into()),
         state: NodeState::Active,
     };
     Arc::new(flotilla_placement::found(ClusterId(1), (1..=3).map(node).collect(), 2, 4).unwrap())
@@ -44,9 +44,10 @@ pub fn clock(step: u8) -> Now {
 }
 
 impl Node {
-    fn new(node: u32, life: u64, now: Now) -> Node {
-        let me = Identity { node: NodeId(node), life: Life(life) };
-        Node::start(me, Arc::new(SimDisk::new(life)), MemEngine::new(), BatchNo(0), now).unwrap()
+    fn new(node: u32, incarnation: u64, now: Now) -> Node {
+        let me = Identity { node: NodeId(node), incarnation: Incarnation(incarnation) };
+        Node::start(me, Arc::new(SimDisk::new(incarnation)), MemEngine::new(), BatchNo(0), now)
+            .unwrap()
     }
 
     /// `None` if the disk is refused.
@@ -64,7 +65,7 @@ impl Node {
             ..Config::default()
         };
         let mut recovery =
-            Recovery::begin(config, me, me.life.0 + now.moment.0, engine.view()).ok()?;
+            Recovery::begin(config, me, me.incarnation.0 + now.moment.0, engine.view()).ok()?;
         let (from, must_reach) = (recovery.replay_from(), recovery.must_reach().max(must_reach));
         let replay = |number, batch| recovery.replay(number, batch);
         let wal = Wal::open(disk.clone(), LOG, from, must_reach, replay).ok()?;
@@ -170,8 +171,8 @@ impl Cluster {
     fn link(&mut self, node: usize) {
         for other in (0..3).filter(|&other| other != node) {
             for (near, far) in [(node, other), (other, node)] {
-                let Identity { node: peer, life } = self.nodes[far].me;
-                self.nodes[near].host.handle(clock(self.step), Input::LinkUp { peer, life });
+                let Identity { node: peer, incarnation } = self.nodes[far].me;
+                self.nodes[near].host.handle(clock(self.step), Input::LinkUp { peer, incarnation });
             }
         }
     }

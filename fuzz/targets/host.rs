@@ -1,4 +1,4 @@
-//! Replaces one frame, live or bulk, in the life of a cluster, and lets the cluster carry on.
+//! Replaces one frame, live or bulk, in the incarnation of a cluster, and lets the cluster carry on.
 //!
 //! The input is the frame's number, in two bytes, and then what arrives in its place.
 

@@ -19,7 +19,7 @@ use bytes::Bytes;
 use flotilla_fuzz::cluster::{Cluster, STEPS};
 use flotilla_fuzz::sow;
 use flotilla_multiraft::{Channel, describe_frame};
-use flotilla_types::{ClusterId, Life, NodeId};
+use flotilla_types::{ClusterId, Incarnation, NodeId};
 use futures::executor::block_on;
 use handshake::{Greeting, Member};
 
@@ -27,7 +27,8 @@ const REPAIR_CHECKSUMS: u8 = 1;
 const GREETING_BYTES: usize = 55;
 const HEADER_BYTES: usize = 13;
 
-const ONE: Member = Member { cluster: ClusterId(7), node: NodeId(1), life: Life(1), process: 1 };
+const ONE: Member =
+    Member { cluster: ClusterId(7), node: NodeId(1), incarnation: Incarnation(1), process: 1 };
 const TWO: Member = Member { node: NodeId(2), ..ONE };
 const HELLO: Greeting = Greeting { from: ONE, to: TWO.node, channel: Channel::Live, session: 9 };
 

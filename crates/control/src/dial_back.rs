@@ -33,7 +33,7 @@ pub(crate) async fn dial<L>(node: &Shared<L>, caller: &wire::Newcomer) -> Result
         peer.identify(wire::IdentifyRequest::default()).await
     });
     let reason = match identify.await {
-        Ok(identity) if identity.life == caller.life => return Ok(()),
+        Ok(identity) if identity.incarnation == caller.incarnation => return Ok(()),
         Ok(_) => format!("another node answers at {}", caller.addr),
         Err(status) => status.message().into(),
     };

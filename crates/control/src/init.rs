@@ -184,7 +184,7 @@ async fn discover(options: &InitOptions) -> Result<Nodes, InitError> {
 /// A node that once asked for a cluster, and that nobody names, may have gone for good.
 async fn probe_all(dialer: &Dialer, seeds: &[String]) -> (Nodes, Option<String>, Option<Status>) {
     let (mut nodes, mut failures) = (Nodes::new(), BTreeMap::new());
-    let (mut lives, mut shared) = (BTreeMap::new(), None);
+    let (mut incarnations, mut shared) = (BTreeMap::new(), None);
     let mut required: BTreeSet<_> = seeds.iter().cloned().collect();
     // Each address is asked once, since a balancer's may lead to another node the next time.
     let (mut seen, mut next) = (required.clone(), Vec::from_iter(required.clone()));
@@ -199,10 +199,12 @@ async fn probe_all(dialer: &Dialer, seeds: &[String]) -> (Nodes, Option<String>,
         for (answer, addr) in probes.buffer_unordered(FAN_OUT).collect::<Vec<_>>().await {
             match answer {
                 Ok(mut node) => {
-                    let wire::Newcomer { addr: advertised, life, .. } =
+                    let wire::Newcomer { addr: advertised, incarnation, .. } =
                         node.node.get_or_insert_default().clone();
                     for claimed in [addr, advertised.clone()] {
-                        if *lives.entry(claimed.clone()).or_insert(life) != life {
+                        if *incarnations.entry(claimed.clone()).or_insert(incarnation)
+                            != incarnation
+                        {
                             shared = Some(claimed);
                         }
                     }
@@ -267,9 +269,9 @@ async fn draw_map(nodes: &Nodes, options: &InitOptions) -> Result<ClusterMap, In
     let mut founders: Vec<_> = nodes.values().filter_map(|node| node.node.clone()).collect();
     founders
         .sort_by_cached_key(|n| (n.addr.parse::<SocketAddr>().ok(), n.addr.len(), n.addr.clone()));
-    let (mut lives, mut seats) = (BTreeMap::new(), Vec::new());
+    let (mut incarnations, mut seats) = (BTreeMap::new(), Vec::new());
     for (founder, id) in founders.into_iter().zip(1..) {
-        if let Some(twin) = lives.insert(founder.life, founder.addr.clone()) {
+        if let Some(twin) = incarnations.insert(founder.incarnation, founder.addr.clone()) {
             return Err(InitError::Cloned(twin, founder.addr));
         }
         seats.push(seat_for(&founder, NodeId(id)));

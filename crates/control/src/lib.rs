@@ -66,7 +66,7 @@ async fn finish<T>(task: tokio::task::JoinHandle<T>) -> T {
 #[cfg(test)]
 mod fixtures {
     use flotilla_placement::{ClusterMap, NodeInfo, NodeState};
-    use flotilla_types::{ClusterId, Life, NodeId};
+    use flotilla_types::{ClusterId, Incarnation, NodeId};
 
     /// A founding map of 60 shards, whose nodes are at `node-1`, `node-2` and so on.
     pub fn map(cluster: u64, nodes: u32) -> ClusterMap {
@@ -74,7 +74,7 @@ mod fixtures {
             id: NodeId(id),
             addr: format!("node-{id}"),
             rack: String::new(),
-            life: Life(id.into()),
+            incarnation: Incarnation(id.into()),
             state: NodeState::Active,
         };
         let nodes = (1..=nodes).map(node).collect();

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use flotilla_placement::{NodeInfo, NodeState, skews};
-use flotilla_types::{Life, NodeId};
+use flotilla_types::{Incarnation, NodeId};
 
 use crate::wire::Newcomer;
 
@@ -16,7 +16,13 @@ const TOLERATED_SKEW: f64 = 1.5;
 
 pub(crate) fn seat_for(newcomer: &Newcomer, id: NodeId) -> NodeInfo {
     let (addr, rack) = (newcomer.addr.clone(), newcomer.rack.clone());
-    NodeInfo { id, addr, rack, life: Life(newcomer.life), state: NodeState::Active }
+    NodeInfo {
+        id,
+        addr,
+        rack,
+        incarnation: Incarnation(newcomer.incarnation),
+        state: NodeState::Active,
+    }
 }
 
 /// The newcomers that are decided on at once, by address. A rack that arrives whole is no mistake.

@@ -17,7 +17,8 @@ use flotilla_multiraft::{
 use flotilla_placement::{ClusterMap, NodeInfo, NodeState};
 use flotilla_shard::{Checkpoint, Command, Engine, EngineError, MemEngine, View};
 use flotilla_types::{
-    BatchNo, ClusterId, Life, Moment, Mutation, NodeId, Now, Query, RequestId, WallTime, Write,
+    BatchNo, ClusterId, Incarnation, Moment, Mutation, NodeId, Now, Query, RequestId, WallTime,
+    Write,
 };
 use flotilla_wal::Wal;
 use rand::rngs::SmallRng;
@@ -79,7 +80,7 @@ impl Cluster {
             id: NodeId(id),
             addr: id.to_string(),
             rack: String::new(),
-            life: Life(id.into()),
+            incarnation: Incarnation(id.into()),
             state: NodeState::Active,
         };
         let map = flotilla_placement::found(ClusterId(1), (1..=3).map(node).collect(), shards, 16);
@@ -87,12 +88,13 @@ impl Cluster {
         let (engine, now) =
             (NoEngine(MemEngine::new().view()), Now { moment: Moment(0), wall: WallTime::now() });
         let start = |node: &NodeInfo| {
-            let me = Identity { node: node.id, life: node.life };
-            let recovery = Recovery::begin(Config::default(), me, node.life.0, engine.view());
+            let me = Identity { node: node.id, incarnation: node.incarnation };
+            let recovery =
+                Recovery::begin(Config::default(), me, node.incarnation.0, engine.view());
             let mut host = recovery.unwrap().finish(BatchNo(0), now, &OneCore).unwrap();
             host.handle(now, Input::Map(map.clone()));
             for peer in map.nodes().iter().filter(|peer| peer.id != node.id) {
-                host.handle(now, Input::LinkUp { peer: peer.id, life: peer.life });
+                host.handle(now, Input::LinkUp { peer: peer.id, incarnation: peer.incarnation });
             }
             host
         };

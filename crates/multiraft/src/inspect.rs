@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use flotilla_types::codec::{Decoder, Malformed};
-use flotilla_types::{Life, NodeId, ShardId};
+use flotilla_types::{Incarnation, NodeId, ShardId};
 use flotilla_witness::LiveFrame;
 
 use crate::format::frame::{LiveHeader, SNAPSHOT_BEGIN, SnapshotHeader};
@@ -83,7 +83,7 @@ pub enum Change {
         after: EntryId,
         voters: Voters,
         /// The disk that the group admitted.
-        admitted: Option<Life>,
+        admitted: Option<Incarnation>,
         hard_state: HardState,
         entries: Vec<Entry>,
     },
@@ -168,7 +168,7 @@ impl Frames {
                     .insert((peer, CONFIRMED, number), reads.iter().map(confirm).collect());
             } else if channel == Channel::Live && usize::from(tag) < LANES {
                 for (shard, Message { term: Term(term), body, .. }) in messages(section)? {
-                    if let Body::Confirm { round } = body {
+                    if let Body::ReadIndex { round } = body {
                         let asked = self.asked.entry((shard, term, round)).or_default();
                         asked.push_back(replica(shard));
                     }
@@ -221,7 +221,7 @@ impl Frames {
                 lane if usize::from(lane) < LANES => {
                     for (shard, message) in messages(section)? {
                         let mut one = Sent::of(shard, &message);
-                        if let Body::Confirmed { round } = message.body
+                        if let Body::ReadIndexReply { round } = message.body
                             && let asked = self.asked.get_mut(&(shard, one.term, round))
                             && let had @ Some((serial, _)) = asked
                                 .and_then(VecDeque::pop_front)
@@ -273,9 +273,8 @@ fn split_header(channel: Channel, payload: &[u8]) -> Result<(Number, &[u8]), Mal
 
 fn claim(message: &Message) -> Claim {
     match message.body {
-        Body::Vote { ballot: Ballot::Trial, .. } | Body::Voted { ballot: Ballot::Trial, .. } => {
-            Claim::Nothing
-        }
+        Body::Vote { ballot: Ballot::PreVote, .. }
+        | Body::Voted { ballot: Ballot::PreVote, .. } => Claim::Nothing,
         Body::Vote { .. } => Claim::VotesFor(message.from.serial),
         Body::Voted { granted: true, .. } => Claim::VotesFor(message.to.serial),
         Body::Append { previous, ref entries, .. } => {
@@ -305,7 +304,7 @@ fn change(serial: Serial, record: Record) -> Option<Change> {
             Change::Start {
                 after: entry_id(image.entries.applied_id()),
                 voters: voters(&image.membership),
-                admitted: member.map(|member| member.life),
+                admitted: member.map(|member| member.incarnation),
                 hard_state: hard_state(image.vote),
                 entries: entries(image.entries.from(image.entries.applied().next())),
             }

@@ -4,10 +4,16 @@ use std::time::Instant;
 
 use flotilla_placement::NodeState::{self, Active, Dead};
 use flotilla_placement::{Capacities, ClusterMap, NodeInfo, NodeSurvey, Planner, found};
-use flotilla_types::{ClusterId, Life, NodeId};
+use flotilla_types::{ClusterId, Incarnation, NodeId};
 
 fn node(id: u32, rack: &str, state: NodeState) -> NodeInfo {
-    NodeInfo { id: NodeId(id), addr: id.to_string(), rack: rack.into(), life: Life(1), state }
+    NodeInfo {
+        id: NodeId(id),
+        addr: id.to_string(),
+        rack: rack.into(),
+        incarnation: Incarnation(1),
+        state,
+    }
 }
 
 fn zoned(id: u32, zones: u32, state: NodeState) -> NodeInfo {

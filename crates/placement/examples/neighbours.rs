@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use flotilla_placement::{ClusterMap, NodeInfo, NodeState, found, plan};
-use flotilla_types::{ClusterId, Life, NodeId};
+use flotilla_types::{ClusterId, Incarnation, NodeId};
 
 const NODES: u32 = 300;
 
 fn node(id: u32, state: NodeState) -> NodeInfo {
     let rack = (id % 10).to_string();
-    NodeInfo { id: NodeId(id), addr: id.to_string(), rack, life: Life(1), state }
+    NodeInfo { id: NodeId(id), addr: id.to_string(), rack, incarnation: Incarnation(1), state }
 }
 
 fn main() {

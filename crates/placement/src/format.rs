@@ -10,7 +10,7 @@
 //!          list(node) list(shard ids) list(shard)   nodes, targets, settled
 //!          list(token) list(rules)                  splits, maximum ages if they change
 //! epoch  = number offset
-//! node   = id addr:blob rack:blob life:u64 state:u8
+//! node   = id addr:blob rack:blob incarnation:u64 state:u8
 //! ids    = list(node id)
 //! list(x) = count x...
 //! ```
@@ -19,7 +19,7 @@
 
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{
-    ClusterId, EpochStart, Life, MaxAgeRule, MaxAgeRules, NodeId, ShardId, Token, TokenMap,
+    ClusterId, EpochStart, Incarnation, MaxAgeRule, MaxAgeRules, NodeId, ShardId, Token, TokenMap,
 };
 
 use crate::{ClusterMap, Delta, NodeInfo, NodeState, REPLICAS, Replicas};
@@ -152,7 +152,7 @@ fn put_node(out: &mut Vec<u8>, node: &NodeInfo) {
     out.varint(node.id.0.into());
     out.blob(node.addr.as_bytes());
     out.blob(node.rack.as_bytes());
-    out.fixed(node.life.0);
+    out.fixed(node.incarnation.0);
     out.push(node.state as u8);
 }
 
@@ -208,7 +208,7 @@ fn node(input: &mut Decoder) -> Result<NodeInfo, Malformed> {
         id: node_id(input)?,
         addr: text(input)?,
         rack: text(input)?,
-        life: Life(input.fixed()?),
+        incarnation: Incarnation(input.fixed()?),
         state: *STATES.get(input.byte()? as usize).ok_or(Malformed("a node's state is unknown"))?,
     })
 }

@@ -8,8 +8,8 @@ use std::fmt;
 use std::ops::Deref;
 
 use flotilla_types::{
-    ClusterId, Epoch, EpochStart, Error, Life, MaxAgeRule, MaxAgeRules, NodeId, ShardId, Token,
-    TokenMap, TokenRange,
+    ClusterId, Epoch, EpochStart, Error, Incarnation, MaxAgeRule, MaxAgeRules, NodeId, ShardId,
+    Token, TokenMap, TokenRange,
 };
 
 /// Replicas of each shard. Only a cluster of fewer nodes has fewer.
@@ -30,7 +30,7 @@ pub struct NodeInfo {
     /// Empty if none was given: the node is then a rack of its own.
     pub rack: String,
     /// The data directory that took the seat. A later one may have replaced it.
-    pub life: Life,
+    pub incarnation: Incarnation,
     pub state: NodeState,
 }
 

@@ -259,14 +259,14 @@ impl Repair<'_> {
 
 #[cfg(test)]
 mod tests {
-    use flotilla_types::{ClusterId, Life};
+    use flotilla_types::{ClusterId, Incarnation};
 
     use super::*;
     use crate::NodeState::{Active, Dead, Drained, Leaving};
 
     fn node(id: u32, state: NodeState) -> NodeInfo {
         let (addr, rack) = (id.to_string(), (id % 3).to_string());
-        NodeInfo { id: NodeId(id), addr, rack, life: Life(1), state }
+        NodeInfo { id: NodeId(id), addr, rack, incarnation: Incarnation(1), state }
     }
 
     #[test]

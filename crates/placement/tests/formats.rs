@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use flotilla_placement::{ClusterMap, Delta, NodeInfo, NodeState};
 use flotilla_types::{
-    ClusterId, Epoch, EpochStart, Error, Life, MaxAgeRule, MaxAgeRules, NodeId, ShardId, Token,
+    ClusterId, Epoch, EpochStart, Error, Incarnation, MaxAgeRule, MaxAgeRules, NodeId, ShardId,
+    Token,
 };
 
 /// Three nodes, one shard and the directory. Node 3 is leaving, and the shard is moving off it.
@@ -47,7 +48,7 @@ fn a_delta_of_format_2_is_read() {
             id: NodeId(4),
             addr,
             rack,
-            life: Life(14),
+            incarnation: Incarnation(14),
             state: NodeState::Active,
         }],
         targets: vec![(ShardId(0), [4, 1, 2].map(NodeId).into_iter().collect())],

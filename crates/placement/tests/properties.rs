@@ -6,13 +6,19 @@ use flotilla_placement::NodeState::{self, *};
 use flotilla_placement::{
     Capacities, ClusterMap, Delta, DeltaError, NodeInfo, NodeSurvey, Planner, found, plan, skews,
 };
-use flotilla_types::{ClusterId, Life, NodeId, ShardId};
+use flotilla_types::{ClusterId, Incarnation, NodeId, ShardId};
 use proptest::prelude::*;
 
 /// Nodes are dealt to `racks` in turn. With 0, none is given a rack.
 fn node(id: u32, racks: u32, state: NodeState) -> NodeInfo {
     let rack = if racks == 0 { String::new() } else { format!("rack-{}", id % racks) };
-    NodeInfo { id: NodeId(id), addr: format!("node-{id}:7400"), rack, life: Life(id.into()), state }
+    NodeInfo {
+        id: NodeId(id),
+        addr: format!("node-{id}:7400"),
+        rack,
+        incarnation: Incarnation(id.into()),
+        state,
+    }
 }
 
 fn cluster(nodes: u32, racks: u32, shards: u32) -> ClusterMap {

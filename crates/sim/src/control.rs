@@ -34,9 +34,9 @@ pub(crate) fn founding_map(shape: &Shape, machines: &Machines) -> Arc<ClusterMap
 }
 
 fn seat(shape: &Shape, machine: &Machine) -> NodeInfo {
-    let (id, life) = (machine.id, machine.data.life);
+    let (id, incarnation) = (machine.id, machine.data.incarnation);
     let rack = id.0.checked_rem(shape.racks).map(|rack| format!("rack-{rack}")).unwrap_or_default();
-    NodeInfo { id, addr: format!("node-{id}"), rack, life, state: NodeState::Active }
+    NodeInfo { id, addr: format!("node-{id}"), rack, incarnation, state: NodeState::Active }
 }
 
 impl Sim {

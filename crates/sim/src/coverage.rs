@@ -69,7 +69,7 @@ rare_paths! {
     Convicted: "a witness convicted an old disk",
     Cloned: "a clone of a node was started",
     DamageFound: "a node found that its files were damaged or behind its stamp file",
-    Salvaged: "a node began a new life with replicas in quarantine",
+    Salvaged: "a node began a new incarnation with replicas in quarantine",
     Rescued: "an operator had a replica carry on alone",
     StartedAfresh: "an operator began a shard again, empty",
     EngineDamaged: "a bit was flipped in an engine's files, or one was cut short",

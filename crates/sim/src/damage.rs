@@ -131,7 +131,7 @@ impl Sim {
         }
         self.coverage.hit(Rare::RefilledForDamage);
         self.machines[node].data.tainted = true;
-        self.begin_new_life(node, "its engine is damaged");
+        self.begin_new_incarnation(node, "its engine is damaged");
         self.machines[node].data.engine.clear();
     }
 

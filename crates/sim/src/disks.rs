@@ -155,7 +155,7 @@ impl Sim {
     pub(crate) fn check_suspicion(&mut self, node: NodeId, suspicion: Option<Suspicion>) {
         let Machine { data, safeguards, .. } = &mut self.machines[node];
         let is_due = std::mem::replace(&mut data.suspected, suspicion.is_some());
-        // Under `strict_rejoin`, only the start that begins a life is trusted.
+        // Under `strict_rejoin`, only the start that begins an incarnation is trusted.
         let is_free = data.tainted || safeguards.strict_rejoin && !is_due;
         let expected = is_due.then_some(Suspicion::Unproved);
         assert!(is_free || suspicion == expected, "node {node} judges its disk {suspicion:?}");
@@ -170,8 +170,8 @@ impl Sim {
         trace!(self, Story, "n{node} has rejoined");
     }
 
-    pub(crate) fn begin_new_life(&mut self, node: NodeId, why: impl Display) {
-        trace!(self, Story, "n{node} begins a new life: {why}");
+    pub(crate) fn begin_new_incarnation(&mut self, node: NodeId, why: impl Display) {
+        trace!(self, Story, "n{node} begins a new incarnation: {why}");
         assert!(self.machines[node].data.tainted, "node {node} gave up an honest disk: {why}");
         self.end(node, Ending::Exit);
         self.condemn(node);
@@ -192,9 +192,9 @@ impl DataDirectory {
         safeguards: &Safeguards,
         shape: &Shape,
     ) -> Result<(Custody, StampFiles), Box<dyn Error>> {
-        let salvage = |life| loop {
+        let salvage = |incarnation| loop {
             let engine = self.engine.open(shape).map_err(SalvageError::Engine);
-            match engine.and_then(|engine| salvage(&*self.disk, &engine, life)) {
+            match engine.and_then(|engine| salvage(&*self.disk, &engine, incarnation)) {
                 Err(SalvageError::Engine(EngineError::Damaged(_))) if self.engine.is_damaged => {
                     self.engine.clear();
                 }
@@ -208,8 +208,8 @@ impl DataDirectory {
         // Nothing here reads them again, and they would count toward the WAL's cap.
         set_aside::clear(&*self.disk)?;
         self.disk.sync_dir("")?;
-        self.life = custody.life();
-        self.wal_model.begin_new_life();
+        self.incarnation = custody.incarnation();
+        self.wal_model.begin_new_incarnation();
         (self.pledges, self.last_handed_out) = (Pledges::default(), BatchNo(0));
         (self.condemned, self.tainted, self.suspected) = (false, false, false);
         Ok((custody, stamps))

@@ -108,7 +108,7 @@ impl Sim {
         if let Input::Order(shard, Order::KeepLog) = input {
             self.machines[node].data.orders_to_keep.give(shard);
         }
-        let now = self.read_beats(node);
+        let now = self.read_heartbeats(node);
         let before = matches!(input, Input::Done(_)).then(|| self.lenders_checkpoints(node));
         self.machines[node].running().host.handle(now, input);
         if before.is_some_and(|before| before < self.lenders_checkpoints(node)) {
@@ -127,15 +127,15 @@ impl Sim {
         }
     }
 
-    fn read_beats(&mut self, node: NodeId) -> Now {
+    fn read_heartbeats(&mut self, node: NodeId) -> Now {
         let now = self.host_clocks(node);
         let process = self.machines[node].running();
-        process.unread.drain(..).for_each(|beat| process.host.handle(now, beat));
+        process.unread.drain(..).for_each(|heartbeat| process.host.handle(now, heartbeat));
         now
     }
 
     fn take_turn(&mut self, node: NodeId) {
-        let now = self.read_beats(node);
+        let now = self.read_heartbeats(node);
         let mut out = Output::default();
         let process = self.machines[node].running();
         process.host.turn(now, &OneCore, &mut out);
@@ -158,7 +158,7 @@ impl Sim {
         self.check_turn(node, &out);
         if let Some(conviction) = out.convicted {
             self.coverage.hit(Rare::Convicted);
-            return self.begin_new_life(node, conviction);
+            return self.begin_new_incarnation(node, conviction);
         }
         if out.refill_due {
             return self.on_refill_due(node);

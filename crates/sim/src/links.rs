@@ -29,8 +29,9 @@ impl Sim {
             {
                 let session = self.network.new_session();
                 for (from, to) in [(node, peer), (peer, node)] {
-                    let (life, boot) = (self.machines[from].data.life, self.machines[to].boots);
-                    self.send(Route::live(from, to), Packet::Open { session, life, boot });
+                    let (incarnation, boot) =
+                        (self.machines[from].data.incarnation, self.machines[to].boots);
+                    self.send(Route::live(from, to), Packet::Open { session, incarnation, boot });
                 }
             }
         }
@@ -113,7 +114,7 @@ impl Sim {
         let current = process.links.get(&peer).copied();
         let can_wait = matches!(packet, Packet::Frame { can_wait: true, .. });
         let input = match packet {
-            Packet::Open { session, life, boot } if boot == boots && !is_refused => {
+            Packet::Open { session, incarnation, boot } if boot == boots && !is_refused => {
                 let replaced = twin.and_then(|twin| process.links.remove_entry(&twin));
                 process.links.insert(peer, session);
                 process.sessions.insert(session);
@@ -122,7 +123,7 @@ impl Sim {
                 if let Some((twin, session)) = replaced {
                     self.close(node, twin, session);
                 }
-                Input::LinkUp { peer: id, life }
+                Input::LinkUp { peer: id, incarnation }
             }
             Packet::Frame { session, payload, .. } if current == Some(session) => {
                 Input::Frame { peer: id, channel, payload }

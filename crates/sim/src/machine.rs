@@ -12,7 +12,7 @@ use flotilla_multiraft::{
 };
 use flotilla_placement::ClusterMap;
 use flotilla_shard::Engine;
-use flotilla_types::{BatchNo, Life, Moment, NodeId};
+use flotilla_types::{BatchNo, Incarnation, Moment, NodeId};
 use flotilla_wal::{OpenError, Wal};
 use flotilla_witness::{Custody, Place, Safeguards, StampFiles};
 
@@ -33,7 +33,7 @@ use crate::trace::trace;
 
 /// Everything that a node has stored.
 pub(crate) struct DataDirectory {
-    pub life: Life,
+    pub incarnation: Incarnation,
     pub disk: Arc<SimDisk>,
     /// The witness's files, kept apart so that traps and caps count only the log's.
     pub papers: Arc<SimDisk>,
@@ -50,7 +50,7 @@ pub(crate) struct DataDirectory {
     pub is_cap_lifted: bool,
     /// It has been restored or damaged, so the node may give it up at any time.
     pub tainted: bool,
-    /// The next start begins a new life.
+    /// The next start begins a new incarnation.
     pub condemned: bool,
     /// A strict rejoin is due or under way.
     pub suspected: bool,
@@ -62,7 +62,7 @@ impl DataDirectory {
         let (custody, _) = Custody::open(papers.clone(), &[], safeguards).expect("it is empty");
         let seed = dice.bits();
         DataDirectory {
-            life: custody.life(),
+            incarnation: custody.incarnation(),
             papers,
             disk: Arc::new(SimDisk::new(seed)),
             engine: State::empty(!seed),
@@ -98,7 +98,7 @@ pub(crate) struct Machine {
     /// Whether its supervisor restarts the process when it stops.
     pub wanted: bool,
     pub removed: bool,
-    /// It lost its data, and some group may still count its old life as a voter.
+    /// It lost its data, and some group may still count its old incarnation as a voter.
     pub rebuilding: bool,
     pub paused: bool,
     pub slow_disk: Option<Duration>,
@@ -213,7 +213,7 @@ pub(crate) struct Process {
     pub pending: BTreeMap<u64, (Attempt, Tick)>,
     /// Events that came due while it was paused or its disk hung.
     pub held: VecDeque<ProcessEvent>,
-    /// Mere beats, which do not wake the host.
+    /// Mere heartbeats, which do not wake the host.
     pub unread: Vec<Input>,
     pub frames: inspect::Frames,
     pub checkpointing: bool,
@@ -262,7 +262,7 @@ impl Sim {
                 {
                     data.engine.clear();
                 }
-                return self.begin_new_life(node, damage);
+                return self.begin_new_incarnation(node, damage);
             }
         };
         trace!(self, Story, "n{node} starts, with its log at batch {}", wal.last());
@@ -311,7 +311,7 @@ impl Sim {
         let (mut custody, mut stamps) = self.take_custody(node)?;
         let Machine { id, data, .. } = &self.machines[node];
         let (config, identity) =
-            (self.shape.config.clone(), Identity { node: *id, life: data.life });
+            (self.shape.config.clone(), Identity { node: *id, incarnation: data.incarnation });
         let engine = data.engine.open(&self.shape).map_err(RecoveryError::Engine)?;
         let mut recovery = Recovery::begin(config, identity, self.dice.bits(), engine.view())?;
         let from = recovery.replay_from();

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_multiraft::{Channel, LARGE_FRAME_BYTES};
-use flotilla_types::{Life, Moment, NodeId};
+use flotilla_types::{Incarnation, Moment, NodeId};
 
 use crate::dice::{Dice, ms, secs, us};
 
@@ -27,7 +27,7 @@ pub(crate) enum Packet {
     /// The handshake, valid only for the receiver's process `boot`.
     Open {
         session: Session,
-        life: Life,
+        incarnation: Incarnation,
         boot: u64,
     },
     Frame {

@@ -208,7 +208,7 @@ impl Sim {
             }
             Err(JobError::Log(ReadError::Damaged(damage))) => {
                 self.coverage.hit(Rare::DamageFound);
-                self.begin_new_life(node, damage);
+                self.begin_new_incarnation(node, damage);
             }
             Err(error) => panic!("a job failed on node {node}'s healthy disk: {error}"),
         }

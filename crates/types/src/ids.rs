@@ -37,9 +37,9 @@ id! {
 id! {
     /// The identity of a data directory, drawn at random when it is first used.
     ///
-    /// A replica belongs to one life. A node whose disk was emptied, damaged or rolled back starts
-    /// a new life, so nothing that its old replicas promised is ever attributed to it.
-    Life(u64), "{:016x}"
+    /// A replica belongs to one incarnation. A node whose disk was emptied, damaged or rolled back starts
+    /// a new incarnation, so nothing that its old replicas promised is ever attributed to it.
+    Incarnation(u64), "{:016x}"
 }
 
 id! {

@@ -18,7 +18,7 @@ mod write;
 
 pub use epoch_start::EpochStart;
 pub use error::Error;
-pub use ids::{BatchNo, ClusterId, Epoch, Life, NodeId, RequestId, ShardId};
+pub use ids::{BatchNo, ClusterId, Epoch, Incarnation, NodeId, RequestId, ShardId};
 pub use max_age::{MaxAgeRule, MaxAgeRules};
 pub use read::{
     Answer, Item, LogPage, LogRange, NamePage, Query, Record, RecordKind, ScanPage,

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_types::codec::Malformed;
-use flotilla_types::{BatchNo, Life, Moment, NodeId};
+use flotilla_types::{BatchNo, Incarnation, Moment, NodeId};
 
 use crate::message::{self, LiveFrame};
 use crate::testimony::{self, Testimony};
@@ -33,7 +33,7 @@ pub struct Gate {
     /// Nobody is admitted until this batch is synced, and our stamp names it.
     fence: BatchNo,
     /// Stamps that no batch holds yet, and by when one must.
-    unsaved: BTreeSet<(NodeId, Life)>,
+    unsaved: BTreeSet<(NodeId, Incarnation)>,
     save_by: Moment,
     next_round: Moment,
     sessions_begun: u64,
@@ -70,7 +70,7 @@ impl Gate {
     }
 
     /// Admits one more peer, if any is ready. Frames may be sent to it from now on.
-    pub fn admit_next(&mut self) -> Option<(NodeId, Life)> {
+    pub fn admit_next(&mut self) -> Option<(NodeId, Incarnation)> {
         let is_fenced = self.check.stamp(self.substantial).batch >= self.fence;
         is_fenced.then(|| self.check.admit_next())?
     }
@@ -88,9 +88,9 @@ impl Gate {
     }
 
     /// No frame of an earlier session may be given after this.
-    pub fn link_up(&mut self, peer: NodeId, life: Life) {
+    pub fn link_up(&mut self, peer: NodeId, incarnation: Incarnation) {
         self.sessions_begun += 1;
-        self.check.link_up(peer, life, self.sessions_begun);
+        self.check.link_up(peer, incarnation, self.sessions_begun);
     }
 
     /// Takes a frame from the live channel, and returns the host's part if it may pass.
@@ -106,8 +106,8 @@ impl Gate {
                 Ok(None)
             }
             LiveFrame::Stamped(stamp, payload) => {
-                if let Some(life) = self.check.on_stamp(peer, stamp) {
-                    self.unsaved.insert((peer, life));
+                if let Some(incarnation) = self.check.on_stamp(peer, stamp) {
+                    self.unsaved.insert((peer, incarnation));
                     self.save_by = self.save_by.min(now + STAMP_PATIENCE);
                 }
                 Ok(self.check.accepts(peer).then(|| frame.slice_ref(payload)))
@@ -154,7 +154,8 @@ impl Gate {
         self.save_by = Moment::NEVER;
         let held = self.check.testimony();
         let stamps = std::mem::take(&mut self.unsaved).into_iter();
-        let stamps = stamps.map(|(node, life)| (node, life, held.stamp_of(node, life)));
+        let stamps =
+            stamps.map(|(node, incarnation)| (node, incarnation, held.stamp_of(node, incarnation)));
         Some(testimony::encode(first.as_slice(), stamps))
     }
 
@@ -202,7 +203,7 @@ mod tests {
         }
 
         /// Returns whether the frame passed.
-        fn beat(&self, now: Moment, to: &mut Node) -> bool {
+        fn heartbeat(&self, now: Moment, to: &mut Node) -> bool {
             to.gate.receive(now, self.id, self.gate.frame_prefix()).unwrap().is_some()
         }
 
@@ -220,8 +221,8 @@ mod tests {
     }
 
     fn link(x: &mut Node, y: &mut Node) {
-        x.gate.link_up(y.id, Life(0));
-        y.gate.link_up(x.id, Life(0));
+        x.gate.link_up(y.id, Incarnation(0));
+        y.gate.link_up(x.id, Incarnation(0));
         converse(Moment(0), x, y);
     }
 
@@ -232,7 +233,7 @@ mod tests {
         b.turn(Moment(0), true);
         let copy = b.log.clone();
         b.turn(Moment(0), true);
-        assert!(b.beat(Moment(0), &mut a));
+        assert!(b.heartbeat(Moment(0), &mut a));
         a.turn(Moment(0) + STAMP_PATIENCE, false);
 
         let (mut a, mut b) = (Node::boot(A, 2, a.log, &[B]), Node::boot(B, 2, copy, &[]));
@@ -247,7 +248,7 @@ mod tests {
         let (mut b, mut c) = (Node::boot(B, 1, vec![], &[A, C]), Node::boot(C, 1, vec![], &[B]));
         link(&mut b, &mut c);
         let mut now = Moment(0);
-        while !c.beat(now, &mut b) {
+        while !c.heartbeat(now, &mut b) {
             now = b.gate.next_deadline();
             converse(now, &mut b, &mut c);
         }
@@ -261,7 +262,7 @@ mod tests {
         b.turn(Moment(0), true);
         let mut reverted = b.clone();
         b.turn(Moment(0), true);
-        assert!(b.beat(Moment(0), &mut a));
+        assert!(b.heartbeat(Moment(0), &mut a));
 
         // Its connections are dead, but it has the same boot id, and writes on.
         reverted.gate.check.link_down(A);
@@ -277,7 +278,7 @@ mod tests {
         b.turn(Moment(10), true);
         let mut reverted = b.clone();
         b.turn(Moment(20), true);
-        assert!(b.beat(Moment(20), &mut a));
+        assert!(b.heartbeat(Moment(20), &mut a));
 
         (21..30).for_each(|now| reverted.turn(Moment(now), true));
         link(&mut a.clone(), &mut b);
@@ -292,7 +293,7 @@ mod tests {
         link(&mut a, &mut b);
         b.turn(Moment(0), true);
         for now in (1..50).map(|second| Moment(second * 1_000_000)) {
-            assert!(a.beat(now, &mut b) && b.beat(now, &mut a));
+            assert!(a.heartbeat(now, &mut b) && b.heartbeat(now, &mut a));
             a.turn(now, false);
             b.turn(now, false);
         }

@@ -9,7 +9,7 @@
 //!   [`StrictRejoin`]. The [`Gate`] has those peers *fence* off every other copy of the disk first.
 //! - **Neighbours** prove a disk old. Every frame carries a [`Stamp`], which its receiver keeps as
 //!   [`Testimony`]. The [`RollbackCheck`] lets no Raft traffic pass until the disk has honoured the
-//!   stamps that the peer holds of it. One that cannot begins a new life, in which no old replica votes.
+//!   stamps that the peer holds of it. One that cannot begins a new incarnation, in which no old replica votes.
 //!
 //! `docs/disks.md` tells the whole story, and `tests/rule` and `tests/model` check it.
 

@@ -4,14 +4,14 @@
 //! greeting   0, boot: 8 bytes, predecessor: 8 bytes, stamp, [check], then to the end: (witness, stamp)*
 //! stamped    1, the sender's own stamp, then the host's frame
 //! honoured   2, [check]
-//! query      3, check, node, life: 8 bytes, boot: 8 bytes, predecessor: 8 bytes
+//! query      3, check, node, incarnation: 8 bytes, boot: 8 bytes, predecessor: 8 bytes
 //! reply      4, check, node, stamp, other process: 1 byte
 //! check      session, restarts. In brackets: 0, or 1 and a check
 //! ```
 
 use bytes::Bytes;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
-use flotilla_types::{Life, NodeId};
+use flotilla_types::{Incarnation, NodeId};
 
 use crate::{BootId, Stamp};
 
@@ -56,7 +56,7 @@ pub struct Greeting {
 pub struct Query {
     pub check: CheckNo,
     pub node: NodeId,
-    pub life: Life,
+    pub incarnation: Incarnation,
     pub boot: BootId,
     /// From its greeting. Frames of that boot that are still arriving are no sign of a second copy.
     pub predecessor: BootId,
@@ -96,7 +96,7 @@ impl LiveFrame<'_> {
             QUERY => Message::Query(Query {
                 check: CheckNo::decode(input)?,
                 node: NodeId(input.varint32()?),
-                life: Life(input.fixed()?),
+                incarnation: Incarnation(input.fixed()?),
                 boot: BootId(input.fixed()?),
                 predecessor: BootId(input.fixed()?),
             }),
@@ -134,11 +134,11 @@ impl Message {
                 out.push(HONOURED);
                 encode_optional(*check, &mut out);
             }
-            Message::Query(Query { check, node, life, boot, predecessor }) => {
+            Message::Query(Query { check, node, incarnation, boot, predecessor }) => {
                 out.push(QUERY);
                 check.encode(&mut out);
                 out.varint(node.0.into());
-                out.fixed(life.0);
+                out.fixed(incarnation.0);
                 out.fixed(boot.0);
                 out.fixed(predecessor.0);
             }
@@ -222,7 +222,7 @@ mod tests {
             }),
             Message::Honoured(None),
             Message::Honoured(Some(check)),
-            Message::Query(Query { check, node, life: Life(7), boot, predecessor }),
+            Message::Query(Query { check, node, incarnation: Incarnation(7), boot, predecessor }),
             Message::Reply(Reply { check, node, stamp, other: OtherProcess::Passed }),
         ] {
             assert_eq!(LiveFrame::decode(&message.encode()), Ok(LiveFrame::Check(message)));

@@ -15,7 +15,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use flotilla_types::{BatchNo, Life, NodeId};
+use flotilla_types::{BatchNo, Incarnation, NodeId};
 
 use crate::boots::Marks;
 use crate::cross_check::CrossCheck;
@@ -67,7 +67,7 @@ pub struct RollbackCheck {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Session {
-    life: Life,
+    incarnation: Incarnation,
     /// Known once the peer has greeted us.
     boot: Option<BootId>,
     predecessor: BootId,
@@ -124,10 +124,10 @@ impl RollbackCheck {
     }
 
     /// No earlier session had this `number`, and none of their messages may be given after this.
-    pub fn link_up(&mut self, peer: NodeId, life: Life, number: u64) {
+    pub fn link_up(&mut self, peer: NodeId, incarnation: Incarnation, number: u64) {
         self.link_down(peer);
         let session = Session {
-            life,
+            incarnation,
             boot: None,
             predecessor: BootId::default(),
             rounds_until_silent: self.silence_rounds,
@@ -149,7 +149,7 @@ impl RollbackCheck {
     }
 
     /// Admits one more peer, if any is ready. Frames may be sent to it from now on.
-    pub fn admit_next(&mut self) -> Option<(NodeId, Life)> {
+    pub fn admit_next(&mut self) -> Option<(NodeId, Incarnation)> {
         let is_ready = |session: &Session| {
             !session.admitted && session.we_honoured && session.cross_check.passed().is_some()
         };
@@ -157,7 +157,7 @@ impl RollbackCheck {
         let (&peer, session) = self.sessions.iter_mut().find(|(_, session)| is_ready(session))?;
         session.admitted = true;
         self.last_told.remove(&peer);
-        Some((peer, session.life))
+        Some((peer, session.incarnation))
     }
 
     /// Whether the host may act on what `peer` sends. That can be suspended within a session.
@@ -166,13 +166,13 @@ impl RollbackCheck {
             && self.sessions.get(&peer).is_some_and(|it| it.admitted && it.is_trusted())
     }
 
-    /// Takes the stamp of one of the host's frames. Returns the peer's life if the stamp is news.
+    /// Takes the stamp of one of the host's frames. Returns the peer's incarnation if the stamp is news.
     ///
     /// A copy that is kept out leaves no stamp, which could later convict the original.
-    pub fn on_stamp(&mut self, peer: NodeId, stamp: Stamp) -> Option<Life> {
+    pub fn on_stamp(&mut self, peer: NodeId, stamp: Stamp) -> Option<Incarnation> {
         let session = self.hear(peer).filter(|session| session.is_trusted())?;
-        let life = session.life;
-        self.testimony.hold(peer, life, stamp).then_some(life)
+        let incarnation = session.incarnation;
+        self.testimony.hold(peer, incarnation, stamp).then_some(incarnation)
     }
 
     pub fn on_message(&mut self, peer: NodeId, message: Message) {
@@ -229,7 +229,7 @@ impl RollbackCheck {
     }
 
     fn on_query(&mut self, asker: NodeId, query: Query) {
-        let Query { check, node, life, boot, predecessor } = query;
+        let Query { check, node, incarnation, boot, predecessor } = query;
         let is_other =
             |it: &&mut Session| it.boot.is_some_and(|ours| ours != boot && ours != predecessor);
         let other = match self.sessions.get_mut(&node).filter(is_other) {
@@ -242,7 +242,7 @@ impl RollbackCheck {
             Some(session) if session.cross_check.passed().is_some() => OtherProcess::Passed,
             Some(_) => OtherProcess::Waiting,
         };
-        let stamp = self.testimony.stamp_of(node, life);
+        let stamp = self.testimony.stamp_of(node, incarnation);
         self.outbox.push((asker, Message::Reply(Reply { check, node, stamp, other })));
     }
 
@@ -274,9 +274,9 @@ impl RollbackCheck {
         let heard: Vec<NodeId> = heard.map(|(&peer, _)| peer).collect();
         for (&node, session) in self.sessions.iter_mut().filter(|(_, session)| session.is_heard()) {
             let Some(boot) = session.boot else { continue };
-            let Session { life, predecessor, .. } = *session;
+            let Session { incarnation, predecessor, .. } = *session;
             let query =
-                Query { check: session.cross_check.number(), node, life, boot, predecessor };
+                Query { check: session.cross_check.number(), node, incarnation, boot, predecessor };
             let witnesses = heard.iter().copied().filter(|&witness| witness != node);
             for witness in witnesses.clone().filter(|&it| session.cross_check.should_ask(it)) {
                 self.outbox.push((witness, Message::Query(query)));
@@ -291,7 +291,7 @@ impl RollbackCheck {
                 let greeting = Greeting {
                     boot: self.boot,
                     predecessor: self.predecessor,
-                    stamp: self.testimony.stamp_of(peer, session.life),
+                    stamp: self.testimony.stamp_of(peer, session.incarnation),
                     passed: session.cross_check.passed(),
                     relayed: session.cross_check.stamps_to_relay(),
                 };

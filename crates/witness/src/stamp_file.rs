@@ -9,7 +9,7 @@
 //!
 //! ```text
 //! two pages, written in turn so that a torn write spares one, all little-endian:
-//! | life: 8 | batch: 8 | XXH3 of both: 8 | the batch's boot: 8 | the running boot: 8 | XXH3 of all: 8 |
+//! | incarnation: 8 | batch: 8 | XXH3 of both: 8 | the batch's boot: 8 | the running boot: 8 | XXH3 of all: 8 |
 //! ```
 //!
 //! The second half is the proof. It is zero while the disk is in doubt, and formats 3 and 4 lack it.
@@ -20,7 +20,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use flotilla_disk::{Disk, File, PAGE_BYTES};
-use flotilla_types::{BatchNo, Life};
+use flotilla_types::{BatchNo, Incarnation};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::BootId;
@@ -36,7 +36,7 @@ pub struct Place {
     pub name: String,
 }
 
-/// Where a log ends. The default is that of a life that has yet to make one.
+/// Where a log ends. The default is that of an incarnation that has yet to make one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct LogEnd {
     pub batch: BatchNo,
@@ -47,7 +47,7 @@ pub struct LogEnd {
 
 #[derive(Clone, Copy, Debug)]
 struct Page {
-    life: Life,
+    incarnation: Incarnation,
     batch: BatchNo,
     /// Those of a [`LogEnd`], if the disk was known to be current.
     boots: Option<[BootId; 2]>,
@@ -56,7 +56,7 @@ struct Page {
 /// All of a node's stamp files. They belong to whoever syncs the log.
 #[derive(Debug)]
 pub struct StampFiles {
-    pub(crate) life: Life,
+    pub(crate) incarnation: Incarnation,
     pub(crate) end: LogEnd,
     pub(crate) is_confirmed: bool,
     pub(crate) local: StampFile,
@@ -94,7 +94,7 @@ impl StampFiles {
         (self.end, self.is_confirmed) = (end, is_confirmed);
         for file in [&mut self.local].into_iter().chain(&mut self.memory).chain(&mut self.elsewhere)
         {
-            file.set_back(self.life, end.batch)?;
+            file.set_back(self.incarnation, end.batch)?;
         }
         self.write()
     }
@@ -102,7 +102,7 @@ impl StampFiles {
     fn write(&mut self) -> io::Result<()> {
         let LogEnd { batch, written_by, continued_by } = self.end;
         let boots = self.is_confirmed.then_some([written_by, continued_by]);
-        let page = Page { life: self.life, batch, boots };
+        let page = Page { incarnation: self.incarnation, batch, boots };
         self.local.write(page)?;
         self.memory.iter_mut().try_for_each(|it| it.write(page))?;
         self.elsewhere.iter_mut().try_for_each(|it| it.write(page).and_then(|()| it.file.sync()))
@@ -134,14 +134,20 @@ impl StampFile {
         Ok(StampFile { file, pages, next_page: usize::from(first >= second) })
     }
 
-    /// How far it says that the log of `life` is synced.
-    pub fn reach(&self, life: Life) -> Option<BatchNo> {
-        self.pages.iter().flatten().filter(|it| it.life == life).map(|it| it.batch).max()
+    /// How far it says that the log of `incarnation` is synced.
+    pub fn reach(&self, incarnation: Incarnation) -> Option<BatchNo> {
+        self.pages
+            .iter()
+            .flatten()
+            .filter(|it| it.incarnation == incarnation)
+            .map(|it| it.batch)
+            .max()
     }
 
-    /// Whether a log of `life` that ends so holds everything that the node has acknowledged.
-    pub fn proves(&self, life: Life, end: LogEnd) -> bool {
-        let newest = |it: &&Page| it.life == life && Some(it.batch) == self.reach(life);
+    /// Whether a log of `incarnation` that ends so holds everything that the node has acknowledged.
+    pub fn proves(&self, incarnation: Incarnation, end: LogEnd) -> bool {
+        let newest =
+            |it: &&Page| it.incarnation == incarnation && Some(it.batch) == self.reach(incarnation);
         // A crash may have come between a sync and its stamp.
         let is_met = |it: &Page| {
             it.batch <= end.batch && it.boots.is_some_and(|it| it.contains(&end.written_by))
@@ -149,19 +155,19 @@ impl StampFile {
         self.pages.iter().flatten().filter(newest).any(is_met)
     }
 
-    /// Whether the node has run on without the log of `life` that ends so.
-    pub fn has_outrun(&self, life: Life, end: LogEnd) -> bool {
-        self.pages.iter().flatten().any(|it| match it.life == life {
+    /// Whether the node has run on without the log of `incarnation` that ends so.
+    pub fn has_outrun(&self, incarnation: Incarnation, end: LogEnd) -> bool {
+        self.pages.iter().flatten().any(|it| match it.incarnation == incarnation {
             true => it.batch > end.batch,
-            // A new life finds its predecessor's stamp, and replaces that before its first batch.
+            // A new incarnation finds its predecessor's stamp, and replaces that before its first batch.
             false => end.batch > BatchNo(0),
         })
     }
 
-    /// Erases it if it speaks of another life, or of a batch after `last`. The older page goes
+    /// Erases it if it speaks of another incarnation, or of a batch after `last`. The older page goes
     /// first, since alone it would prove an old copy.
-    fn set_back(&mut self, life: Life, last: BatchNo) -> io::Result<()> {
-        if self.pages.iter().flatten().any(|it| it.life != life || it.batch > last) {
+    fn set_back(&mut self, incarnation: Incarnation, last: BatchNo) -> io::Result<()> {
+        if self.pages.iter().flatten().any(|it| it.incarnation != incarnation || it.batch > last) {
             for number in [self.next_page, 1 - self.next_page] {
                 self.pages[number] = None;
                 self.file.write_at((number * PAGE_BYTES) as u64, &[0; 2 * HALF_BYTES])?;
@@ -180,7 +186,7 @@ impl StampFile {
 
 impl Page {
     fn encode(self) -> [[u8; 8]; 6] {
-        let mut fields = [self.life.0, self.batch.0, 0, 0, 0, 0].map(u64::to_le_bytes);
+        let mut fields = [self.incarnation.0, self.batch.0, 0, 0, 0, 0].map(u64::to_le_bytes);
         fields[2] = xxh3_64(fields[..2].as_flattened()).to_le_bytes();
         if let Some(boots) = self.boots {
             [fields[3], fields[4]] = boots.map(|boot| boot.0.to_le_bytes());
@@ -198,8 +204,9 @@ impl Page {
                 read => read?,
             }
         }
-        let [life, batch, _, first, second, _] = fields.map(u64::from_le_bytes);
-        let page = Page { life: Life(life), batch: BatchNo(batch), boots: None };
+        let [incarnation, batch, _, first, second, _] = fields.map(u64::from_le_bytes);
+        let page =
+            Page { incarnation: Incarnation(incarnation), batch: BatchNo(batch), boots: None };
         let proof = Page { boots: Some([first, second].map(BootId)), ..page };
         Ok([proof, page].into_iter().find(|it| it.encode() == fields))
     }

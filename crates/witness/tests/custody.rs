@@ -146,7 +146,7 @@ fn a_stamp_that_stayed_behind_does_not_prove_a_volume_that_has_run_elsewhere() {
 }
 
 #[test]
-fn an_earlier_lifes_volume_counts_as_restored() {
+fn an_earlier_incarnations_volume_counts_as_restored() {
     let mut machine = Machine::new(1, None);
     let empty = Volume { disk: Arc::new(SimDisk::new(2)), log: (0, 0) };
     let earlier = std::mem::replace(&mut machine.volume, empty);
@@ -216,17 +216,17 @@ fn a_stamp_file_of_format_4_still_says_how_far_the_log_must_reach_and_proves_not
 }
 
 #[test]
-fn a_new_life_begins_only_once_the_old_files_are_salvaged_whenever_the_power_is_cut() {
+fn a_new_incarnation_begins_only_once_the_old_files_are_salvaged_whenever_the_power_is_cut() {
     for (seed, step) in (0..30).flat_map(|seed| (0..40).map(move |step| (seed, step))) {
         let disk = Arc::new(SimDisk::new(seed));
-        let old = open(&disk).unwrap().0.life();
+        let old = open(&disk).unwrap().0.incarnation();
         for name in ["log", "state"] {
             write_atomic(&*disk, name, b"precious").unwrap();
         }
         let reincarnate = || {
-            Custody::reincarnate(disk.clone(), &Safeguards::default(), |life| {
+            Custody::reincarnate(disk.clone(), &Safeguards::default(), |incarnation| {
                 set_aside::put(&*disk, "log")?;
-                Ok::<_, CustodyError>(write_atomic(&*disk, "owner", &life.0.to_le_bytes())?)
+                Ok::<_, CustodyError>(write_atomic(&*disk, "owner", &incarnation.0.to_le_bytes())?)
             })
         };
         flotilla_witness::condemn(&*disk).unwrap();
@@ -238,8 +238,14 @@ fn a_new_life_begins_only_once_the_old_files_are_salvaged_whenever_the_power_is_
         }
 
         let (custody, _) = open(&disk).unwrap();
-        assert!(custody.life() != old && custody.suspicion().is_none(), "seed {seed}, step {step}");
-        assert_eq!(read_checked(&*disk, "owner").unwrap().unwrap(), custody.life().0.to_le_bytes());
+        assert!(
+            custody.incarnation() != old && custody.suspicion().is_none(),
+            "seed {seed}, step {step}"
+        );
+        assert_eq!(
+            read_checked(&*disk, "owner").unwrap().unwrap(),
+            custody.incarnation().0.to_le_bytes()
+        );
         let exists = |path: &str| disk.open(path).is_ok();
         assert!(exists("state") && !exists("log") && exists("set-aside/1-log"));
     }

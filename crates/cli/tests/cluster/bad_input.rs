@@ -44,14 +44,14 @@ async fn send_raw(addr: &str, bytes: &[u8]) {
 
 /// A link's greeting from node 2 to node `to`, and its confirmation.
 fn greeting(version: u16, cluster: ClusterId, to: u32) -> Vec<u8> {
-    let (live, from, life, session) = ([0], 2u32.to_le_bytes(), [1; 8], [2; 8]);
+    let (live, from, incarnation, session) = ([0], 2u32.to_le_bytes(), [1; 8], [2; 8]);
     let fields: [&[u8]; 8] = [
         b"FLOTILLA",
         &version.to_le_bytes(),
         &live,
         &cluster.0.to_le_bytes(),
         &from,
-        &life,
+        &incarnation,
         &to.to_le_bytes(),
         &session,
     ];

@@ -27,7 +27,7 @@ async fn a_replacement_node_refuses_a_directory_with_another_programs_files_and_
 }
 
 #[tokio::test]
-async fn a_stray_file_stops_no_restart_and_outlasts_a_new_life() {
+async fn a_stray_file_stops_no_restart_and_outlasts_a_new_incarnation() {
     let mut cluster = Cluster::start().await;
     cluster.stop(0).await;
     let (root, stray) = (cluster.data_dir(0), cluster.data_dir(0).join("wal/notes.txt"));
@@ -42,7 +42,7 @@ async fn a_stray_file_stops_no_restart_and_outlasts_a_new_life() {
     fs::rename(&stray, root.join("set-aside/notes.txt")).unwrap();
     cluster.restart(0);
     let is_kept = async || cluster.log_text(0).contains("so it is kept until you delete it");
-    eventually("the new life is whole", is_kept).await;
+    eventually("the new incarnation is whole", is_kept).await;
     assert_eq!(fs::read_to_string(root.join("set-aside/notes.txt")).unwrap(), "not ours");
 }
 

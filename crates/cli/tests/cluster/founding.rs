@@ -3,7 +3,7 @@
 use flotilla_placement::{NodeInfo, NodeState, found};
 use flotilla_proto::internal::v1::control_client::ControlClient;
 use flotilla_proto::internal::v1::{Ballot, Empty, Proposal};
-use flotilla_types::{ClusterId, Life, NodeId};
+use flotilla_types::{ClusterId, Incarnation, NodeId};
 use tokio::io::copy_bidirectional;
 use tokio::net::{TcpListener, TcpStream};
 use tonic::transport::Channel;
@@ -17,12 +17,14 @@ async fn promise_everywhere(cluster: &Cluster) -> (Vec<ControlClient<Channel>>, 
         let connect = || ControlClient::connect(format!("http://{addr}"));
         eventually("the node listens", async || connect().await.is_ok()).await;
         let mut client = connect().await.unwrap();
-        let life = Life(client.probe(Empty {}).await.unwrap().into_inner().node.unwrap().life);
+        let incarnation = Incarnation(
+            client.probe(Empty {}).await.unwrap().into_inner().node.unwrap().incarnation,
+        );
         seats.push(NodeInfo {
             id: NodeId(id),
             addr,
             rack: String::new(),
-            life,
+            incarnation,
             state: NodeState::Active,
         });
         clients.push(client);

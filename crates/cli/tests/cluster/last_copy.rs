@@ -22,8 +22,8 @@ async fn await_leaderless(cluster: &Cluster, shards: u32) {
     .await;
 }
 
-async fn await_new_life(cluster: &Cluster, node: usize) {
-    eventually("the node has a new life", async || {
+async fn await_new_incarnation(cluster: &Cluster, node: usize) {
+    eventually("the node has a new incarnation", async || {
         let log = cluster.log_text(node);
         log.rsplit_once("cannot be trusted").is_some_and(|(_, since)| since.contains("recovered"))
     })
@@ -50,8 +50,8 @@ async fn nine_nodes_restored_from_snapshots_of_different_moments_keep_what_they_
     cluster.shell("for n in 0 1 2 3 4 5 6 7 8; do rm -r node-$n; mv copy-$n node-$n; done").await;
     cluster.restart_all();
     // Each of the first two is older than its neighbours, whichever those are.
-    await_new_life(&cluster, 0).await;
-    await_new_life(&cluster, 1).await;
+    await_new_incarnation(&cluster, 0).await;
+    await_new_incarnation(&cluster, 1).await;
     eventually("every node has met its neighbours", async || {
         let plan = cluster.run("recover --dry-run --json").await;
         plan.status == Some(0) && plan.json()["rescued"].as_array().unwrap().len() == 64 + 1
@@ -59,7 +59,7 @@ async fn nine_nodes_restored_from_snapshots_of_different_moments_keep_what_they_
     .await;
     cluster.run("get room-0 key --timeout 1s").await.fails(1, "");
 
-    // A node may still be starting its new life, and it is safe to try again.
+    // A node may still be starting its new incarnation, and it is safe to try again.
     eventually("every shard is recovered", async || {
         let outcome = cluster.run("recover --accept-data-loss --timeout 10s").await;
         let has_run = outcome.status == Some(0);
@@ -106,7 +106,7 @@ async fn the_last_copy_is_recovered_from_before_the_damage_in_its_wal() {
     cluster.wipe(1);
     cluster.wipe(2);
     cluster.restart_all();
-    await_new_life(&cluster, 0).await;
+    await_new_incarnation(&cluster, 0).await;
     // A second loss of its identity costs it nothing more.
     cluster.kill([0]);
     cluster.shell("rm node-0/identity").await;
@@ -140,7 +140,7 @@ async fn the_last_copy_keeps_what_other_shards_wrote_after_the_damage_in_its_wal
     cluster.wipe(1);
     cluster.wipe(2);
     cluster.restart_all();
-    await_new_life(&cluster, 0).await;
+    await_new_incarnation(&cluster, 0).await;
     await_leaderless(&cluster, 8).await;
 
     cluster.run("recover --accept-data-loss").await.text();
@@ -167,7 +167,7 @@ async fn the_last_copy_keeps_an_unbroken_history_up_to_the_damage_in_its_wal_and
     cluster.wipe(1);
     cluster.wipe(2);
     cluster.restart_all();
-    await_new_life(&cluster, 0).await;
+    await_new_incarnation(&cluster, 0).await;
     await_leaderless(&cluster, 8).await;
 
     let report = cluster.run("recover --accept-data-loss").await.text();
@@ -237,7 +237,7 @@ async fn quarantine_a_copy_beside_two_damaged_ones(missed: usize) -> (Cluster, S
     }
     cluster.shell("rm node-2/identity").await;
     cluster.restart_all();
-    await_new_life(&cluster, 2).await;
+    await_new_incarnation(&cluster, 2).await;
     (cluster, value)
 }
 

@@ -14,7 +14,7 @@ async fn await_log(cluster: &Cluster, node: usize, text: &str) {
     eventually(&what, async || cluster.log_text(node).contains(text)).await;
 }
 
-fn has_new_life(cluster: &Cluster, node: usize) -> bool {
+fn has_new_incarnation(cluster: &Cluster, node: usize) -> bool {
     cluster.log_text(node).contains("cannot be trusted")
 }
 
@@ -31,12 +31,12 @@ async fn survives_a_boot_without(folder: &str, stand_in: &str) {
     cluster.restart_all();
     for node in cluster.nodes() {
         let waits = || cluster.log_text(node).contains("so this node waits");
-        eventually("it decides", async || waits() || has_new_life(&cluster, node)).await;
+        eventually("it decides", async || waits() || has_new_incarnation(&cluster, node)).await;
     }
     cluster.kill(cluster.nodes());
     cluster.shell(&on_each("rm -rf $f; mv away-$n $f".into())).await;
     cluster.restart_all();
-    assert!(!cluster.nodes().any(|node| has_new_life(&cluster, node)));
+    assert!(!cluster.nodes().any(|node| has_new_incarnation(&cluster, node)));
     acknowledged.verify(&cluster).await;
 }
 
@@ -61,7 +61,7 @@ async fn one_boot_of_every_node_without_its_log_and_its_stamp_loses_nothing() {
     survives_a_boot_without("wal", "rm $n/stamp").await;
 }
 
-/// The stamp is not synced, so after a power cut it may be as a new life made it.
+/// The stamp is not synced, so after a power cut it may be as a new incarnation made it.
 #[tokio::test]
 async fn one_boot_of_every_node_without_its_log_after_a_power_cut_loses_nothing() {
     let mut cluster = Cluster::stopped(3, "");
@@ -117,12 +117,12 @@ async fn survives_a_boot_with_an_old(folder: &str, meanwhile: &str) {
     cluster.restart_all();
     for node in cluster.nodes() {
         let waits = || cluster.log_text(node).contains("so this node waits");
-        eventually("it decides", async || waits() || has_new_life(&cluster, node)).await;
+        eventually("it decides", async || waits() || has_new_incarnation(&cluster, node)).await;
     }
     cluster.kill(cluster.nodes());
     cluster.shell(&on_each("rm -rf $f; mv away-$n $f")).await;
     cluster.restart_all();
-    assert!(!cluster.nodes().any(|node| has_new_life(&cluster, node)));
+    assert!(!cluster.nodes().any(|node| has_new_incarnation(&cluster, node)));
     acknowledged.verify(&cluster).await;
 }
 
@@ -171,7 +171,7 @@ async fn copies_whose_folders_are_of_different_moments_are_recovered() {
     cluster.shell("rm node-?/identity").await;
     cluster.restart_all();
     for node in cluster.nodes() {
-        eventually("it has a new life", async || has_new_life(&cluster, node)).await;
+        eventually("it has a new incarnation", async || has_new_incarnation(&cluster, node)).await;
     }
     eventually("all are up", async || cluster.status().await.nodes.iter().all(|it| it.up)).await;
     cluster.run("recover --accept-data-loss").await.text();
@@ -194,8 +194,8 @@ async fn a_node_without_its_log_waits_while_its_one_running_peer_is_no_majority(
     cluster.shell("mv node-1/wal wal").await;
     cluster.restart(1);
     let waits = || cluster.log_text(1).contains("so this node waits");
-    eventually("it decides", async || waits() || has_new_life(&cluster, 1)).await;
-    assert!(!has_new_life(&cluster, 1));
+    eventually("it decides", async || waits() || has_new_incarnation(&cluster, 1)).await;
+    assert!(!has_new_incarnation(&cluster, 1));
 
     cluster.kill([1]);
     cluster.shell("mv wal node-1").await;
@@ -280,7 +280,7 @@ async fn a_damaged_founding_map_costs_no_vote() {
     cluster.restart(1);
     let has_started = async || cluster.log_text(1).matches("recovered").count() > 1;
     eventually("it has started", has_started).await;
-    assert!(!has_new_life(&cluster, 1));
+    assert!(!has_new_incarnation(&cluster, 1));
     cluster.run("put lobby topic new").await.text();
 }
 

@@ -135,7 +135,7 @@ async fn a_directory_whose_state_is_rocksdbs_is_refused_and_left_untouched() {
     copy(&format!("{FIXTURES_3}/node"), &directory);
     fs::remove_dir_all(directory.join("state")).unwrap();
     copy(&format!("{OLD_FIXTURES}2/node/state"), &directory);
-    // Each of these would otherwise begin a new life.
+    // Each of these would otherwise begin a new incarnation.
     for harm in ["true", "touch node-0/state/CONDEMNED", "rm node-0/identity node-0/state/CURRENT"]
     {
         cluster.shell(harm).await;

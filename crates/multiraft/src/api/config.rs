@@ -8,7 +8,7 @@ use crate::supervisor::pressure::THROTTLED;
 #[derive(Clone, Debug)]
 pub struct Config {
     /// How often a neighbour hears from this node when there is nothing else to say.
-    pub beat_interval: Duration,
+    pub heartbeat_interval: Duration,
     /// How long a neighbour may be silent before the groups that it led elect another leader.
     pub suspect_after: Duration,
     /// How long a sync may take before this node gives its leadership away.
@@ -136,7 +136,7 @@ impl Config {
 impl Default for Config {
     fn default() -> Config {
         Config {
-            beat_interval: Duration::from_millis(125),
+            heartbeat_interval: Duration::from_millis(125),
             suspect_after: Duration::from_millis(750),
             disk_stall_after: Duration::from_secs(1),
             yield_when_slow: true,

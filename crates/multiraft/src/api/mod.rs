@@ -10,7 +10,9 @@ use bytes::Bytes;
 use flotilla_placement::ClusterMap;
 use flotilla_shard::{Command, Lookup};
 use flotilla_types::codec::Malformed;
-use flotilla_types::{Answer, BatchNo, Error, Life, Moment, NodeId, Query, ShardId, Written};
+use flotilla_types::{
+    Answer, BatchNo, Error, Incarnation, Moment, NodeId, Query, ShardId, Written,
+};
 
 use self::order::Order;
 use crate::Storage;
@@ -19,13 +21,13 @@ use crate::{Done, Job, ReadFailure};
 
 /// No frame is larger. Most are a few kilobytes.
 pub const MAX_FRAME_BYTES: usize = 256 << 20;
-/// A live frame of this size may keep a narrow link from carrying beats for a while.
+/// A live frame of this size may keep a narrow link from carrying heartbeats for a while.
 pub const LARGE_FRAME_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Identity {
     pub node: NodeId,
-    pub life: Life,
+    pub incarnation: Incarnation,
 }
 
 /// Runs the lanes of a big turn. They share nothing mutable, so any order or overlap will do.
@@ -55,7 +57,7 @@ pub enum Input {
     /// A session with `peer` begins. No live frame of an earlier session may follow.
     LinkUp {
         peer: NodeId,
-        life: Life,
+        incarnation: Incarnation,
     },
     LinkDown {
         peer: NodeId,
@@ -191,16 +193,16 @@ pub struct Output {
     /// [`Host::neighbours`](crate::Host::neighbours) has a new answer.
     pub neighbours_changed: bool,
     /// A peer has proved that the disk is an old copy. The host does nothing more: the node must
-    /// begin a new life.
+    /// begin a new incarnation.
     pub convicted: Option<crate::Conviction>,
     /// The engine is damaged, and every group here can do without this node. It must set the engine
-    /// aside and begin a new life.
+    /// aside and begin a new incarnation.
     pub refill_due: bool,
     /// Said once after a start under suspicion: the disk is known to be current, so the driver
     /// [confirms its stamps](flotilla_witness::StampFiles::confirm).
     pub confirmed: bool,
     /// Said once in each boot: the node is durably a full member of all its groups. A strict rejoin
-    /// is then over, and the files of an earlier life are no longer needed.
+    /// is then over, and the files of an earlier incarnation are no longer needed.
     pub healed: bool,
 }
 
@@ -209,7 +211,7 @@ pub struct Frame {
     pub channel: Channel,
     /// The payload is these, joined.
     pub parts: Vec<Bytes>,
-    /// A mere beat. The peer need not wake for it, as long as its next turn is given it.
+    /// A mere heartbeat. The peer need not wake for it, as long as its next turn is given it.
     pub can_wait: bool,
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use flotilla_disk::IoClass;
 use flotilla_shard::Slot;
-use flotilla_types::{Epoch, Life, NodeId, ShardId, TokenRange};
+use flotilla_types::{Epoch, Incarnation, NodeId, ShardId, TokenRange};
 use flotilla_witness::Duplicate;
 
 use crate::Pressure;
@@ -91,7 +91,7 @@ counters! {
     read_backlog_bytes,
     /// Skipped entries that have come, and wait to be applied.
     gap_bytes,
-    /// Replicas here that an earlier life left or that are fenced, and that nothing has replaced yet.
+    /// Replicas here that an earlier incarnation left or that are fenced, and that nothing has replaced yet.
     quarantined,
     /// Replicas here in which some log was given a maximum age of its own.
     with_own_ages,
@@ -111,7 +111,7 @@ pub struct PeerReport {
     pub up: bool,
     /// It is stopping or drained, and takes no leadership.
     pub retiring: bool,
-    pub life: Life,
+    pub incarnation: Incarnation,
     pub map_version: u64,
     pub silent_for: Duration,
 }
@@ -215,7 +215,7 @@ pub struct ShardReport {
     /// Where its state lies in the engine.
     pub slot: Slot,
     pub tokens: TokenRange,
-    /// An earlier life of its node left it. It never votes, and only a rescue can use its data.
+    /// An earlier incarnation of its node left it. It never votes, and only a rescue can use its data.
     pub quarantined: bool,
     /// Its group has gone on without it, and it is kept as if it were quarantined.
     pub fenced: bool,

@@ -10,13 +10,13 @@ use flotilla_types::Moment;
 
 /// Allowed on top of the floor, however strained the node is.
 const LEAST_BYTES_PER_S: u64 = 4 << 20;
-/// Where a catch-up begins, and what it gains on a beat once it has met strain.
+/// Where a catch-up begins, and what it gains on a heartbeat once it has met strain.
 const FIRST_BYTES_PER_S: u64 = 16 << 20;
 const STEP_BYTES_PER_S: u64 = 1 << 20;
 /// No more than this much time is saved up for a burst.
 const BURST: Duration = Duration::from_millis(50);
 
-/// How a node stands, at a beat.
+/// How a node stands, at a heartbeat.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Strain {
     /// No client could be disturbed, or clients are waiting for the catch-up itself.
@@ -48,7 +48,7 @@ impl Budget {
         *self = Budget::new(self.most_bytes_per_s);
     }
 
-    /// Call on every beat of a catch-up. The floor overrules the most.
+    /// Call on every heartbeat of a catch-up. The floor overrules the most.
     pub fn adjust(&mut self, strain: Strain, floor_bytes_per_s: u64, now: Moment) {
         let Some(most) = self.most_bytes_per_s else { return };
         let is_used = self.available(now) < self.burst_bytes();
@@ -107,8 +107,8 @@ mod tests {
     /// The rate in MiB/s after each of some spells.
     fn rates(floor: u64, is_used: bool, spells: &[(Strain, usize)]) -> Vec<u64> {
         let (mut budget, mut now) = (Budget::new(Some(512 << 20)), Moment(0));
-        let spell = |&(strain, beats): &(Strain, usize)| {
-            for _ in 0..beats {
+        let spell = |&(strain, heartbeats): &(Strain, usize)| {
+            for _ in 0..heartbeats {
                 now = now + Duration::from_millis(125);
                 let available = budget.available(now);
                 budget.spend(if is_used { available } else { 0 });

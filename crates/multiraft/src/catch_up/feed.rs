@@ -43,7 +43,7 @@ pub struct Feed {
     announced: Option<Urgency>,
 }
 
-/// How the sender stands, at a beat.
+/// How the sender stands, at a heartbeat.
 #[derive(Clone, Copy)]
 pub struct Surroundings {
     pub strain: Strain,
@@ -251,16 +251,16 @@ impl Feed {
         self.tasks.by_shard.iter().for_each(|(&(shard, _), task)| task.fail(shard, false, lanes));
     }
 
-    /// Sets the pace. Returns whether to tell the peer of our [want](Self::want): on every beat, and
+    /// Sets the pace. Returns whether to tell the peer of our [want](Self::want): on every heartbeat, and
     /// at once when it becomes more urgent.
     pub fn pace(
         &mut self,
         now: Moment,
-        is_beat: bool,
+        is_heartbeat: bool,
         node: Surroundings,
         lanes: &mut [Lane],
     ) -> bool {
-        if !is_beat && self.tasks.urgency() <= self.announced {
+        if !is_heartbeat && self.tasks.urgency() <= self.announced {
             return false;
         }
         self.tasks.fail_lost_snapshots(now, lanes);
@@ -271,7 +271,7 @@ impl Feed {
         self.floor_bytes_per_s = 0;
         if self.tasks.log_urgency().is_some() {
             self.log.wait_for_more(node.is_reviewing && !is_stalled, now);
-            self.floor_bytes_per_s += self.log.on_beat(strain, node.wal_bytes_per_s, now);
+            self.floor_bytes_per_s += self.log.on_heartbeat(strain, node.wal_bytes_per_s, now);
         } else {
             self.log.reset();
         }

@@ -23,7 +23,7 @@ use crate::{Config, Identity, Map};
 const GRANT_INTERVAL: Duration = Duration::from_millis(10);
 /// Granted to one peer and not yet received. It must fit in a link's queue.
 const MAX_CREDIT_BYTES: usize = 3 << 20;
-/// Senders repeat their want on every beat, so this much silence ends it.
+/// Senders repeat their want on every heartbeat, so this much silence ends it.
 const WANT_LIFETIME: Duration = Duration::from_millis(600);
 /// A commit's snapshots are installed this far apart, since each sets off work on its neighbours. But
 /// all are within the least time between two commits.
@@ -60,7 +60,7 @@ struct Sender {
     /// On the awake clock.
     wanted_at: Moment,
     /// Credit outlives a want, so a snapshot can begin before we have heard that it is wanted.
-    sent_since_beat: bool,
+    sent_since_heartbeat: bool,
     /// When it last had a want or sent something, or was not there to say so.
     excused_at: Moment,
     /// A sender sends one snapshot at a time.
@@ -71,7 +71,7 @@ pub type Staged = (SnapshotHeader, Shard);
 
 #[derive(Default)]
 struct ReceiveRate {
-    since_beat: u64,
+    since_heartbeat: u64,
     bytes_per_s: f64,
 }
 
@@ -127,9 +127,9 @@ impl Intake {
         let is_next = number == sender.grant.received_frames + 1;
         if is_next {
             sender.grant.received_frames = number;
-            sender.sent_since_beat = true;
+            sender.sent_since_heartbeat = true;
             sender.received_bytes += input.0.len() as u64;
-            self.received.since_beat += input.0.len() as u64;
+            self.received.since_heartbeat += input.0.len() as u64;
             // Waiting for the timer would limit a sender to one credit in each interval.
             self.next_grant_at = Moment(0);
         }
@@ -152,8 +152,9 @@ impl Intake {
                 let header = SnapshotHeader::decode(&body)?;
                 let member = header.membership.get(header.to);
                 // Only the disk that the group admitted may take up the replica's id.
-                let is_ours =
-                    member.is_some_and(|it| it.id.node == self.me.node && it.life == self.me.life);
+                let is_ours = member.is_some_and(|it| {
+                    it.id.node == self.me.node && it.incarnation == self.me.incarnation
+                });
                 sender.staging = is_ours.then(|| (header, Shard::new(new_slot())));
                 Ok(false)
             }
@@ -175,23 +176,23 @@ impl Intake {
         kept.map(drop)
     }
 
-    pub fn on_beat(
+    pub fn on_heartbeat(
         &mut self,
         now: Moment,
         awake: Moment,
-        beat_interval: Duration,
+        heartbeat_interval: Duration,
         strain: Strain,
         peers: &Peers,
     ) {
         for (&peer, sender) in &mut self.senders {
             // A sender that was paused carries on where it stopped, so its snapshot must be kept.
-            let is_sending = std::mem::take(&mut sender.sent_since_beat);
+            let is_sending = std::mem::take(&mut sender.sent_since_heartbeat);
             if is_sending || sender.want.is_some() || peers.up(peer).is_none() {
                 sender.excused_at = awake;
             }
             sender
                 .want
-                .take_if(|_| sender.wanted_at + WANT_LIFETIME.max(3 * beat_interval) <= awake);
+                .take_if(|_| sender.wanted_at + WANT_LIFETIME.max(3 * heartbeat_interval) <= awake);
             let stale = sender.staging.take_if(|_| sender.excused_at + STAGING_LIFETIME <= awake);
             self.abandoned.extend(stale.map(|(_, shard)| shard.slot()));
         }
@@ -202,8 +203,8 @@ impl Intake {
                 self.budget.adjust(strain, floor_bytes_per_s, now);
             }
         }
-        let rate =
-            std::mem::take(&mut self.received.since_beat) as f64 / beat_interval.as_secs_f64();
+        let rate = std::mem::take(&mut self.received.since_heartbeat) as f64
+            / heartbeat_interval.as_secs_f64();
         self.received.bytes_per_s += (rate - self.received.bytes_per_s) / 8.0;
     }
 
@@ -325,7 +326,7 @@ impl Intake {
 
 #[cfg(test)]
 mod tests {
-    use flotilla_types::{Life, ShardId};
+    use flotilla_types::{Incarnation, ShardId};
 
     use super::*;
     use crate::format::frame::LiveHeader;
@@ -335,12 +336,12 @@ mod tests {
 
     /// What a strained node grants a sender that uses all its credit, in two seconds.
     fn granted_bytes(urgency: Urgency) -> u64 {
-        let (me, peer) = (Identity { node: NodeId(1), life: Life(1) }, NodeId(2));
+        let (me, peer) = (Identity { node: NodeId(1), incarnation: Incarnation(1) }, NodeId(2));
         let mut intake = Intake::new(me, &Config::default());
         intake.begin_session(peer, 0);
         for now in (1..=200).map(|step| Moment(0) + GRANT_INTERVAL * step) {
             intake.on_want(peer, Want { urgency, ..Want::default() }, now, now);
-            intake.on_beat(now, now, GRANT_INTERVAL, Strain::Present, &Peers::default());
+            intake.on_heartbeat(now, now, GRANT_INTERVAL, Strain::Present, &Peers::default());
             intake.grant(now, true, |_, _| {});
             let sender = intake.senders.get_mut(&peer).unwrap();
             sender.received_bytes = sender.grant.limit_bytes;
@@ -356,13 +357,15 @@ mod tests {
 
     #[test]
     fn only_the_disk_that_the_group_admitted_takes_a_snapshot() {
-        let membership = Membership::founding([1, 2].map(|n| (NodeId(n), Life(1))).into_iter());
+        let membership =
+            Membership::founding([1, 2].map(|n| (NodeId(n), Incarnation(1))).into_iter());
         let [to, from] = [0, 1].map(|member| membership.members[member].id);
         let applied = EntryId { term: Term(1), index: LogIndex(1) };
         let header =
             SnapshotHeader { shard: ShardId(0), from, to, term: Term(1), applied, membership };
-        for (life, is_taken) in [(Life(1), true), (Life(2), false)] {
-            let mut intake = Intake::new(Identity { node: to.node, life }, &Config::default());
+        for (incarnation, is_taken) in [(Incarnation(1), true), (Incarnation(2), false)] {
+            let mut intake =
+                Intake::new(Identity { node: to.node, incarnation }, &Config::default());
             intake.begin_session(from.node, 0);
             for (tag, body) in [(SNAPSHOT_BEGIN, header.encode()), (SNAPSHOT_END, Vec::new())] {
                 intake.on_snapshot_section(from.node, tag, body.into(), || Slot(0)).unwrap();
@@ -373,25 +376,25 @@ mod tests {
 
     #[test]
     fn frames_that_arrive_keep_a_snapshot_although_the_senders_wants_are_lost() {
-        let (me, peer) = (Identity { node: NodeId(1), life: Life(1) }, NodeId(2));
+        let (me, peer) = (Identity { node: NodeId(1), incarnation: Incarnation(1) }, NodeId(2));
         let mut intake = Intake::new(me, &Config::default());
         intake.begin_session(peer, 0);
         let mut peers = Peers::default();
-        peers.on_link_up(peer, Life(2), Moment(0));
-        let beat = LiveHeader { number: 1, hears_you: true, ..LiveHeader::default() };
-        peers.on_beat(peer, &beat, Moment(0), Moment(0));
+        peers.on_link_up(peer, Incarnation(2), Moment(0));
+        let heartbeat = LiveHeader { number: 1, hears_you: true, ..LiveHeader::default() };
+        peers.on_heartbeat(peer, &heartbeat, Moment(0), Moment(0));
 
         let mut first_frame = vec![0; 8];
         first_frame.push(1);
         assert_eq!(intake.accept(peer, &mut Decoder(&first_frame)), Ok(true));
         let later = Moment(0) + 2 * STAGING_LIFETIME;
-        intake.on_beat(later, later, GRANT_INTERVAL, Strain::Absent, &peers);
+        intake.on_heartbeat(later, later, GRANT_INTERVAL, Strain::Absent, &peers);
         assert_eq!(intake.senders[&peer].excused_at, later);
     }
 
     #[test]
     fn a_frame_of_an_earlier_session_is_refused() {
-        let (me, peer) = (Identity { node: NodeId(1), life: Life(1) }, NodeId(2));
+        let (me, peer) = (Identity { node: NodeId(1), incarnation: Incarnation(1) }, NodeId(2));
         let mut intake = Intake::new(me, &Config::default());
         intake.begin_session(peer, 1);
         let first_frame_of_stream_0 = [0, 0, 0, 0, 0, 0, 0, 0, 1];

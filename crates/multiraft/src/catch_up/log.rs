@@ -49,13 +49,13 @@ impl LogFeed {
     }
 
     /// The cursor must outrun the head of the WAL. Returns how fast the peer must receive for that.
-    pub fn on_beat(&mut self, strain: Strain, wal_bytes_per_s: u64, now: Moment) -> u64 {
+    pub fn on_heartbeat(&mut self, strain: Strain, wal_bytes_per_s: u64, now: Moment) -> u64 {
         let floor = wal_bytes_per_s * 3 / 2;
         self.budget.adjust(strain, floor, now);
         (floor as f64 * self.found_share) as u64
     }
 
-    /// Call on every beat. While a review is still finding shards, the scan would only go back for them.
+    /// Call on every heartbeat. While a review is still finding shards, the scan would only go back for them.
     pub fn wait_for_more(&mut self, are_coming: bool, now: Moment) {
         let until = *self.began_at.get_or_insert(now) + GATHERING_TIME;
         self.rest_until =

@@ -13,7 +13,7 @@ use super::multi_append::{
 use super::{LANES, sections};
 use crate::Channel;
 
-/// One line for each thing that a frame says. A plain beat says nothing.
+/// One line for each thing that a frame says. A plain heartbeat says nothing.
 pub fn describe_frame(channel: Channel, payload: &[u8]) -> Result<Vec<String>, Malformed> {
     let mut input = Decoder(payload);
     let mut lines = Vec::new();
@@ -23,7 +23,7 @@ pub fn describe_frame(channel: Channel, payload: &[u8]) -> Result<Vec<String>, M
             LiveFrame::Stamped(_, frame) => Decoder(frame),
         };
         let header = LiveHeader::decode(&mut input)?;
-        let health = header.beat.health;
+        let health = header.heartbeat.health;
         lines.extend((!header.hears_you).then(|| "does not hear you".into()));
         lines.extend(header.resync.then(|| "asks for a resync".into()));
         lines.extend((!health.is_willing()).then(|| format!("{health:?}")));

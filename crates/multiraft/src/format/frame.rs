@@ -10,7 +10,7 @@
 //! times        the commit time in microseconds, and the others in milliseconds
 //! ```
 //!
-//! Every live frame is also a beat. Bulk frames hold multi-appends and snapshots.
+//! Every live frame is also a heartbeat. Bulk frames hold multi-appends and snapshots.
 
 use std::time::Duration;
 
@@ -43,7 +43,7 @@ pub struct LiveHeader {
     pub hears_you: bool,
     /// The sender may have missed something, and asks to hear about all shared groups again.
     pub resync: bool,
-    pub beat: Beat,
+    pub heartbeat: Heartbeat,
     /// The sender has synced its own copy of its multi-appends up to this one.
     pub settled: Number,
     pub want: Option<Want>,
@@ -52,7 +52,7 @@ pub struct LiveHeader {
 
 /// How the sender is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Beat {
+pub struct Heartbeat {
     pub health: Health,
     pub wall: WallTime,
     /// The sender's own monotonic clock, for the receiver to echo.
@@ -119,25 +119,25 @@ pub struct SnapshotHeader {
 
 impl LiveHeader {
     pub fn encode(&self, out: &mut Vec<u8>) {
-        let LiveHeader { hears_you, resync, beat, .. } = *self;
+        let LiveHeader { hears_you, resync, heartbeat, .. } = *self;
         let flags =
-            [hears_you, resync, self.want.is_some(), self.grant.is_some(), beat.lacks_leaders];
+            [hears_you, resync, self.want.is_some(), self.grant.is_some(), heartbeat.lacks_leaders];
         let fields = [
             self.number,
             pack(flags)
-                | u64::from(beat.capacity.0) << 5
-                | u64::from(beat.utilisation) << 10
-                | u64::from(beat.pressure) << 18
+                | u64::from(heartbeat.capacity.0) << 5
+                | u64::from(heartbeat.utilisation) << 10
+                | u64::from(heartbeat.pressure) << 18
                 | (self.excused.as_millis().min(u16::MAX.into()) as u64) << 26,
-            beat.health.pack(),
-            beat.wall.0,
-            beat.awake.0 / 1000,
+            heartbeat.health.pack(),
+            heartbeat.wall.0,
+            heartbeat.awake.0 / 1000,
             self.echo.0 / 1000,
-            beat.commit.as_micros().min(u32::MAX.into()) as u64,
-            beat.wait.as_millis().min(u32::MAX.into()) as u64,
-            beat.load.min(u32::MAX.into()),
-            beat.leaders,
-            beat.map_version,
+            heartbeat.commit.as_micros().min(u32::MAX.into()) as u64,
+            heartbeat.wait.as_millis().min(u32::MAX.into()) as u64,
+            heartbeat.load.min(u32::MAX.into()),
+            heartbeat.leaders,
+            heartbeat.map_version,
             self.settled.0,
         ];
         fields.into_iter().for_each(|field| out.varint(field));
@@ -159,7 +159,7 @@ impl LiveHeader {
         let (health, wall) = (Health::unpack(input.varint()?), WallTime(input.varint()?));
         let mut moment = || input.varint().map(|millis| Moment(millis.saturating_mul(1000)));
         let (awake, echo) = (moment()?, moment()?);
-        let beat = Beat {
+        let heartbeat = Heartbeat {
             health,
             wall,
             awake,
@@ -177,7 +177,7 @@ impl LiveHeader {
         let want = wants.then(|| Want::decode(input)).transpose()?;
         let grant = grants.then(|| Grant::decode(input)).transpose()?;
         let excused = Duration::from_millis(flags >> 26 & 0xffff);
-        Ok(LiveHeader { number, echo, excused, hears_you, resync, beat, settled, want, grant })
+        Ok(LiveHeader { number, echo, excused, hears_you, resync, heartbeat, settled, want, grant })
     }
 }
 
@@ -257,7 +257,7 @@ pub fn unpack<const N: usize>(bits: u64) -> [bool; N] {
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
-    use flotilla_types::{Life, NodeId};
+    use flotilla_types::{Incarnation, NodeId};
 
     use super::*;
     use crate::format::{lane_of, put_section};
@@ -272,7 +272,7 @@ mod tests {
             excused: Duration::ZERO,
             hears_you: true,
             resync: false,
-            beat: Beat {
+            heartbeat: Heartbeat {
                 health,
                 wall: WallTime(1 << 40),
                 awake: Moment(3000),
@@ -298,7 +298,8 @@ mod tests {
         excusing.encode(&mut bytes);
         assert_eq!(LiveHeader::decode(&mut Decoder(&bytes)), Ok(excusing));
 
-        let membership = Membership::founding([1, 2].map(|n| (NodeId(n), Life(9))).into_iter());
+        let membership =
+            Membership::founding([1, 2].map(|n| (NodeId(n), Incarnation(9))).into_iter());
         let [from, to] = [0, 1].map(|member| membership.members[member].id);
         let applied = EntryId { term: Term(3), index: LogIndex(400) };
         let snapshot =

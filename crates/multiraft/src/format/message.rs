@@ -63,14 +63,14 @@ pub enum Body {
         commit: EntryId,
     },
     /// The leader hands over: campaign now.
-    TakeOver,
+    TimeoutNow,
     /// The sender does not lead, so a replica that thought so must find another leader.
     NotLeading,
     /// Has any later term begun? Rounds count up within a leader's term, so none is reused.
-    Confirm {
+    ReadIndex {
         round: u64,
     },
-    Confirmed {
+    ReadIndexReply {
         round: u64,
     },
     /// The node does not hold the replica that was addressed.
@@ -166,7 +166,7 @@ impl Body {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ballot {
     /// A pre-vote: would you? It changes nobody's term.
-    Trial,
+    PreVote,
     Election,
     /// An election that the leader asked for, so its followers take part.
     Handover,
@@ -218,10 +218,10 @@ impl Message {
             Body::Voted { ballot, granted, commit } => {
                 put(6, &[ballot as u64, granted.into(), commit.term.0, commit.index.0])
             }
-            Body::TakeOver => put(7, &[]),
+            Body::TimeoutNow => put(7, &[]),
             Body::NotLeading => put(8, &[]),
-            Body::Confirm { round } => put(9, &[round]),
-            Body::Confirmed { round } => put(10, &[round]),
+            Body::ReadIndex { round } => put(9, &[round]),
+            Body::ReadIndexReply { round } => put(10, &[round]),
             Body::Absent => put(11, &[]),
             Body::Removed => put(12, &[]),
             Body::Fenced => put(21, &[]),
@@ -327,10 +327,10 @@ impl Message {
                 granted: input.byte()? != 0,
                 commit: EntryId::decode(input)?,
             },
-            7 => Body::TakeOver,
+            7 => Body::TimeoutNow,
             8 => Body::NotLeading,
-            9 => Body::Confirm { round: input.varint()? },
-            10 => Body::Confirmed { round: input.varint()? },
+            9 => Body::ReadIndex { round: input.varint()? },
+            10 => Body::ReadIndexReply { round: input.varint()? },
             11 => Body::Absent,
             12 => Body::Removed,
             21 => Body::Fenced,
@@ -426,7 +426,7 @@ fn decode_shortfall(input: &mut Decoder) -> Result<Option<Shortfall>, Malformed>
 
 impl Ballot {
     fn decode(input: &mut Decoder) -> Result<Ballot, Malformed> {
-        let ballots = [Ballot::Trial, Ballot::Election, Ballot::Handover];
+        let ballots = [Ballot::PreVote, Ballot::Election, Ballot::Handover];
         ballots.get(usize::from(input.byte()?)).copied().ok_or(Malformed("unknown ballot"))
     }
 }
@@ -453,11 +453,11 @@ mod tests {
             Body::Ping { commit: LogIndex(1), replicated: LogIndex(2) },
             Body::Pong { commit: LogIndex(1) },
             Body::Vote { ballot: Ballot::Handover, last: id, commit: EntryId::default() },
-            Body::Voted { ballot: Ballot::Trial, granted: true, commit: id },
-            Body::TakeOver,
+            Body::Voted { ballot: Ballot::PreVote, granted: true, commit: id },
+            Body::TimeoutNow,
             Body::NotLeading,
-            Body::Confirm { round: 4 },
-            Body::Confirmed { round: 5 },
+            Body::ReadIndex { round: 4 },
+            Body::ReadIndexReply { round: 5 },
             Body::Absent,
             Body::Removed,
             Body::Fenced,

@@ -20,7 +20,7 @@
 //! saved    serial, as_of, then nothing for a removed replica, or image, [history, [doubts, [log-only], [fenced: 1]]]
 //! image    slot, token range, term, vote, commit, applied (term, index), membership, unapplied entries
 //!
-//! node     life: 8 bytes, checkpoint's number, replay_from, must_reach, next_slot
+//! node     incarnation: 8 bytes, checkpoint's number, replay_from, must_reach, next_slot
 //! lenders  for each shard whose entries are kept for `recover`: shard, the first of them
 //! ```
 //!
@@ -30,7 +30,7 @@
 use bytes::Bytes;
 use flotilla_shard::Slot;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
-use flotilla_types::{BatchNo, Life, NodeId, ShardId, TokenRange};
+use flotilla_types::{BatchNo, Incarnation, NodeId, ShardId, TokenRange};
 
 use super::log_only::{Doubt, LogOnly, decode_doubts, encode_doubts};
 use super::run::Run;
@@ -104,8 +104,8 @@ pub struct Saved {
 #[derive(Clone, Copy, Debug)]
 pub struct SavedNode {
     /// The data directory that the engine belongs to.
-    pub life: Life,
-    /// Commits to the engine count from 1 in each life.
+    pub incarnation: Incarnation,
+    /// Commits to the engine count from 1 in each incarnation.
     pub number: u64,
     pub replay_from: BatchNo,
     /// Synced before the checkpoint was published, so a log that ends sooner is damaged.
@@ -367,14 +367,14 @@ impl SavedNode {
     pub const KEY: u64 = 1 << 32;
 
     /// What stands for the checkpoint of an empty engine.
-    pub fn new(life: Life) -> SavedNode {
+    pub fn new(incarnation: Incarnation) -> SavedNode {
         let (replay_from, must_reach) = (BatchNo(1), BatchNo(0));
-        SavedNode { life, number: 0, replay_from, must_reach, next_slot: Slot(0) }
+        SavedNode { incarnation, number: 0, replay_from, must_reach, next_slot: Slot(0) }
     }
 
     pub fn encode(self) -> Vec<u8> {
         let mut out = Vec::new();
-        out.fixed(self.life.0);
+        out.fixed(self.incarnation.0);
         out.varint(self.number);
         out.varint(self.replay_from.0);
         out.varint(self.must_reach.0);
@@ -385,7 +385,7 @@ impl SavedNode {
     pub fn decode(bytes: &[u8]) -> Result<SavedNode, Malformed> {
         let input = &mut Decoder(bytes);
         Ok(SavedNode {
-            life: Life(input.fixed()?),
+            incarnation: Incarnation(input.fixed()?),
             number: counter(input)?,
             replay_from: BatchNo(input.varint()?),
             must_reach: BatchNo(input.varint()?),

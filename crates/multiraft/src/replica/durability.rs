@@ -338,8 +338,8 @@ impl Replica {
             // A pre-vote promises nothing, and nor does asking for one.
             let is_trial = matches!(
                 message.body,
-                Body::Vote { ballot: Ballot::Trial, .. }
-                    | Body::Voted { ballot: Ballot::Trial, granted: true, .. }
+                Body::Vote { ballot: Ballot::PreVote, .. }
+                    | Body::Voted { ballot: Ballot::PreVote, granted: true, .. }
             );
             let may_go = all_synced || (is_append && vote_synced);
             let route = if may_go || is_trial { Route::Now } else { Route::AfterSync };

@@ -5,7 +5,7 @@ use std::time::Duration;
 use flotilla_placement::{ClusterMap, DEFAULT_NEIGHBOURS, Delta, NodeInfo, NodeState, found};
 use flotilla_shard::{Command, Engine, MemEngine, RestoreStep, Shard, Slot};
 use flotilla_types::{
-    BatchNo, ClusterId, Epoch, Life, MaxAgeRule, Moment, NodeId, Now, ShardId, WallTime,
+    BatchNo, ClusterId, Epoch, Incarnation, MaxAgeRule, Moment, NodeId, Now, ShardId, WallTime,
 };
 
 use super::replication::fast_path::Sent;
@@ -26,14 +26,15 @@ use crate::{
 };
 
 fn empty_host() -> Host {
-    let (me, view) = (Identity { node: NodeId(1), life: Life(0) }, MemEngine::default().view());
+    let (me, view) =
+        (Identity { node: NodeId(1), incarnation: Incarnation(0) }, MemEngine::default().view());
     let now = Now { moment: Moment(0), wall: WallTime(0) };
     let recovery = Recovery::begin(Config::default(), me, 0, view).unwrap();
     recovery.finish(BatchNo(0), now, &OneCore).unwrap()
 }
 
 fn three_voters() -> Membership {
-    Membership::founding((1..=3).map(|node| (NodeId(node), Life(0))))
+    Membership::founding((1..=3).map(|node| (NodeId(node), Incarnation(0))))
 }
 
 /// Node 1 leads term 2, and has applied its log, which all hold. Then it syncs one entry more.
@@ -48,7 +49,7 @@ fn leader_of(membership: Membership, env: &Env) -> Replica {
     };
     let start = leader.consensus.last();
     leader.consensus.campaign();
-    for ballot in [Ballot::Trial, Ballot::Election] {
+    for ballot in [Ballot::PreVote, Ballot::Election] {
         hear_from_all(&mut leader, Body::Voted { ballot, granted: true, commit: start });
     }
     leader.track_leadership(env, out);
@@ -83,7 +84,7 @@ fn an_acknowledgement_from_an_earlier_term_commits_nothing() {
 
 #[test]
 fn an_outgoing_voter_and_the_leader_are_no_majority_of_a_joint_group() {
-    let (host, grown) = (empty_host(), three_voters().with_learner(NodeId(4), Life(0)));
+    let (host, grown) = (empty_host(), three_voters().with_learner(NodeId(4), Incarnation(0)));
     let joint = grown.entering_joint(Some(grown.members[3].id), Some(grown.members[1].id));
     assert!(!commits(leader_of(joint, &host.supervisor.env()), Term(2), &host.supervisor.env()));
 }
@@ -121,7 +122,8 @@ fn a_vote_is_acknowledged_only_as_far_as_the_candidate_must_hold_our_log() {
 #[test]
 fn a_distant_leader_that_is_heard_again_during_the_pre_vote_is_kept() {
     let (host, [far, other], out) = (empty_host(), [2, 3].map(NodeId), &mut Outbox::default());
-    let (config, beat) = (Config::default(), LiveHeader { hears_you: true, ..Default::default() });
+    let (config, heartbeat) =
+        (Config::default(), LiveHeader { hears_you: true, ..Default::default() });
     let mut peers = distant(far);
     let env = &Env { peers: &peers, ..host.supervisor.env() };
     let mut follower = Replica::found(ShardId(0), three_voters(), Shard::new(Slot(0)), env, out);
@@ -129,12 +131,12 @@ fn a_distant_leader_that_is_heard_again_during_the_pre_vote_is_kept() {
     let body = Body::Ping { commit: LogIndex::FIRST, replicated: LogIndex::ZERO };
     let ping = Message { from, to, term: Term(2), body };
     follower.handle(Event::Message(ping, Channel::Live), env, out);
-    peers.on_beat(far, &beat, Moment(0), Moment(0));
-    peers.on_link_up(other, Life(0), Moment(0));
+    peers.on_heartbeat(far, &heartbeat, Moment(0), Moment(0));
+    peers.on_link_up(other, Incarnation(0), Moment(0));
 
     let later = Moment(0) + config.suspect_after;
     let leader_once_heard = |node| {
-        peers.on_beat(node, &beat, later, later);
+        peers.on_heartbeat(node, &heartbeat, later, later);
         peers.suspect(later, config.suspect_after, &[far, other]);
         assert!(peers.up(far).is_some());
         follower.advance(&Env { peers: &peers, ..host.supervisor.env() }, out);
@@ -145,8 +147,13 @@ fn a_distant_leader_that_is_heard_again_during_the_pre_vote_is_kept() {
 
 fn distant(far: NodeId) -> Peers {
     let mut peers = Peers::default();
-    peers.on_link_up(far, Life(0), Moment(0));
-    peers.on_beat(far, &LiveHeader { hears_you: true, ..Default::default() }, Moment(0), Moment(0));
+    peers.on_link_up(far, Incarnation(0), Moment(0));
+    peers.on_heartbeat(
+        far,
+        &LiveHeader { hears_you: true, ..Default::default() },
+        Moment(0),
+        Moment(0),
+    );
     peers.judge_progress(Moment(0) + Config::default().suspect_after, &Config::default());
     peers
 }
@@ -169,7 +176,7 @@ fn an_old_request_for_a_vote_is_not_acknowledged_because_another_was_just_grante
         };
         // It has learned of term 4, but not who leads it.
         voter.consensus.enter_term_without_vote(Term(4));
-        hear(&mut voter, new, Term(5), Ballot::Trial);
+        hear(&mut voter, new, Term(5), Ballot::PreVote);
         hear(&mut voter, old, term, Ballot::Election);
         let mut expected = Vec::new();
         let body = Body::Appended { index: last.index, commit: last.index };
@@ -196,7 +203,10 @@ fn unconfirmed_replica_answers(question: Body, answer: Body) -> bool {
 /// Its leader steps down once it misses the third voter, so a run seldom gets to ask.
 #[test]
 fn an_unconfirmed_replica_confirms_no_read() {
-    assert!(!unconfirmed_replica_answers(Body::Confirm { round: 1 }, Body::Confirmed { round: 1 }));
+    assert!(!unconfirmed_replica_answers(
+        Body::ReadIndex { round: 1 },
+        Body::ReadIndexReply { round: 1 }
+    ));
 }
 
 /// The leader may have removed, since it reported, a voter that the replica waits for.
@@ -227,8 +237,9 @@ fn a_snapshot_that_the_log_has_overtaken_does_not_shorten_it() {
 }
 
 fn map_with_long_ages() -> ClusterMap {
-    let (life, state) = (Life(0), NodeState::Active);
-    let seat = |id| NodeInfo { id: NodeId(id), addr: id.to_string(), rack: "".into(), life, state };
+    let (incarnation, state) = (Incarnation(0), NodeState::Active);
+    let seat =
+        |id| NodeInfo { id: NodeId(id), addr: id.to_string(), rack: "".into(), incarnation, state };
     let mut map = found(ClusterId(1), [1, 2, 3].map(seat).into(), 1, DEFAULT_NEIGHBOURS).unwrap();
     let max_age = Duration::from_secs(60);
     let rules = vec![MaxAgeRule { prefix: vec![0; 1000].into(), log: None, max_age }];
@@ -367,7 +378,7 @@ fn a_refusal_from_an_earlier_term_still_says_what_is_committed() {
     voter.consensus.campaign();
 
     let commit = voter.consensus.last();
-    let body = Body::Voted { ballot: Ballot::Trial, granted: false, commit };
+    let body = Body::Voted { ballot: Ballot::PreVote, granted: false, commit };
     voter.handle(Event::Message(Message { from: other, to, term, body }, Channel::Live), env, out);
     assert_eq!(voter.consensus.commit(), previous.index.next());
 }
@@ -383,7 +394,7 @@ fn a_log_only_leader_does_not_keep_asking_a_follower_that_is_absent() {
     let (base, message) = (it.consensus.last(), |body| Message { from, to, term: Term(2), body });
     it.stop_as(LogOnly::new(StopReason::Damaged, base, Slot(0)));
     it.consensus.campaign();
-    for ballot in [Ballot::Trial, Ballot::Election] {
+    for ballot in [Ballot::PreVote, Ballot::Election] {
         it.consensus.step(message(Body::Voted { ballot, granted: true, commit: base }));
     }
     it.track_leadership(env, out);

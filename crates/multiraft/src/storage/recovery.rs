@@ -23,7 +23,7 @@ use crate::supervisor::checkpoint::Checkpointer;
 use crate::supervisor::retention::{Lenders, Retention};
 use crate::supervisor::{Recovered, Supervisor};
 use crate::worker::Worker;
-use crate::worker::lane::{Grave, Lane};
+use crate::worker::lane::{Lane, Tombstone};
 use crate::worker::syncs::Syncs;
 use crate::{Config, Cores, Host, Identity, Map};
 
@@ -84,7 +84,7 @@ impl Recovery {
     ) -> Result<Recovery, RecoveryError> {
         let stored = flotilla_shard::load(&view)?;
         let mut lanes: Vec<_> = (0..LANES).map(|_| LaneReplay::default()).collect();
-        let mut node = SavedNode::new(me.life);
+        let mut node = SavedNode::new(me.incarnation);
         let (mut testimony, mut lenders) = (Testimony::default(), Lenders::new());
         for (key, bytes) in stored.records {
             if let Ok(shard) = u32::try_from(key).map(ShardId) {
@@ -97,7 +97,7 @@ impl Recovery {
                 lenders = decode_lenders(&bytes)?;
             }
         }
-        if node.life != me.life {
+        if node.incarnation != me.incarnation {
             return Err(RecoveryError::ForeignEngine);
         }
         let mut states: Map<_, _> = stored.shards.into_iter().map(|it| (it.slot(), it)).collect();
@@ -204,7 +204,7 @@ impl Recovery {
             let mut lane = Lane::default();
             for (shard, (Saved { serial, as_of, image }, changed)) in replayed.shards {
                 let Some(image) = image else {
-                    lane.mark_grave(shard, Grave { serial, as_of }, changed);
+                    lane.mark_tombstone(shard, Tombstone { serial, as_of }, changed);
                     continue;
                 };
                 // The engine knows nothing of a shard that has never been written to.
@@ -214,7 +214,7 @@ impl Recovery {
                 let id = ReplicaId { node: self.me.node, serial };
                 let mut replica = Replica::recovered(shard, id, image, state, as_of);
                 replica.set_earlier_log(EarlierLog::new(replayed.emptied.remove(&shard), true));
-                replica.check_life(self.me.life);
+                replica.check_incarnation(self.me.incarnation);
                 if self.suspicion.is_some() && !replica.is_quarantined() {
                     replica.rejoin_strictly();
                 }

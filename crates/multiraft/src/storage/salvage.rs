@@ -1,7 +1,7 @@
-//! Hands what is left of a condemned data directory over to its next life.
+//! Hands what is left of a condemned data directory over to its next incarnation.
 //!
 //! The last checkpoint and as much of the WAL as still follows on from it make a consistent copy of
-//! each replica, however old. Those copies are saved as one more checkpoint, and the new life begins
+//! each replica, however old. Those copies are saved as one more checkpoint, and the new incarnation begins
 //! with an empty WAL. They are all in quarantine, so what they lack harms nobody.
 //!
 //! A batch that cannot be read held records of only some shards. So each replica goes on past it,
@@ -15,7 +15,7 @@ use std::io;
 use flotilla_disk::Disk;
 use flotilla_shard::{Checkpoint, Engine, EngineError, SlotRange};
 use flotilla_types::codec::{Decoder, Malformed};
-use flotilla_types::{BatchNo, Life, ShardId};
+use flotilla_types::{BatchNo, Incarnation, ShardId};
 use flotilla_wal::DIRECTORY as WAL;
 use flotilla_witness::{Testimony, set_aside};
 
@@ -41,8 +41,12 @@ pub enum SalvageError {
 }
 
 /// The old WAL is deleted if all of it could be used, and otherwise set aside.
-pub fn salvage(disk: &dyn Disk, engine: &dyn Engine, life: Life) -> Result<(), SalvageError> {
-    let mut salvage = Salvage::load(engine, life)?;
+pub fn salvage(
+    disk: &dyn Disk,
+    engine: &dyn Engine,
+    incarnation: Incarnation,
+) -> Result<(), SalvageError> {
+    let mut salvage = Salvage::load(engine, incarnation)?;
     let (from, mut is_malformed) = (salvage.node.replay_from, false);
     let is_readable = flotilla_wal::salvage(disk, from, |number, batch| {
         is_malformed = is_malformed || salvage.replay(number, &batch).is_err();
@@ -50,8 +54,13 @@ pub fn salvage(disk: &dyn Disk, engine: &dyn Engine, life: Life) -> Result<(), S
     let is_all_used = is_readable && !is_malformed && salvage.stopped.is_empty() && from != NOWHERE;
 
     let next_slot = salvage.node.next_slot.max(salvage.replicas.next_slot());
-    let node =
-        SavedNode { life, replay_from: NOWHERE, must_reach: BatchNo(0), next_slot, ..salvage.node };
+    let node = SavedNode {
+        incarnation,
+        replay_from: NOWHERE,
+        must_reach: BatchNo(0),
+        next_slot,
+        ..salvage.node
+    };
     engine.commit(salvage.into_checkpoint(node))?;
     if !is_all_used {
         set_aside::put(disk, WAL)?;
@@ -87,9 +96,9 @@ struct Salvage {
 }
 
 impl Salvage {
-    fn load(engine: &dyn Engine, life: Life) -> Result<Salvage, EngineError> {
+    fn load(engine: &dyn Engine, incarnation: Incarnation) -> Result<Salvage, EngineError> {
         let mut salvage = Salvage {
-            node: SavedNode::new(life),
+            node: SavedNode::new(incarnation),
             testimony: Testimony::default(),
             replicas: LaneReplay::default(),
             is_engine_behind: false,

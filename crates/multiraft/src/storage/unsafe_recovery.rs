@@ -89,10 +89,13 @@ impl Remnant {
         ReplicaId { node: self.node, serial: self.serial }
     }
 
-    /// A rescue can move a replica into a new life, and a restore can bring the earlier one back.
+    /// A rescue can move a replica into a new incarnation, and a restore can bring the earlier one back.
     fn is(&self, member: &Member) -> bool {
         self.id() == member.id
-            && self.membership.get(member.id).is_none_or(|own| own.life == member.life)
+            && self
+                .membership
+                .get(member.id)
+                .is_none_or(|own| own.incarnation == member.incarnation)
     }
 
     fn votes_in(&self, membership: &Membership) -> bool {
@@ -252,12 +255,12 @@ impl Remains {
 
 #[cfg(test)]
 mod tests {
-    use flotilla_types::Life;
+    use flotilla_types::Incarnation;
 
     use super::*;
 
     fn founded() -> Membership {
-        Membership::founding((1..=3).map(|node| (NodeId(node), Life(0))))
+        Membership::founding((1..=3).map(|node| (NodeId(node), Incarnation(0))))
     }
 
     /// One of the founders, with all of its log committed.
@@ -293,8 +296,8 @@ mod tests {
     }
 
     #[test]
-    fn a_refilled_node_does_not_vote_for_its_earlier_life_in_a_joint_group() {
-        let grown = founded().with_learner(NodeId(2), Life(1));
+    fn a_refilled_node_does_not_vote_for_its_earlier_incarnation_in_a_joint_group() {
+        let grown = founded().with_learner(NodeId(2), Incarnation(1));
         let joint = grown.entering_joint(Some(grown.members[3].id), Some(grown.members[1].id));
         let mut remains = Remains(vec![replica(1, 2, 9), replica(2, 2, 9)]);
         remains.0[1].serial = 4;

@@ -1,4 +1,4 @@
-//! Gathers the signs that set this node's leader capacity, from itself and from its neighbours' beats.
+//! Gathers the signs that set this node's leader capacity, from itself and from its neighbours' heartbeats.
 
 use std::time::Duration;
 
@@ -30,8 +30,8 @@ pub struct CapacityMeter {
     backlogged_since: Option<Moment>,
     /// For how long it has refused them of late. A break takes off three times its own length.
     refused_for: Duration,
-    /// The writes of each beat of this step, and their commit times summed.
-    beats: Vec<(u64, u64)>,
+    /// The writes of each heartbeat of this step, and their commit times summed.
+    heartbeats: Vec<(u64, u64)>,
     sampled: Counters,
     /// On the real clock, and on the awake one.
     stepped_at: (Moment, Moment),
@@ -67,13 +67,13 @@ impl Supervisor {
         self.needs_review |= std::mem::replace(&mut meter.trouble, trouble) != trouble;
     }
 
-    /// Call at every beat.
+    /// Call at every heartbeat.
     pub(super) fn measure_capacity(&mut self, counters: Counters, awake: Moment) {
         let lag = self.peers.judge_progress(awake, &self.config);
         let wait = lag.max(self.disk_wait(awake));
         let health = self.vitals.health;
         let is_pressed = self.vitals.slowing_pressure() > SLOWED || health.congested;
-        let (meter, step) = (&mut self.vitals.meter, self.config.beat_interval);
+        let (meter, step) = (&mut self.vitals.meter, self.config.heartbeat_interval);
         meter.refused_for = match meter.backlogged_since {
             Some(_) => (meter.refused_for + step).min(3 * self.config.disk_stall_after),
             None => meter.refused_for.saturating_sub(3 * step),
@@ -81,7 +81,7 @@ impl Supervisor {
         if lag >= self.config.suspect_after {
             meter.stall = Some(Reason::LinksStalled);
         }
-        // Its followers act first. By now their beats would show if they were just as slow.
+        // Its followers act first. By now their heartbeats would show if they were just as slow.
         meter.links_stalled = lag >= 2 * self.config.suspect_after;
         let waited = meter.wait;
         meter.wait = wait.max(waited * 3 / 4);
@@ -90,10 +90,11 @@ impl Supervisor {
         let doublings = |wait: Duration| (wait.as_secs() / 4).checked_ilog2();
         self.needs_review |= health.disk_stalled && doublings(meter.wait) > doublings(waited);
         meter.pressed_for +=
-            self.config.beat_interval * u32::from(is_pressed && !health.disk_stalled);
+            self.config.heartbeat_interval * u32::from(is_pressed && !health.disk_stalled);
         let before = std::mem::replace(&mut meter.sampled, counters);
-        let beat = (counters.writes - before.writes, counters.commit_micros - before.commit_micros);
-        meter.beats.extend(Some(beat).filter(|&(writes, _)| writes > 0));
+        let heartbeat =
+            (counters.writes - before.writes, counters.commit_micros - before.commit_micros);
+        meter.heartbeats.extend(Some(heartbeat).filter(|&(writes, _)| writes > 0));
         // Not on the awake clock, which hardly runs on a node that is starved.
         let elapsed = self.vitals.now.moment - meter.stepped_at.0;
         if elapsed < Controller::STEP {
@@ -102,14 +103,15 @@ impl Supervisor {
         let is_starved = awake - meter.stepped_at.1 < elapsed * 3 / 4;
         let was_pressed = std::mem::take(&mut meter.pressed_for) >= Controller::STEP / 4;
         meter.stepped_at = (self.vitals.now.moment, awake);
-        let mut beats = std::mem::take(&mut meter.beats);
-        beats.sort_by_key(|&(writes, micros)| micros / writes);
+        let mut heartbeats = std::mem::take(&mut meter.heartbeats);
+        heartbeats.sort_by_key(|&(writes, micros)| micros / writes);
         // With a node down, some shards wait for their one follower. Those writes end in bursts, and
         // are not this node's fault.
         if self.neighbours.iter().any(|&node| self.peers.up(node).is_none()) {
-            beats.truncate(beats.len().div_ceil(2));
+            heartbeats.truncate(heartbeats.len().div_ceil(2));
         }
-        let (writes, micros) = beats.iter().fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+        let (writes, micros) =
+            heartbeats.iter().fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
         meter.commit = Duration::from_micros(micros / writes.max(1));
         let signs = Signs {
             writes: writes as u32,
@@ -127,7 +129,7 @@ impl Supervisor {
 }
 
 fn neighbours<'a>(peers: impl Iterator<Item = &'a Peer>, config: &Config) -> Neighbours {
-    let peers: Vec<_> = peers.filter(|it| !it.beat.health.retiring).collect();
+    let peers: Vec<_> = peers.filter(|it| !it.heartbeat.health.retiring).collect();
     let median = |figure: &dyn Fn(&Peer) -> Option<u64>| {
         let mut known: Vec<_> = peers.iter().filter_map(|it| figure(it)).collect();
         known.sort_unstable();
@@ -135,15 +137,15 @@ fn neighbours<'a>(peers: impl Iterator<Item = &'a Peer>, config: &Config) -> Nei
     };
     // One that has shed its load looks quick and idle, and would not be with ours.
     let is_full = |it: &Peer| {
-        it.beat.capacity < Capacity(12) || f64::from(it.beat.pressure) > 100.0 * THROTTLED
+        it.heartbeat.capacity < Capacity(12) || f64::from(it.heartbeat.pressure) > 100.0 * THROTTLED
     };
     let utilisation =
-        median(&|it| Some(if is_full(it) { 100 } else { it.beat.utilisation.into() }));
+        median(&|it| Some(if is_full(it) { 100 } else { it.heartbeat.utilisation.into() }));
     Neighbours {
-        commit: median(&|it| Some(it.beat.commit.as_micros() as u64).filter(|&it| it > 0))
+        commit: median(&|it| Some(it.heartbeat.commit.as_micros() as u64).filter(|&it| it > 0))
             .map(Duration::from_micros),
         utilisation: utilisation.map_or(1.0, |it| it as f64 / 100.0),
-        are_prompt: median(&|it| Some((!config.is_prompt(it.beat.wait)).into())) == Some(0),
-        are_busy: median(&|it| Some(it.beat.load)) >= Some(BUSY_LOAD / 5),
+        are_prompt: median(&|it| Some((!config.is_prompt(it.heartbeat.wait)).into())) == Some(0),
+        are_busy: median(&|it| Some(it.heartbeat.load)) >= Some(BUSY_LOAD / 5),
     }
 }

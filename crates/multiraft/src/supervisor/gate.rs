@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_types::codec::Malformed;
-use flotilla_types::{BatchNo, Life, Moment, NodeId};
+use flotilla_types::{BatchNo, Incarnation, Moment, NodeId};
 
 use super::Supervisor;
 use crate::worker::Worker;
@@ -27,9 +27,14 @@ pub enum Healing {
 }
 
 impl Supervisor {
-    pub(super) fn on_link_up(&mut self, worker: &mut Worker, peer: NodeId, life: Life) {
+    pub(super) fn on_link_up(
+        &mut self,
+        worker: &mut Worker,
+        peer: NodeId,
+        incarnation: Incarnation,
+    ) {
         self.end_session(worker, peer);
-        self.gate.link_up(peer, life);
+        self.gate.link_up(peer, incarnation);
     }
 
     pub(super) fn on_link_down(&mut self, worker: &mut Worker, peer: NodeId) {
@@ -85,8 +90,8 @@ impl Supervisor {
     }
 
     fn admit_peers(&mut self, worker: &mut Worker) {
-        while let Some((peer, life)) = self.gate.admit_next() {
-            self.begin_session(worker, peer, life);
+        while let Some((peer, incarnation)) = self.gate.admit_next() {
+            self.begin_session(worker, peer, incarnation);
         }
     }
 

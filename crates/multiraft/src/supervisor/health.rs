@@ -1,4 +1,4 @@
-//! What a node admits about itself in every beat.
+//! What a node admits about itself in every heartbeat.
 
 use crate::format::frame::{pack, unpack};
 
@@ -38,7 +38,7 @@ impl Health {
         self.reads_ail || self.syncs_ail
     }
 
-    /// They can wait for the next beat.
+    /// They can wait for the next heartbeat.
     pub fn without_ailments(self) -> Health {
         Health { reads_ail: false, syncs_ail: false, ..self }
     }

@@ -25,7 +25,7 @@ impl Supervisor {
                 worker.on_request(request, is_keeping_up, now.moment)
             }
             Input::Wish(stream, wish) => worker.on_wish(stream, wish, now.moment),
-            Input::LinkUp { peer, life } => self.on_link_up(worker, peer, life),
+            Input::LinkUp { peer, incarnation } => self.on_link_up(worker, peer, incarnation),
             Input::Receiving { peer, bytes } => {
                 let awake = self.vitals.awake.advance(now.moment);
                 self.peers.on_receiving(peer, bytes, awake, &self.config)
@@ -162,13 +162,14 @@ impl Supervisor {
         }
         // Only the very disks that `init` saw may create voters out of nothing.
         if map.version() == 1
-            && map.node(self.me.node).is_some_and(|node| node.life == self.me.life)
+            && map.node(self.me.node).is_some_and(|node| node.incarnation == self.me.incarnation)
         {
             for shard in map.shards_on(self.me.node) {
                 let lane = &mut worker.lanes[lane_of(shard)];
                 if !lane.has_ever_held(shard) {
                     let nodes = map.replicas(shard).iter().filter_map(|&node| map.node(node));
-                    let membership = Membership::founding(nodes.map(|node| (node.id, node.life)));
+                    let membership =
+                        Membership::founding(nodes.map(|node| (node.id, node.incarnation)));
                     let slot = self.checkpointer.new_slot();
                     let state = Shard::new(SlotRange { slot, tokens: map.range(shard) });
                     lane.push_birth(Birth::Founding(shard, membership, state));

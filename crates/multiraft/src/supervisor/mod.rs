@@ -1,16 +1,16 @@
 //! What a node decides for all of its shards together: liveness, balance, checkpoints and disk space.
 //!
 //! `inputs` come in through the `gate`, `vitals` weigh up the node, and `outputs` merges what the worker
-//! has made. `beat` is the slow housekeeping. The supervisor holds no replica. A method that
+//! has made. `heartbeat` is the slow housekeeping. The supervisor holds no replica. A method that
 //! reaches one takes the [`Worker`], and the worker sees the supervisor only as an [`Env`].
 
 pub mod balance;
-mod beat;
 mod capacity;
 pub mod checkpoint;
 mod damage;
 mod gate;
 pub mod health;
+mod heartbeat;
 mod inputs;
 mod outputs;
 pub mod peers;
@@ -33,9 +33,9 @@ use flotilla_types::{Moment, NodeId, Now, WallTime};
 use flotilla_witness::Gate;
 
 use self::balance::TransferBudget;
-use self::beat::EntryWindow;
 use self::checkpoint::Checkpointer;
 use self::gate::Healing;
+use self::heartbeat::EntryWindow;
 use self::peers::Peers;
 use self::refill::{OtherCopies, Refill};
 use self::retention::Retention;
@@ -85,7 +85,7 @@ pub struct Supervisor {
     entry_window: EntryWindow,
     transfer_budget: TransferBudget,
     scrubbed_until: WallTime,
-    next_beat_at: Moment,
+    next_heartbeat_at: Moment,
     next_suspicion_at: Moment,
     /// The node's own share. Lanes count the rest.
     counters: Counters,
@@ -112,7 +112,7 @@ impl Supervisor {
         let Recovered { checkpointer, syncs, view, gate, retention, suspicion } = recovered;
         Supervisor {
             intake: Intake::new(me, &config),
-            vitals: Vitals::new(now, config.beat_interval),
+            vitals: Vitals::new(now, config.heartbeat_interval),
             entry_window: EntryWindow::new(config.entry_cache_bytes),
             config,
             me,
@@ -141,7 +141,7 @@ impl Supervisor {
             reviews: Reviews::default(),
             transfer_budget: TransferBudget::default(),
             scrubbed_until: now.wall,
-            next_beat_at: now.moment,
+            next_heartbeat_at: now.moment,
             next_suspicion_at: Moment::NEVER,
             counters: Counters::default(),
         }
@@ -186,7 +186,7 @@ impl Supervisor {
             review_stride: self.reviews.stride,
             entry_window_bytes: self.entry_window.bytes,
             routine_tick: self.vitals.routine_tick,
-            beat: self.own_beat(),
+            heartbeat: self.own_heartbeat(),
             trouble: self.vitals.meter.trouble,
             cut_for: self.vitals.meter.controller.reason,
             even_share: self.vitals.even_share,
@@ -209,21 +209,21 @@ impl Supervisor {
         let awake = self.vitals.awake.advance(now.moment);
         self.next_suspicion_at =
             now.moment + self.peers.suspect(awake, self.config.suspect_after, &self.neighbours);
-        let is_beat = self.next_beat_at <= now.moment;
-        if is_beat {
-            self.beat(worker, awake);
+        let is_heartbeat = self.next_heartbeat_at <= now.moment;
+        if is_heartbeat {
+            self.heartbeat(worker, awake);
         }
         self.take_stock(worker, awake);
         // Only this node's own stop refuses writes. Another's must still hold them back.
         let others = self.vitals.majority_pressure.min(0.99);
         worker.tend_throttle(now.moment, self.vitals.slowing_pressure().max(others));
         self.install_snapshots(worker);
-        Some(Turn { awake, is_beat, began_review: self.tend_review(worker) })
+        Some(Turn { awake, is_heartbeat, began_review: self.tend_review(worker) })
     }
 
     /// Makes one log batch and one frame for each peer of what the replicas have produced.
     pub fn end_turn(&mut self, worker: &mut Worker, turn: Turn, fires: bool, out: &mut Output) {
-        let (Turn { awake, is_beat, began_review }, now) = (turn, self.vitals.now);
+        let (Turn { awake, is_heartbeat, began_review }, now) = (turn, self.vitals.now);
         let was_log_full = self.is_log_full();
         self.collect(worker, awake, out);
         let testimony = self.gate.check.testimony();
@@ -234,9 +234,9 @@ impl Supervisor {
         self.checkpointer.write_snapshots_if_due(now.moment, &mut self.intake, out);
         self.check_healing(worker, out);
         out.refill_due = self.refill == Refill::Due;
-        self.catch_up(worker, is_beat, out);
-        self.send_frames(worker, is_beat, fires, out);
-        if self.neighbours_are_stale && (is_beat || began_review) {
+        self.catch_up(worker, is_heartbeat, out);
+        self.send_frames(worker, is_heartbeat, fires, out);
+        if self.neighbours_are_stale && (is_heartbeat || began_review) {
             out.neighbours_changed |= self.find_neighbours(worker);
         }
     }
@@ -248,7 +248,7 @@ impl Supervisor {
         let own = [
             self.review_due_at(worker),
             if has_unhurried { worker.batching.fires_at() } else { Moment::NEVER },
-            self.next_beat_at,
+            self.next_heartbeat_at,
             self.next_suspicion_at,
             self.intake.wake_at(),
             self.gate.next_deadline(),
@@ -260,6 +260,6 @@ impl Supervisor {
 /// What the beginning of a turn has to tell its end.
 pub struct Turn {
     awake: Moment,
-    is_beat: bool,
+    is_heartbeat: bool,
     began_review: bool,
 }

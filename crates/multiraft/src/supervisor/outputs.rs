@@ -7,7 +7,7 @@ use flotilla_types::Moment;
 use super::Supervisor;
 use super::sessions::Session;
 use crate::catch_up::Surroundings;
-use crate::format::frame::Beat;
+use crate::format::frame::Heartbeat;
 use crate::format::put_section;
 use crate::format::record::TESTIMONY;
 use crate::worker::Worker;
@@ -133,7 +133,7 @@ impl Supervisor {
         self.syncs.is_test_due(awake, patience)
     }
 
-    pub(super) fn catch_up(&mut self, worker: &mut Worker, is_beat: bool, out: &mut Output) {
+    pub(super) fn catch_up(&mut self, worker: &mut Worker, is_heartbeat: bool, out: &mut Output) {
         let now = self.vitals.now.moment;
         let (vitals, config, view, lanes) =
             (&self.vitals, &self.config, &self.view, &mut worker.lanes);
@@ -144,7 +144,7 @@ impl Supervisor {
             wal_cap_bytes: vitals.storage.wal_cap_bytes,
         };
         for (&peer, Session { number, link, feed }) in &mut self.sessions {
-            link.want = feed.pace(now, is_beat, node, lanes).then(|| feed.want()).flatten();
+            link.want = feed.pace(now, is_heartbeat, node, lanes).then(|| feed.want()).flatten();
             while let Some(read) = feed.next_read(now, self.syncs.synced, lanes, view, config) {
                 out.jobs.push(Job::catch_up(peer, *number, read, config.chunk_bytes()));
             }
@@ -170,9 +170,9 @@ impl Supervisor {
         });
     }
 
-    pub(super) fn own_beat(&self) -> Beat {
+    pub(super) fn own_heartbeat(&self) -> Heartbeat {
         let meter = &self.vitals.meter;
-        Beat {
+        Heartbeat {
             health: self.vitals.health,
             wall: self.vitals.now.wall,
             awake: self.vitals.awake.now(),
@@ -191,7 +191,7 @@ impl Supervisor {
     pub(super) fn send_frames(
         &mut self,
         worker: &mut Worker,
-        is_beat: bool,
+        is_heartbeat: bool,
         fires: bool,
         out: &mut Output,
     ) {
@@ -199,20 +199,21 @@ impl Supervisor {
         if fires {
             self.sessions.values_mut().for_each(|session| session.link.hurry());
         }
-        if worker.batching.hold(now.moment, fires, self.syncs.synced, self.syncs.issued) && !is_beat
+        if worker.batching.hold(now.moment, fires, self.syncs.synced, self.syncs.issued)
+            && !is_heartbeat
         {
             return;
         }
-        let beat = self.own_beat();
-        let quiet_since = is_beat.then(|| now.moment - self.config.beat_interval / 2);
+        let heartbeat = self.own_heartbeat();
+        let quiet_since = is_heartbeat.then(|| now.moment - self.config.heartbeat_interval / 2);
         let (mut stamp, settled) = (None, worker.multi_appends.sender.settled());
         for (&peer, session) in &mut self.sessions {
             let hears = self.peers.hears(peer);
             session.link.excused = self.peers.excused(peer);
-            let can_wait =
-                !session.link.has_news(hears, beat.health) && session.link.unhurried.is_empty();
+            let can_wait = !session.link.has_news(hears, heartbeat.health)
+                && session.link.unhurried.is_empty();
             if let Some(mut parts) =
-                session.link.take_frame(now.moment, quiet_since, hears, beat, settled)
+                session.link.take_frame(now.moment, quiet_since, hears, heartbeat, settled)
             {
                 parts.insert(0, stamp.get_or_insert_with(|| self.gate.frame_prefix()).clone());
                 out.frames.push(Frame { peer, channel: Channel::Live, parts, can_wait });

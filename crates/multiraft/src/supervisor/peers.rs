@@ -1,26 +1,26 @@
 //! Liveness, kept for each neighbouring node instead of each group.
 //!
-//! A peer is up while each side hears the other, and makes *progress* while it echoes our beats in
+//! A peer is up while each side hears the other, and makes *progress* while it echoes our heartbeats in
 //! good time and its disk answers. These only decide when to hold elections: a wrong guess costs
 //! time, never safety.
 //!
-//! No beat can pass a large frame. The time that one takes to arrive is *excused*: it is neither silence
+//! No heartbeat can pass a large frame. The time that one takes to arrive is *excused*: it is neither silence
 //! nor lag. That has a limit, which is short while another node may have a wider link.
 
 use std::time::Duration;
 
-use flotilla_types::{Life, Moment, NodeId, WallTime};
+use flotilla_types::{Incarnation, Moment, NodeId, WallTime};
 
 use crate::api::report::PeerReport;
-use crate::format::frame::{Beat, LiveHeader};
+use crate::format::frame::{Heartbeat, LiveHeader};
 use crate::replica::raft::membership::Member;
 use crate::supervisor::balance::Capacity;
 use crate::{Config, Map};
 
 /// How long it takes to read what piled up during a pause or a partition.
 const BACKLOG_TIME: Duration = Duration::from_millis(60);
-/// On an idle link a beat waits to be read, for the next beat back, and for that to be read.
-const IDLE_ECHO_BEATS: u32 = 3;
+/// On an idle link a heartbeat waits to be read, for the next heartbeat back, and for that to be read.
+const IDLE_ECHO_HEARTBEATS: u32 = 3;
 /// The most that is excused where another leader would be no quicker, and how long that is remembered.
 const LONGEST_EXCUSE: Duration = Duration::from_secs(30);
 /// A link that was slow this shortly before a frame began is taken to be so still.
@@ -49,10 +49,10 @@ pub struct Peers {
 
 #[derive(Debug)]
 pub struct Peer {
-    pub life: Life,
-    pub beat: Beat,
+    pub incarnation: Incarnation,
+    pub heartbeat: Heartbeat,
     /// When that came.
-    beat_at: Moment,
+    heartbeat_at: Moment,
     pub up_since: Option<Moment>,
     pub progress: Progress,
     is_quiet: bool,
@@ -83,7 +83,7 @@ impl Peer {
     /// What its followers weigh their own waits against. A round trip is longer than its lag. Disks that are all slow differ from moment
     /// to moment, so only a part of its wait counts.
     pub fn delay(&self) -> Duration {
-        (self.lag * 3 / 2).max(self.beat.wait / 2)
+        (self.lag * 3 / 2).max(self.heartbeat.wait / 2)
     }
 }
 
@@ -133,18 +133,18 @@ impl Peers {
 
     /// The node that holds `member`, if it is up and still has the member's disk.
     pub fn holding(&self, member: &Member) -> Option<&Peer> {
-        self.up(member.id.node).filter(|peer| peer.life == member.life)
+        self.up(member.id.node).filter(|peer| peer.incarnation == member.incarnation)
     }
 
     /// Whether the member's node was last seen with another disk.
     pub fn has_lost(&self, member: &Member) -> bool {
-        self.peers.get(&member.id.node).is_some_and(|peer| peer.life != member.life)
+        self.peers.get(&member.id.node).is_some_and(|peer| peer.incarnation != member.incarnation)
     }
 
     /// What the node's clock should read by now, though it may be down.
     pub fn clock_of(&self, node: NodeId, now: Moment) -> Option<WallTime> {
-        let peer = self.peers.get(&node).filter(|peer| peer.beat_at <= now)?;
-        Some(peer.beat.wall + (now - peer.beat_at))
+        let peer = self.peers.get(&node).filter(|peer| peer.heartbeat_at <= now)?;
+        Some(peer.heartbeat.wall + (now - peer.heartbeat_at))
     }
 
     pub fn hears(&self, node: NodeId) -> bool {
@@ -179,12 +179,12 @@ impl Peers {
         self.peers.values_mut().for_each(|peer| peer.backlog_until = now + BACKLOG_TIME);
     }
 
-    pub fn on_link_up(&mut self, node: NodeId, life: Life, awake: Moment) {
-        let beat = Beat::default();
+    pub fn on_link_up(&mut self, node: NodeId, incarnation: Incarnation, awake: Moment) {
+        let heartbeat = Heartbeat::default();
         let peer = Peer {
-            life,
-            beat,
-            beat_at: Moment::NEVER,
+            incarnation,
+            heartbeat,
+            heartbeat_at: Moment::NEVER,
             up_since: None,
             progress: Progress::Prompt,
             is_quiet: false,
@@ -215,7 +215,7 @@ impl Peers {
     }
 
     /// Returns whether this brought the peer up.
-    pub fn on_beat(
+    pub fn on_heartbeat(
         &mut self,
         node: NodeId,
         header: &LiveHeader,
@@ -228,11 +228,11 @@ impl Peers {
             self.backlog_until = peer.backlog_until;
         }
         let was_up = peer.up_since.is_some();
+        self.changed |= was_up != header.hears_you
+            || header.heartbeat.health.calls_for_review(peer.heartbeat.health);
         self.changed |=
-            was_up != header.hears_you || header.beat.health.calls_for_review(peer.beat.health);
-        self.changed |=
-            peer.beat.capacity == Capacity::NONE && header.beat.capacity > Capacity::NONE;
-        (peer.beat, peer.beat_at) = (header.beat, now);
+            peer.heartbeat.capacity == Capacity::NONE && header.heartbeat.capacity > Capacity::NONE;
+        (peer.heartbeat, peer.heartbeat_at) = (header.heartbeat, now);
         peer.echoed = peer.echoed.max(header.echo.min(awake));
         peer.echo_excused = header.excused;
         (peer.heard_at, peer.alive_at) = (awake, awake);
@@ -318,10 +318,10 @@ impl Peers {
         soonest
     }
 
-    /// Call at every beat. Returns the lag of the median link, and of two the quicker, which is all
+    /// Call at every heartbeat. Returns the lag of the median link, and of two the quicker, which is all
     /// that a leader needs. One slow link is the peer's trouble, and many are this node's.
     pub fn judge_progress(&mut self, awake: Moment, config: &Config) -> Duration {
-        let (mut lags, idle_echo) = (Vec::new(), IDLE_ECHO_BEATS * config.beat_interval);
+        let (mut lags, idle_echo) = (Vec::new(), IDLE_ECHO_HEARTBEATS * config.heartbeat_interval);
         let is_clear = |it: &Peer| {
             it.up_since.is_some()
                 && awake - it.echoed + it.echo_excused < idle_echo + config.suspect_after / 2
@@ -336,11 +336,11 @@ impl Peers {
                 peer.lag += peer.echo_excused.saturating_sub(2 * config.suspect_after);
             }
             // A leader whose disk stalls first has time to transfer its shards.
-            let has_hung =
-                peer.beat.health.disk_stalled && peer.beat.wait >= 2 * config.disk_stall_after;
+            let has_hung = peer.heartbeat.health.disk_stalled
+                && peer.heartbeat.wait >= 2 * config.disk_stall_after;
             let progress = if has_hung || peer.lag >= config.suspect_after {
                 Progress::Stalled
-            } else if config.is_prompt(peer.beat.wait) && peer.lag < config.suspect_after / 2 {
+            } else if config.is_prompt(peer.heartbeat.wait) && peer.lag < config.suspect_after / 2 {
                 Progress::Prompt
             } else {
                 Progress::Slow
@@ -368,20 +368,20 @@ impl Peers {
 
     /// Whether any that is up has requests from clients.
     pub fn any_has_load(&self) -> bool {
-        self.peers.values().any(|peer| peer.up_since.is_some() && peer.beat.load > 0)
+        self.peers.values().any(|peer| peer.up_since.is_some() && peer.heartbeat.load > 0)
     }
 
     /// Of those that are up.
     pub fn pressures(&self) -> impl Iterator<Item = f64> {
         let up = self.peers.values().filter(|peer| peer.up_since.is_some());
-        up.map(|peer| f64::from(peer.beat.pressure) / 100.0)
+        up.map(|peer| f64::from(peer.heartbeat.pressure) / 100.0)
     }
 
-    /// How far `wall` is ahead of the median clock, give or take a beat. Of two in the middle, the
+    /// How far `wall` is ahead of the median clock, give or take a heartbeat. Of two in the middle, the
     /// further counts.
     pub fn clock_skew_ms(&self, wall: WallTime, awake: Moment) -> i64 {
         let up = self.peers.values().filter(|peer| peer.up_since.is_some());
-        let clocks = up.map(|peer| peer.beat.wall + (awake - peer.heard_at)).chain([wall]);
+        let clocks = up.map(|peer| peer.heartbeat.wall + (awake - peer.heard_at)).chain([wall]);
         let mut leads: Vec<_> = clocks.map(|clock| wall.0.wrapping_sub(clock.0) as i64).collect();
         leads.sort_unstable();
         let (low, high) = (leads[(leads.len() - 1) / 2], leads[leads.len() / 2]);
@@ -400,9 +400,9 @@ impl Peers {
         let report = |(&node, peer): (&NodeId, &Peer)| PeerReport {
             node,
             up: peer.up_since.is_some(),
-            retiring: peer.beat.health.retiring,
-            life: peer.life,
-            map_version: peer.beat.map_version,
+            retiring: peer.heartbeat.health.retiring,
+            incarnation: peer.incarnation,
+            map_version: peer.heartbeat.map_version,
             silent_for: awake - peer.heard_at,
         };
         self.peers.iter().map(report).collect()

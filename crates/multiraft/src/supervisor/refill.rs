@@ -46,7 +46,7 @@ impl Refill {
         }
     }
 
-    pub fn on_beat(
+    pub fn on_heartbeat(
         &mut self,
         now: Moment,
         random: u64,

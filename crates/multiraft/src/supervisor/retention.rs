@@ -73,7 +73,7 @@ impl Retention {
         Release { needed: self.needed, wanted: self.wanted, lifts_cap: !self.lenders.is_empty() }
     }
 
-    /// Call on every beat while some neighbour may be behind.
+    /// Call on every heartbeat while some neighbour may be behind.
     pub fn hold(&mut self) {
         self.candidate = None;
     }

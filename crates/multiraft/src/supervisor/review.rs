@@ -12,7 +12,7 @@ use super::balance::Capacity;
 use super::health::Health;
 use super::peers::Progress;
 use crate::catch_up::Strain;
-use crate::format::frame::Beat;
+use crate::format::frame::Heartbeat;
 use crate::worker::Worker;
 use crate::worker::env::Review;
 use crate::worker::lane::Lane;
@@ -78,10 +78,10 @@ impl Supervisor {
 
     /// Every shard has a leader and a majority, as long as no more than one node is behind.
     fn can_review_wait(&self) -> bool {
-        let is_well = |beat: &Beat| {
-            Health { catching_up: false, ..beat.health.without_ailments() }.is_willing()
-                && beat.capacity > Capacity::NONE
-                && self.config.is_prompt(beat.wait)
+        let is_well = |heartbeat: &Heartbeat| {
+            Health { catching_up: false, ..heartbeat.health.without_ailments() }.is_willing()
+                && heartbeat.capacity > Capacity::NONE
+                && self.config.is_prompt(heartbeat.wait)
         };
         let am_behind = self.vitals.lacks_leaders || self.vitals.health.catching_up;
         let may_have_missed = |node: &NodeId| {
@@ -93,15 +93,15 @@ impl Supervisor {
             let peer = self
                 .peers
                 .up(*node)
-                .filter(|it| it.progress == Progress::Prompt && is_well(&it.beat));
+                .filter(|it| it.progress == Progress::Prompt && is_well(&it.heartbeat));
             let Some(peer) = peer else { return false };
-            let is_behind = peer.beat.lacks_leaders || peer.beat.health.catching_up;
+            let is_behind = peer.heartbeat.lacks_leaders || peer.heartbeat.health.catching_up;
             behind += usize::from(is_behind || (!am_behind && may_have_missed(node)));
         }
         behind <= 1
             && self.neighbours.len() >= 2
             && self.peers.any_has_load()
-            && is_well(&self.own_beat())
+            && is_well(&self.own_heartbeat())
             && !self.reviews.is_urgent
     }
 

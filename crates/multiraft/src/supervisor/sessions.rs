@@ -4,7 +4,7 @@ use std::hash::BuildHasher;
 
 use bytes::Bytes;
 use flotilla_types::codec::{Decoder, Malformed};
-use flotilla_types::{Life, NodeId};
+use flotilla_types::{Incarnation, NodeId};
 
 use super::Supervisor;
 use crate::catch_up::Feed;
@@ -43,12 +43,17 @@ impl Supervisor {
         }
     }
 
-    pub(super) fn begin_session(&mut self, worker: &mut Worker, peer: NodeId, life: Life) {
+    pub(super) fn begin_session(
+        &mut self,
+        worker: &mut Worker,
+        peer: NodeId,
+        incarnation: Incarnation,
+    ) {
         self.sessions_begun += 1;
         let number = self.sessions_begun;
         let (link, feed) = (Link::default(), Feed::new(&self.config));
         self.sessions.insert(peer, Session { number, link, feed });
-        self.peers.on_link_up(peer, life, self.vitals.awake.advance(self.vitals.now.moment));
+        self.peers.on_link_up(peer, incarnation, self.vitals.awake.advance(self.vitals.now.moment));
         let stream = foldhash::quality::FixedState::with_seed(self.seed).hash_one(number);
         self.intake.begin_session(peer, stream);
         worker.multi_appends.begin_session(peer);
@@ -81,7 +86,7 @@ impl Supervisor {
         if payload.len() >= LARGE_FRAME_BYTES {
             self.peers.on_large_frame(peer, payload.len(), awake);
         }
-        if self.peers.on_beat(peer, &header, now, awake) {
+        if self.peers.on_heartbeat(peer, &header, now, awake) {
             link.resync();
         }
         if let Some(want) = header.want {

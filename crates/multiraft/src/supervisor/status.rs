@@ -30,9 +30,11 @@ impl Supervisor {
         let meter = &self.vitals.meter;
         let is_cut = meter.controller.capacity < Capacity::FULL;
         let working = |&node| self.peers.up(node).filter(|it| it.progress != Progress::Stalled);
-        let is_quick = |Peer { beat, .. }: &Peer| {
-            let is_left_out = beat.health.congested || beat.health.keeps_room;
-            !(is_left_out || beat.health.disk_critical || self.config.is_slow_sync(beat.wait))
+        let is_quick = |Peer { heartbeat, .. }: &Peer| {
+            let is_left_out = heartbeat.health.congested || heartbeat.health.keeps_room;
+            !(is_left_out
+                || heartbeat.health.disk_critical
+                || self.config.is_slow_sync(heartbeat.wait))
         };
         Condition {
             pressure: self.vitals.pressure,

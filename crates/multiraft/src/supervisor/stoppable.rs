@@ -115,7 +115,7 @@ impl StoppableCheck {
     }
 
     /// Begins a round, ends it, or asks again in the groups that are still in doubt.
-    pub fn on_beat(&mut self, now: Moment, lanes: &mut [Lane], peers: &Peers) {
+    pub fn on_heartbeat(&mut self, now: Moment, lanes: &mut [Lane], peers: &Peers) {
         if self.round.is_none() && self.wanted > self.begun && self.next_round_at <= now {
             self.begun = self.wanted;
             self.round = Some(Round { ends_at: now + ROUND_TIME, groups: Map::default() });

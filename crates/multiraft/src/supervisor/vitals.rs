@@ -47,10 +47,10 @@ pub struct Vitals {
     pub storage: Storage,
     /// The catch-up that has arrived since that was measured.
     pub unmeasured_bytes: u64,
-    /// As of the last beat.
+    /// As of the last heartbeat.
     pub lacks_leaders: bool,
     pub pressure: Pressure,
-    /// What a majority is under, at the last beat.
+    /// What a majority is under, at the last heartbeat.
     pub majority_pressure: f64,
     pub told_to_retire: bool,
 }
@@ -60,10 +60,10 @@ impl Vitals {
         (self.reads_held_up_at, self.reads_ail_until) = (awake, awake + AILING_TIME);
     }
 
-    pub fn new(now: Now, beat_interval: Duration) -> Vitals {
+    pub fn new(now: Now, heartbeat_interval: Duration) -> Vitals {
         Vitals {
             now,
-            awake: AwakeClock::new(now.moment, beat_interval),
+            awake: AwakeClock::new(now.moment, heartbeat_interval),
             paused_for: Duration::ZERO,
             health: Health::default(),
             buffers_full: false,
@@ -234,9 +234,9 @@ pub struct AwakeClock {
 }
 
 impl AwakeClock {
-    /// The host takes a turn at least every `beat_interval`.
-    pub fn new(now: Moment, beat_interval: Duration) -> AwakeClock {
-        AwakeClock { last_seen: now, now, longest_step: beat_interval * 3 / 2 }
+    /// The host takes a turn at least every `heartbeat_interval`.
+    pub fn new(now: Moment, heartbeat_interval: Duration) -> AwakeClock {
+        AwakeClock { last_seen: now, now, longest_step: heartbeat_interval * 3 / 2 }
     }
 
     pub fn advance(&mut self, to: Moment) -> Moment {

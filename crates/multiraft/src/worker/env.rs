@@ -7,7 +7,7 @@ use flotilla_placement::ClusterMap;
 use flotilla_shard::View;
 use flotilla_types::{BatchNo, Epoch, EpochStart, Moment, NodeId, ShardId, WallTime};
 
-use crate::format::frame::Beat;
+use crate::format::frame::Heartbeat;
 use crate::replica::raft::entries::LogSpan;
 use crate::replica::raft::membership::Member;
 use crate::supervisor::balance::{Reason, TransferBudget};
@@ -57,7 +57,7 @@ pub struct Env<'a> {
     /// The time between the ticks of a leader that has nothing but routine work.
     pub routine_tick: Duration,
     /// What this node says of itself.
-    pub beat: Beat,
+    pub heartbeat: Heartbeat,
     /// Why it should lead nothing at present.
     pub trouble: Option<Reason>,
     /// Why its leader capacity was last cut.
@@ -79,22 +79,22 @@ impl Env<'_> {
     /// `None` if `member` is out of reach.
     pub fn health_of(&self, member: &Member) -> Option<Health> {
         if member.id.node == self.me.node {
-            return (member.life == self.me.life).then_some(self.health);
+            return (member.incarnation == self.me.incarnation).then_some(self.health);
         }
-        self.peers.holding(member).map(|peer| peer.beat.health)
+        self.peers.holding(member).map(|peer| peer.heartbeat.health)
     }
 
-    /// The same for its last beat.
-    pub fn beat_of(&self, member: &Member) -> Option<&Beat> {
+    /// The same for its last heartbeat.
+    pub fn heartbeat_of(&self, member: &Member) -> Option<&Heartbeat> {
         if member.id.node == self.me.node {
-            return (member.life == self.me.life).then_some(&self.beat);
+            return (member.incarnation == self.me.incarnation).then_some(&self.heartbeat);
         }
-        self.peers.holding(member).map(|peer| &peer.beat)
+        self.peers.holding(member).map(|peer| &peer.heartbeat)
     }
 
     /// Whether `member` is in reach, and neither its disk nor its link is close to a stall.
     pub fn is_prompt(&self, member: &Member) -> bool {
-        self.beat_of(member)
+        self.heartbeat_of(member)
             .is_some_and(|it| self.config.is_prompt(it.wait) && !it.health.disk_stalled)
             && self.peers.holding(member).is_none_or(|it| it.progress == Progress::Prompt)
     }
@@ -112,7 +112,8 @@ impl Env<'_> {
     /// Whether the syncs of both ail, so that `other` seems the quicker only between two of its own. That
     /// ends if the leader's disk hangs for good.
     pub fn are_alike(&self, leader: &Member, other: &Member) -> bool {
-        let (Some(leader), Some(other)) = (self.beat_of(leader), self.beat_of(other)) else {
+        let (Some(leader), Some(other)) = (self.heartbeat_of(leader), self.heartbeat_of(other))
+        else {
             return false;
         };
         leader.health.syncs_ail
@@ -124,7 +125,7 @@ impl Env<'_> {
     /// Whether the member's node, which may be this one, has another disk by now.
     pub fn has_lost(&self, member: &Member) -> bool {
         if member.id.node == self.me.node {
-            return member.life != self.me.life;
+            return member.incarnation != self.me.incarnation;
         }
         self.peers.has_lost(member)
     }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use flotilla_types::{BatchNo, Moment};
 
 use crate::MAX_FRAME_BYTES;
-use crate::format::frame::{Beat, Grant, LiveHeader, Want};
+use crate::format::frame::{Grant, Heartbeat, LiveHeader, Want};
 use crate::format::multi_append::Number;
 use crate::supervisor::health::Health;
 
@@ -54,7 +54,7 @@ impl Link {
             self.resync();
         }
         self.received = header.number;
-        self.echo = header.beat.awake;
+        self.echo = header.heartbeat.awake;
         self.owe_resync |= header.resync;
         true
     }
@@ -99,7 +99,7 @@ impl Link {
         }
     }
 
-    /// Whether the next frame will be more than a beat.
+    /// Whether the next frame will be more than a heartbeat.
     pub fn has_news(&self, hears_you: bool, health: Health) -> bool {
         !self.outgoing.is_empty()
             || self.want.is_some()
@@ -118,11 +118,11 @@ impl Link {
         now: Moment,
         quiet_since: Option<Moment>,
         hears_you: bool,
-        beat: Beat,
+        heartbeat: Heartbeat,
         settled: Number,
     ) -> Option<Vec<Bytes>> {
-        let telling = Some((hears_you, beat.health.without_ailments()));
-        let has_news = self.has_news(hears_you, beat.health);
+        let telling = Some((hears_you, heartbeat.health.without_ailments()));
+        let has_news = self.has_news(hears_you, heartbeat.health);
         if !has_news && quiet_since.is_none_or(|since| self.sent_at > since) {
             return None;
         }
@@ -144,7 +144,7 @@ impl Link {
             excused: self.excused,
             hears_you,
             resync,
-            beat,
+            heartbeat,
             settled,
             want,
             grant,

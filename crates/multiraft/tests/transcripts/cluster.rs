@@ -17,7 +17,8 @@ use flotilla_multiraft::{
 use flotilla_placement::{ClusterMap, Delta, NodeInfo, NodeState};
 use flotilla_shard::{Command, Engine, MemEngine};
 use flotilla_types::{
-    ClusterId, Life, Moment, Mutation, NodeId, Now, Query, RequestId, ShardId, WallTime, Write,
+    ClusterId, Incarnation, Moment, Mutation, NodeId, Now, Query, RequestId, ShardId, WallTime,
+    Write,
 };
 use flotilla_wal::Wal;
 
@@ -25,7 +26,7 @@ const STEP: Duration = Duration::from_millis(1);
 const START: WallTime = WallTime(1_800_000_000_000);
 
 struct Node {
-    life: Life,
+    incarnation: Incarnation,
     disk: Arc<SimDisk>,
     engine: MemEngine,
     process: Option<(Host, Wal)>,
@@ -46,8 +47,8 @@ pub struct Cluster {
 }
 
 fn seat(id: u32) -> NodeInfo {
-    let (addr, life) = (id.to_string(), Life(id.into()));
-    NodeInfo { id: NodeId(id), addr, rack: String::new(), life, state: NodeState::Active }
+    let (addr, incarnation) = (id.to_string(), Incarnation(id.into()));
+    NodeInfo { id: NodeId(id), addr, rack: String::new(), incarnation, state: NodeState::Active }
 }
 
 impl Cluster {
@@ -73,7 +74,7 @@ impl Cluster {
             written_at: None,
         };
         cluster.publish(Vec::new(), [1, 2, 3]);
-        (1..=3).for_each(|node| cluster.start_empty(node, Life(node.into())));
+        (1..=3).for_each(|node| cluster.start_empty(node, Incarnation(node.into())));
         cluster.run_for(5000);
         (cluster.transcript, cluster.written_at) = (String::new(), None);
         cluster
@@ -128,9 +129,9 @@ impl Cluster {
         self.running().into_iter().for_each(|other| self.give(other, Input::LinkDown { peer }));
     }
 
-    pub fn start_empty(&mut self, node: u32, life: Life) {
-        let (disk, engine) = (Arc::new(SimDisk::new(life.0)), MemEngine::new());
-        let machine = Node { life, disk, engine, process: None, inbox: Vec::new() };
+    pub fn start_empty(&mut self, node: u32, incarnation: Incarnation) {
+        let (disk, engine) = (Arc::new(SimDisk::new(incarnation.0)), MemEngine::new());
+        let machine = Node { incarnation, disk, engine, process: None, inbox: Vec::new() };
         self.nodes.insert(NodeId(node), machine);
         self.restart(node);
     }
@@ -139,8 +140,8 @@ impl Cluster {
         let (id, now, config) = (NodeId(node), self.now, self.config.clone());
         let (peers, maps) = (self.running(), [self.founding_map.clone(), self.map.clone()]);
         let node = self.node(id);
-        let (life, boot) = (node.life, node.life.0 + now.moment.0);
-        let me = Identity { node: id, life };
+        let (incarnation, boot) = (node.incarnation, node.incarnation.0 + now.moment.0);
+        let me = Identity { node: id, incarnation };
         let mut recovery = Recovery::begin(config, me, boot, node.engine.view()).unwrap();
         let (from, must_reach) = (recovery.replay_from(), recovery.must_reach());
         let options = flotilla_wal::Options { segment_bytes: 64 << 10, cap_bytes: 8 << 20 };
@@ -149,16 +150,16 @@ impl Cluster {
         node.process = Some((recovery.finish(wal.last(), now, &OneCore).unwrap(), wal));
         node.inbox = maps.map(Input::Map).into();
         for peer in peers {
-            let theirs = self.node(peer).life;
-            self.give(id, Input::LinkUp { peer, life: theirs });
-            self.give(peer, Input::LinkUp { peer: id, life });
+            let theirs = self.node(peer).incarnation;
+            self.give(id, Input::LinkUp { peer, incarnation: theirs });
+            self.give(peer, Input::LinkUp { peer: id, incarnation });
         }
     }
 
     /// Adds `newcomer`, and has the map ask for every shard on `target`.
     pub fn move_to(&mut self, newcomer: u32, target: [u32; 3]) {
         self.publish(vec![seat(newcomer)], target);
-        self.start_empty(newcomer, Life(newcomer.into()));
+        self.start_empty(newcomer, Incarnation(newcomer.into()));
     }
 
     fn publish(&mut self, nodes: Vec<NodeInfo>, target: [u32; 3]) {

@@ -6,7 +6,7 @@
 mod cluster;
 
 use expect_test::expect_file;
-use flotilla_types::Life;
+use flotilla_types::Incarnation;
 
 use crate::cluster::Cluster;
 
@@ -92,7 +92,7 @@ fn snapshots() {
     cluster.run_for(3000);
     cluster.note("A follower comes back with an empty disk, and is replaced by way of a learner.");
     cluster.kill(3);
-    cluster.start_empty(3, Life(33));
+    cluster.start_empty(3, Incarnation(33));
     cluster.run_for(5000);
     expect_file!["snapshots.txt"].assert_eq(&cluster.transcript());
 }

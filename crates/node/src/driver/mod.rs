@@ -3,7 +3,7 @@
 //! It works in turns: take what has arrived, let the host run, and hand out one log batch, one
 //! frame for each peer and one delivery for each caller. It waits for nothing but its next input.
 //! Peers and the disk are heard before clients, and a turn takes only so many requests, so no
-//! load can keep a node from its beats.
+//! load can keep a node from its heartbeats.
 
 mod alarm;
 mod callers;

@@ -2,7 +2,7 @@
 //!
 //! A node never limps on. After a write or sync has failed, what is on disk is unknown, so the
 //! process ends before it can acknowledge anything more, and the next start trusts only the disk.
-//! If it is the disk that cannot be trusted, the node starts a new life instead.
+//! If it is the disk that cannot be trusted, the node starts a new incarnation instead.
 //!
 //! A shard's state that cannot be read stops only that replica: see [`survive_read`].
 
@@ -83,7 +83,7 @@ impl Failure {
     /// decoded: that is a bug, which the other replicas may meet too.
     fn doubt(&self) -> Option<Doubt> {
         match self {
-            // The next life would meet these again and again, if it took the engine over.
+            // The next incarnation would meet these again and again, if it took the engine over.
             Failure::RefillDue
             | Failure::Job(JobError::Engine(EngineError::Damaged(_)))
             | Failure::Recovery(RecoveryError::ForeignEngine) => Some(Doubt::Engine),

@@ -93,7 +93,7 @@ impl Node {
         mut stamps: StampFiles,
         runtime: Handle,
     ) -> Result<HostThread, Failure> {
-        let (began, life) = (Instant::now(), self.data_dir.life);
+        let (began, incarnation) = (Instant::now(), self.data_dir.incarnation);
         // With a thread on every core, one is often put aside in mid-lane, and the turn waits for it.
         let crew = Crew::new((process::cores() * 3).div_ceil(4).min(8))?;
         let replicas = map.shards_on(node).count();
@@ -101,11 +101,11 @@ impl Node {
         let config = self.config.beside(replicas);
         let engine = self.open_engine(&config)?;
         let (mut host, wal) =
-            self.recover(&config, Identity { node, life }, &*engine, &crew, &mut stamps)?;
+            self.recover(&config, Identity { node, incarnation }, &*engine, &crew, &mut stamps)?;
         self.rows.get_or_init(|| host.row_cache().clone());
-        let refilled = map.node(node).is_some_and(|seat| seat.life != life);
+        let refilled = map.node(node).is_some_and(|seat| seat.incarnation != incarnation);
 
-        let us = Member { cluster: map.cluster(), node, life, process: rand::random() };
+        let us = Member { cluster: map.cluster(), node, incarnation, process: rand::random() };
         let connector = self.connector(us, runtime.clone());
         let links = Links::new(connector, poll.registry().try_clone()?, self.config.links());
         // It holds no vote and no entry. Leaders replace any voter that it has yet to create.

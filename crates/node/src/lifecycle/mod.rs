@@ -147,7 +147,8 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
     let (disk, engine) = (data_dir.disk.clone(), Arc::default());
     let reserve_bytes = config.host().disk_reserve_bytes;
     let storage = Storage { disk: disk.clone(), engine: Arc::clone(&engine), reserve_bytes };
-    let control = Control::open(settings, data_dir.life, disk, Local(host.clone(), storage))?;
+    let control =
+        Control::open(settings, data_dir.incarnation, disk, Local(host.clone(), storage))?;
     let node = Arc::new(Node {
         admission: Arc::new(Admission::new(Load {
             requests: LEAST_REQUEST_LIMIT,
@@ -174,7 +175,7 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
     control.confirm_seat().await?;
     tokio::spawn(node.clone().host_when_member(control.clone(), poll, stamps));
     tokio::spawn(async move { failure::stop(control.run().await) });
-    tracing::info!(address = %addresses.listen, life = %node.data_dir.life, "listening");
+    tracing::info!(address = %addresses.listen, incarnation = %node.data_dir.incarnation, "listening");
 
     tokio::select! {
         _ = terminate.recv() => {}

@@ -1,4 +1,4 @@
-//! How a node whose disk cannot be trusted starts a new life, with no operator and no supervisor.
+//! How a node whose disk cannot be trusted starts a new incarnation, with no operator and no supervisor.
 //!
 //! It condemns the directory and executes its own command line again. That stops every thread and
 //! closes every file and socket, but keeps the process id. The fresh start salvages the files.
@@ -22,7 +22,7 @@ pub fn prepare(disk: Arc<RealDisk>) {
     DISK.get_or_init(|| disk);
 }
 
-/// May be called on any thread. Returns only if there can be no new life.
+/// May be called on any thread. Returns only if there can be no new incarnation.
 pub fn begin(doubt: Doubt) -> Result<Infallible, Failure> {
     let disk = DISK.get().expect("only an open directory is found wanting");
     data_dir::condemn(disk, doubt).map_err(|error| Failure::DataDir(disk.root().into(), error))?;

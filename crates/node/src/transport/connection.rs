@@ -1,6 +1,6 @@
 //! One non-blocking socket that carries frames, and the queue of those waiting to go out.
 //!
-//! An idle node's main cost would be waking for each neighbour's beat. So a socket only wakes its
+//! An idle node's main cost would be waking for each neighbour's heartbeat. So a socket only wakes its
 //! reader once `WAKE_BYTES` are unread, and a frame that cannot wait is followed by that much
 //! padding. While any of such a frame is unread so is all of its padding, however TCP cuts them up.
 //! Under TLS the padding starts a new record, since no part of a record can be read before its end.
@@ -22,7 +22,7 @@ use super::socket_options;
 
 /// The most pieces that Linux takes in one write.
 const PIECES_PER_WRITE: usize = 1024;
-/// More than a few beats.
+/// More than a few heartbeats.
 const WAKE_BYTES: usize = 256;
 
 /// How much is encrypted ahead of the socket.

@@ -5,7 +5,7 @@
 //! confirmation, a node waking from a pause would adopt connections that were given up long ago.
 //!
 //! ```text
-//! | "FLOTILLA" | version: 2 | channel: 1 | cluster: 8 | from: 4 | life: 8 | process: 8 | to: 4 |
+//! | "FLOTILLA" | version: 2 | channel: 1 | cluster: 8 | from: 4 | incarnation: 8 | process: 8 | to: 4 |
 //! | session: 8 | CRC-32: 4 |
 //! ```
 //!
@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut};
 use flotilla_multiraft::Channel;
-use flotilla_types::{ClusterId, Life, NodeId};
+use flotilla_types::{ClusterId, Incarnation, NodeId};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 
@@ -33,7 +33,7 @@ const CONFIRMED: u8 = 1;
 pub struct Member {
     pub cluster: ClusterId,
     pub node: NodeId,
-    pub life: Life,
+    pub incarnation: Incarnation,
     /// Drawn at each start. It tells a node from a copy of it.
     pub process: u64,
 }
@@ -132,7 +132,7 @@ impl Greeting {
         bytes.put_u8(u8::from(self.channel == Channel::Bulk));
         bytes.put_u64_le(self.from.cluster.0);
         bytes.put_u32_le(self.from.node.0);
-        bytes.put_u64_le(self.from.life.0);
+        bytes.put_u64_le(self.from.incarnation.0);
         bytes.put_u64_le(self.from.process);
         bytes.put_u32_le(self.to.0);
         bytes.put_u64_le(self.session);
@@ -158,7 +158,7 @@ impl Greeting {
             from: Member {
                 cluster: ClusterId(fields.get_u64_le()),
                 node: NodeId(fields.get_u32_le()),
-                life: Life(fields.get_u64_le()),
+                incarnation: Incarnation(fields.get_u64_le()),
                 process: fields.get_u64_le(),
             },
             to: NodeId(fields.get_u32_le()),
@@ -174,9 +174,9 @@ mod tests {
     type Outcome = Result<Greeting, HandshakeError>;
 
     const ONE: Member =
-        Member { cluster: ClusterId(7), node: NodeId(1), life: Life(11), process: 1 };
+        Member { cluster: ClusterId(7), node: NodeId(1), incarnation: Incarnation(11), process: 1 };
     const TWO: Member =
-        Member { cluster: ClusterId(7), node: NodeId(2), life: Life(22), process: 2 };
+        Member { cluster: ClusterId(7), node: NodeId(2), incarnation: Incarnation(22), process: 2 };
     const HELLO: Greeting =
         Greeting { from: ONE, to: TWO.node, channel: Channel::Bulk, session: 9 };
 
@@ -199,7 +199,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn each_side_learns_the_life_of_the_other() {
+    async fn each_side_learns_the_incarnation_of_the_other() {
         let (dialler, listener) = one_dials(TWO).await;
         assert_eq!(dialler.unwrap().from, TWO);
         assert_eq!(listener.unwrap(), HELLO);

@@ -30,8 +30,8 @@ use self::session::Session;
 
 /// A session outlives the need for it by this long, since the peer may still need it.
 const LINGER: Duration = Duration::from_secs(60);
-/// No event announces a lone beat. A turn looks for them unless one has within this time.
-const BEAT_DELAY: Duration = Duration::from_millis(20);
+/// No event announces a lone heartbeat. A turn looks for them unless one has within this time.
+const HEARTBEAT_DELAY: Duration = Duration::from_millis(20);
 const SCRATCH_BYTES: usize = 128 << 10;
 
 #[derive(Clone, Copy, Debug)]
@@ -52,7 +52,7 @@ pub struct Links {
     /// One for each neighbour without a session.
     dials: BTreeMap<NodeId, Dial>,
     scratch: Box<[u8]>,
-    looked_for_beats: Instant,
+    looked_for_heartbeats: Instant,
     /// What the host has yet to be told, in order.
     inputs: Vec<Input>,
 }
@@ -67,7 +67,7 @@ impl Links {
             sessions: BTreeMap::new(),
             dials: BTreeMap::new(),
             scratch: vec![0; SCRATCH_BYTES].into(),
-            looked_for_beats: Instant::now(),
+            looked_for_heartbeats: Instant::now(),
             inputs: Vec::new(),
         }
     }
@@ -82,7 +82,7 @@ impl Links {
     /// Takes over a new connection. A Live one replaces the session, unless it loses a tie or
     /// comes from a copy of a node that is still running.
     pub fn adopt(&mut self, new: Established, now: Instant) {
-        let Member { node: peer, life, process, .. } = new.theirs.from;
+        let Member { node: peer, incarnation, process, .. } = new.theirs.from;
         let current = self.sessions.get_mut(&peer);
         if new.theirs.channel == Channel::Bulk {
             return current.map_or((), |session| session.adopt_bulk(new, &self.registry, now));
@@ -108,7 +108,7 @@ impl Links {
             Ok(session) => {
                 tracing::debug!(%peer, "link up");
                 self.sessions.insert(peer, session);
-                self.inputs.push(Input::LinkUp { peer, life });
+                self.inputs.push(Input::LinkUp { peer, incarnation });
             }
             Err(error) => {
                 tracing::warn!(%peer, %error, "cannot watch a socket");
@@ -131,9 +131,9 @@ impl Links {
 
     /// Reads a bounded amount from each socket, and returns what the host must be told.
     pub fn receive(&mut self, now: Instant) -> impl Iterator<Item = Input> {
-        if now - self.looked_for_beats >= BEAT_DELAY {
-            self.sessions.values_mut().for_each(Session::look_for_beats);
-            self.looked_for_beats = now;
+        if now - self.looked_for_heartbeats >= HEARTBEAT_DELAY {
+            self.sessions.values_mut().for_each(Session::look_for_heartbeats);
+            self.looked_for_heartbeats = now;
         }
         let mut scratch = std::mem::take(&mut self.scratch);
         self.for_each_session(|peer, session, inputs| {

@@ -117,7 +117,7 @@ impl Session {
         }
     }
 
-    pub fn look_for_beats(&mut self) {
+    pub fn look_for_heartbeats(&mut self) {
         self.live.assume_unread();
     }
 

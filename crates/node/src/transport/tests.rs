@@ -7,7 +7,7 @@ use std::sync::mpsc;
 use bytes::Bytes;
 use flotilla_placement::{NodeInfo, NodeState};
 use flotilla_security::{Authority, Dialer, Port, Security, Stream};
-use flotilla_types::{ClusterId, Life};
+use flotilla_types::{ClusterId, Incarnation};
 use mio::{Events, Poll};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
@@ -20,7 +20,7 @@ const LIMITS: Limits = Limits { queue_bytes: 1 << 20, silence: Duration::from_se
 
 #[derive(Debug, PartialEq)]
 enum Heard {
-    Up(Life),
+    Up(Incarnation),
     Down,
     Frame(Channel, Bytes),
 }
@@ -52,14 +52,20 @@ impl Side {
             us: Member {
                 cluster: ClusterId(1),
                 node: NodeId(node),
-                life: Life(node.into()),
+                incarnation: Incarnation(node.into()),
                 process: 0,
             },
             dialer: security.as_deref().map_or_else(Dialer::default, Security::dialer),
             runtime: runtime.handle().clone(),
             seat_of: Box::new(move |id| {
                 let (addr, rack) = (peer_address.to_string(), String::new());
-                Some(NodeInfo { id, addr, rack, life: Life(0), state: NodeState::Active })
+                Some(NodeInfo {
+                    id,
+                    addr,
+                    rack,
+                    incarnation: Incarnation(0),
+                    state: NodeState::Active,
+                })
             }),
             handshakes: Arc::default(),
             deliver: Box::new(move |connection| drop(sender.send(connection))),
@@ -98,7 +104,7 @@ impl Side {
         self.established.try_iter().for_each(|connection| self.links.adopt(connection, now));
         let inputs = self.links.receive(now).filter(|it| !matches!(it, Input::Receiving { .. }));
         self.heard.extend(inputs.map(|input| match input {
-            Input::LinkUp { life, .. } => Heard::Up(life),
+            Input::LinkUp { incarnation, .. } => Heard::Up(incarnation),
             Input::Frame { channel, payload, .. } => Heard::Frame(channel, payload),
             _ => Heard::Down,
         }));
@@ -138,7 +144,7 @@ impl Pair {
     fn linked_with(security: Option<Arc<Security>>) -> Pair {
         let mut pair = Pair::with(security);
         pair.sides[1].dial();
-        pair.expect([&[Heard::Up(Life(2))], &[Heard::Up(Life(1))]]);
+        pair.expect([&[Heard::Up(Incarnation(2))], &[Heard::Up(Incarnation(1))]]);
         pair
     }
 
@@ -169,22 +175,22 @@ fn frames_cross_both_ways_on_both_channels() {
 }
 
 #[test]
-fn a_beat_is_fetched_by_a_later_turn_or_when_news_follows() {
+fn a_heartbeat_is_fetched_by_a_later_turn_or_when_news_follows() {
     for mut pair in Pair::linked_each_way() {
         let heard = |payload: &'static str| Heard::Frame(Channel::Live, payload.into());
-        let beat = || Frame {
+        let heartbeat = || Frame {
             peer: NodeId(2),
             channel: Channel::Live,
             parts: vec!["beat".into()],
             can_wait: true,
         };
 
-        pair.sides[0].links.send([beat()], pair.now);
+        pair.sides[0].links.send([heartbeat()], pair.now);
         while pair.sides[1].heard.is_empty() {
-            pair.now += BEAT_DELAY;
+            pair.now += HEARTBEAT_DELAY;
             pair.sides[1].turn(pair.now);
         }
-        pair.sides[0].links.send([beat()], pair.now);
+        pair.sides[0].links.send([heartbeat()], pair.now);
         pair.sides[0].send(Channel::Live, "news", pair.now);
         pair.expect([&[], &[heard("beat"), heard("beat"), heard("news")]]);
     }
@@ -282,7 +288,7 @@ fn frames_of_an_old_session_are_not_sent_on_a_new_connection() {
     side.send(Channel::Live, "old", pair.now);
     assert_eq!(side.links.receive(pair.now).count(), 1);
     side.send(Channel::Live, "new", pair.now);
-    pair.expect([&[], &[Heard::Up(Life(1)), Heard::Frame(Channel::Live, "new".into())]]);
+    pair.expect([&[], &[Heard::Up(Incarnation(1)), Heard::Frame(Channel::Live, "new".into())]]);
 }
 
 #[test]
@@ -291,7 +297,10 @@ fn a_closed_connection_is_reported_after_its_last_frame_and_dialled_again() {
         pair.sides[0].send(Channel::Live, "last words", pair.now);
         pair.sides[0].links.sessions.clear();
         let last_words = Heard::Frame(Channel::Live, "last words".into());
-        pair.expect([&[Heard::Up(Life(2))], &[last_words, Heard::Down, Heard::Up(Life(1))]]);
+        pair.expect([
+            &[Heard::Up(Incarnation(2))],
+            &[last_words, Heard::Down, Heard::Up(Incarnation(1))],
+        ]);
     }
 }
 
@@ -300,7 +309,10 @@ fn a_silent_connection_is_replaced() {
     let mut pair = Pair::linked();
     pair.now += LIMITS.silence * 2;
     pair.sides[1].links.tend(pair.now);
-    pair.expect([&[Heard::Down, Heard::Up(Life(2))], &[Heard::Down, Heard::Up(Life(1))]]);
+    pair.expect([
+        &[Heard::Down, Heard::Up(Incarnation(2))],
+        &[Heard::Down, Heard::Up(Incarnation(1))],
+    ]);
 }
 
 #[test]
@@ -321,10 +333,10 @@ fn the_host_is_told_of_a_large_frame_only_while_more_of_it_comes() {
     let mut pair = Pair::new();
     pair.sides[1].dial();
     let mut sender = pair.sides[1].established.recv().unwrap();
-    pair.expect([&[Heard::Up(Life(2))], &[]]);
+    pair.expect([&[Heard::Up(Incarnation(2))], &[]]);
     let payload = [Bytes::from(vec![7; flotilla_multiraft::LARGE_FRAME_BYTES])];
     let mut is_told = || {
-        pair.now += BEAT_DELAY;
+        pair.now += HEARTBEAT_DELAY;
         pair.sides[0]
             .links
             .receive(pair.now)
@@ -344,7 +356,7 @@ fn garbage_ends_the_session_and_nothing_else() {
     pair.sides[1].dial();
     let mut vandal = pair.sides[1].established.recv().unwrap();
     vandal.socket.write_all(&[0xff; 1000]).unwrap();
-    pair.expect([&[Heard::Up(Life(2)), Heard::Down], &[]]);
+    pair.expect([&[Heard::Up(Incarnation(2)), Heard::Down], &[]]);
 }
 
 #[test]
@@ -355,7 +367,7 @@ fn bytes_slipped_into_an_encrypted_link_end_it() {
     pair.sides[1].dial();
     let mut vandal = pair.sides[1].established.recv().unwrap();
     // Any sooner, the bytes could arrive with the handshake's last, and end that instead.
-    pair.expect([&[Heard::Up(Life(2))], &[]]);
+    pair.expect([&[Heard::Up(Incarnation(2))], &[]]);
     let forged = [Bytes::from(vec![7; 1000])];
     vandal.socket.write_all(&[&frame::header(&forged)[..], &forged[0]].concat()).unwrap();
     pair.expect([&[Heard::Down], &[]]);

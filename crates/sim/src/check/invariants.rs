@@ -73,7 +73,7 @@ impl Sim {
                 }
             }
             let data = &mut self.machines[node].data;
-            data.wal_model.write(node, data.life, data.tainted, *no, records);
+            data.wal_model.write(node, data.incarnation, data.tainted, *no, records);
         }
         for sent in sent {
             active.insert(sent.shard);
@@ -154,7 +154,7 @@ impl Sim {
         let Some(log) = self.machines[node].data.wal_model.written(shard) else {
             panic!("node {node} runs a replica of shard {shard} that it never logged");
         };
-        // What an earlier life committed was checked then, and its WAL is gone.
+        // What an earlier incarnation committed was checked then, and its WAL is gone.
         if let Some(group) = self.groups.get(shard).filter(|_| !report.quarantined) {
             if report.leader == Some(node) {
                 group.check_leader_commit(node, shard, log, report.committed);

@@ -352,9 +352,10 @@ impl Sim {
         }
     }
 
-    /// Runs until, for a whole spell, nodes exchange only beats and sync nothing.
+    /// Runs until, for a whole spell, nodes exchange only heartbeats and sync nothing.
     pub fn wait_until_quiet(&mut self) {
-        let beats = QUIET_SPELL.div_duration_f64(self.shape.config.beat_interval) as u64 + 2;
+        let heartbeats =
+            QUIET_SPELL.div_duration_f64(self.shape.config.heartbeat_interval) as u64 + 2;
         let mut noise = None;
         for _ in 0..SETTLE_LIMIT.as_secs() / QUIET_SPELL.as_secs() {
             let before = self.activity();
@@ -364,8 +365,9 @@ impl Sim {
                     let [syncs, frames, turns] =
                         [0, 1, 2].map(|count| after[count] - before[count]);
                     let links = self.machines[node].running().links.len() as u64;
-                    let quiet =
-                        syncs == 0 && frames <= links * beats && turns <= 3 * (links + 1) * beats;
+                    let quiet = syncs == 0
+                        && frames <= links * heartbeats
+                        && turns <= 3 * (links + 1) * heartbeats;
                     (!quiet).then(|| {
                         format!("node {node} made {syncs} syncs, {frames} frames and {turns} turns")
                     })

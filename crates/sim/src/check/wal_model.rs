@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use flotilla_multiraft::inspect::{Change, Entry, EntryId, HardState, Logged, Sent, Serial};
 use flotilla_multiraft::{Host, Pledge};
-use flotilla_types::{BatchNo, Life, NodeId, ShardId};
+use flotilla_types::{BatchNo, Incarnation, NodeId, ShardId};
 
 /// The least by which a rescue raises the term.
 const RESCUE_TERMS: u64 = 1 << 20;
@@ -23,8 +23,8 @@ pub(crate) struct WalModel {
     unsynced: VecDeque<(BatchNo, Vec<Logged>, Arc<AtomicBool>)>,
     /// The votes that have left the node, by shard, voter and term.
     votes_sent: BTreeMap<(ShardId, Serial, u64), Serial>,
-    /// No host has run since the WAL was emptied for a new life.
-    is_new_life: bool,
+    /// No host has run since the WAL was emptied for a new incarnation.
+    is_new_incarnation: bool,
 }
 
 type Replicas = BTreeMap<ShardId, ReplicaLog>;
@@ -35,7 +35,7 @@ pub(super) struct ReplicaLog {
     removed: bool,
     quarantined: bool,
     /// The disk that its group had admitted when it started.
-    admitted: Option<Life>,
+    admitted: Option<Incarnation>,
     /// It has been, at least, since it last started.
     is_log_only: bool,
     /// Since it last became log-only.
@@ -68,7 +68,7 @@ impl ReplicaLog {
     /// A rescue starts a log-only replica again, from an entry of its log and without the later ones.
     /// That is sound only if the `rest` of the same batch goes on from there with the rescue's leap of
     /// terms, and leaves it the only voter. To hear from a rescued leader is not enough.
-    fn gives_up_tail(&self, start: &Logged, rest: &[Logged], life: Life) -> bool {
+    fn gives_up_tail(&self, start: &Logged, rest: &[Logged], incarnation: Incarnation) -> bool {
         let Change::Start { after, admitted, .. } = start.change else { return false };
         let own = rest.iter().filter(|it| (it.shard, it.serial) == (start.shard, start.serial));
         let has_leapt = |term| term >= self.term() + RESCUE_TERMS;
@@ -82,7 +82,7 @@ impl ReplicaLog {
         };
         !self.removed
             && self.serial == start.serial
-            && (admitted == Some(life) || self.quarantined && admitted == self.admitted)
+            && (admitted == Some(incarnation) || self.quarantined && admitted == self.admitted)
             && after.index >= self.start.index
             && (self.quarantined || self.holds(after))
             && own.clone().any(leaps)
@@ -100,7 +100,7 @@ impl WalModel {
     pub(super) fn write(
         &mut self,
         node: NodeId,
-        life: Life,
+        incarnation: Incarnation,
         is_tainted: bool,
         no: BatchNo,
         records: Vec<Logged>,
@@ -110,11 +110,11 @@ impl WalModel {
             let checked = match (&record.change, log) {
                 (Change::Start { hard_state, .. }, Some(log))
                     if log.may_lack_state(is_tainted)
-                        && log.gives_up_tail(record, &records[place + 1..], life) =>
+                        && log.gives_up_tail(record, &records[place + 1..], incarnation) =>
                 {
                     check_hard_state(log.hard_state, *hard_state)
                 }
-                _ => check_record(log, record, life),
+                _ => check_record(log, record, incarnation),
             };
             if let Err(why) = checked {
                 panic!("node {node} {why}, in shard {}", record.shard);
@@ -143,25 +143,25 @@ impl WalModel {
         self.written = self.synced.clone();
     }
 
-    pub fn begin_new_life(&mut self) {
-        *self = WalModel { is_new_life: true, ..WalModel::default() };
+    pub fn begin_new_incarnation(&mut self) {
+        *self = WalModel { is_new_incarnation: true, ..WalModel::default() };
     }
 
-    /// A new life's WAL follows on from the replicas that were salvaged, all of them quarantined.
+    /// A new incarnation's WAL follows on from the replicas that were salvaged, all of them quarantined.
     pub(super) fn take_over_salvaged(
         &mut self,
         node: NodeId,
         shards: impl Iterator<Item = ShardId>,
         host: &Host,
     ) {
-        if !std::mem::take(&mut self.is_new_life) {
+        if !std::mem::take(&mut self.is_new_incarnation) {
             return;
         }
         for shard in shards {
             let Some((report, pledge)) = host.shard_report(shard).zip(host.pledge(shard)) else {
                 continue;
             };
-            assert!(report.quarantined, "a replica of shard {shard} passed into a new life");
+            assert!(report.quarantined, "a replica of shard {shard} passed into a new incarnation");
             let (serial, term) = (report.serial, report.last_term);
             let unknown = Entry { term, data: Default::default(), voters: None };
             let member = |node| report.membership.members.iter().find(|it| it.id.node == node);
@@ -170,7 +170,7 @@ impl WalModel {
                 serial,
                 removed: false,
                 quarantined: true,
-                admitted: member(node).map(|it| it.life),
+                admitted: member(node).map(|it| it.incarnation),
                 is_log_only: report.log_only.is_some(),
                 is_refilled: false,
                 hard_state: HardState { term: pledge.term, vote },
@@ -257,10 +257,14 @@ impl WalModel {
 }
 
 /// Nothing goes back, whether the record follows a restart or installs a snapshot.
-fn check_record(log: Option<&ReplicaLog>, record: &Logged, life: Life) -> Result<(), String> {
+fn check_record(
+    log: Option<&ReplicaLog>,
+    record: &Logged,
+    incarnation: Incarnation,
+) -> Result<(), String> {
     let same = log.filter(|log| log.serial == record.serial && !log.removed);
     match (&record.change, same) {
-        (Change::Start { admitted, .. }, _) if *admitted != Some(life) => {
+        (Change::Start { admitted, .. }, _) if *admitted != Some(incarnation) => {
             Err("started a replica that belongs to another disk".into())
         }
         (Change::Start { .. }, None) if log.is_some_and(|log| log.serial >= record.serial) => {
@@ -347,8 +351,8 @@ mod tests {
         Voters { old: serials.into(), new: serials.into() }
     }
 
-    fn start(after: EntryId, life: Life) -> Change {
-        let (hard_state, admitted) = (HardState { term: 2, vote: None }, Some(life));
+    fn start(after: EntryId, incarnation: Incarnation) -> Change {
+        let (hard_state, admitted) = (HardState { term: 2, vote: None }, Some(incarnation));
         Change::Start { after, voters: voters(&[1, 2, 3]), admitted, hard_state, entries: vec![] }
     }
 
@@ -360,24 +364,24 @@ mod tests {
     /// A log-only replica has a tail of one entry, and is rescued without it.
     fn judge(doctor: impl FnOnce(&mut Vec<Change>)) {
         let mut changes = vec![
-            start(EntryId::default(), Life(0)),
+            start(EntryId::default(), Incarnation(0)),
             Change::Rebased { base: BASE },
             entry(2, &[1, 2, 3]),
-            start(BASE, Life(0)),
+            start(BASE, Incarnation(0)),
             Change::HardState(HardState { term: LEAPT, vote: None }),
             entry(LEAPT, &[1]),
         ];
         doctor(&mut changes);
         let logged = |change| Logged { shard: ShardId(0), serial: 1, change };
         let records = changes.into_iter().map(logged).collect();
-        WalModel::default().write(NodeId(1), Life(0), false, BatchNo(1), records);
+        WalModel::default().write(NodeId(1), Incarnation(0), false, BatchNo(1), records);
     }
 
     #[test]
     fn a_batch_becomes_durable_once_though_a_copy_of_its_disk_has_it_too() {
-        let (mut original, change) = (WalModel::default(), start(BASE, Life(0)));
+        let (mut original, change) = (WalModel::default(), start(BASE, Incarnation(0)));
         let records = vec![Logged { shard: ShardId(0), serial: 1, change }];
-        original.write(NodeId(1), Life(0), false, BatchNo(1), records);
+        original.write(NodeId(1), Incarnation(0), false, BatchNo(1), records);
         let mut copy = original.clone();
         assert_eq!([original.sync(BatchNo(1)).len(), copy.sync(BatchNo(1)).len()], [1, 0]);
         assert!(copy.synced.contains_key(&ShardId(0)));
@@ -403,6 +407,6 @@ mod tests {
     #[test]
     #[should_panic(expected = "belongs to another disk")]
     fn a_rescue_takes_over_no_replica_of_another_disk() {
-        judge(|changes| changes[3] = start(BASE, Life(7)));
+        judge(|changes| changes[3] = start(BASE, Incarnation(7)));
     }
 }

@@ -47,7 +47,7 @@ impl Sim {
             self.back_up(a);
         }
         // A may stop only once B knows more of it than the image does. The clone then takes its
-        // place with a new life, and A is what has to be replaced in the end.
+        // place with a new incarnation, and A is what has to be replaced in the end.
         if self.dice.chance(0.6) && self.outdate_backup(a, shard) && self.dice.chance(0.5) {
             self.crash(a);
             self.machines[a].rebuilding = true;

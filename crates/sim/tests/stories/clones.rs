@@ -71,7 +71,7 @@ fn a_clone_that_lacks_nothing_yet_is_kept_out_too() {
 }
 
 #[test]
-fn a_clone_from_before_the_cut_does_not_displace_the_original_with_its_new_life() {
+fn a_clone_from_before_the_cut_does_not_displace_the_original_with_its_new_incarnation() {
     tell_each_way(|sim, [a, _, c], clone| {
         sim.back_up(a);
         append(sim, ROOM, "after the image");

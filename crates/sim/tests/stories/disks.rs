@@ -47,7 +47,7 @@ fn the_shard_waits_for_a(shape: Shape, copied: Copied, how: Restore) {
                 sim.back_up(b);
             }
             append(sim, ROOM, "on a and b");
-            // A neighbour outside the group hears of it with the next beat.
+            // A neighbour outside the group hears of it with the next heartbeat.
             sim.run_for(if shape.nodes > 3 { ms(200) } else { ms(0) });
             let stop = sim.inject(crash(a));
             bounce(sim, Fault::Restore(b, how));
@@ -220,7 +220,7 @@ fn a_witness_that_was_out_of_reach_convicts_a_running_node() {
 }
 
 #[test]
-fn moving_every_directory_keeps_every_life_and_every_write() {
+fn moving_every_directory_keeps_every_incarnation_and_every_write() {
     tell(Shape::plain(5, 20), |sim| {
         sim.start_load();
         sim.run_for(ms(700));

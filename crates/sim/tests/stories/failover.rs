@@ -326,7 +326,7 @@ fn catch_up_from_the_wal_leaves_out_entries_that_were_replaced() {
     });
 }
 
-/// Beats still come from the deaf nodes, and echo nothing new. That must not pass for slow links.
+/// Heartbeats still come from the deaf nodes, and echo nothing new. That must not pass for slow links.
 #[test]
 fn two_voters_elect_though_their_candidate_and_most_neighbours_stop_hearing_them() {
     tell(Shape::plain(6, 40), |sim| {

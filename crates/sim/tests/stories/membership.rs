@@ -131,7 +131,7 @@ fn a_leader_that_reaches_only_a_learner_answers_no_read() {
         let has_replica = |host: &Host| host.shard_report(ROOM).is_some();
         let learner = sim.run_to_change(secs(5), has_replica).expect("it is sent a snapshot");
         sim.inject(Fault::partition(&[leader, learner], &[b, c]));
-        // The others know at once, while the leader has yet to miss their beats.
+        // The others know at once, while the leader has yet to miss their heartbeats.
         [b, c].into_iter().for_each(|node| drop(sim.inject(Fault::Reset(node, leader))));
         assert!(sim.run_until(ms(1), ms(500), |sim| sim.leader(ROOM) != Some(leader)));
         let write = sim.new_append(ROOM, "after the cut");

@@ -300,7 +300,7 @@ fn a_lender_returns_to_its_cap_once_its_loan_is_abandoned() {
     });
 }
 
-/// With the third node down, the lender cannot be spared for a new life.
+/// With the third node down, the lender cannot be spared for a new incarnation.
 #[test]
 fn a_lender_that_keeps_running_returns_to_its_cap_once_it_is_refilled() {
     each_seed(Shape::plain(3, 2).with_checkpoints_of(64 << 10), |sim| {
@@ -614,7 +614,7 @@ fn one_that_was_never_refilled_keeps_what_it_had_before() {
     });
 }
 
-/// The replica starts again from its old state, also on a disk that has begun a new life.
+/// The replica starts again from its old state, also on a disk that has begun a new incarnation.
 #[test]
 fn a_rescue_that_gives_up_a_tail_outlasts_a_power_loss() {
     for is_salvaged in [false, true] {
@@ -634,7 +634,7 @@ fn a_rescue_that_gives_up_a_tail_outlasts_a_power_loss() {
     }
 }
 
-/// The restored replica has the id that the log-only voter knows, but in another life.
+/// The restored replica has the id that the log-only voter knows, but in another incarnation.
 #[test]
 fn a_copy_from_before_its_own_salvage_does_not_keep_a_shard_from_being_recovered() {
     each_seed(Shape::plain(3, 2).with_checkpoints_of(1 << 20), |sim| {

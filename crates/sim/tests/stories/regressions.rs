@@ -142,7 +142,7 @@ fn founders_that_crash_before_their_first_sync_still_found_their_replicas() {
 }
 
 #[test]
-fn a_rebuilt_node_that_leads_removes_its_former_life() {
+fn a_rebuilt_node_that_leads_removes_its_former_incarnation() {
     at_each_moment(60, Shape::plain(3, 1), |sim, moment| {
         let [.., drained] = cast(sim, ROOM);
         assert!(sim.change(Change::Drain(drained)));

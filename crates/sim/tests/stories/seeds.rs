@@ -92,7 +92,7 @@ fn a_node_that_restarts_is_admitted_though_a_witness_still_hears_its_old_process
 
 #[test]
 #[known_issue("slow-leader-kept", stalls_up_to = 8, sometimes)]
-fn a_leader_whose_link_carries_little_but_beats_is_replaced() {
+fn a_leader_whose_link_carries_little_but_heartbeats_is_replaced() {
     run_seed(Seed(1_100_051_855), Detail::Nothing);
 }
 

@@ -5,13 +5,13 @@
 
 use std::collections::VecDeque;
 
-use flotilla_types::{BatchNo, Life, NodeId};
+use flotilla_types::{BatchNo, Incarnation, NodeId};
 use flotilla_witness::{BootId, Message, RollbackCheck, Stamp, Testimony};
 use stateright::{Model, Property};
 
 /// The copies both go by this id, and the witnesses by their indexes.
 const NODE: NodeId = NodeId(2);
-const LIFE: Life = Life(0);
+const INCARNATION: Incarnation = Incarnation(0);
 const ORIGINAL: usize = 0;
 const CLONE: usize = 1;
 /// The image holds this batch, and each copy may write one more.
@@ -99,8 +99,8 @@ impl State {
     fn connect(&mut self, copy: usize, witness: usize) {
         self.disconnect(witness);
         self.witnesses[witness].copy = Some(copy);
-        self.witnesses[witness].check.link_up(NODE, LIFE, self.connections.into());
-        self.copies[copy].link_up(id(witness), LIFE, self.connections.into());
+        self.witnesses[witness].check.link_up(NODE, INCARNATION, self.connections.into());
+        self.copies[copy].link_up(id(witness), INCARNATION, self.connections.into());
     }
 
     fn write(&mut self, witness: usize) -> Option<()> {
@@ -192,7 +192,7 @@ impl Model for Clones {
         let clone = start(original.testimony().clone(), boot(CLONE), IMAGE);
         let witnesses = [0, 1].map(|witness| {
             let mut check = start(Testimony::default(), BootId::default(), BatchNo(0));
-            check.link_up(id(1 - witness), LIFE, 0);
+            check.link_up(id(1 - witness), INCARNATION, 0);
             Witness { check, copy: None, is_copy_silent: false, inbox: VecDeque::new() }
         });
         let copies = [original, clone];

@@ -121,7 +121,7 @@ pub struct Cluster {
     pub confer: bool,
     pub backup: Backup,
     pub in_flight: Option<InFlight>,
-    /// B has begun a new life and counts toward nothing. Refilling it is ordinary Raft.
+    /// B has begun a new incarnation and counts toward nothing. Refilling it is ordinary Raft.
     pub convicted: bool,
     pub power_losses: u8,
     pub history: History,

@@ -9,12 +9,12 @@ use std::collections::{HashMap, HashSet};
 use std::hash::{Hash, Hasher};
 use std::sync::{LazyLock, Mutex};
 
-use flotilla_types::{BatchNo, Life, NodeId};
+use flotilla_types::{BatchNo, Incarnation, NodeId};
 use flotilla_witness::{BootId, Message, PATIENCE_ROUNDS, RollbackCheck, Stamp, Testimony};
 
 use crate::cluster::{A, B, C, NODES, WITNESSES};
 
-const LIFE: Life = Life(0);
+const INCARNATION: Incarnation = Incarnation(0);
 /// No answer outlives its step, so sessions need not be told apart.
 const SESSION: u64 = 0;
 const SILENCE_ROUNDS: u32 = 2;
@@ -100,19 +100,19 @@ impl Checks {
         let saved =
             if forgets { Testimony::default() } else { self.nodes[witness].testimony().clone() };
         self.nodes[witness] = start(saved, BootId::default(), BatchNo(0), [false; 3]);
-        self.nodes[witness].link_up(id(A + C - witness), LIFE, SESSION);
+        self.nodes[witness].link_up(id(A + C - witness), INCARNATION, SESSION);
         self.nodes[B].link_down(id(witness));
         self.connected[witness] = false;
     }
 
     fn link(&mut self, witness: usize, confer: bool) {
-        self.nodes[witness].link_up(id(B), LIFE, SESSION);
-        self.nodes[B].link_up(id(witness), LIFE, SESSION);
+        self.nodes[witness].link_up(id(B), INCARNATION, SESSION);
+        self.nodes[B].link_up(id(witness), INCARNATION, SESSION);
         self.connected[witness] = true;
         for _ in 0..=PATIENCE_ROUNDS {
             for witness in WITNESSES {
                 self.nodes[witness].on_round();
-                // Beats, whose stamps say nothing.
+                // Heartbeats, whose stamps say nothing.
                 let peers = [(B, self.connected[witness]), (A + C - witness, confer)];
                 for (peer, _) in peers.into_iter().filter(|&(_, is_heard)| is_heard) {
                     self.nodes[witness].on_stamp(id(peer), Stamp::default());

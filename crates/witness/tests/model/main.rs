@@ -90,7 +90,7 @@ fn moving_every_directory_convicts_nobody_and_leaves_a_leader_to_elect() {
 #[test]
 fn every_rule_is_needed() {
     for (rule, fault, broken) in [
-        (Rule::AnEmptyDiskIsANewLife, Fault::Wipe, NO_LOST_WRITE),
+        (Rule::AnEmptyDiskIsANewIncarnation, Fault::Wipe, NO_LOST_WRITE),
         (Rule::StampsNameOnlySyncedBatches, Fault::None, HONEST_DISKS_PASS),
         (Rule::StampsNameTheirBoot, Fault::SilentRestore, WITNESSES_PREVAIL),
         (Rule::TheGateWaitsAtStart, Fault::SilentRestore, NO_LOST_WRITE),

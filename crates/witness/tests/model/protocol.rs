@@ -26,7 +26,7 @@ pub enum Fault {
 /// the model takes a rule out by misleading that code, or by ignoring what it says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
-    AnEmptyDiskIsANewLife,
+    AnEmptyDiskIsANewIncarnation,
     StampsNameOnlySyncedBatches,
     StampsNameTheirBoot,
     TheGateWaitsAtStart,
@@ -66,7 +66,7 @@ pub enum Action {
     },
     Sync(usize),
     DeliverReply,
-    Beat(usize),
+    Heartbeat(usize),
     Greet(usize),
     Report {
         from: usize,
@@ -254,7 +254,7 @@ impl Protocol {
         s.nodes[B].disk = Durable::default();
         s.links.take(Step::Wipe);
         self.restart(s, B, false);
-        if self.has(Rule::AnEmptyDiskIsANewLife) {
+        if self.has(Rule::AnEmptyDiskIsANewIncarnation) {
             convict(s);
         }
     }
@@ -418,7 +418,7 @@ impl Model for Protocol {
             actions.extend([Action::Campaign(from), Action::Sync(from)]);
             for to in NODES.into_iter().filter(|&to| to != from && self.linked(s, from, to)) {
                 actions.push(Action::Report { from, to });
-                actions.extend((from == B).then_some(Action::Beat(to)));
+                actions.extend((from == B).then_some(Action::Heartbeat(to)));
                 match s.nodes[from].role {
                     Role::Follower => {}
                     Role::Candidate => {
@@ -449,7 +449,7 @@ impl Model for Protocol {
             Action::Append { from, to } => self.append(s, from, to)?,
             Action::Sync(id) => sync(s, id)?,
             Action::DeliverReply => deliver(s)?,
-            Action::Beat(to) => _ = receive(s, to, self.evidence(last)),
+            Action::Heartbeat(to) => _ = receive(s, to, self.evidence(last)),
             Action::Greet(witness) => self.greet(s, witness),
             Action::Report { from, to } => self.report(s, from, to)?,
             Action::PowerLoss { node, forgets } => self.power_loss(s, node, forgets),

@@ -25,7 +25,7 @@ use crate::supervisor::peers::{Peer, Progress};
 use crate::worker::env::Env;
 use crate::worker::outbox::Outbox;
 
-/// Each rank's head start over the next. More than a beat, the most by which two survivors can
+/// Each rank's head start over the next. More than a heartbeat, the most by which two survivors can
 /// differ on when their leader fell silent, plus the time that an election takes.
 const STAGGER: Duration = Duration::from_millis(300);
 /// Doubles with each try. A first pre-vote often comes just before the voter notices the failure.
@@ -50,7 +50,7 @@ pub struct Election {
     /// Whose election that is, if another's.
     ballot_of: Option<ReplicaId>,
     /// When it began to ask for pre-votes.
-    sounding_since: Moment,
+    pre_candidate_since: Moment,
     /// Whose pre-vote it last granted, and when.
     made_way: Option<(ReplicaId, Moment)>,
     /// When it first withheld a pre-vote from a node that ails.
@@ -178,25 +178,26 @@ impl Replica {
 
     /// Whether `message` is from the leader that this replica's pre-vote is to replace. It answers each
     /// request with a ping, so if that ended the pre-vote, a leader that is near could never be replaced.
-    pub(super) fn is_sounding_against(&self, message: &Message, env: &Env) -> bool {
+    pub(super) fn is_pre_candidate_against(&self, message: &Message, env: &Env) -> bool {
         let is_too_slow = || {
             self.role.election().is_some_and(|it| it.reason == Reason::NoProgress)
                 && self.has_slow_disk(message.from, env)
         };
-        self.consensus.standing() == Standing::Sounding
+        self.consensus.standing() == Standing::PreCandidate
             && message.term == self.consensus.term()
             && (self.reason_to_replace(message.from, env).is_some() || is_too_slow())
     }
 
     /// Only beside a majority that is much quicker, or disks that are about alike would depose each other in turn.
     fn has_slow_disk(&self, leader: ReplicaId, env: &Env) -> bool {
-        let Some(Peer { beat, .. }) = env.peers.up(leader.node) else { return false };
+        let Some(Peer { heartbeat, .. }) = env.peers.up(leader.node) else { return false };
         let is_quick = |it: &Member| {
-            env.is_prompt(it) && env.beat_of(it).is_some_and(|it| !env.config.is_slow_sync(it.wait))
+            env.is_prompt(it)
+                && env.heartbeat_of(it).is_some_and(|it| !env.config.is_slow_sync(it.wait))
         };
         // A leader that reaches nobody else waits for this disk too, and its own may have hung.
-        let is_excused = |it: &Member| it.id == self.id && beat.health.disk_stalled;
-        !env.config.is_prompt(beat.wait)
+        let is_excused = |it: &Member| it.id == self.id && heartbeat.health.disk_stalled;
+        !env.config.is_prompt(heartbeat.wait)
             && self.membership.has_quorum(|it| is_quick(it) || is_excused(it))
     }
 
@@ -216,17 +217,19 @@ impl Replica {
         // One whose disk is slow still counts, if its link is prompt and the leader is slower by far.
         let delay = env.peers.up(slow.node).map_or(Duration::ZERO, Peer::delay);
         let is_quicker = |it: &Member| {
-            env.beat_of(it).is_some_and(|beat| beat.wait < delay)
+            env.heartbeat_of(it).is_some_and(|heartbeat| heartbeat.wait < delay)
                 && env.peers.holding(it).is_none_or(|it| it.lag < env.config.suspect_after / 2)
         };
         let is_prompt = |it: &Member| match slow == self.id {
             // Our own links say nothing of theirs.
-            true => env.beat_of(it).is_some_and(|beat| env.config.is_prompt(beat.wait)),
+            true => {
+                env.heartbeat_of(it).is_some_and(|heartbeat| env.config.is_prompt(heartbeat.wait))
+            }
             false => env.is_prompt(it) || is_quicker(it),
         };
         let leader = self.membership.get(slow);
         let is_quick = |it: &Member| {
-            env.beat_of(it)
+            env.heartbeat_of(it)
                 .is_some_and(|it| !it.health.syncs_ail && !env.config.is_slow_sync(it.wait))
         };
         // A successor whose own disk is quick would wait for one slow disk, and not for two.
@@ -269,12 +272,12 @@ impl Replica {
             return election.await_ballot(self.ballot_end(env));
         }
         if election.made_way.is_some_and(|(rival, at)| self.may_yet_ask(rival, env.now - at, env)) {
-            election.campaign_at = Some(env.now + env.config.beat_interval);
+            election.campaign_at = Some(env.now + env.config.heartbeat_interval);
             return;
         }
         (election.ballot_began_at, election.ballot_of) = (None, None);
-        if self.consensus.standing() != Standing::Sounding {
-            election.sounding_since = env.now;
+        if self.consensus.standing() != Standing::PreCandidate {
+            election.pre_candidate_since = env.now;
         }
         self.consensus.campaign();
         let pause = (FIRST_RETRY * (1 << election.tries.min(5))).min(LONGEST_RETRY);
@@ -284,12 +287,13 @@ impl Replica {
 
     /// Whether a ballot that has `lasted` so long needs a voter whose answer may still be on its way.
     /// A vote waits for the sync under way, and then for its own. So did the request, on our disk, and
-    /// it takes a beat or two to hear of either wait.
+    /// it takes a heartbeat or two to hear of either wait.
     fn may_yet_vote(&self, lasted: Duration, env: &Env) -> bool {
         let lag = |it: &Member| env.peers.holding(it).map_or(Duration::ZERO, |peer| peer.lag);
-        let delay = env.beat.wait + 2 * env.config.beat_interval;
+        let delay = env.heartbeat.wait + 2 * env.config.heartbeat_interval;
         let has_had_time = |it: &Member| {
-            env.beat_of(it).is_some_and(|beat| delay + 3 * beat.wait.max(lag(it)) < lasted)
+            env.heartbeat_of(it)
+                .is_some_and(|heartbeat| delay + 3 * heartbeat.wait.max(lag(it)) < lasted)
         };
         // One that came up later was never asked. It counts once it seems to be staying.
         let is_newcomer = |it: &Member| {
@@ -304,7 +308,7 @@ impl Replica {
     fn may_yet_ask(&self, rival: ReplicaId, lasted: Duration, env: &Env) -> bool {
         let peer = self.membership.get(rival).and_then(|it| env.peers.holding(it));
         let is_needed = || !self.membership.has_quorum(|it| it.id != rival && env.is_up(it));
-        peer.is_some_and(|it| lasted < STAGGER + 2 * it.lag.max(it.beat.wait))
+        peer.is_some_and(|it| lasted < STAGGER + 2 * it.lag.max(it.heartbeat.wait))
             && (lasted < 2 * env.config.disk_stall_after || is_needed())
     }
 
@@ -348,11 +352,11 @@ impl Replica {
         let Body::Vote { ballot, last, .. } = message.body else { return };
         let (candidate, term) = (message.from, self.consensus.term());
         let asked_for = Vote { term: message.term, candidate: Some(candidate) };
-        if self.role.leads() && ballot == Ballot::Trial {
+        if self.role.leads() && ballot == Ballot::PreVote {
             return self.ping(candidate, out);
         }
         self.give_up_on_leader(env);
-        if ballot == Ballot::Trial {
+        if ballot == Ballot::PreVote {
             self.give_up_on_slow_leader(candidate, env);
             // One that is rejoining may have no other candidate whose log it can vote for.
             if self.rejoin.is_none()
@@ -368,10 +372,10 @@ impl Replica {
             return;
         }
         let (granted, standing) = (self.consensus.just_granted(), self.consensus.standing());
-        if ballot != Ballot::Trial {
+        if ballot != Ballot::PreVote {
             let is_new = self.consensus.term() > term;
             let peer = env.peers.up(candidate.node);
-            let is_slow = peer.is_some_and(|it| env.config.is_slow_sync(it.beat.wait));
+            let is_slow = peer.is_some_and(|it| env.config.is_slow_sync(it.heartbeat.wait));
             if is_new && last < self.consensus.last() && self.is_vote_needed(env) {
                 // It has lost, and on a slow disk it would take seconds to be sure that it had.
                 self.as_candidate(|_, it| {
@@ -388,7 +392,7 @@ impl Replica {
             // Raft does not answer an old request, so what it just granted may have been another.
             if granted && self.consensus.vote() == asked_for {
                 // Its own pre-vote, if it was won, would depose the leader that it is electing.
-                if standing == Standing::Sounding {
+                if standing == Standing::PreCandidate {
                     self.consensus.forget_leader();
                 }
                 self.answer_probe_with_vote(candidate, last, env, out);
@@ -398,7 +402,7 @@ impl Replica {
         } else if standing == Standing::Follower && last < self.consensus.last() {
             // The first in rank cannot win, so there is no point in waiting for it.
             self.as_candidate(|_, it| it.campaign_at = Some(env.now.max(it.ballot_ends_at)));
-        } else if standing == Standing::Sounding && last < self.consensus.last() {
+        } else if standing == Standing::PreCandidate && last < self.consensus.last() {
             // It may have followed the leader until now, and our tries have grown far apart.
             let soon = Some(env.now + FIRST_RETRY);
             self.as_candidate(|_, it| it.campaign_at = it.campaign_at.min(soon));
@@ -454,7 +458,7 @@ impl Replica {
 
     /// Of two replicas that ask for pre-votes at once, exactly one stops, so the vote is not split.
     fn make_way_for(&mut self, candidate: ReplicaId, has_better_log: bool, env: &Env) {
-        if self.consensus.standing() == Standing::Sounding {
+        if self.consensus.standing() == Standing::PreCandidate {
             if !has_better_log && self.stopped.is_none() && self.wins_tie_with(candidate, env) {
                 return;
             }
@@ -498,7 +502,7 @@ impl Replica {
         if env.peers.may_be_stale(message.from.node, env.now) {
             return;
         }
-        if matches!(message.body, Body::Voted { ballot: Ballot::Trial, granted: true, .. }) {
+        if matches!(message.body, Body::Voted { ballot: Ballot::PreVote, granted: true, .. }) {
             self.resume_if_both_made_way(&message, env);
             if self.can_wait_for_better(&message, env) {
                 return;
@@ -507,7 +511,7 @@ impl Replica {
         let term = self.consensus.term();
         // Raft ignores an earlier term, and a pre-vote does not raise the voter's. But what it has
         // committed may be the change after which its vote is not needed.
-        if let Body::Voted { ballot: Ballot::Trial, granted: false, commit } = message.body
+        if let Body::Voted { ballot: Ballot::PreVote, granted: false, commit } = message.body
             && commit.index > self.consensus.commit()
             && self.consensus.holds(commit)
         {
@@ -523,7 +527,8 @@ impl Replica {
     /// a while only the others count, if they are a majority.
     fn can_wait_for_better(&self, pre_vote: &Message, env: &Env) -> bool {
         let can_sync = |it: &Member| env.health_of(it).is_some_and(|it| !it.disk_stalled);
-        let is_early = |it: &Election| env.now < it.sounding_since + env.config.disk_stall_after;
+        let is_early =
+            |it: &Election| env.now < it.pre_candidate_since + env.config.disk_stall_after;
         let Some(from) = self.membership.get(pre_vote.from) else { return false };
         // Beside one that has hung, a slow disk that is in the middle of a sync will do.
         let is_better = |it: &Member| {
@@ -534,7 +539,7 @@ impl Replica {
             && self.role.election().is_some_and(is_early)
     }
 
-    pub(super) fn on_take_over(&mut self, message: Message, env: &Env, out: &mut Outbox) {
+    pub(super) fn on_timeout_now(&mut self, message: Message, env: &Env, out: &mut Outbox) {
         // A move hands over right after a change of membership, and nobody campaigns with one unapplied.
         self.record_changes(env, out);
         self.apply_committed(env, out);

@@ -65,7 +65,7 @@ impl Group<'_> {
     /// The group may have left a peer before that was emptied. Only the map then says where to.
     fn may_have_moved_on(&self) -> bool {
         let mut peers = self.others().filter_map(|it| self.env.peers.up(it.node));
-        peers.any(|it| it.beat.map_version > self.env.map_version())
+        peers.any(|it| it.heartbeat.map_version > self.env.map_version())
             || absent_successors(self.shard, self.membership, self.env).next().is_some()
     }
 }

@@ -85,8 +85,8 @@ impl Replica {
         }
         let can_commit = |it: &Member| {
             env.peers.holding(it).is_some_and(|peer| {
-                let Health { congested, syncs_ail, .. } = peer.beat.health;
-                let is_slower = syncs_ail && peer.beat.wait > env.beat.wait;
+                let Health { congested, syncs_ail, .. } = peer.heartbeat.health;
+                let is_slower = syncs_ail && peer.heartbeat.wait > env.heartbeat.wait;
                 peer.progress != Progress::Stalled && !congested && !is_slower
             })
         };
@@ -117,7 +117,8 @@ impl Replica {
             Choice::Transfer(_, Reason::Preferred | Reason::HotShard)
                 if !env.transfer_budget.take(group.load) => {}
             Choice::Transfer(index, reason) => {
-                let abandon_at = env.now + TRANSFER_TIME + TRANSFER_TIME.min(env.beat.commit) * 2;
+                let abandon_at =
+                    env.now + TRANSFER_TIME + TRANSFER_TIME.min(env.heartbeat.commit) * 2;
                 let (to, map_version) = (ids[index], env.map_version());
                 lead.transfer = Some(Transfer { to, reason, map_version, told: false, abandon_at });
             }
@@ -166,7 +167,8 @@ impl Replica {
     fn trouble(&self, lead: &Leadership, is_tick: bool, env: &Env) -> Option<Reason> {
         let is_behind = self.fetching && self.has_applied_for_too_long(lead, env);
         let stopped = self.stopped.as_ref().map(|_| Reason::Stopped);
-        let is_due = |it: &Reason| it.is_stall() || is_tick || env.beat.leaders <= MOST_AT_ONCE;
+        let is_due =
+            |it: &Reason| it.is_stall() || is_tick || env.heartbeat.leaders <= MOST_AT_ONCE;
         stopped.or(env.trouble.filter(is_due)).or(is_behind.then_some(Reason::ApplyBacklog))
     }
 
@@ -181,7 +183,8 @@ impl Replica {
     /// But a node on which other shards read too always seems prompt, so there is a limit.
     pub(in crate::replica) fn is_held_up_by_reads(&self, lead: &Leadership, env: &Env) -> bool {
         let is_very_old = lead.to_apply.1 + 2 * env.config.disk_stall_after <= env.now;
-        self.has_old_backlog(lead, env) && (is_very_old || !env.config.is_prompt(env.beat.wait))
+        self.has_old_backlog(lead, env)
+            && (is_very_old || !env.config.is_prompt(env.heartbeat.wait))
     }
 
     fn has_old_backlog(&self, lead: &Leadership, env: &Env) -> bool {
@@ -190,34 +193,36 @@ impl Replica {
     }
 
     pub(in crate::replica) fn voter(&self, member: &Member, env: &Env) -> Voter {
-        let Some(beat) = env.beat_of(member) else { return Voter::default() };
+        let Some(heartbeat) = env.heartbeat_of(member) else { return Voter::default() };
         let place = env.target(self.shard).iter().position(|&node| node == member.id.node);
-        let takes_writes = !(beat.health.disk_low || beat.health.congested || beat.pressure >= 100);
-        let is_ailing = beat.health.is_ailing() || env.is_stalled(member);
-        let is_fit = takes_writes && env.is_prompt(member) && !is_ailing && !beat.health.retiring;
+        let takes_writes =
+            !(heartbeat.health.disk_low || heartbeat.health.congested || heartbeat.pressure >= 100);
+        let is_ailing = heartbeat.health.is_ailing() || env.is_stalled(member);
+        let is_fit =
+            takes_writes && env.is_prompt(member) && !is_ailing && !heartbeat.health.retiring;
         let peer =
-            env.peers.holding(member).filter(|it| it.slow_at + STEADY_TIME <= env.beat.awake);
+            env.peers.holding(member).filter(|it| it.slow_at + STEADY_TIME <= env.heartbeat.awake);
         let up_since = peer.and_then(|peer| peer.up_since);
         // By another map the successor may be the one in the way, or take us for its own successor.
-        let is_wanted = place.is_some() && beat.map_version == env.map_version();
+        let is_wanted = place.is_some() && heartbeat.map_version == env.map_version();
         let is_leaving = member.role == MemberRole::Outgoing;
         Voter {
             place,
-            capacity: beat.capacity,
+            capacity: heartbeat.capacity,
             takes_writes,
             is_ailing,
             is_fit,
-            is_willing: is_fit && beat.health.is_willing(),
+            is_willing: is_fit && heartbeat.health.is_willing(),
             is_steady: up_since.is_some_and(|since| since + STEADY_TIME <= env.now),
             ends_move: !is_leaving
                 && (is_wanted || self.membership.is_joint())
                 && self.is_in_the_way(env),
             is_leaving,
             has_failed: false,
-            wait: beat.wait,
-            commit: beat.commit,
-            load: beat.load,
-            leaders: beat.leaders,
+            wait: heartbeat.wait,
+            commit: heartbeat.commit,
+            load: heartbeat.load,
+            leaders: heartbeat.leaders,
         }
     }
 
@@ -225,9 +230,10 @@ impl Replica {
     pub(in crate::replica) fn may_transfer_later(&self, env: &Env) -> bool {
         let preferred = env.target(self.shard).first();
         let peer = preferred.and_then(|&node| env.peers.up(node));
-        !env.beat.capacity.covers(self.shard)
-            || peer
-                .is_some_and(|it| it.beat.health.is_willing() && it.beat.capacity > Capacity::NONE)
+        !env.heartbeat.capacity.covers(self.shard)
+            || peer.is_some_and(|it| {
+                it.heartbeat.health.is_willing() && it.heartbeat.capacity > Capacity::NONE
+            })
     }
 
     pub(in crate::replica) fn continue_transfer(
@@ -250,11 +256,11 @@ impl Replica {
             && self.consensus.follower(to).matched == last
         {
             self.ping(to, out);
-            self.tell(to, Body::TakeOver, out);
+            self.tell(to, Body::TimeoutNow, out);
             out.counters.leader_changes.count(transfer.reason);
             transfer.told = true;
             // An entry that is proposed while it syncs its vote would cost it the election.
-            let successor = self.membership.get(to).and_then(|it| env.beat_of(it));
+            let successor = self.membership.get(to).and_then(|it| env.heartbeat_of(it));
             let wait = successor.map_or(Duration::ZERO, |it| it.wait.min(TRANSFER_TIME));
             transfer.abandon_at = transfer.abandon_at.max(env.now + TRANSFER_TIME + 2 * wait);
         }

@@ -188,7 +188,7 @@ impl Replica {
         env: &Env,
         out: &mut Outbox,
     ) -> bool {
-        let (stopped, now) = (lead.followers.stopped(id), env.beat.awake);
+        let (stopped, now) = (lead.followers.stopped(id), env.heartbeat.awake);
         let lacks = stopped.and_then(|it| Some((it.gap_filled_to?, it.applied)));
         let lacks = lacks.filter(|(filled, base)| filled < base);
         if let Some(feed) = lead.followers.gap_feed(id) {

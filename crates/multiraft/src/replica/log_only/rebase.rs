@@ -43,8 +43,8 @@ impl Replica {
             lead.followers.rebase_at = None;
             return;
         };
-        let (now, is_third_up) = (env.beat.awake, env.is_up(&third));
-        let added = MOST_ADDED_PATIENCE.min(env.beat.leaders / LEADERS_PER_PATIENCE) as u32;
+        let (now, is_third_up) = (env.heartbeat.awake, env.is_up(&third));
+        let added = MOST_ADDED_PATIENCE.min(env.heartbeat.leaders / LEADERS_PER_PATIENCE) as u32;
         let patience = added + if is_third_up { PATIENCE_WITH_THIRD_UP } else { 1 };
         let next_at = now + patience * env.config.log_only_after;
         let needs_snapshot = lead.followers.lag(follower.id) == Some(Lag::AwaitsSnapshot);
@@ -250,12 +250,12 @@ fn has_room(follower: &Member, env: &Env) -> bool {
 /// Whether this node or the follower's is about as badly off as the third's. A rebase would then wait
 /// as long as the third does, and add a snapshot to the load.
 fn shares_overload(follower: &Member, third: &Member, env: &Env) -> bool {
-    let Some(third) = env.beat_of(third) else { return false };
-    [Some(&env.beat), env.beat_of(follower)].into_iter().flatten().any(|beat| {
+    let Some(third) = env.heartbeat_of(third) else { return false };
+    [Some(&env.heartbeat), env.heartbeat_of(follower)].into_iter().flatten().any(|heartbeat| {
         // A third that is congested takes no entries, however quick its disk.
-        let is_stalled = !env.config.is_prompt(beat.wait)
-            && 2 * beat.wait >= third.wait
+        let is_stalled = !env.config.is_prompt(heartbeat.wait)
+            && 2 * heartbeat.wait >= third.wait
             && !third.health.congested;
-        is_stalled || (beat.health.congested && !third.health.disk_stalled)
+        is_stalled || (heartbeat.health.congested && !third.health.disk_stalled)
     })
 }

@@ -4,7 +4,7 @@
 //! same way back. Its id is never used again, so a message for it cannot reach a successor.
 
 use flotilla_types::codec::{Decoder, Encode, Malformed};
-use flotilla_types::{Life, NodeId};
+use flotilla_types::{Incarnation, NodeId};
 use smallvec::{SmallVec, smallvec};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,7 +28,7 @@ pub enum MemberRole {
 pub struct Member {
     pub id: ReplicaId,
     /// The disk that holds it. No other disk may take up this id.
-    pub life: Life,
+    pub incarnation: Incarnation,
     pub role: MemberRole,
 }
 
@@ -47,18 +47,18 @@ impl Member {
 }
 
 impl Membership {
-    pub fn founding(nodes: impl Iterator<Item = (NodeId, Life)>) -> Membership {
-        let voter = |((node, life), serial)| Member {
+    pub fn founding(nodes: impl Iterator<Item = (NodeId, Incarnation)>) -> Membership {
+        let voter = |((node, incarnation), serial)| Member {
             id: ReplicaId { node, serial },
-            life,
+            incarnation,
             role: MemberRole::Voter,
         };
         let members: SmallVec<_> = nodes.zip(1..).map(voter).collect();
         Membership { next_serial: members.len() as u32 + 1, members, map_version: 1 }
     }
 
-    pub fn sole(id: ReplicaId, life: Life) -> Membership {
-        let members = smallvec![Member { id, life, role: MemberRole::Voter }];
+    pub fn sole(id: ReplicaId, incarnation: Incarnation) -> Membership {
+        let members = smallvec![Member { id, incarnation, role: MemberRole::Voter }];
         Membership { members, next_serial: id.serial + 1, map_version: 1 }
     }
 
@@ -112,7 +112,7 @@ impl Membership {
     /// Whether another member is to take the place of `member`, on the same disk.
     pub fn has_successor(&self, member: &Member) -> bool {
         self.members.iter().any(|it| {
-            (it.id.node, it.life) == (member.id.node, member.life)
+            (it.id.node, it.incarnation) == (member.id.node, member.incarnation)
                 && it.id.serial > member.id.serial
         })
     }
@@ -128,10 +128,10 @@ impl Membership {
         old_lead > 0 && new_lead > 0
     }
 
-    pub fn with_learner(&self, node: NodeId, life: Life) -> Membership {
+    pub fn with_learner(&self, node: NodeId, incarnation: Incarnation) -> Membership {
         let mut next = self.clone();
         let id = ReplicaId { node, serial: self.next_serial };
-        next.members.push(Member { id, life, role: MemberRole::Learner });
+        next.members.push(Member { id, incarnation, role: MemberRole::Learner });
         next.next_serial += 1;
         next
     }
@@ -163,12 +163,12 @@ impl Membership {
         })
     }
 
-    /// The ordinary steps that leave `survivor` the only member, and a part of `life`. Every serial
+    /// The ordinary steps that leave `survivor` the only member, and a part of `incarnation`. Every serial
     /// below `next_serial` is spent.
     pub fn steps_to_only(
         &self,
         survivor: ReplicaId,
-        life: Life,
+        incarnation: Incarnation,
         next_serial: u32,
     ) -> Vec<Membership> {
         let step = |last: &Membership| {
@@ -177,8 +177,11 @@ impl Membership {
                 last.leaving_joint()
             } else if !last.get(survivor)?.votes() {
                 last.entering_joint(Some(survivor), None)
-            } else if other.is_none() && last.get(survivor)?.life != life {
-                Membership { members: Membership::sole(survivor, life).members, ..last.clone() }
+            } else if other.is_none() && last.get(survivor)?.incarnation != incarnation {
+                Membership {
+                    members: Membership::sole(survivor, incarnation).members,
+                    ..last.clone()
+                }
             } else if other?.votes() {
                 last.entering_joint(None, Some(other?.id))
             } else {
@@ -195,7 +198,7 @@ impl Membership {
         next
     }
 
-    /// `next_serial, map_version, count, (node, serial, life, role) * count`
+    /// `next_serial, map_version, count, (node, serial, incarnation, role) * count`
     /// The data of the log entry that proposes it.
     pub fn to_entry(&self) -> Vec<u8> {
         let mut data = Vec::new();
@@ -214,7 +217,7 @@ impl Membership {
         out.varint(self.members.len() as u64);
         for member in &self.members {
             member.id.encode(out);
-            out.fixed(member.life.0);
+            out.fixed(member.incarnation.0);
             out.push(member.role as u8);
         }
     }
@@ -225,12 +228,12 @@ impl Membership {
         let (next_serial, map_version) = (input.varint32()?, input.varint()?);
         let mut membership = Membership { members: SmallVec::new(), next_serial, map_version };
         for _ in 0..input.byte()? {
-            let (id, life) = (ReplicaId::decode(input)?, Life(input.fixed()?));
+            let (id, incarnation) = (ReplicaId::decode(input)?, Incarnation(input.fixed()?));
             let role = *ROLES.get(usize::from(input.byte()?)).ok_or(Malformed("unknown role"))?;
             if !(1..next_serial).contains(&id.serial) || membership.get(id).is_some() {
                 return Err(Malformed("a member's id is not its own"));
             }
-            membership.members.push(Member { id, life, role });
+            membership.members.push(Member { id, incarnation, role });
         }
         let has_voters = membership.has_quorum(|_| true);
         has_voters.then_some(membership).ok_or(Malformed("a group has no voters"))
@@ -254,19 +257,19 @@ mod tests {
 
     #[test]
     fn even_an_outgoing_voter_can_be_left_alone() {
-        let old = Membership::founding((1..=3).map(|node| (NodeId(node), Life(0))));
-        let grown = old.with_learner(NodeId(4), Life(0));
+        let old = Membership::founding((1..=3).map(|node| (NodeId(node), Incarnation(0))));
+        let grown = old.with_learner(NodeId(4), Incarnation(0));
         let survivor = grown.members[2];
         let joint = grown.entering_joint(Some(grown.members[3].id), Some(survivor.id));
-        let alone = joint.steps_to_only(survivor.id, Life(1), 105).pop().unwrap();
-        assert_eq!(alone.members[..], [Member { life: Life(1), ..survivor }]);
+        let alone = joint.steps_to_only(survivor.id, Incarnation(1), 105).pop().unwrap();
+        assert_eq!(alone.members[..], [Member { incarnation: Incarnation(1), ..survivor }]);
         assert!(alone.has_removed(ReplicaId { node: NodeId(5), serial: 104 }));
     }
 
     #[test]
     fn a_joint_quorum_needs_both_halves() {
-        let old = Membership::founding((1..=3).map(|node| (NodeId(node), Life(0))));
-        let grown = old.with_learner(NodeId(4), Life(0));
+        let old = Membership::founding((1..=3).map(|node| (NodeId(node), Incarnation(0))));
+        let grown = old.with_learner(NodeId(4), Incarnation(0));
         let joint = grown.entering_joint(Some(grown.members[3].id), Some(grown.members[2].id));
         let quorum = |nodes: &[u32]| joint.has_quorum(|member| nodes.contains(&member.id.node.0));
         assert!(quorum(&[1, 2]) && quorum(&[1, 3, 4]));
@@ -275,8 +278,8 @@ mod tests {
 
     #[test]
     fn any_two_are_a_majority_only_among_three_voters_that_are_not_joint() {
-        let three = Membership::founding((1..=3).map(|node| (NodeId(node), Life(0))));
-        let grown = three.with_learner(NodeId(4), Life(0));
+        let three = Membership::founding((1..=3).map(|node| (NodeId(node), Incarnation(0))));
+        let grown = three.with_learner(NodeId(4), Incarnation(0));
         let [a, b, c, d] = [0, 1, 2, 3].map(|member| grown.members[member].id);
         assert_eq!(grown.other_two_voters(a), Some([b, c]));
         assert_eq!(grown.other_two_voters(d), None);

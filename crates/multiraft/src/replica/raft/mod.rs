@@ -54,7 +54,7 @@ pub struct Consensus {
 pub enum Standing {
     Follower,
     /// Asking for pre-votes.
-    Sounding,
+    PreCandidate,
     Candidate,
     Leader,
 }

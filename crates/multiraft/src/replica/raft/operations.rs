@@ -22,7 +22,7 @@ impl Consensus {
             Body::Ping { commit, .. } => commit > last && message.term >= self.term(),
             Body::Appended { index, .. } => index > last && message.term == self.term(),
             // Raft would count a pre-vote for the term that we are in toward the next one.
-            Body::Voted { ballot: Ballot::Trial, granted: true, .. } => {
+            Body::Voted { ballot: Ballot::PreVote, granted: true, .. } => {
                 message.term != self.term().next()
             }
             _ => false,
@@ -74,8 +74,8 @@ impl Consensus {
     }
 
     /// Takes in a message from the leader of this term, and goes on with the pre-vote against it.
-    pub fn step_while_sounding(&mut self, message: Message) {
-        assert_eq!((self.standing, self.term()), (Standing::Sounding, message.term));
+    pub fn step_as_pre_candidate(&mut self, message: Message) {
+        assert_eq!((self.standing, self.term()), (Standing::PreCandidate, message.term));
         let votes = self.raft.prs().votes().clone();
         self.step(message);
         let queued = self.raft.msgs.len();
@@ -106,7 +106,7 @@ impl Consensus {
 
     /// Undoes [`Self::forget_leader`]. `leader` must be the one that was followed in this term.
     pub fn recall_leader(&mut self, leader: ReplicaId) {
-        assert!(matches!(self.standing, Standing::Follower | Standing::Sounding));
+        assert!(matches!(self.standing, Standing::Follower | Standing::PreCandidate));
         self.with_raft(|raft| raft.become_follower(raft.term, raft_id(leader)));
     }
 

@@ -92,7 +92,7 @@ impl Consensus {
         self.leader = replica_id(raft.leader_id);
         self.standing = match raft.state {
             StateRole::Follower => Standing::Follower,
-            StateRole::PreCandidate => Standing::Sounding,
+            StateRole::PreCandidate => Standing::PreCandidate,
             StateRole::Candidate => Standing::Candidate,
             StateRole::Leader => Standing::Leader,
         };

@@ -1,4 +1,4 @@
-use flotilla_types::{Life, NodeId};
+use flotilla_types::{Incarnation, NodeId};
 
 use super::*;
 use crate::format::message::{Ballot, Body, Message};
@@ -6,7 +6,7 @@ use crate::format::run::{Entry, EntryKind};
 
 #[test]
 fn an_append_that_overlaps_the_commit_index_still_adds_its_new_entries() {
-    let membership = Membership::founding((1..=3).map(|node| (NodeId(node), Life(0))));
+    let membership = Membership::founding((1..=3).map(|node| (NodeId(node), Incarnation(0))));
     let [from, to] = [0, 1].map(|member| membership.members[member].id);
     let (vote, start) =
         (Vote { term: Term(2), candidate: None }, EntryId { term: Term(1), index: LogIndex(1) });
@@ -28,8 +28,8 @@ fn an_append_that_overlaps_the_commit_index_still_adds_its_new_entries() {
 /// Raft is told of a joint configuration in one way when it is entered, and in another at a start.
 #[test]
 fn a_replica_that_starts_in_a_joint_configuration_needs_a_majority_of_each_half() {
-    let old = Membership::founding((1..=3).map(|node| (NodeId(node), Life(0))));
-    let grown = old.with_learner(NodeId(4), Life(0));
+    let old = Membership::founding((1..=3).map(|node| (NodeId(node), Incarnation(0))));
+    let grown = old.with_learner(NodeId(4), Incarnation(0));
     let ids = [0, 1, 2, 3].map(|member| grown.members[member].id);
     let joint = grown.entering_joint(Some(ids[3]), Some(ids[2]));
     let (vote, start) =
@@ -39,7 +39,7 @@ fn a_replica_that_starts_in_a_joint_configuration_needs_a_majority_of_each_half(
         let mut replica = Consensus::new(ids[0], vote, LogIndex(1), &joint, Entries::new(start));
         replica.campaign();
         for from in ids[1..].iter().copied().filter(|&id| grants(id)) {
-            let body = Body::Voted { ballot: Ballot::Trial, granted: true, commit: start };
+            let body = Body::Voted { ballot: Ballot::PreVote, granted: true, commit: start };
             replica.step(Message { from, to: ids[0], term: Term(2), body });
         }
         let has_won = replica.standing() == Standing::Candidate;
@@ -49,7 +49,7 @@ fn a_replica_that_starts_in_a_joint_configuration_needs_a_majority_of_each_half(
 
 #[test]
 fn a_pre_vote_for_an_earlier_term_starts_no_election() {
-    let membership = Membership::founding((1..=3).map(|node| (NodeId(node), Life(0))));
+    let membership = Membership::founding((1..=3).map(|node| (NodeId(node), Incarnation(0))));
     let [from, to] = [0, 1].map(|member| membership.members[member].id);
     let (vote, start) = (
         Vote { term: Term(3), candidate: Some(to) },
@@ -57,8 +57,8 @@ fn a_pre_vote_for_an_earlier_term_starts_no_election() {
     );
     let mut replica = Consensus::new(to, vote, LogIndex(1), &membership, Entries::new(start));
     replica.campaign();
-    for (term, standing) in [(Term(3), Standing::Sounding), (Term(4), Standing::Candidate)] {
-        let body = Body::Voted { ballot: Ballot::Trial, granted: true, commit: start };
+    for (term, standing) in [(Term(3), Standing::PreCandidate), (Term(4), Standing::Candidate)] {
+        let body = Body::Voted { ballot: Ballot::PreVote, granted: true, commit: start };
         replica.step(Message { from, to, term, body });
         assert_eq!(replica.standing(), standing);
     }
@@ -67,10 +67,11 @@ fn a_pre_vote_for_an_earlier_term_starts_no_election() {
 /// Its members could be two changes old, and a majority of those need not meet the present one.
 #[test]
 fn a_replica_does_not_campaign_until_it_has_applied_every_committed_change_of_membership() {
-    let membership = Membership::founding((1..=3).map(|node| (NodeId(node), Life(0))));
-    let data = &membership.with_learner(NodeId(4), Life(0)).to_entry();
+    let membership = Membership::founding((1..=3).map(|node| (NodeId(node), Incarnation(0))));
+    let data = &membership.with_learner(NodeId(4), Incarnation(0)).to_entry();
     let vote = Vote { term: Term(1), candidate: None };
-    for (commit, standing) in [(LogIndex(1), Standing::Sounding), (LogIndex(2), Standing::Follower)]
+    for (commit, standing) in
+        [(LogIndex(1), Standing::PreCandidate), (LogIndex(2), Standing::Follower)]
     {
         let mut entries = Entries::new(EntryId { term: Term(1), index: LogIndex(1) });
         entries.push(Entry { term: Term(1), kind: EntryKind::Membership, data });
@@ -83,21 +84,21 @@ fn a_replica_does_not_campaign_until_it_has_applied_every_committed_change_of_me
 
 #[test]
 fn a_stopped_replica_campaigns_once_it_has_made_every_committed_change_of_membership() {
-    let membership = Membership::founding((1..=3).map(|node| (NodeId(node), Life(0))));
-    let data = &membership.with_learner(NodeId(4), Life(0)).to_entry();
+    let membership = Membership::founding((1..=3).map(|node| (NodeId(node), Incarnation(0))));
+    let data = &membership.with_learner(NodeId(4), Incarnation(0)).to_entry();
     let mut entries = Entries::new(EntryId { term: Term(1), index: LogIndex(1) });
     entries.push(Entry { term: Term(1), kind: EntryKind::Membership, data });
     let (id, vote) = (membership.members[0].id, Vote { term: Term(1), candidate: None });
     let mut replica = Consensus::new(id, vote, LogIndex(2), &membership, entries);
     replica.mark_membership_current();
     replica.campaign();
-    assert_eq!(replica.standing(), Standing::Sounding);
+    assert_eq!(replica.standing(), Standing::PreCandidate);
 }
 
 /// A leader of term 2 whose log ends with that term's first entry, at index 2, and a follower that
 /// has acknowledged it.
 fn new_leader() -> (Consensus, ReplicaId) {
-    let membership = Membership::founding((1..=3).map(|node| (NodeId(node), Life(0))));
+    let membership = Membership::founding((1..=3).map(|node| (NodeId(node), Incarnation(0))));
     let [to, from] = [0, 1].map(|member| membership.members[member].id);
     let (vote, start) =
         (Vote { term: Term(1), candidate: None }, EntryId { term: Term(1), index: LogIndex(1) });
@@ -105,7 +106,7 @@ fn new_leader() -> (Consensus, ReplicaId) {
     leader.campaign();
     let voted = |ballot| Body::Voted { ballot, granted: true, commit: start };
     let appended = Body::Appended { index: LogIndex(2), commit: start.index };
-    for body in [voted(Ballot::Trial), voted(Ballot::Election), appended] {
+    for body in [voted(Ballot::PreVote), voted(Ballot::Election), appended] {
         leader.step(Message { from, to, term: Term(2), body });
     }
     (leader, from)
@@ -173,7 +174,7 @@ fn an_answer_to_an_append_of_an_earlier_term_says_nothing_of_a_followers_log() {
     let (mut leader, voter) = new_leader();
     let to = leader.vote().candidate.unwrap();
     let from = leader.followers().iter().map(|it| it.id).find(|&id| id != voter).unwrap();
-    let membership = Membership::founding((1..=3).map(|node| (NodeId(node), Life(0))));
+    let membership = Membership::founding((1..=3).map(|node| (NodeId(node), Incarnation(0))));
     let (vote, start) = (
         Vote { term: Term(2), candidate: Some(to) },
         EntryId { term: Term(1), index: LogIndex(1) },

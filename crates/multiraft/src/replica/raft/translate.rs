@@ -60,13 +60,17 @@ pub fn inbound(message: &Message, committed: LogIndex) -> Option<eraftpb::Messag
             if ballot == Ballot::Handover {
                 m.context = raft::CAMPAIGN_TRANSFER.into();
             }
-            if ballot == Ballot::Trial { MsgRequestPreVote } else { MsgRequestVote }
+            if ballot == Ballot::PreVote { MsgRequestPreVote } else { MsgRequestVote }
         }
         Body::Voted { ballot, granted, commit } => {
             (m.commit_term, m.commit, m.reject) = (commit.term.0, commit.index.0, !granted);
-            if ballot == Ballot::Trial { MsgRequestPreVoteResponse } else { MsgRequestVoteResponse }
+            if ballot == Ballot::PreVote {
+                MsgRequestPreVoteResponse
+            } else {
+                MsgRequestVoteResponse
+            }
         }
-        Body::TakeOver => MsgTimeoutNow,
+        Body::TimeoutNow => MsgTimeoutNow,
         _ => return None,
     };
     Some(m)
@@ -104,10 +108,10 @@ pub fn outbound(m: &eraftpb::Message, replicated: LogIndex) -> Message {
             Body::Appended { index: LogIndex(m.index), commit: LogIndex(m.commit) }
         }
         MsgHeartbeatResponse => Body::Pong { commit: LogIndex(m.commit) },
-        MsgRequestPreVote => vote(Ballot::Trial),
+        MsgRequestPreVote => vote(Ballot::PreVote),
         MsgRequestVote if m.context.is_empty() => vote(Ballot::Election),
         MsgRequestVote => vote(Ballot::Handover),
-        MsgRequestPreVoteResponse => voted(Ballot::Trial),
+        MsgRequestPreVoteResponse => voted(Ballot::PreVote),
         MsgRequestVoteResponse => voted(Ballot::Election),
         other => unreachable!("nothing that we feed Raft makes it send {other:?}"),
     };

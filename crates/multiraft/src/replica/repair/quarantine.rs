@@ -1,11 +1,11 @@
-//! A replica that an earlier life of its node left behind.
+//! A replica that an earlier incarnation of its node left behind.
 //!
-//! A node that cannot trust its log or its votes begins a new life, and keeps its data. Each member
-//! of a group belongs to one life, so all the replicas there are then quarantined: they never vote,
+//! A node that cannot trust its log or its votes begins a new incarnation, and keeps its data. Each member
+//! of a group belongs to one incarnation, so all the replicas there are then quarantined: they never vote,
 //! acknowledge or answer again, and their groups treat them as gone. But any of them may be its
 //! shard's last copy, so quarantine ends in only three ways:
 //!
-//! - A leader's snapshot for the new life is durable here, and takes its place.
+//! - A leader's snapshot for the new incarnation is durable here, and takes its place.
 //! - The shard has moved away, and its group says that it has a leader and all its voters.
 //! - An operator chooses it to carry on from: see `rescue`.
 //!
@@ -16,7 +16,7 @@
 //! No replica goes merely because its log holds its own removal, which it may apply long after the
 //! others have been lost. It goes when a member of its group tells it to.
 
-use flotilla_types::Life;
+use flotilla_types::Incarnation;
 
 use crate::format::message::{Body, Message};
 use crate::replica::{Replica, answer_absent};
@@ -26,8 +26,9 @@ use crate::worker::outbox::Outbox;
 
 impl Replica {
     /// Call after recovery, and whenever the membership changes.
-    pub fn check_life(&mut self, life: Life) {
-        self.quarantined = self.membership.get(self.id).is_none_or(|me| me.life != life);
+    pub fn check_incarnation(&mut self, incarnation: Incarnation) {
+        self.quarantined =
+            self.membership.get(self.id).is_none_or(|me| me.incarnation != incarnation);
     }
 
     pub fn is_quarantined(&self) -> bool {

@@ -93,7 +93,8 @@ impl Replica {
         out: &mut Outbox,
     ) -> Self {
         let id = ReplicaId { node: env.me.node, serial: last_serial + FROM_NOTHING.serials };
-        let mut replica = Replica::found(shard, Membership::sole(id, env.me.life), state, env, out);
+        let mut replica =
+            Replica::found(shard, Membership::sole(id, env.me.incarnation), state, env, out);
         replica.go_on_alone(&FROM_NOTHING, HighWater::default(), env);
         replica.record_changes(env, out);
         replica
@@ -109,7 +110,7 @@ impl Replica {
         let latest = changes.filter(|next| !next.has_removed(self.id)).last();
         let latest = latest.unwrap_or_else(|| self.membership.clone());
         let next_serial = latest.next_serial().max(high_water.serial) + leap.serials;
-        let steps = latest.steps_to_only(self.id, env.me.life, next_serial);
+        let steps = latest.steps_to_only(self.id, env.me.incarnation, next_serial);
         let steps = steps.iter().map(|step| (EntryKind::Membership, step.to_entry()));
         // An old copy may have rules that were since raised, and no time must pass under those.
         let rules = self.max_ages_to_take(env).map(Command::set_max_ages);

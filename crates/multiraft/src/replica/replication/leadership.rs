@@ -119,13 +119,13 @@ impl Leadership {
     #[inline]
     pub fn count_request(&mut self, shard: ShardId, env: &Env) {
         self.requests += 1;
-        let is_routine = self.requests < MANY_REQUESTS && env.beat.capacity.covers(shard);
+        let is_routine = self.requests < MANY_REQUESTS && env.heartbeat.capacity.covers(shard);
         self.tick_by(env.now + if is_routine { env.routine_tick } else { TICK });
     }
 
     /// After a review thousands of leaders tick, and on the grid they would all be in a few long turns.
     fn tick_spread_by(&mut self, moment: Moment, env: &Env) {
-        match env.routine_tick > TICK && env.beat.load > 0 {
+        match env.routine_tick > TICK && env.heartbeat.load > 0 {
             true => self.tick_at = self.tick_at.min(moment),
             false => self.tick_by(moment),
         }

@@ -54,8 +54,8 @@ impl Replica {
         }
         self.replicated = replicated;
         self.answer_probe_early(&message, env, out);
-        if self.is_sounding_against(&message, env) {
-            return self.consensus.step_while_sounding(message);
+        if self.is_pre_candidate_against(&message, env) {
+            return self.consensus.step_as_pre_candidate(message);
         }
         if let Body::Append { previous, ref entries, .. } = message.body
             && channel == Channel::Bulk
@@ -70,7 +70,7 @@ impl Replica {
     /// cost its clients two more syncs. So that is first told how far the logs agree already.
     fn answer_probe_early(&self, message: &Message, env: &Env, out: &mut Outbox) {
         if let Body::Append { previous, ref entries, .. } = message.body
-            && !env.config.is_prompt(env.beat.wait)
+            && !env.config.is_prompt(env.heartbeat.wait)
             // The first may have been refused, if this log was shorter.
             && (self.consensus.leader().is_none() || entries.as_slice().len() > 0)
             && message.term == self.consensus.term()
@@ -263,7 +263,7 @@ impl Replica {
                 self.ping(member.id, out);
             }
             if let Some(round) = open_round.filter(|_| may_have_missed) {
-                self.tell(member.id, Body::Confirm { round }, out);
+                self.tell(member.id, Body::ReadIndex { round }, out);
             }
         }
     }

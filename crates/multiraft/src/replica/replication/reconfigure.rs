@@ -78,7 +78,8 @@ impl Replica {
                 current.members.iter().any(|it| it.id.node == node && self.is_wanted(it, env))
             };
             let mut lacking = env.target(self.shard).iter().filter(|&&node| !holds(node));
-            lacking.find_map(|&node| Some(current.with_learner(node, env.peers.up(node)?.life)))
+            lacking
+                .find_map(|&node| Some(current.with_learner(node, env.peers.up(node)?.incarnation)))
         })
     }
 

@@ -112,7 +112,7 @@ impl ReadIndex {
 
 #[cfg(test)]
 mod tests {
-    use flotilla_types::{Life, NodeId};
+    use flotilla_types::{Incarnation, NodeId};
 
     use super::*;
 
@@ -120,8 +120,8 @@ mod tests {
 
     /// Member 0 leads, 1 and 2 vote, and 3 is a learner.
     fn group() -> Membership {
-        let voters = Membership::founding((1..=3).map(|node| (NodeId(node), Life(0))));
-        voters.with_learner(NodeId(4), Life(0))
+        let voters = Membership::founding((1..=3).map(|node| (NodeId(node), Incarnation(0))));
+        voters.with_learner(NodeId(4), Incarnation(0))
     }
 
     fn member(place: usize) -> ReplicaId {

@@ -24,7 +24,7 @@ impl Replica {
         }
         if let Some(round) = lead.reads.begin_round(self.consensus.commit()) {
             // Learners too: one may be a voter by the time that it answers.
-            self.others().for_each(|member| self.tell(member.id, Body::Confirm { round }, out));
+            self.others().for_each(|member| self.tell(member.id, Body::ReadIndex { round }, out));
         }
         let applied = self.consensus.entries().applied();
         while !lead.has_ready_reads
@@ -62,7 +62,7 @@ impl Replica {
     /// Needs no sync: any vote that this replica has cast is for a term that it still knows.
     pub(in crate::replica) fn on_confirm(&self, message: &Message, round: u64, out: &mut Outbox) {
         if message.term >= self.consensus.term() {
-            let confirmed = message.reply(message.term, Body::Confirmed { round });
+            let confirmed = message.reply(message.term, Body::ReadIndexReply { round });
             out.send(Route::Now, self.shard, &confirmed);
         } else {
             // Any answer in a later term deposes the asker.

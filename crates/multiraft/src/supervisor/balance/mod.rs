@@ -1,6 +1,6 @@
 //! Who should lead. Nothing here sees a replica, so tables can test it.
 //!
-//! Each node works out its leader [`Capacity`] and puts it in its beats. From those, [`choose`] picks
+//! Each node works out its leader [`Capacity`] and puts it in its heartbeats. From those, [`choose`] picks
 //! a shard's leader and gives the [`Reason`]. A [`TransferBudget`] paces the transfers that can wait.
 
 mod budget;

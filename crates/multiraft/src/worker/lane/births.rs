@@ -1,6 +1,6 @@
 //! How replicas come to a lane, and leave it.
 //!
-//! A removed replica leaves a grave, so that no late snapshot or old map can bring it back.
+//! A removed replica leaves a tombstone, so that no late snapshot or old map can bring it back.
 
 use flotilla_shard::Shard;
 use flotilla_types::{BatchNo, ShardId};
@@ -18,7 +18,7 @@ use crate::worker::env::Env;
 
 /// No replica up to `serial` may return here.
 #[derive(Clone, Copy)]
-pub struct Grave {
+pub struct Tombstone {
     pub serial: u32,
     pub as_of: BatchNo,
 }
@@ -43,13 +43,13 @@ impl Lane {
         self.changes.note(shard, unsaved);
     }
 
-    pub fn mark_grave(&mut self, shard: ShardId, grave: Grave, unsaved: bool) {
-        self.graves.insert(shard, grave);
+    pub fn mark_tombstone(&mut self, shard: ShardId, tombstone: Tombstone, unsaved: bool) {
+        self.tombstones.insert(shard, tombstone);
         self.changes.note(shard, unsaved);
     }
 
     pub fn has_ever_held(&self, shard: ShardId) -> bool {
-        self.holds(shard) || self.graves.contains_key(&shard)
+        self.holds(shard) || self.tombstones.contains_key(&shard)
     }
 
     pub(super) fn deliver(&mut self, birth: Birth, env: &Env) {
@@ -63,7 +63,8 @@ impl Lane {
             }
             Birth::Afresh(shard, ..) if self.holds(shard) => {}
             Birth::Afresh(shard, state) => {
-                let last_serial = self.graves.remove(&shard).map_or(0, |grave| grave.serial);
+                let last_serial =
+                    self.tombstones.remove(&shard).map_or(0, |tombstone| tombstone.serial);
                 let replica = Replica::afresh(shard, last_serial, state, env, &mut self.out);
                 self.seat(shard, replica, true);
             }
@@ -73,7 +74,8 @@ impl Lane {
 
     fn install(&mut self, header: SnapshotHeader, state: Shard, env: &Env) {
         let SnapshotHeader { shard, from, to, term, applied, .. } = header;
-        let is_buried = self.graves.get(&shard).is_some_and(|grave| grave.serial >= to.serial);
+        let is_buried =
+            self.tombstones.get(&shard).is_some_and(|tombstone| tombstone.serial >= to.serial);
         if let Some(seat) =
             self.seats.get_mut(shard).filter(|it| it.replica.can_replay_after(&header))
         {
@@ -88,7 +90,7 @@ impl Lane {
             let mut replica =
                 Replica::from_snapshot(&header, state, earlier.as_ref(), env, &mut self.out);
             replica.inherit_suspicion(earlier, env);
-            self.graves.remove(&shard);
+            self.tombstones.remove(&shard);
             self.seat(shard, replica, true);
             self.out.counters.snapshots_installed += 1;
         }
@@ -101,8 +103,8 @@ impl Lane {
     pub(super) fn bury(&mut self, shard: ShardId, env: &Env) {
         let removed = self.unseat(shard, env).expect("just visited");
         removed.records(&mut self.out).removed();
-        let grave = Grave { serial: removed.id().serial, as_of: env.log.current };
-        self.mark_grave(shard, grave, true);
+        let tombstone = Tombstone { serial: removed.id().serial, as_of: env.log.current };
+        self.mark_tombstone(shard, tombstone, true);
     }
 
     fn unseat(&mut self, shard: ShardId, env: &Env) -> Option<Replica> {

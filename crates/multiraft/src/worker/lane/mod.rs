@@ -18,7 +18,7 @@ use flotilla_types::codec::Decoder;
 use flotilla_types::{BatchNo, Error, Moment, NodeId, ShardId};
 
 use self::agenda::Agenda;
-pub use self::births::{Birth, Grave};
+pub use self::births::{Birth, Tombstone};
 pub use self::fast_path::Ready;
 pub use self::prefetch::{for_each_prefetched, for_each_prefetched_with};
 use self::table::Table;
@@ -39,7 +39,7 @@ pub struct Lane {
     seats: Table,
     /// The place in `seats` that the review under way has reached.
     reviewed_until: Option<usize>,
-    graves: Map<ShardId, Grave>,
+    tombstones: Map<ShardId, Tombstone>,
     births: Vec<Birth>,
     ready: Ready,
     sections: Vec<(NodeId, Bytes)>,
@@ -266,8 +266,8 @@ impl Lane {
             self.changes.saved_tail(tail, seat.replica.take_spent_tail());
             seat.recount(&mut self.out.counters);
             seat.unsaved = false;
-        } else if let Some(grave) = self.graves.get(&shard) {
-            self.changes.saved(shard, Saved::encode(grave.serial, grave.as_of, None), None);
+        } else if let Some(tombstone) = self.tombstones.get(&shard) {
+            self.changes.saved(shard, Saved::encode(tombstone.serial, tombstone.as_of, None), None);
         }
     }
 }
@@ -292,7 +292,7 @@ mod tests {
     #[test]
     fn a_message_that_is_not_understood_costs_no_other_and_causes_a_resync() {
         let [from, to] = [1, 2].map(|node| ReplicaId { node: NodeId(node), serial: node });
-        let message = Message { from, to, term: Term(2), body: Body::TakeOver };
+        let message = Message { from, to, term: Term(2), body: Body::TimeoutNow };
         let mut section = Vec::new();
         message.encode(ShardId(0), None, &mut section);
         *section.last_mut().unwrap() = 0xff;

@@ -1,6 +1,6 @@
 //! Tells Flotilla's files from anyone else's, so that a node never deletes or sets aside what it did not write.
 //!
-//! A running node touches only names of its own, and leaves others alone. But a new life moves and
+//! A running node touches only names of its own, and leaves others alone. But a new incarnation moves and
 //! deletes whole folders, so it begins only once they hold nothing else.
 
 use std::fs;
@@ -14,7 +14,7 @@ const SET_ASIDE: &str = flotilla_witness::set_aside::DIRECTORY;
 const SMALL_FILES: [&str; 6] =
     ["identity", "identity.condemned", "membership", "founding", "seat", "recovery"];
 
-/// The first file that a new life in `root` would move or delete, though Flotilla did not write it.
+/// The first file that a new incarnation in `root` would move or delete, though Flotilla did not write it.
 pub fn in_the_way(root: &Path) -> io::Result<Option<PathBuf>> {
     let mut has_data = false;
     for folder in [WAL, ENGINE] {

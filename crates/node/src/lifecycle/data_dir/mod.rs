@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! lock                    held by the running node
-//! identity, stamp         its life and how far its log is synced, in the witness's custody
+//! identity, stamp         its incarnation and how far its log is synced, in the witness's custody
 //! membership, seat        the node's seat and map, kept by the control plane
 //! wal/                    the shared log
 //! state/                  the engine
@@ -24,7 +24,7 @@ use flotilla_disk::{Disk, RealDisk};
 use flotilla_multiraft::SalvageError;
 use flotilla_placement::ClusterMap;
 use flotilla_shard::EngineError;
-use flotilla_types::{BatchNo, Life, ShardId};
+use flotilla_types::{BatchNo, Incarnation, ShardId};
 use flotilla_witness::set_aside::{self, Cleared};
 use flotilla_witness::{Custody, CustodyError, LogEnd, Safeguards, StampFiles, Suspicion};
 use parking_lot::Mutex;
@@ -34,7 +34,7 @@ use crate::Config;
 use crate::lifecycle::engine;
 
 pub const ENGINE: &str = "state";
-/// Marks an engine that the next life must not take over.
+/// Marks an engine that the next incarnation must not take over.
 const ENGINE_CONDEMNED: &str = "state/CONDEMNED";
 const DATA: [&str; 2] = [flotilla_wal::DIRECTORY, ENGINE];
 
@@ -70,7 +70,7 @@ pub enum DataDirError {
     Foreign(PathBuf),
     #[error(transparent)]
     Custody(#[from] CustodyError),
-    #[error("cannot take over the files of its last life: {0}")]
+    #[error("cannot take over the files of its last incarnation: {0}")]
     Salvage(#[from] SalvageError),
     #[error(transparent)]
     Io(#[from] io::Error),
@@ -89,11 +89,11 @@ pub enum Doubt {
 #[derive(Debug)]
 pub struct DataDir {
     pub disk: Arc<RealDisk>,
-    pub life: Life,
+    pub incarnation: Incarnation,
     pub must_reach: BatchNo,
     /// See [`Custody::stamped`].
     pub stamped: BatchNo,
-    /// A folder that this life has written to, and that is now missing or empty.
+    /// A folder that this incarnation has written to, and that is now missing or empty.
     pub absent: Option<&'static str>,
     /// How `membership` is damaged, if it is.
     pub unplaced: Option<String>,
@@ -102,7 +102,7 @@ pub struct DataDir {
 }
 
 impl DataDir {
-    /// Creates the directory if need be. If it was condemned, begins a new life in it.
+    /// Creates the directory if need be. If it was condemned, begins a new incarnation in it.
     pub fn open(
         path: &Path,
         safeguards: &Safeguards,
@@ -126,10 +126,10 @@ impl DataDir {
             Err(CustodyError::Nameless) => reincarnate(&disk, safeguards, config)?,
             opened => opened?,
         };
-        let life = custody.life();
+        let incarnation = custody.incarnation();
         let stamped = custody.stamped();
         let absent = absent_folder(&disk, &custody)?;
-        // Whatever the stamp says, this life must not carry on with a fresh log.
+        // Whatever the stamp says, this incarnation must not carry on with a fresh log.
         let least = BatchNo((absent == Some(flotilla_wal::DIRECTORY)).into());
         let must_reach = custody.must_reach().max(least);
         let unplaced = match stored_map(&*disk) {
@@ -138,7 +138,16 @@ impl DataDir {
         };
         let custody = Mutex::new(custody);
         Ok((
-            DataDir { disk, life, must_reach, stamped, absent, unplaced, custody, _lock: lock },
+            DataDir {
+                disk,
+                incarnation,
+                must_reach,
+                stamped,
+                absent,
+                unplaced,
+                custody,
+                _lock: lock,
+            },
             stamps,
         ))
     }
@@ -150,7 +159,7 @@ impl DataDir {
         custody.judge(end, stamps)
     }
 
-    /// Call before the host starts. A new life has no log until then.
+    /// Call before the host starts. A new incarnation has no log until then.
     pub fn contents(&self) -> io::Result<Contents> {
         let names = self.disk.list("")?;
         let holds = |name| names.iter().any(|it| it == name);
@@ -163,7 +172,7 @@ impl DataDir {
         })
     }
 
-    /// The node is a full member of all its groups. `refilled` says that this life took over a
+    /// The node is a full member of all its groups. `refilled` says that this incarnation took over a
     /// seat: one that founded or joined afresh holds no copy of what was set aside.
     pub fn on_healed(&self, refilled: bool) -> io::Result<()> {
         self.custody.lock().rejoined()?;
@@ -215,7 +224,7 @@ fn keep_from_other_users(root: &Path) {
     }
 }
 
-/// A life makes its engine first and then its log, which never exists without a segment.
+/// An incarnation makes its engine first and then its log, which never exists without a segment.
 fn absent_folder(disk: &RealDisk, custody: &Custody) -> io::Result<Option<&'static str>> {
     let has_files = |folder| match disk.list(folder) {
         Ok(names) => Ok(Some(names.iter().any(|name| name != "lost+found"))),
@@ -235,7 +244,7 @@ pub fn can_refill(map: &ClusterMap) -> bool {
     map.replicas(ShardId::DIRECTORY).len() >= 3
 }
 
-/// Ends the directory's life, so that the next start begins another.
+/// Ends the directory's incarnation, so that the next start begins another.
 pub fn condemn(disk: &RealDisk, doubt: Doubt) -> Result<(), DataDirError> {
     let is_small = |map: Option<ClusterMap>| map.is_some_and(|map| !can_refill(&map));
     match stored_map(disk).map(is_small) {
@@ -251,7 +260,7 @@ pub fn condemn(disk: &RealDisk, doubt: Doubt) -> Result<(), DataDirError> {
     Ok(flotilla_witness::condemn(disk)?)
 }
 
-/// Begins a new life, which keeps every replica that can be read, in quarantine.
+/// Begins a new incarnation, which keeps every replica that can be read, in quarantine.
 fn reincarnate(
     disk: &Arc<RealDisk>,
     safeguards: &Safeguards,
@@ -266,20 +275,21 @@ fn reincarnate(
     } else if disk.root().join(ENGINE_CONDEMNED).try_exists()? {
         set_aside::put(&**disk, ENGINE)?;
     }
-    // A new life founds nothing.
+    // A new incarnation founds nothing.
     match disk.remove(FOUNDING_FILE) {
         Err(error) if error.kind() == ErrorKind::NotFound => {}
         removed => removed?,
     }
-    let opened =
-        Custody::reincarnate(disk.clone(), safeguards, |life| match salvage(disk, config, life) {
+    let opened = Custody::reincarnate(disk.clone(), safeguards, |incarnation| {
+        match salvage(disk, config, incarnation) {
             Err(SalvageError::Engine(damage @ EngineError::Damaged(_))) => {
                 tracing::warn!("{damage}");
                 set_aside::put(&**disk, ENGINE)?;
-                Ok(salvage(disk, config, life)?)
+                Ok(salvage(disk, config, incarnation)?)
             }
             salvaged => salvaged.map_err(DataDirError::from),
-        })?;
+        }
+    })?;
     if let Err(ControlError::Damaged(_)) = map {
         set_aside::put(&**disk, MEMBERSHIP_FILE)?;
     }
@@ -290,9 +300,13 @@ fn reincarnate(
     Ok(opened)
 }
 
-fn salvage(disk: &Arc<RealDisk>, config: &Config, life: Life) -> Result<(), SalvageError> {
+fn salvage(
+    disk: &Arc<RealDisk>,
+    config: &Config,
+    incarnation: Incarnation,
+) -> Result<(), SalvageError> {
     let engine = engine::open(disk, config, Arc::default())?;
-    flotilla_multiraft::salvage(&**disk, &*engine, life)
+    flotilla_multiraft::salvage(&**disk, &*engine, incarnation)
 }
 
 #[cfg(test)]
@@ -305,13 +319,13 @@ mod tests {
     }
 
     #[test]
-    fn a_directory_keeps_its_life_and_admits_one_node_at_a_time() {
+    fn a_directory_keeps_its_incarnation_and_admits_one_node_at_a_time() {
         let path = tempfile::tempdir().unwrap();
         let first = open(path.path()).unwrap();
         assert!(matches!(open(path.path()), Err(DataDirError::InUse)));
-        let life = first.life;
+        let incarnation = first.incarnation;
         drop(first);
-        assert_eq!(open(path.path()).unwrap().life, life);
+        assert_eq!(open(path.path()).unwrap().incarnation, incarnation);
     }
 
     #[test]

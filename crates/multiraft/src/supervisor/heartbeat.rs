@@ -1,4 +1,4 @@
-//! The node's slow housekeeping, which shares the beat's wake-up.
+//! The node's slow housekeeping, which shares the heartbeat's wake-up.
 
 use std::hash::BuildHasher;
 use std::time::Duration;
@@ -15,12 +15,12 @@ use crate::worker::Worker;
 /// A tick is a visit, so a node with very many leaders has each tick less often.
 const ROUTINE_TICKS_PER_S: u64 = 1000;
 /// If the wall clock has leapt, any further scrubs that fell due are skipped.
-const MAX_SCRUBS_PER_BEAT: usize = 4;
+const MAX_SCRUBS_PER_HEARTBEAT: usize = 4;
 
 impl Supervisor {
-    pub(super) fn beat(&mut self, worker: &mut Worker, awake: Moment) {
+    pub(super) fn heartbeat(&mut self, worker: &mut Worker, awake: Moment) {
         let now = self.vitals.now.moment;
-        self.next_beat_at = now + self.config.beat_interval;
+        self.next_heartbeat_at = now + self.config.heartbeat_interval;
         let counters = self.counters(worker);
         let is_catching_up = self.intake.is_active() || self.is_feeding();
         self.vitals.traffic.sample(now, counters, is_catching_up);
@@ -28,7 +28,7 @@ impl Supervisor {
         self.vitals.majority_pressure =
             of_majority(self.vitals.slowing_pressure(), self.peers.pressures());
         let strain = self.vitals.traffic.strain;
-        self.intake.on_beat(now, awake, self.config.beat_interval, strain, &self.peers);
+        self.intake.on_heartbeat(now, awake, self.config.heartbeat_interval, strain, &self.peers);
         self.entry_window.widen_if_roomy(counters.cached_bytes as usize);
         if let Some(map) = &self.map {
             let directory = worker.replica(ShardId::DIRECTORY);
@@ -43,12 +43,13 @@ impl Supervisor {
         if self.may_neighbour_be_behind() {
             self.retention.hold();
         }
-        self.transfer_budget.refill(self.config.beat_interval, self.vitals.traffic.requests_per_s);
+        self.transfer_budget
+            .refill(self.config.heartbeat_interval, self.vitals.traffic.requests_per_s);
         self.begin_scrubs(worker);
-        self.stoppable.on_beat(now, &mut worker.lanes, &self.peers);
+        self.stoppable.on_heartbeat(now, &mut worker.lanes, &self.peers);
         let random = foldhash::quality::FixedState::with_seed(self.seed).hash_one(now);
         let are_copies_read = || self.copies.have_all_been_read(now, &mut worker.lanes);
-        self.refill.on_beat(now, random, &mut self.stoppable, are_copies_read);
+        self.refill.on_heartbeat(now, random, &mut self.stoppable, are_copies_read);
     }
 
     /// Where a replica knows no leader, nobody has found out yet what it lacks.
@@ -56,9 +57,9 @@ impl Supervisor {
         let may_be_behind = |&node: &NodeId| {
             self.peers.up(node).is_none_or(|peer| {
                 let Health { catching_up, congested, disk_stalled, disk_critical, .. } =
-                    peer.beat.health;
-                let is_left_out = congested || disk_critical || peer.beat.health.keeps_room;
-                peer.beat.lacks_leaders || catching_up || disk_stalled || is_left_out
+                    peer.heartbeat.health;
+                let is_left_out = congested || disk_critical || peer.heartbeat.health.keeps_room;
+                peer.heartbeat.lacks_leaders || catching_up || disk_stalled || is_left_out
             })
         };
         self.vitals.lacks_leaders || self.is_feeding() || self.neighbours.iter().any(may_be_behind)
@@ -73,7 +74,7 @@ impl Supervisor {
         let count = u64::from(map.shard_count());
         let turn_millis = (interval.as_millis() as u64 / (count + 1)).max(1);
         let turns = since.0 / turn_millis..self.scrubbed_until.0 / turn_millis;
-        for place in turns.take(MAX_SCRUBS_PER_BEAT).map(|turn| turn % (count + 1)) {
+        for place in turns.take(MAX_SCRUBS_PER_HEARTBEAT).map(|turn| turn % (count + 1)) {
             let shard = if place < count { ShardId(place as u32) } else { ShardId::DIRECTORY };
             worker.push(shard, Event::Scrub);
         }
