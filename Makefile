@@ -41,7 +41,7 @@ lint: target/venv/installed
 	target/venv/bin/mypy
 	target/venv/bin/python -B scripts/check_links.py
 
-# Runs the simulator over many seeds, on every core: see docs/simulator.md.
+# Runs the simulator over many seeds, on every core: see docs/internals/simulator.md.
 sim: tools
 	cargo run $(CARGO_FLAGS) --package flotilla-sim -- run --seeds $(or $(SEEDS),100000)
 	cargo run $(CARGO_FLAGS) --package flotilla-sim -- run --first 1000000000000 --seeds $(or $(SEEDS),10000)
@@ -72,7 +72,7 @@ stubs:
 	go -C faults generate ./...
 	protoc -I proto --python_out=clients/python --pyi_out=clients/python flotilla/v1/store.proto flotilla/v1/subscribe.proto
 
-# Regenerates the fixtures of the current formats, after a change to one: see docs/formats.md.
+# Regenerates the fixtures of the current formats, after a change to one: see docs/internals/formats.md.
 fixtures: build
 	crates/cli/tests/fixtures/make.sh target/release/flotilla crates/cli/tests/fixtures/v5
 	UPDATE_EXPECT=1 cargo test $(CARGO_FLAGS) --workspace --lib --test shard -- keep_their_bytes keeps_its_bytes
@@ -98,7 +98,7 @@ known-stalls: build faults-tool
 	cargo test $(CARGO_FLAGS) --package flotilla --test cluster -- --ignored max_ages::
 	cargo test $(CARGO_FLAGS) --package flotilla --test cluster -- --ignored surge::
 
-# What no other check draws, and `make test` cannot afford: see docs/testing.md. The last needs root.
+# What no other check draws, and `make test` cannot afford: see docs/internals/testing.md. The last needs root.
 long-checks: build faults-tool
 	cargo test $(CARGO_FLAGS) --package flotilla-engine --test engine -- --ignored threads::
 	cargo test $(CARGO_FLAGS) --package flotilla --test cluster -- --ignored --test-threads 1 little_memory:: tired_operator::
@@ -122,7 +122,7 @@ drivers: tools target/venv/installed
 	cargo build $(CARGO_FLAGS) --package flotilla --package flotilla-client --example driver
 	go -C clients/go build -o ../../target/release/go-driver ./internal/driver
 
-# Times failover, restarts, catch-up and overload: see docs/resilience.md.
+# Times failover, restarts, catch-up and overload: see docs/operating/resilience.md.
 drills: build faults-tool
 	python3 benchmarks/drills $(DRILLS)
 

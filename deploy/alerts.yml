@@ -1,5 +1,5 @@
 # Prometheus rules for one cluster, scraped as the job `flotilla`.
-# docs/monitoring.md links each alert to its place in the runbook.
+# docs/operating/monitoring.md links each alert to its place in the runbook.
 groups:
   - name: flotilla
     rules:

@@ -8,81 +8,81 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 
 | Entry | Decision | What lost |
 |---|---|---|
-| [The baseline](baseline.md) | Every measurement is held against `9c1ec62`, the first commit that did the whole job | |
+| [The baseline](decisions/baseline.md) | Every measurement is held against `9c1ec62`, the first commit that did the whole job | |
 | [Subscriptions](decisions/subscriptions.md) | Small rows in the lanes. One that falls behind is ended, and added again from its cursor | A stream and a tail for each log `b81beb9f`; credits in the host: on paper |
 | [A million followed rooms](runs/subscriptions.md) | None: their memory, CPU and failover, measured | |
-| [Host turns](host-turns.md) | One loop works in turns, and forks a big one into 16 lanes | Several hosts, or a loop for each worker: on paper |
+| [Host turns](decisions/host-turns.md) | One loop works in turns, and forks a big one into 16 lanes | Several hosts, or a loop for each worker: on paper |
 | | Replicas are prefetched, and entries kept as encoded runs | Cold visits `cf1bb05^`; an allocation for each entry `4687c42^` |
 | | A turn uses three quarters of the cores, and a checkpoint's saves follow the load | A thread on every core `6d2af4d^`; 1,024 saves in each turn `1b4e5bf^` |
-| [Replication by node pair](multi-append.md) | Lists of whole appends, each acknowledged by one number, with no state shared between nodes | A turn of Raft for each shard `d949b89`; shards that are "in sync": on paper |
-| [The host's cost](host-cost.md) | The routine case first, and fetching what an append will fill | Followers that apply in batches `34c8862`; a dense row: priced only |
+| [Replication by node pair](decisions/multi-append.md) | Lists of whole appends, each acknowledged by one number, with no state shared between nodes | A turn of Raft for each shard `d949b89`; shards that are "in sync": on paper |
+| [The host's cost](decisions/host-cost.md) | The routine case first, and fetching what an append will fill | Followers that apply in batches `34c8862`; a dense row: priced only |
 | | A node rests between turns as its cores fill, and forks all of a big turn | Always at once `8cca101^`; forking only to apply `35d19b1^` |
 | [The cheap gains](decisions/cheap-gains.md) | A guided build, a fixed arena of huge pages, and resting by the loop's load | Huge pages for the rows, and checkpoints at nice 5: switches, not kept |
-| [Sustained runs](sustained.md) | None yet: what keeps the sustained rate from its target | |
-| [Staying level](level.md) | Rows give up only the memory that the rest takes, and share it with cached blocks | Two bytes for one `73d4f71`; a block cache in the engine: on paper |
+| [Sustained runs](runs/sustained.md) | None yet: what keeps the sustained rate from its target | |
+| [Staying level](decisions/level.md) | Rows give up only the memory that the rest takes, and share it with cached blocks | Two bytes for one `73d4f71`; a block cache in the engine: on paper |
 | | A busy shard recycles its buffers, and background work yields its core while it is ahead | Freeing them `c86a555^`; `nice` alone `00e7f29^`; sleeping: not kept; rolling checkpoints: on paper |
-| [Threads and batching](threads-and-batching.md) | Work gathers only while many requests are in flight | A fixed timer `a1cf217` |
+| [Threads and batching](decisions/threads-and-batching.md) | Work gathers only while many requests are in flight | A fixed timer `a1cf217` |
 | | A beat wakes nobody | Waking for each `fd5348c` |
 | | The host's thread takes back lanes that no other has begun | Waiting for every thread `3209801` |
-| [Smoothing](smoothing.md) | Checkpoints, merges and deletions are spread evenly, and reads make short visits | Bursts `1733b35`; other threads, yields and pacing `6043cf5` |
-| [Merge stalls](merge-stalls.md) | Background reads, writes and deletions go in small steps, and merges rest during checkpoints | Direct I/O, one thread and other paces `6cdc2f7` |
-| [The shared log](shared-log.md) | Our own log of opaque batches, in recycled files, with buffered writes | `raft-engine`, appending and direct I/O: all still in [the benchmark](../benchmarks/wal-vs-raft-engine) |
-| [Checkpoints](checkpoints.md) | A checkpoint, spread over many turns, frees the log every 128 MiB | Rewriting entries forward, or one stop for all: on paper |
-| [The state engine](state-engine.md) | Buffers entered RocksDB as sorted files, and we chose the merges. [Since replaced](engine-choice.md) | The memtable, levelled and universal compaction, a key for each request id `2b215ad` |
+| [Smoothing](decisions/smoothing.md) | Checkpoints, merges and deletions are spread evenly, and reads make short visits | Bursts `1733b35`; other threads, yields and pacing `6043cf5` |
+| [Merge stalls](decisions/merge-stalls.md) | Background reads, writes and deletions go in small steps, and merges rest during checkpoints | Direct I/O, one thread and other paces `6cdc2f7` |
+| [The shared log](decisions/shared-log.md) | Our own log of opaque batches, in recycled files, with buffered writes | `raft-engine`, appending and direct I/O: all still in [the benchmark](../benchmarks/wal-vs-raft-engine) |
+| [Checkpoints](decisions/checkpoints.md) | A checkpoint, spread over many turns, frees the log every 128 MiB | Rewriting entries forward, or one stop for all: on paper |
+| [The state engine](decisions/state-engine.md) | Buffers entered RocksDB as sorted files, and we chose the merges. [Since replaced](decisions/engine-choice.md) | The memtable, levelled and universal compaction, a key for each request id `2b215ad` |
 | | A cache of rows answers reads on the host's thread | Blocks alone, and other tunings `4f487c4`, `341d498` |
-| [The choice of engine](engine-choice.md) | An engine of our own, which held 1.33 times the rate or more | RocksDB with direct I/O `03fa121` |
-| [Storage pressure](storage-pressure.md) | One scheduler that yields to the WAL, and one pressure that slows writers before it stops them | A pace for each kind of work, and abrupt refusals `4069cac^` |
-| [The row cache](row-cache.md) | A row for each room, in front of the engine, in memory that it borrows; cold reads are retried in batches | A row for each key `d949b89`; the whole room at its first miss `afb5c8a`; threads: still `io_uring = false` |
-| [Compaction](compaction.md) | Range partitions that split without I/O, in tiers by size, with a fan-in of 24 for records. Runs that die young are not merged | Other fan-ins: `fill --fan-in`. Fixed cohorts: on paper |
+| [The choice of engine](decisions/engine-choice.md) | An engine of our own, which held 1.33 times the rate or more | RocksDB with direct I/O `03fa121` |
+| [Storage pressure](decisions/storage-pressure.md) | One scheduler that yields to the WAL, and one pressure that slows writers before it stops them | A pace for each kind of work, and abrupt refusals `4069cac^` |
+| [The row cache](decisions/row-cache.md) | A row for each room, in front of the engine, in memory that it borrows; cold reads are retried in batches | A row for each key `d949b89`; the whole room at its first miss `afb5c8a`; threads: still `io_uring = false` |
+| [Compaction](decisions/compaction.md) | Range partitions that split without I/O, in tiers by size, with a fan-in of 24 for records. Runs that die young are not merged | Other fan-ins: `fill --fan-in`. Fixed cohorts: on paper |
 | | Garbage is found by sampling, and the bar for collecting it falls gradually | One threshold `dd91e6e`. Counting at each commit: on paper |
-| [The engine's space](engine-space.md) | Extents of pages in a few files, reused lowest first, and given back by punching holes | A file for each run, equal extents, moving live data: on paper |
-| [The scope of a request id](request-id-scope.md) | An id is remembered with its partition's token and a second hash | The token alone, the whole hash or the name: on paper |
-| [Tokens](tokens.md) | A shard owns a range of tokens, and routes name only where later shards begin | A remainder of the hash `d949b89`; a first token for every shard: on paper |
-| [Maximum ages](max-ages.md) | The rules are in the map, and each leader proposes them to its shard | Writing to every shard, or reading the map at apply: on paper |
-| [Wrong clocks](clocks.md) | Data ages by monotonic time alone, and a step of the wall clock is believed only after an hour | A majority's wall time `d949b89`; a floor of limited speed, or an operator's reset: on paper |
-| [The work of one command](bounded-fetches.md) | A batch may find 16 MiB, and reads it in short fetches | Fewer guards, or versions stored apart: on paper |
-| [Snapshots](snapshots.md) | A snapshot fills a fresh slot through ordinary checkpoints | Ingesting its own files: on paper |
-| [The speed of snapshots](snapshot-speed.md) | Snapshots are read in batches and written in commits of their own, and give way only to clients | One chunk for each turn `3f84f4d^`; whole checkpoints `fab90d7^`; always giving way to syncs `18dc234^` |
-| [Catch-up](catch-up.md) | The receiver grants a budget, which yields to live writes | No budget: still `catch_up_budget = false` |
-| [What a node's return costs](catch-up-pacing.md) | Each end paces catch-up for its own clients, above a floor at which it ends. A return's visits are spread over seconds | Passes, and one budget at the receiver: `4303391^`; a limit on waiting learners `6c74d46` |
-| [Failure detection](failure-detection.md) | Silence for 750 ms is a failure, and survivors campaign by rank | Randomized timeouts `e4503e7` |
+| [The engine's space](decisions/engine-space.md) | Extents of pages in a few files, reused lowest first, and given back by punching holes | A file for each run, equal extents, moving live data: on paper |
+| [The scope of a request id](decisions/request-id-scope.md) | An id is remembered with its partition's token and a second hash | The token alone, the whole hash or the name: on paper |
+| [Tokens](decisions/tokens.md) | A shard owns a range of tokens, and routes name only where later shards begin | A remainder of the hash `d949b89`; a first token for every shard: on paper |
+| [Maximum ages](decisions/max-ages.md) | The rules are in the map, and each leader proposes them to its shard | Writing to every shard, or reading the map at apply: on paper |
+| [Wrong clocks](decisions/clocks.md) | Data ages by monotonic time alone, and a step of the wall clock is believed only after an hour | A majority's wall time `d949b89`; a floor of limited speed, or an operator's reset: on paper |
+| [The work of one command](decisions/bounded-fetches.md) | A batch may find 16 MiB, and reads it in short fetches | Fewer guards, or versions stored apart: on paper |
+| [Snapshots](decisions/snapshots.md) | A snapshot fills a fresh slot through ordinary checkpoints | Ingesting its own files: on paper |
+| [The speed of snapshots](decisions/snapshot-speed.md) | Snapshots are read in batches and written in commits of their own, and give way only to clients | One chunk for each turn `3f84f4d^`; whole checkpoints `fab90d7^`; always giving way to syncs `18dc234^` |
+| [Catch-up](decisions/catch-up.md) | The receiver grants a budget, which yields to live writes | No budget: still `catch_up_budget = false` |
+| [What a node's return costs](decisions/catch-up-pacing.md) | Each end paces catch-up for its own clients, above a floor at which it ends. A return's visits are spread over seconds | Passes, and one budget at the receiver: `4303391^`; a limit on waiting learners `6c74d46` |
+| [Failure detection](decisions/failure-detection.md) | Silence for 750 ms is a failure, and survivors campaign by rank | Randomized timeouts `e4503e7` |
 | | Merges wait for their own writes, so that they cannot stall the log | A fixed limit on their rate `1d9daea` |
-| [Leader balance](leader-balance.md) | Load moves leaders only within 10% of an even count | No such limit `19f797a^` |
-| [Overload](overload.md) | A node admits what it gets through in 50 ms, and a swamped node's clients refuse too | No allowance for bursts `3209801`; admission alone `6574036^` |
+| [Leader balance](decisions/leader-balance.md) | Load moves leaders only within 10% of an even count | No such limit `19f797a^` |
+| [Overload](decisions/overload.md) | A node admits what it gets through in 50 ms, and a swamped node's clients refuse too | No allowance for bursts `3209801`; admission alone `6574036^` |
 | [Storms of retries](decisions/retry-storms.md) | A write is taken only if it can be answered in a quarter of its timeout. Retries stay out of the log, and clients send a refusing node less | A limit on the number of requests alone `5a2d934e` |
-| [Budgets](budgets.md) | A request is charged to what it waits for: the node, a slow copyset or the disk | One limit for all `22cc793`; charging large reads only at the disk `0fe50a3` |
+| [Budgets](decisions/budgets.md) | A request is charged to what it waits for: the node, a slow copyset or the disk | One limit for all `22cc793`; charging large reads only at the disk `0fe50a3` |
 | | A hot shard has at most 1,024 entries under way | A bound in bytes alone `4055333^` |
-| [Memory](memory.md) | Connections pay a fixed price, and free pages go back only near the limit | Always returning them: still `MIMALLOC_PURGE_DELAY=0` |
+| [Memory](decisions/memory.md) | Connections pay a fixed price, and free pages go back only near the limit | Always returning them: still `MIMALLOC_PURGE_DELAY=0` |
 | | Every connection is a guest until it shows credentials; HTTP/2's windows stay uncounted | A reserve or a time limit for strangers; small or charged windows: on paper |
 | | The default follows the machine and the cgroup | A fixed 2 GiB `6c1fee9^` |
-| [Clients under faults](client-faults.md) | One suite and one policy for every client; Python on asyncio and `h2` | A second stream for large calls, forwarding on the stream, `grpcio` and `grpclib`: on paper |
-| [Client routing](client-routing.md) | A call is encoded once, silence is judged for the node, and one scout seeks each leader | Cloning the generated message `dcd9898`; a timeout for each attempt: on paper |
-| [Placement](placement.md) | One greedy rule draws the copysets, with 16 neighbours a node | Permutations: on paper; other limits: still `--neighbours` |
-| [Limits on placement](placement-limits.md) | A node's disk, and twice the mean, come before racks, and every search has a budget | Racks before everything `d949b89`; a time limit, or planning in slices: on paper |
-| [Control calls](control-calls.md) | A node has itself dialled, and joins one cluster; readers share one survey | Trusting links `d949b89`; a cached status: on paper |
-| [Scale](scale.md) | Links rest between frames, and turns stay short | Longer turns: still `batch_delay` |
-| [Slow nodes](slow-nodes.md) | A node that commits much more slowly than its neighbours gives leadership away | Eager rules `ef36592`; none: still `yield_when_slow = false` |
-| [Leader capacity](leader-capacity.md) | One number for each node and one function choose leaders, and followers replace one that makes no progress | Eight triggers and three detectors `22cc793` |
-| [The directory](directory.md) | The map is kept in an ordinary shard, and spreads between neighbours | Polling, or pushing: on paper |
-| [Lives](lives.md) | A node keeps its id, and each disk gets a random life | A new id for each disk, or a mark against voting: on paper |
-| [Quarantine](quarantine.md) | A doubted disk begins a new life and keeps its replicas, for `recover` to use | Setting all files aside `d949b89`; reading those, or rejoining strictly: on paper |
-| [Old disks](old-disks.md) | Neighbours' stamps and tripwires expose an old disk, and damage to the log refills the node | Always waiting for both peers `46fefd6^` |
-| [Clones](clones.md) | A node asks its other neighbours about each peer that it meets | Asking only the peer `d949b89`; stamps of others in every frame, or leases: on paper |
-| [What no node can know](what-no-node-can-know.md) | Two honest nodes resume without the third, so a whole machine that goes back unseen is missed | Clocks, leases and outside witnesses: on paper |
-| [The log-only voter](log-only-voter.md) | A follower that is far behind skips to a committed entry, one at a time, and replays what it stored once it is refilled | Holding entries in memory during the snapshot `c28004c`; a solid index in every append: on paper |
-| [Damage](damage.md) | Damage stops one replica, and its node is refilled only once it is stoppable | Giving up the node at once `d949b89`; dropping the entries that it cannot apply: on paper |
-| [Backup](backup.md) | Each shard's snapshot is streamed out, and comes back as Raft commands | Copying files, or replaying writes: on paper |
-| [The layout](layout.md) | Keys by token, marks stored twice, packed records, and ages that need no sweep | Sweeps `d949b89`; a floor position for each rule: on paper |
-| [Epochs](epochs.md) | The map counts recoveries and restores, and that count is the top of each position | Larger or random leaps, or the clock: on paper |
+| [Clients under faults](decisions/client-faults.md) | One suite and one policy for every client; Python on asyncio and `h2` | A second stream for large calls, forwarding on the stream, `grpcio` and `grpclib`: on paper |
+| [Client routing](decisions/client-routing.md) | A call is encoded once, silence is judged for the node, and one scout seeks each leader | Cloning the generated message `dcd9898`; a timeout for each attempt: on paper |
+| [Placement](decisions/placement.md) | One greedy rule draws the copysets, with 16 neighbours a node | Permutations: on paper; other limits: still `--neighbours` |
+| [Limits on placement](decisions/placement-limits.md) | A node's disk, and twice the mean, come before racks, and every search has a budget | Racks before everything `d949b89`; a time limit, or planning in slices: on paper |
+| [Control calls](decisions/control-calls.md) | A node has itself dialled, and joins one cluster; readers share one survey | Trusting links `d949b89`; a cached status: on paper |
+| [Scale](runs/scale.md) | Links rest between frames, and turns stay short | Longer turns: still `batch_delay` |
+| [Slow nodes](decisions/slow-nodes.md) | A node that commits much more slowly than its neighbours gives leadership away | Eager rules `ef36592`; none: still `yield_when_slow = false` |
+| [Leader capacity](decisions/leader-capacity.md) | One number for each node and one function choose leaders, and followers replace one that makes no progress | Eight triggers and three detectors `22cc793` |
+| [The directory](decisions/directory.md) | The map is kept in an ordinary shard, and spreads between neighbours | Polling, or pushing: on paper |
+| [Lives](decisions/lives.md) | A node keeps its id, and each disk gets a random life | A new id for each disk, or a mark against voting: on paper |
+| [Quarantine](decisions/quarantine.md) | A doubted disk begins a new life and keeps its replicas, for `recover` to use | Setting all files aside `d949b89`; reading those, or rejoining strictly: on paper |
+| [Old disks](decisions/old-disks.md) | Neighbours' stamps and tripwires expose an old disk, and damage to the log refills the node | Always waiting for both peers `46fefd6^` |
+| [Clones](decisions/clones.md) | A node asks its other neighbours about each peer that it meets | Asking only the peer `d949b89`; stamps of others in every frame, or leases: on paper |
+| [What no node can know](decisions/what-no-node-can-know.md) | Two honest nodes resume without the third, so a whole machine that goes back unseen is missed | Clocks, leases and outside witnesses: on paper |
+| [The log-only voter](decisions/log-only-voter.md) | A follower that is far behind skips to a committed entry, one at a time, and replays what it stored once it is refilled | Holding entries in memory during the snapshot `c28004c`; a solid index in every append: on paper |
+| [Damage](decisions/damage.md) | Damage stops one replica, and its node is refilled only once it is stoppable | Giving up the node at once `d949b89`; dropping the entries that it cannot apply: on paper |
+| [Backup](decisions/backup.md) | Each shard's snapshot is streamed out, and comes back as Raft commands | Copying files, or replaying writes: on paper |
+| [The layout](decisions/layout.md) | Keys by token, marks stored twice, packed records, and ages that need no sweep | Sweeps `d949b89`; a floor position for each rule: on paper |
+| [Epochs](decisions/epochs.md) | The map counts recoveries and restores, and that count is the top of each position | Larger or random leaps, or the clock: on paper |
 | [Unproved disks wait](decisions/unproved-disks-wait.md) | A stamp on a tmpfs proves a restart. Any other start counts once both peers have confirmed and fenced it | Trusting reboots, with tripwires, witnesses and a last-moment fetch `5a2d934e`; a witnessed clean stop: in the model |
 | [Histories without dates](decisions/histories-without-dates.md) | Ballots order recoveries, an epoch starts at random, and a shard takes only cursors from its own spans | Ordering by the date `5a2d934e`; refusing only what is beyond the next position: on paper |
 | [Rules after a recovery](decisions/rules-after-a-recovery.md) | A recovered directory has no rule in force until an operator confirms a whole list | Reconciling with the shards `5a2d934e` |
 | [Emptied seeds](decisions/emptied-seeds.md) | A machine remembers its cluster's addresses, and `init` must find them all empty | A name in the configuration, or a flag for founding: on paper |
-| [Security](security.md) | One check stands in front of every service, and users live in a file | A check in each handler, or users in the directory: on paper |
-| [Periods](periods.md) | A resting node holds its frames for the sync, and so can afford a period of 5 ms | Sending at once, every 3 ms: `d20a4e0` |
-| [HTTP/2](http2.md) | A server of our own runs a connection and all its calls in one task | hyper: `842fb50` |
-| [The front end](front-end.md) | The host parses plain messages in place, and front threads work in rounds | Waking for each message, and prost on the front end: `fabd81e` |
-| [Open calls](open-calls.md) | A connection ends with its credentials, and memory for messages is shared out by credential | Resetting single streams, charging bytes as they arrive, a deadline alone: on paper |
+| [Security](decisions/security.md) | One check stands in front of every service, and users live in a file | A check in each handler, or users in the directory: on paper |
+| [Periods](decisions/periods.md) | A resting node holds its frames for the sync, and so can afford a period of 5 ms | Sending at once, every 3 ms: `d20a4e0` |
+| [HTTP/2](decisions/http2.md) | A server of our own runs a connection and all its calls in one task | hyper: `842fb50` |
+| [The front end](decisions/front-end.md) | The host parses plain messages in place, and front threads work in rounds | Waking for each message, and prost on the front end: `fabd81e` |
+| [Open calls](decisions/open-calls.md) | A connection ends with its credentials, and memory for messages is shared out by credential | Resetting single streams, charging bytes as they arrive, a deadline alone: on paper |
 | [Fingerprints](decisions/fingerprints.md) | A request id is remembered with 32 bits of its write's hash, and another write under it is refused | Hashing the request as sent, or comparing before proposing: on paper |
 | [Checksums](decisions/checksums.md) | A command is sealed on its first node, and each value keeps a checksum that comes from that seal | A checksum after each value, or a flat seal: on paper |
 | [Name lookups](decisions/name-lookups.md) | Each lookup has a thread of its own, and the last good answer serves meanwhile | A larger pool, our own resolver, or a cache with a lifetime: on paper |
@@ -91,16 +91,16 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Ambiguous settings](decisions/ambiguous-settings.md) | What has two likely meanings is refused, and a likely slip is logged | Guessing: on paper |
 | [Edits and markers](decisions/edits-and-markers.md) | A replacement lives in its mark, the shard hides edits from old calls, and each new meaning is a new call or kind | Bytes in markers, or folded into packs: on paper |
 | [Importing](decisions/importing.md) | A guarded progress key in each partition, and a log's stored end found without a fetch of its own | A fetch for each batch `8c9b2cc4^`; a checkpoint file: on paper |
-| [Silent follows](silent-follows.md) | A node refuses before HTTP/2 would queue, and a follower that is not served tells its caller | A pool of connections in each client: on paper |
-| [The console](console.md) | A node surveys the cluster only while somebody watches | Gossip, or pushing figures: on paper |
-| [The simulator](simulator.md) | Versions and a ledger give the order of writes, so the check needs no search | A general checker: on paper |
-| [The model of multi-appends](multi-append-model.md) | A model of our own design, under the design study's faults, with a planted bug for each rule | Keeping the study's model, of a design with 44 rules: on paper |
-| [Roles as types](roles.md) | An enum, whose state is lent to the functions that need it | Splitting the replica in two, or a type for each role: on paper |
-| [Qualifying the engine](engine-qualification.md) | Each fault at every operation, two engines side by side, and the real one in the simulator | Random histories alone, which passed with seven bugs in |
-| [Reads in flight](read-queue-depth.md) | One limit for all direct reads, set by how long they take | Limiting only the batched ones: stalls of 14 s |
-| [Fault runs](fault-runs.md) | A judge written from the documents alone, and real ext4 on a drive that we can cut | Copied images, or our own file system: on paper |
+| [Silent follows](decisions/silent-follows.md) | A node refuses before HTTP/2 would queue, and a follower that is not served tells its caller | A pool of connections in each client: on paper |
+| [The console](decisions/console.md) | A node surveys the cluster only while somebody watches | Gossip, or pushing figures: on paper |
+| [The simulator](decisions/simulator.md) | Versions and a ledger give the order of writes, so the check needs no search | A general checker: on paper |
+| [The model of multi-appends](decisions/multi-append-model.md) | A model of our own design, under the design study's faults, with a planted bug for each rule | Keeping the study's model, of a design with 44 rules: on paper |
+| [Roles as types](decisions/roles.md) | An enum, whose state is lent to the functions that need it | Splitting the replica in two, or a type for each role: on paper |
+| [Qualifying the engine](runs/engine-qualification.md) | Each fault at every operation, two engines side by side, and the real one in the simulator | Random histories alone, which passed with seven bugs in |
+| [Reads in flight](decisions/read-queue-depth.md) | One limit for all direct reads, set by how long they take | Limiting only the batched ones: stalls of 14 s |
+| [Fault runs](decisions/fault-runs.md) | A judge written from the documents alone, and real ext4 on a drive that we can cut | Copied images, or our own file system: on paper |
 | [Judging reboots and edits](decisions/judging-reboots-and-edits.md) | A rebooted node counts when it says so, with two checks on its word, and a key expires only when a step needs it to | A fixed time, or sets of states: on paper |
 | [An independent check of format 5](runs/independent-check-of-format-5.md) | None: what the judge found | |
 
-[bugs.md](bugs.md) lists the bugs that lost data, gave a wrong answer or hung, with how each was found and the test that guards it.
-[suspicions.md](suspicions.md) lists what reviews suspected, and what came of each.
+[bugs.md](bugs/README.md) lists the bugs that lost data, gave a wrong answer or hung, with how each was found and the test that guards it.
+[suspicions.md](bugs/suspicions.md) lists what reviews suspected, and what came of each.

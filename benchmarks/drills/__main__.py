@@ -1,4 +1,4 @@
-"""Harms real clusters under load, and prints what clients saw: see docs/resilience.md."""
+"""Harms real clusters under load, and prints what clients saw: see docs/operating/resilience.md."""
 
 import argparse
 import os

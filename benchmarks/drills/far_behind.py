@@ -1,4 +1,4 @@
-"""The only other live replica is far behind, or a block of one is damaged: see docs/log-only-voters.md."""
+"""The only other live replica is far behind, or a block of one is damaged: see docs/internals/log-only-voters.md."""
 
 import mmap
 import secrets

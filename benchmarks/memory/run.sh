@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Overloads three nodes, and prints the largest peak of resident memory among them, in MiB.
-# docs/configuration.md has the results. A run writes over 10 GB under DIR.
+# docs/operating/configuration.md has the results. A run writes over 10 GB under DIR.
 #
 #   benchmarks/memory/run.sh DIR      NODE_CPUS, LOAD_CPUS and PORT can be overridden
 set -euo pipefail

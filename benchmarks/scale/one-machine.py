@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs a large cluster of real processes on this machine. See docs/scale.md.
+"""Runs a large cluster of real processes on this machine. See docs/operating/scale.md.
 
 idle     times `flotilla local`, then measures what the cluster costs at rest, and when many clients start
 load     runs `chat` at each of the given rates

@@ -19,7 +19,7 @@ import (
 )
 
 // restoreAll puts every node, or all but one, back to snapshots of different moments, and then does as
-// docs/disks.md tells an operator to. Only what was acknowledged before the first snapshot must be kept,
+// docs/operating/disks.md tells an operator to. Only what was acknowledged before the first snapshot must be kept,
 // so the recorded clients stop at that instant, and others that nobody records carry on.
 func restoreAll(t *turn) {
 	members := t.Cluster.Members
@@ -87,7 +87,7 @@ func (t *turn) snapshot(node *cluster.Node, byBlocks bool, harm history.Harm, ma
 	return func() { t.rollBack(node, image) }
 }
 
-// giveUpOnMissingFolders does as docs/disks.md says for a node whose restore has mixed two moments.
+// giveUpOnMissingFolders does as docs/operating/disks.md says for a node whose restore has mixed two moments.
 // Any other must come up unaided.
 func (t *turn) giveUpOnMissingFolders(harm history.Harm, mayWait map[*cluster.Node]bool) {
 	for _, node := range t.Cluster.Members {

@@ -39,4 +39,4 @@ Hanging up on the stream sooner gained nothing here, because a forwarded call ha
 connection, `balancer-and-pause` then failed at a load of 160, with Python waiting 5.0 and 5.2 s and Rust and Go 3.2 s. With the 1 s back, at a like load, the libraries waited 1.5 to 2.0 s.
 
 In that same failed suite, the blocking Python client timed out once in `large-batch`, at an advertised address. It looks like
-[`large-write-restarts`](../bug-large-write-went-from-node-to-node.md#what-stays-open), but was not traced. Six more runs, with the old and the new client side by side, took 0.5 to 0.8 s for both.
+[`large-write-restarts`](../bugs/large-write-went-from-node-to-node.md#what-stays-open), but was not traced. Six more runs, with the old and the new client side by side, took 0.5 to 0.8 s for both.

@@ -28,7 +28,7 @@ So checksums, fingerprints, subscriptions, the new stamp and overload control to
 
 | Option | |
 |---|---|
-| Allow them everywhere | The study's p99 was 180 to 370 ms, since the hypervisor takes 5 ms to supply each. And [a surge keeps its memory](../bug-surge-took-the-rows-memory.md) |
+| Allow them everywhere | The study's p99 was 180 to 370 ms, since the hypervisor takes 5 ms to supply each. And [a surge keeps its memory](../bugs/surge-took-the-rows-memory.md) |
 | Touch the allocator's own arena | On paper. Each sweep of free pages would split them again |
 | Collapse small pages once the node is busy | On paper. The kernel holds up the process while it copies each |
 | **An arena that the allocator never purges** | Its size bounds what a surge can keep, and the rows' budget sees it as resident memory |

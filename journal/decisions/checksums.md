@@ -3,7 +3,7 @@
 **The problem.** Links and files have checksums, but each is made afresh from memory. A bit that flipped in between was stored under a good
 checksum, served whenever that replica led, and could be copied to a second replica before the daily scrub, which would then side with those two.
 The story `a_replica_whose_memory_has_altered_a_record_does_not_serve_it` read back "uhe truth".
-[The earlier entry](../bug-bad-memory-answers-wrongly.md) argued that a checksum only moves the gap. That is true of a checksum on entries. It is not true of one
+[The earlier entry](../bugs/bad-memory-answers-wrongly.md) argued that a checksum only moves the gap. That is true of a checksum on entries. It is not true of one
 that stays with the value, since values are nearly all of a node's memory and stay there longest.
 
 **The decision.** The first node seals each command. Followers check the seal before they log it, and every replica checks it as it applies. That check

@@ -1,7 +1,7 @@
 # Emptied seeds
 
 **The problem.** A seed lost its disk while the other nodes were off, and somebody ran `init`. It founded a second cluster, whose clients were told that the old keys were absent
-(`seeds_that_lose_their_disks_while_the_rest_are_down_found_nothing`). [The earlier entry](../what-no-node-can-know.md#emptied-seeds-that-no-member-can-reach) called that impossible to close:
+(`seeds_that_lose_their_disks_while_the_rest_are_down_found_nothing`). [The earlier entry](what-no-node-can-know.md#emptied-seeds-that-no-member-can-reach) called that impossible to close:
 a cluster that was taken down for good looks the same to the seed. That is true of the seed alone. But the two cases differ in the other nodes, if only the seed knew whom to ask.
 
 **The rule.** A machine records its cluster's addresses outside the data directory. `init` there must find all of them without that cluster, or be given `--abandon` with its id. Silence is no answer.

@@ -2,7 +2,7 @@
 
 **The problem.** Two recoveries or restores that know nothing of each other were put in order by the wall clock: a million map versions and 8,000 positions for each second
 since 2026. Three tests showed it failing. A clock that was a minute behind used a map's versions twice. Two runs that overlapped put an old map over a new one, with right
-clocks: the epoch fell from 20. And a second restore handed out the first one's positions. [The earlier entry](../bug-second-restore-reused-positions.md) had already shown that
+clocks: the epoch fell from 20. And a second restore handed out the first one's positions. [The earlier entry](../bugs/second-restore-reused-positions.md) had already shown that
 no order can exist, since the second run may have the very same bytes and readings as the first. So the question was what can be promised without one.
 
 **The promise.** No map forks, no stale guard passes, and a cursor from another history is refused or skips nothing.

@@ -1,6 +1,6 @@
 # The judge: reboots, edits and subscriptions
 
-**The problem.** The [fault runs](../fault-runs.md) trusted a rebooted node as the store did, and knew nothing of the calls that came with format 5.
+**The problem.** The [fault runs](fault-runs.md) trusted a rebooted node as the store did, and knew nothing of the calls that came with format 5.
 Their marks for known issues also excused a stall of any length. All that follows was written from the documents and the `.proto` files alone.
 
 ## When a rebooted node counts

@@ -27,13 +27,13 @@ Tests: `recover::a_log_only_voter_tries_again_to_read_back_what_it_had`, which f
 ## The limits
 
 **Two disks destroyed, and the third damaged.** Entries past a bad batch cannot be applied without it:
-[two histories with the same readable bytes need different answers](../bug-one-bad-batch-cost-every-shard.md#what-stays-open).
+[two histories with the same readable bytes need different answers](../bugs/one-bad-batch-cost-every-shard.md#what-stays-open).
 Its test demanded the write past the hole, and passed only when a checkpoint happened to come first. It now rules checkpoints out, and demands
 the write before the damage, nothing from past it, and both announcements.
 
 **Both disks that hold a committed entry destroyed.** A rebase drops entries that the voter does not know to be committed, because its leader's log
 may have replaced them. From then on that disk does not hold them, just as if they had never reached it, and the write is on the other two. It takes the
-loss of both to lose it. [A trial](../bug-log-only-voter-fell-back-at-a-restart.md#trials) stored such entries apart, for 80 lines, a new format and no bound on memory.
+loss of both to lose it. [A trial](../bugs/log-only-voter-fell-back-at-a-restart.md#trials) stored such entries apart, for 80 lines, a new format and no bound on memory.
 It would save at most the last round trip's writes, in a case that also loses everything that the voter skipped. Its test now demands what was known to be
 committed, and that the end which `recover` announces is exactly there.
 

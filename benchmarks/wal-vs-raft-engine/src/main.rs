@@ -1,4 +1,4 @@
-//! The measurements behind journal/shared-log.md.
+//! The measurements behind journal/decisions/shared-log.md.
 //!
 //! Contenders take turns, and each row gives the median and the range over the rounds.
 

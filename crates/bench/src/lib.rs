@@ -1,4 +1,4 @@
-//! The load generator. `docs/workloads.md` describes it from the outside.
+//! The load generator. `docs/operating/workloads.md` describes it from the outside.
 //!
 //! The load is open loop: requests are planned in advance, latency runs from the planned time, and a
 //! failure counts as a miss. Each worker thread owns some of the shards, with their rooms and all

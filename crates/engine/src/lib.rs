@@ -13,7 +13,7 @@
 //! - The store starts no thread and reads no clock. Its caller asks for [`Job`]s and steps them,
 //!   so a simulation runs the same code as a server.
 //!
-//! docs/engine.md has the design.
+//! docs/internals/engine.md has the design.
 
 mod access;
 mod batch;

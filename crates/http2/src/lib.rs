@@ -2,7 +2,7 @@
 //!
 //! A connection and all its calls run in one task. Bytes go from the socket to a call, and from a
 //! call to the socket, with no queue of frames between, and whatever is ready leaves in one write.
-//! A quiet connection holds no buffer. journal/http2.md compares it with hyper.
+//! A quiet connection holds no buffer. journal/decisions/http2.md compares it with hyper.
 //!
 //! ```text
 //! socket ─► frame ─► session ─► hpack, head ─► Service::call

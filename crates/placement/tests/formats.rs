@@ -1,4 +1,4 @@
-//! Maps and deltas keep their bytes. See `docs/formats.md` before changing a fixture.
+//! Maps and deltas keep their bytes. See `docs/internals/formats.md` before changing a fixture.
 
 use std::time::Duration;
 

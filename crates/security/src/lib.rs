@@ -1,4 +1,4 @@
-//! Who is calling, and what they may do. `docs/security.md` is the operator's view.
+//! Who is calling, and what they may do. `docs/operating/security.md` is the operator's view.
 //!
 //! ```text
 //! connection ─► Security::accept ─► Peer ─┐

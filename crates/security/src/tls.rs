@@ -248,7 +248,10 @@ impl ServerCertVerifier for ShortChains<WebPkiServerVerifier> {
     }
 }
 
-#[expect(deprecated, reason = "ring has no post-quantum key exchange; docs/security.md says so")]
+#[expect(
+    deprecated,
+    reason = "ring has no post-quantum key exchange; docs/operating/security.md says so"
+)]
 fn provider() -> Arc<CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }

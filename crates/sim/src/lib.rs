@@ -3,7 +3,7 @@
 //! Each node runs the production host, shared log and state machine. The network, the disks, the clocks
 //! and the clients are simulated, and draw every choice from one [`Seed`], so any run replays exactly.
 //! A broken promise is a panic. [`run_seed`] improvises a run; a test tells its own story with a [`Sim`].
-//! See `docs/simulator.md`.
+//! See `docs/internals/simulator.md`.
 
 mod admission;
 mod agenda;

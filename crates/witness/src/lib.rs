@@ -11,7 +11,7 @@
 //!   [`Testimony`]. The [`RollbackCheck`] lets no Raft traffic pass until the disk has honoured the
 //!   stamps that the peer holds of it. One that cannot begins a new incarnation, in which no old replica votes.
 //!
-//! `docs/disks.md` tells the whole story, and `tests/rule` and `tests/model` check it.
+//! `docs/operating/disks.md` tells the whole story, and `tests/rule` and `tests/model` check it.
 
 mod boots;
 mod cross_check;

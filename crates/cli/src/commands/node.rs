@@ -40,7 +40,7 @@ pub struct Args {
     /// The address that serves the console, /metrics, /healthz, /readyz and /stoppable
     #[arg(long, value_name = "ADDR")]
     http: Option<String>,
-    /// A TOML file, as described in docs/configuration.md
+    /// A TOML file, as described in docs/operating/configuration.md
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
     /// Require TLS and credentials. DIR has ca.crt, node.crt, node.key and access.toml

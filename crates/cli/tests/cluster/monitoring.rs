@@ -7,7 +7,7 @@ use serde_json::Value;
 
 use crate::harness::{Cluster, Load, eventually};
 
-const REFERENCE: &str = include_str!("../../../../docs/monitoring.md");
+const REFERENCE: &str = include_str!("../../../../docs/operating/monitoring.md");
 const DASHBOARD: &str = include_str!("../../../../deploy/grafana-dashboard.json");
 const ALERTS: &str = include_str!("../../../../deploy/alerts.yml");
 
@@ -38,7 +38,7 @@ async fn the_reference_the_dashboard_and_the_alerts_match_what_is_exported() {
         .map(|(name, rest)| (name.to_owned(), rest.split(' ').next().unwrap()))
         .collect();
     let missing: Vec<_> = exported.keys().filter(|it| !documented.contains_key(*it)).collect();
-    assert!(missing.is_empty(), "docs/monitoring.md lacks {missing:?}");
+    assert!(missing.is_empty(), "docs/operating/monitoring.md lacks {missing:?}");
     assert_eq!(documented, exported);
     for (name, _) in exported.iter().filter(|&(_, &kind)| kind == "histogram") {
         assert!(page.contains(&format!("{name}_bucket{{le=\"+Inf\"}}")), "{name} has no quantiles");
@@ -51,7 +51,7 @@ async fn the_reference_the_dashboard_and_the_alerts_match_what_is_exported() {
         assert!(used.len() >= 10 && used.is_subset(&series), "{:?}", used.difference(&series));
     }
     for alert in ALERTS.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")) {
-        assert!(REFERENCE.contains(alert), "docs/monitoring.md lacks {alert}");
+        assert!(REFERENCE.contains(alert), "docs/operating/monitoring.md lacks {alert}");
     }
 }
 

@@ -1,7 +1,7 @@
 //! What an upgrade relies on: files of the current format stay readable, others are left alone, and
 //! nodes can be restarted one by one unnoticed.
 //!
-//! See `docs/formats.md` before changing a fixture.
+//! See `docs/internals/formats.md` before changing a fixture.
 
 use std::collections::BTreeMap;
 use std::fs;

@@ -1,4 +1,4 @@
-//! Multi-appends, from both ends. The rules' numbers are those of `docs/replication.md`.
+//! Multi-appends, from both ends. The rules' numbers are those of `docs/internals/replication.md`.
 
 use crate::bugs::Bug;
 use crate::checks::{Count, Env};

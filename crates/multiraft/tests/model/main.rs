@@ -1,4 +1,4 @@
-//! A randomised model of `docs/replication.md`: one shard that uses both multi-appends and
+//! A randomised model of `docs/internals/replication.md`: one shard that uses both multi-appends and
 //! ordinary Raft. It shares no code with the host, so change it whenever that design changes.
 //!
 //! Four nodes, at first three voters and a learner, have unsynced batches, power loss, checkpoints

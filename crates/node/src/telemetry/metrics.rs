@@ -1,6 +1,6 @@
 //! What `/metrics` exports. Nothing is labelled by shard or by peer, so the output stays small.
 //!
-//! `docs/monitoring.md` lists every metric, and a test holds it to that.
+//! `docs/operating/monitoring.md` lists every metric, and a test holds it to that.
 
 use std::collections::BTreeMap;
 use std::fmt;

@@ -1,4 +1,4 @@
-//! Commands and chunks keep their bytes. See `docs/formats.md` before changing a fixture.
+//! Commands and chunks keep their bytes. See `docs/internals/formats.md` before changing a fixture.
 
 use std::time::Duration;
 

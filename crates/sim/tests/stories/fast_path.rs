@@ -1,4 +1,4 @@
-//! Multi-appends: see `docs/replication.md`.
+//! Multi-appends: see `docs/internals/replication.md`.
 
 use flotilla_multiraft::{Counters, Host};
 use flotilla_sim::{Change, Fault, Quality, Shape, Sim, ms, secs};

@@ -1,4 +1,4 @@
-//! Bugs that improvised runs found, each retold as a story. See `journal/bugs.md`.
+//! Bugs that improvised runs found, each retold as a story. See `journal/bugs/README.md`.
 //!
 //! Where the bug was a race, the story is told once for each of many moments.
 

@@ -4,7 +4,7 @@
 //! that state as of the base, it replays its tail as it would after a snapshot. This reads no state of
 //! the leader's, so a leader whose data is damaged can do it too.
 //!
-//! The rules are numbered as in `docs/log-only-voters.md`.
+//! The rules are numbered as in `docs/internals/log-only-voters.md`.
 
 use std::collections::VecDeque;
 use std::time::Duration;

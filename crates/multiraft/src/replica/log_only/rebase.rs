@@ -7,7 +7,7 @@
 //! A follower whose snapshot takes longer than the WAL lasts skips too, so as to store what follows
 //! the next one. That may be a learner, which is not promoted until it is complete.
 //!
-//! The rules are numbered as in `docs/log-only-voters.md`.
+//! The rules are numbered as in `docs/internals/log-only-voters.md`.
 
 use super::earlier_log::EarlierLog;
 use crate::StopReason;

@@ -1,7 +1,7 @@
 //! A replica's part in multi-appends: routine writes and reads, with no visit and no call to `raft`.
 //!
 //! Each method does the routine case or nothing, and says in its [`Outcome`] what is left for the
-//! ordinary path. The numbered rules are those of `docs/replication.md`.
+//! ordinary path. The numbered rules are those of `docs/internals/replication.md`.
 
 use flotilla_types::{Moment, NodeId};
 

@@ -87,7 +87,7 @@ impl Replica {
         self.membership.get(self.id).is_some_and(|me| me.role == MemberRole::Outgoing)
     }
 
-    /// Rule 4 of `docs/log-only-voters.md`. An earlier leader may have rebased a voter without this
+    /// Rule 4 of `docs/internals/log-only-voters.md`. An earlier leader may have rebased a voter without this
     /// one's knowing, and a learner that replaces a voter must hold what was skipped then.
     fn holds_earlier_terms(&self, lead: &Leadership, learner: &Member) -> bool {
         let matched = self.consensus.follower(learner.id).matched;

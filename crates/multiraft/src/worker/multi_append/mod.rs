@@ -1,5 +1,5 @@
 //! Replication by node pair: one list of appends and one of reads for each neighbour, for all shards
-//! together, each answered with one number. `docs/replication.md` explains the whole.
+//! together, each answered with one number. `docs/internals/replication.md` explains the whole.
 //!
 //! This module knows lists, numbers and sessions, and nothing of Raft. What an append or a reply
 //! means to a replica is in `replica/fast_path.rs`.

@@ -1,4 +1,4 @@
-//! The engine of immutable runs, told what a shard stores. docs/engine.md has its design.
+//! The engine of immutable runs, told what a shard stores. docs/internals/engine.md has its design.
 
 mod families;
 mod threads;

@@ -1,54 +1,0 @@
-# A voter whose reads were slower than its checkpoints stayed log-only
-
-**How it showed.** With `checkpoint_interval = "300ms"` and a busy disk, 10 of 12 replicas were still log-only after four minutes of light load.
-
-**Cause.** A replay reads one segment of the tail at a time, and each checkpoint added one, however little had been written. Filling a gap made that likelier, since the whole tail is then replayed.
-
-**Fix.** During a replay, a checkpoint leaves new entries in memory while they are few (`replica/tail.rs`). Reading several segments at once would not be enough, since the voter must also come within two checkpoints of the end.
-
-**Test.** `a_voter_with_slow_reads_becomes_complete_under_a_light_load`.
-
-**Cost.** A node may keep back up to `checkpoint_bytes` in all, and writes that again with each checkpoint.
-
-## Beside a busy disk
-
-With `memory = "128 MiB"`, a log of 32 MiB and 300 MB in 12 shards, 9 shards were still a replica short after 90 s of load, and gaining nothing. There were three causes.
-
-1. [The log outran each snapshot](bug-busy-shard-was-never-refilled.md). With that mended, all snapshots had come after 54 s.
-2. Seven replicas then replayed their tails more slowly than they were written to. Each read of a tail opens every run of the engine's that holds some of it, and loads a whole segment from each, to return one.
-   A replay now takes as many consecutive segments in a read as its share of memory allows. In the next run every replay ended under the load.
-   The test is `a_tail_is_replayed_in_far_fewer_reads_than_it_has_segments`. The cost is [memory](#reads-for-replays-took-a-quarter-of-memory).
-3. Snapshots go at about 3 MB/s there. Two shards were still short after 90 s. [The sender read its disk many times over](bug-snapshots-read-the-disk-many-times-over.md).
-
-Each figure is from one run, on a busy machine.
-
-## Reads for replays took a quarter of `memory`
-
-**How it showed.** By reading, and then in the simulator: with a replica replaying in every lane, their reads held four times `checkpoint_bytes`. No share of `memory` allowed for that.
-
-**Cause.** Each lane gave its replicas a quarter of `checkpoint_bytes`, whatever the other fifteen did.
-
-**Fix.** A node counts what those reads hold or may bring, and the replicas that replay share what is left of one `checkpoint_bytes`. A read still ends with a whole segment, so each can overshoot by one.
-
-**Test.** `reads_for_replays_take_no_more_memory_than_starts_a_checkpoint`.
-
-**Cost.** When many replay at once, each read is a quarter as long or less. One that is alone reads as much as before.
-In the simulator, with 16 to 300 shards and reads of 200 to 900 ms, such replays took two to nine times as long. With 16 shards, checkpoints of 256 KiB and a record of 6 KB for each every 200 ms,
-they had ended after 18 s, and now had not after 80. So [a replay that is slower than its writes](bug-snapshots-read-the-disk-many-times-over.md#what-remains) is met sooner.
-
-## Writes waited for those shorter reads
-
-**How it showed.** In the simulator, the leader died while 16 replicas replayed with reads of 400 ms, and the third voter came back without their tails. Writes resumed after 10.2 s, where they had after 3.6.
-
-**Cause.** The replaying replica wins the election, and writes resumed only when its replay had ended.
-
-**Fix.** A replica that leads, or knows no leader, reads as much as it did before. Writes resume after 4.0 s.
-
-**Test.** `replays_that_writes_wait_for_are_not_held_to_their_share_of_memory`.
-
-**Cost.** Such replicas can again hold four times `checkpoint_bytes` between them, which is up to a quarter of `memory`. In that story they held 960 KiB with checkpoints of 256.
-No real node has been seen to pass `memory` for it, but the shares allow that. So it is a known issue, whose test is `replays_that_writes_wait_for_take_no_more_memory_than_starts_a_checkpoint`.
-Keeping both promises would need the other shares to give way meanwhile, and only the row cache can.
-
-The wait still grows with the tail and the disk's slowness: with reads of 900 ms it is 7.2 s, and was 6.6 before either change.
-That is a known issue, whose test is `writes_do_not_wait_for_a_slow_replay_when_the_leader_dies`.
