@@ -7,7 +7,7 @@
 mod policy;
 mod timetable;
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -35,11 +35,17 @@ pub struct IoScheduler {
     began: Instant,
     policy: Mutex<Policy>,
     logged_bytes: AtomicU64,
+    is_urgent: [AtomicBool; 4],
 }
 
 impl Default for IoScheduler {
     fn default() -> IoScheduler {
-        IoScheduler { began: Instant::now(), policy: Mutex::default(), logged_bytes: 0.into() }
+        IoScheduler {
+            began: Instant::now(),
+            policy: Mutex::default(),
+            logged_bytes: 0.into(),
+            is_urgent: Default::default(),
+        }
     }
 }
 
@@ -67,7 +73,13 @@ impl IoScheduler {
 
     /// From 0, for work that is keeping up, to 1, for work that must go as fast as it can.
     pub fn set_urgency(&self, class: IoClass, urgency: f64) {
+        self.is_urgent[class as usize].store(urgency > 0.0, Relaxed);
         self.policy.lock().set_urgency(class, urgency);
+    }
+
+    /// Whether the class has fallen behind at all. It takes no lock.
+    pub fn is_urgent(&self, class: IoClass) -> bool {
+        self.is_urgent[class as usize].load(Relaxed)
     }
 
     /// All that the WAL has synced.

@@ -7,3 +7,4 @@ pub mod huge_pages;
 pub mod machine;
 pub mod process;
 pub mod runtime;
+pub mod spare_time;

@@ -20,8 +20,9 @@ pub use self::readers::Readers;
 pub use super::wal_writer::{Batch, Log, LogThread};
 use crate::driver::HostHandle;
 use crate::lifecycle::failure;
+use crate::os::spare_time::in_spare_time;
 
-/// Writers wait for a checkpoint that is late, and one that is not gives way of its own accord.
+/// Writers wait for a checkpoint that is late, so its thread is never niced, which could not be undone.
 const CHECKPOINTS: Settings =
     Settings { name: "checkpoint", max_threads: 1, batch: 1, niceness: 0 };
 const BACKGROUND: Settings = Settings { name: "background", max_threads: 4, batch: 1, niceness: 5 };
@@ -47,7 +48,10 @@ impl Workers {
             let scheduler = scheduler.clone();
             let run = move |job: Job| {
                 job.snapshot_bytes().inspect(|&bytes| scheduler.admit(IoClass::Snapshot, bytes));
-                match job.run(&*engine, &reader) {
+                let is_checkpoint = job.kind() == JobKind::Checkpoint;
+                let work = || job.run(&*engine, &reader);
+                let is_urgent = || scheduler.is_urgent(IoClass::Checkpoint);
+                match if is_checkpoint { in_spare_time(is_urgent, work) } else { work() } {
                     Ok(done) => {
                         done.failure.iter().for_each(failure::log_failed_read);
                         host.input(Input::Done(done));
