@@ -12,7 +12,7 @@ Figures are the median and the range. The first round was the slowest for every 
 | | CPU against the control | µs | p50 (ms) | p99 (ms) | Held |
 |---|---|---|---|---|---|
 | The control: `1513466a` | | 28.4 (27.2-31.7) | 4.6 (3.6-7.2) | 23 (13-198) | 4 of 6 |
-| `5a2d934e` | 1.00 (1.00-1.05) | 28.4 (28.4-31.8) | 5.0 (4.9-8.1) | 22 (20-248) | 2 of 3 |
+| `5a2d934e` † | 1.00 (1.00-1.05) | 28.4 (28.4-31.8) | 5.0 (4.9-8.1) | 22 (20-248) | 2 of 3 |
 | The arena | 0.95 (0.93-0.99) | 26.9 (26.9-29.6) | 3.4 (3.2-4.3) | 12 (12-51) | 2 of 3 |
 | The arena, and huge pages for the rows | 0.95 (0.92-0.97) | 26.6 (26.6-27.7) | 3.0 (2.9-3.6) | 12 (12-17) | 3 of 3 |
 | Resting by the fuller of the loop and the cores | 0.89 (0.88-0.94) | 25.0 (24.1-29.9) | 7.3 (6.3-10.2) | 21 (17-129) | 2 of 3 |
@@ -22,7 +22,7 @@ Figures are the median and the range. The first round was the slowest for every 
 | The arena, the fuller of the two, and nice 5 | 0.83 (0.83-0.84) | 23.1 (22.9-25.3) | 5.2 (3.9-6.6) | 13 (11-21) | 3 of 3 |
 | The same, guided | 0.80 (0.78-0.80) | 22.3 (22.1-23.3) | 3.7 (3.4-4.3) | 11 (11-15) | 3 of 3 |
 
-So checksums, fingerprints, subscriptions, the new stamp and overload control together left the cost of a write where it was.
+† Not a fair comparison: that server has no `Subscribe`, so this generator's followers polled it.
 
 ## Huge pages
 
