@@ -45,6 +45,21 @@ At first this was done with huge pages allowed, and an idle node took 60 MiB mor
 A node rested by the share of all its cores in use, so on two cores or more a full loop never rested. The loop's share alone measured the same as the fuller of the two.
 We keep both, because on one core the study's loop was 43% busy when the core was 62%. It is a trade: the median write takes 2.7 ms longer, which the other changes win back.
 
+## Checkpoints
+
+We expected a niceness to do, with a second thread for urgent checkpoints. It did nothing, as [before](level.md): a niced thread still keeps a core for milliseconds.
+The idle policy did help, but a thread that has it can starve while it holds a lock. So a watcher looks every 10 ms, and gives the usual priority back under storage pressure, or if the
+thread wants a core and has had less than a tenth of one. A process that may not take the priority back never gives it up.
+
+These are p99s in ms, from six rounds of 20 s laid out as above, with the arena and resting on. The nodes ran as root. The unit's `LimitNICE` rests on sched(7), and has not been tried.
+
+| Writes/s | Usual priority | Spare time, with the watcher |
+|---|---|---|
+| 160,000 | 128, 55, 28, 43, 59, 88 | 102, 36, 17, 26, 14, 32 |
+| 190,000 | 153, 92, 109, 94, 75, 68 | 145, 27, 113, 46, 54, 70 |
+
+It was better in ten pairs of twelve, and took 1 to 2% more CPU in the median. Only two of these runs held, both with it.
+
 ## The guided build
 
 A node ends without running exit handlers, and the training kills some. So the counters live in a mapped file, and the product has no code for them. That mode cannot hold profiles
