@@ -98,9 +98,12 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Roles as types](decisions/roles.md) | An enum, whose state is lent to the functions that need it | Splitting the replica in two, or a type for each role: on paper |
 | [Qualifying the engine](runs/engine-qualification.md) | Each fault at every operation, two engines side by side, and the real one in the simulator | Random histories alone, which passed with seven bugs in |
 | [Reads in flight](decisions/read-queue-depth.md) | One limit for all direct reads, set by how long they take | Limiting only the batched ones: stalls of 14 s |
+| [What `recover` keeps](decisions/what-recover-keeps.md) | The longest unbroken history that a surviving disk can read | Storing entries that are not known to be committed: a trial that was not kept |
+| [Marks](decisions/marks.md) | A mark names one failure, and an excused stall does not end its story | Any panic `5a2d934e` |
+| [Supervisor and worker](decisions/supervisor-and-worker.md) | Two types, with the same order within a turn | Messages between them at once: on paper |
 | [Fault runs](decisions/fault-runs.md) | A judge written from the documents alone, and real ext4 on a drive that we can cut | Copied images, or our own file system: on paper |
 | [Judging reboots and edits](decisions/judging-reboots-and-edits.md) | A rebooted node counts when it says so, with two checks on its word, and a key expires only when a step needs it to | A fixed time, or sets of states: on paper |
 | [An independent check of format 5](runs/independent-check-of-format-5.md) | None: what the judge found | |
 
-[bugs.md](bugs/README.md) lists the bugs that lost data, gave a wrong answer or hung, with how each was found and the test that guards it.
-[suspicions.md](bugs/suspicions.md) lists what reviews suspected, and what came of each.
+[bugs/](bugs/README.md) lists the bugs that lost data, gave a wrong answer or hung, with how each was found and the test that guards it.
+[runs/](runs) has long runs and independent checks. [suspicions.md](bugs/suspicions.md) lists what reviews suspected, and what came of each.

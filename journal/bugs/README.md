@@ -2,8 +2,14 @@
 
 ## Each with an entry of its own
 
-[What these fixes cost](../runs/cost-of-the-fixes.md) is summed up apart. Those that are still open are the README's [known issues](../../docs/known-issues/README.md).
+[What these fixes cost](../runs/cost-of-the-fixes.md) is summed up apart. Those that are still open are the [known issues](../../docs/known-issues/README.md).
 
+- [Ways round the rejoin](ways-round-the-rejoin.md)
+- [A subscriber of a blank cluster could skip what was then restored](subscriber-skipped-a-restore.md)
+- [A replacement node deleted another program's folder](foreign-folder-was-deleted.md)
+- [A message that was not understood dropped those behind it](unknown-message-dropped-the-rest.md)
+- [Searches for ids left a fetch no room to read ahead](ids-starved-the-read-ahead.md)
+- [The known issues of the release with format 4](known-issues-at-format-4.md)
 - [A full disk beside a dead node stopped writes (narrowed)](full-disk-beside-a-dead-node.md)
 - [A large, busy shard was never refilled](busy-shard-was-never-refilled.md)
 - [A one-way cut held an election open](one-way-cut-held-an-election-open.md)
