@@ -32,3 +32,12 @@ In 317 runs, with the leader waking from 0 to 2.4 s after that boot, none answer
 A story which demands that nobody leads after a reboot now passes for the wrong reason, since rebooted replicas wait anyway. We listed every story in which an honest node waits and nobody vouches.
 One was of that kind, and no longer caught the planted bug `fence-is-not-saved`. It is now told with a stamp file too.
 The stories also missed two planted bugs of the rejoin itself, since a leader steps down before it asks an unconfirmed replica about a read, and a new voter prompts a fresh report. Each now has a unit test.
+
+## Two more, found by reading the fix for `stamp_dir`
+
+That fix knew a `stamp_dir` by its path. A node that restarted with another device at the same path was proved by its stamp in memory, so no peer fenced the disk as it was then,
+and the old device went on proving an image from that moment. Now a node with a `stamp_dir` is proved by that stamp alone.
+Test: `a_restart_onto_another_device_for_the_stamp_file_is_not_proved_by_the_stamp_in_memory`.
+
+The fix also left the stamp in memory behind, under its old name. After a vouch, which fences nothing, that stamp would have proved an earlier image. A start now deletes it.
+Test: `a_change_of_stamp_dir_leaves_no_earlier_stamp_of_that_node`. A node cannot delete the stamp on a device that it has given up, so that is part of what an operator vouches for.

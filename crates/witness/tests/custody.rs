@@ -204,6 +204,17 @@ fn a_stamp_file_exposes_an_image_of_the_machine_and_without_it_nothing_is_proved
     assert_eq!(machine.start(), Some(Unproved));
 }
 
+/// The old device goes on proving the disk as it was then, so the peers must fence that off.
+#[test]
+fn a_restart_onto_another_device_for_the_stamp_file_is_not_proved_by_the_stamp_in_memory() {
+    let mut machine = Machine::new(1, Some(&Arc::new(SimDisk::new(2))));
+    assert_eq!(machine.start(), None);
+    machine.safeguards.stamp_file = place(&Arc::new(SimDisk::new(3)));
+    assert_eq!(machine.start(), Some(Unproved));
+    machine.rejoin();
+    assert_eq!(machine.start(), None);
+}
+
 #[test]
 fn a_stamp_file_of_format_4_still_says_how_far_the_log_must_reach_and_proves_nothing() {
     let other = Arc::new(SimDisk::new(2));

@@ -20,6 +20,8 @@ use rustix::fs::FallocateFlags;
 const TMPFS: u64 = 0x0102_1994;
 /// No node can know that another's is of no more use, so the oldest beyond these are deleted.
 const KEPT_FILES: usize = 256;
+/// How much of a file's name stands for the address and the data directory.
+const NODE_DIGITS: usize = 16;
 
 #[derive(Debug, thiserror::Error)]
 #[error(
@@ -59,6 +61,7 @@ impl MemoryStamp {
         }
         let path = folder.join(&name);
         if !path.exists() {
+            remove_earlier(folder, &name)?;
             make_room(folder)?;
         }
         let lock = File::options().create(true).append(true).open(path)?;
@@ -84,6 +87,19 @@ fn file_name(addr: &str, data_dir: &Path, stamp_dir: Option<&Path>) -> io::Resul
         name += &format!("{:08x}", crc32fast::hash(directory.as_os_str().as_bytes()));
     }
     Ok(name + ".stamp")
+}
+
+/// A stamp from under another `stamp_dir` would go on proving the disk as it was then, and a vouch
+/// fences nothing off.
+fn remove_earlier(folder: &Path, name: &str) -> io::Result<()> {
+    let Some(node) = name.get(..NODE_DIGITS) else { return Ok(()) };
+    for entry in fs::read_dir(folder)?.flatten() {
+        let is_earlier = entry.file_name().as_bytes().starts_with(node.as_bytes());
+        if is_earlier && File::open(entry.path()).is_ok_and(|file| file.try_lock().is_ok()) {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(())
 }
 
 /// Spares those of running nodes. Other nodes may be doing the same.
@@ -127,6 +143,16 @@ mod tests {
         let beside_the_build = std::env::current_exe().unwrap();
         let root = tempfile::tempdir_in(beside_the_build.parent().unwrap()).unwrap();
         assert!(refusal(&root.path().join("folder")).contains("not on a tmpfs"));
+    }
+
+    #[test]
+    fn a_change_of_stamp_dir_leaves_no_earlier_stamp_of_that_node() {
+        let root = tempfile::tempdir_in("/dev/shm").unwrap();
+        let folder = root.path().join("folder");
+        let name = |addr, stamp_dir| file_name(addr, Path::new("/data"), stamp_dir).unwrap();
+        let names = [name("a", None), name("b", None), name("a", Some(Path::new("/stamps")))];
+        names.iter().for_each(|it| drop(MemoryStamp::claim_in(&folder, it.clone()).unwrap()));
+        assert_eq!(names.map(|it| folder.join(it).exists()), [false, true, true]);
     }
 
     #[test]
