@@ -111,10 +111,11 @@ impl FrontEnd {
         }
     }
 
-    pub fn adapt(&mut self, elapsed: Duration, map: Option<&Arc<ClusterMap>>) {
+    /// The host counts as busy for `least_share` of the time, even if the story charges it none.
+    pub fn adapt(&mut self, elapsed: Duration, least_share: f64, map: Option<&Arc<ClusterMap>>) {
         let busy = self.busy.min(elapsed);
         self.busy -= busy;
-        self.ledger.adapt(elapsed, busy.div_duration_f64(elapsed), map);
+        self.ledger.adapt(elapsed, busy.div_duration_f64(elapsed).max(least_share), map);
     }
 
     /// Once the node is quiet, each client has as much room as one that has never called.

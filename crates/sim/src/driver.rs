@@ -250,7 +250,7 @@ impl Sim {
         if process.retire_by.is_some_and(|limit| now >= limit || process.counters.leaders == 0) {
             return self.end(node, Ending::Exit);
         }
-        process.front_end.adapt(HOUSEKEEPING_INTERVAL, process.host.map());
+        process.front_end.adapt(HOUSEKEEPING_INTERVAL, self.shape.cpu_share, process.host.map());
         if (now - process.started).subsec_millis() < 100 {
             self.give(node, Input::CpuUsed { share: self.shape.cpu_share, host_share: 0.0 });
             self.give(node, Input::Storage(storage));

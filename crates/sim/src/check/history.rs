@@ -124,5 +124,9 @@ impl History {
 
 /// Whether the shard's state, and not the state of one attempt, caused this error.
 pub(crate) fn is_decision(error: &Error) -> bool {
-    error.is_recorded()
+    use Error::*;
+    matches!(
+        error,
+        GuardFailed { .. } | NotACounter | CounterOverflow | NoSuchRecord | TimeOutOfOrder
+    )
 }

@@ -107,7 +107,7 @@ pub fn history() -> impl Strategy<Value = Vec<Step>> {
                 Step::ReadSince { partition, log, record, offset_ms, limit }
             }
         ),
-        3 => (vec(partition(), 1..3), limit())
+        3 => (prop_oneof![Just(vec![Bytes::new()]), vec(partition(), 1..3)], limit())
             .prop_map(|(prefixes, limit)| Step::ListPartitions { prefixes, limit }),
         30 => query().prop_map(Step::Read),
         25 => disturbance().prop_map(Step::Disturb),
