@@ -33,8 +33,35 @@ These were found on a busy machine, so only their order of size counts.
 
 ## Results
 
-**Real processes,** on an idle machine, one run each, in acknowledged writes/s for each 5 s. The build was a little before the last: it lacked the cap on the
-time with no queue, and a lock that keeps Go's new writes from delaying its replies. The last four rows also still aimed at half of the timeout. The final build has not been measured so.
+**At `66bcc073`,** in acknowledged writes/s for each 5 s, on a machine that ran only these cases, three or four side by side. Its host was contended.
+Each row is one run. Rules were switched off in a build that had a switch for each.
+
+| Go callers | First capacity | The surge | 15 to 30 s after it, of what was offered | Shards silent for over 5 s; the longest |
+|---|---|---|---|---|
+| 200 ms | 3,446 | 1,114, 218, 574 | 977, 854, 854 of 1,378 | 0; 3.9 s |
+| The same again | 3,320 | 1,363, 935, 1,069 | 1,403, 1,101, 1,339 of 1,328 | 0; 2.3 s |
+| 2 s | 3,402 | 1,066, 1,046, 1,078 | 1,480, 1,260, 1,029 of 1,361 | 0; 5.0 s |
+| The same again | 3,505 | 1,571, 1,104, 1,418 | 1,671, 1,302, 1,644 of 1,402 | 0; 2.2 s |
+| 100 ms | 2,805 | 825, 499, 583 | 1,151, 750, 758 of 1,122 | 0; 3.6 s |
+| 200 ms, with no wait limit | 3,234 | 222, 239, 42 | 64, 79, 41 | 96; 23.0 s |
+| 200 ms, with no allowance | 3,218 | 949, 66, 6 | 1,016, 1,148, 1,355 | 95; 12.9 s |
+| 200 ms, with every retry in the log and none let past | 3,163 | 940, 756, 1,019 | 1,254, 1,203, 1,173 | 0; 2.2 s |
+
+So the wait limit and the allowance are each needed. What the handling of retries adds here is within the noise.
+
+`flotilla bench` with `workloads/retry-storm.toml`, attempts of 100 ms and 3 s in all, got no wrong answer. The capacity is the best second of a ramp.
+
+| Writes | Capacity | The surge | 15 to 30 s after it, of what was offered | Longest silence |
+|---|---|---|---|---|
+| Appends. The generator ran up to 2 s late | 97,816 | 29,795, 28,435, 25,180 | 38,945, 38,799, 39,645 of 39,126 | 6.2 s |
+| Guarded | 44,624 | 3,848, 3,752, 2,045 | 16,175, 9,848, 8,177 of 17,850 | 3.0 s |
+| Unary appends | 36,052 | 588, 0, 0 | 0, 0, 58 of 14,421 | 45 s |
+
+**Unary calls still collapse.** In a profile of that case the front end had 88% of the core, mostly for HTTP/2's headers and for allocation. A refusal would have to be made
+before a call's headers become a map. The guarded writes' reads are not limited by their wait, which may be why they do badly.
+
+**Earlier,** on an idle machine, one run each, in acknowledged writes/s for each 5 s. The build was a little before the last: it lacked the cap on the
+time with no queue, and a lock that keeps Go's new writes from delaying its replies. The last four rows also still aimed at half of the timeout.
 
 | Callers | First capacity | The surge | 15 to 30 s after it, and what was offered | Shards silent for 5 s |
 |---|---|---|---|---|
