@@ -228,7 +228,7 @@ func (c *Client) redirect(k *call, l *link, hint string, now time.Time) {
 	if isReplica && hint == "" {
 		c.onFailed(l, now)
 	}
-	hintIsUseless := leader != nil && (leader.isOutOfReach(now) || leader == k.ignoredBy && now.Sub(k.began) >= patience)
+	hintIsUseless := leader != nil && (leader.isOutOfReach(now) || (leader.lost != nil || leader == k.ignoredBy) && now.Sub(k.began) >= patience)
 	// Only a replica knows the leader. Any other node guesses, but could look for it.
 	needsForwarding := hintIsUseless ||
 		!isReplica && c.hasReplicaOutOfReach(k.shard, now) && (hint == "" || leader != nil && leader.isFailing())

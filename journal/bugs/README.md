@@ -10,6 +10,7 @@
 - [A message that was not understood dropped those behind it](unknown-message-dropped-the-rest.md)
 - [Searches for ids left a fetch no room to read ahead](ids-starved-the-read-ahead.md)
 - [The known issues of the release with format 4](known-issues-at-format-4.md)
+- [A leader on a flapping link held a shard's calls one after another](flapping-leader-held-calls-in-turn.md)
 - [A full disk beside a dead node stopped writes (narrowed)](full-disk-beside-a-dead-node.md)
 - [A large, busy shard was never refilled](busy-shard-was-never-refilled.md)
 - [A one-way cut held an election open](one-way-cut-held-an-election-open.md)

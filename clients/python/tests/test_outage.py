@@ -42,6 +42,26 @@ class OutageTest(unittest.IsolatedAsyncioTestCase):
                 positions = [(await anext(records)).position for _ in range(5)]
         self.assertEqual(positions, [1, 2, 3, 4, 5])
 
+    async def test_an_old_call_is_forwarded_past_a_leader_that_is_heard_often_but_cannot_be_used(self):
+        def hint(call):
+            error = pb.Error(outcome=pb.Error.NOT_APPLIED, reason=pb.Error.NOT_LEADER, leader=2)
+            return pb.Reply(tag=call.tag, error=error), 0
+
+        async with FakeNode() as leader:
+            pass  # Its port is closed from here on, so it is lost and is sent no call.
+
+        async def glimpse():
+            if link := client._pipeline.nodes.links.get(leader.addr):
+                link.heard = time.monotonic()
+
+        async with FakeNode() as follower:
+            follower.answer, follower.others, follower.replicas = hint, [leader], [1, 2, 0]
+            async with flotilla.AsyncClient(follower.addr) as client, steadily(glimpse):
+                client._pipeline.nodes.usable(leader.addr).heard = time.monotonic()
+                call = asyncio.create_task(client.append("room", "log", "text"))
+                await asyncio.wait_for(follower.asked_to_forward.wait(), 8)
+                call.cancel()
+
     async def test_steady_callers_resume_after_an_outage_that_outlasts_their_timeout(self):
         async def run(size):
             written = asyncio.Event()

@@ -377,7 +377,9 @@ impl<T> Pipeline<T> {
             self.nodes.on_failed(node, now);
         }
         let hint_is_useless = hint.is_some_and(|leader| {
-            self.nodes.is_out_of_reach(leader, now) || (is_old && leader == call.ignored_by)
+            let is_lost = self.nodes.link(leader).is_some_and(|link| link.is_lost());
+            self.nodes.is_out_of_reach(leader, now)
+                || (is_old && (is_lost || leader == call.ignored_by))
         });
         // Only a replica knows the leader. Any other node guesses, but could look for it.
         let needs_forwarding = hint_is_useless
