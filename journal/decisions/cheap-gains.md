@@ -63,4 +63,40 @@ It was better in ten pairs of twelve, and took 1 to 2% more CPU in the median. O
 ## The guided build
 
 A node ends without running exit handlers, and the training kills some. So the counters live in a mapped file, and the product has no code for them. That mode cannot hold profiles
-of values: with them on, `llvm-profdata` found the file truncated. So indirect calls are not promoted, which may be why this gains 4% where the study, training on `chat` alone, gained 7%.
+of values: with them on, `llvm-profdata` found the file truncated. So indirect calls are not promoted, which may cost a little. The build gained 4% above and 9% below, where the study, training on `chat` alone, gained 7%.
+
+## All together
+
+`d5ed8125` against `5a2d934e`, and against `9965cd13`, which is main just before these changes. The shape is as above, with four clusters at once, and `d5ed8125`'s plain generator for all.
+The nodes ran as root. This machine was noisy: its cores waited 126 to 285 s for the host's in each series, against 6 s at most before. No answer was wrong.
+
+At 130,000 writes/s, data in memory, three rounds of 20 s in order:
+
+| | CPU against `5a2d934e` | µs | p50 (ms) | p99 (ms) | Held |
+|---|---|---|---|---|---|
+| `5a2d934e`, plain | | 31.5, 30.3, 30.6 | 5.7, 7.5, 8.0 | 10,027, 42, 38 | None |
+| `9965cd13`, plain | 0.98 (0.98-0.99) | 30.9, 29.8, 30.4 | 6.0, 7.6, 8.3 | 381, 35, 39 | None |
+| `d5ed8125`, plain | 0.86 (0.84-0.87) | 26.6, 26.0, 26.5 | 6.4, 9.0, 9.5 | 17, 19, 18 | All |
+| `d5ed8125`, guided | 0.78 (0.77-0.79) | 24.3, 24.0, 24.0 | 4.1, 6.5, 6.7 | 13, 16, 16 | All |
+
+So checksums, fingerprints, subscriptions, the new stamp and overload control together left the cost of a write where it was.
+In the first round the two older builds had 77,355 and 48,664 errors, which were not traced. No other run had any.
+
+Then runs of a minute, in which all four rates of `5a2d934e` took turns with all four of `d5ed8125`, three times:
+
+| | Writes/s | Data | Worst window's p99 (ms) | µs, median | Held |
+|---|---|---|---|---|---|
+| `5a2d934e`, plain | 100,000 | Memory | 31, 22, 20 | 35.4 | 2 of 3 |
+| | 115,000 | Memory | 39, 27, 25 | 32.6 | 1 of 3 |
+| | 115,000 | Disk | 71, 49, 38 | 33.7 | None |
+| | 135,000 | Memory | 69, 54, 58 | 29.9 | None |
+| `d5ed8125`, plain | 160,000 | Memory | 299, 43, 80 | 27.0 | None |
+| `d5ed8125`, guided | 160,000 | Memory | 121, 82, 30 | 24.0 | None |
+| | 160,000 | Disk | 92, 58, 48 | 23.9 | None |
+| | 190,000 | Memory | 253, 145, 97 | 22.7 | None |
+
+**1.4 times the rate is not shown.** We chose the rates beforehand, on a quieter machine, and all those of the new build were too high for this one. So no rate is known to hold for a minute on it.
+On the disk, 160,000 now misses about as narrowly as 115,000 did, which is 1.39 times, with a p50 of 15 ms against 9. In memory it misses by more.
+Next, try 130,000 to 150,000 for a minute, with one cluster at a time.
+
+Not measured: other workloads on the guided build, other numbers of cores, the time of a restart, and the long runs with a surge.
