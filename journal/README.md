@@ -18,6 +18,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [The host's cost](decisions/host-cost.md) | The routine case first, and fetching what an append will fill | Followers that apply in batches `34c8862`; a dense row: priced only |
 | | A node rests between turns as its cores fill, and forks all of a big turn | Always at once `8cca101^`; forking only to apply `35d19b1^` |
 | [The cheap gains](decisions/cheap-gains.md) | A guided build, a fixed arena of huge pages, resting by the loop's load, and checkpoints in spare time | Huge pages for the rows, and checkpoints at nice 5: switches, not kept |
+| [The load generator's cost](decisions/generator-cost.md) | Fewer allocations and misses, and the commonest calls encoded by hand | Longer rounds and fewer threads: on paper |
 | [Sustained runs](runs/sustained.md) | None yet: what keeps the sustained rate from its target | |
 | [Staying level](decisions/level.md) | Rows give up only the memory that the rest takes, and share it with cached blocks | Two bytes for one `73d4f71`; a block cache in the engine: on paper |
 | | A busy shard recycles its buffers, and background work yields its core while it is ahead | Freeing them `c86a555^`; `nice` alone `00e7f29^`; sleeping: not kept; rolling checkpoints: on paper |

@@ -1,0 +1,43 @@
+# The load generator's cost
+
+**The problem.** The design study put `flotilla bench` at 5 to 9 µs of CPU for a write of `chat` and its read. Nodes of eight cores would then need about twelve cores of it.
+The target is 3 µs, with the same workload and the same checks.
+
+## What the profile showed
+
+One thread at 80,000 writes/s, built without LTO, on a machine with a load of 80 on 32 cores. That inflates cache misses, so the shares say only where to look.
+The kernel took 16%, the generator's own code 15%, the client's 12%, the allocator 11%, `Bytes` 8%, Tokio 8%, HTTP/2 7%, protocol buffers 6% and copies 5%. No function took over 7.2%.
+
+| Change | What it was aimed at, as a share of that profile |
+|---|---|
+| `b430c2fd`, `84e2f237`: calls are copied into their message, and the four commonest are encoded by hand | Cloning and dropping `Bytes`, 6.5%, and part of the allocator. Prost clones each field that it encodes, and a buffer's first clone allocates |
+| `b430c2fd`: calls are fetched ahead of their replies | `Calls::get`, 2.4% |
+| `6e987897`: the judge's cells are fetched 16 requests ahead, names are made without formatting, and rooms come from an alias table | The cells, 4.7%; formatting and the binary search, 1.8% |
+| `29dfcf6d`: rooms are drawn 16 ahead | Misses in the list of rooms, 1.4% |
+| `078b544d`: replies are decoded from one `Bytes` | Stepping through tonic's buffer, 0.6% |
+
+No change was timed by itself. Two tests hold the bytes that are sent equal to prost's.
+
+## Before and after
+
+It has not been timed on a quiet machine, so the target is not known to be met.
+
+## The generator polled the last release
+
+Followers had moved to subscriptions, which `5a2d934e` lacks. The client took `UNIMPLEMENTED` for a lost leader, and each search for the leader brought along the records that were owed.
+So no record was missed and no error was reported, but 1,000 followers polled with reads. The profile gave it away, with `begin_searches` among the top functions.
+Since `2de9c69e` the generator asks first, and makes a `Follow` call for each room if it must. Figures of `5a2d934e` from a generator in between are of another workload.
+No test covers this, since it needs the old binary. By hand, at 10,000 writes/s with one node killed, 13,070 records came with a p99 of 3.7 ms and none was missed.
+
+## Wrong guesses
+
+- **That the checks were the cost.** Making and proving values took under 2%.
+- **That a prefetch would remove the judge's misses.** In a later profile, at 40,000 writes/s, the prefetch itself took 3.1% and the two uses 2.2%, though the process had huge pages. The cause was not found.
+
+## What is left
+
+- **Each round's fixed cost.** A thread sends every 250 µs, with a timer, a poll, a write and a read. At 40,000 writes/s the kernel, Tokio and HTTP/2 took 31%.
+  Longer rounds or fewer threads would cut that, but would add to the measured latency and hand the nodes larger batches. So neither was changed.
+- **Allocations and moves,** 15%. A request allocates its room's name, its value and its encoding, and is moved whole several times.
+- **Replies** are decoded by prost and then converted, 7%.
+- **Many clients and unary calls** were not profiled.
