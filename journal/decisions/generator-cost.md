@@ -20,7 +20,17 @@ No change was timed by itself. Two tests hold the bytes that are sent equal to p
 
 ## Before and after
 
-It has not been timed on a quiet machine, so the target is not known to be met.
+Plain builds of `ea567cb8` and `078b544d` took turns three times on a quiet 32-core virtual machine. One thread ran `chat` for 4 s after 2 s of warm-up, against three nodes of `ea567cb8`
+with eight cores each, 400 shards and data in memory. No run had an error or a wrong answer. Figures are µs of the generator's CPU for a write and its read: the median and the range.
+
+| Offered writes/s | Before | After |
+|---|---|---|
+| 50,000 | 12.3 (12.3-14.5) | 13.2 (11.5-13.7) |
+| 150,000 | 5.6 (5.3-6.1) | 5.2 (5.1-6.1) |
+| 300,000, which fills the thread | 4.2 (4.1-4.5), at 238,000/s | 3.4 (3.3-3.8), at 296,000/s |
+
+**The target is missed.** A full thread does a quarter more, but adds tens or hundreds of milliseconds to the latency. At the lower rates the ranges overlap.
+A thread takes about 0.6 cores at 50,000 writes/s, which is its share by default, and 0.8 at three times that. So the cost that does not grow with the rate is most of it, and these changes left that alone.
 
 ## The generator polled the last release
 
