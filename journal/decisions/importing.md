@@ -1,5 +1,7 @@
 # Importing, and what each operation costs
 
+The progress key is superseded by [a ledger for each log](../bugs/import-repeated-an-edited-file.md). The figures are from before that.
+
 ## A rerun must add nothing twice
 
 | Option | Verdict |

@@ -6,7 +6,7 @@ use std::process::Stdio;
 use flotilla_types::LogRange;
 use serde_json::json;
 
-use crate::harness::{Cluster, eventually, flotilla};
+use crate::harness::{Cluster, Outcome, eventually, flotilla};
 use crate::honest_commands::shell;
 
 const ROOMS: u64 = 7;
@@ -91,8 +91,10 @@ async fn a_rerun_takes_only_what_is_new_and_a_file_that_differs_or_has_a_bad_lin
 
     let mut altered = lines(100);
     altered[50] = altered[50].replace("\"value\":50", "\"value\":5");
-    import(altered).await.fails(1, "line 100: up to here, the lines of room/1 differ");
-    import(lines(99)).await.fails(1, "took 1 more lines for room/1");
+    import(altered)
+        .await
+        .fails(1, "line 100, for the log log of room/1: up to here, the lines differ");
+    import(lines(99)).await.fails(1, "took 1 more lines for the log log of room/1");
     assert_holds_just(&cluster, 100).await;
     let since = cluster
         .run(&format!("read room/0 log --limit 1 --json --since {}", START_MS + 8))
@@ -100,10 +102,88 @@ async fn a_rerun_takes_only_what_is_new_and_a_file_that_differs_or_has_a_bad_lin
         .json();
     assert_eq!(since["records"][0]["value"], "14");
 
-    // Another file, whose second line is for a log that has moved on.
-    let key = json!({"partition": "room/0", "key": "topic", "value": "boats"}).to_string();
-    import(vec![key, line(7)])
+    // Another file, for a log that has taken a live record since.
+    cluster.run("append room/0 log live").await.text();
+    import(vec![line(700)])
         .await
-        .fails(1, "line 2, of room/0: not applied: the record's time is before");
-    assert_eq!(cluster.run("get room/0 topic").await.text(), "boats\n");
+        .fails(1, "line 1, for the log log of room/0: not applied: the record's time is before");
+}
+
+/// Imports records into a log of `room`. Each is given as `TEXT@SECONDS`.
+async fn import_records(cluster: &Cluster, room: &str, log: &str, records: &str) -> Outcome {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let lines = records.split(' ').map(|record| {
+        let (text, seconds) = record.split_once('@').unwrap();
+        let time = START_MS + 1000 * seconds.parse::<u64>().unwrap();
+        json!({"partition": room, "log": log, "time_ms": time, "value": text}).to_string()
+    });
+    cluster.run(&save(file.path(), lines)).await
+}
+
+async fn texts(cluster: &Cluster, room: &str, log: &str) -> String {
+    let page = cluster.run(&format!("read {room} {log} --from 0 --json")).await.json();
+    page["records"].as_array().unwrap().iter().map(|it| it["value"].as_str().unwrap()).collect()
+}
+
+#[tokio::test]
+async fn a_rerun_after_the_first_line_was_edited_is_refused_and_repeats_no_record() {
+    let cluster = Cluster::start().await;
+    for (room, first, edited) in [
+        ("text", "a@1 b@1 c@1", "x@1 b@1 c@1"),
+        ("only-line", "a@1", "x@1"),
+        ("removed", "a@1 b@2", "b@2 c@3"),
+        ("inserted", "a@1", "x@1 a@1"),
+        ("later", "a@1", "a@2"),
+        ("time-zone", "a@1 b@2", "a@3601 b@3602 c@3603"),
+    ] {
+        import_records(&cluster, room, "log", first).await.json();
+        let before = texts(&cluster, room, "log").await;
+        let rerun = import_records(&cluster, room, "log", edited).await;
+        assert_eq!(texts(&cluster, room, "log").await, before, "{room}");
+        rerun.fails(1, "may be an edited copy of one that was imported");
+    }
+
+    // What was dropped no longer shows in the log, and must not come back either.
+    import_records(&cluster, "dropped", "log", "a@1 b@2").await.json();
+    cluster.run("drop dropped --log log").await.text();
+    import_records(&cluster, "dropped", "log", "x@1 b@2").await.fails(1, "may be an edited copy");
+    assert_eq!(texts(&cluster, "dropped", "log").await, "");
+}
+
+#[tokio::test]
+async fn several_files_go_into_one_partition_once_each_whether_rerun_alone_or_joined() {
+    let cluster = Cluster::start().await;
+    for (log, records, imported) in [
+        ("log", "a@1 b@2", 2),
+        ("other", "a@1 z@2", 2),
+        ("log", "c@3", 1),
+        ("log", "a@1 b@2", 0),
+        ("log", "c@3", 0),
+        ("log", "a@1 b@2 c@3", 0),
+        // Alone, a file that began with this record could be an edited copy of the last.
+        ("log", "a@1 b@2 c@3 d@3", 1),
+        ("log", "a@4 e@5", 2),
+    ] {
+        let counts = import_records(&cluster, "room", log, records).await.json();
+        assert_eq!(counts["imported"], imported, "{records}");
+    }
+    assert_eq!(texts(&cluster, "room", "log").await, "abcdae");
+    assert_eq!(texts(&cluster, "room", "other").await, "az");
+}
+
+#[tokio::test]
+async fn a_rerun_leaves_keys_alone_unless_the_files_keys_were_edited() {
+    let (cluster, file) = (Cluster::start().await, tempfile::NamedTempFile::new().unwrap());
+    let topic_after = async |topic: &str| {
+        let lines = [("name", "Harbour"), ("topic", topic)].map(|(key, value)| {
+            json!({"partition": "room", "key": key, "value": value}).to_string()
+        });
+        cluster.run(&save(file.path(), lines)).await.json();
+        cluster.run("get room topic").await.text().to_owned()
+    };
+    assert_eq!(topic_after("boats").await, "boats\n");
+    cluster.run("put room topic live").await.text();
+    assert_eq!(topic_after("boats").await, "live\n");
+    assert_eq!(topic_after("ships").await, "ships\n");
+    assert_eq!(topic_after("boats").await, "boats\n");
 }

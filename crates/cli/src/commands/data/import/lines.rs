@@ -1,4 +1,4 @@
-//! Turns JSON lines into writes, and groups them by partition.
+//! Turns JSON lines into writes, and groups them by log.
 
 use std::borrow::Cow;
 use std::collections::HashMap;
@@ -27,12 +27,30 @@ pub struct Entry {
     pub mutation: Mutation,
     /// Of its name and value.
     pub bytes: usize,
-    /// Of what it means, however it was spelt. Progress keys store it, so it can never change.
-    pub hash: u64,
+    /// Of its name and value, however they were spelt. Progress keys store it, so it can never change.
+    pub undated_hash: u64,
 }
 
-/// Each partition's entries among some lines, in order.
-pub type Window = HashMap<Bytes, Vec<Entry>>;
+impl Entry {
+    pub fn hash(&self) -> u64 {
+        hash(self.undated_hash, &[&self.time_ms().to_le_bytes()])
+    }
+
+    pub fn log(&self) -> Option<&Bytes> {
+        if let Mutation::AppendAt { log, .. } = &self.mutation { Some(log) } else { None }
+    }
+
+    /// It is 0 for a key.
+    pub fn time_ms(&self) -> u64 {
+        if let Mutation::AppendAt { time, .. } = self.mutation { time.0 } else { 0 }
+    }
+}
+
+/// The hash of a partition and a log, or of the partition alone for its keys.
+pub type TargetId = [u64; 2];
+
+/// Each target's partition, and its entries among some lines, in order.
+pub type Window = HashMap<TargetId, (Bytes, Vec<Entry>)>;
 
 #[derive(Deserialize)]
 #[serde(expecting = "an object on each line")]
@@ -51,8 +69,8 @@ pub struct Lines {
     input: Box<dyn BufRead>,
     text: Vec<u8>,
     number: u64,
-    /// By the hash of a partition and a log: the time and line of its last record.
-    last_records: HashMap<(u64, u64), (WallTime, u64)>,
+    /// The time and line of each log's last record.
+    last_records: HashMap<TargetId, (WallTime, u64)>,
 }
 
 impl Lines {
@@ -63,7 +81,7 @@ impl Lines {
     /// Reads to the end, and returns how many entries there were.
     pub fn check(mut self) -> anyhow::Result<u64> {
         let mut count = 0;
-        while self.next(|_, _| count += 1)? {}
+        while self.next(|_, _, _| count += 1)? {}
         Ok(count)
     }
 
@@ -71,12 +89,10 @@ impl Lines {
     pub fn next_window(&mut self) -> anyhow::Result<Window> {
         let (mut window, mut bytes) = (Window::new(), 0);
         loop {
-            let has_more = self.next(|partition, entry| {
+            let has_more = self.next(|target, partition, entry| {
                 bytes += ENTRY_BYTES + entry.bytes;
-                match window.get_mut(partition) {
-                    Some(entries) => entries.push(entry),
-                    None => _ = window.insert(Bytes::copy_from_slice(partition), vec![entry]),
-                }
+                let new = || (Bytes::copy_from_slice(partition), Vec::with_capacity(1));
+                window.entry(target).or_insert_with(new).1.push(entry);
             })?;
             if !has_more || bytes >= WINDOW_BYTES {
                 return Ok(window);
@@ -85,7 +101,7 @@ impl Lines {
     }
 
     /// Hands over the next line's entry, unless the line is blank. Returns false at the end.
-    fn next(&mut self, take: impl FnOnce(&[u8], Entry)) -> anyhow::Result<bool> {
+    fn next(&mut self, take: impl FnOnce(TargetId, &[u8], Entry)) -> anyhow::Result<bool> {
         self.text.clear();
         self.number += 1;
         let line = self.number;
@@ -101,16 +117,19 @@ impl Lines {
             return Ok(true);
         }
         let (partition, entry) = parse(text, line).map_err(|why| anyhow!("line {line}: {why}"))?;
-        if let Mutation::AppendAt { log, time, .. } = &entry.mutation {
-            let name = (hash(0, &[&partition, log]), hash(1, &[&partition, log]));
-            let last = self.last_records.insert(name, (*time, line));
+        let target = [0, 1].map(|seed| match entry.log() {
+            Some(log) => hash(seed, &[&partition, log]),
+            None => hash(seed, &[&partition]),
+        });
+        if let Mutation::AppendAt { time, .. } = &entry.mutation {
+            let last = self.last_records.insert(target, (*time, line));
             if let Some((_, other)) = last.filter(|(last, _)| time < last) {
                 anyhow::bail!(
                     "line {line}: its time is before that of line {other}, in the same log; sort the lines by time"
                 );
             }
         }
-        take(&partition, entry);
+        take(target, &partition, entry);
         Ok(true)
     }
 }
@@ -141,14 +160,13 @@ fn parse(text: &[u8], line: u64) -> Result<(Cow<'_, [u8]>, Entry), String> {
         (None, Some(key)) => (name(key, "key")?, None),
         _ => return Err("it needs either a \"log\" or a \"key\"".into()),
     };
-    let (bytes, hash) =
-        (name.len() + value.len(), hash(time.map_or(0, |it| it.0), &[&name, &value]));
+    let (bytes, undated_hash) = (name.len() + value.len(), hash(0, &[&name, &value]));
     let (name, value) = (Bytes::from(name.into_owned()), Bytes::from(value));
     let mutation = match time {
         Some(time) => Mutation::AppendAt { log: name, record: value, time },
         None => Mutation::Put { key: name, value },
     };
-    Ok((partition, Entry { line, mutation, bytes, hash }))
+    Ok((partition, Entry { line, mutation, bytes, undated_hash }))
 }
 
 fn why_not_json(text: &str, error: &serde_json::Error) -> String {
@@ -218,9 +236,9 @@ mod tests {
 
     fn read(file: impl Into<Vec<u8>>) -> Result<Vec<(Bytes, Mutation, u64)>, String> {
         let window = Lines::new(input::text(std::io::Cursor::new(file.into()))).next_window();
-        let rooms = window.map_err(|error| error.to_string())?.into_iter();
+        let rooms = window.map_err(|error| error.to_string())?.into_values();
         let entries = rooms.flat_map(|(room, all)| {
-            all.into_iter().map(move |it| (room.clone(), it.mutation, it.hash))
+            all.into_iter().map(move |it| (room.clone(), it.mutation.clone(), it.hash()))
         });
         Ok(entries.collect())
     }

@@ -1,28 +1,27 @@
-//! `flotilla import`. One thread reads the next window of [lines] while the [rooms](room) of the last
+//! `flotilla import`. One thread reads the next window of [lines] while the [targets](target) of the last
 //! are written, many at a time.
 
+mod ledger;
 mod lines;
-mod room;
+mod target;
 
 use std::cell::Cell;
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep};
 
-use self::lines::{Lines, Window};
-use self::room::{CALL_BYTES, Importer, Room, SENDING_BYTES};
+use self::lines::{Lines, TargetId, Window};
+use self::target::{CALL_BYTES, Importer, SENDING_BYTES, Target};
 use super::input::open;
 use crate::ClientOptions;
-use crate::terminal::escaped;
 
 /// Between the lines of progress, where there is no terminal for a bar.
 const LOG_INTERVAL: Duration = Duration::from_secs(5);
@@ -104,33 +103,30 @@ async fn import(
     importer: &Importer<'_>,
     mut windows: mpsc::Receiver<anyhow::Result<Window>>,
 ) -> anyhow::Result<usize> {
-    let mut rooms = HashMap::<Bytes, Room>::new();
+    let mut targets = HashMap::<TargetId, Target>::new();
     loop {
         let mut window = Vec::from_iter(windows.recv().await.context("the reader has failed")??);
         if window.is_empty() {
             break;
         }
-        // A room's batches go one after another, so the busiest begin first.
-        window.sort_unstable_by_key(|(_, entries)| Reverse(entries.len()));
-        let imports =
-            window.into_iter().map(|(partition, entries)| {
-                let mut room = rooms.remove(&partition).unwrap_or_else(|| Room::new(&entries[0]));
-                async move {
-                    room.import(importer, &partition, &entries).await.map(|()| (partition, room))
-                }
-            });
+        // A log's batches go one after another, so the busiest begin first.
+        window.sort_unstable_by_key(|(_, (_, entries))| Reverse(entries.len()));
+        let imports = window.into_iter().map(|(id, (partition, entries))| {
+            let mut target =
+                targets.remove(&id).unwrap_or_else(|| Target::new(partition, &entries[0]));
+            async move { target.import(importer, &entries).await.map(|()| (id, target)) }
+        });
         let imports = futures::stream::iter(imports).buffer_unordered(SENDING_BYTES / CALL_BYTES);
         let done: Vec<_> = imports.try_collect().await?;
-        rooms.extend(done);
+        targets.extend(done);
     }
-    if let Some((partition, room)) = rooms.iter().find(|(_, room)| room.entries_ahead() > 0) {
+    if let Some(target) = targets.values().find(|target| target.entries_ahead() > 0) {
         bail!(
-            "an earlier import took {} more lines for {} than there are here, from a file that began the same way",
-            room.entries_ahead(),
-            escaped(partition),
+            "an earlier import took {} more lines for {target} than there are here, from a file that began the same way",
+            target.entries_ahead(),
         );
     }
-    Ok(rooms.len())
+    Ok(targets.values().map(|target| &target.partition).collect::<HashSet<_>>().len())
 }
 
 /// A bar on a terminal, and otherwise a line now and then.
