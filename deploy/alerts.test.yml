@@ -43,6 +43,20 @@ tests:
                 64 replicas on a, which has rebooted, wait for node 3 to confirm its disk.
                 Bring that node back, or see `flotilla vouch`.
 
+  - name: a rebooted node beside an emptied one names it, and the way out
+    interval: 1m
+    input_series:
+      - { series: 'flotilla_awaiting_emptied_peer{job="flotilla", instance="a", peer="3"}', values: 64x5 }
+    alert_rule_test:
+      - alertname: FlotillaWaitsForEmptiedNode
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { severity: critical, job: flotilla, instance: a, peer: "3" }
+            exp_annotations:
+              summary: >-
+                64 replicas on a, which has rebooted, cannot be confirmed by node 3,
+                which was emptied. See `flotilla vouch`.
+
   - name: a clock that leaves its neighbours raises an alarm, as does one that goes wrong with them
     interval: 1m
     input_series:

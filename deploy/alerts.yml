@@ -97,6 +97,15 @@ groups:
             {{ $value }} replicas on {{ $labels.instance }}, which has rebooted, wait for node {{ $labels.peer }} to confirm its disk.
             Bring that node back, or see `flotilla vouch`.
 
+      - alert: FlotillaWaitsForEmptiedNode
+        expr: flotilla_awaiting_emptied_peer{job="flotilla"} > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: >-
+            {{ $value }} replicas on {{ $labels.instance }}, which has rebooted, cannot be confirmed by node {{ $labels.peer }},
+            which was emptied. See `flotilla vouch`.
+
       - alert: FlotillaRejoinStuck
         expr: flotilla_rejoining{job="flotilla"} > 0
         for: 10m

@@ -76,6 +76,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [The layout](decisions/layout.md) | Keys by token, marks stored twice, packed records, and ages that need no sweep | Sweeps `d949b89`; a floor position for each rule: on paper |
 | [Epochs](decisions/epochs.md) | The map counts recoveries and restores, and that count is the top of each position | Larger or random leaps, or the clock: on paper |
 | [Unproved disks wait](decisions/unproved-disks-wait.md) | A stamp on a tmpfs proves a restart. Any other start counts once both peers have confirmed and fenced it | Trusting reboots, with tripwires, witnesses and a last-moment fetch `5a2d934e`; a witnessed clean stop: in the model |
+| [An emptied peer confirms nobody](decisions/emptied-peers-confirm-nobody.md) | A rebooted replica beside one waits for a vouch | Excusing it unless a map shows a move `87fc16c6` |
 | [Histories without dates](decisions/histories-without-dates.md) | Ballots order recoveries, an epoch starts at random, and a shard takes only cursors from its own spans | Ordering by the date `5a2d934e`; refusing only what is beyond the next position: on paper |
 | [Rules after a recovery](decisions/rules-after-a-recovery.md) | A recovered directory has no rule in force until an operator confirms a whole list | Reconciling with the shards `5a2d934e` |
 | [Emptied seeds](decisions/emptied-seeds.md) | A machine remembers its cluster's addresses, and `init` must find them all empty | A name in the configuration, or a flag for founding: on paper |

@@ -9,7 +9,7 @@ A waited for B for ever, and `recover` carried on from A. Every write since A le
 replicas to wait for no more reports. The tail is then passed on as usual. The plan lists such shards, as `resumed` in JSON. If the tail
 does not reach back far enough, the leader says so, and the next run rescues the shard.
 
-**Tests.** `one_lost_disk_loses_no_write_though_the_third_directory_was_moved` and `one_lost_machine_loses_no_write_under_strict_rejoin`,
+**Tests.** `one_lost_disk_loses_no_write_though_the_third_directory_was_moved` and `one_lost_machine_or_disk_loses_no_write_under_strict_rejoin`,
 in `crates/sim/tests/repair.rs`. **Cost.** One more field in the rescue order.
 
 **If A is in quarantine,** and not merely rejoining, the first fix did not help: the group has no majority, so nobody leads. A now *borrows*

@@ -1,5 +1,7 @@
 # Ways round the rejoin
 
+The choice in the first section is superseded: [an emptied peer is never excused](../decisions/emptied-peers-confirm-nobody.md).
+
 We read [the rule](../decisions/unproved-disks-wait.md) for every way in which a replica counts without having heard both peers. Two lost a write.
 
 ## An emptied node that the shard had left

@@ -1,5 +1,7 @@
 # Unproved disks wait
 
+Superseded in part: [an emptied peer is no longer excused](emptied-peers-confirm-nobody.md), nor is its report forgotten.
+
 ## The problem
 
 Stop node 3, take an image of node 2's machine, write, stop node 1, boot the image, and start node 3. With the default settings of `5a2d934e` the old value was served, and the

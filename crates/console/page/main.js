@@ -76,15 +76,18 @@ function drawHeader() {
   show("cluster", `cluster ${cluster} · ${counted(shards, "shard")} · seen from node ${state.surveyor}`);
 }
 
-// Which nodes wait to be confirmed by an absent one, and the way out.
+// Which nodes wait to be confirmed by an absent or emptied one, and the way out.
 function waitsAmong(all) {
-  return [false, true].map((isRestored) => {
-    const waiting = all.filter((node) => node.waits_for?.length && node.restored === isRestored);
-    const absent = [...new Set(waiting.flatMap((node) => node.waits_for))].map((id) => `node ${id}`).join(", ");
+  const advise = (isRestored, isEmptied) => {
+    const awaited = (node) => (isEmptied ? node.waits_for_emptied : node.waits_for) ?? [];
+    const waiting = all.filter((node) => awaited(node).length && node.restored === isRestored);
+    const peers = [...new Set(waiting.flatMap(awaited))].map((id) => `node ${id}`).join(", ");
     const ids = waiting.map((node) => node.id);
+    const wait = isEmptied ? `cannot be confirmed by emptied ${peers}:` : `wait for ${peers}: bring that back, or`;
     const way = isRestored ? "see flotilla recover" : `if they were not rolled back, run flotilla vouch ${ids.join(" ")}`;
-    return ids.length && `${isRestored ? "restored" : "rebooted"} nodes (${ids.join(", ")}) wait for ${absent}: bring that back, or ${way}`;
-  });
+    return ids.length && `${isRestored ? "restored" : "rebooted"} nodes (${ids.join(", ")}) ${wait} ${way}`;
+  };
+  return [false, true].flatMap((isRestored) => [advise(isRestored, false), advise(isRestored, true)]);
 }
 
 function drawCharts() {
@@ -128,6 +131,7 @@ const spoken = (reason) => reason.replaceAll("_", " ");
 
 function condition(node) {
   if (!node.up) return ["bad", node.state === "active" ? "down" : `${node.state}, down`];
+  if (node.waits_for_emptied?.length) return ["bad", `unconfirmed: node ${node.waits_for_emptied.join(", ")} was emptied`];
   if (node.waits_for?.length) return ["bad", `waits for node ${node.waits_for.join(", ")}`];
   if (node.disk_damaged) return ["warn", "disk damaged"];
   if (node.stopped_replicas) return ["warn", "replicas stopped"];

@@ -195,6 +195,7 @@ impl Survey {
             restored: report.restored,
             rejoining_replicas: report.rejoining_replicas,
             waits_for: report.waits_for.clone(),
+            waits_for_emptied: report.waits_for_emptied.clone(),
             ..planned
         }
     }
@@ -218,6 +219,10 @@ pub(crate) async fn own_report(local: &impl LocalNode, me: NodeId) -> Option<wir
     let directory = local.shard_reports(vec![ShardId::DIRECTORY]).await?;
     let report = local.report().await?;
     let Report { counters, peers, condition, .. } = &report;
+    let awaited = |is_emptied| {
+        let peers = report.waits_for.iter().filter(|peer| peer.is_emptied() == is_emptied);
+        peers.map(|peer| peer.node().0).collect()
+    };
     Some(wire::NodeReport {
         id: me.0,
         map_version: report.map_version,
@@ -241,7 +246,8 @@ pub(crate) async fn own_report(local: &impl LocalNode, me: NodeId) -> Option<wir
         unproved: condition.unproved,
         restored: condition.restored,
         rejoining_replicas: counters.rejoining as u32,
-        waits_for: report.waits_for.iter().map(|node| node.0).collect(),
+        waits_for: awaited(false),
+        waits_for_emptied: awaited(true),
         stopped_replicas: counters.stopped as u32,
         log_only_replicas: counters.log_only as u32,
         catch_up: condition.catch_up.map(|progress| v1::CatchUp {

@@ -1,6 +1,6 @@
 //! Errors, as replies on the stream and as gRPC statuses.
 
-use flotilla_types::{Error, Limit, NodeId};
+use flotilla_types::{AwaitedPeer, Error, Limit, NodeId};
 use prost::Message;
 use tonic::metadata::MetadataValue;
 use tonic::{Code, Status};
@@ -31,8 +31,12 @@ impl From<Error> for v1::Error {
             Error::NoSuchRecord => Reason::NoSuchRecord,
             Error::TimeOutOfOrder => Reason::TimeOutOfOrder,
             Error::NoQuorum | Error::Unreachable { in_doubt: false, .. } => Reason::NoQuorum,
-            Error::Unconfirmed { node, absent } => {
-                (wire.unconfirmed_node, wire.absent_node) = (node.0, absent.0);
+            Error::Unconfirmed { node, peer } => {
+                wire.unconfirmed_node = node.0;
+                match peer {
+                    AwaitedPeer::Absent(peer) => wire.absent_node = peer.0,
+                    AwaitedPeer::Emptied(peer) => wire.emptied_node = peer.0,
+                }
                 wire.message = error.to_string().replacen("not applied: ", "", 1);
                 Reason::NoQuorum
             }
@@ -66,9 +70,12 @@ impl From<v1::Error> for Error {
                 version: (wire.version != 0).then_some(wire.version),
             },
             Reason::Invalid => Error::Invalid(wire.message),
-            Reason::NoQuorum if wire.absent_node != 0 => Error::Unconfirmed {
+            Reason::NoQuorum if wire.unconfirmed_node != 0 => Error::Unconfirmed {
                 node: NodeId(wire.unconfirmed_node),
-                absent: NodeId(wire.absent_node),
+                peer: match wire.emptied_node {
+                    0 => AwaitedPeer::Absent(NodeId(wire.absent_node)),
+                    emptied => AwaitedPeer::Emptied(NodeId(emptied)),
+                },
             },
             Reason::NoQuorum => Error::NoQuorum,
             Reason::Overloaded => Error::Overloaded(Limit::ALL[wire.limit() as usize]),
@@ -159,7 +166,8 @@ mod tests {
             NotLeader { leader: Some(NodeId(7)) },
             NotLeader { leader: None },
             NoQuorum,
-            Unconfirmed { node: NodeId(2), absent: NodeId(3) },
+            Unconfirmed { node: NodeId(2), peer: AwaitedPeer::Absent(NodeId(3)) },
+            Unconfirmed { node: NodeId(2), peer: AwaitedPeer::Emptied(NodeId(3)) },
             Overloaded(Limit::Copyset),
             DiskFull,
             DeadlinePassed,

@@ -126,8 +126,19 @@ impl Sim {
         self.agenda.after(delay, Event::Map(node, self.map.clone()));
     }
 
+    /// From now on `node` hears of no other map than `map`, until [`Sim::release_maps`].
+    pub fn hold_map(&mut self, node: NodeId, map: &ClusterMap) {
+        self.machines[node].map_held_at = Some(Arc::new(map.clone()));
+    }
+
+    pub fn release_maps(&mut self) {
+        self.machines.nodes.iter_mut().for_each(|machine| machine.map_held_at = None);
+        self.spread_map(self.shape.map_delay);
+    }
+
     pub(crate) fn on_map(&mut self, node: NodeId, map: Arc<ClusterMap>) {
         let machine = &mut self.machines[node];
+        let map = machine.map_held_at.clone().unwrap_or(map);
         if machine.paused {
             return self.agenda.after(ms(200), Event::Map(node, map));
         }

@@ -100,6 +100,8 @@ pub(crate) struct Machine {
     pub removed: bool,
     /// It lost its data, and some group may still count its old incarnation as a voter.
     pub rebuilding: bool,
+    /// It is told of no newer map than this.
+    pub map_held_at: Option<Arc<ClusterMap>>,
     pub paused: bool,
     pub slow_disk: Option<Duration>,
     pub hung_disk: bool,
@@ -133,6 +135,7 @@ impl Machine {
             wanted: true,
             removed: false,
             rebuilding: false,
+            map_held_at: None,
             paused: false,
             slow_disk: None,
             hung_disk: false,

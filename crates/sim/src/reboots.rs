@@ -57,11 +57,24 @@ impl Sim {
 
     /// Returns whether any running node was in doubt, though its disk is current.
     pub(crate) fn vouch_for_honest_nodes(&mut self) -> bool {
+        self.vouch_for_honest_nodes_that(|_, _| true)
+    }
+
+    /// The same, but only for those that name a peer as emptied, which it really was. No other wait may
+    /// outlast the faults.
+    pub fn vouch_beside_emptied_peers(&mut self) -> bool {
+        self.vouch_for_honest_nodes_that(|sim, node| {
+            let mut peers = sim.host(node).into_iter().flat_map(|it| it.awaited_peers().keys());
+            peers.any(|peer| peer.is_emptied() && sim.machines[peer.node()].rebuilding)
+        })
+    }
+
+    fn vouch_for_honest_nodes_that(&mut self, need_it: impl Fn(&Sim, NodeId) -> bool) -> bool {
         let mut nodes = self.nodes();
         nodes.retain(|&node| {
             let machine = &self.machines[node];
             let is_running = machine.process.is_some() && !machine.paused;
-            is_running && machine.data.suspected && !machine.data.tainted
+            is_running && machine.data.suspected && !machine.data.tainted && need_it(self, node)
         });
         nodes.iter().for_each(|&node| self.vouch(node));
         !nodes.is_empty()

@@ -9,12 +9,9 @@ pub enum Error {
     NotLeader { leader: Option<NodeId> },
     #[error("not applied: no majority of the shard's replicas can be reached")]
     NoQuorum,
-    /// A case of `NoQuorum`, which lasts until `absent` returns or an operator vouches for `node`.
-    #[error(
-        "not applied: node {node} has rebooted or been restored, and waits for node {absent} to \
-         confirm its disk; bring node {absent} back, or see `flotilla vouch`"
-    )]
-    Unconfirmed { node: NodeId, absent: NodeId },
+    /// A case of `NoQuorum`, which lasts until `peer` returns with its disk or an operator vouches for `node`.
+    #[error("not applied: node {node} has rebooted or been restored, and {}", peer.advice())]
+    Unconfirmed { node: NodeId, peer: AwaitedPeer },
     #[error("not applied: overloaded, at the {0}; retry after a pause")]
     Overloaded(Limit),
     #[error("not applied: the disk is nearly full; delete or trim data, or add space")]
@@ -49,6 +46,39 @@ pub enum Error {
     /// Made only by a client. `tried` gives each address, and what went wrong there.
     #[error("{}: cannot reach {tried}", if *in_doubt { "outcome unknown" } else { "not applied" })]
     Unreachable { tried: Box<str>, in_doubt: bool },
+}
+
+/// A node that a rebooted one needs to confirm its disk, and why it does not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum AwaitedPeer {
+    /// It is down or cut off.
+    Absent(NodeId),
+    /// It has come back with an empty disk, or has given up one that was old or damaged.
+    Emptied(NodeId),
+}
+
+impl AwaitedPeer {
+    pub fn node(self) -> NodeId {
+        let (AwaitedPeer::Absent(node) | AwaitedPeer::Emptied(node)) = self;
+        node
+    }
+
+    pub fn is_emptied(self) -> bool {
+        matches!(self, AwaitedPeer::Emptied(_))
+    }
+
+    fn advice(self) -> String {
+        match self {
+            AwaitedPeer::Absent(peer) => format!(
+                "waits for node {peer} to confirm its disk; bring node {peer} back, or see `flotilla vouch`"
+            ),
+            AwaitedPeer::Emptied(peer) => {
+                format!(
+                    "node {peer}, which was emptied, cannot confirm its disk; see `flotilla vouch`"
+                )
+            }
+        }
+    }
 }
 
 impl Error {

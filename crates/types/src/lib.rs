@@ -17,7 +17,7 @@ mod tokens;
 mod write;
 
 pub use epoch_start::EpochStart;
-pub use error::Error;
+pub use error::{AwaitedPeer, Error};
 pub use ids::{BatchNo, ClusterId, Epoch, Incarnation, NodeId, RequestId, ShardId};
 pub use max_age::{MaxAgeRule, MaxAgeRules};
 pub use read::{

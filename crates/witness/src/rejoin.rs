@@ -6,8 +6,9 @@
 //! 1. It ignores Raft until such a majority has reported, all of it linked before any was asked.
 //!    Otherwise a leader could still count a forgotten acknowledgement after the first report.
 //! 2. It enters their highest term, with its vote already spent.
-//! 3. Until its own log is as good as the best reported, it votes only for one that is. A report whose
-//!    disk is then lost no longer counts, just as if it had been lost before it was asked.
+//! 3. Until its own log is as good as the best reported, it votes only for one that is.
+//!
+//! A peer that has lost its disk knows nothing, so only an operator may excuse it or drop its report.
 //!
 //! Nothing here is durable. After a restart it begins again. These are only the decisions: the
 //! host and `tests/model` each bring their own kind of `Peer`, and of `Last` entry of a log.
@@ -17,7 +18,7 @@ pub trait Voters<Peer> {
     /// All but the rejoining replica.
     fn others(&self) -> impl Iterator<Item = Peer>;
     fn is_quorum(&self, agrees: impl Fn(Peer) -> bool) -> bool;
-    /// It will never report, and the replica need not wait for it.
+    /// An operator has given up on it, and on whatever only it knew.
     fn is_excused(&self, peer: Peer) -> bool;
 }
 
@@ -81,7 +82,7 @@ impl<Peer: Copy + Eq, Last: Copy + Ord> StrictRejoin<Peer, Last> {
         Some(term)
     }
 
-    /// Nobody could ever match the log of a peer that `is_lost`.
+    /// Nobody could ever match the log of a peer that `is_lost`. For an operator's order alone.
     pub fn forget(&mut self, is_lost: impl Fn(Peer) -> bool) {
         self.reports.iter_mut().for_each(|reports| reports.retain(|it| !is_lost(it.0)));
     }

@@ -119,7 +119,7 @@ class Effect(_message.Message):
     def __init__(self, version: _Optional[int] = ..., counter: _Optional[int] = ...) -> None: ...
 
 class Error(_message.Message):
-    __slots__ = ["absent_node", "guard", "leader", "limit", "message", "outcome", "reason", "unconfirmed_node", "version"]
+    __slots__ = ["absent_node", "emptied_node", "guard", "leader", "limit", "message", "outcome", "reason", "unconfirmed_node", "version"]
     class Limit(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     class Outcome(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
@@ -131,6 +131,7 @@ class Error(_message.Message):
     DEADLINE_PASSED: Error.Reason
     DENIED: Error.Reason
     DISK_FULL: Error.Reason
+    EMPTIED_NODE_FIELD_NUMBER: _ClassVar[int]
     EXPIRED_REQUEST_ID: Error.Reason
     FUTURE_REQUEST_ID: Error.Reason
     GUARD_FAILED: Error.Reason
@@ -167,6 +168,7 @@ class Error(_message.Message):
     UNSPECIFIED: Error.Reason
     VERSION_FIELD_NUMBER: _ClassVar[int]
     absent_node: int
+    emptied_node: int
     guard: int
     leader: int
     limit: Error.Limit
@@ -175,7 +177,7 @@ class Error(_message.Message):
     reason: Error.Reason
     unconfirmed_node: int
     version: int
-    def __init__(self, outcome: _Optional[_Union[Error.Outcome, str]] = ..., reason: _Optional[_Union[Error.Reason, str]] = ..., message: _Optional[str] = ..., leader: _Optional[int] = ..., guard: _Optional[int] = ..., version: _Optional[int] = ..., limit: _Optional[_Union[Error.Limit, str]] = ..., unconfirmed_node: _Optional[int] = ..., absent_node: _Optional[int] = ...) -> None: ...
+    def __init__(self, outcome: _Optional[_Union[Error.Outcome, str]] = ..., reason: _Optional[_Union[Error.Reason, str]] = ..., message: _Optional[str] = ..., leader: _Optional[int] = ..., guard: _Optional[int] = ..., version: _Optional[int] = ..., limit: _Optional[_Union[Error.Limit, str]] = ..., unconfirmed_node: _Optional[int] = ..., absent_node: _Optional[int] = ..., emptied_node: _Optional[int] = ...) -> None: ...
 
 class FollowReply(_message.Message):
     __slots__ = ["records", "trimmed_before"]

@@ -12,11 +12,11 @@ use crate::exit::Failure;
 
 const RISK: &str = "vouch only for a node whose disk is the very one that it last ran on. If it was \
     restored from an image or a snapshot, or is a clone, acknowledged writes are lost for good and old \
-    values are served. Bringing the absent node back is always safe. To go ahead, pass --yes";
+    values are served. Bringing an absent node back with its disk is always safe. To go ahead, pass --yes";
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Ids or addresses of the nodes that have rebooted, and not of the one that is absent
+    /// Ids or addresses of the nodes that have rebooted, and not of the one that is absent or emptied
     #[arg(value_name = "NODE", required = true)]
     nodes: Vec<String>,
 
@@ -59,25 +59,33 @@ pub async fn run(Args { nodes, yes, client }: Args) -> anyhow::Result<()> {
 
 /// For `status`: which nodes wait for which, and the way out.
 pub fn advice(status: &ClusterStatus) -> String {
-    let advise = |is_restored: bool| {
-        let waits = |it: &&NodeStatus| !it.waits_for.is_empty() && it.restored == is_restored;
-        let waiting = || status.nodes.iter().filter(waits);
-        let absent: BTreeSet<_> = waiting().flat_map(|it| &it.waits_for).collect();
-        let absent = Vec::from_iter(absent.iter().map(|id| format!("node {id}"))).join(", ");
-        let ids = Vec::from_iter(waiting().map(|it| it.id.to_string()));
-        (!ids.is_empty()).then(|| match is_restored {
-            false => format!(
-                "\nrebooted nodes ({}) wait for {absent} to confirm their disks: bring that back, or \
-                 if they were not rolled back, run `flotilla vouch {}`",
-                ids.join(", "),
-                ids.join(" ")
-            ),
-            true => format!(
-                "\nrestored nodes ({}) wait for {absent}: bring that back. Their disks are old, so \
-                 `flotilla vouch` is refused, and the only other way out is `flotilla recover`",
-                ids.join(", ")
-            ),
-        })
-    };
-    [false, true].into_iter().filter_map(advise).collect()
+    let cases = [(false, false), (false, true), (true, false), (true, true)];
+    cases.into_iter().filter_map(|(restored, emptied)| advise(status, restored, emptied)).collect()
+}
+
+fn advise(status: &ClusterStatus, is_restored: bool, is_emptied: bool) -> Option<String> {
+    let (mut ids, mut peers) = (Vec::new(), BTreeSet::<u32>::new());
+    for node in status.nodes.iter().filter(|it| it.restored == is_restored) {
+        let awaited = if is_emptied { &node.waits_for_emptied } else { &node.waits_for };
+        ids.extend((!awaited.is_empty()).then(|| node.id.to_string()));
+        peers.extend(awaited);
+    }
+    let peers = Vec::from_iter(peers.iter().map(|id| format!("node {id}"))).join(", ");
+    let nodes = ids.join(", ");
+    let vouch = format!("if they were not rolled back, run `flotilla vouch {}`", ids.join(" "));
+    let no_vouch = "Their disks are old, so `flotilla vouch` is refused";
+    (!ids.is_empty()).then(|| match (is_restored, is_emptied) {
+        (false, false) => format!(
+            "\nrebooted nodes ({nodes}) wait for {peers} to confirm their disks: bring that back, or {vouch}"
+        ),
+        (false, true) => format!("\nrebooted nodes ({nodes}) cannot be confirmed by emptied {peers}: {vouch}"),
+        (true, false) => format!(
+            "\nrestored nodes ({nodes}) wait for {peers}: bring that back. {no_vouch}, and the only \
+             other way out is `flotilla recover`"
+        ),
+        (true, true) => format!(
+            "\nrestored nodes ({nodes}) cannot be confirmed by emptied {peers}. {no_vouch}, and the \
+             way out is `flotilla recover`"
+        ),
+    })
 }

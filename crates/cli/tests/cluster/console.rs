@@ -62,6 +62,12 @@ async fn the_console_names_the_node_that_rebooted_ones_wait_for_and_the_way_out(
     page.await_text("#verdict.bad", "rebooted nodes (1, 2) wait for node 3").await;
     page.await_text("#verdict.bad", "flotilla vouch 1 2").await;
     page.await_text(".node.bad", "waits for node 3").await;
+
+    cluster.wipe(2);
+    cluster.restart(2);
+    page.await_text("#verdict.bad", "(1, 2) cannot be confirmed by emptied node 3").await;
+    page.await_text("#verdict.bad", "flotilla vouch 1 2").await;
+    page.await_text(".node.bad", "node 3 was emptied").await;
     page.close().await;
 }
 

@@ -106,6 +106,37 @@ async fn a_node_that_has_stayed_up_also_says_why_its_shards_wait() {
     assert_resumes_in_time(&cluster).await;
 }
 
+/// Node 2 reboots, and node 3 returns with an empty disk.
+async fn reboot_beside_an_emptied_node(config: &str) -> Cluster {
+    let mut cluster = Cluster::with_config(config).await;
+    cluster.run("put lobby topic news").await.text();
+    cluster.cut_power(1..3);
+    cluster.wipe(2);
+    (1..3).for_each(|node| cluster.restart(node));
+    cluster
+}
+
+#[tokio::test]
+async fn with_a_stamp_dir_a_rebooted_node_resumes_beside_an_emptied_one() {
+    assert_resumes_in_time(&reboot_beside_an_emptied_node("stamp_dir = 'stamps'").await).await;
+}
+
+#[tokio::test]
+async fn a_rebooted_node_beside_an_emptied_one_refuses_until_vouched_for_and_says_why() {
+    let cluster = reboot_beside_an_emptied_node("").await;
+    let waits = |it: &NodeStatus| it.waits_for_emptied == [3] && it.waits_for.is_empty();
+    eventually("it waits", async || cluster.status().await.nodes.iter().any(waits)).await;
+    assert_refuses(&cluster).await;
+    cluster.run("get lobby topic --timeout 2s").await.fails(1, "node 3, which was emptied");
+    let status = cluster.run("status").await.text();
+    assert!(status.contains("(2) cannot be confirmed by emptied node 3"), "{status}");
+    assert_eq!(cluster.metric(1, "flotilla_awaiting_emptied_peer{peer=\"3\"}").await, 9);
+    assert_eq!(cluster.metric(1, "flotilla_awaiting_peer{peer=\"3\"}").await, 0);
+
+    cluster.run("vouch 2 --yes").await.text();
+    assert_resumes_in_time(&cluster).await;
+}
+
 #[tokio::test]
 async fn nobody_can_vouch_for_a_node_that_knows_its_disk_to_be_old() {
     let mut cluster = Cluster::start().await;

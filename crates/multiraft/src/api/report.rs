@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use flotilla_disk::IoClass;
 use flotilla_shard::Slot;
-use flotilla_types::{Epoch, Incarnation, NodeId, ShardId, TokenRange};
+use flotilla_types::{AwaitedPeer, Epoch, Incarnation, NodeId, ShardId, TokenRange};
 use flotilla_witness::Duplicate;
 
 use crate::Pressure;
@@ -138,8 +138,8 @@ pub struct Report {
     /// Of those, the ones that are in use, with their requests a second.
     pub loads: Vec<(ShardId, u64)>,
     pub condition: Condition,
-    /// The peers out of reach that replicas here wait to be confirmed by.
-    pub waits_for: Vec<NodeId>,
+    /// The silent peers that replicas here wait to be confirmed by.
+    pub waits_for: Vec<AwaitedPeer>,
 }
 
 /// What ails the node as a whole.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use flotilla_placement::ClusterMap;
 use flotilla_shard::{MaxAgeHistory, Read, RowCache, SnapshotReader};
-use flotilla_types::{MaxAgeRules, NodeId, Query, ShardId};
+use flotilla_types::{AwaitedPeer, MaxAgeRules, NodeId, Query, ShardId};
 
 use super::Host;
 use crate::api::report::{Condition, Counters, PeerReport, Pledge, Report, ShardReport};
@@ -116,8 +116,8 @@ impl Host {
         self.worker.replica(shard)?.peek(query, &self.supervisor.view)
     }
 
-    /// The peers out of reach that replicas here wait to be confirmed by, and how many wait for each.
-    pub fn awaited_peers(&self) -> &BTreeMap<NodeId, u64> {
+    /// The silent peers that replicas here wait to be confirmed by, and how many wait for each.
+    pub fn awaited_peers(&self) -> &BTreeMap<AwaitedPeer, u64> {
         &self.supervisor.awaited
     }
 }

@@ -29,7 +29,7 @@ use std::sync::Arc;
 
 use flotilla_placement::ClusterMap;
 use flotilla_shard::{Damage, View};
-use flotilla_types::{Moment, NodeId, Now, WallTime};
+use flotilla_types::{AwaitedPeer, Moment, NodeId, Now, WallTime};
 use flotilla_witness::Gate;
 
 use self::balance::TransferBudget;
@@ -64,7 +64,7 @@ pub struct Supervisor {
     /// The driver has yet to be told that the stamps may prove the disk current.
     is_unproved: bool,
     healing: Healing,
-    pub awaited: BTreeMap<NodeId, u64>,
+    pub awaited: BTreeMap<AwaitedPeer, u64>,
     pub stoppable: StoppableCheck,
     refill: Refill,
     copies: OtherCopies,

@@ -176,7 +176,7 @@ impl Search {
             _ if leads_nowhere(error) => {
                 let count = self.replicas.len();
                 let ahead = || (1..=count).map(|step| (self.guess + step) % count);
-                let is_worth_asking = |it: NodeId| it != self.node && !self.is_absent(it);
+                let is_worth_asking = |it: NodeId| it != self.node && !self.is_awaited(it);
                 let guess = ahead().find(|&it| is_worth_asking(self.replicas[it]));
                 self.guess = guess.unwrap_or((self.guess + 1) % count);
                 self.replicas[self.guess]
@@ -193,9 +193,9 @@ impl Search {
         })
     }
 
-    /// A call to it would go unanswered, and hide why the shard waits. If it leads, a hint will say so.
-    fn is_absent(&self, node: NodeId) -> bool {
-        matches!(self.unconfirmed, Some(Error::Unconfirmed { absent, .. }) if absent == node)
+    /// A call to it would only hide why the shard waits. If it leads, a hint will say so.
+    fn is_awaited(&self, node: NodeId) -> bool {
+        matches!(self.unconfirmed, Some(Error::Unconfirmed { peer, .. }) if peer.node() == node)
     }
 
     /// What to tell the client, when `last` ended the last attempt.
@@ -275,7 +275,7 @@ impl Forwarder {
 
 #[cfg(test)]
 mod tests {
-    use flotilla_types::Limit;
+    use flotilla_types::{AwaitedPeer, Limit};
 
     use super::*;
 
@@ -308,8 +308,10 @@ mod tests {
 
     #[test]
     fn a_node_that_a_shard_waits_for_is_asked_only_on_a_hint_and_is_named_in_the_end() {
-        let (mut search, waits) =
-            (search(), Error::Unconfirmed { node: NodeId(1), absent: NodeId(2) });
+        let (mut search, waits) = (
+            search(),
+            Error::Unconfirmed { node: NodeId(1), peer: AwaitedPeer::Absent(NodeId(2)) },
+        );
         let asked = [(); 4].map(|()| search.next(&waits).map(|_| search.node.0));
         assert_eq!(asked, [3, 1, 3, 1].map(Some));
         search.next(&Error::NotLeader { leader: Some(NodeId(2)) });

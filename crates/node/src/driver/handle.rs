@@ -14,7 +14,7 @@ use flotilla_multiraft::admission::Admitted;
 use flotilla_multiraft::{
     Condition, Counters, Host, Input, Operation, PeerReport, Reply, Report, Ticket,
 };
-use flotilla_types::{Error, Moment, NodeId};
+use flotilla_types::{AwaitedPeer, Error, Moment, NodeId};
 use mio::{Registry, Token, Waker};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
@@ -53,7 +53,7 @@ pub struct Status {
     pub neighbours: Vec<NodeId>,
     pub condition: Condition,
     /// See [`Host::awaited_peers`].
-    pub awaited_peers: BTreeMap<NodeId, u64>,
+    pub awaited_peers: BTreeMap<AwaitedPeer, u64>,
 }
 
 impl Status {

@@ -222,9 +222,21 @@ impl Collector for Exporter {
             status.neighbours.len() as u64,
         )?;
         out.gauge("flotilla_peers_up", "Those of them that it hears from", up as u64)?;
-        let mut awaited = BTreeMap::from_iter(status.neighbours.iter().map(|&it| (it, 0)));
-        awaited.extend(&status.awaited_peers);
-        out.awaited_peers(&awaited)?;
+        let awaited = |is_emptied| {
+            let peers = status.awaited_peers.iter().filter(|it| it.0.is_emptied() == is_emptied);
+            let zeros = status.neighbours.iter().map(|&it| (it, 0));
+            BTreeMap::from_iter(zeros.chain(peers.map(|(peer, &count)| (peer.node(), count))))
+        };
+        out.gauge_by_peer(
+            "flotilla_awaiting_peer",
+            "Replicas here that wait to be confirmed by this peer, which is out of reach",
+            &awaited(false),
+        )?;
+        out.gauge_by_peer(
+            "flotilla_awaiting_emptied_peer",
+            "Replicas here that this peer cannot confirm, since it is back without its data",
+            &awaited(true),
+        )?;
         encode_host(&status.counters, &mut out)?;
         encode_condition(&status.condition, &mut out)?;
         self.encode_shards(&mut out)?;
@@ -265,12 +277,15 @@ impl Page<'_> {
         })
     }
 
-    fn awaited_peers(&mut self, awaited: &BTreeMap<NodeId, u64>) -> fmt::Result {
-        let help = "Replicas here that wait to be confirmed by this peer, which is out of reach";
-        let name = "flotilla_awaiting_peer";
+    fn gauge_by_peer(
+        &mut self,
+        name: &str,
+        help: &str,
+        values: &BTreeMap<NodeId, u64>,
+    ) -> fmt::Result {
         let mut family = self.0.encode_descriptor(name, help, None, MetricType::Gauge)?;
-        awaited.iter().try_for_each(|(peer, &replicas)| {
-            ConstGauge::new(replicas as i64).encode(family.encode_family(&[("peer", peer.0)])?)
+        values.iter().try_for_each(|(peer, &value)| {
+            ConstGauge::new(value as i64).encode(family.encode_family(&[("peer", peer.0)])?)
         })
     }
 

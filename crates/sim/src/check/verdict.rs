@@ -15,10 +15,18 @@ use crate::workload::{LOGS, MAX_AGE};
 impl Sim {
     /// Every story ends with this.
     pub fn finish(&mut self) {
+        self.end_faults();
+        self.check_outcome();
+    }
+
+    pub(crate) fn end_faults(&mut self) {
         self.stop_load();
         self.heal_all();
         self.revive_dead_nodes();
         self.expect_progress();
+    }
+
+    pub(crate) fn check_outcome(&mut self) {
         self.refill_spoiled_nodes();
         self.shape.client_loss = 0.0;
         self.learn_outcomes();

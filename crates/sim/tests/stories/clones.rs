@@ -191,11 +191,13 @@ fn a_clone_that_comes_and_goes_while_the_witness_restarts_costs_only_a_refill_of
     });
 }
 
+/// The witness's restart then counts as a reboot, and the convicted original cannot confirm it.
 #[test]
-fn under_strict_rejoin_such_a_clone_costs_only_a_refill_of_the_original() {
+fn under_strict_rejoin_such_a_clone_costs_a_vouch_and_a_refill_of_the_original() {
     tell(Shape { strict_rejoin: true, ..Shape::plain(3, 1) }, |sim| {
         a_clone_comes_and_goes_while_the_witness_restarts(sim);
-        assert!(takes_a_write(sim));
+        sim.vouch_after_refusal(ROOM);
+        assert!(sim.expect_progress());
         assert_eq!(sim.read_log(ROOM).len(), 101);
     });
 }

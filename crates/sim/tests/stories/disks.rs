@@ -1,6 +1,9 @@
 //! Disks that come back old, moved or damaged.
 
-use flotilla_sim::{Change, EngineLoss, Fault, Rare, Restore, Seed, Shape, Sim, ms, secs};
+use flotilla_sim::{
+    Change, EngineLoss, Fault, Rare, Restore, Seed, Shape, Sim, ms, secs,
+    with_and_without_a_stamp_file,
+};
 use flotilla_types::NodeId;
 
 use crate::{ROOM, append, append_many, cast, tell};
@@ -55,26 +58,43 @@ fn the_shard_waits_for_a(shape: Shape, copied: Copied, how: Restore) {
             assert_refuses(sim);
 
             sim.heal(&stop);
-            assert_eq!(sim.read_log(ROOM), ["on all three", "on a and b"]);
+            let mut expected = vec!["on all three", "on a and b"];
+            let is_unproved =
+                shape.strict_rejoin || stop == Fault::PowerLoss(a) && !shape.stamp_file;
+            // A convicted disk confirms nobody. Whether B is depends on the stamps that A had saved.
+            let is_convicted = |sim: &mut Sim| sim.coverage().count(Rare::Convicted) > 0;
+            if is_unproved && sim.run_until(ms(10), secs(1), is_convicted) {
+                sim.vouch_after_refusal(ROOM);
+                assert!(sim.expect_progress());
+                expected.push("probe");
+            }
+            assert_eq!(sim.read_log(ROOM), expected);
         });
     }
 }
 
-#[test]
-fn a_restored_directory_makes_no_majority_with_one_that_missed_writes() {
-    the_shard_waits_for_a(Shape::plain(3, 2), Copied::BeforeTheCut, Restore::Files);
-    the_shard_waits_for_a(Shape::plain(3, 2), Copied::AfterTheCut, Restore::Files);
+fn a_restored_directory_makes_no_majority_with_one_that_missed_writes(stamp_file: bool) {
+    let shape = Shape { stamp_file, ..Shape::plain(3, 2) };
+    the_shard_waits_for_a(shape.clone(), Copied::BeforeTheCut, Restore::Files);
+    the_shard_waits_for_a(shape, Copied::AfterTheCut, Restore::Files);
 }
+with_and_without_a_stamp_file!(a_restored_directory_makes_no_majority_with_one_that_missed_writes);
 
-#[test]
-fn a_block_level_rollback_is_caught_by_the_peer_that_holds_a_later_stamp() {
-    the_shard_waits_for_a(Shape::plain(3, 2), Copied::BeforeTheCut, Restore::Blocks);
+fn a_block_level_rollback_is_caught_by_the_peer_that_holds_a_later_stamp(stamp_file: bool) {
+    let shape = Shape { stamp_file, ..Shape::plain(3, 2) };
+    the_shard_waits_for_a(shape, Copied::BeforeTheCut, Restore::Blocks);
 }
+with_and_without_a_stamp_file!(
+    a_block_level_rollback_is_caught_by_the_peer_that_holds_a_later_stamp
+);
 
-#[test]
-fn a_block_level_rollback_is_caught_by_a_neighbour_from_outside_the_group() {
-    the_shard_waits_for_a(Shape::plain(5, 20), Copied::AfterTheCut, Restore::Blocks);
+fn a_block_level_rollback_is_caught_by_a_neighbour_from_outside_the_group(stamp_file: bool) {
+    let shape = Shape { stamp_file, ..Shape::plain(5, 20) };
+    the_shard_waits_for_a(shape, Copied::AfterTheCut, Restore::Blocks);
 }
+with_and_without_a_stamp_file!(
+    a_block_level_rollback_is_caught_by_a_neighbour_from_outside_the_group
+);
 
 #[test]
 fn two_stale_replicas_cannot_outrun_a_witness_that_is_slow_to_answer() {

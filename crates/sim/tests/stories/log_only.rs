@@ -234,6 +234,11 @@ fn a_replica_on_an_old_or_empty_disk_catches_up_before_it_votes() {
             sim.inject(Fault::Kill(other));
             assert!(!takes_a_write_within(sim, 10));
             assert_eq!(sim.coverage().count(Rare::Rebased), 0);
+            if strict_rejoin {
+                sim.heal_all();
+                sim.vouch_after_refusal(ROOM);
+                assert!(takes_a_write_within(sim, 5));
+            }
         });
     }
 }
@@ -371,14 +376,19 @@ fn a_rescue_keeps_the_tail_of_a_voter_that_skipped_nothing() {
     });
 }
 
-#[test]
-fn voters_that_skipped_nothing_need_no_rescue_once_they_can_read_their_state_again() {
-    tell(Shape::plain(3, 1), |sim| {
+fn voters_that_skipped_nothing_need_no_rescue_once_they_can_read_their_state_again(
+    stamp_file: bool,
+) {
+    tell(Shape { stamp_file, ..Shape::plain(3, 1) }, |sim| {
         leave_only_tails(sim);
+        sim.vouch_after_refusal(ROOM);
         assert!(takes_a_write_within(sim, 5));
         assert_eq!(sim.read_log(ROOM).len(), 101);
     });
 }
+with_and_without_a_stamp_file!(
+    voters_that_skipped_nothing_need_no_rescue_once_they_can_read_their_state_again
+);
 
 #[test]
 fn a_rescue_does_not_go_on_from_an_old_state_that_a_power_loss_could_take_back() {

@@ -1,7 +1,7 @@
 //! A disk that goes back to before its shard moved, and so knows the wrong peers.
 
 use flotilla_sim::{Change, Fault, Restore, Seed, Shape, Sim, secs};
-use flotilla_types::NodeId;
+use flotilla_types::{AwaitedPeer, NodeId};
 
 use crate::{ROOM, append, cast, tell};
 
@@ -37,7 +37,7 @@ fn b_goes_back_to_before_a_move(sim: &mut Sim) {
     let restore = sim.inject(Fault::Restore(b, Restore::Blocks));
     [absence, wipe, restore].iter().for_each(|fault| sim.heal(fault));
     sim.expect_refusal(ROOM);
-    assert!(sim.host(b).unwrap().awaited_peers().contains_key(&d));
+    assert!(sim.host(b).unwrap().awaited_peers().contains_key(&AwaitedPeer::Emptied(c)));
     sim.heal(&outage);
     sim.run_for(secs(5));
     assert_eq!(sim.read_log(ROOM), ["on b and d"]);
@@ -54,4 +54,30 @@ fn an_image_takes_no_emptied_node_for_a_member_while_a_peer_has_a_newer_map() {
         let sim = &mut Sim::new(Seed(seed), Shape { map_delay: secs(5), ..Shape::plain(4, 1) });
         b_goes_back_to_before_a_move(sim);
     }
+}
+
+/// The three hold the very bytes that they would if B had only rebooted, and C had lost its disk in place.
+#[test]
+fn an_emptied_node_does_not_confirm_an_image_though_nobody_in_reach_knows_of_the_move() {
+    tell(Shape::plain(4, 1), |sim| {
+        let ([b, a, c], d, old_map) = (cast(sim, ROOM), spare(sim), sim.map().clone());
+        sim.hold_map(a, &old_map);
+        let absence = sim.inject(Fault::Kill(a));
+        sim.run_for(secs(2));
+        sim.back_up(b);
+        assert!(sim.change(Change::Dead(c)));
+        await_move(sim, b);
+        append(sim, ROOM, "on b and d");
+
+        let cut = sim.inject(sim.isolation(d));
+        [b, c].into_iter().for_each(|node| sim.hold_map(node, &old_map));
+        let wipe = sim.inject(Fault::Wipe(c));
+        let restore = sim.inject(Fault::Restore(b, Restore::Blocks));
+        [absence, wipe, restore].iter().for_each(|fault| sim.heal(fault));
+        sim.expect_refusal(ROOM);
+        sim.heal(&cut);
+        sim.release_maps();
+        sim.run_for(secs(5));
+        assert_eq!(sim.read_log(ROOM), ["on b and d"]);
+    });
 }

@@ -1,6 +1,6 @@
 //! A machine that has rebooted cannot tell itself from an old image, and a process that has restarted can.
 
-use flotilla_sim::{Fault, Rare, Restore, Shape, Sim, ms, secs};
+use flotilla_sim::{Fault, Rare, Restore, Shape, Sim, ms, secs, with_and_without_a_stamp_file};
 use flotilla_types::NodeId;
 
 use crate::disks::bounce;
@@ -95,19 +95,22 @@ fn vouching_does_nothing_for_a_node_that_knows_its_disk_to_be_old() {
     });
 }
 
-#[test]
-fn a_rebooted_node_does_not_wait_for_a_peer_that_is_back_with_an_empty_disk() {
-    tell(Shape::plain(3, 1), |sim| {
+fn a_rebooted_node_resumes_beside_a_peer_that_is_back_with_an_empty_disk(stamp_file: bool) {
+    tell(Shape { stamp_file, ..Shape::plain(3, 1) }, |sim| {
         let [a, b, _] = cast(sim, ROOM);
         append(sim, ROOM, "before");
         sim.run_for(ms(500));
         let faults = [Fault::PowerLoss(a), Fault::Wipe(b)].map(|it| sim.inject(it));
         faults.iter().for_each(|fault| sim.heal(fault));
+        sim.vouch_after_refusal(ROOM);
         sim.run_for(secs(3));
         assert!(sim.leader(ROOM).is_some());
         assert_eq!(sim.read_log(ROOM), ["before"]);
     });
 }
+with_and_without_a_stamp_file!(
+    a_rebooted_node_resumes_beside_a_peer_that_is_back_with_an_empty_disk
+);
 
 /// The old process's last frames take many seconds to reach a neighbour outside the group.
 #[test]
@@ -142,19 +145,31 @@ fn lose_power_with_an_entry_on_the_leader_alone(sim: &mut Sim) -> [NodeId; 3] {
     nodes
 }
 
-#[test]
-fn rebooted_replicas_do_not_wait_to_match_a_log_whose_disk_has_since_been_lost() {
+/// The disk is lost before it has reported, after that, or once its log has been copied.
+fn rebooted_replicas_resume_though_the_disk_with_the_best_log_is_lost(stamp_file: bool) {
     for moment in 0..10 {
-        tell(Shape::plain(3, 1), |sim| {
-            let [a, ..] = lose_power_with_an_entry_on_the_leader_alone(sim);
+        tell(Shape { stamp_file, ..Shape::plain(3, 1) }, |sim| {
+            let [a, b, c] = lose_power_with_an_entry_on_the_leader_alone(sim);
             sim.heal(&Fault::PowerLoss(a));
+            let report = |sim: &Sim, node| sim.host(node).unwrap().shard_report(ROOM).unwrap();
+            let best = report(sim, a).last_index;
             sim.run_for(ms(2 * moment));
             bounce(sim, Fault::Wipe(a));
             sim.run_for(secs(3));
+            if [b, c].iter().any(|&node| report(sim, node).last_index < best) {
+                assert!(!stamp_file, "no leader was elected");
+                sim.vouch_after_refusal(ROOM);
+                assert!(sim.expect_progress());
+            } else if !stamp_file {
+                assert_eq!(sim.read_log(ROOM), ["on all three", "never acknowledged"]);
+            }
             assert_eq!(sim.read_log(ROOM)[0], "on all three");
+            // The directory's group may have been less far along.
+            sim.vouch_beside_emptied_peers();
         });
     }
 }
+with_and_without_a_stamp_file!(rebooted_replicas_resume_though_the_disk_with_the_best_log_is_lost);
 
 /// It would rather leave the shard to the others, but they vote only for a log as good as its own.
 #[test]

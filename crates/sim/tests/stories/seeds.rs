@@ -108,9 +108,7 @@ fn a_leader_with_slow_checkpoints_and_a_link_that_flaps_is_replaced() {
     run_seed(Seed(1_200_022_906), Detail::Nothing);
 }
 
-/// The emptied node is leaving too, so the rebooted one cannot tell where the shard has gone.
 #[test]
-#[known_issue("emptied-peer-in-a-move", fails_with = "never answered these retries", sometimes)]
-fn a_rebooted_replica_resumes_unaided_beside_an_emptied_peer_that_its_shard_is_leaving() {
+fn a_rebooted_replica_resumes_once_vouched_for_beside_an_emptied_peer_that_its_shard_is_leaving() {
     run_seed(Seed(3_000_002_219_430), Detail::Nothing);
 }

@@ -2,14 +2,16 @@
 //!
 //! [`StrictRejoin`] has the rules. This carries its questions and reports, and keeps up with a
 //! membership that may have changed since the copy was made.
+//!
+//! A peer that is back with another disk is as silent as one that is away. The group may have left it
+//! before it was emptied, for a node of which this replica has never heard. Only an operator ends the wait.
 
 use std::time::Duration;
 
 use flotilla_placement::NodeState;
-use flotilla_types::{Error, Moment, NodeId, ShardId};
+use flotilla_types::{AwaitedPeer, Error, Moment, NodeId, ShardId};
 use flotilla_witness::{StrictRejoin, Voters};
 
-use crate::Suspicion;
 use crate::format::message::{Body, Message};
 use crate::format::run::EntryKind;
 use crate::replica::Replica;
@@ -28,7 +30,7 @@ pub struct Rejoin {
     membership: Membership,
     commit: LogIndex,
     ask_at: Moment,
-    /// An operator has given up on those that have not reported.
+    /// An operator has given up on those that have not reported, and on the logs of lost disks.
     excuses_all: bool,
 }
 
@@ -41,8 +43,6 @@ impl Rejoin {
 struct Group<'a> {
     membership: &'a Membership,
     me: ReplicaId,
-    env: &'a Env<'a>,
-    shard: ShardId,
     excuses_all: bool,
 }
 
@@ -55,25 +55,9 @@ impl Voters<ReplicaId> for Group<'_> {
         self.membership.has_quorum(|voter| agrees(voter.id))
     }
 
-    fn is_excused(&self, peer: ReplicaId) -> bool {
-        let is_lost = self.membership.get(peer).is_some_and(|it| is_given_up(it, self.env));
-        self.excuses_all || is_lost && !self.may_have_moved_on()
+    fn is_excused(&self, _: ReplicaId) -> bool {
+        self.excuses_all
     }
-}
-
-impl Group<'_> {
-    /// The group may have left a peer before that was emptied. Only the map then says where to.
-    fn may_have_moved_on(&self) -> bool {
-        let mut peers = self.others().filter_map(|it| self.env.peers.up(it.node));
-        peers.any(|it| it.heartbeat.map_version > self.env.map_version())
-            || absent_successors(self.shard, self.membership, self.env).next().is_some()
-    }
-}
-
-/// A peer whose disk is gone will never answer. Without any sign that ours is the second bad
-/// disk of the group, that must not stop the shard for ever.
-fn is_given_up(peer: &Member, env: &Env) -> bool {
-    env.has_lost(peer) && env.suspicion != Some(Suspicion::Restored)
 }
 
 /// The nodes out of reach that the map names, and that are not voters in `membership`. The group may
@@ -92,8 +76,12 @@ fn absent_successors(
     })
 }
 
-fn absent_voters(membership: &Membership, env: &Env) -> impl Iterator<Item = NodeId> {
-    membership.voters().filter(|it| !env.is_up(it) && !is_given_up(it, env)).map(|it| it.id.node)
+fn silent_voters(membership: &Membership, env: &Env) -> impl Iterator<Item = AwaitedPeer> {
+    let silent = membership.voters().filter(|it| it.id.node != env.me.node && !env.is_up(it));
+    silent.map(|it| match env.has_lost(it) {
+        true => AwaitedPeer::Emptied(it.id.node),
+        false => AwaitedPeer::Absent(it.id.node),
+    })
 }
 
 impl Replica {
@@ -123,28 +111,23 @@ impl Replica {
         self.rejoin.iter_mut().for_each(|rejoin| rejoin.excuses_all = true);
     }
 
-    /// The nodes that this replica's rejoin waits for, and that are out of reach.
-    pub fn awaited_peers(&self, env: &Env) -> impl Iterator<Item = NodeId> {
-        self.rejoin.iter().flat_map(|rejoin| {
-            let membership = &rejoin.membership;
-            let has_lost_one = membership.voters().any(|it| env.has_lost(it));
-            let successors = absent_successors(self.shard, membership, env);
-            absent_voters(membership, env).chain(successors.filter(move |_| has_lost_one))
-        })
+    /// The nodes that this replica's rejoin waits for, and that cannot answer.
+    pub fn awaited_peers(&self, env: &Env) -> impl Iterator<Item = AwaitedPeer> {
+        self.rejoin.iter().flat_map(|rejoin| silent_voters(&rejoin.membership, env))
     }
 
-    /// Why the shard can have no leader, if one replica waits to be confirmed by another that is absent.
+    /// Why the shard can have no leader, if one replica waits to be confirmed by another that cannot answer.
     pub(in crate::replica) fn unconfirmed(&self, env: &Env) -> Option<Error> {
-        let (node, absent) = match self.rejoin {
+        let (node, peer) = match self.rejoin {
             Some(_) => (self.id.node, self.awaited_peers(env).next()?),
             None => {
                 let asker = self.asker.filter(|&it| env.peers.up(it).is_some())?;
                 let counts = |it: &Member| it.id.node != asker && env.is_up(it);
-                let mut absent = absent_voters(&self.membership, env);
-                (asker, absent.next().filter(|_| !self.membership.has_quorum(counts))?)
+                let peer = silent_voters(&self.membership, env).find(|it| it.node() != asker);
+                (asker, peer.filter(|_| !self.membership.has_quorum(counts))?)
             }
         };
-        Some(Error::Unconfirmed { node, absent })
+        Some(Error::Unconfirmed { node, peer })
     }
 
     /// A peer that rejoins takes no part in Raft until it has been confirmed. After that it stands in no
@@ -192,7 +175,7 @@ impl Replica {
         }
         if rejoin.rules.is_asking() {
             let (membership, excuses_all) = (&rejoin.membership, rejoin.excuses_all);
-            let group = Group { membership, me: self.id, env, shard: self.shard, excuses_all };
+            let group = Group { membership, me: self.id, excuses_all };
             // A sole voter has nobody to ask.
             let may_conclude = group.others().next().is_some()
                 || env.map.is_some()
@@ -205,8 +188,9 @@ impl Replica {
                 self.ask(&mut rejoin, env, out);
             }
         }
-        let Rejoin { rules, membership, .. } = &mut *rejoin;
-        rules.forget(|peer| membership.get(peer).is_some_and(|it| is_given_up(it, env)));
+        if let Rejoin { rules, membership, excuses_all: true, .. } = &mut *rejoin {
+            rules.forget(|peer| membership.get(peer).is_some_and(|it| env.has_lost(it)));
+        }
         if rejoin.rules.is_good_enough(self.consensus.last()) {
             self.doubt_everyone(&rejoin.membership);
         } else {
