@@ -34,3 +34,6 @@ So the refusal, `status`, the console and an alert now say `emptied`. To call a 
 
 Each of the 11 now demands the refusal, and then writes within 5 s of the vouch, and has a twin with a proved disk that demands what it did before.
 A random run vouches after its last fault only for a node that names a peer as emptied, and only if that peer really lost its disk. Any other wait still fails the seed.
+
+That found one more case, in seed 4000001002847 of the first 3,000. The rebooted node had heard of the emptied member only in a peer's report, never dialled it, and so called it absent.
+The members that a rejoin is told of are now neighbours too.

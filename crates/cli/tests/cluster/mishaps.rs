@@ -240,6 +240,7 @@ async fn a_node_without_its_log_is_refilled_once_its_peers_are_back_even_if_they
 
     cluster.restart(1);
     cluster.restart(2);
+    crate::reboots::vouch_beside_emptied(&cluster, 0).await;
     cluster.await_whole().await;
     assert_eq!(cluster.run("get lobby topic").await.text().trim(), "news");
 }

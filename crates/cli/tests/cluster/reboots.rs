@@ -33,6 +33,16 @@ async fn await_waiting(cluster: &Cluster, nodes: &[u32]) {
     .await;
 }
 
+/// Checks that both other nodes refuse because of `emptied`, and resume in time once vouched for.
+pub async fn vouch_beside_emptied(cluster: &Cluster, emptied: usize) {
+    let id = emptied as u32 + 1;
+    let waits = |it: &NodeStatus| it.id == id || it.waits_for_emptied == [id];
+    eventually("they wait", async || cluster.status().await.nodes.iter().all(waits)).await;
+    cluster.run("get lobby topic --timeout 4s").await.fails(1, "which was emptied");
+    cluster.run(&format!("vouch {} {} --yes", id % 3 + 1, (id + 1) % 3 + 1)).await.text();
+    assert_resumes_in_time(cluster).await;
+}
+
 fn assert_names_the_way_out(text: &str) {
     assert!(text.contains("node 3") && text.contains("flotilla vouch"), "{text}");
 }

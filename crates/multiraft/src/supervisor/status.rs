@@ -85,7 +85,7 @@ impl Supervisor {
         let env = self.env();
         let mut nodes = BTreeSet::new();
         for (shard, replica) in worker.lanes.iter().flat_map(Lane::replicas) {
-            nodes.extend(replica.membership().members.iter().map(|member| member.id.node));
+            nodes.extend(replica.member_nodes());
             nodes.extend(env.target(shard));
         }
         map.shards_on(self.me.node).for_each(|shard| nodes.extend(map.replicas(shard)));

@@ -1,8 +1,9 @@
 //! A disk that goes back to before its shard moved, and so knows the wrong peers.
 
-use flotilla_sim::{Change, Fault, Restore, Seed, Shape, Sim, secs};
+use flotilla_sim::{Change, Fault, Restore, Seed, Shape, Sim, ms, secs};
 use flotilla_types::{AwaitedPeer, NodeId};
 
+use crate::disks::bounce;
 use crate::{ROOM, append, cast, tell};
 
 /// The node that has no replica.
@@ -79,5 +80,24 @@ fn an_emptied_node_does_not_confirm_an_image_though_nobody_in_reach_knows_of_the
         sim.release_maps();
         sim.run_for(secs(5));
         assert_eq!(sim.read_log(ROOM), ["on b and d"]);
+    });
+}
+
+/// B misses a move to D. D is emptied and dropped from the map, so only A's report tells B to dial it.
+#[test]
+fn a_rebooted_node_learns_that_a_member_which_it_never_knew_was_emptied() {
+    tell(Shape::plain(4, 1), |sim| {
+        let ([a, b, c], d) = (cast(sim, ROOM), spare(sim));
+        let outage = sim.inject(Fault::PowerLoss(b));
+        assert!(sim.change(Change::Dead(c)));
+        await_move(sim, a);
+        bounce(sim, Fault::Wipe(d));
+        assert!(sim.change(Change::Resume(c)) && sim.change(Change::Dead(d)));
+        sim.run_for(secs(2));
+        sim.heal(&outage);
+        sim.expect_refusal(ROOM);
+        assert!(sim.host(b).unwrap().awaited_peers().keys().eq([&AwaitedPeer::Emptied(d)]));
+        sim.vouch(b);
+        assert!(sim.run_until(ms(50), secs(3), |sim| sim.leader(ROOM).is_some()));
     });
 }

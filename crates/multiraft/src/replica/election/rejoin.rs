@@ -111,6 +111,12 @@ impl Replica {
         self.rejoin.iter_mut().for_each(|rejoin| rejoin.excuses_all = true);
     }
 
+    /// The nodes of its members, and of the later ones that its rejoin has been told of.
+    pub fn member_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let later = self.rejoin.iter().flat_map(|rejoin| &rejoin.membership.members);
+        self.membership.members.iter().chain(later).map(|member| member.id.node)
+    }
+
     /// The nodes that this replica's rejoin waits for, and that cannot answer.
     pub fn awaited_peers(&self, env: &Env) -> impl Iterator<Item = AwaitedPeer> {
         self.rejoin.iter().flat_map(|rejoin| silent_voters(&rejoin.membership, env))
@@ -226,7 +232,7 @@ impl Replica {
         out.has_attested = true;
     }
 
-    pub(in crate::replica) fn on_attest(&mut self, message: Message, env: &Env) {
+    pub(in crate::replica) fn on_attest(&mut self, message: Message, env: &Env, out: &mut Outbox) {
         let Some(rejoin) = self.rejoin.as_mut().filter(|it| it.rules.is_asking()) else { return };
         let Body::Attest { round, last, commit, membership } = message.body else { return };
         rejoin.rules.on_report(message.from, round, message.term.0, last);
@@ -234,6 +240,7 @@ impl Replica {
             if *membership != rejoin.membership {
                 rejoin.membership = *membership;
                 rejoin.ask_at = env.now;
+                out.membership_changed = true;
             }
             rejoin.commit = commit;
         }
