@@ -41,6 +41,23 @@ bugs! {
         CheckpointKeepsOldAsOf,
         CheckpointSkipsShard,
         CheckpointSavesBetweenPaths,
+        // One encoding, for every follower and every log.
+        AckCoversPassedOver,
+        PassedOverIsLogged,
+        ReplayTakesSkipped,
+        ScanTakesSkipped,
+        // Entries stay in their multi-appends.
+        OrdinaryAppendDoesNotGather,
+        CheckpointMissesLooseEntries,
+        EvictionTakesUnappliedEntries,
+        LooseEntriesDieWithSession,
+        // Large values.
+        PieceIsAcknowledged,
+        PieceIgnoresNumber,
+        PieceIgnoresPlace,
+        PiecesOutliveSession,
+        UnsentPiecesOutliveSession,
+        AppendOvertakesOwnShard,
         // Rule 1.
         FastPathBeforeOwnTermApplied,
         FastPathWithFourVoters,

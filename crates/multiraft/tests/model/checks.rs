@@ -16,6 +16,11 @@ pub enum Count {
     OlderTermAccepted,
     MembershipAccepted,
     Exception,
+    PassedOver,
+    AppliedLoose,
+    Gathered,
+    PiecesJoined,
+    PiecesOvertaken,
     OrdinaryAccepted,
     AckHandedToRaft,
     SnapshotInstalled,
@@ -25,7 +30,7 @@ pub enum Count {
     RecoveryChecked,
 }
 
-pub const COUNTS: [Count; 17] = {
+pub const COUNTS: [Count; 22] = {
     use Count::*;
     [
         WriteAnswered,
@@ -38,6 +43,11 @@ pub const COUNTS: [Count; 17] = {
         OlderTermAccepted,
         MembershipAccepted,
         Exception,
+        PassedOver,
+        AppliedLoose,
+        Gathered,
+        PiecesJoined,
+        PiecesOvertaken,
         OrdinaryAccepted,
         AckHandedToRaft,
         SnapshotInstalled,
@@ -110,7 +120,7 @@ impl Env {
             return;
         }
         for index in row.commit + 1..=through {
-            let entry = row.log[index];
+            let entry = row.entry(index);
             if index == self.committed.len() {
                 let state = entry.apply_to(self.committed[index - 1].state);
                 self.committed.push(Committed { entry, known_in: row.term, state });
@@ -133,8 +143,9 @@ impl Env {
 
     pub fn check_leader(&mut self, row: &Row) {
         let mut committed = self.committed.iter().enumerate();
-        let is_complete = committed
-            .all(|(index, it)| it.known_in >= row.term || row.log.get(index) == Some(&it.entry));
+        let holds = |index, entry| index <= row.last() && row.entry(index) == entry;
+        let is_complete =
+            committed.all(|(index, it)| it.known_in >= row.term || holds(index, it.entry));
         self.check(is_complete, "a later leader lacks a committed entry");
     }
 
@@ -157,8 +168,8 @@ impl Env {
     /// `must_see` is what had been shown when the read arrived.
     pub fn answer_read(&mut self, row: &Row, must_see: LogIndex) {
         self.check(row.applied >= must_see, "a read is stale");
-        let is_write = |entry: &Entry| matches!(entry.payload, Payload::Write(_));
-        let seen = row.log[..=row.applied].iter().rposition(is_write);
+        let is_write = |&index: &LogIndex| matches!(row.entry(index).payload, Payload::Write(_));
+        let seen = (0..=row.applied).rfind(is_write);
         self.shown = self.shown.max(seen.unwrap_or(0));
     }
 }

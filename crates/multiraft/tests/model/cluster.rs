@@ -11,11 +11,13 @@ use crate::link::{Body, Frame};
 use crate::log::{Entry, Membership, NODES, NodeId, REPLICAS, ReplicaId, Row, Set};
 use crate::node::{Conditions, Event, Node};
 use crate::ordinary_path::{Rejoin, Role};
+use crate::pieces::PIECES;
 
 /// Where there are two nodes, the first sends or leads.
 #[derive(Clone, Copy, Debug)]
 pub enum Action {
     Write(NodeId),
+    LargeWrite(NodeId),
     Read(NodeId),
     OtherShards(NodeId),
     Deliver(NodeId, NodeId),
@@ -114,6 +116,10 @@ impl Cluster {
     fn give_input(&mut self, action: Action) -> Option<NodeId> {
         match action {
             Action::Write(n) => self.nodes[n].inbox.writes += 1,
+            Action::LargeWrite(n) => {
+                self.nodes[n].inbox.writes += PIECES;
+                self.nodes[n].inbox.has_large_value = true;
+            }
             Action::Read(n) => self.nodes[n].inbox.read = Some(self.env.shown),
             Action::OtherShards(n) => self.nodes[n].inbox.other_shards = true,
             Action::Deliver(from, n) => self.deliver(from, n),
@@ -127,7 +133,7 @@ impl Cluster {
             Action::Campaign(n) => self.push(n, Event::Campaign),
             Action::StepDown(n) => self.push(n, Event::StepDown),
             Action::Checkpoint(n) => self.nodes[n].inbox.checkpoint = true,
-            Action::Evict(n) => self.evict(n),
+            Action::Evict(n) => self.nodes[n].evict(&self.env),
             Action::CatchUp(n, to, limit) => self.begin_catch_up(n, to, limit),
             Action::Snapshot(n, to) => self.push(n, Event::SendSnapshot(self.member_on(n, to)?)),
             Action::Reconfigure(n, change) => self.reconfigure(n, change),
@@ -146,6 +152,7 @@ impl Cluster {
         use Action::*;
         match action {
             Write(n)
+            | LargeWrite(n)
             | Read(n)
             | OtherShards(n)
             | Sync(n)
@@ -260,7 +267,9 @@ impl Cluster {
                 let ends = *from == peer && !self.env.has(Bug::CatchUpOutlivesSession);
                 if let Some(old) = frame.multi_append.take_if(|_| ends) {
                     let appends = old.appends.into_iter();
-                    frame.messages.extend(appends.map(|it| (it.header, Body::Append(it.append))));
+                    frame.messages.extend(appends.filter_map(|it| {
+                        Some((it.header(it.recipients[n]?), Body::Append(it.append)))
+                    }));
                 }
             }
         }
@@ -281,7 +290,7 @@ impl Cluster {
     fn begin_catch_up(&mut self, n: NodeId, node: NodeId, limit: usize) {
         let Some(to) = self.member_on(n, node) else { return };
         let (own, theirs) = (&self.nodes[n].row, &self.nodes[node].row);
-        let first = own.log.iter().zip(&theirs.log).take_while(|(a, b)| a == b).count();
+        let first = (0..=own.last()).take_while(|&index| theirs.holds(own.id_at(index))).count();
         self.push(n, Event::CatchUp { to, first: first.min(own.last()), limit });
     }
 
@@ -310,17 +319,12 @@ impl Cluster {
     }
 
     fn replay(&mut self, n: NodeId) {
-        let replayed = self.nodes[n].disk.replay();
+        let replayed = self.nodes[n].disk.replay(&self.env);
         self.env.check(replayed.is_some(), "replay fails");
         if let Some(row) = replayed {
             self.on_disk[n] = row;
             self.check();
         }
-    }
-
-    fn evict(&mut self, n: NodeId) {
-        let Node { row, durable, .. } = &mut self.nodes[n];
-        row.evicted = row.evicted.max(row.applied.min(*durable));
     }
 
     fn restart(&mut self, n: NodeId) {

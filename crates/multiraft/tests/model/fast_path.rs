@@ -1,15 +1,19 @@
 //! Multi-appends, from both ends. The rules' numbers are those of `docs/internals/replication.md`.
 
+use std::array::from_fn;
+use std::mem::take;
+
 use crate::bugs::Bug;
 use crate::checks::{Count, Env};
 use crate::disk::Record;
 use crate::link::{
     Accepted, Append, Body, Channel, FastAppend, Frame, Header, Message, MultiAppend, ReadId,
-    Receipt,
+    Receipt, Recipient,
 };
 use crate::log::{Entry, LogIndex, NODES, NodeId, Payload, ReplicaId, Set};
 use crate::node::{Event, FastRead, Node, Path};
 use crate::ordinary_path::Role;
+use crate::pieces::cut;
 
 /// What a receipt means for the shard.
 pub enum Step {
@@ -34,11 +38,13 @@ impl Node {
     pub fn send_multi_appends(
         &mut self,
         writes: usize,
+        has_large_value: bool,
         read: Option<LogIndex>,
         other_shards: bool,
         env: &mut Env,
     ) {
-        let appends = if writes > 0 { self.propose_fast(writes, env) } else { Vec::new() };
+        let append = (writes > 0).then(|| self.propose_fast(writes, env));
+        let goes_in_pieces = has_large_value || self.must_follow_pieces(env);
         let read = read.and_then(|must_see| self.begin_fast_read(must_see, env));
         if other_shards {
             self.record(Record::OtherShards, Path::Fast, env);
@@ -49,8 +55,13 @@ impl Node {
         let batch = if env.has(Bug::SettledBeforeSync) { 0 } else { self.current_batch() };
         for peer in Set::ALL_NODES.without(self.id).iter() {
             let is_there = |id: &ReplicaId| id % NODES == peer;
-            let appends: Vec<_> =
-                appends.iter().filter(|it| is_there(&it.header.to)).cloned().collect();
+            let has_member = membership.members.iter().any(|id| is_there(&id));
+            let mut appends = Vec::from_iter(append.clone().filter(|_| has_member));
+            if goes_in_pieces && !appends.is_empty() {
+                let multi_append = self.number(peer, Channel::Live, take(&mut appends), None);
+                self.links[peer].unsettled.push_back((batch, multi_append.number));
+                self.links[peer].unsent_pieces.extend(cut(multi_append, has_large_value));
+            }
             let read = asked.iter().find(is_there).map(|to| self.header(to)).zip(read);
             if other_shards || read.is_some() || !appends.is_empty() {
                 let multi_append = self.number(peer, Channel::Live, appends, read);
@@ -60,27 +71,40 @@ impl Node {
         }
     }
 
-    fn propose_fast(&mut self, writes: usize, env: &mut Env) -> Vec<FastAppend> {
+    fn propose_fast(&mut self, writes: usize, env: &mut Env) -> FastAppend {
         let term = self.row.term;
         let write = |_| Entry { term, payload: Payload::Write(env.new_id()) };
         let entries = (0..writes).map(write).collect();
         let append = Append { previous: self.row.last_id(), entries, commit: self.row.commit };
         let first = self.row.last() + 1;
-        self.append(first, &append.entries, append.commit, Path::Fast, env);
+        self.row.loose.extend(&append.entries);
 
-        let mut appends = Vec::new();
-        for to in self.row.others() {
-            let progress = &mut self.leader().expect("rule 1").progress[to];
+        let mut recipients = [None; NODES];
+        for (node, recipient) in recipients.iter_mut().enumerate() {
+            // Of two members on one node, the earlier was lost with its disk.
+            let Some(id) = self.row.others().filter(|id| id % NODES == node).last() else {
+                continue;
+            };
+            let progress = &mut self.leader().expect("rule 1").progress[id];
             // Rule 2.
             if progress.is_replicating && progress.next == first {
                 progress.next = append.end() + 1;
             } else if !env.has(Bug::AppendGoesToEveryFollower) {
                 continue;
             }
-            let is_marked = self.row.membership.voters.has(to) || env.has(Bug::LearnerIsMarked);
-            appends.push(FastAppend { header: self.header(to), append: append.clone(), is_marked });
+            let is_marked = self.row.membership.voters.has(id) || env.has(Bug::LearnerIsMarked);
+            *recipient = Some(Recipient { id, is_marked });
         }
-        appends
+        let append = FastAppend { from: self.row.id, term, recipients, append };
+        self.log_multi_append(vec![append.clone()], Set::default(), env);
+        append
+    }
+
+    fn log_multi_append(&mut self, mut appends: Vec<FastAppend>, skipped: Set, env: &Env) {
+        if env.has(Bug::FastRecordOmitsCommit) {
+            appends.iter_mut().for_each(|it| it.append.commit = 0);
+        }
+        self.record(Record::MultiAppend { appends, skipped }, Path::Fast, env);
     }
 
     fn begin_fast_read(&mut self, must_see: LogIndex, env: &mut Env) -> Option<ReadId> {
@@ -105,17 +129,22 @@ impl Node {
             row.holds((entry.term, index))
                 || env.has(Bug::CatchUpSendsReplacedEntry) && index <= row.last()
         };
-        let found =
-            self.disk.scan().filter(|(index, entry)| *index >= first && is_current(*index, entry));
+        let found = self
+            .disk
+            .scan(env)
+            .filter(|(index, entry)| *index >= first && is_current(*index, entry));
         let is_pair_a_majority = row.membership.is_quorum(Set::of([row.id, to]));
-        let repack = |(index, entry)| FastAppend {
-            header: self.header(to),
-            append: Append {
-                previous: row.id_at(index - 1),
-                entries: vec![entry],
-                commit: row.commit,
-            },
-            is_marked: env.has(Bug::CatchUpIsMarked) && is_pair_a_majority && index <= self.durable,
+        let repack = |(index, entry)| {
+            let is_marked =
+                env.has(Bug::CatchUpIsMarked) && is_pair_a_majority && index <= self.durable;
+            let recipient = Recipient { id: to, is_marked };
+            let previous = row.id_at(index - 1);
+            FastAppend {
+                from: row.id,
+                term: row.term,
+                recipients: from_fn(|node| (node == to % NODES).then_some(recipient)),
+                append: Append { previous, entries: vec![entry], commit: row.commit },
+            }
         };
         let appends: Vec<_> = found.take(limit).map(repack).collect();
         if !appends.is_empty() {
@@ -144,6 +173,10 @@ impl Node {
     }
 
     pub fn sort_receipts(&mut self, from: NodeId, frame: &Frame, steps: &mut Vec<Step>, env: &Env) {
+        let member = self.row.others().find(|id| id % NODES == from);
+        let assumed = member
+            .filter(|_| env.has(Bug::AckCoversPassedOver))
+            .map(|id| Recipient { id, is_marked: false });
         let link = &mut self.links[from];
         link.settled_heard = link.settled_heard.max(frame.settled);
         for receipt in &frame.acknowledged {
@@ -154,15 +187,15 @@ impl Node {
             };
             for MultiAppend { channel, appends, .. } in link.unacknowledged.extract_if(.., is_named)
             {
-                for (position, FastAppend { header, append, is_marked }) in
-                    appends.into_iter().enumerate()
-                {
+                for (position, sent) in appends.into_iter().enumerate() {
+                    let Some(to) = sent.recipients[from].or(assumed) else { continue };
                     if !receipt.exceptions.has(position) || env.has(Bug::AckIgnoresExceptions) {
+                        let (header, end) = (sent.header(to), sent.append.end());
                         steps.push(Step::Acknowledged {
                             header,
-                            end: append.end(),
+                            end,
                             channel,
-                            is_marked,
+                            is_marked: to.is_marked,
                         });
                     }
                 }
@@ -286,23 +319,45 @@ impl Node {
             self.record(Record::OtherShards, Path::Fast, env);
         }
         let mut receipt = Receipt { channel, number, exceptions: Set::default() };
-        for (position, FastAppend { header, append, is_marked }) in appends.into_iter().enumerate()
-        {
-            let is_accepted = self.follows(header, env) && self.log_ends_before(&append, env);
+        let mut skipped = Set::default();
+        for (position, sent) in appends.iter().enumerate() {
+            let Some(to) = sent.recipients[self.id] else {
+                env.count(Count::PassedOver);
+                if !env.has(Bug::PassedOverIsLogged) {
+                    skipped = skipped.with(position);
+                }
+                continue;
+            };
+            let (header, append) = (sent.header(to), &sent.append);
+            let is_accepted = self.follows(header, env) && self.log_ends_before(append, env);
             if is_accepted {
-                self.accept(header, &append, channel, env);
+                self.accept(header, append, channel, env);
             }
-            if is_marked && (is_accepted || env.has(Bug::FollowerCommitsException)) {
+            if to.is_marked && (is_accepted || env.has(Bug::FollowerCommitsException)) {
                 // Only a bug marks a catch-up append, and then the leader has synced it already.
                 let number = if channel == Channel::Live { number } else { 0 };
-                let accepted =
-                    Accepted { number, batch: self.current_batch(), last: append.last_id() };
-                self.links[from].accepted.push_back(accepted);
+                let batch = self.disk.batches.len() + 1;
+                self.links[from].accepted.push_back(Accepted {
+                    number,
+                    batch,
+                    last: append.last_id(),
+                });
             }
             if !is_accepted {
+                let is_duplicate =
+                    self.row.holds(append.last_id()) && append.previous.1 >= self.row.commit;
+                if !(env.has(Bug::ExceptionIsLogged)
+                    || env.has(Bug::CheckLogsDuplicate) && is_duplicate)
+                {
+                    skipped = skipped.with(position);
+                }
                 receipt.exceptions = receipt.exceptions.with(position);
-                exceptions.extend(self.refuse(header, append, env));
+                exceptions.extend(self.refuse(header, append.clone(), env));
             }
+        }
+        // It is logged even if all of it is skipped, since other shards may have accepted theirs.
+        if !appends.is_empty() {
+            self.log_multi_append(appends, skipped, env);
         }
         // Rule 3.
         let batch = if env.has(Bug::AckBeforeSync) { 0 } else { self.current_batch() };
@@ -357,18 +412,17 @@ impl Node {
             env.count(Count::MembershipAccepted);
         }
         let commit = append.commit.min(append.end());
-        self.append(append.previous.1 + 1, &append.entries, commit, Path::Fast, env);
+        if append.previous.1 < self.row.last() {
+            // Only a bug comes here.
+            self.row.gather();
+            self.row.log.truncate(append.previous.1 + 1);
+        }
+        self.row.loose.extend(&append.entries);
         self.commit(commit, env);
     }
 
     fn refuse(&mut self, header: Header, append: Append, env: &mut Env) -> Option<Message> {
         env.count(Count::Exception);
-        let first = append.previous.1 + 1;
-        let is_duplicate = self.row.holds(append.last_id()) && first > self.row.commit;
-        if env.has(Bug::ExceptionIsLogged) || env.has(Bug::CheckLogsDuplicate) && is_duplicate {
-            let entries = append.entries.clone();
-            self.record(Record::Entries { first, commit: 0, entries }, Path::Fast, env);
-        }
         if env.has(Bug::ExceptionRaisesCommit) && self.follows(header, env) {
             self.commit(append.commit.min(append.end()).min(self.row.last()), env);
         }

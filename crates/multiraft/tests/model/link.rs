@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 
 use crate::disk::BatchNo;
-use crate::log::{Entry, EntryId, LogIndex, ReplicaId, Row, Set, Term};
+use crate::log::{Entry, EntryId, LogIndex, NODES, ReplicaId, Row, Set, Term};
+use crate::pieces::{Partial, Piece};
 
 /// Of a multi-append. Each session counts from 1 again, on each channel.
 pub type Number = u32;
@@ -58,12 +59,27 @@ pub enum Channel {
     CatchUp,
 }
 
+/// An append as it is encoded, once, for every follower and for all their logs.
 #[derive(Clone)]
 pub struct FastAppend {
-    pub header: Header,
+    pub from: ReplicaId,
+    pub term: Term,
+    /// By node. A node with none gets the same bytes, and passes over them.
+    pub recipients: [Option<Recipient>; NODES],
     pub append: Append,
+}
+
+#[derive(Clone, Copy)]
+pub struct Recipient {
+    pub id: ReplicaId,
     /// The leader and this follower are a majority for these entries.
     pub is_marked: bool,
+}
+
+impl FastAppend {
+    pub fn header(&self, to: Recipient) -> Header {
+        Header { from: self.from, to: to.id, term: self.term }
+    }
 }
 
 #[derive(Clone)]
@@ -86,6 +102,7 @@ pub struct Receipt {
 #[derive(Clone, Default)]
 pub struct Frame {
     pub multi_append: Option<MultiAppend>,
+    pub pieces: Vec<Piece>,
     pub confirmed: Vec<Receipt>,
     pub acknowledged: Vec<Receipt>,
     pub settled: Number,
@@ -95,6 +112,7 @@ pub struct Frame {
 impl Frame {
     pub fn is_empty(&self) -> bool {
         self.multi_append.is_none()
+            && self.pieces.is_empty()
             && self.confirmed.is_empty()
             && self.acknowledged.is_empty()
             && self.messages.is_empty()
@@ -124,6 +142,7 @@ pub struct Link {
 
     // As a sender of multi-appends.
     pub last_number: [Number; 2],
+    pub unsent_pieces: VecDeque<Piece>,
     pub unacknowledged: Vec<MultiAppend>,
     pub unconfirmed: Vec<(Number, Header, ReadId)>,
     pub unsettled: VecDeque<(BatchNo, Number)>,
@@ -131,6 +150,7 @@ pub struct Link {
     pub settled_told: Number,
 
     // As a receiver.
+    pub partial: Option<Partial>,
     pub acknowledge_after_sync: VecDeque<(BatchNo, Receipt)>,
     pub accepted: VecDeque<Accepted>,
     pub settled_heard: Number,

@@ -117,8 +117,10 @@ pub struct Row {
     pub is_tombstone: bool,
     pub term: Term,
     pub vote: Option<ReplicaId>,
-    /// Complete from index 0, for the checks.
+    /// What the replica itself has been given. Complete from index 0, for the checks.
     pub log: Vec<Entry>,
+    /// The entries after `log`. They lie only in the multi-appends that brought them.
+    pub loose: Vec<Entry>,
     /// Entries up to here are no longer cached.
     pub evicted: LogIndex,
     /// Entries up to here came in a snapshot, so the WAL does not have them.
@@ -136,11 +138,26 @@ impl Row {
     }
 
     pub fn last(&self) -> LogIndex {
-        self.log.len() - 1
+        self.log.len() + self.loose.len() - 1
+    }
+
+    pub fn entry(&self, index: LogIndex) -> Entry {
+        *self.log.get(index).unwrap_or_else(|| &self.loose[index - self.log.len()])
+    }
+
+    /// Copies the loose entries into the replica, where `raft` can read and replace them.
+    pub fn gather(&mut self) {
+        self.log.append(&mut self.loose);
+    }
+
+    /// What a bug does that frees a multi-append too soon: the row still counts its entries.
+    pub fn lose_unapplied_loose(&mut self) {
+        let applied = (self.applied + 1).saturating_sub(self.log.len());
+        self.loose.iter_mut().skip(applied).for_each(|it| it.payload = Payload::Empty);
     }
 
     pub fn id_at(&self, index: LogIndex) -> EntryId {
-        (self.log[index].term, index)
+        (self.entry(index).term, index)
     }
 
     pub fn last_id(&self) -> EntryId {
@@ -148,7 +165,7 @@ impl Row {
     }
 
     pub fn holds(&self, (term, index): EntryId) -> bool {
-        self.log.get(index).is_some_and(|entry| entry.term == term)
+        index <= self.last() && self.entry(index).term == term
     }
 
     pub fn others(&self) -> impl Iterator<Item = ReplicaId> + use<> {
@@ -156,6 +173,6 @@ impl Row {
     }
 
     pub fn has_unapplied_change(&self, through: LogIndex) -> bool {
-        self.log[self.applied + 1..=through].iter().any(|entry| entry.membership().is_some())
+        (self.applied + 1..=through).any(|index| self.entry(index).membership().is_some())
     }
 }

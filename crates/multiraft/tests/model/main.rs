@@ -1,11 +1,12 @@
 //! A randomised model of `docs/internals/replication.md`: one shard that uses both multi-appends and
 //! ordinary Raft. It shares no code with the host, so change it whenever that design changes.
+//! It also has the design of `journal/decisions/encoding-once.md`, which the host does not use yet.
 //!
 //! Four nodes, at first three voters and a learner, have unsynced batches, power loss, checkpoints
 //! and replay, lost frames, new sessions, an unordered catch-up connection, snapshots, changes of
 //! membership, and an emptied or a restored disk. Empty multi-appends stand for other shards.
 //!
-//! Start with `fast_path.rs` and `Node::turn`, which are the design. `checks.rs` and `recovery.rs`
+//! Start with `fast_path.rs`, `pieces.rs` and `Node::turn`, which are the design. `checks.rs` and `recovery.rs`
 //! judge it, and `bugs.rs` lists the departures that show each rule to be needed or redundant.
 //!
 //! `FLOTILLA_MODEL_RUNS` and `FLOTILLA_MODEL_THREADS` make a long run. Add `--nocapture` to see
@@ -20,6 +21,7 @@ mod link;
 mod log;
 mod node;
 mod ordinary_path;
+mod pieces;
 mod recovery;
 mod schedule;
 

@@ -46,6 +46,8 @@ pub struct Inbox {
     pub frames: Vec<(NodeId, Frame)>,
     pub events: Vec<Event>,
     pub writes: usize,
+    /// Some of the writes stand for the pieces of one large value.
+    pub has_large_value: bool,
     /// What the latest read must see. A turn's reads share their fate.
     pub read: Option<LogIndex>,
     /// Other shards have something for every neighbour.
@@ -112,7 +114,7 @@ impl Node {
     }
 
     pub fn turn(&mut self, env: &mut Env) {
-        let Inbox { frames, mut events, writes, read, other_shards, checkpoint } =
+        let Inbox { frames, mut events, writes, has_large_value, read, other_shards, checkpoint } =
             take(&mut self.inbox);
         self.note_synced();
 
@@ -122,6 +124,9 @@ impl Node {
         }
         let mut exceptions = Vec::new();
         for (from, frame) in frames {
+            for piece in frame.pieces {
+                self.receive_piece(from, piece, &mut exceptions, env);
+            }
             if let Some(multi_append) = frame.multi_append {
                 self.receive(from, multi_append, &mut exceptions, env);
             }
@@ -131,12 +136,13 @@ impl Node {
         events.splice(place..place, exceptions.into_iter().map(Event::Message));
 
         if self.may_use_fast_path(env) {
-            self.send_multi_appends(writes, read, other_shards, env);
+            self.send_multi_appends(writes, has_large_value, read, other_shards, env);
         } else {
-            self.send_multi_appends(0, None, other_shards, env);
+            self.send_multi_appends(0, false, None, other_shards, env);
             events.extend(std::iter::repeat_n(Event::Write, writes));
             events.extend(read.map(|must_see| Event::Read { must_see }));
         }
+        self.send_pieces();
         self.run_steps(steps, &mut events, env);
 
         let saves_early = env.has(Bug::CheckpointSavesBetweenPaths);
@@ -187,13 +193,16 @@ impl Node {
     pub fn apply(&mut self, path: Path, env: &mut Env) {
         while self.row.applied < self.row.commit && !self.conditions.is_slow {
             let index = self.row.applied + 1;
-            let entry = self.row.log[index];
+            let entry = self.row.entry(index);
             let change = entry.membership();
             if change.is_some() && path == Path::Fast && !env.has(Bug::FastPathAppliesMembership) {
                 return;
             }
             (self.row.applied, self.row.state) = (index, entry.apply_to(self.row.state));
             env.check_state(&self.row);
+            if index >= self.row.log.len() {
+                env.count(Count::AppliedLoose);
+            }
             self.note_change(path, env);
             let is_own = self.leads() && entry.term == self.row.term;
             if is_own && matches!(entry.payload, Payload::Write(_)) {
@@ -210,22 +219,18 @@ impl Node {
     }
 
     /// Replaces the log from `first` on, and logs that with the commit index.
-    pub fn append(
-        &mut self,
-        first: LogIndex,
-        entries: &[Entry],
-        commit: LogIndex,
-        path: Path,
-        env: &mut Env,
-    ) {
+    pub fn append(&mut self, first: LogIndex, entries: &[Entry], commit: LogIndex, env: &mut Env) {
         if !env.check(first > self.row.commit, "a committed entry is replaced") {
             return;
         }
         self.row.log.truncate(first);
         self.row.log.extend(entries);
-        let omits = path == Path::Fast && env.has(Bug::FastRecordOmitsCommit);
-        let commit = if omits { 0 } else { commit.max(self.row.commit) };
-        self.record(Record::Entries { first, commit, entries: entries.to_vec() }, path, env);
+        let commit = commit.max(self.row.commit);
+        self.record(
+            Record::Entries { first, commit, entries: entries.to_vec() },
+            Path::Ordinary,
+            env,
+        );
     }
 
     pub fn record(&mut self, record: Record, path: Path, env: &Env) {
@@ -233,10 +238,16 @@ impl Node {
         match &record {
             Record::OtherShards => return self.batch.push((path, record)),
             Record::HardState(..) => self.hard_state_batch = batch,
-            Record::Entries { first, entries, .. } => {
-                self.durable = self.durable.min(first - 1);
-                self.unsynced.retain(|(_, last)| last < first);
-                self.unsynced.push_back((batch, first + entries.len() - 1));
+            Record::Entries { .. } | Record::MultiAppend { .. } => {
+                let runs = record.runs(false);
+                if runs.is_empty() {
+                    return self.batch.push((path, record));
+                }
+                for (first, _, entries) in runs {
+                    self.durable = self.durable.min(first - 1);
+                    self.unsynced.retain(|&(_, last)| last < first);
+                    self.unsynced.push_back((batch, first + entries.len() - 1));
+                }
             }
             Record::Start(row) => {
                 (self.durable, self.hard_state_batch) = (0, batch);
@@ -281,6 +292,9 @@ impl Node {
             }
             Some(Bug::AcceptedListOutlivesSession) => link.accepted = old.accepted,
             Some(Bug::SettledOutlivesSession) => link.settled_heard = old.settled_heard,
+            Some(Bug::PiecesOutliveSession) => link.partial = old.partial,
+            Some(Bug::UnsentPiecesOutliveSession) => link.unsent_pieces = old.unsent_pieces,
+            Some(Bug::LooseEntriesDieWithSession) => self.row.lose_unapplied_loose(),
             _ => {}
         }
         for (from, frame) in &mut self.inbox.frames {
@@ -289,6 +303,15 @@ impl Node {
             }
         }
         self.inbox.events.push(Event::Resync(peer));
+    }
+
+    /// Frees the multi-appends, whoever has yet to acknowledge them, and empties the cache.
+    pub fn evict(&mut self, env: &Env) {
+        if env.has(Bug::EvictionTakesUnappliedEntries) {
+            self.row.lose_unapplied_loose();
+        }
+        self.row.gather();
+        self.row.evicted = self.row.evicted.max(self.row.applied.min(self.durable));
     }
 
     fn note_change(&mut self, path: Path, env: &Env) {
@@ -337,6 +360,10 @@ impl Node {
                     let is_old = env.has(Bug::CheckpointKeepsOldAsOf);
                     next.as_of = if is_old { self.ordinary_batch } else { self.last_batch };
                     next.row = Row { evicted: self.row.applied, ..self.row.clone() };
+                    if env.has(Bug::CheckpointMissesLooseEntries) {
+                        next.row.lose_unapplied_loose();
+                    }
+                    next.row.gather();
                     self.is_unsaved = false;
                 }
                 Some(CheckpointStage::Saved { next, after_sync: self.current_batch() })

@@ -69,6 +69,15 @@ impl Rejoin {
 
 impl Node {
     pub fn run_ordinary_path(&mut self, events: Vec<Event>, env: &mut Env) {
+        let is_append =
+            |it: &Event| matches!(it, Event::Synced | Event::Message((_, Body::Append(_))));
+        let forgets = env.has(Bug::OrdinaryAppendDoesNotGather) && events.iter().all(is_append);
+        // A sync changes only the row.
+        let visits = events.iter().any(|it| !matches!(it, Event::Synced));
+        if visits && !forgets && !self.row.loose.is_empty() {
+            env.count(Count::Gathered);
+            self.row.gather();
+        }
         for event in events {
             match event {
                 Event::Message((header, body)) => self.on_message(header, body, env),
@@ -265,7 +274,7 @@ impl Node {
     fn propose(&mut self, payload: Payload, env: &mut Env) {
         let Some(progress) = self.leader().map(|leader| leader.progress) else { return };
         let entry = Entry { term: self.row.term, payload };
-        self.append(self.row.last() + 1, &[entry], self.row.commit, Path::Ordinary, env);
+        self.append(self.row.last() + 1, &[entry], self.row.commit, env);
         for to in self.row.others().filter(|&to| progress[to].is_replicating) {
             self.send_append(to, env);
         }
@@ -323,7 +332,15 @@ impl Node {
         let is_old = env.has(Bug::SnapshotMissesFastApply);
         let at = if is_old { self.ordinary_applied } else { self.row.applied };
         let log = self.row.log[..=at].to_vec();
-        let snapshot = Row { log, evicted: at, snapshot: at, commit: at, applied: at, ..self.row };
+        let snapshot = Row {
+            log,
+            loose: Vec::new(),
+            evicted: at,
+            snapshot: at,
+            commit: at,
+            applied: at,
+            ..self.row
+        };
         let messages = vec![(self.header(to), Body::Snapshot(Box::new(snapshot)))];
         self.links[to % NODES].catch_up.push(Frame { messages, ..Frame::default() });
     }
@@ -350,7 +367,7 @@ impl Node {
         if let Some(held) = entries.position(|(entry, index)| !self.row.holds((entry.term, index)))
         {
             env.count(Count::OrdinaryAccepted);
-            self.append(previous + 1 + held, &append.entries[held..], commit, Path::Ordinary, env);
+            self.append(previous + 1 + held, &append.entries[held..], commit, env);
         }
         self.commit(commit, env);
         let last = self.row.last_id();
@@ -383,7 +400,7 @@ impl Node {
 
     fn quorum_index(&self, env: &Env) -> Option<LogIndex> {
         let index = self.highest_held(|holders| self.row.membership.is_quorum(holders), env)?;
-        (self.row.log[index].term == self.row.term).then_some(index)
+        (self.row.entry(index).term == self.row.term).then_some(index)
     }
 
     fn commit_by_quorum(&mut self, env: &mut Env) {

@@ -5,6 +5,7 @@ use crate::cluster::{Action, Change, Cluster};
 use crate::log::{NODES, NodeId, Set};
 use crate::node::{Conditions, Event};
 use crate::ordinary_path::Role;
+use crate::pieces::PIECES;
 
 const PATIENCE: usize = 400;
 const ROUNDS_PER_TICK: usize = 8;
@@ -23,7 +24,8 @@ impl Cluster {
         if stride == 1 {
             self.check_idle(nodes);
         }
-        self.check_busy(nodes, stride);
+        self.check_busy(nodes, stride, false);
+        self.check_busy(nodes, stride, true);
         self.check_idle(nodes);
         self.env.count(Count::RecoveryChecked);
     }
@@ -37,7 +39,8 @@ impl Cluster {
         self.env.check(finishes, "an idle shard never finishes its work");
     }
 
-    fn check_busy(&mut self, nodes: Set, stride: usize) {
+    fn check_busy(&mut self, nodes: Set, stride: usize, has_large_values: bool) {
+        let lag = 4 * stride + if has_large_values { 2 * PIECES } else { 0 };
         let slow_work = |cluster: &Cluster| {
             let kinds = [Count::Exception, Count::OrdinaryAccepted, Count::OrdinaryRead];
             kinds.map(|kind| cluster.env.counts[kind as usize])
@@ -46,12 +49,13 @@ impl Cluster {
         let settles = (0..PATIENCE).any(|round| {
             let (leader, before) = (self.keep_going(nodes, round), slow_work(self));
             if let Some(n) = leader {
-                self.act(Action::Write(n), false);
+                let is_large = has_large_values && round % 5 == 0;
+                self.act(if is_large { Action::LargeWrite(n) } else { Action::Write(n) }, false);
                 self.act(Action::Read(n), false);
             }
             let alone = leader.filter(|_| round % stride != 0);
             self.round_with_turns(nodes, alone.map_or(nodes, |n| Set::of([n])));
-            let is_fast = leader.is_some_and(|n| self.is_on_fast_path(n, nodes, 4 * stride));
+            let is_fast = leader.is_some_and(|n| self.is_on_fast_path(n, nodes, lag));
             steady = if is_fast && slow_work(self) == before { steady + 1 } else { 0 };
             self.env.failure.is_some() || steady == STEADY_ROUNDS
         });

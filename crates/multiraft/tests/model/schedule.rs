@@ -21,8 +21,8 @@ enum Theme {
 }
 
 /// How often each arm of [`Schedule::next_actions`] is taken.
-const WEIGHTS: [usize; 25] =
-    [8, 5, 5, 50, 20, 3, 2, 1, 4, 1, 3, 1, 4, 2, 3, 1, 1, 3, 6, 2, 2, 1, 1, 1, 1];
+const WEIGHTS: [usize; 27] =
+    [8, 5, 5, 50, 20, 3, 2, 1, 4, 1, 3, 1, 4, 2, 3, 1, 1, 3, 6, 2, 2, 1, 1, 1, 1, 1, 1];
 
 struct Schedule {
     rng: SmallRng,
@@ -152,6 +152,9 @@ impl Schedule {
             22 => Some(Action::Feed(leader, follower, 1 + self.below(4))),
             23 if self.changes_membership() => return self.story(Schedule::move_replica, leader),
             24 if leader < 3 => return self.story(Schedule::figure_8, leader),
+            25 => Some(Action::LargeWrite(leader)),
+            26 if self.one_in(4) => return self.story(Schedule::deposed_with_pieces, leader),
+            26 => return self.story(Schedule::torn_values, leader),
             _ => None,
         })
     }
@@ -264,6 +267,34 @@ impl Schedule {
             actions.extend([(); 2].map(|()| self.pick(&choices)));
             actions.extend(vec![Deliver(leader, to); self.below(3)]);
         }
+        actions
+    }
+
+    /// A follower gets the head of one large value and the tail of another, perhaps under one number.
+    fn torn_values(&mut self, leader: NodeId) -> Vec<Action> {
+        use Action::*;
+        let (to, turn) = (self.other_than(leader), OtherShards(leader));
+        let (reconnect, lose) = (Reconnect(leader, to), DropFrame(leader, to));
+        let mut actions =
+            vec![reconnect, LargeWrite(leader), turn, turn, turn, Deliver(leader, to)];
+        actions.extend([self.pick(&[reconnect, lose]); 3]);
+        actions.extend([LargeWrite(leader), lose, turn, turn, Run(Set::of([leader, to]))]);
+        actions
+    }
+
+    /// A leader is deposed with pieces unsent, and its next session gives their numbers to reads.
+    fn deposed_with_pieces(&mut self, leader: NodeId) -> Vec<Action> {
+        use Action::*;
+        let (next, run) = (self.other_than(leader), Run(Set::ALL_NODES.without(leader)));
+        let mut actions = vec![Reconnect(leader, next), LargeWrite(leader), Write(leader)];
+        actions.extend([Campaign(next), run, run, Write(next), run, Reconnect(leader, next)]);
+        actions.extend([
+            Sync(leader),
+            Sync(leader),
+            Read(leader),
+            Read(leader),
+            Run(Set::of([leader, next])),
+        ]);
         actions
     }
 
