@@ -1,4 +1,4 @@
-//! Writes one checkpoint.
+//! Writes one checkpoint, on one thread or in parts on several.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use rangemap::RangeSet;
 use crate::heap::Purpose;
 use crate::key::owned;
 use crate::run::{Run, RunWriter};
-use crate::store::Shared;
+use crate::store::{Context, Shared};
 use crate::{Key, Result, Snapshot};
 
 /// Changes that take effect together. They go to the disk as they come, a segment at a time.
@@ -18,14 +18,24 @@ use crate::{Key, Result, Snapshot};
 pub struct Batch<'a> {
     shared: &'a Shared,
     _turn: MutexGuard<'a, ()>,
-    checkpoint: u64,
-    /// Of the partitions. The version itself would keep whatever compactions replace meanwhile.
-    ends: Vec<Key>,
-    /// For each family that has been written to.
-    outputs: Vec<Output>,
-    runs: Vec<Run>,
+    whole: Part,
     dropped: Vec<Range<Key>>,
     prepended: RangeSet<Key>,
+}
+
+/// Some of a batch's keys, which any thread may write. They count once it is [joined](Batch::join).
+#[derive(Debug)]
+pub struct Part {
+    context: Arc<Context>,
+    checkpoint: u64,
+    /// Of the partitions. The version itself would keep whatever compactions replace meanwhile.
+    ends: Arc<[Key]>,
+    /// For each family that has been written to.
+    outputs: Vec<Output>,
+    /// Each family's first run is left unfinished, since the part before may have its beginning.
+    /// So a checkpoint adds one run to a partition, however many parts it has.
+    first_outputs: Option<Vec<Output>>,
+    runs: Vec<Run>,
     written_bytes: u64,
 }
 
@@ -41,33 +51,56 @@ impl<'a> Batch<'a> {
     pub(crate) fn new(shared: &'a Shared) -> Batch<'a> {
         let _turn = shared.committing.lock();
         let base = shared.version();
-        let (outputs, runs, dropped, prepended, written_bytes) = Default::default();
-        Batch {
-            shared,
-            _turn,
+        let (outputs, runs, dropped, prepended) = Default::default();
+        let whole = Part {
+            context: shared.context.clone(),
             checkpoint: base.checkpoint + 1,
             ends: base.partitions.iter().map(|it| it.keys.end.clone()).collect(),
             outputs,
+            first_outputs: None,
             runs,
-            dropped,
-            prepended,
-            written_bytes,
-        }
+            written_bytes: 0,
+        };
+        Batch { shared, _turn, whole, dropped, prepended }
     }
 
     /// Sets a key, or with `None` deletes it. Each family's keys must come in order, and once each.
     #[inline]
     pub fn put(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
-        let known = self.outputs.iter().rposition(|output| Some(&output.prefix) == key.first());
-        let at = known.unwrap_or_else(|| self.add_output(key));
-        let output = &mut self.outputs[at];
-        let before = output.writer.written_bytes();
-        if key >= &output.end[..] {
-            self.runs.extend(output.writer.finish(self.checkpoint)?);
-            output.end = self.ends[self.ends.partition_point(|end| &end[..] <= key)].clone();
+        self.whole.put(key, value)
+    }
+
+    /// An empty one.
+    pub fn part(&self) -> Part {
+        Part {
+            context: self.whole.context.clone(),
+            ends: self.whole.ends.clone(),
+            outputs: Vec::new(),
+            first_outputs: Some(Vec::new()),
+            runs: Vec::new(),
+            written_bytes: 0,
+            ..self.whole
         }
-        output.writer.push(key, value)?;
-        self.written_bytes += output.writer.written_bytes() - before;
+    }
+
+    /// As if the keys of `part`, which must be one of this batch's, were put now.
+    pub fn join(&mut self, part: Part) -> Result<()> {
+        let Part { outputs, runs, checkpoint, ends, .. } = &mut self.whole;
+        assert!(Arc::ptr_eq(ends, &part.ends), "the part is of another batch");
+        runs.extend(part.runs);
+        for next in part.first_outputs.into_iter().flatten().chain(part.outputs) {
+            let Some(output) = outputs.iter_mut().find(|it| it.prefix == next.prefix) else {
+                outputs.push(next);
+                continue;
+            };
+            let mut before = std::mem::replace(output, next);
+            output.writer.check_follows(&before.writer)?;
+            if before.end == output.end {
+                output.writer.prepend(before.writer)?;
+            } else {
+                runs.extend(before.writer.finish(*checkpoint)?);
+            }
+        }
         Ok(())
     }
 
@@ -82,28 +115,71 @@ impl<'a> Batch<'a> {
         self.prepended.extend(Some(owned(range)).filter(|range| !range.is_empty()));
     }
 
+    /// By its own puts, so far. The caller can pace itself by it.
+    pub fn written_bytes(&self) -> u64 {
+        self.whole.written_bytes
+    }
+
+    /// Returns once the checkpoint is durable. After an error other than [`crate::Error::Full`] it
+    /// may or may not be, and the store must be opened again.
+    pub fn commit(self) -> Result<Arc<Snapshot>> {
+        let Part { outputs, mut runs, checkpoint, .. } = self.whole;
+        for mut output in outputs {
+            runs.extend(output.writer.finish(checkpoint)?);
+        }
+        // The long sync, before anyone is kept waiting for the manifest.
+        self.shared.context.storage.heap.sync()?;
+        let prepends = |run: &Run| self.prepended.gaps(&run.keys).next().is_none();
+        let runs = runs.into_iter().map(|run| Arc::new(Run { prepends: prepends(&run), ..run }));
+        self.shared.commit(&self.dropped, &runs.collect::<Vec<_>>())
+    }
+}
+
+impl Part {
+    /// As [`Batch::put`].
+    #[inline]
+    pub fn put(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
+        let known = self.outputs.iter().rposition(|output| Some(&output.prefix) == key.first());
+        let at = match known {
+            Some(at) if key < &self.outputs[at].end[..] => at,
+            _ => self.begin_run(known, key)?,
+        };
+        let output = &mut self.outputs[at];
+        let before = output.writer.written_bytes();
+        output.writer.push(key, value)?;
+        self.written_bytes += output.writer.written_bytes() - before;
+        Ok(())
+    }
+
     /// So far. The caller can pace itself by it.
     pub fn written_bytes(&self) -> u64 {
         self.written_bytes
     }
 
-    /// Returns once the checkpoint is durable. After an error other than [`crate::Error::Full`] it
-    /// may or may not be, and the store must be opened again.
-    pub fn commit(mut self) -> Result<Arc<Snapshot>> {
-        for output in &mut self.outputs {
-            self.runs.extend(output.writer.finish(self.checkpoint)?);
+    /// Moves the family's output, if it has a `known` one, on to the partition of `key`.
+    fn begin_run(&mut self, known: Option<usize>, key: &[u8]) -> Result<usize> {
+        let family = self.context.family_of(key).expect("the key is of a known family");
+        let end = self.ends[self.ends.partition_point(|end| &end[..] <= key)].clone();
+        let new = |end| {
+            let writer = self.context.run_writer(*family, Purpose::Checkpoint);
+            Output { prefix: family.prefix, writer, end }
+        };
+        let Some(at) = known else {
+            self.outputs.push(new(end));
+            return Ok(self.outputs.len() - 1);
+        };
+        let output = &mut self.outputs[at];
+        match &mut self.first_outputs {
+            Some(firsts) if firsts.iter().all(|it| it.prefix != family.prefix) => {
+                firsts.push(std::mem::replace(output, new(end)));
+            }
+            _ => {
+                let before = output.writer.written_bytes();
+                self.runs.extend(output.writer.finish(self.checkpoint)?);
+                self.written_bytes += output.writer.written_bytes() - before;
+                output.end = end;
+            }
         }
-        // The long sync, before anyone is kept waiting for the manifest.
-        self.shared.context.storage.heap.sync()?;
-        let prepends = |run: &Run| self.prepended.gaps(&run.keys).next().is_none();
-        let runs = self.runs.drain(..).map(|run| Arc::new(Run { prepends: prepends(&run), ..run }));
-        self.shared.commit(&self.dropped, &runs.collect::<Vec<_>>())
-    }
-
-    fn add_output(&mut self, key: &[u8]) -> usize {
-        let family = self.shared.context.family_of(key).expect("the key is of a known family");
-        let writer = self.shared.context.run_writer(*family, Purpose::Checkpoint);
-        self.outputs.push(Output { prefix: family.prefix, writer, end: Key::new() });
-        self.outputs.len() - 1
+        Ok(at)
     }
 }

@@ -34,7 +34,7 @@ mod store;
 mod version;
 
 pub use access::{Access, BlockCache, BlockId};
-pub use batch::Batch;
+pub use batch::{Batch, Part};
 pub use error::{Damage, Error, Result};
 pub use excerpt::Excerpt;
 pub use jobs::{Job, Step};

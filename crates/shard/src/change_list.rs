@@ -50,6 +50,15 @@ impl ChangeList {
         self.shards.push(Listed { slot, counters, tokens: first as u32..self.tokens.len() as u32 });
     }
 
+    /// `later` has only higher slots.
+    pub(crate) fn append(&mut self, later: ChangeList) {
+        let first = self.tokens.len() as u32;
+        let moved =
+            |it: Listed| Listed { tokens: first + it.tokens.start..first + it.tokens.end, ..it };
+        self.shards.extend(later.shards.into_iter().map(moved));
+        self.tokens.extend(later.tokens);
+    }
+
     pub(crate) fn finish(mut self) -> Arc<ChangeList> {
         self.shards.shrink_to_fit();
         self.tokens.shrink_to_fit();

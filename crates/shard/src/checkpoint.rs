@@ -15,11 +15,13 @@ use crate::max_ages::MaxAges;
 use crate::pack::Joiner;
 use crate::request_ids::{AHEAD, HORIZON, IdSet, IdSets, JOIN, RecentIds, packs};
 use crate::{
-    ChangeList, Direction, Engine, EngineError, Shard, Slot, SlotRange, TailSegment, View,
+    ChangeList, Direction, Engine, EngineError, Shard, Slot, SlotRange, TailSegment, View, Writers,
 };
 
 /// How many shards or entries ahead their memory is fetched.
 const LOOK_AHEAD: usize = 4;
+/// What the work for a shard counts as, besides its buffer's bytes.
+const SHARD_BYTES: usize = 256;
 
 /// What one shard changed between two freezes.
 #[derive(Debug)]
@@ -58,6 +60,7 @@ pub struct Checkpoint {
 }
 
 /// Counts a checkpoint's work, and lets the engine [give way](Engine::give_way) between steps.
+#[derive(Clone)]
 pub(crate) struct Pacer<'a> {
     engine: Option<&'a dyn Engine>,
     bytes: usize,
@@ -108,54 +111,70 @@ impl Checkpoint {
         self.dropped.iter().flat_map(|dropped| dropped.key_ranges()).chain(tails)
     }
 
-    /// Hands `store` the last change to each key, in order within each space. It visits each shard's
-    /// memory just once.
+    /// Hands `store` the last change to each key, in order within each space.
     pub(crate) fn write(&mut self, store: &mut Store) -> Result<(), EngineError> {
-        self.write_host_records(store)?;
-        let (mut value, mut sorting, mut scratch, mut joiner) = Default::default();
-        let (mut entries, mut list) = (Vec::new(), ChangeList::default());
-        let mut ahead = prefetched(&self.shards, |frozen, reach| {
-            frozen.prefetch_ids(reach);
-            frozen.prefetch_entries(reach);
-        });
-        for shards in self.shards.chunk_by(|a, b| a.slot == b.slot) {
-            for frozen in ahead.by_ref().take(shards.len()) {
-                frozen.write_header(&mut value, store)?;
-                entries.extend(frozen.buffer.sorted(&mut sorting));
-                let first_record = entries.partition_point(|it| it.key[0] < Space::Records as u8);
-                let (others, records) = entries.split_at(first_record);
-                others.iter().try_for_each(|entry| store(entry.key, entry.value))?;
-                write_records(records, &mut joiner, store)?;
-                if let Some(before) = frozen.stored_counter {
-                    list.add(frozen.slot, before..frozen.header.counter, &entries);
-                }
-                entries.clear();
-            }
-            // The replicas of a slot share its packs.
-            let sets = shards.iter().flat_map(|frozen| &frozen.ids);
-            let Frozen { slot, changed_at, ref header, .. } = shards[0];
-            let during = changed_at..header.ids.wall();
-            packs::write(slot, during, sets, &mut scratch, |key, pack| store(key, Some(pack)))?;
-        }
+        self.sort();
+        let mut list = ChangeList::default();
+        write_shards(&self.shards, &mut list, store)?;
         self.list.get_or_init(|| list.finish());
-        self.write_tails(store)
+        self.write_rest(store)
     }
 
-    fn write_tails(&self, store: &mut Store) -> Result<(), EngineError> {
-        self.tails.iter().try_for_each(|segment| store(&segment.key(), Some(&segment.bytes)))
-    }
-
-    /// Also puts the shards in order, and leaves out those that are dropped.
-    fn write_host_records(&mut self, store: &mut Store) -> Result<(), EngineError> {
+    /// Also leaves out what is dropped. It comes before any writing.
+    pub(crate) fn sort(&mut self) {
         self.records.sort_unstable_by_key(|&(number, _)| number);
         self.dropped.sort_unstable();
         self.shards.retain(|frozen| !is_dropped(frozen.slot_range(), &self.dropped));
         self.shards.sort_by_cached_key(|frozen| (frozen.slot, frozen.header.tokens.first));
         self.tails.retain(|segment| !is_dropped(segment.replica, &self.dropped));
         self.tails.sort_unstable_by_key(|segment| (segment.replica, segment.first_index));
-        let mut records = self.records.iter();
-        records.try_for_each(|(number, record)| store(&keys::host(*number), record.as_deref()))
     }
+
+    /// The shards that each of `writers` takes.
+    pub(crate) fn divide(&self, writers: &Writers) -> Vec<&[Frozen]> {
+        writers.divide(&self.shards, |it| SHARD_BYTES + it.buffer.bytes(), |a, b| a.slot == b.slot)
+    }
+
+    /// The host's records and the tails.
+    pub(crate) fn write_rest(&self, store: &mut Store) -> Result<(), EngineError> {
+        let mut records = self.records.iter();
+        records.try_for_each(|(number, record)| store(&keys::host(*number), record.as_deref()))?;
+        self.tails.iter().try_for_each(|segment| store(&segment.key(), Some(&segment.bytes)))
+    }
+}
+
+/// `shards` are in order. It visits each one's memory just once.
+pub(crate) fn write_shards(
+    shards: &[Frozen],
+    list: &mut ChangeList,
+    store: &mut Store,
+) -> Result<(), EngineError> {
+    let (mut value, mut sorting, mut scratch, mut joiner) = Default::default();
+    let mut entries = Vec::new();
+    let mut ahead = prefetched(shards, |frozen, reach| {
+        frozen.prefetch_ids(reach);
+        frozen.prefetch_entries(reach);
+    });
+    for shards in shards.chunk_by(|a, b| a.slot == b.slot) {
+        for frozen in ahead.by_ref().take(shards.len()) {
+            frozen.write_header(&mut value, store)?;
+            entries.extend(frozen.buffer.sorted(&mut sorting));
+            let first_record = entries.partition_point(|it| it.key[0] < Space::Records as u8);
+            let (others, records) = entries.split_at(first_record);
+            others.iter().try_for_each(|entry| store(entry.key, entry.value))?;
+            write_records(records, &mut joiner, store)?;
+            if let Some(before) = frozen.stored_counter {
+                list.add(frozen.slot, before..frozen.header.counter, &entries);
+            }
+            entries.clear();
+        }
+        // The replicas of a slot share its packs.
+        let sets = shards.iter().flat_map(|frozen| &frozen.ids);
+        let Frozen { slot, changed_at, ref header, .. } = shards[0];
+        let during = changed_at..header.ids.wall();
+        packs::write(slot, during, sets, &mut scratch, |key, pack| store(key, Some(pack)))?;
+    }
+    Ok(())
 }
 
 /// `dropped` is in order.

@@ -60,7 +60,9 @@ pub use checkpoint::{Checkpoint, Frozen, Stored, load};
 pub use command::{Command, Stamp};
 pub use engine::memory::MemEngine;
 pub use engine::runs::{RunsEngine, RunsOptions};
-pub use engine::{Damage, Debt, Direction, Engine, EngineError, EngineStats, View, Visitor};
+pub use engine::{
+    Damage, Debt, Direction, Engine, EngineError, EngineStats, View, Visitor, Writers,
+};
 pub use fetch::{Fetch, Fetched};
 pub use keys::{Slot, SlotRange, is_partition_key};
 pub use max_ages::MaxAgeHistory;

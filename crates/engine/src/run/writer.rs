@@ -15,6 +15,8 @@ use crate::key::{common_prefix_len, successor};
 use crate::storage::Storage;
 use crate::{Family, Key, Result};
 
+const OUT_OF_ORDER: Malformed = Malformed("keys are out of order");
+
 #[derive(Debug)]
 pub(crate) struct RunWriter {
     family: Family,
@@ -68,7 +70,7 @@ impl RunWriter {
     pub fn push(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
         let mut shared = common_prefix_len(key, &self.last_key);
         if key.get(shared) <= self.last_key.get(shared) {
-            return Err(Malformed("keys are out of order").into());
+            return Err(OUT_OF_ORDER.into());
         }
         let group = self.family.group.map_or(key, |group| group(key));
         let is_new_group = group.len() != self.last_group_len || shared < group.len();
@@ -93,6 +95,22 @@ impl RunWriter {
         self.last_key.clear();
         self.last_key.extend_from_slice(key);
         self.last_group_len = group.len();
+        Ok(())
+    }
+
+    /// Fails unless all its keys come after those of `before`.
+    pub fn check_follows(&self, before: &RunWriter) -> Result<(), Malformed> {
+        let first = self.segments.first().map_or(&self.segment_start, |it| &it.keys.start);
+        (first[..] > before.last_key[..]).then_some(()).ok_or(OUT_OF_ORDER)
+    }
+
+    /// Makes one run of what `before` has been given, and then its own. Neither may be empty.
+    pub fn prepend(&mut self, mut before: RunWriter) -> Result<()> {
+        before.end_block(&successor(&before.last_key), true)?;
+        self.segments.splice(..0, before.segments);
+        self.filter.absorb(before.filter);
+        self.date = self.date.max(before.date);
+        self.backdate(before.blob.epoch);
         Ok(())
     }
 

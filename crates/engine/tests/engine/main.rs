@@ -1,6 +1,7 @@
 mod damage;
 mod history;
 mod model;
+mod parts;
 mod rig;
 mod space;
 mod sweeps;

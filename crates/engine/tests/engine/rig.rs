@@ -165,7 +165,17 @@ pub fn write<'a>(
     if changes.keys().filter(|key| key[0] == LOGS).all(is_prepended) {
         batch.promise_prepended(&[LOGS]..&[LOGS + 1]);
     }
-    changes.iter().try_for_each(|(key, value)| batch.put(key, value.as_deref()))?;
+    // In one to four pieces, of which all but the first are parts, and are written before it.
+    let changes = Vec::from_iter(changes);
+    let mut pieces = changes.chunks(changes.len() / (changes.len() % 4 + 1) + 1);
+    let (first, mut parts) = (pieces.next().unwrap_or_default(), Vec::new());
+    for piece in pieces {
+        let mut part = batch.part();
+        piece.iter().try_for_each(|(key, value)| part.put(key, value.as_deref()))?;
+        parts.push(part);
+    }
+    first.iter().try_for_each(|(key, value)| batch.put(key, value.as_deref()))?;
+    parts.into_iter().try_for_each(|part| batch.join(part))?;
     Ok(batch)
 }
 

@@ -80,7 +80,7 @@ impl RowCache {
         // The commit comes first, since it takes long and rows can be admitted meanwhile.
         let view = engine.commit(checkpoint)?;
         let number = self.0.updating.fetch_add(1, SeqCst).strict_add(1);
-        changes.apply(Rows { cache: &self.0, number }, &*before, pacer);
+        changes.apply(Rows { cache: &self.0, number }, &*before, pacer, &engine.writers());
         Ok(self.in_front_of(view))
     }
 

@@ -13,7 +13,7 @@ use crate::buffer::{Buffer, Entry, Sorting};
 use crate::checkpoint::{Pacer, prefetched};
 use crate::keys::{self, Key, Kind, Parts, Space};
 use crate::values::LogState;
-use crate::{Checkpoint, Slot, View};
+use crate::{Checkpoint, Slot, View, Writers};
 
 /// So many changes are gathered from small shards, so that their rows can be fetched ahead.
 const GATHERED_CHANGES: usize = 256;
@@ -49,7 +49,7 @@ impl Changes {
 
     /// `before` is the view of the checkpoint before. The rows of slots that were dropped are left to
     /// be evicted, since nothing asks for them again.
-    pub fn apply(mut self, rows: Rows, before: &dyn View, pacer: Pacer) {
+    pub fn apply(mut self, rows: Rows, before: &dyn View, pacer: Pacer, writers: &Writers) {
         self.0.retain(|(slot, buffer)| {
             let state = rows.cache.slots.get(*slot);
             // What a snapshot or a restore brings is not in the order of writing.
@@ -59,6 +59,13 @@ impl Changes {
             }
             is_kept
         });
+        let mut shares = writers.divide(&self.0, |(_, buffer)| buffer.bytes(), |_, _| false);
+        writers.for_each(&mut shares, |share| Update::run(share, rows, before, pacer.clone()));
+    }
+}
+
+impl<'a> Update<'a> {
+    fn run(buffers: &[(Slot, Arc<Buffer>)], rows: Rows, before: &dyn View, pacer: Pacer) {
         let (sorting, entries, changes, items_row, tail_row) = Default::default();
         let mut update =
             Update { rows, before, pacer, sorting, entries, changes, items_row, tail_row };
@@ -66,7 +73,7 @@ impl Changes {
             Reach::Near => prefetch(&**buffer),
             Reach::Far => buffer.prefetch_entries(),
         };
-        for (slot, buffer) in prefetched(&self.0, fetch) {
+        for (slot, buffer) in prefetched(buffers, fetch) {
             update.gather(*slot, buffer);
             if update.changes.len() >= GATHERED_CHANGES {
                 update.flush();
@@ -74,9 +81,7 @@ impl Changes {
         }
         update.flush();
     }
-}
 
-impl<'a> Update<'a> {
     fn gather(&mut self, slot: Slot, buffer: &'a Buffer) {
         let state = self.rows.cache.slots.get(slot);
         let (adds_items, adds_tails) = (state.in_items.spend(), state.in_tails.spend());

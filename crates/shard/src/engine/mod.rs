@@ -3,6 +3,7 @@
 mod damage;
 pub(crate) mod memory;
 pub(crate) mod runs;
+mod writers;
 
 use std::cmp::Ordering;
 use std::fmt::Debug;
@@ -15,6 +16,7 @@ use flotilla_engine::Access;
 use flotilla_types::codec::Malformed;
 
 pub use self::damage::Damage;
+pub use self::writers::Writers;
 use crate::keys::Key;
 use crate::{Blocks, Checkpoint, Rows};
 
@@ -26,7 +28,12 @@ pub trait Engine: Send + Sync {
     /// compaction. After an error, the engine must be opened again.
     fn commit(&self, checkpoint: Checkpoint) -> Result<Arc<dyn View>, EngineError>;
 
-    /// Called by the thread that commits, after each short stretch of an
+    /// The threads that share the work of a large checkpoint.
+    fn writers(&self) -> Writers {
+        Writers::default()
+    }
+
+    /// Called by each of those, after each short stretch of an
     /// [unhurried](Checkpoint::is_unhurried) checkpoint. It may let other threads have the core.
     fn give_way(&self, _bytes: usize) {}
 

@@ -10,12 +10,15 @@ use std::thread;
 use std::time::Duration;
 
 use flotilla_disk::{Disk, IoClass, IoScheduler};
-use flotilla_engine::{Batch, Error, Options, Store};
+use flotilla_engine::{Batch, Error, Options, Part, Store};
 
 use self::threads::Threads;
 use self::view::RunsView;
+use crate::checkpoint::{Pacer, write_shards};
 use crate::keys::Space;
-use crate::{Checkpoint, Damage, Debt, Engine, EngineError, EngineStats, Slot, View};
+use crate::{
+    ChangeList, Checkpoint, Damage, Debt, Engine, EngineError, EngineStats, Slot, View, Writers,
+};
 
 /// How long a checkpoint waits for room before it tries again.
 const FULL_DISK_PAUSE: Duration = Duration::from_millis(500);
@@ -25,6 +28,7 @@ pub struct RunsEngine {
     store: Store,
     scheduler: Arc<IoScheduler>,
     threads: Option<Threads>,
+    writers: Writers,
 }
 
 #[derive(Clone, Debug)]
@@ -34,6 +38,7 @@ pub struct RunsOptions {
     /// the disk full fails. Otherwise it waits for room.
     pub threads: usize,
     pub scheduler: Arc<IoScheduler>,
+    pub writers: Writers,
 }
 
 impl RunsOptions {
@@ -42,17 +47,17 @@ impl RunsOptions {
         let (filter_bytes, cache_bytes) = (memory_bytes / 5 * 3, memory_bytes / 5 * 2);
         let store =
             Options { families: families::all(), filter_bytes, cache_bytes, ..Options::default() };
-        RunsOptions { store, threads: 1, scheduler: Arc::default() }
+        RunsOptions { store, threads: 1, scheduler: Arc::default(), writers: Writers::default() }
     }
 }
 
 impl RunsEngine {
     /// Opens the engine in the directory `dir`, or creates one if nothing was ever committed there.
     pub fn open(disk: Arc<dyn Disk>, dir: &str, options: RunsOptions) -> Result<Self, EngineError> {
-        let RunsOptions { store, threads, scheduler } = options;
+        let RunsOptions { store, threads, scheduler, writers } = options;
         let store = Store::open(disk, dir, store)?;
         let threads = (threads > 0).then(|| Threads::start(threads, &store, &scheduler));
-        Ok(RunsEngine { store, scheduler, threads: threads.transpose()? })
+        Ok(RunsEngine { store, scheduler, threads: threads.transpose()?, writers })
     }
 
     pub fn store(&self) -> &Store {
@@ -60,21 +65,44 @@ impl RunsEngine {
     }
 
     fn try_commit(&self, checkpoint: &mut Checkpoint) -> Result<Arc<dyn View>, Error> {
-        let (mut batch, mut admitted_bytes) = (self.store.batch(), 0);
+        let mut batch = self.store.batch();
+        checkpoint.sort();
         checkpoint.dropped_ranges().for_each(|range| batch.drop_range(&range.start..&range.end));
         promise_prepended(checkpoint, &mut batch);
-        let mut pacer = checkpoint.pacer(self);
-        through_store(|store| checkpoint.write(store), &mut |key, value| {
-            batch.put(key, value)?;
+        let shares = checkpoint.divide(&self.writers).into_iter();
+        let mut shares: Vec<_> =
+            shares.map(|shards| (shards, batch.part(), ChangeList::default(), Ok(()))).collect();
+        self.writers.for_each(&mut shares, |(shards, part, list, outcome)| {
+            let pacer = checkpoint.pacer(self);
+            *outcome = self.write_part(part, pacer, |store| write_shards(shards, list, store));
+        });
+        let mut changes = ChangeList::default();
+        for (_, part, list, outcome) in shares {
+            outcome.and_then(|()| batch.join(part))?;
+            changes.append(list);
+        }
+        let mut rest = batch.part();
+        self.write_part(&mut rest, checkpoint.pacer(self), |store| checkpoint.write_rest(store))?;
+        batch.join(rest)?;
+        checkpoint.list.get_or_init(|| changes.finish());
+        Ok(Arc::new(RunsView(batch.commit()?)))
+    }
+
+    fn write_part(
+        &self,
+        part: &mut Part,
+        mut pacer: Pacer,
+        write: impl FnOnce(&mut crate::checkpoint::Store) -> Result<(), EngineError>,
+    ) -> Result<(), Error> {
+        through_store(write, &mut |key, value| {
+            let before = part.written_bytes();
+            part.put(key, value)?;
             pacer.count(value);
-            let bytes = batch.written_bytes()
-                - std::mem::replace(&mut admitted_bytes, batch.written_bytes());
-            if bytes > 0 {
-                self.scheduler.admit(IoClass::Checkpoint, bytes as usize);
+            if part.written_bytes() > before {
+                self.scheduler.admit(IoClass::Checkpoint, (part.written_bytes() - before) as usize);
             }
             Ok(())
-        })?;
-        Ok(Arc::new(RunsView(batch.commit()?)))
+        })
     }
 }
 
@@ -95,6 +123,10 @@ impl Engine for RunsEngine {
                 outcome => return Ok(outcome?),
             }
         }
+    }
+
+    fn writers(&self) -> Writers {
+        self.writers.clone()
     }
 
     fn give_way(&self, bytes: usize) {
