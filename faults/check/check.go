@@ -102,6 +102,7 @@ func All(record *history.Record, options Options) *Verdict {
 		r.checkReusedIDs(shared, found)
 		r.checkDurability(found)
 		r.checkBatches(found)
+		r.checkUnansweredBatches(found)
 		r.checkEdits(found)
 		r.checkTimes(found)
 		r.checkExpiry(servedFor, found)

@@ -63,7 +63,7 @@ func (r *room) misses(op *history.Operation, page *history.Attempt, s sighting) 
 			return item == s.Item || item.Version == s.Version && len(r.edits[s.Version]) > 0
 		}
 		return coversRecord(op, page, s.Item) && !slices.ContainsFunc(page.Items, isShown) &&
-			s.Version >= r.highestMark(s.Name) && r.isOwed(s.Item, op.Edits)
+			s.Version >= r.highestMark(s.Name, page.Received) && r.isOwed(s.Item, op.Edits, page.Received)
 	}
 	if !coversKey(op, page, s.Name) {
 		return false
@@ -75,8 +75,46 @@ func (r *room) misses(op *history.Operation, page *history.Attempt, s sighting) 
 }
 
 // isOwed reports whether a record that has not been trimmed must be shown to a reader, who may have asked for edits.
-func (r *room) isOwed(record history.Item, edits bool) bool {
-	return edits || record.Form == history.Data && !r.mayBeErased(record.Version)
+func (r *room) isOwed(record history.Item, edits bool, at history.Time) bool {
+	return edits || record.Form == history.Data && !r.mayBeErased(record.Version, at)
+}
+
+// checkUnansweredBatches finds one that left a value, and not one of its records. The model cannot, since it
+// knows no position for a record that nobody saw.
+func (r *room) checkUnansweredBatches(found *findings) {
+	ran, seen := map[*history.Operation]sighting{}, map[string]bool{}
+	for _, s := range r.firstSightings() {
+		seen[s.Value] = true
+		if by, written := r.authors[s.Value]; written && by.op.Answer() == nil && !by.mutation().Edits() {
+			ran[by.op] = s
+		}
+	}
+	for batch, s := range ran {
+		for _, m := range batch.Mutations {
+			if !m.Appends() || seen[m.Value] {
+				continue
+			}
+			if page := r.pageOfAllNear(m.Name, s, uint64(len(batch.Mutations))); page != nil {
+				found.add(AtomicBatch, page.Received, r.name, "batch %s left %v, but a read lacks its record %s", batch.ID, s.Item, m.Value)
+			}
+		}
+	}
+}
+
+// pageOfAllNear returns a later page that would show any record of the log within so many positions of the sighting, or nil.
+func (r *room) pageOfAllNear(log string, s sighting, within uint64) *history.Attempt {
+	for _, op := range r.operations {
+		page := op.Success()
+		showsAll := page != nil && page.Sent > s.at
+		for position := s.Version - min(within, s.Version-1); showsAll && position <= s.Version+within; position++ {
+			record := history.Item{Name: log, Version: position}
+			showsAll = coversRecord(op, page, record) && position >= r.highestMark(log, page.Received) && r.isOwed(record, false, page.Received)
+		}
+		if showsAll {
+			return page
+		}
+	}
+	return nil
 }
 
 // checkBatches finds pages that show one key of a batch, and another from before it.

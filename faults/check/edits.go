@@ -61,7 +61,7 @@ func (r *room) editThatRemoved(record history.Item, before history.Time) (author
 // isMadeByAnEdit reports whether some edit may have left this erased record or marker.
 func (r *room) isMadeByAnEdit(s sighting) bool {
 	if s.Form == history.Erased {
-		return r.mayBeErased(s.Version)
+		return r.mayBeErased(s.Version, s.at)
 	}
 	return slices.ContainsFunc(r.edits[s.Target], func(edit author) bool {
 		success := edit.op.Success()

@@ -116,6 +116,19 @@ var doctoredEdits = []struct {
 	{StaysErased, "replaced bytes in a read", func(s *editStory) { reply(s.plain).Items[0].Value = "second" }},
 	{StaysErased, "replaced bytes in a new stream", func(s *editStory) { s.follow.Replies[0].Records[0].Value = "second" }},
 	{FollowIsWhole, "a replaced record that is skipped", func(s *editStory) { s.follow.Replies[0].Records = s.follow.Replies[0].Records[1:] }},
+	{FollowIsWhole, "a record that is skipped, and only later erased", func(s *editStory) {
+		s.follow.Replies[0].Records = s.follow.Replies[0].Records[1:]
+		s.write(done(15), history.Mutation{Kind: history.Erase, Name: "log", Target: 2})
+	}},
+	{FollowIsWhole, "a gap blamed on a drop that came later", func(s *editStory) {
+		s.follow.Replies[0].Records, s.follow.Replies[0].TrimmedBefore = s.follow.Replies[0].Records[1:], 3
+		s.write(history.Attempt{Outcome: history.Unknown}, history.Mutation{Kind: history.DropLog, Name: "log"})
+	}},
+	{AtomicBatch, "an unanswered batch that leaves its key and not its record", func(s *editStory) {
+		s.write(history.Attempt{Outcome: history.Unknown}, put("half", "kept"), appendOf("lost"))
+		s.ask(history.Request{Kind: history.Get, Name: "half"}, item("half", "kept", 15))
+		s.ask(s.plain.Request, reply(s.plain).Items...)
+	}},
 	{Durable, "a replaced record that is lost", func(s *editStory) { reply(s.plain).Items = reply(s.plain).Items[1:] }},
 	{Durable, "a marker that is lost", func(s *editStory) { reply(s.edits).Items = slices.Delete(reply(s.edits).Items, 3, 4) }},
 	{NothingInvented, "a marker of the wrong record", func(s *editStory) { reply(s.edits).Items[3].Target = 3 }},
@@ -146,6 +159,11 @@ var doctoredEdits = []struct {
 	{Durable, "a key that expires early", func(s *editStory) { reply(s.leased).Items = nil }},
 	{Linearizable, "a guard that finds a key expired early", func(s *editStory) {
 		reply(s.ifExists).Sent, reply(s.ifExists).Received = 500*time.Millisecond, 501*time.Millisecond
+	}},
+	{Linearizable, "a key that expires early for an unanswered write", func(s *editStory) {
+		s.write(done(15), history.Mutation{Kind: history.Put, Name: "lease", Value: "long", TTL: time.Hour})
+		s.write(history.Attempt{Outcome: history.Unknown}, put("lease", "stolen")).Guards = []history.Guard{{Key: "lease", Test: history.Absent}}
+		s.ask(s.leased.Request, item("lease", "stolen", 16))
 	}},
 	{Linearizable, "an expired key that returns", func(s *editStory) { reply(s.expired).Items = reply(s.leased).Items }},
 	{Expires, "a key that never expires", func(s *editStory) {

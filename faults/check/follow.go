@@ -15,9 +15,7 @@ func (r *room) checkFollows(found *findings) {
 	}
 	sightings := r.firstSightings()
 	for _, follow := range r.follows {
-		known := slices.DeleteFunc(slices.Clone(sightings), func(s sighting) bool {
-			return !s.inLog || s.Name != follow.Log || !r.isOwed(s.Item, false)
-		})
+		known := slices.DeleteFunc(slices.Clone(sightings), func(s sighting) bool { return !s.inLog || s.Name != follow.Log })
 		next := follow.From
 		for _, reply := range follow.Replies {
 			var fault string
@@ -31,7 +29,7 @@ func (r *room) checkFollows(found *findings) {
 
 // advance returns the position that a stream must go on from after a reply, or what is wrong with it.
 func (r *room) advance(follow *history.Follow, reply history.FollowReply, next uint64, known []sighting) (uint64, string) {
-	if reply.TrimmedBefore > r.highestMark(follow.Log) {
+	if reply.TrimmedBefore > r.highestMark(follow.Log, reply.Received) {
 		return 0, fmt.Sprintf("blames a trim to %d that nobody asked for", reply.TrimmedBefore)
 	}
 	next = max(next, reply.TrimmedBefore)
@@ -40,14 +38,15 @@ func (r *room) advance(follow *history.Follow, reply history.FollowReply, next u
 			return 0, fmt.Sprintf("went back to %v when %d was next", record, next)
 		}
 		for _, s := range known {
-			if next <= s.Version && s.Version < record.Version {
+			if next <= s.Version && s.Version < record.Version && r.isOwed(s.Item, false, reply.Received) {
 				return 0, fmt.Sprintf("skipped %v", s.Item)
 			}
 		}
 		next = record.Version + 1
 	}
 	for _, s := range known {
-		if len(reply.Records) == 0 && s.Version >= next && reply.Received-max(s.at, follow.Sent) > ResumeWithin {
+		if len(reply.Records) == 0 && s.Version >= next && reply.Received-max(s.at, follow.Sent) > ResumeWithin &&
+			r.isOwed(s.Item, false, reply.Received) {
 			return 0, fmt.Sprintf("gives signs of life but not %v, which existed at %v", s.Item, s.at)
 		}
 	}

@@ -26,6 +26,8 @@ type state struct {
 	logs   map[string]logState
 	blank  logState // Any log that is not in logs. Only dropping the partition changes it.
 	last   uint64   // The shard's counter has reached at least this.
+	// A key has expired, so no later step can have ended before this.
+	clock history.Time
 }
 
 // A step is an operation as the search sees it.
@@ -52,11 +54,11 @@ func newState() *state {
 }
 
 func (s *state) clone() *state {
-	return &state{maps.Clone(s.keys), maps.Clone(s.mortal), maps.Clone(s.logs), s.blank, s.last}
+	return &state{maps.Clone(s.keys), maps.Clone(s.mortal), maps.Clone(s.logs), s.blank, s.last, s.clock}
 }
 
 func (s *state) equal(other *state) bool {
-	return s.last == other.last && maps.Equal(s.keys, other.keys) && maps.Equal(s.mortal, other.mortal) &&
+	return s.last == other.last && s.clock == other.clock && maps.Equal(s.keys, other.keys) && maps.Equal(s.mortal, other.mortal) &&
 		s.blank.equal(other.blank) && maps.EqualFunc(s.logs, other.logs, logState.equal)
 }
 
@@ -70,12 +72,16 @@ func (s *state) log(name string) logState {
 // take reports whether the step can come next, and the state after it. A key expires only when a step needs it to,
 // which loses no order, since it can still expire later. A room has one such key at most.
 func (s *state) take(step *step) (bool, *state) {
+	if step.end() < s.clock {
+		return false, s
+	}
 	possible, next := s.takeAsItIs(step)
 	hadNoEffect := step.answer == nil && next == s
 	for key, soonest := range s.mortal {
 		if (!possible || hadNoEffect) && soonest <= step.end() {
 			without := s.clone()
 			without.remove(key)
+			without.clock = max(s.clock, soonest)
 			if possible, next := without.takeAsItIs(step); possible && (step.answer != nil || next != without) {
 				return true, next
 			}

@@ -133,17 +133,22 @@ func (r *room) addSubscription(s *history.Subscription) {
 func (r *room) mayBeGone(key string, by history.Time) bool {
 	return slices.ContainsFunc(r.removals, func(a author) bool {
 		m := a.mutation()
-		return m.Removes(key) || m.TTL != 0 && m.Name == key && a.op.Earliest()+m.TTL <= by
+		return (m.Removes(key) || m.TTL != 0 && m.Name == key) && a.op.Earliest()+m.TTL <= by
 	})
 }
 
-func (r *room) mayBeErased(position uint64) bool {
-	return slices.ContainsFunc(r.edits[position], func(a author) bool { return a.mutation().Kind == history.Erase })
+func (r *room) mayBeErased(position uint64, by history.Time) bool {
+	return slices.ContainsFunc(r.edits[position], func(a author) bool {
+		return a.mutation().Kind == history.Erase && a.op.Earliest() <= by
+	})
 }
 
-// highestMark is the most that trims and drops may have made of a log's mark.
-func (r *room) highestMark(log string) (mark uint64) {
+// highestMark is the most that trims and drops may have made of a log's mark by the given time.
+func (r *room) highestMark(log string, by history.Time) (mark uint64) {
 	for _, a := range r.removals {
+		if a.op.Earliest() > by {
+			continue
+		}
 		m, reached := a.mutation(), uint64(math.MaxUint64)
 		if success := a.op.Success(); success != nil {
 			reached = success.Effects[a.index].Version

@@ -26,17 +26,22 @@ func (r *room) checkSubscriptions(found *findings) {
 			promise, reader = FollowIsWhole, r.newFollower(s, sightings)
 		}
 		var added history.Event
-		waitingSince := history.Never // For `caught_up`.
+		waitingSince := history.Never    // For `caught_up`.
+		given := map[history.Item]bool{} // Since it began to wait.
 		for _, event := range s.Events {
 			switch event.Kind {
 			case history.Added, history.AddedFromNow:
 				added, waitingSince = event, event.At
+				clear(given)
 			case history.Reset:
 				waitingSince = min(waitingSince, event.At)
 			case history.CaughtUp:
 				waitingSince = history.Never
-			case history.Delivered: // It is being served, however far it has to go.
-				waitingSince = max(waitingSince, event.At)
+				clear(given)
+			case history.Delivered: // While it gets news it is being served, however far it has to go.
+				if !given[event.Item] {
+					given[event.Item], waitingSince = true, max(waitingSince, event.At)
+				}
 			}
 			broken, fault := promise, reader.take(event, added.At)
 			if event.Kind == history.Ended && !slices.Contains(worthRetrying, event.Reason) {
@@ -57,11 +62,11 @@ func (r *room) checkSubscriptions(found *findings) {
 var worthRetrying = []string{"NOT_LEADER", "NO_QUORUM", "OVERLOADED", "DEADLINE_PASSED", "INTERRUPTED"}
 
 func (r *room) whyItShouldHaveEnded(event history.Event, added, waitingSince history.Time) string {
+	if event.Kind != history.Ended && event.At-waitingSince > ResumeWithin {
+		return "has had nothing new for 5 s, and has neither caught up nor ended"
+	}
 	if event.Kind != history.Heard && event.Kind != history.Progress {
 		return ""
-	}
-	if event.At-waitingSince > ResumeWithin {
-		return "has had nothing for 5 s, and has neither caught up nor ended"
 	}
 	from := event.At - ResumeWithin
 	if from > added && len(r.operations) > 0 && lackedMajority(r.record, r.operations[0].Shard, history.Span{From: from, To: event.At}) {
@@ -74,24 +79,25 @@ func (r *room) whyItShouldHaveEnded(event history.Event, added, waitingSince his
 type follower struct {
 	*room
 	*history.Subscription
-	known []sighting // The records that it must be given, unless they are trimmed.
+	known []sighting // The records that it must be given, unless they are trimmed or erased first.
 	next  uint64
+	now   history.Time // That of the latest event.
 	// It was added from now, and has not yet been told where that is.
 	floats bool
 }
 
 func (r *room) newFollower(s *history.Subscription, sightings []sighting) *follower {
 	return &follower{room: r, Subscription: s, known: slices.DeleteFunc(slices.Clone(sightings), func(seen sighting) bool {
-		return !seen.inLog || seen.Name != s.Name || !r.isOwed(seen.Item, s.Edits)
+		return !seen.inLog || seen.Name != s.Name
 	})}
 }
 
 func (f *follower) take(event history.Event, added history.Time) string {
-	switch event.Kind {
+	switch f.now = event.At; event.Kind {
 	case history.Added, history.AddedFromNow:
 		f.next, f.floats = event.Number, event.Kind == history.AddedFromNow
 	case history.Trimmed:
-		if event.Number > f.highestMark(f.Name) {
+		if event.Number > f.highestMark(f.Name, event.At) {
 			return fmt.Sprintf("blames a trim to %d that nobody asked for", event.Number)
 		}
 		f.next = max(f.next, event.Number)
@@ -129,7 +135,7 @@ func (f *follower) take(event history.Event, added history.Time) string {
 // passTo moves on to a position, and so claims that no record before it is still to come.
 func (f *follower) passTo(position uint64) string {
 	for _, s := range f.known {
-		if f.next <= s.Version && s.Version < position {
+		if f.next <= s.Version && s.Version < position && f.isOwed(s.Item, f.Edits, f.now) {
 			return fmt.Sprintf("skipped %v on its way to %d", s.Item, position)
 		}
 	}
@@ -140,7 +146,7 @@ func (f *follower) passTo(position uint64) string {
 // lacks finds a record that is still to come, though it existed at the given time.
 func (f *follower) lacks(by history.Time) string {
 	for _, s := range f.known {
-		if s.Version >= f.next && s.at < by {
+		if s.Version >= f.next && s.at < by && f.isOwed(s.Item, f.Edits, f.now) {
 			return fmt.Sprintf("lacks %v, which existed at %v", s.Item, s.at)
 		}
 	}

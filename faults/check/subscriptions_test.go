@@ -76,6 +76,10 @@ var doctoredSubscriptions = []struct {
 	doctor func(*subscriptionStory)
 }{
 	{FollowIsWhole, "a gap", func(s *subscriptionStory) { leaveOut(s.fromNow, 2, 3) }},
+	{FollowIsWhole, "a gap whose record is erased later", func(s *subscriptionStory) {
+		leaveOut(s.fromNow, 2, 3)
+		s.write(done(10), history.Mutation{Kind: history.Erase, Name: "log", Target: 4})
+	}},
 	{FollowIsWhole, "a marker that is left out", func(s *subscriptionStory) { leaveOut(s.log, 8, 9) }},
 	{FollowIsWhole, "a repeat", func(s *subscriptionStory) { s.tell(s.fromNow, s.fromNow.Events[3]) }},
 	{FollowIsWhole, "a repeat on resuming", func(s *subscriptionStory) { s.log.Events[7].Item = s.log.Events[3].Item }},
@@ -113,6 +117,12 @@ var doctoredSubscriptions = []struct {
 	{DeliversOrFails, "a watch that never hears of a delete", func(s *subscriptionStory) { leaveOut(s.watch, 6, 8) }},
 	{DeliversOrFails, "a subscription that never catches up", func(s *subscriptionStory) { leaveOut(s.fromNow, 1, 4) }},
 	{DeliversOrFails, "a subscription that gets its records but no word of it", func(s *subscriptionStory) { leaveOut(s.fromNow, 1, 2) }},
+	{DeliversOrFails, "a watch that begins again and again, and never catches up", func(s *subscriptionStory) {
+		for range 20 {
+			s.now += 300 * time.Millisecond
+			s.tell(s.watch, event(history.Reset, 0), delivery(item("k/1", "d", 7)))
+		}
+	}},
 	{DeliversOrFails, "a subscription that outlives its majority", func(s *subscriptionStory) {
 		s.Conditions = append(s.Conditions, history.Condition{At: time.Second / 2, Harm: history.Harm{Down: []string{"a", "b"}}})
 	}},

@@ -62,7 +62,7 @@ func (r *room) checkTimes(found *findings) {
 		s := dated[position]
 		// Once a log has been dropped it has no last record, so the next may bring any time.
 		before, by := latest[s.Name], r.authors[s.Value]
-		beginsAgain := by.op != nil && by.mutation().TimeMs != 0 && before.Version < r.highestMark(s.Name)
+		beginsAgain := by.op != nil && by.mutation().TimeMs != 0 && before.Version < r.highestMark(s.Name, s.at)
 		if s.timeMs < before.timeMs && !beginsAgain {
 			found.add(TimesAreTrue, s.at, r.name, "%v has the time %d, after %v with %d", s.Item, s.timeMs, before.Item, before.timeMs)
 		}
