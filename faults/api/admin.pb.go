@@ -297,9 +297,11 @@ type NodeStatus struct {
 	// Replicas that do not count until their peers have confirmed them. The directory's counts too.
 	RejoiningReplicas uint32 `protobuf:"varint,72,opt,name=rejoining_replicas,json=rejoiningReplicas,proto3" json:"rejoining_replicas,omitempty"`
 	// The nodes out of reach that those wait for.
-	WaitsFor      []uint32 `protobuf:"varint,73,rep,packed,name=waits_for,json=waitsFor,proto3" json:"waits_for,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WaitsFor []uint32 `protobuf:"varint,73,rep,packed,name=waits_for,json=waitsFor,proto3" json:"waits_for,omitempty"`
+	// The nodes that those wait for, and that are back without their data.
+	WaitsForEmptied []uint32 `protobuf:"varint,74,rep,packed,name=waits_for_emptied,json=waitsForEmptied,proto3" json:"waits_for_emptied,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -517,6 +519,13 @@ func (x *NodeStatus) GetRejoiningReplicas() uint32 {
 func (x *NodeStatus) GetWaitsFor() []uint32 {
 	if x != nil {
 		return x.WaitsFor
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetWaitsForEmptied() []uint32 {
+	if x != nil {
+		return x.WaitsForEmptied
 	}
 	return nil
 }
@@ -1187,7 +1196,7 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	" \x01(\rR\bunplaced\x12\x18\n" +
 	"\acrowded\x18\v \x01(\rR\acrowded\x120\n" +
 	"\x14max_ages_unconfirmed\x18F \x01(\bR\x12maxAgesUnconfirmedB\x13\n" +
-	"\x11_directory_leader\"\x81\a\n" +
+	"\x11_directory_leader\"\xad\a\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -1225,7 +1234,8 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\bunproved\x18F \x01(\bR\bunproved\x12\x1a\n" +
 	"\brestored\x18G \x01(\bR\brestored\x12-\n" +
 	"\x12rejoining_replicas\x18H \x01(\rR\x11rejoiningReplicas\x12\x1b\n" +
-	"\twaits_for\x18I \x03(\rR\bwaitsFor\"\xec\x01\n" +
+	"\twaits_for\x18I \x03(\rR\bwaitsFor\x12*\n" +
+	"\x11waits_for_emptied\x18J \x03(\rR\x0fwaitsForEmptied\"\xec\x01\n" +
 	"\n" +
 	"Leadership\x12/\n" +
 	"\x13capacity_sixteenths\x18\x01 \x01(\rR\x12capacitySixteenths\x12\"\n" +

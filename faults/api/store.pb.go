@@ -1256,7 +1256,8 @@ type Record struct {
 	// Empty unless it is DATA.
 	Value []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	// When it was appended, in milliseconds since 1970, by the servers' clocks or as `append_at` gave
-	// it. Within a log it falls only after those clocks were set back. An edit does not change it.
+	// it. Within a log it falls only after those clocks were set back, or if the leader has been
+	// hearing them over half a second late. An edit does not change it.
 	TimeMs uint64      `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	Kind   Record_Kind `protobuf:"varint,4,opt,name=kind,proto3,enum=flotilla.v1.Record_Kind" json:"kind,omitempty"`
 	// Of a marker: the position of the record that was edited.
@@ -2833,8 +2834,10 @@ type Error struct {
 	// disk. Otherwise 0. `message` then says so too, and names the way out.
 	UnconfirmedNode uint32 `protobuf:"varint,20,opt,name=unconfirmed_node,json=unconfirmedNode,proto3" json:"unconfirmed_node,omitempty"`
 	AbsentNode      uint32 `protobuf:"varint,21,opt,name=absent_node,json=absentNode,proto3" json:"absent_node,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In place of `absent_node`, if that node is back without its data.
+	EmptiedNode   uint32 `protobuf:"varint,30,opt,name=emptied_node,json=emptiedNode,proto3" json:"emptied_node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -2926,6 +2929,13 @@ func (x *Error) GetUnconfirmedNode() uint32 {
 func (x *Error) GetAbsentNode() uint32 {
 	if x != nil {
 		return x.AbsentNode
+	}
+	return 0
+}
+
+func (x *Error) GetEmptiedNode() uint32 {
+	if x != nil {
+		return x.EmptiedNode
 	}
 	return 0
 }
@@ -3935,7 +3945,7 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\x0fReadManyRequest\x12'\n" +
 	"\x05calls\x18\x02 \x03(\v2\x11.flotilla.v1.CallR\x05calls\"=\n" +
 	"\rReadManyReply\x12,\n" +
-	"\areplies\x18\x01 \x03(\v2\x12.flotilla.v1.ReplyR\areplies\"\xbb\a\n" +
+	"\areplies\x18\x01 \x03(\v2\x12.flotilla.v1.ReplyR\areplies\"\xde\a\n" +
 	"\x05Error\x124\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x1a.flotilla.v1.Error.OutcomeR\aoutcome\x121\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x19.flotilla.v1.Error.ReasonR\x06reason\x12\x18\n" +
@@ -3946,7 +3956,8 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\x05limit\x18\a \x01(\x0e2\x18.flotilla.v1.Error.LimitR\x05limit\x12)\n" +
 	"\x10unconfirmed_node\x18\x14 \x01(\rR\x0funconfirmedNode\x12\x1f\n" +
 	"\vabsent_node\x18\x15 \x01(\rR\n" +
-	"absentNode\"/\n" +
+	"absentNode\x12!\n" +
+	"\femptied_node\x18\x1e \x01(\rR\vemptiedNode\"/\n" +
 	"\aOutcome\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x00\x12\x0f\n" +
 	"\vNOT_APPLIED\x10\x01\"\xc0\x02\n" +

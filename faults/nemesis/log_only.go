@@ -35,6 +35,7 @@ func behindAndUnaided(t *turn) {
 	t.takeTurnsAway(t.Cluster.Members, 5, func(step int) {
 		if step == wipeAt {
 			t.mention("%v loses its disk", t.victim)
+			t.mayVouch = true
 			t.victim.Kill()
 			t.wipe(t.victim)
 			t.must(t.victim.Start())
@@ -58,6 +59,7 @@ func behindAndLostDisk(t *turn) {
 	}
 	t.writeBallast(nil, t.Cluster.Members)
 	t.note(harm, "begins")
+	t.mayVouch = true
 	var backup string
 	var image disk.Image
 	t.takeTurnsAway(t.Cluster.Members, 7, func(step int) {

@@ -68,7 +68,7 @@ func (t *turn) vouch(nodes ...*cluster.Node) (string, error) {
 }
 
 // expectRefusalNaming takes 5 s. By then the command line, a plain stub and `status` must each name the absent
-// node and the way out, for a shard that has replicas on it and on `beside`.
+// or emptied node and the way out, for a shard that has replicas on it and on `beside`.
 func (t *turn) expectRefusalNaming(absent, beside *cluster.Node) {
 	due := time.Now().Add(check.ResumeWithin)
 	defer func() { time.Sleep(time.Until(due)) }()
@@ -96,7 +96,7 @@ func (t *turn) expectRefusalNaming(absent, beside *cluster.Node) {
 		},
 		"status --json": func() (string, bool) {
 			said, _ := t.Cluster.CommandAt(asked, "status", "--json", "--timeout", "2s")
-			return said, someoneWaitsFor(id, said)
+			return said, someoneWaitsFor(id, absent.Running(), said)
 		},
 	}
 	done := make(chan struct{})
@@ -117,13 +117,16 @@ func (t *turn) expectRefusalNaming(absent, beside *cluster.Node) {
 	}
 }
 
-func someoneWaitsFor(id uint32, printed string) bool {
+func someoneWaitsFor(id uint32, isEmptied bool, printed string) bool {
 	type node struct {
-		WaitsFor []uint32 `json:"waits_for"`
+		WaitsFor        []uint32 `json:"waits_for"`
+		WaitsForEmptied []uint32 `json:"waits_for_emptied"`
 	}
 	var status struct{ Nodes []node }
 	return json.Unmarshal([]byte(printed), &status) == nil &&
-		slices.ContainsFunc(status.Nodes, func(n node) bool { return slices.Contains(n.WaitsFor, id) })
+		slices.ContainsFunc(status.Nodes, func(n node) bool {
+			return slices.Contains(n.WaitsFor, id) != isEmptied && slices.Contains(n.WaitsForEmptied, id) == isEmptied
+		})
 }
 
 // roomOn returns a room whose shard is on both nodes, or "" if there seems to be none.

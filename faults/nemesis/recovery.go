@@ -86,6 +86,9 @@ func (t *turn) awaitWhole() {
 		if status, err = t.status(asked); err != nil || !t.isWhole(status) {
 			lastAmiss = time.Now()
 		}
+		if t.mayVouch {
+			t.vouchBesideVictim(status)
+		}
 		if time.Since(lastAmiss) < steadyFor || t.Load.Refresh(asked) != nil {
 			return fmt.Sprintf("%s says %v (error: %v)", asked, status, err)
 		}

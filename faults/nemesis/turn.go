@@ -24,6 +24,8 @@ type turn struct {
 	err    error
 	// What it notes does not start the time that the shards are allowed again.
 	continues bool
+	// The victim loses its disk while others reboot, so they may need `vouch`.
+	mayVouch bool
 	// Values that the victim's engine is known to hold.
 	markers, markerRooms []string
 	// Settings that a node must have whatever else the turn gives it.
