@@ -5,6 +5,7 @@
 [What these fixes cost](../runs/cost-of-the-fixes.md) is summed up apart. Those that are still open are the [known issues](../../docs/known-issues/README.md).
 
 - [An import repeated records after a first line was edited](import-repeated-an-edited-file.md)
+- [A record's time fell though every clock was right](record-times-fell.md)
 - [Ways round the rejoin](ways-round-the-rejoin.md)
 - [A subscriber of a blank cluster could skip what was then restored](subscriber-skipped-a-restore.md)
 - [A replacement node deleted another program's folder](foreign-folder-was-deleted.md)

@@ -71,6 +71,8 @@ Reading from a time bisects each *era* of a log, and an era begins whenever the 
 
 ## A late retry dated its record
 
+Superseded by [a second time in the stamp](../bugs/record-times-fell.md).
+
 The independent check saw one record in 4.5 million answers whose time was 5 s before that of the record before it, with every clock right. It was exactly the time in its request id. A command's stamp has one wall time,
 for ids and for records, and where the voters' clocks disagree the id decides between them. A leader that had just woken from a pause took its peers' old beats for disagreement. That was harmless while nobody saw the times.
 

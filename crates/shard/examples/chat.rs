@@ -257,7 +257,12 @@ impl Chat {
         let id = RequestId::from_parts(made, &self.random.random());
         let write = Write { id, partition, guards: Vec::new(), mutations: [mutation].into() };
         let elapsed_ms = elapsed_ms - std::mem::replace(&mut self.stamped_ms[shard], elapsed_ms);
-        let stamp = Stamp { elapsed_ms: elapsed_ms as u32, wall: time, id_window_ms: 600_000 };
+        let stamp = Stamp {
+            elapsed_ms: elapsed_ms as u32,
+            wall: time,
+            lag_ms: Some(0),
+            id_window_ms: 600_000,
+        };
         (shard, Command::write(&write).stamp(stamp))
     }
 

@@ -1,8 +1,9 @@
 //! The bytes of a Raft entry. The first byte names the kind and, with it, the format.
 //!
 //! ```text
-//! 0xe0 + kind u8 │ elapsed ms u32 │ wall time u64 │ id window ms u32 │ seal u32 │ body blob │ values
+//! 0xe0 + kind u8 │ stamp │ seal u32 │ body blob │ values
 //!
+//! stamp     elapsed ms u32 │ wall time u48 │ its lag in ms u16, or all ones │ id window ms u32
 //! 5 write   request id, or zeros │ partition │ count │ guards │ count │ mutations
 //!             guard      key or log │ 0 (absent), 1 │ version, 2 (exists), or 3 │ the log's end
 //!             mutation   kind u8 │ key, prefix or log │ [number]     it may take the next value
@@ -16,7 +17,7 @@
 //!
 //! Formats 3 and 4 began with the bare kind, and had neither a seal nor the body's length. A value
 //! followed its mutation's name. A write of format 3 is of kind 1: its id is scoped in the old way,
-//! and the date does not decide where in an epoch it begins.
+//! and the date does not decide where in an epoch it begins. In both, the lag is always 0.
 
 use std::time::Duration;
 
@@ -58,6 +59,10 @@ const DROP_KEYS: u8 = 10;
 const DROP_PARTITION: u8 = 11;
 const REPLACE: u8 = 12;
 const APPEND_AT: u8 = 13;
+
+const WALL_TIME_BITS: u32 = 48;
+/// In the year 10889.
+const LAST_WALL_TIME: u64 = (1 << WALL_TIME_BITS) - 1;
 
 /// About what a shard adds to an operation, besides its partition.
 const OPERATION_BYTES: usize = 32;
@@ -258,7 +263,9 @@ impl Command {
     pub fn stamp(mut self, stamp: Stamp) -> Bytes {
         let elapsed_ms = if self.counts_time { stamp.elapsed_ms } else { 0 };
         self.bytes[1..5].copy_from_slice(&elapsed_ms.to_le_bytes());
-        self.bytes[5..13].copy_from_slice(&stamp.wall.0.to_le_bytes());
+        let lag_ms = u64::from(stamp.lag_ms.unwrap_or(u16::MAX));
+        let wall = stamp.wall.0.min(LAST_WALL_TIME) | lag_ms << WALL_TIME_BITS;
+        self.bytes[5..13].copy_from_slice(&wall.to_le_bytes());
         self.bytes[13..SEAL.start].copy_from_slice(&stamp.id_window_ms.to_le_bytes());
         seal::set(&mut self.bytes, self.fingerprint);
         self.bytes.into()
@@ -364,6 +371,9 @@ pub struct Stamp {
     pub elapsed_ms: u32,
     /// What the group's wall clocks said. It may be wrong by any amount, and may go back.
     pub wall: WallTime,
+    /// How much later it was by then, if the leader could tell. Request ids expire by `wall` alone,
+    /// and records are dated by the sum.
+    pub lag_ms: Option<u16>,
     /// How long request ids are remembered.
     pub id_window_ms: u32,
 }
@@ -456,9 +466,11 @@ pub(crate) fn decode<'a>(
     let sealed = is_sealed.then(|| seal::open(command).ok_or(Undecodable::Altered)).transpose()?;
     let decoder = &mut Decoder(command);
     let mut kind = decoder.byte()?;
+    let (elapsed_ms, wall) = (u32::from_le_bytes(decoder.array()?), decoder.fixed()?);
     let stamp = Stamp {
-        elapsed_ms: u32::from_le_bytes(decoder.array()?),
-        wall: WallTime(decoder.fixed()?),
+        elapsed_ms,
+        wall: WallTime(wall & LAST_WALL_TIME),
+        lag_ms: Some((wall >> WALL_TIME_BITS) as u16).filter(|&it| it != u16::MAX),
         id_window_ms: u32::from_le_bytes(decoder.array()?),
     };
     let mut values = None;

@@ -25,7 +25,7 @@ pub(crate) const LONGEST_JUMP: u64 = 1 << 61;
 const LARGEST_COUNTER: u64 = 1 << 62;
 const START_OF_2026: WallTime = WallTime(1_767_225_600_000);
 /// Clocks in good order differ by less. Records' dates stand still through so small a step back.
-const CLOCK_JITTER: Duration = Duration::from_millis(500);
+pub const CLOCK_JITTER: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Header {
@@ -129,19 +129,19 @@ impl Header {
     }
 
     /// Those of a record that is appended now. It is dated by the latest reading, so that a clock that
-    /// was wrong leaves no mark.
+    /// was wrong leaves no mark. A reading whose lag is unknown may merely be old, so it sets nothing back.
     #[inline]
-    pub fn times(&self) -> Times {
-        let reading = self.ids.wall();
-        match reading + CLOCK_JITTER < self.last_date {
+    pub fn times(&self, lag_ms: Option<u16>) -> Times {
+        let reading = self.ids.wall() + Duration::from_millis(lag_ms.unwrap_or(0).into());
+        match reading + CLOCK_JITTER < self.last_date && lag_ms.is_some() {
             true => Times { shard: self.time, wall: reading, era: self.era.saturating_add(1) },
             false => Times { shard: self.time, wall: self.last_date.max(reading), era: self.era },
         }
     }
 
     #[inline]
-    pub fn note_append(&mut self) -> Times {
-        let times = self.times();
+    pub fn note_append(&mut self, lag_ms: Option<u16>) -> Times {
+        let times = self.times(lag_ms);
         (self.last_date, self.era) = (times.wall, times.era);
         self.appends.note(self.time);
         times

@@ -64,6 +64,7 @@ pub use engine::{
     Damage, Debt, Direction, Engine, EngineError, EngineStats, View, Visitor, Writers,
 };
 pub use fetch::{Fetch, Fetched};
+pub use header::CLOCK_JITTER;
 pub use keys::{Slot, SlotRange, is_partition_key};
 pub use max_ages::MaxAgeHistory;
 pub use read::{Lookup, Read};

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use crate::keys::{self, Key};
 use crate::pack::{self, Packed, Times};
 use crate::values::Erasure;
-use crate::{Direction, EngineError, View};
+use crate::{CLOCK_JITTER, Direction, EngineError, View};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Log<'a> {
@@ -147,6 +147,7 @@ impl Log<'_> {
     /// back may have been ahead. So a record of an earlier era does not count if the newest record's
     /// date, less the shard's time between them, shows that it really came before `time`. The first
     /// record of the newest era must show that too, since a later one may have brought an old date.
+    /// Clocks in good order differ, so a date is believed unless it is ahead by more than they do.
     pub fn last_before_date(
         self,
         start: u64,
@@ -155,21 +156,30 @@ impl Log<'_> {
         let Some(Found { times: newest, .. }) = self.last(start..u64::MAX)? else {
             return Ok(None);
         };
-        let mut passed = None;
+        let mut first = newest;
         if newest.era > 0
             && let Some(older) = self.search(start..u64::MAX, |it| it.times.era < newest.era)?
-            && let Some(Found { times: first, .. }) = self.first(older.position + 1)?
+            && let Some(found) = self.first(older.position + 1)?
         {
-            let is_misdated = |Packed { times, .. }: &Packed| {
-                let shows_it = |later: Times| later.wall - (later.shard - times.shard) < time;
-                times.era < newest.era && shows_it(newest) && shows_it(first)
-            };
-            passed = self.search(start..u64::MAX, is_misdated)?;
+            first = found.times;
         }
-        while let Some(next) = self.first(passed.map_or(start, |it| it.position + 1))?
-            && next.times.wall < time
-        {
-            let is_earlier = |it: &Packed| (it.times.era, it.times.wall) < (next.times.era, time);
+        let real_date = |times: Times| {
+            let shown_by = |later: Times| later.wall - (later.shard - times.shard);
+            shown_by(newest).max(shown_by(first))
+        };
+        let came_before = |times: Times, time| times.era < newest.era && real_date(times) < time;
+        let mut passed = None;
+        if newest.era > 0 {
+            passed =
+                self.search(start..u64::MAX, |it| came_before(it.times, time - CLOCK_JITTER))?;
+        }
+        while let Some(next) = self.first(passed.map_or(start, |it| it.position + 1))? {
+            let is_ahead = came_before(next.times, next.times.wall - CLOCK_JITTER);
+            let date = |times: Times| if is_ahead { real_date(times) } else { times.wall };
+            if date(next.times) >= time {
+                break;
+            }
+            let is_earlier = |it: &Packed| (it.times.era, date(it.times)) < (next.times.era, time);
             passed = self.search(next.position..u64::MAX, is_earlier)?.or(Some(next));
         }
         Ok(passed)

@@ -177,7 +177,7 @@ impl Sim {
         self.agenda.now()
     }
 
-    pub(crate) fn true_time(&self) -> WallTime {
+    pub fn true_time(&self) -> WallTime {
         EPOCH + (self.now() - Moment(0))
     }
 

@@ -7,6 +7,7 @@
 //! No heartbeat can pass a large frame. The time that one takes to arrive is *excused*: it is neither silence
 //! nor lag. That has a limit, which is short while another node may have a wider link.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use flotilla_types::{Incarnation, Moment, NodeId, WallTime};
@@ -53,6 +54,10 @@ pub struct Peer {
     pub heartbeat: Heartbeat,
     /// When that came.
     heartbeat_at: Moment,
+    /// It was sent no sooner than this, since it echoes a frame of ours from then or later.
+    heartbeat_after: Moment,
+    /// One moment, by the monotonic clock and the awake clock, that no echo has passed yet.
+    unechoed: (Moment, Moment),
     pub up_since: Option<Moment>,
     pub progress: Progress,
     is_quiet: bool,
@@ -147,6 +152,13 @@ impl Peers {
         Some(peer.heartbeat.wall + (now - peer.heartbeat_at))
     }
 
+    /// The least and the most that it can read, however late its heartbeat came, unless it has been stepped since.
+    pub fn clock_bounds(&self, node: NodeId, now: Moment) -> Option<RangeInclusive<WallTime>> {
+        let peer = self.peers.get(&node).filter(|peer| peer.heartbeat_at <= now)?;
+        let if_sent_at = |sent: Moment| peer.heartbeat.wall + (now - sent);
+        Some(if_sent_at(peer.heartbeat_at)..=if_sent_at(peer.heartbeat_after))
+    }
+
     pub fn hears(&self, node: NodeId) -> bool {
         self.peers.get(&node).is_some_and(|peer| peer.heard)
     }
@@ -185,6 +197,8 @@ impl Peers {
             incarnation,
             heartbeat,
             heartbeat_at: Moment::NEVER,
+            heartbeat_after: Moment(0),
+            unechoed: (awake, awake),
             up_since: None,
             progress: Progress::Prompt,
             is_quiet: false,
@@ -235,6 +249,10 @@ impl Peers {
         (peer.heartbeat, peer.heartbeat_at) = (header.heartbeat, now);
         peer.echoed = peer.echoed.max(header.echo.min(awake));
         peer.echo_excused = header.excused;
+        let (echo, (then, awake_then)) = (header.echo - header.excused, peer.unechoed);
+        if echo > awake_then {
+            (peer.heartbeat_after, peer.unechoed) = (then + (echo - awake_then), (now, awake));
+        }
         (peer.heard_at, peer.alive_at) = (awake, awake);
         peer.lag_when_heard = peer.lag + peer.large_frames.excused;
         // The excuse ends as the frames that queued behind them arrive, or else with time.

@@ -38,6 +38,20 @@ fn a_wrong_clock_leaves_no_mark_on_other_records_or_on_reading_by_their_times() 
 }
 
 #[test]
+fn a_clock_that_is_slightly_behind_hides_no_record_of_an_earlier_era_from_a_read_by_time() {
+    let mut replica = Replica::in_memory();
+    let mut write_with = |clock_error_ms| {
+        replica.clock_error_ms = clock_error_ms;
+        Vec::from_iter((0..100).map(|_| (replica.write(append(500)), replica.now)))
+    };
+    let [earlier, ..] = [0, YEAR_MS, -200].map(&mut write_with);
+    replica.checkpoint();
+    for (position, time) in earlier {
+        assert_eq!(first_since(&replica, time).position, position);
+    }
+}
+
+#[test]
 fn reading_from_a_time_is_a_search() {
     let mut replica = Replica::in_memory();
     let all = Vec::from_iter((0..4096).map(|_| (replica.write(append(4000)), replica.now)));

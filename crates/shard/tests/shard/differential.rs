@@ -179,7 +179,12 @@ impl Load {
     fn stamp(&mut self, shard: usize, write: &Write) -> Bytes {
         let elapsed = self.now - std::mem::replace(&mut self.stamped_at[shard], self.now);
         let elapsed_ms = elapsed.as_millis() as u32;
-        Command::write(write).stamp(Stamp { elapsed_ms, wall: self.now, id_window_ms: 30_000 })
+        Command::write(write).stamp(Stamp {
+            elapsed_ms,
+            wall: self.now,
+            lag_ms: Some(0),
+            id_window_ms: 30_000,
+        })
     }
 
     fn query(&mut self, shard: usize) -> Query {

@@ -203,7 +203,7 @@ impl<E: Engine> Replica<E> {
 pub fn stamp(elapsed: Duration, wall: WallTime) -> Stamp {
     let [elapsed_ms, id_window_ms] =
         [elapsed, WINDOW].map(|it| it.as_millis().try_into().unwrap_or(u32::MAX));
-    Stamp { elapsed_ms, wall, id_window_ms }
+    Stamp { elapsed_ms, wall, lag_ms: Some(0), id_window_ms }
 }
 
 pub fn finish(read: Result<Read, Error>) -> Result<Answer, EngineError> {

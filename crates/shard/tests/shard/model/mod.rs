@@ -150,6 +150,7 @@ impl<'a> World<'a> {
         let stamp = Stamp {
             elapsed_ms: (self.now.0 - self.reference.data.time.0) as u32,
             wall: self.wall(),
+            lag_ms: Some(0),
             id_window_ms: WINDOW.as_millis() as u32,
         };
         self.reference.stamp(stamp, WINDOW);
