@@ -83,7 +83,7 @@ impl Replica {
 
     pub fn stamp(&self, command: Command, now: WallTime) -> Bytes {
         let elapsed_ms = (shard_time(now) - self.shard.time()).as_millis() as u32;
-        command.stamp(Stamp { elapsed_ms, wall: now, id_window_ms: ID_WINDOW_MS })
+        command.stamp(Stamp { elapsed_ms, wall: now, lag_ms: Some(0), id_window_ms: ID_WINDOW_MS })
     }
 
     pub fn apply_stamped(&mut self, command: &[u8]) -> Result<Result<Effects, Error>, Malformed> {

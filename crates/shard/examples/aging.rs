@@ -250,7 +250,8 @@ impl Node {
     fn apply(&mut self, shard: usize, command: Command) -> Result<()> {
         let (wall, (shard, stamped_ms)) = (self.wall(), &mut self.shards[shard]);
         let elapsed_ms = (self.now_ms - std::mem::replace(stamped_ms, self.now_ms)) as u32;
-        let command = command.stamp(Stamp { elapsed_ms, wall, id_window_ms: 600_000 });
+        let command =
+            command.stamp(Stamp { elapsed_ms, wall, lag_ms: Some(0), id_window_ms: 600_000 });
         let before = shard.buffered_bytes();
         while let Applied::Needs(fetch) = shard.apply(&command, &self.view, None) {
             shard.supply(fetch.run()?);
