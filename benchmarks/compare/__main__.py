@@ -31,7 +31,7 @@ def parse_options():
     def path(text):
         return Path(text).resolve()
 
-    parser.add_argument("names", nargs="*", metavar="CASE", help="or group (default: comparison)")
+    parser.add_argument("names", nargs="*", metavar="CASE", help="or group (default: comparison aged)")
     option("--rounds", int, None, "default: 3 of the comparison's cases, and 1 of the others")
     option("--step", int, 5, "the seconds of each step of a search")
     option("--rate", int, None, "writes/s: where a search starts, or the rate that holds")
@@ -52,7 +52,7 @@ def parse_options():
     option("--baseline", path, None, f"Flotilla at {BASELINE_COMMIT} (default: build it)")
     option("--peers", path, None, "benchmarks/peers (default: build it)")
     options = parser.parse_intermixed_args()
-    names = options.names or ["comparison"]
+    names = options.names or ["comparison", "aged"]
     options.names = [case for name in names for case in GROUPS.get(name, [name])]
     if unknown := set(options.names) - set(CASES):
         parser.error(f"no such case: {', '.join(unknown)}")

@@ -5,6 +5,7 @@ from functools import partial
 from pathlib import Path
 
 import hardware
+from aged import aged
 from cluster import NODES, USUAL_CORES, Cluster, run_for_json, split_cores
 from report import USER_BYTES
 from sustained import SUSTAINED, YCSB
@@ -163,4 +164,4 @@ VARIANTS = {
     "tls": partial(search, "chat", 40_000, 100_000, secure=True),
 }
 GROUPS = {"comparison": COMPARISON, "steady": STEADY, "variants": VARIANTS, "sustained": SUSTAINED, "ycsb": YCSB}
-CASES = COMPARISON | STEADY | VARIANTS | SUSTAINED | YCSB
+CASES = COMPARISON | STEADY | VARIANTS | SUSTAINED | YCSB | {"aged": aged}

@@ -91,20 +91,6 @@ def append(cluster, rooms, size, total_bytes, mb_per_s):
         total_bytes -= done * seconds * size
 
 
-def aged(options):
-    """Every room has all its cursors, and some twenty records that arrived far apart."""
-    cap_mib, record_bytes, room_bytes = options.cap_mib or 1024, 200, 20 * 200 + 16 * 32
-    rooms = int(options.fill_gb * 1e9 if options.fill_gb else 10 * (cap_mib << 20)) // room_bytes
-    # What the nodes need for their replicas would otherwise leave so low a cap no cache at all.
-    with capped(options, shards=4000, cap_mib=cap_mib) as cluster:
-        text = CHAT.replace("count = 10_000_000", f"count = {rooms}") + "\n[preload]\nsize = 32\n"
-        chat = workload_file(cluster, "chat-aged", text)
-        cluster.bench(chat, 0, 0, 1, limit_s=HOUR)
-        append(cluster, rooms, record_bytes, rooms * 20 * record_bytes, 4 * cluster.cores_per_node * cluster.size)
-        seconds = options.duration or TEN_MINUTES
-        return measure(cluster, chat, rate_of(cluster, 17_500), seconds, "--skip-preload")[0] | {"rooms": rooms}
-
-
 def trim(options):
     """Nine tenths of a store are trimmed at once, while `chat` goes on."""
     rooms, total_bytes, trim_at_s = 1000, (options.fill_gb or 5) * 1e9, 20
@@ -172,7 +158,6 @@ SUSTAINED = {
     "sustained-tls": partial(hold, "chat", 30_000, TEN_MINUTES, secure=True),
     "sustained-steady": partial(hold, "chat-steady", 35_000, TEN_MINUTES),
     "steady-hour": partial(hold, "chat-steady", 25_000, HOUR),
-    "aged": aged,
     "trim": trim,
     "fill": fill,
 }
