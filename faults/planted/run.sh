@@ -4,6 +4,7 @@
 #
 #   Caught as: TEXT|TEXT      some seed fails with one of these in its verdict
 #   Within: COUNT             and it is one of the first COUNT, if that is fewer than SEEDS
+#   From: SEED                counting from this one, if not from 0
 #   Caught by: PACKAGE TEST   that test fails; the package may also be clients/go or clients/python
 #
 # Fails if a bug escapes or does not build, or if the copy fails with no bug in it.
@@ -64,12 +65,13 @@ header() {
 
 # Prints what caught the bug that is planted now, or fails.
 catch() {
-    local verdicts within package test
+    local verdicts within first package test
     verdicts=$(header "$1" 'Caught as')
     if [ -n "$verdicts" ]; then
         within=$(header "$1" Within)
         local seeds=$((${within:-seeds} < seeds ? ${within:-seeds} : seeds))
-        simulate --max-failures "$seeds" --stop-at "$verdicts" || true
+        first=$(header "$1" From)
+        simulate --first "${first:-0}" --max-failures "$seeds" --stop-at "$verdicts" || true
         grep -F -m 1 "${verdicts//|/$'\n'}" <(sed -n 's/^FAILED //p' run.log)
     else
         read -r package test <<<"$(header "$1" 'Caught by')"

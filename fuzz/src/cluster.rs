@@ -77,7 +77,7 @@ impl Node {
     /// The disk and every job finish at once. `None` if the node finds its log damaged.
     pub fn turn(&mut self, now: Now) -> Option<Vec<Frame>> {
         let mut out = Output::default();
-        self.host.turn(now, &OneCore, &mut out);
+        self.host.turn(now, &mut out);
         if let Some(Release { needed, wanted, .. }) = out.release {
             self.wal.release(needed, wanted);
         }
@@ -164,7 +164,7 @@ impl Cluster {
             };
             let ticket = Ticket { caller: 0, tag: step.into() };
             let (shard, deadline) = (ShardId((step % 2).into()), now.moment + STEP * 9);
-            node.host.handle(now, Input::Request(Request { ticket, shard, deadline, operation }));
+            node.host.request(now.moment, Request { ticket, shard, deadline, operation });
         }
     }
 

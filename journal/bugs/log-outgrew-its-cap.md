@@ -20,7 +20,7 @@ No format or message changed. The two pages that each restart adds are as before
 
 ## A burst to many shards
 
-**This is open.** A follower takes entries while its lane's part of the batch is under `checkpoint_bytes`, and there are 16 lanes. Congestion is judged only between turns.
+**Closed by [a loop for each core](../decisions/loops.md), where each worker has a share.** Until then: a follower takes entries while its lane's part of the batch is under `checkpoint_bytes`, and there are 16 lanes. Congestion is judged only between turns.
 In the simulator, a follower that was paused for 560 ms under heavy writes to 320 shards took a log of 2 MiB to 4.6, and with 1,000 shards one of 8 MiB to 16.3.
 `resources::what_a_paused_follower_missed_in_many_shards_fits_in_a_small_log` is expected to fail.
 

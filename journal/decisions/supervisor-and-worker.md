@@ -1,5 +1,7 @@
 # The host as a supervisor and a worker
 
+Superseded by [a loop for each core](loops.md).
+
 A loop for each core needs the replicas apart from what a node has only once. `Host` had both, and any of its methods could reach any replica.
 To run a turn it had to take its lanes out of itself, since the view that replicas get borrowed the rest.
 

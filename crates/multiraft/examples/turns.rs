@@ -134,7 +134,7 @@ impl Cluster {
         };
         let ticket = Ticket { caller: 0, tag: 0 };
         let request = Request { ticket, shard, deadline: Moment::NEVER, operation };
-        self.inboxes[self.map.replicas(shard)[0].0 as usize - 1].push(Input::Request(request));
+        self.hosts[self.map.replicas(shard)[0].0 as usize - 1].request(self.now.moment, request);
     }
 
     /// Frames and syncs take until the next turn.
@@ -144,7 +144,7 @@ impl Cluster {
         for (index, inbox) in std::mem::take(&mut self.inboxes).into_iter().enumerate() {
             let (host, began) = (&mut self.hosts[index], cpu_time());
             inbox.into_iter().for_each(|input| host.handle(self.now, input));
-            host.turn(self.now, &OneCore, &mut out);
+            host.turn(self.now, &mut out);
             self.busy += cpu_time() - began;
 
             for frame in out.frames.drain(..) {

@@ -10,7 +10,7 @@ use flotilla_types::codec::{Decoder, Malformed};
 use flotilla_types::{Incarnation, NodeId, ShardId};
 use flotilla_witness::LiveFrame;
 
-use crate::format::frame::{LiveHeader, SNAPSHOT_BEGIN, SnapshotHeader};
+use crate::format::frame::{LiveHeader, SNAPSHOT_BEGIN, Settled, SnapshotHeader};
 use crate::format::message::{Ballot, Body, Message};
 use crate::format::multi_append::{
     ACKNOWLEDGED, APPENDS, Address, Append, CATCH_UP_ACKNOWLEDGED, CONFIRMED, ListReply, Number,
@@ -18,10 +18,10 @@ use crate::format::multi_append::{
 };
 use crate::format::record::{Record, Vote, for_each_record};
 use crate::format::run::{EntryKind, Run};
-use crate::format::{LANES, sections};
+use crate::format::{is_workers, sections};
 use crate::replica::raft::membership::{MemberRole, Membership};
 use crate::replica::raft::numbers::Term;
-use crate::{Channel, Frame};
+use crate::{Channel, Frame, WorkerCount};
 
 /// A replica's number, which is unique within its group and never used again.
 pub type Serial = u32;
@@ -136,10 +136,15 @@ pub struct Frames {
     /// frame may be held until a later turn, by when the replica may have entered a later term.
     asked: BTreeMap<(ShardId, u64, u64), VecDeque<Option<SerialAndTerm>>>,
     /// What each peer will take it to mean, when a number is settled.
-    unsettled: BTreeMap<NodeId, VecDeque<(Number, Sent)>>,
+    unsettled: BTreeMap<NodeId, [VecDeque<(u64, Sent)>; WorkerCount::MAX]>,
 }
 
 impl Frames {
+    /// No list of an earlier session may be answered after this.
+    pub fn on_link_up(&mut self, peer: NodeId) {
+        self.received.retain(|&(from, ..), _| from != peer);
+    }
+
     /// Call with every frame that the process is given. `replica` looks a shard up in its WAL.
     pub fn on_received(
         &mut self,
@@ -166,7 +171,7 @@ impl Frames {
                     |it: &Address| answer(*it, Claim::Confirms { had: replica(it.shard) });
                 self.received
                     .insert((peer, CONFIRMED, number), reads.iter().map(confirm).collect());
-            } else if channel == Channel::Live && usize::from(tag) < LANES {
+            } else if channel == Channel::Live && is_workers(tag) {
                 for (shard, Message { term: Term(term), body, .. }) in messages(section)? {
                     if let Body::ReadIndex { round } = body {
                         let asked = self.asked.entry((shard, term, round)).or_default();
@@ -206,7 +211,8 @@ impl Frames {
                         let offer = Sent::of(append.address.shard, &message);
                         if let (Claim::Leads(last), true) = (offer.claim, append.marked) {
                             let claim = Claim::Settles(last);
-                            unsettled.push_back((number, Sent { claim, ..offer }));
+                            unsettled[usize::from(number.sender)]
+                                .push_back((number.turn, Sent { claim, ..offer }));
                         }
                         sent.push(offer);
                     }
@@ -218,7 +224,7 @@ impl Frames {
                     let accepted = (0..).zip(list).filter(|(at, _)| !exceptions.contains(at));
                     sent.extend(accepted.map(|(_, answer)| answer));
                 }
-                lane if usize::from(lane) < LANES => {
+                _ if is_workers(tag) => {
                     for (shard, message) in messages(section)? {
                         let mut one = Sent::of(shard, &message);
                         if let Body::ReadIndexReply { round } = message.body
@@ -236,8 +242,10 @@ impl Frames {
                 _ => {}
             }
         }
-        while let Some((_, claim)) = unsettled.pop_front_if(|(number, _)| *number <= settled) {
-            sent.push(claim);
+        for (unsettled, settled) in unsettled.iter_mut().zip(settled) {
+            while let Some((_, claim)) = unsettled.pop_front_if(|(turn, _)| *turn <= settled) {
+                sent.push(claim);
+            }
         }
         Ok(sent)
     }
@@ -258,14 +266,14 @@ fn messages(section: &[u8]) -> Result<Vec<(ShardId, Message)>, Malformed> {
 }
 
 /// What the header says is settled, and the sections.
-fn split_header(channel: Channel, payload: &[u8]) -> Result<(Number, &[u8]), Malformed> {
+fn split_header(channel: Channel, payload: &[u8]) -> Result<(Settled, &[u8]), Malformed> {
     if channel == Channel::Bulk {
         let mut input = Decoder(payload);
         let (_stream, _number) = (input.fixed()?, input.varint()?);
-        return Ok((Number(0), input.0));
+        return Ok((Settled::default(), input.0));
     }
     let LiveFrame::Stamped(_, frame) = LiveFrame::decode(payload)? else {
-        return Ok((Number(0), &[]));
+        return Ok((Settled::default(), &[]));
     };
     let mut input = Decoder(frame);
     Ok((LiveHeader::decode(&mut input)?.settled, input.0))

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flotilla_multiraft::subscribe::StreamId;
-use flotilla_multiraft::{Input, Operation, Reply, Request, Ticket};
+use flotilla_multiraft::{Operation, Reply, Request, Ticket};
 use flotilla_shard::Command;
 use flotilla_types::{Answer, Effects, Error, Limit, Moment, NodeId, Query, ShardId, limits};
 
@@ -312,7 +312,7 @@ impl Sim {
             let ended = self.history.tick(self.now());
             return self.on_reply(node, ticket, Reply::Failed(Error::Overloaded(limit)), ended);
         }
-        self.give(node, Input::Request(Request { ticket, shard, deadline, operation }));
+        self.give_request(node, Request { ticket, shard, deadline, operation });
     }
 
     /// Records a host's reply, and sends it on.

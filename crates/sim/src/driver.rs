@@ -1,10 +1,10 @@
-//! What a node does around its host: gives it inputs and turns, and carries out what it asks.
+//! What a node does around its host: gives it inputs, and carries out what it asks.
 
 use std::time::Duration;
 
-use flotilla_multiraft::{Done, Input, Job, OneCore, Order, Output, ReplicaOrder, Reply, Ticket};
+use flotilla_multiraft::{Done, Input, Job, Order, Output, ReplicaOrder, Reply, Ticket};
 use flotilla_shard::Lookup;
-use flotilla_types::{BatchNo, Error, Moment, NodeId, Now, ShardId};
+use flotilla_types::{BatchNo, Error, NodeId, Now, ShardId};
 
 use crate::check::Tick;
 use crate::clients::Attempt;
@@ -14,12 +14,11 @@ use crate::machine::Ending;
 use crate::sim::{Event, Sim};
 use crate::trace::{Detail, trace};
 
-/// Even a turn that does nothing takes this long, so a host that spins cannot stop the clock.
-const SHORTEST_TURN: Duration = us(20);
 const HOUSEKEEPING_INTERVAL: Duration = ms(100);
 
 pub(crate) enum ProcessEvent {
-    Turn,
+    /// The loop at this place begins or ends one.
+    Turn(usize),
     /// Ten times a second: admission, links, free space, and exiting after SIGTERM.
     Housekeeping,
     Request(Attempt),
@@ -55,14 +54,13 @@ impl Sim {
             return process.held.push_back(event);
         }
         match event {
-            Turn if process.turn_at <= self.agenda.now() => self.take_turn(node),
-            Turn => {}
+            Turn(place) => self.on_loop_due(node, place),
             Housekeeping => self.keep_house(node),
             Request(attempt) => self.admit(node, attempt),
             Sync => self.sync(node),
             Synced(batch) => {
                 if process.host.awaits_sync() {
-                    process.rests_until = process.started;
+                    process.loops.iter_mut().for_each(|it| it.rests_until = process.started);
                 }
                 self.give(node, Input::Synced(batch))
             }
@@ -105,6 +103,9 @@ impl Sim {
         {
             self.allow_divergence(shard);
         }
+        if let Input::LinkUp { peer, .. } = input {
+            self.machines[node].running().frames.on_link_up(peer);
+        }
         if let Input::Order(shard, Order::KeepLog) = input {
             self.machines[node].data.orders_to_keep.give(shard);
         }
@@ -114,46 +115,17 @@ impl Sim {
         if before.is_some_and(|before| before < self.lenders_checkpoints(node)) {
             self.review_orders_to_keep(node);
         }
-        let when = self.now() + self.dice.span(SHORTEST_TURN, self.shape.turn_time);
-        self.wake(node, when);
+        self.wake_due_loops(node);
     }
 
-    fn wake(&mut self, node: NodeId, when: Moment) {
-        let process = self.machines[node].running();
-        let when = when.max(process.rests_until);
-        if when < process.turn_at {
-            process.turn_at = when;
-            self.plan(node, when - self.now(), ProcessEvent::Turn);
-        }
-    }
-
-    fn read_heartbeats(&mut self, node: NodeId) -> Now {
+    pub(crate) fn read_heartbeats(&mut self, node: NodeId) -> Now {
         let now = self.host_clocks(node);
         let process = self.machines[node].running();
         process.unread.drain(..).for_each(|heartbeat| process.host.handle(now, heartbeat));
         now
     }
 
-    fn take_turn(&mut self, node: NodeId) {
-        let now = self.read_heartbeats(node);
-        let mut out = Output::default();
-        let process = self.machines[node].running();
-        process.host.turn(now, &OneCore, &mut out);
-        process.turns += 1;
-        process.turn_at = Moment::NEVER;
-        process.rests_until = process.started + (process.host.rests_until() - Moment(0));
-        if !self.shape.apply_time.is_zero() {
-            let applied =
-                process.host.counters().entries_applied - process.counters.entries_applied;
-            let busy = self.shape.apply_time * applied as u32;
-            process.front_end.busy += busy;
-            process.rests_until = process.rests_until.max(self.agenda.now() + busy);
-        }
-        let idle = (process.host.next_turn() - now.moment).clamp(SHORTEST_TURN, ms(60_000));
-        let is_gathering = process.host.takes_requests_at() > now.moment;
-        self.coverage.hit_if(process.host.awaits_sync(), Rare::HeldFrames);
-        self.coverage.hit_if(is_gathering, Rare::Gathering);
-        self.wake(node, self.now() + idle);
+    pub(crate) fn carry_out(&mut self, node: NodeId, out: Output) {
         self.trace.absorb((self.now(), node, out.replies.len(), out.lookups.len(), out.jobs.len()));
         self.check_turn(node, &out);
         if let Some(conviction) = out.convicted {

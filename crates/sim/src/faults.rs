@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use flotilla_disk::SimDisk;
 use flotilla_multiraft::Input;
-use flotilla_types::NodeId;
+use flotilla_types::{NodeId, ShardId};
 
 use crate::clocks::TimeSource;
 use crate::coverage::Rare;
@@ -28,6 +28,8 @@ pub enum Fault {
     Retire(NodeId),
     /// SIGSTOP.
     Pause(NodeId),
+    /// The loop that runs this shard stands still, in a turn or between two, and the rest of the node goes on.
+    StuckLoop(NodeId, ShardId),
     /// The node stops, and comes back with an empty disk.
     Wipe(NodeId),
     /// The node stops, and comes back with the copy that [`Sim::back_up`] took.
@@ -165,8 +167,9 @@ impl Sim {
             }
             Fault::SlowLink(node, bytes_per_s) => self.network.limit_bandwidth(node, bytes_per_s),
             Fault::SlowCatchUp(node, delay) => drop(self.network.slow_bulk.insert(node, delay)),
-            // `resources.rs` looks for these among the faults in force.
-            Fault::SlowReads(..)
+            // `resources.rs` and `loops.rs` look for these among the faults in force.
+            Fault::StuckLoop(..)
+            | Fault::SlowReads(..)
             | Fault::SlowCheckpoints(..)
             | Fault::FullDisk(_)
             | Fault::CriticalDisk(_)
@@ -199,6 +202,7 @@ impl Sim {
                 self.machines[node].paused = false;
                 self.release_held(node);
             }
+            Fault::StuckLoop(node, _) => self.release_held(node),
             Fault::Clone(..) => self.stop_clone(),
             Fault::Trap(node, _) => self.disarm(node),
             Fault::Cut(_) => {

@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
+use flotilla_multiraft::Reply;
 use flotilla_multiraft::subscribe::{Delivery, Notice, Session, StreamId, Wish};
-use flotilla_multiraft::{Input, Reply};
 use flotilla_types::{
     Cursor, Error, Event, Limit, Moment, Mutation, NodeId, ShardId, Subscription, Target,
 };
@@ -93,8 +93,8 @@ impl Sim {
     pub fn abandon_watch(&mut self, node: NodeId, partition: Bytes, log: Bytes) {
         let (stream, shard) = (StreamId(self.clients.next_serial()), self.shard_of(&partition));
         let add = Wish::Add(shard, vec![(1, Subscription::log(partition, log, 0))]);
-        self.give(node, Input::Wish(stream, add));
-        self.give(node, Input::Wish(stream, Wish::Close));
+        self.give_wish(node, stream, add);
+        self.give_wish(node, stream, Wish::Close);
     }
 
     pub(crate) fn followers_are_live(&self) -> bool {
@@ -129,7 +129,7 @@ impl Sim {
             now,
         );
         for wish in connection.session.cancellations() {
-            self.give(node, Input::Wish(stream, wish));
+            self.give_wish(node, stream, wish);
         }
         self.read_soon(follower);
     }
@@ -246,7 +246,7 @@ impl Sim {
     fn hang_up(&mut self, follower: usize) {
         let &Connection { node, stream, .. } =
             self.followers[follower].connection.as_ref().expect("it is connected");
-        self.give(node, Input::Wish(stream, Wish::Close));
+        self.give_wish(node, stream, Wish::Close);
         self.lose_connection(follower);
     }
 
@@ -267,10 +267,14 @@ impl Sim {
         connection.session.start(now, Ok(()), &mut wishes, &mut reads);
         // Polls bring probes, and an idle cluster is held to silence.
         if !is_loaded && wishes.pop_if(|it| matches!(it, Wish::Poll)).is_some() {
-            connection.session.on_notices(vec![Notice::Polled { is_sure: true }], 0, now);
+            connection.session.on_notices(
+                vec![Notice::Polled { is_sure: true, workers: 1 }],
+                0,
+                now,
+            );
         }
         let wait = connection.session.wake_at(now).max(now) - now;
-        wishes.into_iter().for_each(|wish| self.give(node, Input::Wish(stream, wish)));
+        wishes.into_iter().for_each(|wish| self.give_wish(node, stream, wish));
         for (id, shard, query) in reads {
             let asker = Asker::Follower { stream, id };
             self.admit(node, Attempt { asker, shard, ask: Ask::Read(query), timeout: secs(1) });

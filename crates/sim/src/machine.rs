@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use flotilla_disk::SimDisk;
 use flotilla_multiraft::{
-    Counters, Host, Identity, Input, JobKind, OneCore, Recovery, RecoveryError, inspect,
+    Config, Counters, Host, Identity, Input, JobKind, OneCore, Recovery, RecoveryError, inspect,
 };
 use flotilla_placement::ClusterMap;
 use flotilla_shard::Engine;
@@ -25,6 +25,7 @@ use crate::dice::{Dice, ms};
 use crate::driver::ProcessEvent;
 use crate::engine::{SimEngine, State};
 use crate::faults::Trap;
+use crate::loops::Loop;
 use crate::network::Session;
 use crate::shape::Shape;
 use crate::sim::{Event, Sim};
@@ -203,8 +204,7 @@ pub(crate) struct Process {
     pub custody: Custody,
     /// The host's monotonic clock counts from here.
     pub started: Moment,
-    pub turn_at: Moment,
-    pub rests_until: Moment,
+    pub loops: Vec<Loop>,
     /// When it exits at the latest, after SIGTERM.
     pub retire_by: Option<Moment>,
     /// When each thread for jobs is free again, if their number is limited.
@@ -224,6 +224,7 @@ pub(crate) struct Process {
     pub has_reported_damage: bool,
     /// As of the last turn.
     pub counters: Counters,
+    /// Of its first loop.
     pub turns: u64,
 }
 
@@ -282,13 +283,12 @@ impl Sim {
         data.pledges = recovered;
         self.machines[node].process = Some(Process {
             front_end: FrontEnd::new(&self.shape, host.node()),
+            loops: Loop::deal(host.workers(), &mut self.dice),
             host,
             log: LogWriter::new(wal, stamps),
             engine,
             custody,
             started,
-            turn_at: Moment::NEVER,
-            rests_until: started,
             retire_by: None,
             job_threads: Vec::new(),
             links: BTreeMap::new(),
@@ -312,9 +312,9 @@ impl Sim {
     fn recover(&mut self, node: NodeId) -> Result<Recovered, Box<dyn Error>> {
         let now = self.clocks(node, self.now());
         let (mut custody, mut stamps) = self.take_custody(node)?;
+        let config = Config { workers: self.draw_workers(), ..self.shape.config.clone() };
         let Machine { id, data, .. } = &self.machines[node];
-        let (config, identity) =
-            (self.shape.config.clone(), Identity { node: *id, incarnation: data.incarnation });
+        let identity = Identity { node: *id, incarnation: data.incarnation };
         let engine = data.engine.open(&self.shape).map_err(RecoveryError::Engine)?;
         let mut recovery = Recovery::begin(config, identity, self.dice.bits(), engine.view())?;
         let from = recovery.replay_from();

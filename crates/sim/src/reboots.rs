@@ -64,7 +64,8 @@ impl Sim {
     /// outlast the faults.
     pub fn vouch_beside_emptied_peers(&mut self) -> bool {
         self.vouch_for_honest_nodes_that(|sim, node| {
-            let mut peers = sim.host(node).into_iter().flat_map(|it| it.awaited_peers().keys());
+            let mut peers =
+                sim.host(node).into_iter().flat_map(|it| it.awaited_peers().into_keys());
             peers.any(|peer| peer.is_emptied() && sim.machines[peer.node()].rebuilding)
         })
     }

@@ -10,6 +10,7 @@ use crate::dice::{Dice, ms, secs, us};
 use crate::network::Quality;
 
 const KIB: usize = 1024;
+const MIXED_WORKERS: &[usize] = &[1, 2, 2, 3, 4, 4, 5, 8];
 const AMPLE_ROOM: Load = Load { requests: LEAST_REQUEST_LIMIT, bytes: 256 << 20 };
 
 #[derive(Clone, Debug)]
@@ -20,6 +21,8 @@ pub struct Shape {
     pub racks: u32,
     pub shards: u32,
     pub config: Config,
+    /// Each process has one of these numbers of workers. If it is empty, one, whose turns take no time.
+    pub workers: &'static [usize],
     pub log: flotilla_wal::Options,
     pub strict_rejoin: bool,
     pub stamp_file: bool,
@@ -40,7 +43,7 @@ pub struct Shape {
     /// How many jobs of one kind a node runs at once, if that is limited.
     pub job_threads: Option<usize>,
     pub checkpoint_time: Duration,
-    /// The longest that an input waits for a turn.
+    /// The longest that an input waits for a turn, and that a turn takes.
     pub turn_time: Duration,
     /// How busy the nodes are told that they are. A busy one rests between turns.
     pub cpu_share: f64,
@@ -70,6 +73,11 @@ impl Shape {
             nodes,
             racks: 0,
             shards,
+            workers: if std::env::var_os("FLOTILLA_SIM_LOOPS").is_some() {
+                MIXED_WORKERS
+            } else {
+                &[]
+            },
             config,
             log,
             strict_rejoin: false,
@@ -105,6 +113,12 @@ impl Shape {
             _ => shape,
         };
         if dice.chance(0.2) { shape.with_little_room() } else { shape }
+    }
+
+    pub(crate) fn with_random_loops(mut self, dice: &mut Dice) -> Shape {
+        self.workers = dice.pick(&[MIXED_WORKERS, MIXED_WORKERS, &[1], &[2], &[4], &[1, 2, 16]]);
+        self.config.review_stride = dice.pick(&[self.shards.div_ceil(8) as usize, 512]);
+        self
     }
 
     /// A node admits a few requests at a time, and only one of the largest: four values.
@@ -143,9 +157,9 @@ impl Shape {
         config.entry_cache_bytes = dice.pick(&[0, KIB, 16 * KIB, 1024 * KIB]);
         config.row_cache_bytes = dice.pick(&[0, 3 * KIB, 16 * KIB, 1024 * KIB]);
         config.checkpoint_interval = dice.pick(&[secs(1), secs(5), secs(30)]);
-        config.review_stride = dice.pick(&[1, 32]);
-        // Splits even the smallest turns into parts, in half the runs.
-        config.steps_per_thread = dice.pick(&[1, 500]);
+        config.review_stride = dice.pick(&[16, 512]);
+        // A draw that keeps each seed's shape what it has been.
+        dice.index(2);
         config.batch_delay = dice.chance(0.4).then(|| dice.span(us(100), ms(20)));
         config.shard_backlog_bytes = dice.pick(&[2, 16, 2048]) * KIB;
         config.catch_up_bytes_per_s = dice.pick(&[None, Some(512 << 10), Some(64 << 20)]);
@@ -157,6 +171,7 @@ impl Shape {
             nodes,
             racks: dice.pick(&[0, 0, 3]),
             shards,
+            workers: &[],
             strict_rejoin: dice.chance(0.1),
             stamp_file: dice.chance(0.3),
             filters: dice.chance(0.5),

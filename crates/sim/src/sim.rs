@@ -147,7 +147,7 @@ impl Sim {
     ) -> Option<NodeId> {
         let end = self.now() + limit;
         while let Some(event) = self.agenda.advance(end) {
-            let Event::Process { node, event: ProcessEvent::Turn, .. } = event else {
+            let Event::Process { node, event: ProcessEvent::Turn(_), .. } = event else {
                 self.dispatch(event);
                 continue;
             };

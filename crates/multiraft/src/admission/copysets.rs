@@ -104,12 +104,13 @@ impl Copysets {
     }
 
     /// Returns how many of the requests that are charged to the node wait for slow copysets.
-    pub fn adapt(&mut self, elapsed: Duration) -> usize {
+    pub fn adapt(&mut self, elapsed: Duration, least_limit: usize) -> usize {
         let flows = Vec::from_iter(self.all.iter().map(|it| (it.in_flight(), it.finished)));
         for (copyset, is_slow) in self.all.iter_mut().zip(find_slow(&flows, elapsed)) {
             let left = copyset.slow_for.saturating_sub(elapsed);
             copyset.slow_for = if is_slow { SLOW_FOR } else { left };
             let (held, finished) = (copyset.budget.used(), std::mem::take(&mut copyset.finished));
+            copyset.limit.set_least(least_limit);
             let limit = copyset.limit.adapt(held.requests, finished, elapsed);
             copyset.budget.set_request_capacity(limit);
         }

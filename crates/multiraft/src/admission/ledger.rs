@@ -8,10 +8,9 @@ use flotilla_placement::ClusterMap;
 use flotilla_shard::{Lookup, Task};
 use flotilla_types::{Limit, NodeId, Query, ShardId};
 
-use super::budget::{Budget, Load};
+use super::budget::Load;
 use super::copysets::Copysets;
-use super::queue_limit::QueueLimit;
-use super::wait_limit::Waits;
+use super::node_limits::Tally;
 use super::{Account, Admission, Admitted, LARGE_READ_BYTES};
 use crate::{Operation, Reply};
 
@@ -88,44 +87,26 @@ impl Charge {
     }
 }
 
-/// Belongs to the thread that drives the host.
+/// Each worker has one.
 pub struct Ledger {
     admission: Arc<Admission>,
+    number: usize,
     copysets: Copysets,
-    /// The slow copysets' part of the node's memory for requests.
-    slow_bytes: Arc<Budget>,
-    requests: Queue,
-    reads: [Queue; 2],
-    waits: Waits,
+    tally: Tally,
     retries_answered: u64,
-}
-
-#[derive(Clone, Copy)]
-struct Queue {
-    limit: QueueLimit,
-    /// With success, since the last `adapt`.
-    finished: usize,
-}
-
-impl Queue {
-    /// `excused` requests hold room that is not counted against the others.
-    fn adapt(&mut self, budget: &Budget, excused: usize, elapsed: Duration) {
-        let in_flight = budget.used().requests.saturating_sub(excused);
-        let limit = self.limit.adapt(in_flight, std::mem::take(&mut self.finished), elapsed);
-        budget.set_request_capacity(limit + excused);
-    }
+    /// Its part of the node's count.
+    joined_retries: usize,
 }
 
 impl Ledger {
     pub fn new(admission: Arc<Admission>, me: NodeId) -> Ledger {
-        let queue = Queue { limit: admission.first_limit, finished: 0 };
+        let number = admission.limits.lock().expect("nothing panics under it").add_ledger();
         Ledger {
+            number,
             copysets: Copysets::new(me, admission.first_limit),
-            slow_bytes: admission.requests.share(1),
-            requests: queue,
-            reads: [queue; 2],
-            waits: Waits::default(),
+            tally: Tally::default(),
             retries_answered: 0,
+            joined_retries: 0,
             admission,
         }
     }
@@ -192,7 +173,10 @@ impl Ledger {
                 let new = (old * (ANSWERS_AVERAGED - 1) + bytes) / ANSWERS_AVERAGED;
                 mean.store(if old == 0 { bytes } else { new }.max(1), Relaxed);
             }
-            Reply::Answer(_) => account.large_streak.store(0, Relaxed),
+            // A store for every read would pass the line from core to core.
+            Reply::Answer(_) if account.large_streak.load(Relaxed) > 0 => {
+                account.large_streak.store(0, Relaxed)
+            }
             _ => {}
         }
         self.release(admitted, charge, !matches!(reply, Reply::Failed(_)));
@@ -203,13 +187,13 @@ impl Ledger {
         self.retries_answered += 1;
     }
 
-    /// Call it after a turn's replies, with [`Host::retries_found`](crate::Host::retries_found).
+    /// Call it after a turn's replies, with [`Worker::retries_found`](crate::Worker::retries_found).
     #[inline]
-    pub fn count_retries(&self, found: u64) {
-        let (joined, shared) =
-            ((found - self.retries_answered) as usize, &self.admission.joined_retries);
-        if shared.load(Relaxed) != joined {
-            shared.store(joined, Relaxed);
+    pub fn count_retries(&mut self, found: u64) {
+        let joined = (found - self.retries_answered) as usize;
+        let before = std::mem::replace(&mut self.joined_retries, joined);
+        if joined != before {
+            self.admission.joined_retries.fetch_add(joined.wrapping_sub(before), Relaxed);
         }
     }
 
@@ -218,7 +202,7 @@ impl Ledger {
     #[inline]
     pub fn record_wait(&mut self, admitted: &Admitted, wait: Duration) {
         if admitted.account.is_some() {
-            self.waits.record(admitted.ahead, wait);
+            self.tally.waits.record(admitted.ahead, wait);
         }
     }
 
@@ -226,7 +210,7 @@ impl Ledger {
     fn charge_copyset(&mut self, charge: Charge) -> Result<Charge, Limit> {
         let (budget, one) = (&self.copysets.at(charge.copyset()).budget, Load::requests(1));
         budget.check(one)?;
-        self.slow_bytes.take(Load::bytes(charge.amount())).or(Err(Limit::Copyset))?;
+        self.admission.slow_bytes.take(Load::bytes(charge.amount())).or(Err(Limit::Copyset))?;
         budget.take(one).map(|()| charge.moved_to(Payer::Copyset, charge.amount()))
     }
 
@@ -250,10 +234,10 @@ impl Ledger {
                 admitted.held -= Load::one(charge.amount());
                 copyset.on_node -= 1;
                 copyset.finished += done;
-                self.requests.finished += done;
+                self.tally.finished[0] += done;
             }
             Payer::Copyset => {
-                self.slow_bytes.give_back(Load::bytes(charge.amount()));
+                self.admission.slow_bytes.give_back(Load::bytes(charge.amount()));
                 copyset.budget.give_back(Load::requests(1));
                 copyset.finished += done;
             }
@@ -261,26 +245,26 @@ impl Ledger {
                 let account = admitted.account.as_ref().expect("somebody was charged");
                 let kind = usize::from(payer == Payer::LargeReads);
                 account.reads[kind].give_back(Load::requests(charge.amount()));
-                self.reads[kind].finished += done * charge.amount();
+                self.tally.finished[1 + kind] += done * charge.amount();
             }
         }
     }
 
     /// Fits the limits to what happened in the `elapsed` since the last call, about ten times a second.
-    /// The host spent `host_share` of that time in turns.
+    /// The worker's loop spent `host_share` of that time in turns.
     pub fn adapt(&mut self, elapsed: Duration, host_share: f64, map: Option<&Arc<ClusterMap>>) {
         map.inspect(|map| self.copysets.follow(map));
-        self.waits.adapt(
-            &self.admission.wait_limit,
-            self.admission.queue_length(),
+        let node = &*self.admission;
+        let mut limits = node.limits.lock().expect("nothing panics under it");
+        let stuck = self.copysets.adapt(elapsed, node.least_requests.div_ceil(limits.ledgers()));
+        limits.report(
+            self.number,
+            std::mem::take(&mut self.tally),
+            stuck,
             host_share,
             elapsed,
+            node,
         );
-        let stuck = self.copysets.adapt(elapsed);
-        self.requests.adapt(&self.admission.requests, stuck, elapsed);
-        for (queue, budget) in self.reads.iter_mut().zip(&self.admission.reads) {
-            queue.adapt(budget, 0, elapsed);
-        }
     }
 
     /// Whether every budget has all of its room back.

@@ -11,13 +11,14 @@
 //!
 //! A write must also be likely to [finish in time](wait_limit).
 //!
-//! The front end admits whole messages through a connection's [`Account`], on any thread. The host's
-//! driver then follows each request in the [`Ledger`]. Nothing here reads a clock, so the simulator
+//! The front end admits whole messages through a connection's [`Account`], on any thread. Each worker's
+//! driver then follows its requests in a [`Ledger`]. Nothing here reads a clock, so the simulator
 //! runs it too.
 
 mod budget;
 mod copysets;
 mod ledger;
+mod node_limits;
 mod queue_limit;
 mod taken_ids;
 mod wait_limit;
@@ -31,6 +32,7 @@ use flotilla_types::{Error, Limit, NodeId, RequestId};
 
 pub use self::budget::{Budget, Load, Permit};
 pub use self::ledger::{Charge, Ledger};
+use self::node_limits::NodeLimits;
 use self::queue_limit::QueueLimit;
 use self::taken_ids::TakenIds;
 use self::wait_limit::WaitLimit;
@@ -85,6 +87,9 @@ pub struct Admission {
     unary_writes: Arc<Budget>,
     /// Those of `requests` that only wait for their first attempt, and so delay nobody.
     joined_retries: AtomicUsize,
+    /// The slow copysets' part of the bytes of `requests`.
+    slow_bytes: Arc<Budget>,
+    limits: Mutex<NodeLimits>,
     wait_limit: WaitLimit,
     taken_ids: TakenIds,
     /// How each limit on requests begins.
@@ -100,8 +105,11 @@ impl Admission {
         let requests = first_limit.get();
         let forwards = least_requests.max(bytes / BYTES_PER_FORWARD);
         let for_reads = |limit| Budget::new(limit, Load::requests(requests));
+        let whole = Budget::new(Limit::Requests, Load { requests, bytes });
         Admission {
-            requests: Budget::new(Limit::Requests, Load { requests, bytes }),
+            slow_bytes: whole.share(1),
+            limits: Mutex::new(NodeLimits::new(first_limit)),
+            requests: whole,
             reads: [Limit::ColdReads, Limit::LargeReads].map(for_reads),
             forwards: Budget::new(Limit::Copyset, Load::requests(forwards)),
             by_leader: Mutex::default(),
@@ -243,6 +251,13 @@ impl Admitted {
         self.taken += load;
         self.ahead += load.requests;
         Ok(())
+    }
+
+    /// Gives some of the room that no request holds yet to those that go to another worker.
+    pub fn split_off(&mut self, load: Load) -> Admitted {
+        let taken = load.beyond(load.beyond(self.taken.beyond(self.held)));
+        self.taken -= taken;
+        Admitted { account: self.account.clone(), taken, held: Load::default(), ahead: self.ahead }
     }
 
     /// Whether some of the requests are no longer charged to the node, or never were.

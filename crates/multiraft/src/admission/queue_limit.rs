@@ -26,6 +26,10 @@ impl QueueLimit {
         QueueLimit { least, most, usual: least, crowded_for: Duration::ZERO }
     }
 
+    pub fn set_least(&mut self, least: usize) {
+        self.least = least;
+    }
+
     pub fn get(&self) -> usize {
         let allowance = if self.crowded_for > BURST_TIME { 1 } else { BURST_ALLOWANCE };
         (self.usual * allowance).min(self.most)

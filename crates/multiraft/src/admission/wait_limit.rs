@@ -74,10 +74,23 @@ impl WaitLimit {
     }
 }
 
-/// Keeps a [`WaitLimit`] up to date. It belongs to the thread that answers the writes.
+/// The requests that were ahead of each of some writes, itself included, and its wait.
+#[derive(Default)]
+pub struct Samples(Vec<(usize, Duration)>);
+
+impl Samples {
+    #[inline]
+    pub fn record(&mut self, ahead: usize, wait: Duration) {
+        if self.0.len() < MOST_SAMPLES {
+            self.0.push((ahead, wait.max(Duration::from_micros(1))));
+        }
+    }
+}
+
+/// Keeps a [`WaitLimit`] up to date.
 #[derive(Default)]
 pub struct Waits {
-    /// Since the last `adapt`: the requests that were ahead of a write, itself included, and its wait.
+    /// Since the last `adapt`.
     samples: Vec<(usize, Duration)>,
     pace: Pace,
     /// The median wait, or the longest such since the refusals began.
@@ -90,11 +103,8 @@ pub struct Waits {
 }
 
 impl Waits {
-    #[inline]
-    pub fn record(&mut self, ahead: usize, wait: Duration) {
-        if self.samples.len() < MOST_SAMPLES {
-            self.samples.push((ahead, wait.max(Duration::from_micros(1))));
-        }
+    pub fn add(&mut self, samples: Samples) {
+        self.samples.extend(samples.0);
     }
 
     pub fn adapt(
@@ -184,7 +194,7 @@ mod tests {
             let (limit, mut waits) =
                 (WaitLimit::default(), Waits { host_share: 1.0, ..Waits::default() });
             for &(samples, has_refused) in steps {
-                samples.iter().for_each(|&(ahead, wait)| waits.record(ahead, ms(wait)));
+                samples.iter().for_each(|&(ahead, wait)| waits.samples.push((ahead, ms(wait))));
                 has_refused.then(|| limit.on_refusal());
                 waits.adapt(&limit, samples.first().map_or(700, |it| it.0), 1.0, ms(100));
             }
@@ -195,7 +205,7 @@ mod tests {
     #[test]
     fn the_limit_lapses_once_nothing_is_refused() {
         let (limit, mut waits) = (WaitLimit::default(), Waits::default());
-        waits.record(1000, ms(1000));
+        waits.samples.push((1000, ms(1000)));
         limit.on_refusal();
         (0..40).for_each(|_| waits.adapt(&limit, 0, 1.0, ms(100)));
         assert_eq!(limit.on_below(), Duration::ZERO);

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use crate::WorkerCount;
 use crate::supervisor::pressure::THROTTLED;
 
 #[derive(Clone, Debug)]
@@ -18,9 +19,9 @@ pub struct Config {
     /// The longest that a busy node lets requests gather. `None` to go by its neighbours and `cores`.
     pub batch_delay: Option<Duration>,
     pub cores: usize,
-    /// A turn gets a thread for each this many steps. Fewer are over before one could be woken.
-    pub steps_per_thread: usize,
-    /// How many replicas each lane visits in a turn, when all must look at their surroundings again.
+    /// It may differ between nodes, and from one start to the next.
+    pub workers: WorkerCount,
+    /// How many replicas a turn visits, when all must look at their surroundings again.
     pub review_stride: usize,
     pub request_id_window: Duration,
     /// This much log or buffered state starts a checkpoint. Two and a half times as much stops
@@ -117,7 +118,18 @@ impl Config {
         self.stopped_backlog_bytes().max(self.checkpoint_bytes / 2)
     }
 
-    /// Once a lane has proposed so much in long lists of maximum ages, the rest wait for its next turn.
+    /// Whether every worker could take this much, and together stay within a checkpoint.
+    #[inline]
+    pub(crate) fn fits_workers_share(&self, bytes: usize) -> bool {
+        bytes * self.workers.get() < self.checkpoint_bytes
+    }
+
+    /// The share of a checkpoint for each of so many log-only replicas on one worker.
+    pub(crate) fn tail_share_bytes(&self, replicas: u64) -> usize {
+        self.checkpoint_bytes / (replicas as usize * self.workers.get()).max(16)
+    }
+
+    /// Once a worker has proposed so much in long lists of maximum ages, the rest wait for its next turn.
     pub(crate) fn list_bytes_per_turn(&self) -> usize {
         (self.checkpoint_bytes >> 12).clamp(1, 16 << 10)
     }
@@ -142,8 +154,8 @@ impl Default for Config {
             yield_when_slow: true,
             batch_delay: None,
             cores: 4,
-            steps_per_thread: 500,
-            review_stride: 32,
+            workers: WorkerCount::default(),
+            review_stride: 512,
             request_id_window: Duration::from_secs(600),
             checkpoint_bytes: 64 << 20,
             checkpoint_interval: Duration::from_secs(30),

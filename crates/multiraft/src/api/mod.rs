@@ -16,7 +16,7 @@ use flotilla_types::{
 
 use self::order::Order;
 use crate::Storage;
-use crate::subscribe::{Notice, StreamId, Wish};
+use crate::subscribe::{Notice, StreamId};
 use crate::{Done, Job, ReadFailure};
 
 /// No frame is larger. Most are a few kilobytes.
@@ -30,7 +30,7 @@ pub struct Identity {
     pub incarnation: Incarnation,
 }
 
-/// Runs the lanes of a big turn. They share nothing mutable, so any order or overlap will do.
+/// Runs the workers' parts of a recovery. They share nothing mutable, so any order or overlap will do.
 pub trait Cores {
     /// More than `worth_threads` would cost more to wake than they saved.
     fn for_each<T: Send>(
@@ -51,9 +51,6 @@ impl Cores for OneCore {
 }
 
 pub enum Input {
-    Request(Request),
-    /// From a stream of subscriptions. It is answered in [`Output::news`].
-    Wish(StreamId, Wish),
     /// A session with `peer` begins. No live frame of an earlier session may follow.
     LinkUp {
         peer: NodeId,
@@ -82,7 +79,7 @@ pub enum Input {
     /// The share of its cores that the process has used lately, from 0 to 1.
     CpuUsed {
         share: f64,
-        /// The share of the time that the host has spent in turns.
+        /// The share of the time that the busiest loop has spent in turns.
         host_share: f64,
     },
     /// Wanted every second or so, and more often while there are writes.
@@ -178,7 +175,7 @@ pub enum Reply {
 pub struct Output {
     /// To send at once. What must wait for the disk is held back until [`Input::Synced`].
     pub frames: Vec<Frame>,
-    /// To append to the shared log and sync, once it is [writable](crate::Host::writable_through).
+    /// To append to the shared log and sync, once it is [writable](crate::Supervisor::writable_through).
     pub batch: Option<(BatchNo, Vec<Bytes>)>,
     pub release: Option<Release>,
     /// To hand over before this turn's replies and lookups, whose answers may reflect these changes.
@@ -190,7 +187,7 @@ pub struct Output {
     pub jobs: Vec<Job>,
     /// For the operator's log.
     pub malformed: Vec<MalformedCommand>,
-    /// [`Host::neighbours`](crate::Host::neighbours) has a new answer.
+    /// [`Supervisor::neighbours`](crate::Supervisor::neighbours) has a new answer.
     pub neighbours_changed: bool,
     /// A peer has proved that the disk is an old copy. The host does nothing more: the node must
     /// begin a new incarnation.

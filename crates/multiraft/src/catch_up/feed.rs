@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_shard::{SnapshotReader, View};
-use flotilla_types::{BatchNo, Moment, ShardId};
+use flotilla_types::{BatchNo, Moment, NodeId, ShardId};
 
 use super::budget::{Budget, Strain};
 use super::log::LogFeed;
@@ -18,11 +18,12 @@ use super::snapshots::{Needs, Snapshots};
 use super::stream::Stream;
 use super::{Kind, Need, Notice, Scanned, Source};
 use crate::format::frame::{SnapshotHeader, Urgency, Want};
-use crate::format::lane_of;
 use crate::replica::Event;
 use crate::replica::raft::membership::ReplicaId;
-use crate::worker::lane::Lane;
-use crate::{Config, Map};
+use crate::supervisor::desk::Desks;
+use crate::supervisor::errands::Errand;
+use crate::worker::mail::Mail;
+use crate::{Config, Map, Worker, WorkerCount};
 
 /// A snapshot sent in full is normally installed by the receiver's next commit.
 const INSTALL_TIME: Duration = Duration::from_secs(10);
@@ -41,6 +42,16 @@ pub struct Feed {
     /// How fast the peer must receive if the catch-up is to end.
     floor_bytes_per_s: u64,
     announced: Option<Urgency>,
+    /// The workers that have what the scan last found, each with the turn in which it will repack that.
+    /// Until then it has not been taken from the credit.
+    repacking: Vec<(usize, u64)>,
+}
+
+/// How a feed reaches replicas: any by mail, and directly those of the workers whose turn is ending.
+pub struct Reach<'a, 'w> {
+    pub desks: &'a mut Desks,
+    pub workers: &'a mut [&'w mut Worker],
+    pub view: &'a Arc<dyn View>,
 }
 
 /// How the sender stands, at a heartbeat.
@@ -101,8 +112,8 @@ impl Task {
             && !matches!(self.stage, Stage::Installing { .. })
     }
 
-    fn fail(&self, shard: ShardId, log_gone: bool, lanes: &mut [Lane]) {
-        lanes[lane_of(shard)].push(shard, Event::CatchUpFailed { to: self.to, log_gone });
+    fn fail(&self, shard: ShardId, log_gone: bool, desks: &mut Desks) {
+        desks.post(shard, Event::CatchUpFailed { to: self.to, log_gone });
     }
 }
 
@@ -148,7 +159,7 @@ impl Tasks {
         }
     }
 
-    fn fail_lost_snapshots(&mut self, now: Moment, lanes: &mut [Lane]) {
+    fn fail_lost_snapshots(&mut self, now: Moment, desks: &mut Desks) {
         while let Some((since, shard)) =
             self.installing.pop_front_if(|it| it.0 + INSTALL_TIME <= now)
         {
@@ -156,7 +167,7 @@ impl Tasks {
                 .get(shard, Kind::Snapshot)
                 .is_some_and(|it| it.stage == Stage::Installing { since })
             {
-                self.remove(shard, Kind::Snapshot).inspect(|task| task.fail(shard, false, lanes));
+                self.remove(shard, Kind::Snapshot).inspect(|task| task.fail(shard, false, desks));
             }
         }
     }
@@ -177,6 +188,7 @@ impl Feed {
             snapshot_budget: budget(),
             floor_bytes_per_s: 0,
             announced: None,
+            repacking: Vec::new(),
         }
     }
 
@@ -198,7 +210,7 @@ impl Feed {
         if self.stream.credit_bytes() == 0 {
             return Moment::NEVER;
         }
-        let scan_at = if self.is_logs_turn() { self.log.ready_at() } else { Moment::NEVER };
+        let scan_at = if self.may_scan() { self.log.ready_at() } else { Moment::NEVER };
         let repaid_at = self.snapshot_budget.repaid_at();
         scan_at.min(if self.is_snapshots_turn() && repaid_at > Moment(0) {
             repaid_at
@@ -208,8 +220,9 @@ impl Feed {
     }
 
     /// Equals share the credit, or the log that some need could expire behind others' snapshots.
-    fn is_logs_turn(&self) -> bool {
-        self.tasks.log_urgency().is_some_and(|it| Some(it) >= self.snapshots.urgency())
+    fn may_scan(&self) -> bool {
+        self.repacking.is_empty()
+            && self.tasks.log_urgency().is_some_and(|it| Some(it) >= self.snapshots.urgency())
     }
 
     fn is_snapshots_turn(&self) -> bool {
@@ -247,8 +260,8 @@ impl Feed {
     }
 
     /// The session has ended, and with it whatever was on its way.
-    pub fn abandon(self, lanes: &mut [Lane]) {
-        self.tasks.by_shard.iter().for_each(|(&(shard, _), task)| task.fail(shard, false, lanes));
+    pub fn abandon(self, desks: &mut Desks) {
+        self.tasks.by_shard.iter().for_each(|(&(shard, _), task)| task.fail(shard, false, desks));
     }
 
     /// Sets the pace. Returns whether to tell the peer of our [want](Self::want): on every heartbeat, and
@@ -258,12 +271,12 @@ impl Feed {
         now: Moment,
         is_heartbeat: bool,
         node: Surroundings,
-        lanes: &mut [Lane],
+        desks: &mut Desks,
     ) -> bool {
         if !is_heartbeat && self.tasks.urgency() <= self.announced {
             return false;
         }
-        self.tasks.fail_lost_snapshots(now, lanes);
+        self.tasks.fail_lost_snapshots(now, desks);
         self.tasks.note_waiting(now);
         self.announced = self.tasks.urgency();
         let is_stalled = self.announced == Some(Urgency::Stalled);
@@ -297,19 +310,19 @@ impl Feed {
         &mut self,
         now: Moment,
         head: BatchNo,
-        lanes: &mut [Lane],
-        view: &Arc<dyn View>,
+        reach: &mut Reach,
         config: &Config,
     ) -> Option<CatchUpRead> {
+        self.repacking.retain(|&(worker, turn)| !reach.desks[worker].has_ended_turn(turn));
         let credit_bytes = self.stream.credit_bytes();
         if credit_bytes > 0
-            && self.is_logs_turn()
+            && self.may_scan()
             && let Some(step) = self.log.next_step(now, head, credit_bytes, config)
         {
             return Some(CatchUpRead::Log(step));
         }
         self.is_snapshots_turn().then_some(())?;
-        let needs = &mut SnapshotTasks { tasks: &mut self.tasks, lanes, view, now };
+        let needs = &mut SnapshotTasks { tasks: &mut self.tasks, reach, now };
         let available = self.snapshot_budget.available(now);
         let reading =
             self.snapshots.next_read(&mut self.stream, available, config.chunk_bytes(), needs)?;
@@ -317,44 +330,61 @@ impl Feed {
         Some(CatchUpRead::Snapshots(reading))
     }
 
-    /// Adds what is to be repacked to `scanned`. Returns how many snapshots this finished reading.
+    /// Returns how many snapshots this finished reading.
     pub fn on_read_done(
         &mut self,
         done: CatchUpReadDone,
+        peer: NodeId,
         now: Moment,
-        lanes: &mut [Lane],
-        view: &Arc<dyn View>,
-        scanned: &mut Vec<Scanned>,
+        reach: &mut Reach,
     ) -> usize {
         match done {
             CatchUpReadDone::Log(done) => {
-                let mut outcome = self.log.on_step_done(done, now);
-                scanned.append(&mut outcome.scanned);
+                let outcome = self.log.on_step_done(done, now);
+                self.deal(peer, outcome.scanned, reach.desks);
                 for shard in outcome.lost {
                     self.tasks
                         .remove(shard, Kind::Log)
-                        .inspect(|task| task.fail(shard, true, lanes));
+                        .inspect(|task| task.fail(shard, true, reach.desks));
                     self.log.change(shard, Change::Leave);
                 }
                 0
             }
             CatchUpReadDone::Snapshots(done) => {
                 self.snapshot_budget.refund(done.unused_bytes);
-                let needs = &mut SnapshotTasks { tasks: &mut self.tasks, lanes, view, now };
+                let needs = &mut SnapshotTasks { tasks: &mut self.tasks, reach, now };
                 self.snapshots.on_read_done(done, &mut self.stream, needs)
             }
         }
     }
+
+    fn deal(&mut self, peer: NodeId, scanned: Vec<Scanned>, desks: &mut Desks) {
+        let mut shares = Vec::from_iter(desks.iter().map(|_| Vec::new()));
+        let workers = WorkerCount::new(desks.len());
+        scanned.into_iter().for_each(|it| shares[workers.owner(it.shard)].push(it));
+        for (worker, share) in shares.into_iter().enumerate().filter(|it| !it.1.is_empty()) {
+            desks[worker].mail.push(Mail::Scanned(peer, share));
+            self.repacking.push((worker, desks[worker].turns + 1));
+        }
+    }
 }
 
-struct SnapshotTasks<'a> {
+struct SnapshotTasks<'a, 'r, 'w> {
     tasks: &'a mut Tasks,
-    lanes: &'a mut [Lane],
-    view: &'a Arc<dyn View>,
+    reach: &'a mut Reach<'r, 'w>,
     now: Moment,
 }
 
-impl Needs for SnapshotTasks<'_> {
+impl Needs for SnapshotTasks<'_, '_, '_> {
+    fn is_in_reach(&self, shard: ShardId) -> bool {
+        self.reach.workers.iter().any(|it| it.replicas.stripes().contains(shard))
+    }
+
+    fn send_for(&mut self, shard: ShardId) {
+        let errands = &mut self.reach.desks.of(shard).errands;
+        errands.extend(errands.is_empty().then_some(Errand::Capture));
+    }
+
     fn capture(
         &mut self,
         shard: ShardId,
@@ -363,8 +393,9 @@ impl Needs for SnapshotTasks<'_> {
     ) -> Option<(SnapshotHeader, SnapshotReader)> {
         let is_due = |task: &&mut Task| task.stage == Stage::Queued && task.need.urgency == urgency;
         let task = self.tasks.by_shard.get_mut(&(shard, Kind::Snapshot)).filter(is_due)?;
-        let replica = self.lanes[lane_of(shard)].replica_mut(shard)?;
-        replica.take_snapshot(task.to, self.view).inspect(|_| task.stage = Stage::InBatch(batch))
+        let Reach { workers, view, .. } = self.reach;
+        let replica = workers.iter_mut().find_map(|it| it.replicas.replica_mut(shard))?;
+        replica.take_snapshot(task.to, view).inspect(|_| task.stage = Stage::InBatch(batch))
     }
 
     fn belongs_to(&self, shard: ShardId, batch: u64) -> bool {
@@ -388,7 +419,7 @@ impl Needs for SnapshotTasks<'_> {
     fn give_up(&mut self, shard: ShardId) {
         self.tasks
             .remove(shard, Kind::Snapshot)
-            .inspect(|task| task.fail(shard, false, self.lanes));
+            .inspect(|task| task.fail(shard, false, self.reach.desks));
     }
 
     fn set_bytes_left(&mut self, shard: ShardId, bytes: Option<u64>) {

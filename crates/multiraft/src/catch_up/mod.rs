@@ -24,7 +24,7 @@ use flotilla_shard::Slot;
 use flotilla_types::BatchNo;
 
 pub use self::budget::Strain;
-pub use self::feed::{Feed, Surroundings};
+pub use self::feed::{Feed, Reach, Surroundings};
 pub use self::intake::Intake;
 pub use self::io_urgency::{Clients, IoUrgency};
 pub use self::read::{CatchUpRead, CatchUpReadDone};

@@ -20,6 +20,8 @@ use crate::format::put_section;
 
 const BATCHES: usize = 3;
 const SNAPSHOTS_PER_BATCH: u64 = 256;
+/// Of other workers' shards, in the search for one batch.
+const MOST_PASSED_OVER: usize = 1024;
 /// Any budget buys this many, if they fit in a read.
 const LEAST_AFFORDABLE: usize = 8;
 /// A job reads up to this many, since the next waits for a turn of the host.
@@ -90,6 +92,12 @@ struct Read {
 
 /// What [`Snapshots`] asks and tells of the needs behind them. A need belongs to one batch at most.
 pub trait Needs {
+    /// Whether the shard can be captured now, since its worker is between turns.
+    fn is_in_reach(&self, shard: ShardId) -> bool;
+
+    /// Has its worker take a turn.
+    fn send_for(&mut self, shard: ShardId);
+
     /// Gives the need to `batch`, if it is still queued with this urgency.
     fn capture(
         &mut self,
@@ -172,14 +180,27 @@ impl Snapshots {
         let count = count.min(affordable.max(LEAST_AFFORDABLE) as u64);
         let (number, mut unread) = (self.batches_begun, VecDeque::new());
         let mut most_urgent = None;
+        let &(.., first) = self.queued.first()?;
+        if !needs.is_in_reach(first) {
+            needs.send_for(first);
+            return None;
+        }
+        // Other workers' shards keep their places, and none that is less urgent passes them.
+        let (mut others, mut most_urgent_other) = (Vec::new(), None);
         while (unread.len() as u64) < count.clamp(1, SNAPSHOTS_PER_BATCH)
-            && let Some((Reverse(urgency), _, shard)) = self.queued.pop_first()
+            && others.len() < MOST_PASSED_OVER
+            && let Some(queued @ (Reverse(urgency), _, shard)) = self.queued.pop_first()
         {
-            if let Some((header, reader)) = needs.capture(shard, urgency, number) {
+            if !needs.is_in_reach(shard) || Some(urgency) < most_urgent_other {
+                others.push(queued);
+                most_urgent_other.get_or_insert(urgency);
+            } else if let Some((header, reader)) = needs.capture(shard, urgency, number) {
                 unread.push_back(Outgoing { header, reader, read_bytes: 0, estimated_bytes: None });
                 most_urgent.get_or_insert(urgency);
             }
         }
+        others.first().inspect(|&&(.., shard)| needs.send_for(shard));
+        self.queued.extend(others);
         self.batches_begun += 1;
         let (urgency, unread) = (most_urgent?, Some(unread));
         Some(Batch {

@@ -7,10 +7,10 @@ use flotilla_witness::LiveFrame;
 use super::frame::{LiveHeader, SNAPSHOT_BEGIN, SNAPSHOT_CHUNK, SNAPSHOT_END, SnapshotHeader};
 use super::message::{Body, Message};
 use super::multi_append::{
-    ACKNOWLEDGED, APPENDS, Address, Append, CATCH_UP_ACKNOWLEDGED, CONFIRMED, ListReply, Number,
-    READS, decode_list,
+    ACKNOWLEDGED, APPENDS, Address, Append, CATCH_UP_ACKNOWLEDGED, CONFIRMED, ListReply, READS,
+    decode_list,
 };
-use super::{LANES, sections};
+use super::{is_workers, sections};
 use crate::Channel;
 
 /// One line for each thing that a frame says. A plain heartbeat says nothing.
@@ -47,13 +47,13 @@ pub fn describe_frame(channel: Channel, payload: &[u8]) -> Result<Vec<String>, M
             SNAPSHOT_END => lines.push("the end of the snapshot".into()),
             APPENDS => describe_appends(section, &mut lines)?,
             READS => {
-                let (Number(number), reads) = decode_list(section, Address::decode)?;
+                let (number, reads) = decode_list(section, Address::decode)?;
                 lines.extend(reads.iter().map(|&it| format!("list {number}: {}: Read", to(it))));
             }
             ACKNOWLEDGED => lines.push(describe_reply("acknowledges", section)?),
             CATCH_UP_ACKNOWLEDGED => lines.push(describe_reply("acknowledges catch-up", section)?),
             CONFIRMED => lines.push(describe_reply("confirms", section)?),
-            lane if usize::from(lane) < LANES => describe_messages(section, &mut lines)?,
+            _ if is_workers(tag) => describe_messages(section, &mut lines)?,
             _ => lines.push(format!("section {tag}, {} bytes", section.len())),
         }
     }
@@ -65,7 +65,7 @@ fn to(Address { shard, leader_serial, follower_serial, term }: Address) -> Strin
 }
 
 fn describe_appends(section: &[u8], lines: &mut Vec<String>) -> Result<(), Malformed> {
-    let (Number(number), appends) = decode_list(section, Append::decode)?;
+    let (number, appends) = decode_list(section, Append::decode)?;
     for Append { address, previous, commit, marked, entries, .. } in appends {
         let (count, mark) = (entries.len(), if marked { ", marked" } else { "" });
         let append = format!("Append {count} after {previous:?}, commit {commit}{mark}");
@@ -75,7 +75,7 @@ fn describe_appends(section: &[u8], lines: &mut Vec<String>) -> Result<(), Malfo
 }
 
 fn describe_reply(verb: &str, section: &[u8]) -> Result<String, Malformed> {
-    let ListReply { number: Number(number), exceptions } = ListReply::decode(section)?;
+    let ListReply { number, exceptions } = ListReply::decode(section)?;
     Ok(match exceptions.is_empty() {
         true => format!("{verb} list {number}"),
         false => format!("{verb} list {number}, except {exceptions:?}"),

@@ -2,10 +2,10 @@
 //!
 //! ```text
 //! live frame   number, flags, health, wall clock, awake clock, echo, commit time, wait, load,
-//!              leaders, map version, settled, [want], [grant], sections
+//!              leaders, map version, settled (one for each worker), [want], [grant], sections
 //! bulk frame   stream: 8 bytes, number, sections
 //! flags        from the lowest bit: 5 flags, leader capacity: 5 bits, utilisation: 8 bits,
-//!              storage pressure: 8 bits, excused time: 16 bits
+//!              storage pressure: 8 bits, excused time: 16 bits, workers less one: 4 bits
 //! health       the bits of `Health::pack`. A reader ignores any that it does not know
 //! times        the commit time in microseconds, and the others in milliseconds
 //! ```
@@ -19,7 +19,7 @@ use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{Moment, ShardId, WallTime};
 
 use super::counter;
-use super::multi_append::Number;
+use super::division::WorkerCount;
 use crate::replica::raft::entries::EntryId;
 use crate::replica::raft::membership::{Membership, ReplicaId};
 use crate::replica::raft::numbers::{LogIndex, Term};
@@ -44,11 +44,14 @@ pub struct LiveHeader {
     /// The sender may have missed something, and asks to hear about all shared groups again.
     pub resync: bool,
     pub heartbeat: Heartbeat,
-    /// The sender has synced its own copy of its multi-appends up to this one.
-    pub settled: Number,
+    /// Each of the sender's workers has synced its own copy of its multi-appends up to this turn.
+    pub settled: Settled,
     pub want: Option<Want>,
     pub grant: Option<Grant>,
 }
+
+/// By worker.
+pub type Settled = [u64; WorkerCount::MAX];
 
 /// How the sender is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -73,6 +76,8 @@ pub struct Heartbeat {
     /// Some replica of the sender knows no leader.
     pub lacks_leaders: bool,
     pub map_version: u64,
+    /// The same throughout a session.
+    pub workers: WorkerCount,
 }
 
 /// The sender has catch-up data for the receiver.
@@ -128,7 +133,8 @@ impl LiveHeader {
                 | u64::from(heartbeat.capacity.0) << 5
                 | u64::from(heartbeat.utilisation) << 10
                 | u64::from(heartbeat.pressure) << 18
-                | (self.excused.as_millis().min(u16::MAX.into()) as u64) << 26,
+                | (self.excused.as_millis().min(u16::MAX.into()) as u64) << 26
+                | (heartbeat.workers.get() as u64 - 1) << 42,
             heartbeat.health.pack(),
             heartbeat.wall.0,
             heartbeat.awake.0 / 1000,
@@ -138,9 +144,9 @@ impl LiveHeader {
             heartbeat.load.min(u32::MAX.into()),
             heartbeat.leaders,
             heartbeat.map_version,
-            self.settled.0,
         ];
-        fields.into_iter().for_each(|field| out.varint(field));
+        let settled = &self.settled[..heartbeat.workers.get()];
+        fields.iter().chain(settled).for_each(|&field| out.varint(field));
         if let Some(Want { shards, bytes, urgency, floor_bytes_per_s }) = self.want {
             let fields = [shards, bytes, urgency as u64, floor_bytes_per_s];
             fields.into_iter().for_each(|field| out.varint(field));
@@ -172,8 +178,12 @@ impl LiveHeader {
             pressure: (flags >> 18) as u8,
             lacks_leaders,
             map_version: input.varint()?,
+            workers: WorkerCount::new((flags >> 42 & 0xf) as usize + 1),
         };
-        let settled = Number(input.varint()?);
+        let mut settled = Settled::default();
+        for turn in &mut settled[..heartbeat.workers.get()] {
+            *turn = input.varint()?;
+        }
         let want = wants.then(|| Want::decode(input)).transpose()?;
         let grant = grants.then(|| Grant::decode(input)).transpose()?;
         let excused = Duration::from_millis(flags >> 26 & 0xffff);
@@ -260,10 +270,10 @@ mod tests {
     use flotilla_types::{Incarnation, NodeId};
 
     use super::*;
-    use crate::format::{lane_of, put_section};
+    use crate::format::put_section;
 
     #[test]
-    fn headers_sections_and_lanes_keep_their_bytes() {
+    fn headers_sections_and_owners_keep_their_bytes() {
         let health = Health { retiring: true, congested: true, ..Health::default() };
         let urgency = Urgency::AtRisk;
         let header = LiveHeader {
@@ -285,8 +295,9 @@ mod tests {
                 pressure: 18,
                 lacks_leaders: true,
                 map_version: 6,
+                workers: WorkerCount::new(2),
             },
-            settled: Number(13),
+            settled: std::array::from_fn(|worker| [13, 19].get(worker).copied().unwrap_or(0)),
             want: Some(Want { shards: 7, bytes: 8, urgency, floor_bytes_per_s: 9 }),
             grant: Some(Grant { stream: 10, received_frames: 11, limit_bytes: 12 }),
         };
@@ -309,8 +320,9 @@ mod tests {
         put_section(&mut bulk, SNAPSHOT_CHUNK, b"chunk");
         put_section(&mut bulk, SNAPSHOT_END, &[]);
 
-        let lanes = (0..20).map(|shard| lane_of(ShardId(shard)) as u8).collect();
-        let hex = [live, bulk, lanes].map(|bytes| format!("{:x}\n", Bytes::from(bytes))).concat();
+        let owners =
+            (50..80).map(|shard| WorkerCount::new(16).owner(ShardId(shard)) as u8).collect();
+        let hex = [live, bulk, owners].map(|bytes| format!("{:x}\n", Bytes::from(bytes))).concat();
         expect_test::expect_file!["../../tests/fixtures/v5/frames.hex"].assert_eq(&hex);
     }
 }

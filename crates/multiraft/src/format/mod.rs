@@ -1,39 +1,28 @@
 //! The host's byte formats. Integers are varints unless said otherwise.
 //!
-//! Frames and log batches are both made of sections, `tag: u8, length, bytes`. A tag below
-//! [`LANES`] holds one lane's messages or records, so that lanes can encode and decode in parallel.
+//! Frames and log batches are both made of sections, `tag: u8, length, bytes`. A tag below 16 is the
+//! number of the worker that wrote the section, which holds its ordinary messages or its records.
 //! The link's handshake versions frames, and the data directory versions the rest.
 
 pub mod describe;
+pub mod division;
 pub mod frame;
 mod history;
 pub mod log_only;
 pub mod message;
 pub mod multi_append;
+pub mod parts;
 pub mod record;
 pub mod run;
 
-use flotilla_types::ShardId;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 
 use crate::replica::raft::entries::EntryId;
 use crate::replica::raft::numbers::{LogIndex, Term};
 
-/// Part of the formats: every node must put a shard in the same lane.
-pub const LANES: usize = 16;
-
-/// Each run of [`LANES`] shards has one in every lane.
-#[inline]
-pub fn lane_of(shard: ShardId) -> usize {
-    // Mixed, because placement deals shards out in strides.
-    let mixed = (place_in_lane(shard) as u32).wrapping_mul(0x9e37_79b1) >> 28;
-    (shard.0.wrapping_add(1) ^ mixed) as usize % LANES
-}
-
-/// The directory, whose id is the highest, comes first.
-#[inline]
-pub fn place_in_lane(shard: ShardId) -> usize {
-    shard.0.wrapping_add(1) as usize / LANES
+/// Whether a section holds one worker's messages or records.
+pub fn is_workers(tag: u8) -> bool {
+    usize::from(tag) < division::WorkerCount::MAX
 }
 
 pub fn put_section(out: &mut Vec<u8>, tag: u8, body: &[u8]) {

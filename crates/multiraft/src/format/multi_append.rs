@@ -5,6 +5,7 @@
 //! reads     number, address*
 //! reply     number, count, the position of each exception, in order
 //!
+//! number    turn, then one byte: the sending worker in its high half, and the receiving one
 //! address   shard, sender's serial, receiver's serial, term
 //! append    address, previous (term, index), commit, commit - replicated, marked: u8, entries
 //! ```
@@ -27,9 +28,35 @@ pub const ACKNOWLEDGED: u8 = 0x92;
 pub const CATCH_UP_ACKNOWLEDGED: u8 = 0x93;
 pub const CONFIRMED: u8 = 0x94;
 
-/// Names a multi-append within a session. Numbers rise, and may skip.
+/// Names a list within a session, and says which workers it lies between.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Number(pub u64);
+pub struct Number {
+    /// By the sending worker's own count. Turns rise, and may skip.
+    pub turn: u64,
+    pub sender: u8,
+    pub receiver: u8,
+}
+
+impl Number {
+    pub fn encode(self, out: &mut Vec<u8>) {
+        out.varint(self.turn);
+        out.push(self.sender << 4 | self.receiver);
+    }
+
+    pub fn decode(input: &mut Decoder) -> Result<Number, Malformed> {
+        let (turn, workers) = (input.varint()?, input.byte()?);
+        Ok(Number { turn, sender: workers >> 4, receiver: workers & 0xf })
+    }
+}
+
+impl std::fmt::Display for Number {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match *self {
+            Number { turn, sender: 0, receiver: 0 } => write!(f, "{turn}"),
+            Number { turn, sender, receiver } => write!(f, "{turn} (w{sender} to w{receiver})"),
+        }
+    }
+}
 
 /// From a leader to one of its followers. The link supplies both node ids.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -145,7 +172,7 @@ pub fn decode_each<'a, T>(
     mut take: impl FnMut(T),
 ) -> Result<Number, Malformed> {
     let mut input = Decoder(section);
-    let number = Number(input.varint()?);
+    let number = Number::decode(&mut input)?;
     while !input.is_empty() {
         take(decode(&mut input)?);
     }
@@ -155,7 +182,7 @@ pub fn decode_each<'a, T>(
 impl ListReply {
     pub fn put_section(&self, out: &mut Vec<u8>, tag: u8) {
         let mut body = Vec::with_capacity(16);
-        body.varint(self.number.0);
+        self.number.encode(&mut body);
         body.varint(self.exceptions.len() as u64);
         self.exceptions.iter().for_each(|&position| body.varint(position.into()));
         super::put_section(out, tag, &body);
@@ -163,7 +190,7 @@ impl ListReply {
 
     pub fn decode(section: &[u8]) -> Result<ListReply, Malformed> {
         let mut input = Decoder(section);
-        let (number, count) = (Number(input.varint()?), input.varint32()?);
+        let (number, count) = (Number::decode(&mut input)?, input.varint32()?);
         let exceptions: Vec<u32> =
             (0..count).map(|_| input.varint32()).collect::<Result<_, _>>()?;
         let is_sound = exceptions.is_sorted_by(|a, b| a < b);
@@ -192,12 +219,12 @@ mod tests {
             marked: true,
             entries: run.as_slice(),
         };
-        let mut list = vec![9];
+        let (number, mut list) = (Number { turn: 9, sender: 1, receiver: 2 }, Vec::new());
+        number.encode(&mut list);
         append.encode(&mut list);
-        assert_eq!(decode_list(&list, Append::decode), Ok((Number(9), vec![append])));
+        assert_eq!(decode_list(&list, Append::decode), Ok((number, vec![append])));
 
-        let (reply, mut section) =
-            (ListReply { number: Number(9), exceptions: vec![0, 200] }, vec![]);
+        let (reply, mut section) = (ListReply { number, exceptions: vec![0, 200] }, vec![]);
         reply.put_section(&mut section, ACKNOWLEDGED);
         assert_eq!(ListReply::decode(&section[2..]), Ok(reply));
         let hex = [list, section].map(|bytes| format!("{:x}\n", Bytes::from(bytes))).concat();

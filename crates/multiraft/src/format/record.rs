@@ -34,7 +34,7 @@ use flotilla_types::{BatchNo, Incarnation, NodeId, ShardId, TokenRange};
 
 use super::log_only::{Doubt, LogOnly, decode_doubts, encode_doubts};
 use super::run::Run;
-use super::{LANES, counter, history, sections};
+use super::{counter, history, is_workers, sections};
 use crate::StopReason;
 use crate::replica::raft::entries::{Entries, EntryId};
 use crate::replica::raft::membership::{Membership, ReplicaId};
@@ -416,7 +416,7 @@ pub fn for_each_record<'a>(
     batch: &'a [u8],
     mut visit: impl FnMut(ShardId, u32, Record<'a>),
 ) -> Result<(), Malformed> {
-    for (_, section) in sections(batch)?.into_iter().filter(|&(tag, _)| usize::from(tag) < LANES) {
+    for (_, section) in sections(batch)?.into_iter().filter(|&(tag, _)| is_workers(tag)) {
         let mut input = Decoder(section);
         while !input.is_empty() {
             let (shard, serial, record) = Record::decode(&mut input)?;

@@ -20,7 +20,9 @@ pub enum Memory<'a> {
 impl Host {
     /// Returns whether `text` was there to [flip](flotilla_shard::flip).
     pub fn flip_in_memory(&mut self, shard: ShardId, memory: Memory, text: &[u8]) -> bool {
-        let replica = self.worker.replica_mut(shard);
-        replica.is_some_and(|replica| replica.flip_in_memory(memory, text, &*self.supervisor.view))
+        let worker = &mut self.workers[self.supervisor.workers().owner(shard)];
+        let view = self.supervisor.env().view;
+        let replica = worker.replicas.replica_mut(shard);
+        replica.is_some_and(|replica| replica.flip_in_memory(memory, text, &**view))
     }
 }

@@ -1,69 +1,69 @@
-//! The host: one node's replicas, and everything that they share.
+//! The host: a node's [`Supervisor`] and all its [`Worker`]s, for a driver that has one thread.
 //!
-//! The [`Supervisor`] has what is per node, and the [`Worker`] has the replicas. [`Host::turn`] is the
-//! outline, and `status` answers questions between turns.
+//! A server takes it [apart](Host::into_parts). [`Host::turn`] shows what each of its threads then does.
 
 pub mod bad_memory;
 mod status;
 
-use std::time::Duration;
+use std::ops::{Deref, DerefMut};
 
-use flotilla_types::{BatchNo, Moment, Now};
+use flotilla_types::{Moment, Now};
 
-use crate::supervisor::Supervisor;
-use crate::worker::Worker;
-use crate::{Cores, Input, Output};
+use crate::subscribe::{StreamId, Wish};
+use crate::{Output, Request, Supervisor, Worker, WorkerSet};
 
 pub struct Host {
     pub(crate) supervisor: Supervisor,
-    pub(crate) worker: Worker,
+    pub(crate) workers: Vec<Worker>,
+}
+
+impl Deref for Host {
+    type Target = Supervisor;
+
+    fn deref(&self) -> &Supervisor {
+        &self.supervisor
+    }
+}
+
+impl DerefMut for Host {
+    fn deref_mut(&mut self) -> &mut Supervisor {
+        &mut self.supervisor
+    }
 }
 
 impl Host {
-    /// Queues `input` for the next [`Self::turn`].
-    pub fn handle(&mut self, now: Now, input: Input) {
-        self.supervisor.handle(&mut self.worker, now, input);
+    pub fn into_parts(self) -> (Supervisor, Vec<Worker>) {
+        (self.supervisor, self.workers)
     }
 
-    /// Works through everything that [`Self::handle`] has queued, and whatever timers are due.
-    pub fn turn(&mut self, now: Now, cores: &impl Cores, out: &mut Output) {
-        let Host { supervisor, worker } = self;
-        let Some(turn) = supervisor.begin_turn(worker, now, out) else { return };
-        let fires =
-            worker.tend_batching_timer(now.moment, supervisor.neighbours.len(), &supervisor.config);
-        worker.run(fires, &supervisor.env(), &supervisor.reviews.current, cores);
-        supervisor.end_turn(worker, turn, fires, out);
+    /// For a turn of only some `workers`.
+    pub fn parts(&mut self, workers: WorkerSet) -> (&mut Supervisor, Vec<&mut Worker>) {
+        let chosen = self.workers.iter_mut().filter(|it| workers.contains(it.number()));
+        (&mut self.supervisor, chosen.collect())
     }
 
-    /// When to take a turn even if no input has come. In the past if work is left over.
-    pub fn next_turn(&self) -> Moment {
-        self.worker.wake_at().min(self.supervisor.wake_at(&self.worker))
+    #[inline]
+    pub fn request(&mut self, now: Moment, request: Request) {
+        self.workers[self.supervisor.workers().owner(request.shard)].request(now, request);
     }
 
-    /// The driver keeps any later [batch](Output::batch) back, in order, until a turn raises this.
-    /// Those that it then lets go should share one sync, after that turn's release.
-    pub fn writable_through(&self) -> BatchNo {
-        self.supervisor.syncs.writable
+    pub fn wish(&mut self, now: Moment, stream: StreamId, wish: Wish) {
+        match wish.shard().map(|shard| self.supervisor.workers().owner(shard)) {
+            Some(owner) => self.workers[owner].wish(now, stream, wish),
+            None => self.workers.iter_mut().for_each(|it| it.wish(now, stream, wish.clone())),
+        }
     }
 
-    /// Requests given before this moment wait until then, so the driver need not hurry with them.
-    pub fn takes_requests_at(&self) -> Moment {
-        self.worker.batching.fires_at()
+    /// One turn of all workers: through everything that has been queued, and whatever timers are due.
+    pub fn turn(&mut self, now: Now, out: &mut Output) {
+        let (supervisor, mut workers) = self.parts(self.supervisor.workers().all());
+        let Some(turn) = supervisor.begin_turn(now, &mut workers, out) else { return };
+        workers.iter_mut().for_each(|worker| worker.run(&turn, out));
+        supervisor.end_turn(now, turn, &mut workers, out);
     }
 
-    /// How long the node lets work gather at present. Zero unless it is busy.
-    pub fn batching_period(&self) -> Duration {
-        self.worker.batching.period(self.supervisor.vitals.now.moment)
-    }
-
-    /// The next turn should not begin before this, whatever arrives. Call it after a turn.
-    pub fn rests_until(&self) -> Moment {
-        self.worker.batching.rests_until(self.supervisor.vitals.now.moment)
-    }
-
-    /// Whether frames are held for a sync, whose report then ends the rest early. Peers and clients
-    /// are best left out of that turn, since what they bring would need a sync of its own.
-    pub fn awaits_sync(&self) -> bool {
-        self.worker.batching.is_holding()
+    /// When the first of its workers needs a [turn](Supervisor::next_turn).
+    pub fn next_turn_of_any(&self) -> Moment {
+        (0..self.workers.len()).map(|it| self.next_turn(it)).fold(Moment::NEVER, Moment::min)
     }
 }

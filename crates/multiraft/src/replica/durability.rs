@@ -226,9 +226,9 @@ impl Replica {
         }
     }
 
-    /// This replica's record for a checkpoint. Call it between visits.
-    pub fn save(&self) -> Vec<u8> {
-        Saved::encode(self.id.serial, self.disk.last_batch, Some(self.image()))
+    /// This replica's record for a checkpoint. All that it has logged is in batches up to `as_of`.
+    pub fn save(&self, as_of: BatchNo) -> Vec<u8> {
+        Saved::encode(self.id.serial, as_of, Some(self.image()))
     }
 
     #[inline]

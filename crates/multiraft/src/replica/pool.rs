@@ -4,7 +4,7 @@
 //! most of what the allocator hands out. The one that was given back last has not.
 
 /// Beyond this, buffers are freed.
-const CAPACITY: usize = 256;
+const CAPACITY: usize = 4096;
 
 #[derive(Default)]
 pub struct Pool<T>(Vec<T>);

@@ -250,7 +250,9 @@ fn map_with_long_ages() -> ClusterMap {
 /// On a node with many leaders.
 fn env_at<'a>(seconds: u64, host: &'a Host, map: &'a ClusterMap) -> Env<'a> {
     let now = Moment(0) + Duration::from_secs(seconds);
-    Env { now, unpaused: now, map: Some(map), even_share: 40_000.0, ..host.supervisor.env() }
+    let mut env = Env { map: Some(map), ..host.supervisor.env() };
+    (env.facts.now, env.facts.unpaused, env.facts.even_share) = (now, now, 40_000.0);
+    env
 }
 
 fn apply_all(leader: &mut Replica, env: &Env) {

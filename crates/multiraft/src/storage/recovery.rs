@@ -11,20 +11,21 @@ use flotilla_types::codec::{Decoder, Malformed};
 use flotilla_types::{BatchNo, Now, ShardId};
 use flotilla_witness::{BootId, Gate, LogEnd, Suspicion, Testimony};
 
+use crate::format::division::Stripes;
 use crate::format::record::{
     CHECKPOINTED, LENDERS_KEY, Record, Saved, SavedNode, TESTIMONY, TESTIMONY_KEY, decode_lenders,
 };
 use crate::format::run::Run;
-use crate::format::{LANES, lane_of, sections};
+use crate::format::{is_workers, sections};
 use crate::replica::raft::entries::{Entries, EntryId, LogSpan};
 use crate::replica::raft::membership::ReplicaId;
 use crate::replica::{EarlierLog, Replica};
 use crate::supervisor::checkpoint::Checkpointer;
 use crate::supervisor::retention::{Lenders, Retention};
+use crate::supervisor::syncs::Syncs;
 use crate::supervisor::{Recovered, Supervisor};
 use crate::worker::Worker;
-use crate::worker::lane::{Lane, Tombstone};
-use crate::worker::syncs::Syncs;
+use crate::worker::replicas::{Replicas, Tombstone};
 use crate::{Config, Cores, Host, Identity, Map};
 
 #[derive(Debug, thiserror::Error)]
@@ -57,18 +58,21 @@ pub struct Recovery {
     suspicion: Option<Suspicion>,
     predecessor: Option<BootId>,
     states: Map<Slot, Shard>,
-    lanes: Vec<LaneReplay>,
+    /// By worker.
+    replays: Vec<Replay>,
+    /// Of records. There may have been any number of workers when they were written.
+    sections: Vec<(BatchNo, Bytes)>,
     replayed_bytes: usize,
     error: Option<Malformed>,
 }
 
 #[derive(Default)]
-pub(crate) struct LaneReplay {
+pub(crate) struct Replay {
+    stripes: Stripes,
     /// With whether replay has changed it.
     pub shards: Map<ShardId, (Saved, bool)>,
     /// The committed entries that a rebase took out of a log, and that no checkpoint has the effects of.
     pub emptied: Map<ShardId, (EntryId, Run)>,
-    sections: Vec<(BatchNo, Bytes)>,
     /// One past the highest slot that the log mentions.
     next_slot: u32,
     error: Option<RecoveryError>,
@@ -83,12 +87,14 @@ impl Recovery {
         view: Arc<dyn View>,
     ) -> Result<Recovery, RecoveryError> {
         let stored = flotilla_shard::load(&view)?;
-        let mut lanes: Vec<_> = (0..LANES).map(|_| LaneReplay::default()).collect();
+        let replay = |it| Replay { stripes: config.workers.stripes_of(it), ..Replay::default() };
+        let mut replays: Vec<_> = (0..config.workers.get()).map(replay).collect();
         let mut node = SavedNode::new(me.incarnation);
         let (mut testimony, mut lenders) = (Testimony::default(), Lenders::new());
         for (key, bytes) in stored.records {
             if let Ok(shard) = u32::try_from(key).map(ShardId) {
-                lanes[lane_of(shard)].shards.insert(shard, (Saved::decode(&bytes)?, false));
+                let replay = &mut replays[config.workers.owner(shard)];
+                replay.shards.insert(shard, (Saved::decode(&bytes)?, false));
             } else if key == SavedNode::KEY {
                 node = SavedNode::decode(&bytes)?;
             } else if key == TESTIMONY_KEY {
@@ -102,7 +108,7 @@ impl Recovery {
         }
         let mut states: Map<_, _> = stored.shards.into_iter().map(|it| (it.slot(), it)).collect();
         // A tail may be all that its slot holds, and must be dropped too if replay ends it.
-        let images = lanes.iter().flat_map(|lane| lane.shards.values()).flat_map(|it| &it.0.image);
+        let images = replays.iter().flat_map(|it| it.shards.values()).flat_map(|it| &it.0.image);
         for (slot, tokens) in images.filter_map(|it| Some((it.log_only?.tail, it.tokens))) {
             states.entry(slot).or_insert_with(|| Shard::new(SlotRange { slot, tokens }));
         }
@@ -118,7 +124,8 @@ impl Recovery {
             suspicion: None,
             predecessor: None,
             states,
-            lanes,
+            replays,
+            sections: Vec::new(),
             replayed_bytes: 0,
             error: None,
         })
@@ -171,11 +178,8 @@ impl Recovery {
             match tag {
                 TESTIMONY => self.testimony.merge(section)?,
                 CHECKPOINTED => self.needed_checkpoint = Decoder(section).varint()?,
-                lane => {
-                    let lane = self.lanes.get_mut(usize::from(lane));
-                    let lane = lane.ok_or(Malformed("unknown kind of section"))?;
-                    lane.sections.push((number, payload.slice_ref(section)));
-                }
+                _ if is_workers(tag) => self.sections.push((number, payload.slice_ref(section))),
+                _ => return Err(Malformed("unknown kind of section")),
             }
         }
         Ok(())
@@ -193,18 +197,21 @@ impl Recovery {
             return Err(RecoveryError::OldEngine { found, needed });
         }
         let replay_from = self.node.replay_from;
-        cores.for_each(&mut self.lanes, LANES, |lane| lane.error = lane.replay(replay_from).err());
-        let in_lanes = self.lanes.iter_mut().find_map(|lane| lane.error.take());
-        if let Some(error) = self.error.map(RecoveryError::from).or(in_lanes) {
+        cores.for_each(&mut self.replays, self.config.workers.get(), |replay| {
+            replay.error = replay.replay(&self.sections, replay_from).err()
+        });
+        drop(self.sections);
+        let in_replays = self.replays.iter_mut().find_map(|replay| replay.error.take());
+        if let Some(error) = self.error.map(RecoveryError::from).or(in_replays) {
             return Err(error);
         }
-        let mut lanes = Vec::new();
-        for mut replayed in self.lanes {
+        let mut workers = Vec::new();
+        for mut replayed in self.replays {
             self.node.next_slot.0 = self.node.next_slot.0.max(replayed.next_slot);
-            let mut lane = Lane::default();
+            let mut replicas = Replicas::new(replayed.stripes);
             for (shard, (Saved { serial, as_of, image }, changed)) in replayed.shards {
                 let Some(image) = image else {
-                    lane.mark_tombstone(shard, Tombstone { serial, as_of }, changed);
+                    replicas.mark_tombstone(shard, Tombstone { serial }, changed);
                     continue;
                 };
                 // The engine knows nothing of a shard that has never been written to.
@@ -218,12 +225,12 @@ impl Recovery {
                 if self.suspicion.is_some() && !replica.is_quarantined() {
                     replica.rejoin_strictly();
                 }
-                lane.seat(shard, replica, changed);
+                replicas.seat(shard, replica, changed);
             }
-            lanes.push(lane);
+            workers.push(Worker::new(workers.len(), self.config.workers, replicas, now.moment));
         }
         // What is left belonged to replicas since removed or replaced, or to unfinished snapshots.
-        self.states.into_keys().for_each(|slot| lanes[0].drop_slot(slot));
+        self.states.into_keys().for_each(|slot| workers[0].replicas.drop_slot(slot));
         let rows = RowCache::new(self.config.row_cache_bytes, self.seed);
         let view = rows.in_front_of(self.view);
         let checkpointer = Checkpointer::new(self.node, self.replayed_bytes, rows);
@@ -241,23 +248,29 @@ impl Recovery {
             retention: Retention::new(self.lenders),
             suspicion: self.suspicion,
         };
-        let supervisor = Supervisor::new(self.config, self.me, self.seed, now, recovered);
-        Ok(Host { supervisor, worker: Worker::new(lanes, now.moment) })
+        let supervisor = Supervisor::new(self.config, self.me, self.seed, now, recovered, &workers);
+        Ok(Host { supervisor, workers })
     }
 }
 
-impl LaneReplay {
+impl Replay {
     pub fn next_slot(&self) -> Slot {
         Slot(self.next_slot)
     }
 
-    fn replay(&mut self, from: BatchNo) -> Result<(), RecoveryError> {
+    fn replay(
+        &mut self,
+        sections: &[(BatchNo, Bytes)],
+        from: BatchNo,
+    ) -> Result<(), RecoveryError> {
         let saved_as_of: Map<_, _> = self.shards.iter().map(|(&id, it)| (id, it.0.as_of)).collect();
-        for (batch, section) in std::mem::take(&mut self.sections) {
-            let mut input = Decoder(&section);
+        for &(batch, ref section) in sections {
+            let mut input = Decoder(section);
             while !input.is_empty() {
                 let (shard, serial, record) = Record::decode(&mut input)?;
-                if saved_as_of.get(&shard).is_none_or(|&as_of| batch > as_of) {
+                if self.stripes.contains(shard)
+                    && saved_as_of.get(&shard).is_none_or(|&as_of| batch > as_of)
+                {
                     let log = LogSpan { oldest: BatchNo(0), checkpoint: from, current: batch };
                     self.replay_record(shard, serial, record, log)?;
                 }

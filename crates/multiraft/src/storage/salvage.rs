@@ -26,7 +26,7 @@ use crate::format::record::{
 use crate::format::sections;
 use crate::replica::raft::entries::LogSpan;
 use crate::replica::raft::numbers::LogIndex;
-use crate::storage::recovery::LaneReplay;
+use crate::storage::recovery::Replay;
 
 /// Where replay starts while the checkpoint holds all that the old WAL can give.
 const NOWHERE: BatchNo = BatchNo(i64::MAX as u64 >> 2);
@@ -80,7 +80,7 @@ fn checkpoint(node: SavedNode, mut records: Vec<(u64, Option<Vec<u8>>)>) -> Chec
 struct Salvage {
     node: SavedNode,
     testimony: Testimony,
-    replicas: LaneReplay,
+    replicas: Replay,
     /// The WAL has come to rely on a checkpoint that the engine does not hold.
     is_engine_behind: bool,
     /// Shards whose further records cannot be used.
@@ -100,7 +100,7 @@ impl Salvage {
         let mut salvage = Salvage {
             node: SavedNode::new(incarnation),
             testimony: Testimony::default(),
-            replicas: LaneReplay::default(),
+            replicas: Replay::default(),
             is_engine_behind: false,
             stopped: BTreeSet::new(),
             expected: BatchNo(0),

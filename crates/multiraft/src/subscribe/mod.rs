@@ -1,7 +1,7 @@
 //! Subscriptions, free of I/O: who is told of which changes, and how one that is behind catches up.
 //!
 //! ```text
-//! apply ─Change─► a lane's registry ─Notices, one batch a turn─► a stream's Session ─Delivery─► client
+//! apply ─Change─► a worker's registry ─Notices, a batch a turn─► a stream's Session ─Delivery─► client
 //!                        ▲                                          │      │
 //!                        └─────────────────Wishes───────────────────┘      └─► ordinary reads
 //! ```
@@ -28,7 +28,7 @@ pub use self::session::{Delivery, Session};
 pub struct StreamId(pub u64);
 
 /// What a session asks of the host.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum Wish {
     /// Each is answered by `Joined`, `Behind` or `Refused`, once a majority has confirmed the leader.
     Add(ShardId, Vec<(u64, Subscription)>),
@@ -38,6 +38,16 @@ pub enum Wish {
     Poll,
     /// Nothing follows it.
     Close,
+}
+
+impl Wish {
+    /// `None` if it concerns every worker.
+    pub fn shard(&self) -> Option<ShardId> {
+        match *self {
+            Wish::Add(shard, _) => Some(shard),
+            Wish::Cancel(_) | Wish::Poll | Wish::Close => None,
+        }
+    }
 }
 
 /// What the host tells a session.
@@ -80,5 +90,7 @@ pub enum Notice {
     /// It `is_sure` if each of the stream's shards was confirmed to be led here in the last few seconds.
     Polled {
         is_sure: bool,
+        /// So many answer, each for its own shards.
+        workers: usize,
     },
 }

@@ -1,4 +1,4 @@
-//! One lane's subscriptions: taking them on, telling them of changes, and ending them.
+//! One worker's subscriptions: taking them on, telling them of changes, and ending them.
 //!
 //! Invariant: a row exists only while this node leads its shard. It is added, together with the
 //! records that it lacks, between two commands, so no change falls between the two.
@@ -28,7 +28,7 @@ const PROBE_PATIENCE: Duration = Duration::from_secs(2);
 const LONGEST_DOUBT: Duration = Duration::from_millis(1900);
 const CONFIRMED_FOR: Duration = Duration::from_millis(3500);
 /// Once a turn has copied this much for new subscriptions, the rest read for themselves.
-const COPIED_BYTES_PER_TURN: usize = 256 << 10;
+const COPIED_BYTES_PER_TURN: usize = 1 << 20;
 
 #[derive(Default)]
 pub struct Registry {

@@ -72,6 +72,8 @@ pub struct Session {
     held_bytes: usize,
     polled_at: Option<Moment>,
     awaits_poll: bool,
+    /// The workers that have answered it, and how many of those are sure.
+    poll_answers: (usize, usize),
     owes_heartbeat: bool,
     /// When the last delivery was taken, until the client asks for the next.
     delivered_at: Option<Moment>,
@@ -164,9 +166,7 @@ impl Session {
                     self.progress.insert(shard, through);
                     self.times.extend((!self.reading.is_empty()).then_some((shard, time)));
                 }
-                Notice::Polled { is_sure } => {
-                    (self.awaits_poll, self.owes_heartbeat) = (false, is_sure)
-                }
+                Notice::Polled { is_sure, workers } => self.on_polled(is_sure, workers),
             }
         }
         if has_left {
@@ -261,6 +261,12 @@ impl Session {
         let wait = if self.awaits_poll { POLL_PATIENCE } else { POLL_INTERVAL };
         let resumes_at = if now < self.paused_until { self.paused_until } else { Moment::NEVER };
         self.polled_at.map_or(now, |then| then + wait).min(resumes_at)
+    }
+
+    fn on_polled(&mut self, is_sure: bool, workers: usize) {
+        let (answers, sure) = (self.poll_answers.0 + 1, self.poll_answers.1 + usize::from(is_sure));
+        (self.awaits_poll, self.owes_heartbeat) = (answers < workers, sure == workers);
+        self.poll_answers = if self.awaits_poll { (answers, sure) } else { (0, 0) };
     }
 
     #[inline]

@@ -1,4 +1,4 @@
-//! One lane's live subscriptions, packed small: a row and its names, and two indexes of row numbers.
+//! One worker's live subscriptions, packed small: a row and its names, and two indexes of row numbers.
 
 use std::collections::BTreeSet;
 use std::hash::BuildHasher;

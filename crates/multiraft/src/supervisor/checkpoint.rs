@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! Idle ─► Saving ─► Syncing ─► Writing ─► Idle
-//!         note where the log stands; save each changed replica, a few every turn
+//!         note where the log stands; each worker saves its changed replicas, a few every turn
 //!                   wait until the log is durable as far as any of them had written
 //!                              one atomic commit; then replay starts from the noted batch
 //! ```
@@ -18,89 +18,41 @@
 
 use std::time::Duration;
 
-use flotilla_shard::{Checkpoint, Frozen, RowCache, Slot, SlotRange, TailSegment};
+use flotilla_shard::{Checkpoint, RowCache, Slot};
 use flotilla_types::codec::Encode;
-use flotilla_types::{BatchNo, Moment, ShardId};
+use flotilla_types::{BatchNo, Moment};
 use flotilla_witness::Testimony;
 
+use super::desk::Desks;
+use super::syncs::Syncs;
 use crate::catch_up::Intake;
 use crate::format::put_section;
 use crate::format::record::{CHECKPOINTED, LENDERS_KEY, SavedNode, TESTIMONY_KEY, encode_lenders};
 use crate::supervisor::retention::Retention;
-use crate::worker::lane::Lane;
-use crate::worker::syncs::Syncs;
-use crate::{Config, Job, Output};
+use crate::worker::mail::Mail;
+use crate::{Config, Job, Output, Worker, WorkerSet};
 
 /// The least time between commits that finished snapshots, filled gaps or a full disk ask for.
 const HURRIED_INTERVAL: Duration = Duration::from_millis(400);
 
 /// Saving and releasing each take as long as the log takes to grow by this share of a checkpoint.
 const SPREAD_OVER_ONE_IN: usize = 5;
-/// Replicas for each lane and turn, however little is logged.
-const LEAST_STRIDE: usize = 2;
+/// Replicas for each turn, however little is logged.
+const LEAST_STRIDE: usize = 32;
 /// Once checkpoints have fallen behind, the log may stop growing.
-const LATE_STRIDE: usize = 64;
-/// One list for a whole lane would be fresh memory, and all lanes' faults would fall in one turn.
-const REPLICAS_PER_PART: usize = 64;
+const LATE_STRIDE: usize = 1024;
 
-/// One lane's part in checkpoints.
-#[derive(Default)]
-pub struct LaneChanges {
-    unsaved: Vec<ShardId>,
-    /// Slots go with the checkpoint that begins next, which also saves whatever replaced them.
-    dropped: Vec<Slot>,
-    to_save: Vec<ShardId>,
-    saved: Vec<Checkpoint>,
-    /// Shards whose frozen buffers are being written.
-    in_flight: Vec<ShardId>,
-    to_release: Vec<ShardId>,
-    /// A replica has filled its gap, and waits for the next checkpoint.
-    pub is_awaited: bool,
+/// How many replicas a worker saves for a checkpoint, or releases after one, in a turn.
+#[derive(Clone, Copy, Default)]
+pub struct Stride {
+    least: usize,
+    share: f64,
 }
 
-impl LaneChanges {
-    pub fn note(&mut self, shard: ShardId, unsaved: bool) {
-        if unsaved {
-            self.unsaved.push(shard);
-        }
-    }
-
-    pub fn drop_slot(&mut self, slot: Slot) {
-        self.dropped.push(slot);
-    }
-
-    pub fn has_work(&self) -> bool {
-        !self.to_save.is_empty() || !self.to_release.is_empty()
-    }
-
-    /// Every release must come before any save.
-    pub fn take_to_save(&mut self, most: usize) -> Vec<ShardId> {
-        self.to_save.split_off(self.to_save.len().saturating_sub(most))
-    }
-
-    pub fn take_to_release(&mut self, most: usize) -> Vec<ShardId> {
-        self.to_release.split_off(self.to_release.len().saturating_sub(most))
-    }
-
-    pub fn saved(&mut self, shard: ShardId, record: Vec<u8>, frozen: Option<Frozen>) {
-        if self.saved.last().is_none_or(|part| part.records.len() == REPLICAS_PER_PART) {
-            let (shards, records) =
-                (Vec::with_capacity(REPLICAS_PER_PART), Vec::with_capacity(REPLICAS_PER_PART));
-            self.saved.push(Checkpoint { shards, records, ..Checkpoint::default() });
-        }
-        let part = self.saved.last_mut().expect("there is one with room");
-        part.records.push((shard.0.into(), Some(record)));
-        if let Some(frozen) = frozen {
-            self.in_flight.push(shard);
-            part.shards.push(frozen);
-        }
-    }
-
-    /// For the replica that was saved last.
-    pub fn saved_tail(&mut self, segments: Vec<TailSegment>, spent: Option<SlotRange>) {
-        let part = self.saved.last_mut().expect("a replica was saved");
-        part.tails.extend(segments);
-        part.dropped_tails.extend(spent);
+impl Stride {
+    /// `work` is how many the checkpoint has from this worker.
+    pub fn of(self, work: usize) -> usize {
+        self.least + (work as f64 * self.share) as usize
     }
 }
 
@@ -121,11 +73,10 @@ pub struct Checkpointer {
     /// Log written since `began`, and before it but still needed for replay.
     new_log_bytes: usize,
     old_log_bytes: usize,
-    last_batch_bytes: usize,
     /// Those two lack the padding of these batches, which is known once they are synced.
     unsynced_batches: usize,
-    /// The most replicas that a lane has had to save for the latest checkpoint.
-    lane_work: usize,
+    /// By this process.
+    all_log_bytes: u64,
     /// When the oldest unsaved change was noticed.
     changed_at: Option<Moment>,
     finished_at: Moment,
@@ -133,7 +84,7 @@ pub struct Checkpointer {
 
 enum Stage {
     Idle,
-    Saving { dropped: Vec<Slot> },
+    Saving { awaited: WorkerSet, saved: Vec<Checkpoint>, dropped: Vec<Slot> },
     Syncing { through: BatchNo, parts: Vec<Checkpoint> },
     Writing,
 }
@@ -159,9 +110,8 @@ impl Checkpointer {
             next_slot: saved.next_slot,
             new_log_bytes: replayed_bytes,
             old_log_bytes: 0,
-            last_batch_bytes: 0,
             unsynced_batches: 0,
-            lane_work: 0,
+            all_log_bytes: 0,
             changed_at: None,
             finished_at: Moment(0),
         }
@@ -195,7 +145,7 @@ impl Checkpointer {
     }
 
     pub fn on_batch(&mut self, payload_bytes: usize) {
-        self.last_batch_bytes = flotilla_wal::footprint(payload_bytes) as usize;
+        self.all_log_bytes += flotilla_wal::footprint(payload_bytes) as u64;
         self.new_log_bytes += payload_bytes;
         self.unsynced_batches += 1;
     }
@@ -211,12 +161,13 @@ impl Checkpointer {
     }
 
     /// Keeps pace with the log, so that a checkpoint adds a small and even share to each turn.
-    pub fn stride(&self, config: &Config) -> usize {
+    pub fn stride(&self, seen_bytes: &mut u64, sharers: usize, config: &Config) -> Stride {
+        let grown_bytes = self.all_log_bytes - std::mem::replace(seen_bytes, self.all_log_bytes);
         if self.replay_bytes() >= config.catch_up_yields_bytes() {
-            return LATE_STRIDE;
+            return Stride { least: LATE_STRIDE / sharers, share: 0.0 };
         }
-        let share = self.last_batch_bytes * SPREAD_OVER_ONE_IN;
-        LEAST_STRIDE + self.lane_work * share / config.checkpoint_bytes
+        let share = grown_bytes as f64 * SPREAD_OVER_ONE_IN as f64 / config.checkpoint_bytes as f64;
+        Stride { least: LEAST_STRIDE / sharers, share }
     }
 
     /// How much log a restart would replay.
@@ -226,58 +177,56 @@ impl Checkpointer {
         self.new_log_bytes + self.old_log_bytes + padding_bytes
     }
 
-    /// Call between turns, when replicas have recorded everything that they have done.
+    /// Every batch so far is of a turn that has ended, so each worker will find all their replicas unsaved.
     pub fn begin_if_due(
         &mut self,
         now: Moment,
         config: &Config,
         demand: Demand,
-        lanes: &mut [Lane],
+        desks: &mut Desks,
         intake: &mut Intake,
         syncs: &Syncs,
     ) {
-        let has_changes =
-            |lane: &Lane| !lane.changes.unsaved.is_empty() || !lane.changes.dropped.is_empty();
         if !matches!(self.stage, Stage::Idle) {
             return;
         }
         let has_news = self.new_log_bytes > 0 || demand.has_unsaved_lenders;
-        if has_news || intake.has_abandoned() || lanes.iter().any(has_changes) {
+        if has_news || intake.has_abandoned() || desks.iter().any(|it| it.last.has_unsaved) {
             self.changed_at.get_or_insert(now);
         }
         let Some(changed_at) = self.changed_at else { return };
         let bytes = self.new_log_bytes.max(demand.buffered_bytes);
         let is_awaited = demand.disk_low
             || demand.has_unsaved_lenders
-            || lanes.iter().any(|lane| lane.changes.is_awaited);
+            || desks.iter().any(|it| it.last.awaits_checkpoint);
         let is_due = bytes >= config.checkpoint_bytes
             || changed_at + config.checkpoint_interval <= now
             || (is_awaited && self.finished_at + HURRIED_INTERVAL <= now);
         if !is_due {
             return;
         }
-        let mut dropped = intake.take_abandoned();
-        self.lane_work = 0;
-        for LaneChanges { unsaved, to_save, dropped: more, is_awaited, .. } in
-            lanes.iter_mut().map(|it| &mut it.changes)
-        {
-            *is_awaited = false;
-            dropped.append(more);
-            *to_save = std::mem::take(unsaved);
-            to_save.sort_unstable();
-            to_save.dedup();
-            self.lane_work = self.lane_work.max(to_save.len());
-        }
+        desks.post_to_all(|| Mail::BeginCheckpoint);
         self.began = syncs.issued.next();
         self.changed_at = None;
         self.old_log_bytes = std::mem::take(&mut self.new_log_bytes);
-        self.stage = Stage::Saving { dropped };
+        let (awaited, dropped) = (config.workers.all(), intake.take_abandoned());
+        self.stage = Stage::Saving { awaited, saved: Vec::new(), dropped };
+    }
+
+    /// Takes the worker's part of the checkpoint under way, if that is whole.
+    pub fn collect(&mut self, worker: &mut Worker) {
+        if let Stage::Saving { awaited, saved, dropped } = &mut self.stage
+            && let Some((parts, slots)) = worker.replicas.changes.take_if_saved()
+        {
+            awaited.remove(worker.number());
+            saved.extend(parts);
+            dropped.extend(slots);
+        }
     }
 
     /// Call once the turn's batch has been issued. Snapshots and a full disk await a checkpoint's end.
     pub fn advance(
         &mut self,
-        lanes: &mut [Lane],
         syncs: &Syncs,
         testimony: &Testimony,
         retention: &mut Retention,
@@ -285,15 +234,13 @@ impl Checkpointer {
         out: &mut Output,
     ) {
         self.stage = match std::mem::replace(&mut self.stage, Stage::Idle) {
-            Stage::Saving { dropped } if !lanes.iter().any(|lane| lane.changes.has_work()) => {
+            Stage::Saving { awaited, saved, dropped } if awaited.is_empty() => {
                 let mut records = vec![(TESTIMONY_KEY, Some(testimony.encode()))];
                 records
                     .extend(retention.take_unsaved().map(|it| (LENDERS_KEY, encode_lenders(it))));
                 let dropped = dropped.into_iter().map(Into::into).collect();
                 let mut parts = vec![Checkpoint { records, dropped, ..Checkpoint::default() }];
-                parts.extend(
-                    lanes.iter_mut().flat_map(|lane| std::mem::take(&mut lane.changes.saved)),
-                );
+                parts.extend(saved);
                 Stage::Syncing { through: syncs.issued, parts }
             }
             stage => stage,
@@ -337,11 +284,8 @@ impl Checkpointer {
     }
 
     /// Returns the batch that replay now starts from.
-    pub fn on_written(&mut self, now: Moment, lanes: &mut [Lane]) -> BatchNo {
+    pub fn on_written(&mut self, now: Moment) -> BatchNo {
         assert!(matches!(self.stage, Stage::Writing), "no checkpoint was being written");
-        for lane in lanes {
-            lane.changes.to_release = std::mem::take(&mut lane.changes.in_flight);
-        }
         self.stage = Stage::Idle;
         self.written += 1;
         self.old_log_bytes = 0;

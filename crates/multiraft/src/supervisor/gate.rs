@@ -7,59 +7,61 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use flotilla_placement::ClusterMap;
 use flotilla_types::codec::Malformed;
 use flotilla_types::{BatchNo, Incarnation, Moment, NodeId};
 
 use super::Supervisor;
-use crate::worker::Worker;
-use crate::worker::lane::Lane;
-use crate::{Channel, Frame, Output, Suspicion};
+use crate::{Channel, Frame, Output, Suspicion, Worker, WorkerSet};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Whether this node has taken its place in every group, since it started.
 #[derive(Clone, Copy)]
 pub enum Healing {
-    Rejoining { count_at: Moment },
-    Underway { check_at: Moment },
-    Syncing { through: BatchNo },
+    Rejoining {
+        count_at: Moment,
+        uncounted: WorkerSet,
+    },
+    Underway {
+        check_at: Moment,
+    },
+    /// The other workers have every replica that this map wants of them.
+    Checking {
+        map_version: u64,
+        unchecked: WorkerSet,
+    },
+    Syncing {
+        through: BatchNo,
+    },
     Done,
 }
 
 impl Supervisor {
-    pub(super) fn on_link_up(
-        &mut self,
-        worker: &mut Worker,
-        peer: NodeId,
-        incarnation: Incarnation,
-    ) {
-        self.end_session(worker, peer);
+    pub(super) fn on_link_up(&mut self, peer: NodeId, incarnation: Incarnation) {
+        self.end_session(peer);
         self.gate.link_up(peer, incarnation);
     }
 
-    pub(super) fn on_link_down(&mut self, worker: &mut Worker, peer: NodeId) {
-        self.end_session(worker, peer);
+    pub(super) fn on_link_down(&mut self, peer: NodeId) {
+        self.end_session(peer);
         self.gate.check.link_down(peer);
     }
 
-    pub(super) fn on_stamped_frame(
-        &mut self,
-        worker: &mut Worker,
-        peer: NodeId,
-        frame: Bytes,
-    ) -> Result<(), Malformed> {
+    pub(super) fn on_stamped_frame(&mut self, peer: NodeId, frame: Bytes) -> Result<(), Malformed> {
         match self.gate.receive(self.vitals.now.moment, peer, frame)? {
-            Some(payload) => self.on_live_frame(worker, peer, &payload),
+            Some(payload) => self.on_live_frame(peer, &payload),
             None => {
-                self.admit_peers(worker);
+                self.admit_peers();
                 Ok(())
             }
         }
     }
 
     /// Returns false if the disk is convicted, and the host must do nothing more.
-    pub(super) fn tend_gate(&mut self, worker: &mut Worker, out: &mut Output) -> bool {
-        self.gate.poll(self.vitals.now.moment, |peer, frame| {
+    pub(super) fn tend_gate(&mut self, out: &mut Output) -> bool {
+        let now = if self.does_gate_count_time() { self.vitals.now.moment } else { Moment(0) };
+        self.gate.poll(now, |peer, frame| {
             out.frames.push(Frame {
                 peer,
                 channel: Channel::Live,
@@ -67,10 +69,15 @@ impl Supervisor {
                 can_wait: false,
             });
         });
-        self.admit_peers(worker);
+        self.admit_peers();
         self.needs_review |= self.gate.take_opened();
         out.convicted = self.gate.check.conviction();
         out.convicted.is_none()
+    }
+
+    /// The wait for witnesses must not run out while a slow worker keeps the node from knowing whom to dial.
+    pub(super) fn does_gate_count_time(&self) -> bool {
+        self.gate.check.is_open() || self.neighbour_search.awaited.is_empty()
     }
 
     /// A copy from when the cluster had one node names no neighbour, and may show no sign of being
@@ -89,34 +96,36 @@ impl Supervisor {
         }
     }
 
-    fn admit_peers(&mut self, worker: &mut Worker) {
+    fn admit_peers(&mut self) {
         while let Some((peer, incarnation)) = self.gate.admit_next() {
-            self.begin_session(worker, peer, incarnation);
+            self.begin_session(peer, incarnation);
         }
     }
 
     /// Call once the turn's batch has been issued.
-    pub(super) fn check_healing(&mut self, worker: &Worker, out: &mut Output) {
-        let now = self.vitals.now.moment;
-        let is_rejoining = || worker.lanes.iter().any(|lane| lane.out.counters.rejoining > 0);
+    pub(super) fn check_healing(&mut self, workers: &[&mut Worker], out: &mut Output) {
+        let (now, all) = (self.vitals.now.moment, self.config.workers.all());
+        let is_rejoining = self.desks.total(|it| it.rejoining) > 0;
         self.healing = match self.healing {
-            Healing::Rejoining { .. } if !is_rejoining() => {
-                self.awaited.clear();
+            Healing::Rejoining { .. } if !is_rejoining => {
+                self.awaited.iter_mut().for_each(BTreeMap::clear);
                 Healing::Underway { check_at: now }
             }
-            Healing::Rejoining { count_at } if count_at <= now => {
-                self.count_awaited(worker);
-                Healing::Rejoining { count_at: now + CHECK_INTERVAL }
+            Healing::Rejoining { count_at, .. } if count_at <= now => {
+                self.count_awaited(workers, now + CHECK_INTERVAL, all)
             }
-            Healing::Underway { .. } if is_rejoining() => {
-                Healing::Rejoining { count_at: now + self.config.suspect_after }
+            Healing::Rejoining { count_at, uncounted } => {
+                self.count_awaited(workers, count_at, uncounted)
             }
-            Healing::Underway { check_at } if check_at <= now && self.is_whole(worker) => {
-                self.suspicion = None;
-                Healing::Syncing { through: self.syncs.issued }
+            Healing::Underway { .. } | Healing::Checking { .. } if is_rejoining => {
+                let count_at = now + self.config.suspect_after;
+                Healing::Rejoining { count_at, uncounted: WorkerSet::default() }
             }
             Healing::Underway { check_at } if check_at <= now => {
-                Healing::Underway { check_at: now + CHECK_INTERVAL }
+                self.check_seats(workers, self.map.as_ref().map_or(0, |it| it.version()), all)
+            }
+            Healing::Checking { map_version, unchecked } => {
+                self.check_seats(workers, map_version, unchecked)
             }
             Healing::Syncing { through } if through <= self.syncs.synced => {
                 out.healed = true;
@@ -130,25 +139,50 @@ impl Supervisor {
         }
     }
 
-    fn count_awaited(&mut self, worker: &Worker) {
-        let (env, mut awaited) = (self.env(), BTreeMap::new());
-        for (_, replica) in worker.lanes.iter().flat_map(Lane::replicas) {
-            replica.awaited_peers(&env).for_each(|peer| *awaited.entry(peer).or_default() += 1);
+    fn count_awaited(
+        &mut self,
+        workers: &[&mut Worker],
+        count_at: Moment,
+        mut uncounted: WorkerSet,
+    ) -> Healing {
+        for worker in workers.iter().filter(|it| uncounted.remove(it.number())) {
+            let (env, mut awaited) = (self.env(), BTreeMap::new());
+            for (_, replica) in worker.replicas.iter() {
+                replica.awaited_peers(&env).for_each(|peer| *awaited.entry(peer).or_default() += 1);
+            }
+            self.awaited[worker.number()] = awaited;
         }
-        self.awaited = awaited;
+        Healing::Rejoining { count_at, uncounted }
     }
 
-    /// Whether no group can need anything from this node that it does not hold, once none is being rejoined.
-    fn is_whole(&self, worker: &Worker) -> bool {
-        let Some(map) = self.map.as_deref() else { return false };
-        let me = self.me.node;
-        let is_seated = |shard| worker.replica(shard).is_some_and(|it| it.is_seated());
-        self.gate.check.is_open()
-            && self.peers().iter().all(|peer| peer.map_version <= map.version())
-            && self.counters(worker).quarantined == 0
-            && map.shards_on(me).all(is_seated)
-            && map
-                .moving()
-                .all(|shard| !map.previous_replicas(shard).contains(&me) || is_seated(shard))
+    /// The node is whole if no group can need anything from it that it does not hold, once none is being rejoined.
+    fn check_seats(
+        &mut self,
+        workers: &[&mut Worker],
+        map_version: u64,
+        mut unchecked: WorkerSet,
+    ) -> Healing {
+        let mut asked = workers.iter().filter(|it| unchecked.remove(it.number()));
+        let may_be_whole = self.map.as_deref().is_some_and(|map| {
+            map.version() == map_version
+                && self.gate.check.is_open()
+                && self.peers().iter().all(|peer| peer.map_version <= map.version())
+                && self.desks.total(|it| it.quarantined) == 0
+                && asked.all(|worker| is_seated(worker, self.me.node, map))
+        });
+        if !may_be_whole {
+            Healing::Underway { check_at: self.vitals.now.moment + CHECK_INTERVAL }
+        } else if unchecked.is_empty() {
+            self.suspicion = None;
+            Healing::Syncing { through: self.syncs.issued }
+        } else {
+            Healing::Checking { map_version, unchecked }
+        }
     }
+}
+
+fn is_seated(Worker { replicas, .. }: &Worker, me: NodeId, map: &ClusterMap) -> bool {
+    let leaving = map.moving().filter(|&shard| map.previous_replicas(shard).contains(&me));
+    let mut own = map.shards_on(me).chain(leaving).filter(|&it| replicas.stripes().contains(it));
+    own.all(|shard| replicas.replica(shard).is_some_and(|it| it.is_seated()))
 }

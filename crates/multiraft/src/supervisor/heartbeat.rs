@@ -9,6 +9,7 @@ use flotilla_types::{Moment, NodeId, ShardId};
 use super::Supervisor;
 use super::health::Health;
 use super::pressure::of_majority;
+use super::refill::Refill;
 use crate::replica::Event;
 use crate::worker::Worker;
 
@@ -18,10 +19,16 @@ const ROUTINE_TICKS_PER_S: u64 = 1000;
 const MAX_SCRUBS_PER_HEARTBEAT: usize = 4;
 
 impl Supervisor {
-    pub(super) fn heartbeat(&mut self, worker: &mut Worker, awake: Moment) {
+    pub(super) fn heartbeat(&mut self, awake: Moment) {
         let now = self.vitals.now.moment;
         self.next_heartbeat_at = now + self.config.heartbeat_interval;
-        let counters = self.counters(worker);
+        self.owes_heartbeat = true;
+        for desk in self.desks.iter_mut() {
+            desk.missed_heartbeat = true;
+            desk.called_at.get_or_insert(awake);
+        }
+        self.begin_search_if_due();
+        let counters = self.counters();
         let is_catching_up = self.intake.is_active() || self.is_feeding();
         self.vitals.traffic.sample(now, counters, is_catching_up);
         self.measure_capacity(counters, awake);
@@ -31,8 +38,7 @@ impl Supervisor {
         self.intake.on_heartbeat(now, awake, self.config.heartbeat_interval, strain, &self.peers);
         self.entry_window.widen_if_roomy(counters.cached_bytes as usize);
         if let Some(map) = &self.map {
-            let directory = worker.replica(ShardId::DIRECTORY);
-            let leads_directory = directory.is_some_and(|it| it.footprint().leads);
+            let leads_directory = self.desks.of(ShardId::DIRECTORY).last.leads_directory;
             let active = map.nodes().iter().filter(|node| node.state == NodeState::Active).count();
             self.vitals.leaders = counters.leaders - u64::from(leads_directory);
             self.vitals.even_share = f64::from(map.shard_count()) / active.max(1) as f64;
@@ -45,11 +51,26 @@ impl Supervisor {
         }
         self.transfer_budget
             .refill(self.config.heartbeat_interval, self.vitals.traffic.requests_per_s);
-        self.begin_scrubs(worker);
-        self.stoppable.on_heartbeat(now, &mut worker.lanes, &self.peers);
+        self.begin_scrubs();
+        self.stoppable.on_heartbeat(now, self.config.workers.all());
         let random = foldhash::quality::FixedState::with_seed(self.seed).hash_one(now);
-        let are_copies_read = || self.copies.have_all_been_read(now, &mut worker.lanes);
+        let are_copies_read = self.copies.take_proved() == self.config.workers.all();
         self.refill.on_heartbeat(now, random, &mut self.stoppable, are_copies_read);
+    }
+
+    /// The part that needs replicas, at the start of their worker's next turn.
+    pub(super) fn heartbeat_for(&mut self, worker: &mut Worker) {
+        let now = self.vitals.now.moment;
+        self.stoppable.ask(now, worker, &self.peers);
+        if self.refill == Refill::Proving {
+            self.copies.ask(now, worker, self.config.workers);
+        }
+    }
+
+    /// Heartbeats must not vouch for shards that nothing runs. So such a node's frames are dropped,
+    /// and its peers carry on as if it had been cut off.
+    pub(super) fn has_stuck_worker(&self) -> bool {
+        self.desks.longest_stall(self.vitals.awake.now()) >= self.config.suspect_after
     }
 
     /// Where a replica knows no leader, nobody has found out yet what it lacks.
@@ -67,7 +88,7 @@ impl Supervisor {
 
     /// Shards take turns by the wall clock, so the cluster scrubs about one at a time, and no
     /// restart or change of leader sends it back to the beginning.
-    fn begin_scrubs(&mut self, worker: &mut Worker) {
+    fn begin_scrubs(&mut self) {
         let since = std::mem::replace(&mut self.scrubbed_until, self.vitals.now.wall);
         let (Some(interval), Some(map)) = (self.config.scrub_interval, &self.map) else { return };
         // The directory's turn is the last.
@@ -76,7 +97,7 @@ impl Supervisor {
         let turns = since.0 / turn_millis..self.scrubbed_until.0 / turn_millis;
         for place in turns.take(MAX_SCRUBS_PER_HEARTBEAT).map(|turn| turn % (count + 1)) {
             let shard = if place < count { ShardId(place as u32) } else { ShardId::DIRECTORY };
-            worker.push(shard, Event::Scrub);
+            self.desks.post(shard, Event::Scrub);
         }
     }
 }

@@ -1,27 +1,37 @@
 //! What a node decides for all of its shards together: liveness, balance, checkpoints and disk space.
 //!
-//! `inputs` come in through the `gate`, `vitals` weigh up the node, and `outputs` merges what the worker
-//! has made. `heartbeat` is the slow housekeeping. The supervisor holds no replica. A method that
-//! reaches one takes the [`Worker`], and the worker sees the supervisor only as an [`Env`].
+//! `inputs` come in through the `gate`, and go to a worker's `desk`. `turn` is the outline: `vitals` weigh up
+//! the node, and `outputs` merges what workers have made. `heartbeat` is the slow housekeeping.
+//!
+//! The supervisor has no thread and holds no replica. Workers' threads take turns with it, so what it does
+//! for a frame or a batch must not grow with the writes in it.
 
 pub mod balance;
+mod batching;
 mod capacity;
 pub mod checkpoint;
 mod damage;
+pub mod desk;
+pub mod errands;
 mod gate;
 pub mod health;
 mod heartbeat;
 mod inputs;
+pub mod link;
+mod neighbours;
 mod outputs;
 pub mod peers;
 pub mod pressure;
 pub mod refill;
 pub mod retention;
 mod review;
+mod routing;
 mod sessions;
 mod status;
 pub mod stoppable;
+pub mod syncs;
 mod traffic;
+pub mod turn;
 mod vitals;
 
 use std::collections::BTreeMap;
@@ -33,39 +43,50 @@ use flotilla_types::{AwaitedPeer, Moment, NodeId, Now, WallTime};
 use flotilla_witness::Gate;
 
 use self::balance::TransferBudget;
+use self::batching::Batching;
 use self::checkpoint::Checkpointer;
+use self::desk::Desks;
 use self::gate::Healing;
 use self::heartbeat::EntryWindow;
+use self::neighbours::NeighbourSearch;
 use self::peers::Peers;
 use self::refill::{OtherCopies, Refill};
 use self::retention::Retention;
 use self::review::Reviews;
 use self::sessions::Session;
 use self::stoppable::StoppableCheck;
+use self::syncs::Syncs;
 use self::vitals::Vitals;
 use crate::api::report::Counters;
 use crate::catch_up::Intake;
+use crate::format::frame::Settled;
 use crate::replica::raft::entries::LogSpan;
-use crate::worker::Worker;
-use crate::worker::env::Env;
-use crate::worker::syncs::Syncs;
-use crate::{Config, Identity, Map, Output, Release, Suspicion};
+use crate::worker::env::{Env, Facts};
+use crate::{Config, Identity, Map, Outlook, Release, Suspicion, Worker};
 
 pub struct Supervisor {
-    pub config: Config,
-    pub me: Identity,
+    config: Arc<Config>,
+    desks: Desks,
+    /// The worker that ended a turn last. It is the one to wake for the node's own timers.
+    timekeeper: usize,
+    /// Some input has come since any turn began.
+    has_news: bool,
+    batching: Batching,
+    settled: Settled,
+    me: Identity,
     seed: u64,
-    pub map: Option<Arc<ClusterMap>>,
-    pub neighbours: Vec<NodeId>,
-    neighbours_are_stale: bool,
+    map: Option<Arc<ClusterMap>>,
+    neighbours: Vec<NodeId>,
+    neighbour_search: NeighbourSearch,
     gate: Gate,
     /// Why the disk may have been restored from a copy, until the node has healed or is vouched for.
     suspicion: Option<Suspicion>,
     /// The driver has yet to be told that the stamps may prove the disk current.
     is_unproved: bool,
     healing: Healing,
-    pub awaited: BTreeMap<AwaitedPeer, u64>,
-    pub stoppable: StoppableCheck,
+    /// By worker.
+    awaited: Vec<BTreeMap<AwaitedPeer, u64>>,
+    stoppable: StoppableCheck,
     refill: Refill,
     copies: OtherCopies,
     bad_blocks: Vec<Damage>,
@@ -73,21 +94,23 @@ pub struct Supervisor {
     sessions: Map<NodeId, Session>,
     sessions_begun: u64,
     intake: Intake,
-    pub checkpointer: Checkpointer,
-    pub syncs: Syncs,
-    pub view: Arc<dyn View>,
-    pub retention: Retention,
+    checkpointer: Checkpointer,
+    syncs: Syncs,
+    view: Arc<dyn View>,
+    retention: Retention,
     release: Option<Release>,
-    pub vitals: Vitals,
+    vitals: Vitals,
     /// Every replica must look at its surroundings again.
     needs_review: bool,
-    pub reviews: Reviews,
+    reviews: Reviews,
     entry_window: EntryWindow,
-    transfer_budget: TransferBudget,
+    transfer_budget: Arc<TransferBudget>,
     scrubbed_until: WallTime,
     next_heartbeat_at: Moment,
+    /// The next turn that ends sends it.
+    owes_heartbeat: bool,
     next_suspicion_at: Moment,
-    /// The node's own share. Lanes count the rest.
+    /// The node's own share. Workers count the rest.
     counters: Counters,
 }
 
@@ -108,23 +131,29 @@ impl Supervisor {
         seed: u64,
         now: Now,
         recovered: Recovered,
+        workers: &[Worker],
     ) -> Supervisor {
         let Recovered { checkpointer, syncs, view, gate, retention, suspicion } = recovered;
         Supervisor {
             intake: Intake::new(me, &config),
             vitals: Vitals::new(now, config.heartbeat_interval),
             entry_window: EntryWindow::new(config.entry_cache_bytes),
-            config,
+            config: Arc::new(config),
+            desks: Desks::new(workers),
+            timekeeper: 0,
+            has_news: false,
+            batching: Batching::default(),
+            settled: Settled::default(),
             me,
             seed,
             map: None,
             neighbours: Vec::new(),
-            neighbours_are_stale: true,
+            neighbour_search: NeighbourSearch::default(),
             gate,
             suspicion,
             is_unproved: suspicion.is_some(),
             healing: Healing::Underway { check_at: now.moment },
-            awaited: BTreeMap::new(),
+            awaited: vec![BTreeMap::new(); workers.len()],
             stoppable: StoppableCheck::default(),
             refill: Refill::NotNeeded,
             copies: OtherCopies::default(),
@@ -139,39 +168,64 @@ impl Supervisor {
             release: None,
             needs_review: false,
             reviews: Reviews::default(),
-            transfer_budget: TransferBudget::default(),
+            transfer_budget: Arc::default(),
             scrubbed_until: now.wall,
             next_heartbeat_at: now.moment,
+            owes_heartbeat: false,
             next_suspicion_at: Moment::NEVER,
             counters: Counters::default(),
         }
     }
 
-    fn read_clocks(&mut self, now: Now) {
+    /// Returns the moment, and the same on the awake clock. Another thread may have read a later one.
+    fn read_clocks(&mut self, mut now: Now) -> (Moment, Moment) {
+        now.moment = now.moment.max(self.vitals.now.moment);
         let before = std::mem::replace(&mut self.vitals.now, now);
         if now.moment - before.moment >= self.config.suspect_after {
             self.peers.on_waking(now.moment);
             self.vitals.paused_for += now.moment - before.moment;
         }
+        (now.moment, self.vitals.awake.advance(now.moment))
     }
 
+    /// For a worker to run with, or to report from.
+    pub fn outlook(&self) -> Outlook {
+        Outlook {
+            config: self.config.clone(),
+            peers: self.peers.clone(),
+            map: self.map.clone(),
+            view: self.view.clone(),
+            transfer_budget: self.transfer_budget.clone(),
+            facts: self.facts(),
+        }
+    }
+
+    /// For asking a replica something between turns. No replica may run with it.
     pub(crate) fn env(&self) -> Env<'_> {
         Env {
             config: &self.config,
+            peers: &self.peers,
+            map: self.map.as_deref(),
+            view: &self.view,
+            transfer_budget: &self.transfer_budget,
+            review: None,
+            synced: self.desks.iter().fold(self.syncs.synced, |synced, desk| desk.synced(synced)),
+            facts: self.facts(),
+        }
+    }
+
+    fn facts(&self) -> Facts {
+        Facts {
             me: self.me,
             seed: self.seed,
             now: self.vitals.now.moment,
             unpaused: self.vitals.now.moment - self.vitals.paused_for,
             wall: self.vitals.now.wall,
-            peers: &self.peers,
-            map: self.map.as_deref(),
-            view: &self.view,
             log: LogSpan {
                 oldest: self.retention.wanted().max(self.vitals.storage.oldest_batch),
                 checkpoint: self.checkpointer.began(),
                 current: self.syncs.issued.next(),
             },
-            synced: self.syncs.synced,
             suspicion: self.suspicion,
             awaits_witnesses: !self.gate.check.is_open(),
             health: self.vitals.health,
@@ -182,84 +236,16 @@ impl Supervisor {
             ahead_id_bytes: self.vitals.ahead_id_bytes,
             replay_share_bytes: self.vitals.replay_share_bytes,
             read_backlog_share_bytes: self.vitals.read_backlog_share_bytes,
-            checkpoint_stride: self.checkpointer.stride(&self.config),
-            review_stride: self.reviews.stride,
             entry_window_bytes: self.entry_window.bytes,
             routine_tick: self.vitals.routine_tick,
             heartbeat: self.own_heartbeat(),
             trouble: self.vitals.meter.trouble,
             cut_for: self.vitals.meter.controller.reason,
             even_share: self.vitals.even_share,
-            transfer_budget: &self.transfer_budget,
-            review: None,
         }
     }
 
     fn is_feeding(&self) -> bool {
         self.sessions.values().any(|session| session.feed.is_active())
     }
-
-    /// Does what the node's timers and inputs call for before replicas run. Returns `None` if the disk
-    /// is convicted, and the host must do nothing more.
-    pub fn begin_turn(&mut self, worker: &mut Worker, now: Now, out: &mut Output) -> Option<Turn> {
-        self.read_clocks(now);
-        if !self.tend_gate(worker, out) {
-            return None;
-        }
-        let awake = self.vitals.awake.advance(now.moment);
-        self.next_suspicion_at =
-            now.moment + self.peers.suspect(awake, self.config.suspect_after, &self.neighbours);
-        let is_heartbeat = self.next_heartbeat_at <= now.moment;
-        if is_heartbeat {
-            self.heartbeat(worker, awake);
-        }
-        self.take_stock(worker, awake);
-        // Only this node's own stop refuses writes. Another's must still hold them back.
-        let others = self.vitals.majority_pressure.min(0.99);
-        worker.tend_throttle(now.moment, self.vitals.slowing_pressure().max(others));
-        self.install_snapshots(worker);
-        Some(Turn { awake, is_heartbeat, began_review: self.tend_review(worker) })
-    }
-
-    /// Makes one log batch and one frame for each peer of what the replicas have produced.
-    pub fn end_turn(&mut self, worker: &mut Worker, turn: Turn, fires: bool, out: &mut Output) {
-        let (Turn { awake, is_heartbeat, began_review }, now) = (turn, self.vitals.now);
-        let was_log_full = self.is_log_full();
-        self.collect(worker, awake, out);
-        let testimony = self.gate.check.testimony();
-        let is_awaited = self.vitals.health.catching_up || self.vitals.health.disk_low;
-        let (lanes, retention) = (&mut worker.lanes, &mut self.retention);
-        self.checkpointer.advance(lanes, &self.syncs, testimony, retention, is_awaited, out);
-        self.let_batches_through(was_log_full);
-        self.checkpointer.write_snapshots_if_due(now.moment, &mut self.intake, out);
-        self.check_healing(worker, out);
-        out.refill_due = self.refill == Refill::Due;
-        self.catch_up(worker, is_heartbeat, out);
-        self.send_frames(worker, is_heartbeat, fires, out);
-        if self.neighbours_are_stale && (is_heartbeat || began_review) {
-            out.neighbours_changed |= self.find_neighbours(worker);
-        }
-    }
-
-    /// When it needs a turn even if no input has come.
-    pub fn wake_at(&self, worker: &Worker) -> Moment {
-        let feeds = self.sessions.values().map(|it| it.feed.wake_at());
-        let has_unhurried = self.sessions.values().any(|it| !it.link.unhurried.is_empty());
-        let own = [
-            self.review_due_at(worker),
-            if has_unhurried { worker.batching.fires_at() } else { Moment::NEVER },
-            self.next_heartbeat_at,
-            self.next_suspicion_at,
-            self.intake.wake_at(),
-            self.gate.next_deadline(),
-        ];
-        feeds.chain(own).min().unwrap_or(Moment::NEVER)
-    }
-}
-
-/// What the beginning of a turn has to tell its end.
-pub struct Turn {
-    awake: Moment,
-    is_heartbeat: bool,
-    began_review: bool,
 }

@@ -1,88 +1,141 @@
-//! Merges what the lanes produced into one log batch and one frame for each peer.
+//! Merges what a turn's workers have produced into one log batch and one frame for each peer.
 
 use std::time::Duration;
 
-use flotilla_types::Moment;
+use flotilla_types::{BatchNo, Moment, NodeId};
 
 use super::Supervisor;
+use super::desk::Desk;
 use super::sessions::Session;
-use crate::catch_up::Surroundings;
+use crate::catch_up::{Notice, Reach, Surroundings};
 use crate::format::frame::Heartbeat;
+use crate::format::parts::{Parts, recycle};
 use crate::format::put_section;
 use crate::format::record::TESTIMONY;
+use crate::replica::Event;
 use crate::worker::Worker;
-use crate::worker::lane::Lane;
-use crate::worker::outbox::recycle;
-use crate::{Channel, Frame, Job, JobKind, Output};
+use crate::{Channel, Frame, Job, JobKind, Map, Output};
 
 const IDLE_DISK_TEST_EVERY: Duration = Duration::from_secs(5);
 /// A slow disk asks for no more in one sync, since a vote may soon have to wait behind it. Two senders
 /// may each have 3 MiB on the way by then.
 const SLOW_CATCH_UP_BYTES: usize = 10 << 20;
 
+/// What a worker has for any other session than the one that it knew is dropped. The next begins with a resync.
+fn known_session<'a>(
+    sessions: &'a mut Map<NodeId, Session>,
+    desk: &Desk,
+    peer: NodeId,
+) -> Option<&'a mut Session> {
+    sessions.get_mut(&peer).filter(|_| !desk.new_sessions.contains(&peer))
+}
+
 impl Supervisor {
-    pub(super) fn collect(&mut self, worker: &mut Worker, awake: Moment, out: &mut Output) {
-        self.issue_batch(worker, awake, out);
-        out.release = self.release.take().or(out.release);
-        worker.collect_news(out);
-        // Multi-appends and older held messages go first, to keep each replica's in order.
-        for (&peer, Session { link, feed, .. }) in &mut self.sessions {
-            worker.multi_appends.flush(peer, link, &mut feed.stream.outgoing, self.syncs.issued);
-            link.release(self.syncs.synced);
+    /// Call once the turn's batch has been issued.
+    pub(super) fn collect(&mut self, workers: &mut [&mut Worker], out: &mut Output) {
+        // Older held messages go first, to keep each replica's in order.
+        self.sessions.values_mut().for_each(|it| it.link.release(self.syncs.synced));
+        for worker in workers {
+            self.collect_lists(worker);
+            self.collect_messages(worker);
+            self.collect_needs(worker);
+            self.collect_notes(worker, out);
+            self.checkpointer.collect(worker);
         }
-        for (lane, tag) in worker.lanes.iter_mut().map(|lane| &mut lane.out).zip(0..) {
-            (lane.read_bytes, lane.applied_bytes) = (0, 0);
-            out.replies.append(&mut lane.replies);
-            out.lookups.append(&mut lane.lookups);
-            out.malformed.append(&mut lane.malformed);
-            let fetches = lane.jobs.iter().filter(|job| job.kind() == JobKind::Fetch);
-            self.vitals.fetches.begin(fetches.count(), awake);
-            out.jobs.append(&mut lane.jobs);
-            if std::mem::take(&mut lane.has_apply_backlog) {
-                self.vitals.fetches.backlog_until = awake + 2 * self.config.disk_stall_after;
+        if self.syncs.synced == self.syncs.issued {
+            self.sessions.values_mut().for_each(|it| it.link.release(self.syncs.synced));
+        }
+    }
+
+    fn collect_lists(&mut self, worker: &mut Worker) {
+        let (sessions, desk) = (&mut self.sessions, &self.desks[worker.number()]);
+        let overdue = worker.sender.close_lists(|peer, channel, tag, list| {
+            match (known_session(sessions, desk, peer), channel) {
+                (Some(it), Channel::Live) => it.link.outgoing.take_section(tag, list),
+                (Some(it), Channel::Bulk) => put_section(&mut it.feed.stream.outgoing, tag, list),
+                (None, _) => {}
             }
-            if std::mem::take(&mut lane.is_held_up) {
-                self.vitals.note_hold_up(awake);
-            }
-            self.neighbours_are_stale |= std::mem::take(&mut lane.membership_changed);
-            if std::mem::take(&mut lane.dropped_messages) {
-                self.sessions.values_mut().for_each(|session| session.link.resync());
-            }
-            for (shard, to, need) in lane.needs.drain(..) {
-                if let Some(session) = self.sessions.get_mut(&to.node) {
-                    session.feed.update(shard, to, need);
-                }
-            }
-            for (shard, from, status) in lane.statuses.drain(..) {
-                self.stoppable.on_answer(shard, from, status);
-            }
-            lane.readable_elsewhere.drain(..).for_each(|shard| self.copies.on_readable(shard));
-            for peer in lane.addressed.drain(..) {
-                let routes = lane.messages.get_mut(&peer).expect("it was addressed");
-                // Without a session they are dropped. The next one begins with a resync.
-                if let Some(session) = self.sessions.get_mut(&peer) {
-                    let [now, after_sync] = &*routes;
-                    if !now.is_empty() {
-                        put_section(&mut session.link.outgoing, tag, now);
-                    }
-                    if !after_sync.is_empty() {
-                        session
-                            .link
-                            .hold(self.syncs.issued, |held| put_section(held, tag, after_sync));
-                    }
-                }
-                routes.iter_mut().for_each(recycle);
+        });
+        for peer in overdue {
+            sessions.entry(peer).and_modify(|it| it.link.resync());
+        }
+        self.settled[worker.number()] = worker.sender.settled();
+        for (peer, send) in worker.receiver.take_replies(self.syncs.issued) {
+            if let Some(session) = known_session(sessions, desk, peer) {
+                send(&mut session.link);
             }
         }
     }
 
-    fn issue_batch(&mut self, worker: &mut Worker, awake: Moment, out: &mut Output) {
-        let bytes: usize = worker.lanes.iter().map(|lane| lane.out.records.len()).sum();
+    fn collect_messages(&mut self, worker: &mut Worker) {
+        let (desk, tag) = (&self.desks[worker.number()], worker.number() as u8);
+        let made = &mut worker.replicas.out;
+        for peer in made.addressed.drain(..) {
+            let routes = made.messages.get_mut(&peer).expect("it was addressed");
+            if let Some(Session { link, .. }) = known_session(&mut self.sessions, desk, peer) {
+                let [now, after_sync] = routes;
+                if !now.is_empty() {
+                    link.outgoing.take_section(tag, now);
+                }
+                if !after_sync.is_empty() {
+                    link.hold(self.syncs.issued, |held| put_section(held, tag, after_sync));
+                }
+            }
+            routes.iter_mut().for_each(recycle);
+        }
+    }
+
+    fn collect_needs(&mut self, worker: &mut Worker) {
+        for (shard, to, notice) in worker.replicas.out.needs.drain(..) {
+            match (self.sessions.get_mut(&to.node), notice) {
+                (Some(session), _) => session.feed.update(shard, to, notice),
+                // The feed that it was meant for has ended meanwhile, and failed all that it knew of.
+                (None, Notice::Stands(_))
+                    if self.desks.of(shard).ended_sessions.contains(&to.node) =>
+                {
+                    self.desks.post(shard, Event::CatchUpFailed { to, log_gone: false })
+                }
+                (None, _) => {}
+            }
+        }
+    }
+
+    fn collect_notes(&mut self, worker: &mut Worker, out: &mut Output) {
+        let (made, awake) = (&mut worker.replicas.out, self.vitals.awake.now());
+        let fetches = made.jobs.iter().filter(|job| job.kind() == JobKind::Fetch);
+        self.vitals.fetches.begin(fetches.count(), awake);
+        out.jobs.append(&mut made.jobs);
+        if std::mem::take(&mut made.has_apply_backlog) {
+            self.vitals.fetches.backlog_until = awake + 2 * self.config.disk_stall_after;
+        }
+        if std::mem::take(&mut made.is_held_up) {
+            self.vitals.note_hold_up(awake);
+        }
+        self.vitals.ration.spend(std::mem::take(&mut made.rationed_bytes));
+        self.neighbour_search.is_due |= std::mem::take(&mut made.membership_changed);
+        if std::mem::take(&mut made.dropped_messages) {
+            self.sessions.values_mut().for_each(|session| session.link.resync());
+        }
+        for (shard, from, status) in made.statuses.drain(..) {
+            self.stoppable.on_answer(shard, from, status);
+        }
+        made.readable_elsewhere.drain(..).for_each(|shard| self.copies.on_readable(shard));
+    }
+
+    /// `name` is what the workers' replicas have called it.
+    pub(super) fn issue_batch(
+        &mut self,
+        workers: &mut [&mut Worker],
+        name: BatchNo,
+        out: &mut Output,
+    ) {
+        let awake = self.vitals.awake.now();
+        let has_records = workers.iter().any(|it| !it.replicas.out.records.is_empty());
         // Or else a node that keeps losing power would outgrow the cap, by a fence for each start.
         let is_fence_due = self.gate.needs_batch() && !self.is_log_full();
-        let is_needed = bytes > 0 || is_fence_due || self.should_test_disk(worker, awake);
-        for lane in &mut worker.lanes {
-            if std::mem::take(&mut lane.out.has_attested) {
+        let is_needed = has_records || is_fence_due || self.should_test_disk(workers, awake);
+        for worker in workers.iter_mut() {
+            if std::mem::take(&mut worker.replicas.out.has_attested) {
                 self.gate.save_stamps();
             }
         }
@@ -91,21 +144,19 @@ impl Supervisor {
         if !is_needed && testimony.is_none() {
             return;
         }
-        let testimony_bytes = testimony.as_ref().map_or(0, Vec::len);
-        let mut batch = Vec::with_capacity(bytes + testimony_bytes + 6 * (worker.lanes.len() + 3));
-        self.checkpointer.log_if_written(&mut batch);
+        let mut batch = Parts::default();
+        self.checkpointer.log_if_written(&mut batch.open);
         if let Some(testimony) = &testimony {
-            put_section(&mut batch, TESTIMONY, testimony);
+            put_section(&mut batch.open, TESTIMONY, testimony);
         }
-        for (records, tag) in worker.lanes.iter_mut().map(|lane| &mut lane.out.records).zip(0..) {
-            if !records.is_empty() {
-                put_section(&mut batch, tag, records);
-                recycle(records);
-            }
+        for worker in workers.iter_mut().filter(|it| !it.replicas.out.records.is_empty()) {
+            self.desks[worker.number()].on_batch(name, self.syncs.issued.next());
+            batch.take_section(worker.number() as u8, &mut worker.replicas.out.records);
         }
-        self.checkpointer.on_batch(batch.len());
-        self.vitals.traffic.on_batch(batch.len());
-        let unsent = out.batch.replace((self.syncs.issue(awake, batch.len()), vec![batch.into()]));
+        let bytes = batch.len();
+        self.checkpointer.on_batch(bytes);
+        self.vitals.traffic.on_batch(bytes);
+        let unsent = out.batch.replace((self.syncs.issue(awake, bytes), batch.finish().collect()));
         assert!(unsent.is_none(), "the last turn's batch was never taken");
     }
 
@@ -121,31 +172,37 @@ impl Supervisor {
     /// A hung disk shows as a sync that does not end. A node that only reads, or refuses writes
     /// until a checkpoint ends, would never find out, so it syncs an empty batch now and then.
     /// So does an idle one that knows of maximum ages, since records must not age while their shard is down.
-    fn should_test_disk(&mut self, worker: &Worker, awake: Moment) -> bool {
-        let reads = worker.lanes.iter().any(|lane| !lane.out.lookups.is_empty());
+    fn should_test_disk(&mut self, workers: &[&mut Worker], awake: Moment) -> bool {
+        let reads = workers.iter().any(|it| it.has_looked_up);
         let patience = if reads || self.is_backlogged() {
             Some(self.config.disk_stall_after / 2)
         } else {
             let has_max_ages = self.map.as_ref().is_some_and(|it| !it.max_ages().rules.is_empty())
-                || worker.lanes.iter().any(|lane| lane.out.counters.with_own_ages > 0);
+                || self.desks.total(|it| it.with_own_ages) > 0;
             has_max_ages.then_some(IDLE_DISK_TEST_EVERY)
         };
         self.syncs.is_test_due(awake, patience)
     }
 
-    pub(super) fn catch_up(&mut self, worker: &mut Worker, is_heartbeat: bool, out: &mut Output) {
+    pub(super) fn catch_up(
+        &mut self,
+        workers: &mut [&mut Worker],
+        is_heartbeat: bool,
+        out: &mut Output,
+    ) {
         let now = self.vitals.now.moment;
-        let (vitals, config, view, lanes) =
-            (&self.vitals, &self.config, &self.view, &mut worker.lanes);
+        let (vitals, config) = (&self.vitals, &self.config);
         let node = Surroundings {
             strain: vitals.traffic.strain,
-            is_reviewing: lanes.iter().any(Lane::is_reviewing),
+            is_reviewing: self.is_reviewing(),
             wal_bytes_per_s: vitals.traffic.wal_bytes_per_s,
             wal_cap_bytes: vitals.storage.wal_cap_bytes,
         };
-        for (&peer, Session { number, link, feed }) in &mut self.sessions {
-            link.want = feed.pace(now, is_heartbeat, node, lanes).then(|| feed.want()).flatten();
-            while let Some(read) = feed.next_read(now, self.syncs.synced, lanes, view, config) {
+        let reach = &mut Reach { desks: &mut self.desks, workers, view: &self.view };
+        for (&peer, Session { number, link, feed, .. }) in &mut self.sessions {
+            link.want =
+                feed.pace(now, is_heartbeat, node, reach.desks).then(|| feed.want()).flatten();
+            while let Some(read) = feed.next_read(now, self.syncs.synced, reach, config) {
                 out.jobs.push(Job::catch_up(peer, *number, read, config.chunk_bytes()));
             }
             let send = |parts| {
@@ -155,8 +212,7 @@ impl Supervisor {
         }
         let is_keeping_up =
             (self.counters.unflushed_bytes as usize) < self.config.catch_up_yields_bytes();
-        let gap_bytes: u64 = worker.lanes.iter().map(|lane| lane.out.counters.gap_bytes).sum();
-        let is_applying = (gap_bytes as usize) < self.config.stopped_backlog_bytes();
+        let is_applying = self.desks.total(|it| it.gap_bytes) < self.config.stopped_backlog_bytes();
         let has_room = is_keeping_up && is_applying && self.has_disk_room_for_catch_up();
         let is_slow = self.config.is_slow_sync(self.syncs.usual_wait);
         let holds_back = self.vitals.health.keeps_room && !self.intake.is_awaited()
@@ -185,37 +241,34 @@ impl Supervisor {
             pressure: (self.vitals.slowing_pressure() * 100.0) as u8,
             lacks_leaders: self.vitals.lacks_leaders,
             map_version: self.map.as_ref().map_or(0, |map| map.version()),
+            workers: self.config.workers,
         }
     }
 
-    pub(super) fn send_frames(
-        &mut self,
-        worker: &mut Worker,
-        is_heartbeat: bool,
-        fires: bool,
-        out: &mut Output,
-    ) {
+    pub(super) fn send_frames(&mut self, is_heartbeat: bool, fires: bool, out: &mut Output) {
         let now = self.vitals.now;
         if fires {
             self.sessions.values_mut().for_each(|session| session.link.hurry());
         }
-        if worker.batching.hold(now.moment, fires, self.syncs.synced, self.syncs.issued)
+        if self.batching.hold(now.moment, fires, self.syncs.synced, self.syncs.issued)
             && !is_heartbeat
         {
             return;
         }
         let heartbeat = self.own_heartbeat();
         let quiet_since = is_heartbeat.then(|| now.moment - self.config.heartbeat_interval / 2);
-        let (mut stamp, settled) = (None, worker.multi_appends.sender.settled());
+        let (mut stamp, settled, is_mute) = (None, &self.settled, self.has_stuck_worker());
         for (&peer, session) in &mut self.sessions {
             let hears = self.peers.hears(peer);
             session.link.excused = self.peers.excused(peer);
             let can_wait = !session.link.has_news(hears, heartbeat.health)
                 && session.link.unhurried.is_empty();
-            if let Some(mut parts) =
+            if let Some(frame) =
                 session.link.take_frame(now.moment, quiet_since, hears, heartbeat, settled)
+                && !is_mute
             {
-                parts.insert(0, stamp.get_or_insert_with(|| self.gate.frame_prefix()).clone());
+                let stamp = stamp.get_or_insert_with(|| self.gate.frame_prefix()).clone();
+                let parts = [stamp].into_iter().chain(frame).collect();
                 out.frames.push(Frame { peer, channel: Channel::Live, parts, can_wait });
                 self.counters.frames_sent += 1;
             }

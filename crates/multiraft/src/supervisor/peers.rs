@@ -16,7 +16,7 @@ use crate::api::report::PeerReport;
 use crate::format::frame::{Heartbeat, LiveHeader};
 use crate::replica::raft::membership::Member;
 use crate::supervisor::balance::Capacity;
-use crate::{Config, Map};
+use crate::{Config, Map, WorkerCount};
 
 /// How long it takes to read what piled up during a pause or a partition.
 const BACKLOG_TIME: Duration = Duration::from_millis(60);
@@ -39,7 +39,7 @@ pub enum Progress {
     Stalled,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Peers {
     peers: Map<NodeId, Peer>,
     /// Something that replicas act on has changed since they last looked.
@@ -48,7 +48,7 @@ pub struct Peers {
     backlog_until: Moment,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Peer {
     pub incarnation: Incarnation,
     pub heartbeat: Heartbeat,
@@ -92,7 +92,7 @@ impl Peer {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct LargeFrames {
     /// When a part of one last came, or any whole frame.
     seen_at: Moment,
@@ -157,6 +157,11 @@ impl Peers {
         let peer = self.peers.get(&node).filter(|peer| peer.heartbeat_at <= now)?;
         let if_sent_at = |sent: Moment| peer.heartbeat.wall + (now - sent);
         Some(if_sent_at(peer.heartbeat_at)..=if_sent_at(peer.heartbeat_after))
+    }
+
+    /// Known once it has been heard in this session.
+    pub fn workers_of(&self, node: NodeId) -> WorkerCount {
+        self.peers.get(&node).map(|peer| peer.heartbeat.workers).unwrap_or_default()
     }
 
     pub fn hears(&self, node: NodeId) -> bool {

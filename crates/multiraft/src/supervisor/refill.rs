@@ -17,11 +17,10 @@ use std::time::Duration;
 
 use flotilla_types::{Moment, ShardId};
 
-use crate::Map;
 use crate::format::message::Body;
 use crate::replica::Event;
 use crate::supervisor::stoppable::{RoundNo, StoppableCheck};
-use crate::worker::lane::Lane;
+use crate::{Map, Worker, WorkerCount, WorkerSet};
 
 /// The wait after a failed check is up to this long, and random, so that two neighbours take turns.
 const LONGEST_WAIT: Duration = Duration::from_secs(4);
@@ -51,13 +50,13 @@ impl Refill {
         now: Moment,
         random: u64,
         check: &mut StoppableCheck,
-        are_copies_read: impl FnOnce() -> bool,
+        are_copies_read: bool,
     ) {
         let verdict = match *self {
             Refill::Checking(round) | Refill::Retiring(round) => check.verdict.since(round),
             _ => None,
         };
-        let is_proved = *self == Refill::Proving && are_copies_read();
+        let is_proved = *self == Refill::Proving && are_copies_read;
         let wait = Duration::from_micros(random % LONGEST_WAIT.as_micros() as u64);
         *self = match (*self, verdict) {
             (Refill::Waiting { until }, _) if until <= now => Refill::Checking(check.request()),
@@ -79,6 +78,8 @@ impl Refill {
 pub struct OtherCopies {
     /// When to ask about each again. `NEVER` once it has been read.
     ask_at: Map<ShardId, Moment>,
+    /// The workers that have found all of theirs read, since the last heartbeat.
+    proved: WorkerSet,
 }
 
 impl OtherCopies {
@@ -86,28 +87,31 @@ impl OtherCopies {
         self.ask_at.entry(shard).and_modify(|at| *at = Moment::NEVER);
     }
 
-    /// Also asks for the next few to be read.
-    pub fn have_all_been_read(&mut self, now: Moment, lanes: &mut [Lane]) -> bool {
-        let mut room = MOST_BEING_READ;
-        for lane in lanes {
-            let mut questions = Vec::new();
-            for (shard, replica) in lane.replicas() {
-                if room == 0 || self.ask_at.get(&shard) == Some(&Moment::NEVER) {
-                    continue;
-                }
-                room -= 1;
-                let ask_at = self.ask_at.entry(shard).or_insert(now);
-                if *ask_at <= now {
-                    *ask_at = now + ASK_AGAIN_AFTER;
-                    let voters = replica.membership().voters().map(|voter| voter.id);
-                    let others = voters.filter(|id| id.node != replica.id().node);
-                    questions.extend(others.map(|id| (shard, id)));
-                }
+    pub fn take_proved(&mut self) -> WorkerSet {
+        std::mem::take(&mut self.proved)
+    }
+
+    /// Asks for the worker's next few to be read.
+    pub fn ask(&mut self, now: Moment, worker: &mut Worker, workers: WorkerCount) {
+        let (most, mut unread, mut questions) = (MOST_BEING_READ / workers.get(), 0, Vec::new());
+        for (shard, replica) in worker.replicas.iter() {
+            if unread == most || self.ask_at.get(&shard) == Some(&Moment::NEVER) {
+                continue;
             }
-            for (shard, to) in questions {
-                lane.push(shard, Event::Tell(to, Body::AskIfReadable));
+            unread += 1;
+            let ask_at = self.ask_at.entry(shard).or_insert(now);
+            if *ask_at <= now {
+                *ask_at = now + ASK_AGAIN_AFTER;
+                let voters = replica.membership().voters().map(|voter| voter.id);
+                let others = voters.filter(|id| id.node != replica.id().node);
+                questions.extend(others.map(|id| (shard, id)));
             }
         }
-        room == MOST_BEING_READ
+        for (shard, to) in questions {
+            worker.replicas.push(shard, Event::Tell(to, Body::AskIfReadable));
+        }
+        if unread == 0 {
+            self.proved.insert(worker.number());
+        }
     }
 }

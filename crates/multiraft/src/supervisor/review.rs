@@ -3,6 +3,7 @@
 //! After a failure clients wait for that, so it goes as fast as turns allow. When a node returns they do
 //! not, and its visits, with the messages that those set off, would only be in the way. So it is spread out.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_types::{Moment, NodeId};
@@ -11,11 +12,11 @@ use super::Supervisor;
 use super::balance::Capacity;
 use super::health::Health;
 use super::peers::Progress;
+use crate::Worker;
 use crate::catch_up::Strain;
 use crate::format::frame::Heartbeat;
-use crate::worker::Worker;
 use crate::worker::env::Review;
-use crate::worker::lane::Lane;
+use crate::worker::mail::Mail;
 
 /// How long a review takes if nothing waits for it, at most. And if the node is strained throughout.
 const SPREAD_OVER: Duration = Duration::from_secs(3);
@@ -23,50 +24,87 @@ const STRAINED_SLOWDOWN: u32 = 3;
 /// A node's return gives several causes in quick succession, and one review will do for all.
 const RESTART_WITHIN: Duration = Duration::from_millis(600);
 const STEP_INTERVAL: Duration = Duration::from_millis(1);
+/// Replicas in each step, on the whole node.
+const LEAST_STEP: usize = 16;
 
 #[derive(Default)]
 pub struct Reviews {
     /// The one under way, or else the last.
-    pub current: Review,
-    /// How many replicas each lane visits in this turn.
-    pub stride: usize,
+    current: Arc<Review>,
     /// Replicas wait for the next, or for this one, to carry on applying.
     pub is_urgent: bool,
+    is_slow: bool,
     began_at: Moment,
-    stepped_at: Moment,
-    next_step_at: Moment,
+}
+
+/// How far one worker is with the review.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum ReviewPace {
+    #[default]
+    Finished,
+    Posted,
+    Underway {
+        stepped_at: Moment,
+        next_step_at: Moment,
+    },
+}
+
+impl ReviewPace {
+    pub fn due_at(self) -> Option<Moment> {
+        match self {
+            ReviewPace::Underway { next_step_at, .. } => Some(next_step_at),
+            ReviewPace::Finished | ReviewPace::Posted => None,
+        }
+    }
 }
 
 impl Supervisor {
-    /// Returns whether one has begun.
-    pub(super) fn tend_review(&mut self, worker: &mut Worker) -> bool {
-        let began = self.begin_review_if_due(worker);
-        if !worker.is_reviewing() {
-            return began;
-        }
-        let (now, most) = (self.vitals.now.moment, self.config.review_stride);
-        let is_strained = self.vitals.traffic.strain == Strain::Present;
-        let slowdown = if is_strained { STRAINED_SLOWDOWN } else { 1 };
-        let interval = STEP_INTERVAL * slowdown;
-        let (can_wait, reviews) = (self.can_review_wait(), &mut self.reviews);
-        (reviews.stride, reviews.next_step_at) = if !can_wait {
-            (most, Moment(0))
-        } else if began || reviews.stepped_at + interval <= now {
-            let share = (now - reviews.stepped_at).div_duration_f64(SPREAD_OVER * slowdown);
-            let due = (worker.lanes[0].out.counters.replicas as f64 * share).round() as usize;
-            (if began { 1 } else { due.clamp(1, most) }, now + interval)
-        } else {
-            (0, reviews.stepped_at + interval)
-        };
-        if reviews.stride > 0 {
-            reviews.stepped_at = now;
-        }
-        began
+    pub(super) fn tend_review(&mut self) {
+        self.begin_review_if_due();
+        self.reviews.is_slow = self.is_reviewing() && self.can_review_wait();
     }
 
-    pub(super) fn review_due_at(&self, worker: &Worker) -> Moment {
-        match worker.is_reviewing() {
-            true => self.reviews.next_step_at,
+    pub(super) fn is_reviewing(&self) -> bool {
+        self.desks.iter().any(|desk| desk.review != ReviewPace::Finished)
+    }
+
+    /// How many replicas `worker` visits in the turn that begins, which has `sharers` workers.
+    pub(super) fn review_stride(&mut self, worker: usize, sharers: usize) -> usize {
+        let (now, most) = (self.vitals.now.moment, self.config.review_stride.div_ceil(sharers));
+        let least = (LEAST_STEP / self.desks.len()).min(most);
+        let is_strained = self.vitals.traffic.strain == Strain::Present;
+        let slowdown = if is_strained { STRAINED_SLOWDOWN } else { 1 };
+        let (interval, desk) = (STEP_INTERVAL * slowdown, &mut self.desks[worker]);
+        let (stride, stepped_at) = match desk.review {
+            ReviewPace::Finished => return 0,
+            _ if !self.reviews.is_slow => (most, now),
+            ReviewPace::Posted => (least, now),
+            ReviewPace::Underway { stepped_at, .. } if now < stepped_at + interval => {
+                (0, stepped_at)
+            }
+            ReviewPace::Underway { stepped_at, .. } => {
+                let share = (now - stepped_at).div_duration_f64(SPREAD_OVER * slowdown);
+                let due = (desk.last.counters.replicas as f64 * share).round() as usize;
+                (due.clamp(least, most), now)
+            }
+        };
+        let next_step_at = if self.reviews.is_slow { stepped_at + interval } else { Moment(0) };
+        desk.review = ReviewPace::Underway { stepped_at, next_step_at };
+        stride
+    }
+
+    /// Call as the worker's turn ends.
+    pub(super) fn note_review(&mut self, worker: &Worker) {
+        let pace = &mut self.desks[worker.number()].review;
+        if *pace != ReviewPace::Posted && !worker.replicas.is_reviewing() {
+            *pace = ReviewPace::Finished;
+        }
+    }
+
+    /// When the next may begin.
+    pub(super) fn review_due_at(&self) -> Moment {
+        match self.is_reviewing() {
+            true => Moment::NEVER,
             false if self.needs_review || self.peers.has_changed() => Moment(0),
             false => self.resync_due_at(),
         }
@@ -106,11 +144,10 @@ impl Supervisor {
     }
 
     /// Whatever happens during one review waits for the next, unless that one is slow and has barely begun.
-    fn begin_review_if_due(&mut self, worker: &mut Worker) -> bool {
-        let (now, is_restart) = (self.vitals.now.moment, worker.is_reviewing());
-        let is_slow = self.reviews.next_step_at > Moment(0);
-        if is_restart && !(is_slow && now < self.reviews.began_at + RESTART_WITHIN) {
-            return false;
+    fn begin_review_if_due(&mut self) {
+        let (now, is_restart) = (self.vitals.now.moment, self.is_reviewing());
+        if is_restart && !(self.reviews.is_slow && now < self.reviews.began_at + RESTART_WITHIN) {
+            return;
         }
         self.reviews.is_urgent &= self.needs_review;
         let sessions = self.sessions.iter_mut();
@@ -118,24 +155,25 @@ impl Supervisor {
             sessions.filter_map(|(&peer, it)| it.link.take_resync(now).then_some(peer)).collect();
         let has_changed = self.peers.take_changed() | std::mem::take(&mut self.needs_review);
         if !has_changed && resync.is_empty() {
-            return false;
+            return;
         }
         // Its leaders are about to step down, and their reads would go on waiting, and fill the node.
         let is_cut_off = self.vitals.meter.links_stalled;
-        for &peer in self.sessions.keys() {
-            if is_cut_off || resync.contains(&peer) || self.peers.up(peer).is_none() {
-                worker.multi_appends.sender.abandon_reads(peer, &mut worker.lanes);
-            }
-        }
+        let answers =
+            |peer| !is_cut_off && !resync.contains(&peer) && self.peers.up(peer).is_some();
+        let unanswering = self.sessions.keys().copied().filter(|&peer| !answers(peer)).collect();
         if is_restart {
-            resync.append(&mut self.reviews.current.resync);
+            resync.extend(&self.reviews.current.resync);
             resync.sort_unstable();
             resync.dedup();
         } else {
             self.reviews.began_at = now;
         }
-        self.reviews.current = Review { resync };
-        worker.lanes.iter_mut().for_each(Lane::begin_review);
-        true
+        self.reviews.current = Arc::new(Review { resync, unanswering });
+        for desk in self.desks.iter_mut() {
+            desk.mail.push(Mail::Review(self.reviews.current.clone()));
+            desk.review = ReviewPace::Posted;
+        }
+        self.begin_search_if_due();
     }
 }

@@ -7,13 +7,13 @@ use flotilla_types::codec::{Decoder, Malformed};
 use flotilla_types::{Incarnation, NodeId};
 
 use super::Supervisor;
+use super::link::Link;
+use super::routing::Router;
 use crate::catch_up::Feed;
 use crate::format::frame::LiveHeader;
-use crate::format::multi_append::{APPENDS, READS};
-use crate::format::{LANES, sections};
-use crate::worker::Worker;
-use crate::worker::links::Link;
-use crate::worker::multi_append::MultiAppends;
+use crate::format::multi_append::APPENDS;
+use crate::format::sections;
+use crate::worker::mail::Mail;
 use crate::{Channel, LARGE_FRAME_BYTES};
 
 /// Everything that lasts as long as one connection to a peer.
@@ -21,20 +21,15 @@ pub struct Session {
     pub number: u64,
     pub link: Link,
     pub feed: Feed,
+    router: Router,
 }
 
 impl Supervisor {
-    pub(super) fn on_frame(
-        &mut self,
-        worker: &mut Worker,
-        peer: NodeId,
-        channel: Channel,
-        payload: Bytes,
-    ) {
+    pub(super) fn on_frame(&mut self, peer: NodeId, channel: Channel, payload: Bytes) {
         self.counters.frames_received += 1;
         let outcome = match channel {
-            Channel::Live => self.on_stamped_frame(worker, peer, payload),
-            Channel::Bulk => self.on_bulk_frame(worker, peer, &payload),
+            Channel::Live => self.on_stamped_frame(peer, payload),
+            Channel::Bulk => self.on_bulk_frame(peer, &payload),
         };
         if outcome.is_err() {
             self.counters.bad_frames += 1;
@@ -43,41 +38,39 @@ impl Supervisor {
         }
     }
 
-    pub(super) fn begin_session(
-        &mut self,
-        worker: &mut Worker,
-        peer: NodeId,
-        incarnation: Incarnation,
-    ) {
+    pub(super) fn begin_session(&mut self, peer: NodeId, incarnation: Incarnation) {
         self.sessions_begun += 1;
         let number = self.sessions_begun;
         let (link, feed) = (Link::default(), Feed::new(&self.config));
-        self.sessions.insert(peer, Session { number, link, feed });
+        self.sessions.insert(peer, Session { number, link, feed, router: Router::new(peer) });
         self.peers.on_link_up(peer, incarnation, self.vitals.awake.advance(self.vitals.now.moment));
         let stream = foldhash::quality::FixedState::with_seed(self.seed).hash_one(number);
         self.intake.begin_session(peer, stream);
-        worker.multi_appends.begin_session(peer);
+        // A slow worker must not take the last session's process for this one, nor answer it here.
+        for desk in self.desks.iter_mut() {
+            desk.mail.retain(|mail| !mail.is_from(peer));
+            desk.new_sessions.push(peer);
+        }
     }
 
-    pub(super) fn end_session(&mut self, worker: &mut Worker, peer: NodeId) {
+    pub(super) fn end_session(&mut self, peer: NodeId) {
         if let Some(session) = self.sessions.remove(&peer) {
-            session.feed.abandon(&mut worker.lanes);
+            session.feed.abandon(&mut self.desks);
             self.intake.end_session(peer);
-            worker.multi_appends.end_session(peer, &mut worker.lanes);
+            self.desks.post_to_all(|| Mail::SessionEnded(peer));
+            self.desks.iter_mut().for_each(|desk| desk.ended_sessions.push(peer));
             self.peers.on_link_down(peer);
         }
     }
 
-    pub(super) fn on_live_frame(
-        &mut self,
-        worker: &mut Worker,
-        peer: NodeId,
-        payload: &Bytes,
-    ) -> Result<(), Malformed> {
-        let Some(Session { link, feed, .. }) = self.sessions.get_mut(&peer) else { return Ok(()) };
+    pub(super) fn on_live_frame(&mut self, peer: NodeId, payload: &Bytes) -> Result<(), Malformed> {
+        let Some(Session { link, feed, router, .. }) = self.sessions.get_mut(&peer) else {
+            return Ok(());
+        };
         let mut input = Decoder(payload);
         let header = LiveHeader::decode(&mut input)?;
         let sections = sections(input.0)?;
+        router.on_header(header.heartbeat.workers)?;
         if !link.accept(&header) {
             return Ok(());
         }
@@ -95,27 +88,14 @@ impl Supervisor {
         if let Some(grant) = header.grant {
             feed.stream.on_grant(grant, now);
         }
-        let MultiAppends { sender, receivers, .. } = &mut worker.multi_appends;
-        let receiver = receivers.get_mut(&peer).expect("it has a session");
-        receiver.on_settled(header.settled);
         for (tag, section) in sections {
-            match tag {
-                APPENDS | READS => receiver.receive(tag, Channel::Live, payload.slice_ref(section)),
-                lane if usize::from(lane) < LANES => {
-                    worker.lanes[usize::from(lane)].push_section(peer, payload.slice_ref(section))
-                }
-                _ => sender.on_reply(peer, tag, section, &mut worker.lanes)?,
-            }
+            router.deal(Channel::Live, tag, payload.slice_ref(section), &mut self.desks)?;
         }
+        router.on_settled(&header.settled, &mut self.desks);
         Ok(())
     }
 
-    fn on_bulk_frame(
-        &mut self,
-        worker: &mut Worker,
-        peer: NodeId,
-        payload: &Bytes,
-    ) -> Result<(), Malformed> {
+    fn on_bulk_frame(&mut self, peer: NodeId, payload: &Bytes) -> Result<(), Malformed> {
         let mut input = Decoder(payload);
         if !self.gate.check.accepts(peer) || !self.intake.accept(peer, &mut input)? {
             return Ok(());
@@ -126,8 +106,8 @@ impl Supervisor {
         for (tag, section) in sections(input.0)? {
             let section = payload.slice_ref(section);
             if tag == APPENDS {
-                let receiver = worker.multi_appends.receivers.get_mut(&peer);
-                receiver.expect("it has a session").receive(tag, Channel::Bulk, section);
+                let router = &mut self.sessions.get_mut(&peer).expect("it has a session").router;
+                outcome = outcome.and(router.deal(Channel::Bulk, tag, section, &mut self.desks));
             } else {
                 let new_slot = || self.checkpointer.new_slot();
                 outcome =

@@ -1,24 +1,28 @@
-//! What the node knows of itself as a whole, and who its neighbours are.
+//! What the node knows of itself as a whole, and of a shard whose worker it is lent between turns.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use flotilla_placement::NodeState;
+use flotilla_placement::ClusterMap;
+use flotilla_shard::{Read, RowCache, SnapshotReader};
+use flotilla_types::{AwaitedPeer, NodeId, Query, ShardId};
 
 use super::Supervisor;
 use super::balance::Capacity;
 use super::peers::{Peer, Progress};
 use super::refill::Refill;
-use crate::Suspicion;
-use crate::api::report::{Condition, Counters, PeerReport, Report};
+use super::stoppable::RoundNo;
+use crate::api::report::{Condition, Counters, PeerReport, Report, ShardReport};
 use crate::catch_up::{Clients, IoUrgency};
 use crate::format::frame::Want;
 use crate::worker::Worker;
-use crate::worker::lane::Lane;
+use crate::{Suspicion, WorkerCount};
 
 impl Supervisor {
-    pub fn counters(&self, worker: &Worker) -> Counters {
+    /// As of each worker's last turn.
+    pub fn counters(&self) -> Counters {
         let mut counters = self.counters;
-        worker.lanes.iter().for_each(|lane| counters += &lane.out.counters);
+        self.desks.iter().for_each(|desk| counters += &desk.last.counters);
         counters
     }
 
@@ -66,36 +70,68 @@ impl Supervisor {
         IoUrgency::of(sending, self.intake.snapshot_want(), clients)
     }
 
-    pub fn begin_report(&self, worker: &Worker) -> Report {
+    /// A report that no worker has [added to](Worker::add_to_report) yet.
+    pub fn begin_report(&self) -> Report {
         let env = self.env();
         Report {
-            counters: self.counters(worker),
+            counters: self.counters(),
             map_version: env.map.map_or(0, |map| map.version()),
             epoch: env.epoch(),
             peers: self.peers(),
             condition: self.condition(),
-            waits_for: self.awaited.keys().copied().collect(),
+            waits_for: self.awaited_peers().into_keys().collect(),
             ..Report::default()
         }
     }
 
-    /// Returns whether they have changed.
-    pub(super) fn find_neighbours(&mut self, worker: &Worker) -> bool {
-        let Some(map) = self.map.as_deref() else { return false };
-        let env = self.env();
-        let mut nodes = BTreeSet::new();
-        for (shard, replica) in worker.lanes.iter().flat_map(Lane::replicas) {
-            nodes.extend(replica.member_nodes());
-            nodes.extend(env.target(shard));
+    pub fn node(&self) -> NodeId {
+        self.me.node
+    }
+
+    pub fn workers(&self) -> WorkerCount {
+        self.config.workers
+    }
+
+    /// The newest that it has been given.
+    pub fn map(&self) -> Option<&Arc<ClusterMap>> {
+        self.map.as_ref()
+    }
+
+    /// For whoever measures it, or shares out memory.
+    pub fn row_cache(&self) -> &RowCache {
+        &self.checkpointer.rows
+    }
+
+    /// Has the other replicas asked whether they could do without this node. The verdict appears
+    /// in [`Condition::stoppable`] within a few seconds.
+    pub fn check_stoppable(&mut self) -> RoundNo {
+        self.stoppable.request()
+    }
+
+    /// The silent peers that replicas here wait to be confirmed by, and how many wait for each.
+    pub fn awaited_peers(&self) -> BTreeMap<AwaitedPeer, u64> {
+        let mut all = BTreeMap::new();
+        for (&peer, count) in self.awaited.iter().flatten() {
+            *all.entry(peer).or_default() += count;
         }
-        map.shards_on(self.me.node).for_each(|shard| nodes.extend(map.replicas(shard)));
-        let is_gone = |node| map.node(node).is_some_and(|it| it.state == NodeState::Removed);
-        let found: Vec<_> =
-            nodes.into_iter().filter(|&it| it != self.me.node && !is_gone(it)).collect();
-        self.neighbours_are_stale = false;
-        self.await_witnesses(&found);
-        let has_changed = found != self.neighbours;
-        self.neighbours = found;
-        has_changed
+        all
+    }
+
+    pub fn shard_report(&self, worker: &Worker, shard: ShardId) -> Option<ShardReport> {
+        let replica = worker.replicas.replica(shard)?;
+        let first = replica.first_to_lend(self.vitals.storage.oldest_batch);
+        let synced = self.desks[worker.number()].synced(self.syncs.synced);
+        Some(replica.report(synced, self.retention.kept(shard, first)))
+    }
+
+    /// This node's own copy as it is now. It is as recent as any read that was answered here.
+    pub fn snapshot(&self, worker: &mut Worker, shard: ShardId) -> Option<SnapshotReader> {
+        let replica = worker.replicas.replica_mut(shard)?;
+        replica.stop_reason().is_none().then(|| replica.state().snapshot(&self.view))
+    }
+
+    /// Reads this node's own copy, however stale. It is for comparing replicas, never for clients.
+    pub fn peek(&self, worker: &Worker, shard: ShardId, query: Query) -> Option<Read> {
+        worker.replicas.replica(shard)?.peek(query, &self.view)
     }
 }

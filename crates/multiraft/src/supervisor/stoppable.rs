@@ -10,14 +10,13 @@ use std::time::Duration;
 use flotilla_types::{Moment, NodeId, ShardId};
 use smallvec::SmallVec;
 
-use crate::Map;
-use crate::format::lane_of;
 use crate::format::message::{Body, ReplicaStatus};
 use crate::replica::Event;
 use crate::replica::raft::entries::EntryId;
 use crate::replica::raft::membership::{Member, Membership, ReplicaId};
 use crate::supervisor::peers::Peers;
-use crate::worker::lane::Lane;
+use crate::worker::replicas::Replicas;
+use crate::{Map, Worker, WorkerSet};
 
 /// Long enough for a follower that keeps up to get what was committed when the round began.
 const ROUND_TIME: Duration = Duration::from_millis(1500);
@@ -84,6 +83,8 @@ pub struct StoppableCheck {
 struct Round {
     ends_at: Moment,
     groups: Map<ShardId, Group>,
+    /// The workers that must look at their groups again before there can be a verdict.
+    awaited: WorkerSet,
 }
 
 struct Group {
@@ -114,22 +115,33 @@ impl StoppableCheck {
         }
     }
 
-    /// Begins a round, ends it, or asks again in the groups that are still in doubt.
-    pub fn on_heartbeat(&mut self, now: Moment, lanes: &mut [Lane], peers: &Peers) {
+    /// Begins a round if one is due, and has all `workers` look at it again.
+    pub fn on_heartbeat(&mut self, now: Moment, workers: WorkerSet) {
         if self.round.is_none() && self.wanted > self.begun && self.next_round_at <= now {
             self.begun = self.wanted;
-            self.round = Some(Round { ends_at: now + ROUND_TIME, groups: Map::default() });
+            let (groups, awaited) = Default::default();
+            self.round = Some(Round { ends_at: now + ROUND_TIME, groups, awaited });
         }
+        if let Some(round) = self.round.as_mut().filter(|it| it.awaited.is_empty()) {
+            round.awaited = workers;
+        }
+    }
+
+    /// Asks again in the worker's groups that are still in doubt. The last worker may end the round instead.
+    pub fn ask(&mut self, now: Moment, worker: &mut Worker, peers: &Peers) {
         let Some(round) = &mut self.round else { return };
-        round.follow_replicas(lanes);
+        round.awaited.remove(worker.number());
+        round.follow_replicas(&worker.replicas);
         let in_doubt = || round.groups.iter().filter(|(_, group)| !group.can_spare_us(peers));
-        let first = in_doubt().min_by_key(|&(&shard, _)| shard);
-        if first.is_some() && now < round.ends_at {
-            for (&shard, group) in in_doubt() {
-                group.ask(shard, self.begun, peers, &mut lanes[lane_of(shard)]);
+        let first = round.awaited.is_empty().then(|| in_doubt().min_by_key(|&(&shard, _)| shard));
+        let Some(first) = first.filter(|first| first.is_none() || round.ends_at <= now) else {
+            for (&shard, group) in &round.groups {
+                if worker.replicas.stripes().contains(shard) && !group.can_spare_us(peers) {
+                    group.ask(shard, self.begun, peers, &mut worker.replicas);
+                }
             }
             return;
-        }
+        };
         let shards = in_doubt().count();
         let refusal =
             first.map(|(&shard, group)| NotStoppable { shards, shard, voter: group.blame(peers) });
@@ -141,9 +153,10 @@ impl StoppableCheck {
 
 impl Round {
     /// Replicas come and go during a round, and answers about earlier members no longer count.
-    fn follow_replicas(&mut self, lanes: &[Lane]) {
-        self.groups.retain(|&shard, _| lanes[lane_of(shard)].replica(shard).is_some());
-        for (shard, replica) in lanes.iter().flat_map(Lane::replicas) {
+    fn follow_replicas(&mut self, replicas: &Replicas) {
+        self.groups
+            .retain(|&shard, _| !replicas.stripes().contains(shard) || replicas.holds(shard));
+        for (shard, replica) in replicas.iter() {
             let (me, membership) = (replica.id(), replica.committed_membership());
             if self.groups.get(&shard).is_none_or(|it| it.me != me || it.membership != membership) {
                 let (committed, answers) = (replica.committed_id(), SmallVec::new());
@@ -183,11 +196,12 @@ impl Group {
         short.min_by_key(|&(_, shortfall)| shortfall == Shortfall::CutOff)
     }
 
-    fn ask(&self, shard: ShardId, round: RoundNo, peers: &Peers, lane: &mut Lane) {
+    fn ask(&self, shard: ShardId, round: RoundNo, peers: &Peers, replicas: &mut Replicas) {
         let in_reach = self.others().filter(|voter| peers.holding(voter).is_some());
         for voter in in_reach.filter(|voter| self.shortfall(voter, peers).is_some()) {
             let membership = Box::new(self.membership.clone());
-            lane.push(shard, Event::Tell(voter.id, Body::AskStatus { round: round.0, membership }));
+            replicas
+                .push(shard, Event::Tell(voter.id, Body::AskStatus { round: round.0, membership }));
         }
     }
 }

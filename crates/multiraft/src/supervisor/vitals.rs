@@ -13,7 +13,6 @@ use super::health::Health;
 use super::pressure::{Pressure, Storage, THROTTLED};
 use super::traffic::Traffic;
 use crate::api::report::Counters;
-use crate::worker::Worker;
 use crate::worker::ration::Ration;
 
 /// How long a node counts as ailing after the last sign of it.
@@ -104,10 +103,8 @@ impl Vitals {
 
 impl Supervisor {
     /// Weighs up memory and the disk, and starts a checkpoint if they call for one.
-    pub(super) fn take_stock(&mut self, worker: &mut Worker, awake: Moment) {
-        let total = |gauge: fn(&Counters) -> u64| {
-            worker.lanes.iter().map(|lane| gauge(&lane.out.counters)).sum::<u64>() as usize
-        };
+    pub(super) fn take_stock(&mut self, awake: Moment) {
+        let total = |gauge: fn(&Counters) -> u64| self.desks.total(gauge);
         let buffered_bytes = total(|it| it.buffered_bytes);
         let cached_bytes = total(|it| it.cached_bytes);
         self.entry_window.narrow_if_full(cached_bytes, || total(|it| it.replicas));
@@ -127,8 +124,7 @@ impl Supervisor {
         if std::mem::replace(&mut self.vitals.buffers_full, are_full) && !are_full {
             (self.needs_review, self.reviews.is_urgent) = (true, true);
         }
-        let rationed = worker.lanes.iter_mut().map(|it| std::mem::take(&mut it.out.rationed_bytes));
-        self.vitals.ration.settle(self.vitals.now.moment, rationed.sum());
+        self.vitals.ration.settle(self.vitals.now.moment);
 
         self.note_ailments(awake);
         self.vitals.log_congested = unflushed_bytes >= self.config.congested_bytes()
@@ -146,9 +142,8 @@ impl Supervisor {
             disk_low: health.disk_low,
             has_unsaved_lenders: self.retention.is_unsaved(),
         };
-        let Supervisor { config, intake, syncs, vitals, .. } = self;
-        let lanes = &mut worker.lanes;
-        self.checkpointer.begin_if_due(vitals.now.moment, config, demand, lanes, intake, syncs);
+        let Supervisor { config, desks, intake, syncs, vitals, .. } = self;
+        self.checkpointer.begin_if_due(vitals.now.moment, config, demand, desks, intake, syncs);
     }
 
     /// Once a node ails, a lesser wait shows that it still does.

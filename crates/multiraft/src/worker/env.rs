@@ -1,5 +1,6 @@
 //! What a replica may know of its node during one turn.
 
+use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,21 +16,58 @@ use crate::supervisor::health::Health;
 use crate::supervisor::peers::{Peers, Progress};
 use crate::{Config, Identity, Suspicion};
 
-/// The same for all lanes, and fixed for the turn.
+/// Fixed for the turn, whatever other workers and the supervisor do meanwhile.
 #[derive(Clone, Copy)]
 pub struct Env<'a> {
     pub config: &'a Config,
+    pub peers: &'a Peers,
+    pub map: Option<&'a ClusterMap>,
+    pub view: &'a Arc<dyn View>,
+    pub transfer_budget: &'a TransferBudget,
+    /// Set for one visit to every replica, after peers, health or the map have changed.
+    pub review: Option<&'a Review>,
+    /// Whatever this worker has logged while `log.current` was at most this is durable.
+    pub synced: BatchNo,
+    pub facts: Facts,
+}
+
+impl Deref for Env<'_> {
+    type Target = Facts;
+
+    #[inline]
+    fn deref(&self) -> &Facts {
+        &self.facts
+    }
+}
+
+/// A copy of what the supervisor knew at one moment, from which a worker makes its [`Env`].
+pub struct Outlook {
+    pub(crate) config: Arc<Config>,
+    pub(crate) peers: Peers,
+    pub(crate) map: Option<Arc<ClusterMap>>,
+    pub(crate) view: Arc<dyn View>,
+    pub(crate) transfer_budget: Arc<TransferBudget>,
+    pub(crate) facts: Facts,
+}
+
+impl Outlook {
+    pub(crate) fn env(&self, synced: BatchNo) -> Env<'_> {
+        let Outlook { config, peers, map, view, transfer_budget, facts } = self;
+        let (map, facts) = (map.as_deref(), *facts);
+        Env { config, peers, map, view, transfer_budget, review: None, synced, facts }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Facts {
     pub me: Identity,
     pub seed: u64,
     pub now: Moment,
     /// `now`, less every pause of the process that was long enough to have it taken for dead.
     pub unpaused: Moment,
     pub wall: WallTime,
-    pub peers: &'a Peers,
-    pub map: Option<&'a ClusterMap>,
-    pub view: &'a Arc<dyn View>,
+    /// The turn's batch is numbered when the turn ends. That will be `log.current`, or later.
     pub log: LogSpan,
-    pub synced: BatchNo,
     /// Why the disk may have been restored from a copy.
     pub suspicion: Option<Suspicion>,
     /// The node has just started, and a neighbour may yet prove its disk old.
@@ -49,9 +87,6 @@ pub struct Env<'a> {
     pub read_backlog_share_bytes: Option<usize>,
     /// How much of its tail a replica that replays may read at once.
     pub replay_share_bytes: usize,
-    /// How many replicas each lane saves for a checkpoint, or releases after one, in this turn.
-    pub checkpoint_stride: usize,
-    pub review_stride: usize,
     /// How many bytes of applied entries each replica may cache.
     pub entry_window_bytes: usize,
     /// The time between the ticks of a leader that has nothing but routine work.
@@ -64,15 +99,14 @@ pub struct Env<'a> {
     pub cut_for: Reason,
     /// How many shards each node would lead, were they spread evenly.
     pub even_share: f64,
-    pub transfer_budget: &'a TransferBudget,
-    /// Set for one visit to every replica, after peers, health or the map have changed.
-    pub review: Option<&'a Review>,
 }
 
 #[derive(Default)]
 pub struct Review {
     /// Peers that must be told where each shared group stands.
     pub resync: Vec<NodeId>,
+    /// Peers whose confirmations of reads may never come.
+    pub unanswering: Vec<NodeId>,
 }
 
 impl Env<'_> {

@@ -1,66 +1,143 @@
-//! What runs replicas: their lanes, their lists and links to each neighbour, and the pace of writers.
+//! What runs a fixed share of a node's shards. All that is paid for each write or read is paid here.
+//!
+//! A worker shares nothing with the others. At the start of a turn the supervisor gives it its `mail`
+//! and an [`Env`](env::Env), and at the end takes its records and messages. [`Worker::run`] is the outline.
 
 pub mod env;
-pub mod lane;
-pub mod links;
+pub mod mail;
 pub mod multi_append;
 pub mod outbox;
 pub mod ration;
+pub mod replicas;
+mod status;
 mod subscribers;
-pub mod syncs;
 pub mod throttle;
 
-use flotilla_types::{Error, Limit, Moment, ShardId};
+use std::sync::Arc;
 
-use self::env::{Env, Review};
-use self::lane::Lane;
-use self::multi_append::{Batching, MultiAppends};
+use flotilla_types::{BatchNo, Error, Limit, Moment, ShardId};
+
+use self::env::Review;
+use self::mail::Mail;
+use self::multi_append::{Receiver, Sender};
+use self::replicas::Replicas;
 use self::throttle::{Throttle, Verdict};
-use crate::format::lane_of;
-use crate::replica::{Event, Replica};
 use crate::subscribe::StreamId;
-use crate::{Config, Cores, Operation, Request};
+use crate::supervisor::checkpoint::Stride;
+use crate::{Operation, Output, Request, Turn, WorkerCount};
 
-/// The replicas, and the path that a request takes to them. It sees the rest of the node only as an [`Env`].
+#[repr(align(128))] // Keeps workers off each other's cache lines.
 pub struct Worker {
-    pub lanes: Vec<Lane>,
-    pub multi_appends: MultiAppends,
-    pub batching: Batching,
+    number: usize,
+    count: WorkerCount,
+    pub(crate) replicas: Replicas,
+    pub(crate) sender: Sender,
+    pub(crate) receiver: Receiver,
+    pub(crate) mail: Vec<Mail>,
+    pub(crate) brief: Brief,
+    /// The requests that were unanswered as its latest turn began.
+    pub(crate) in_flight: usize,
+    /// That turn has sent requests on their way.
+    pub(crate) has_fired: bool,
+    /// That turn has left reads for the disk.
+    pub(crate) has_looked_up: bool,
+    /// The one under way, or else the last.
+    review: Arc<Review>,
     throttle: Throttle<Request>,
     /// The streams that have polled since the last turn, and whether all their shards are confirmed.
     polled: Vec<(StreamId, bool)>,
 }
 
+/// What the supervisor has told this worker alone, for its latest turn.
+#[derive(Clone, Copy, Default)]
+pub struct Brief {
+    /// As in [`Env`](env::Env).
+    pub synced: BatchNo,
+    /// The batching timer has come due, so requests go.
+    pub fires: bool,
+    pub review_stride: usize,
+    pub checkpoint_stride: Stride,
+    /// What the throttle goes by.
+    pub pressure: f64,
+    /// This node's own checkpoints or compaction are behind.
+    pub is_backed_up: bool,
+}
+
 impl Worker {
-    pub fn new(lanes: Vec<Lane>, now: Moment) -> Worker {
+    pub(crate) fn new(
+        number: usize,
+        count: WorkerCount,
+        replicas: Replicas,
+        now: Moment,
+    ) -> Worker {
         Worker {
-            lanes,
-            multi_appends: MultiAppends::default(),
-            batching: Batching::default(),
-            throttle: Throttle::new(now),
+            number,
+            count,
+            sender: Sender::new(number, replicas.stripes()),
+            receiver: Receiver::default(),
+            replicas,
+            mail: Vec::new(),
+            brief: Brief::default(),
+            in_flight: 0,
+            has_fired: false,
+            has_looked_up: false,
+            review: Arc::default(),
+            throttle: Throttle::new(now, count.get()),
             polled: Vec::new(),
         }
     }
 
-    pub fn replica(&self, shard: ShardId) -> Option<&Replica> {
-        self.lanes[lane_of(shard)].replica(shard)
+    pub fn number(&self) -> usize {
+        self.number
     }
 
-    pub fn replica_mut(&mut self, shard: ShardId) -> Option<&mut Replica> {
-        self.lanes[lane_of(shard)].replica_mut(shard)
+    /// Does this worker's part of a `turn` that was begun with it. It adds news, replies and lookups to `out`.
+    pub fn run(&mut self, turn: &Turn, out: &mut Output) {
+        let brief = self.brief;
+        let env = &turn.outlook.env(brief.synced);
+        let mut mail = std::mem::take(&mut self.mail);
+        mail.drain(..).for_each(|mail| self.read(mail, env));
+        self.mail = mail;
+        self.tend_throttle(env.now, brief.pressure);
+
+        let Worker { replicas, sender, receiver, .. } = self;
+        replicas.continue_checkpoint(brief.checkpoint_stride, env);
+        replicas.on_synced(env.synced);
+        sender.begin_turn(replicas, env);
+        receiver.check_lists(replicas, env);
+        (self.in_flight, self.has_fired) =
+            (sender.in_flight(), brief.fires && sender.has_requests());
+        if self.has_fired {
+            sender.send_requests(replicas, env);
+        }
+        if replicas.wake_at() <= env.now || replicas.is_reviewing() {
+            replicas.take_steps(env);
+            replicas.run(&self.review, brief.review_stride, env);
+        }
+        self.collect_answers(out);
     }
 
-    pub fn push(&mut self, shard: ShardId, event: Event) {
-        self.lanes[lane_of(shard)].push(shard, event);
+    fn collect_answers(&mut self, out: &mut Output) {
+        self.collect_news(out);
+        let made = &mut self.replicas.out;
+        (made.read_bytes, made.applied_bytes) = (0, 0);
+        self.has_looked_up = !made.lookups.is_empty();
+        out.replies.append(&mut made.replies);
+        out.lookups.append(&mut made.lookups);
+        out.malformed.append(&mut made.malformed);
     }
 
+    /// Queues a request for a shard that this worker [owns](WorkerCount::owner).
+    ///
     /// The directory is never slowed: it is small, and it takes a write there to add nodes.
     /// Writes that free space are not slowed for want of it, but only for this node's own backlog.
-    pub fn on_request(&mut self, request: Request, is_keeping_up: bool, now: Moment) {
+    #[inline]
+    pub fn request(&mut self, now: Moment, request: Request) {
+        assert!(self.replicas.stripes().contains(request.shard), "a request goes to its owner");
         let verdict = match &request.operation {
             Operation::Write(command)
                 if request.shard != ShardId::DIRECTORY
-                    && !(is_keeping_up && command.only_frees_space()) =>
+                    && (self.brief.is_backed_up || !command.only_frees_space()) =>
             {
                 let bytes = command.len();
                 self.throttle.offer(now, request, bytes)
@@ -70,7 +147,7 @@ impl Worker {
         verdict.into_iter().for_each(|verdict| self.on_verdict(verdict));
     }
 
-    pub fn tend_throttle(&mut self, now: Moment, pressure: f64) {
+    fn tend_throttle(&mut self, now: Moment, pressure: f64) {
         self.throttle.revise(now, pressure);
         while let Some(verdict) = self.throttle.poll(now) {
             self.on_verdict(verdict);
@@ -80,39 +157,15 @@ impl Worker {
     #[inline]
     fn on_verdict(&mut self, verdict: Verdict<Request>) {
         match verdict {
-            Verdict::Pass(request) => self.multi_appends.sender.queue(request),
-            Verdict::Refuse(Request { shard, ticket, .. }) => {
-                self.lanes[lane_of(shard)].out.fail(ticket, Error::Overloaded(Limit::Storage))
+            Verdict::Pass(request) => self.sender.queue(request),
+            Verdict::Refuse(Request { ticket, .. }) => {
+                self.replicas.out.fail(ticket, Error::Overloaded(Limit::Storage))
             }
         }
     }
 
-    /// Returns whether the timer has come due. It starts again only if there are requests to send.
-    pub fn tend_batching_timer(&mut self, now: Moment, neighbours: usize, config: &Config) -> bool {
-        let (fires, sender) = (self.batching.fires_at() <= now, &self.multi_appends.sender);
-        if fires && sender.has_requests() {
-            self.batching.fire(now, sender.in_flight(), neighbours, config);
-        }
-        fires
-    }
-
-    /// Checks and makes multi-appends, and visits the replicas that have something to do.
-    pub fn run(&mut self, fires: bool, env: &Env, review: &Review, cores: &impl Cores) {
-        self.multi_appends.run(fires, &mut self.lanes, env, cores, |lane| {
-            if lane.wake_at() <= env.now || (env.review_stride > 0 && lane.is_reviewing()) {
-                lane.run(review, env);
-            }
-        });
-    }
-
-    pub fn is_reviewing(&self) -> bool {
-        self.lanes.iter().any(Lane::is_reviewing)
-    }
-
-    /// When it needs a turn even if no input has come.
-    pub fn wake_at(&self) -> Moment {
-        let is_waiting = self.multi_appends.sender.has_requests() || self.batching.is_holding();
-        let timer = if is_waiting { self.batching.fires_at() } else { Moment::NEVER };
-        self.lanes.iter().map(Lane::wake_at).fold(timer.min(self.throttle.wake_at()), Moment::min)
+    /// When it needs a turn, apart from mail, reviews and the batching timer.
+    pub(crate) fn wake_at(&self) -> Moment {
+        self.replicas.wake_at().min(self.throttle.wake_at())
     }
 }

@@ -1,4 +1,4 @@
-//! What one lane's replicas produce in a turn, for the host to merge with the other lanes'.
+//! What one worker's replicas produce in a turn.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -97,18 +97,16 @@ impl Outbox {
         message.encode(shard, lent, &mut routes[route as usize]);
     }
 
-    /// Gets ready for the lane's next append. A turn writes too little of each lane's for the
-    /// processor to see it coming.
+    /// Gets ready for the next append.
     #[inline]
     pub fn prefetch_for_append(&self) {
-        prefetch_end(&self.records, ENTRY_LINES);
         self.spare_entries.peek().inspect(|spare| prefetch_end(spare, ENTRY_LINES));
     }
 
-    /// A read is asked for in a few bytes, and may be answered in a megabyte. Once a lane has copied
+    /// A read is asked for in a few bytes, and may be answered in a megabyte. Once a worker has copied
     /// this much in a turn, each of its replicas answers only one.
     pub fn has_read_enough(&self) -> bool {
-        self.read_bytes >= 1 << 20
+        self.read_bytes >= 4 << 20
     }
 
     pub fn fail(&mut self, ticket: Ticket, error: Error) {
@@ -117,13 +115,5 @@ impl Outbox {
         }
         self.counters.refused += 1;
         self.replies.push((ticket, Reply::Failed(error)));
-    }
-}
-
-/// Empties a buffer for the next turn, without keeping what one burst made it grow to.
-pub fn recycle(buffer: &mut Vec<u8>) {
-    buffer.clear();
-    if buffer.capacity() > 128 << 10 {
-        *buffer = Vec::new();
     }
 }

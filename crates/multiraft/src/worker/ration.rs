@@ -15,7 +15,7 @@ const BYTES_PER_S: f64 = (32 << 10) as f64;
 const MOST_BYTES: f64 = (1 << 20) as f64;
 
 pub struct Ration {
-    /// Below zero if several lanes have spent it in one turn.
+    /// Below zero if several workers have spent it at once.
     bytes: f64,
     settled_at: Moment,
 }
@@ -33,10 +33,13 @@ impl Ration {
         self.bytes as usize
     }
 
-    /// Call between turns.
-    pub fn settle(&mut self, now: Moment, spent_bytes: usize) {
+    pub fn spend(&mut self, bytes: usize) {
+        self.bytes -= bytes as f64;
+    }
+
+    pub fn settle(&mut self, now: Moment) {
         let elapsed = now - std::mem::replace(&mut self.settled_at, now);
         let earned_bytes = BYTES_PER_S * elapsed.as_secs_f64();
-        self.bytes = (self.bytes - spent_bytes as f64 + earned_bytes).min(MOST_BYTES);
+        self.bytes = (self.bytes + earned_bytes).min(MOST_BYTES);
     }
 }

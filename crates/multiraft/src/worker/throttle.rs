@@ -30,6 +30,8 @@ const LONGEST_WAIT: Duration = Duration::from_millis(500);
 const MOST_WAITING: usize = 2048;
 
 pub struct Throttle<T> {
+    /// Each has a throttle, with its share of the least rate and of the queue.
+    workers: usize,
     usual_bytes_per_s: f64,
     /// Let through since `revised_at`.
     recent_bytes: usize,
@@ -50,9 +52,10 @@ pub enum Verdict<T> {
 }
 
 impl<T> Throttle<T> {
-    pub fn new(now: Moment) -> Throttle<T> {
+    pub fn new(now: Moment, workers: usize) -> Throttle<T> {
         Throttle {
-            usual_bytes_per_s: LEAST_USUAL_BYTES_PER_S,
+            workers,
+            usual_bytes_per_s: LEAST_USUAL_BYTES_PER_S / workers as f64,
             recent_bytes: 0,
             revised_at: now,
             limit_bytes_per_s: None,
@@ -75,8 +78,8 @@ impl<T> Throttle<T> {
         let is_slowed = self.limit_bytes_per_s.is_some() && pressure > SLOWED;
         let memory = if is_slowed { LIMITED_MEMORY } else { MEMORY };
         let kept = self.usual_bytes_per_s * (1.0 - elapsed.div_duration_f64(memory)).max(0.0);
-        self.usual_bytes_per_s =
-            LEAST_USUAL_BYTES_PER_S.max(kept + recent_bytes / memory.as_secs_f64());
+        self.usual_bytes_per_s = (LEAST_USUAL_BYTES_PER_S / self.workers as f64)
+            .max(kept + recent_bytes / memory.as_secs_f64());
         let multiple = ((1.0 - self.felt) / (1.0 - SLOWED)).clamp(LEAST_MULTIPLE, MOST_MULTIPLE);
         self.limit_bytes_per_s = (self.felt > 0.0).then_some(self.usual_bytes_per_s * multiple);
     }
@@ -87,7 +90,7 @@ impl<T> Throttle<T> {
         if self.waiting.is_empty() && self.pay(now, bytes) {
             return Some(Verdict::Pass(write));
         }
-        if self.waiting.len() == MOST_WAITING {
+        if self.waiting.len() == MOST_WAITING / self.workers {
             return Some(Verdict::Refuse(write));
         }
         self.waiting.push_back((write, bytes, now));
@@ -143,7 +146,7 @@ mod tests {
 
     impl Flood {
         fn at_full_rate() -> Flood {
-            let (throttle, longest_wait) = (Throttle::new(Moment(0)), Duration::ZERO);
+            let (throttle, longest_wait) = (Throttle::new(Moment(0), 1), Duration::ZERO);
             let mut flood = Flood { throttle, now: Moment(0), longest_wait };
             (0..30_000).for_each(|_| _ = flood.millisecond(0.0));
             flood

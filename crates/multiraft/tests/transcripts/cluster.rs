@@ -112,7 +112,9 @@ impl Cluster {
         let ticket = Ticket { caller: 0, tag: self.requests };
         let (shard, deadline) = (ShardId(shard), self.now.moment + Duration::from_secs(10));
         self.record(format!("n{node} is asked to {name} in s{shard}: request {}", ticket.tag));
-        self.give(NodeId(node), Input::Request(Request { ticket, shard, deadline, operation }));
+        let now = self.now.moment;
+        let (host, _) = self.node(NodeId(node)).process.as_mut().expect("it is running");
+        host.request(now, Request { ticket, shard, deadline, operation });
     }
 
     pub fn lose_next_frame(&mut self, from: u32, to: u32) {
@@ -185,7 +187,7 @@ impl Cluster {
         let Node { process, inbox, engine, .. } = self.node(id);
         let (host, wal) = process.as_mut().expect("it is running");
         inbox.drain(..).for_each(|input| host.handle(now, input));
-        host.turn(now, &OneCore, &mut out);
+        host.turn(now, &mut out);
         if let Some(Release { needed, wanted, .. }) = out.release {
             wal.release(needed, wanted);
         }

@@ -9,7 +9,7 @@ use std::task::Waker;
 use std::time::Instant;
 
 use flotilla_multiraft::admission::{Admitted, Charge, Ledger, OVERHEAD_BYTES};
-use flotilla_multiraft::{Input, Reply, Request, Ticket};
+use flotilla_multiraft::{Reply, Request, Ticket};
 use flotilla_types::{Error, Limit, Moment};
 use foldhash::HashMap;
 
@@ -69,7 +69,7 @@ impl Callers {
         submission: Submission,
         submitted: Instant,
         now: Moment,
-        mut host: impl FnMut(Input),
+        mut host: impl FnMut(Request),
     ) -> usize {
         let Submission { calls, admitted, deadline, reply_to: mailbox } = submission;
         let number = self.next_number();
@@ -90,7 +90,7 @@ impl Callers {
                     let ticket = ticket_for(number, charge, tag);
                     entry.unanswered += 1;
                     total_bytes += charge.amount();
-                    host(Input::Request(Request { ticket, shard, deadline, operation }));
+                    host(Request { ticket, shard, deadline, operation });
                 }
                 Err((tag, error)) => {
                     entry.replies.push((tag, Reply::Failed(error)));

@@ -63,7 +63,7 @@ impl Status {
             peers: host.peers(),
             neighbours: host.neighbours(),
             condition: host.condition(),
-            awaited_peers: host.awaited_peers().clone(),
+            awaited_peers: host.awaited_peers(),
         }
     }
 
@@ -193,8 +193,8 @@ impl HostHandle {
 
     /// Each part waits for a turn of its own: 40,000 replicas at once held up writes for 12 ms.
     pub async fn report(&self) -> Option<Report> {
-        let mut report = self.inspect(Host::begin_report).await?;
-        for part in 0..Host::REPORT_PARTS {
+        let mut report = self.inspect(|host| host.begin_report()).await?;
+        for part in 0..flotilla_multiraft::Worker::REPORT_PARTS {
             let add = move |host: &Host| {
                 host.add_to_report(part, &mut report);
                 report
@@ -218,7 +218,7 @@ impl HostHandle {
     /// Asks the other replicas, now, whether they could do without this node. An error says why not.
     pub async fn check_stoppable(&self) -> Result<(), String> {
         let verdict = async {
-            let round = self.visit(Host::check_stoppable).await?;
+            let round = self.visit(|host| host.check_stoppable()).await?;
             loop {
                 tokio::time::sleep(VERDICT_POLL).await;
                 if let Some(verdict) = self.status.lock().as_ref()?.condition.stoppable.since(round)

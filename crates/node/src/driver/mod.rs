@@ -28,7 +28,7 @@ pub use self::alarm::Alarm;
 use self::callers::Callers;
 pub use self::handle::{HostHandle, Message, Status};
 pub use self::mailbox::{Mailbox, to_wire};
-use self::pools::{Batch, Crew, Workers};
+use self::pools::{Batch, Workers};
 pub use self::submission::{Call, Calls, Submission, confine};
 pub use self::subscribers::{Subscriber, Wishes};
 use crate::lifecycle::failure;
@@ -59,7 +59,6 @@ pub struct HostThread {
     pub workers: Workers,
     /// Batches that wait for room in the log. The host takes no entries meanwhile, so they are small.
     pub unwritten: Vec<Batch>,
-    pub crew: Crew,
     pub alarm: Alarm,
     pub cpu: CpuMeter,
     /// Since the last upkeep. Unlike processor time, it counts what a busy machine takes away.
@@ -100,7 +99,7 @@ impl HostThread {
                 self.do_upkeep(began, began - last_upkeep, now, &mut callers);
                 last_upkeep = began;
             }
-            if self.host.takes_requests_at() <= now.moment {
+            if self.host.takes_requests_at(0) <= now.moment {
                 self.hear_clients(now, &mut callers);
             }
 
@@ -108,21 +107,21 @@ impl HostThread {
 
             // Past the rest, the process may have been paused, and peers must be heard first.
             while self.host.awaits_sync()
-                && self.handle.await_message(clock::until(self.host.rests_until()))
+                && self.handle.await_message(clock::until(self.host.rests_until(0)))
                 && let (began, now) = (Instant::now(), clock::now())
-                && now.moment < self.host.rests_until()
+                && now.moment < self.host.rests_until(0)
             {
                 self.hear_node(began, now, &mut messages, &mut callers);
                 self.take_turn(began, now, &mut out, &mut callers);
             }
             // Nothing wakes this sleep: whatever arrives meanwhile costs no system call.
-            std::thread::sleep(clock::until(self.host.rests_until()));
+            std::thread::sleep(clock::until(self.host.rests_until(0)));
         }
     }
 
     fn take_turn(&mut self, began: Instant, now: Now, out: &mut Output, callers: &mut Callers) {
-        self.host.turn(now, &self.crew, out);
-        let until_requests = clock::until(self.host.takes_requests_at());
+        self.host.turn(now, out);
+        let until_requests = clock::until(self.host.takes_requests_at(0));
         let pause =
             if self.handle.is_cut_off() { CUT_OFF_PAUSE } else { self.host.batching_period() };
         self.handle.front_pause.allow(pause, until_requests);
@@ -137,9 +136,13 @@ impl HostThread {
 
     /// Returns when there is something to do. While requests gather, their arrival wakes nobody.
     fn wait(&mut self, events: &mut Events) {
-        let (now, requests_at) = (clock::now().moment, self.host.takes_requests_at());
+        let (now, requests_at) = (clock::now().moment, self.host.takes_requests_at(0));
         let is_gathering = now < requests_at;
-        let due = self.host.next_turn().min(if is_gathering { requests_at } else { Moment::NEVER });
+        let due = self.host.next_turn_of_any().min(if is_gathering {
+            requests_at
+        } else {
+            Moment::NEVER
+        });
         let is_idle =
             now < due && !self.links.has_unread() && self.handle.prepare_to_wait(is_gathering);
         if is_idle {
@@ -179,13 +182,15 @@ impl HostThread {
         while wished < TURN_WISHES
             && let Some(wishes) = self.handle.take_wishes()
         {
-            wished += callers.subscribers.enter(wishes, |wish| self.host.handle(now, wish));
+            wished += callers
+                .subscribers
+                .enter(wishes, |stream, wish| self.host.wish(now.moment, stream, wish));
         }
         let mut cost = 0;
         while cost < TURN_COST
             && let Some((submission, submitted)) = self.handle.take_submission()
         {
-            let host = |request| self.host.handle(now, request);
+            let host = |request| self.host.request(now.moment, request);
             cost += callers.enter(submission, submitted, now.moment, host);
         }
     }
@@ -240,9 +245,9 @@ impl HostThread {
 
         if !out.news.is_empty() {
             let now = clock::now();
-            callers
-                .subscribers
-                .deliver(out.news.drain(..), now.moment, |it| self.host.handle(now, it));
+            callers.subscribers.deliver(out.news.drain(..), now.moment, |stream, wish| {
+                self.host.wish(now.moment, stream, wish)
+            });
             self.handle.front_pause.end();
         }
         out.replies.drain(..).for_each(|(ticket, reply)| callers.reply(ticket, reply));

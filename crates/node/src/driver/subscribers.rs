@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::task::Waker;
 
-use flotilla_multiraft::Input;
 use flotilla_multiraft::admission::{Load, Permit};
 use flotilla_multiraft::subscribe::{Notice, Session, StreamId, Wish};
 use flotilla_types::Moment;
@@ -30,7 +29,7 @@ pub struct Subscribers(HashMap<StreamId, Arc<Mutex<Subscriber>>>);
 
 impl Subscribers {
     /// Returns how many subscriptions they concern.
-    pub fn enter(&mut self, wishes: Wishes, mut host: impl FnMut(Input)) -> usize {
+    pub fn enter(&mut self, wishes: Wishes, mut host: impl FnMut(StreamId, Wish)) -> usize {
         let (Wishes { stream, subscriber, wishes }, mut count) = (wishes, 0);
         self.0.entry(stream).or_insert(subscriber);
         for wish in wishes {
@@ -38,7 +37,7 @@ impl Subscribers {
             if matches!(wish, Wish::Close) {
                 self.0.remove(&stream);
             }
-            host(Input::Wish(stream, wish));
+            host(stream, wish);
         }
         count
     }
@@ -48,7 +47,7 @@ impl Subscribers {
         &mut self,
         news: impl Iterator<Item = (StreamId, Vec<Notice>)>,
         now: Moment,
-        mut host: impl FnMut(Input),
+        mut host: impl FnMut(StreamId, Wish),
     ) {
         let mut to_wake = Vec::new();
         for (stream, notices) in news {
@@ -56,7 +55,7 @@ impl Subscribers {
             let Subscriber { session, buffers, waker } = &mut *subscriber.lock();
             session.on_notices(notices, buffers.room().bytes, now);
             buffers.resize(Load::bytes(session.backlog_bytes()));
-            session.cancellations().for_each(|wish| host(Input::Wish(stream, wish)));
+            session.cancellations().for_each(|wish| host(stream, wish));
             to_wake.extend(waker.take());
         }
         to_wake.into_iter().for_each(Waker::wake);

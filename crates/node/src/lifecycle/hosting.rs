@@ -142,7 +142,6 @@ impl Node {
             poll,
             links,
             workers,
-            crew,
         })
     }
 

@@ -172,6 +172,7 @@ impl Sim {
         let machine = &self.machines[node];
         machine.process.as_ref().is_some_and(|process| process.retire_by.is_none())
             && !(machine.paused || machine.rebuilding || machine.hung_disk)
+            && !self.has_stuck_loop(node)
             && self.free_bytes(node) > 0
             && !self.is_in_debt(node)
     }

@@ -781,8 +781,17 @@ fn a_clone_is_kept_out_among_many_neighbours_which_then_fall_quiet() {
 /// it. B is proved by its stamp file, so only what it synced before it answered keeps A out.
 #[test]
 fn an_original_that_wakes_makes_no_majority_with_a_peer_that_has_confirmed_its_clone() {
+    wake_the_original_of_a_confirmed_clone(Shape::plain(3, 1));
+}
+
+#[test]
+fn any_worker_that_confirms_a_clone_first_syncs_its_stamp() {
+    wake_the_original_of_a_confirmed_clone(Shape { workers: &[2, 4], ..Shape::plain(3, 1) });
+}
+
+fn wake_the_original_of_a_confirmed_clone(shape: Shape) {
     for (seed, loses_power) in (0..40).flat_map(|seed| [(seed, false), (seed, true)]) {
-        let sim = &mut Sim::new(Seed(seed), Shape { stamp_file: true, ..Shape::plain(3, 1) });
+        let sim = &mut Sim::new(Seed(seed), Shape { stamp_file: true, ..shape.clone() });
         let [c, a, b] = cast(sim, ROOM);
         sim.run_for(secs(3));
         append(sim, ROOM, "on all three");

@@ -16,6 +16,7 @@ mod fast_path;
 mod known_stalls;
 mod late_resumptions;
 mod log_only;
+mod loops;
 mod max_ages;
 mod membership;
 mod moved_shards;

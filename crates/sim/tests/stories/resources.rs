@@ -110,7 +110,6 @@ fn a_refill_on_a_quick_disk_waits_while_compaction_is_far_behind() {
 }
 
 #[test]
-#[known_issue("burst-passes-log-cap", fails_with = "over its cap")]
 fn what_a_paused_follower_missed_in_many_shards_fits_in_a_small_log() {
     let mut shape = Shape { pipe_frames: 4096, ..Shape::plain(3, 320) };
     (shape.config.scrub_interval, shape.config.entry_cache_bytes) = (None, 64 << 20);

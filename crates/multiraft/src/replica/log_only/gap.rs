@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use crate::StopReason;
 use crate::catch_up::{Need, Notice};
-use crate::format::LANES;
 use crate::format::frame::Urgency;
 use crate::format::multi_append::Append;
 use crate::format::run::Run;
@@ -114,7 +113,7 @@ impl Replica {
     /// Applies some of what has come, and in the end goes on to the tail.
     pub(in crate::replica) fn fill_gap(&mut self, env: &Env, out: &mut Outbox) {
         // As for any other entries, one turn must not overfill the buffers by itself.
-        while self.can_apply_gap(env) && out.applied_bytes < env.config.checkpoint_bytes / LANES {
+        while self.can_apply_gap(env) && env.config.fits_workers_share(out.applied_bytes) {
             let buffered = self.state.buffered_bytes();
             let entries = self.stopped.as_ref().expect("it is log-only").gap.unapplied[0].clone();
             let rest = entries.skip(self.replay(entries.as_slice(), env, out));

@@ -8,7 +8,6 @@
 
 use flotilla_shard::{Slot, SlotRange, TailSegment};
 
-use crate::format::LANES;
 use crate::format::log_only::encode_segment;
 use crate::format::run::{EntryKind, Run};
 use crate::replica::Replica;
@@ -34,7 +33,7 @@ impl Replica {
         if stopped.reason == StopReason::Replaying {
             // Each segment costs the replay a read, so it would never gain on a trickle of small
             // ones. All that a node keeps back comes to a checkpoint's worth at most.
-            let share = env.config.checkpoint_bytes / LANES / out.counters.log_only.max(1) as usize;
+            let share = env.config.tail_share_bytes(out.counters.log_only);
             let is_small = self.consensus.entries().unapplied_bytes() < share;
             if stopped.replay.is_near(log_only.state.index, applied, through) || is_small {
                 return Vec::new();
@@ -126,8 +125,7 @@ impl Replica {
                 let mut share = env.replay_share_bytes;
                 // With no other leader, its shard's writes may be waiting for this replay.
                 if self.consensus.leader().is_none_or(|leader| leader == self.id) {
-                    let lane_bytes = 4 * env.config.checkpoint_bytes / LANES;
-                    share = share.max(lane_bytes / out.counters.log_only.max(1) as usize);
+                    share = share.max(4 * env.config.tail_share_bytes(out.counters.log_only));
                 }
                 wanted_bytes = share.min(MOST_READ_BYTES);
                 replay.read_bytes = wanted_bytes;

@@ -115,7 +115,7 @@ impl Replica {
     /// Congestion is judged between turns, so one turn must not overrun a small log by itself.
     #[inline]
     pub(super) fn has_room_in_batch(&self, env: &Env, out: &Outbox) -> bool {
-        out.records.len() + self.consensus.unrecorded_bytes() < env.config.checkpoint_bytes
+        env.config.fits_workers_share(out.records.len() + self.consensus.unrecorded_bytes())
     }
 
     /// An answer to an append or a ping.

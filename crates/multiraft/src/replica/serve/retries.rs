@@ -22,13 +22,14 @@ use crate::{Operation, Reply, Request};
 
 /// An id that is dated this close to the present is taken to be new, unless it has just been seen.
 const FRESH: Duration = Duration::from_millis(50);
+const LAST_WRITES: usize = 4096;
 
-/// The last writes of a lane, each in a place that its id picks.
-pub struct LastWrites([Option<Fingerprint>; 256]);
+/// The last writes of a worker, each in a place that its id picks.
+pub struct LastWrites(Box<[Option<Fingerprint>; LAST_WRITES]>);
 
 impl Default for LastWrites {
     fn default() -> LastWrites {
-        LastWrites([None; _])
+        LastWrites(Box::new([None; _]))
     }
 }
 
@@ -36,7 +37,8 @@ impl LastWrites {
     /// Returns whether it seems to have been there already.
     #[inline]
     fn insert(&mut self, id: RequestId, fingerprint: Fingerprint) -> bool {
-        self.0[usize::from(id.0[15])].replace(fingerprint) == Some(fingerprint)
+        let place = usize::from(u16::from_be_bytes([id.0[14], id.0[15]])) % LAST_WRITES;
+        self.0[place].replace(fingerprint) == Some(fingerprint)
     }
 }
 

@@ -12,16 +12,15 @@ const PARTS: u64 = 64;
 /// Or this many requests a second, which no node notices.
 const LEAST_LOAD: u64 = 1000;
 
-/// In requests a second. Lanes draw on it in parallel.
+/// In requests a second. Workers draw on it in parallel.
 #[derive(Default)]
 pub struct TransferBudget(AtomicI64);
 
 impl TransferBudget {
     /// `load` is the whole node's. What was not used is not saved up beyond one `interval`.
-    pub fn refill(&mut self, interval: Duration, load: u64) {
+    pub fn refill(&self, interval: Duration, load: u64) {
         let earned = ((load / PARTS).max(LEAST_LOAD) as f64 * interval.as_secs_f64()).ceil() as i64;
-        let left = self.0.get_mut();
-        *left = earned.min(*left + earned);
+        _ = self.0.fetch_update(Relaxed, Relaxed, |left| Some(earned.min(left + earned)));
     }
 
     /// A shard with more load than is left overdraws the budget, so that it too can move.
@@ -39,7 +38,7 @@ mod tests {
     fn load_moves_at_a_steady_rate_whatever_the_size_of_its_shards() {
         // The node's load and each shard's; the shards that move in ten seconds.
         for (node, shard, expected) in [(128_000, 10, 2000), (128_000, 5000, 4), (500, 5, 2000)] {
-            let (mut budget, mut moved) = (TransferBudget::default(), 0);
+            let (budget, mut moved) = (TransferBudget::default(), 0);
             for _ in 0..80 {
                 budget.refill(Duration::from_millis(125), node);
                 moved += std::iter::repeat(shard).take_while(|&load| budget.take(load)).count();

@@ -2,10 +2,8 @@
 
 use std::collections::VecDeque;
 
-use flotilla_types::codec::Encode;
-
 use crate::format::multi_append::{ListReply, Number};
-use crate::worker::outbox::recycle;
+use crate::format::parts::recycle;
 
 pub struct Outstanding<T> {
     /// Every list's items, oldest first, and then those of the open list.
@@ -31,40 +29,25 @@ impl<T> Outstanding<T> {
         self.lengths.front().map(|&(number, _)| number)
     }
 
-    /// Adds `item` to the open list. The caller must encode it into what is returned.
+    /// Adds `item` to the open list, which has this `number`. The caller must encode it into what is returned.
     #[inline]
-    pub fn push(&mut self, item: T) -> &mut Vec<u8> {
+    pub fn push(&mut self, number: Number, item: T) -> &mut Vec<u8> {
+        if self.open_length == 0 {
+            number.encode(&mut self.open_bytes);
+        }
         self.items.push_back(item);
         self.open_length += 1;
         &mut self.open_bytes
     }
 
-    /// Moves `items`, whose encoding is `bytes`, to the open list.
-    pub fn append(&mut self, items: &mut Vec<T>, bytes: &mut Vec<u8>) {
-        self.open_length += items.len();
-        self.items.extend(items.drain(..));
-        if self.open_bytes.is_empty() {
-            std::mem::swap(&mut self.open_bytes, bytes);
-        } else {
-            self.open_bytes.extend_from_slice(bytes);
-            recycle(bytes);
-        }
-    }
-
-    /// Ends the open list, if it has anything, and adds it to `frame` as a section.
-    pub fn close(&mut self, number: Number, tag: u8, frame: &mut Vec<u8>) {
+    /// Ends the open list, if it has anything, and lets `send` take its bytes.
+    pub fn close(&mut self, number: Number, send: impl FnOnce(&mut Vec<u8>)) {
         if self.open_length == 0 {
             return;
         }
         assert!(self.lengths.back().is_none_or(|&(last, _)| last < number), "numbers rise");
         self.lengths.push_back((number, std::mem::take(&mut self.open_length)));
-        let mut head = Vec::with_capacity(10);
-        head.varint(number.0);
-        frame.reserve(self.open_bytes.len() + 64);
-        frame.push(tag);
-        frame.varint((head.len() + self.open_bytes.len()) as u64);
-        frame.extend_from_slice(&head);
-        frame.extend_from_slice(&self.open_bytes);
+        send(&mut self.open_bytes);
         recycle(&mut self.open_bytes);
     }
 
@@ -97,14 +80,15 @@ mod tests {
 
     #[test]
     fn a_reply_vouches_for_one_list_and_not_for_its_exceptions() {
+        let numbered = |turn| Number { turn, ..Number::default() };
         let mut outstanding = Outstanding::default();
         for (number, items) in [(1, "ab"), (3, "cde"), (4, "f")] {
-            items.chars().for_each(|item| outstanding.push(item).push(0));
-            outstanding.close(Number(number), 0, &mut Vec::new());
+            items.chars().for_each(|item| outstanding.push(numbered(number), item).push(0));
+            outstanding.close(numbered(number), |_| {});
         }
         let mut reply = |number, exceptions: &[u32]| {
             let (mut succeeded, mut failed) = (String::new(), String::new());
-            let reply = ListReply { number: Number(number), exceptions: exceptions.into() };
+            let reply = ListReply { number: numbered(number), exceptions: exceptions.into() };
             outstanding.on_reply(&reply, |item, is_ok| {
                 if is_ok { succeeded.push(item) } else { failed.push(item) }
             });

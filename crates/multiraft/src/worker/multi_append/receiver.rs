@@ -1,106 +1,122 @@
-//! The follower's side of one session: replies to each list with its number, and commits what is settled.
+//! The follower's side: replies to each list with its number, and commits what is settled.
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
 use flotilla_types::{BatchNo, NodeId, ShardId};
 
-use super::check::{List, Verdict};
-use crate::Channel;
-use crate::format::lane_of;
+use super::check::{List, Verdict, check};
 use crate::format::multi_append::{
-    ACKNOWLEDGED, CATCH_UP_ACKNOWLEDGED, CONFIRMED, ListReply, Number, READS,
+    ACKNOWLEDGED, CATCH_UP_ACKNOWLEDGED, CONFIRMED, ListReply, READS,
 };
 use crate::replica::Step;
 use crate::replica::raft::entries::EntryId;
+use crate::supervisor::link::Link;
 use crate::worker::env::Env;
-use crate::worker::lane::Lane;
-use crate::worker::links::Link;
+use crate::worker::replicas::Replicas;
+use crate::{Channel, Map};
 
 #[derive(Default)]
 pub struct Receiver {
-    inbox: Vec<(u8, Channel, Bytes)>,
-    /// This turn's replies, as sections.
-    acknowledgements: Vec<u8>,
-    confirmations: Vec<u8>,
-    /// Marked entries that wait to be known committed (rule 7).
-    uncommitted: VecDeque<Accepted>,
-    settled: Number,
+    inbox: Vec<List>,
+    /// This turn's, each with its section's tag.
+    replies: Vec<(NodeId, u8, ListReply)>,
+    /// By peer and sending worker, for as long as any entry waits.
+    uncommitted: Map<(NodeId, u8), Uncommitted>,
+}
+
+/// Marked entries that wait to be known committed (rule 7).
+#[derive(Default)]
+struct Uncommitted {
+    lists: VecDeque<Accepted>,
+    settled: u64,
 }
 
 struct Accepted {
-    number: Number,
+    turn: u64,
     batch: BatchNo,
     entries: Vec<(ShardId, EntryId)>,
 }
 
 impl Receiver {
-    /// Queues a section of appends or reads for the next turn.
-    pub fn receive(&mut self, tag: u8, channel: Channel, section: Bytes) {
-        self.inbox.push((tag, channel, section));
+    pub fn receive(&mut self, list: List) {
+        self.inbox.push(list);
     }
 
-    pub fn on_settled(&mut self, through: Number) {
-        self.settled = self.settled.max(through);
+    /// Comes after the lists that it covers.
+    pub fn on_settled(&mut self, peer: NodeId, sender: u8, turn: u64) {
+        self.uncommitted.entry((peer, sender)).or_default().settled = turn;
     }
 
-    /// Commits what has been settled, and moves the lists that have come to `lists`.
-    pub(super) fn begin_turn(
-        &mut self,
-        peer: NodeId,
-        lists: &mut Vec<List>,
-        lanes: &mut [Lane],
-        env: &Env,
-    ) {
-        let is_committed = |it: &mut Accepted| it.number <= self.settled && it.batch <= env.synced;
-        while let Some(accepted) = self.uncommitted.pop_front_if(is_committed) {
-            for (shard, id) in accepted.entries {
-                lanes[lane_of(shard)].push_step(shard, Step::Committed(id));
+    /// No number outlives its session.
+    pub fn end_session(&mut self, peer: NodeId) {
+        self.inbox.retain(|list| list.peer != peer);
+        self.uncommitted.retain(|&(from, _), _| from != peer);
+    }
+
+    /// Commits what has been settled, and checks and answers the lists that have come.
+    pub fn check_lists(&mut self, replicas: &mut Replicas, env: &Env) {
+        if !self.inbox.is_empty() {
+            let mut lists = std::mem::take(&mut self.inbox);
+            let verdicts = check(&lists, replicas, env);
+            for (list, verdict) in lists.drain(..).zip(verdicts) {
+                replicas.out.counters.bad_frames += u64::from(verdict.is_none());
+                replicas.out.dropped_messages |= verdict.is_none();
+                verdict.into_iter().for_each(|verdict| self.reply(&list, verdict, env));
             }
+            self.inbox = lists;
         }
-        let inbox = self.inbox.drain(..);
-        lists.extend(inbox.map(|(tag, channel, section)| List { peer, tag, channel, section }));
+        self.uncommitted.retain(|_, Uncommitted { lists, settled }| {
+            let is_committed = |it: &mut Accepted| it.turn <= *settled && it.batch <= env.synced;
+            while let Some(accepted) = lists.pop_front_if(is_committed) {
+                for (shard, id) in accepted.entries {
+                    replicas.push_step(shard, Step::Committed(id));
+                }
+            }
+            !lists.is_empty()
+        });
     }
 
-    /// Once every item of `list` has been checked.
-    pub(super) fn reply(&mut self, list: &List, number: Number, verdict: Verdict, env: &Env) {
-        let Verdict { mut exceptions, entries } = verdict;
+    fn reply(&mut self, list: &List, Verdict { exceptions, entries }: Verdict, env: &Env) {
+        let &List { peer, number, .. } = list;
         if !entries.is_empty() {
-            self.uncommitted.push_back(Accepted { number, batch: env.log.current, entries });
+            let accepted = Accepted { turn: number.turn, batch: env.log.current, entries };
+            self.uncommitted.entry((peer, number.sender)).or_default().lists.push_back(accepted);
         }
-        let (replies, tag) = match (list.tag, list.channel) {
-            (READS, _) => (&mut self.confirmations, CONFIRMED),
-            (_, Channel::Live) => (&mut self.acknowledgements, ACKNOWLEDGED),
-            (_, Channel::Bulk) => (&mut self.acknowledgements, CATCH_UP_ACKNOWLEDGED),
+        let tag = match (list.tag, list.channel) {
+            (READS, _) => CONFIRMED,
+            (_, Channel::Live) => ACKNOWLEDGED,
+            (_, Channel::Bulk) => CATCH_UP_ACKNOWLEDGED,
         };
-        exceptions.sort_unstable();
-        ListReply { number, exceptions }.put_section(replies, tag);
+        self.replies.push((peer, tag, ListReply { number, exceptions }));
     }
 
-    pub(super) fn flush(&mut self, link: &mut Link, issued: BatchNo) {
-        link.unhurried.append(&mut self.confirmations);
-        if !self.acknowledgements.is_empty() {
-            // Rule 3.
-            link.hold(issued, |held| held.extend_from_slice(&self.acknowledgements));
-            self.acknowledgements.clear();
-        }
+    /// This turn's replies, each of which puts itself on its peer's link. `issued` includes the turn's batch.
+    pub fn take_replies(
+        &mut self,
+        issued: BatchNo,
+    ) -> impl Iterator<Item = (NodeId, impl FnOnce(&mut Link))> {
+        self.replies.drain(..).map(move |(peer, tag, reply)| {
+            let send = move |link: &mut Link| match tag {
+                CONFIRMED => reply.put_section(&mut link.unhurried, tag),
+                // Rule 3.
+                _ => link.hold(issued, |held| reply.put_section(held, tag)),
+            };
+            (peer, send)
+        })
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::worker::multi_append::MultiAppends;
 
     /// A leader that has restarted would take the reply for one to its new list with that number.
     #[test]
     fn a_list_that_came_in_one_session_is_not_answered_in_the_next() {
-        let (peer, mut multi_appends) = (NodeId(2), MultiAppends::default());
-        multi_appends.begin_session(peer);
-        let receiver = multi_appends.receivers.get_mut(&peer).unwrap();
-        receiver.receive(READS, Channel::Live, Bytes::new());
-        multi_appends.end_session(peer, &mut []);
-        multi_appends.begin_session(peer);
-        assert!(multi_appends.receivers[&peer].inbox.is_empty());
+        let (peer, mut receiver) = (NodeId(2), Receiver::default());
+        let (number, section) = Default::default();
+        receiver.receive(List { peer, number, tag: READS, channel: Channel::Live, section });
+        receiver.end_session(peer);
+        assert!(receiver.inbox.is_empty());
     }
 }

@@ -1,15 +1,16 @@
-//! The leader's side: puts requests into lists, and turns each reply into steps for the lanes.
+//! The leader's side: puts requests into lists, and turns each reply into steps for replicas.
 
+use std::cell::LazyCell;
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use flotilla_types::codec::Malformed;
-use flotilla_types::{BatchNo, Moment, NodeId};
+use flotilla_types::{BatchNo, Moment, NodeId, ShardId};
 use slab::Slab;
 
 use super::outstanding::Outstanding;
 use crate::catch_up::Scanned;
-use crate::format::lane_of;
+use crate::format::division::Stripes;
 use crate::format::multi_append::{
     ACKNOWLEDGED, APPENDS, Address, Append, CATCH_UP_ACKNOWLEDGED, CONFIRMED, ListReply, Number,
     READS,
@@ -17,35 +18,52 @@ use crate::format::multi_append::{
 use crate::replica::raft::numbers::Term;
 use crate::replica::{Event, Need, Outcome, Replica, Sent, Step};
 use crate::worker::env::Env;
-use crate::worker::lane::{Lane, for_each_prefetched, for_each_prefetched_with};
-use crate::{Map, Operation, Request};
+use crate::worker::replicas::{Replicas, for_each_prefetched, for_each_prefetched_with};
+use crate::{Channel, Map, Operation, Request, WorkerCount};
 
 /// How long a follower is told to keep entries for a slower one.
 const SETTLE_PATIENCE: Duration = Duration::from_millis(50);
 /// Of appends that one peer has not answered. Beyond it they are forgotten, and a resync asks again.
 const MAX_OUTSTANDING: usize = 1 << 19;
 
-#[derive(Default)]
 pub struct Sender {
     /// They wait here for the timer. Admission bounds them.
     requests: Vec<Request>,
-    links: Map<NodeId, Lists>,
+    scanned: Vec<(NodeId, Vec<Scanned>)>,
+    links: Links,
     reads: Slab<PendingRead>,
-    /// Of this turn's lists, on every link.
-    number: Number,
+    /// Appends in live lists that have had no reply.
+    awaited_appends: usize,
     /// Turns that proposed something, with the batch that holds it.
-    unsettled: VecDeque<(Number, BatchNo, Moment)>,
-    settled: Number,
+    unsettled: VecDeque<(u64, BatchNo, Moment)>,
+    settled: u64,
+}
+
+struct Links {
+    worker: u8,
+    stripes: Stripes,
+    /// In the numbers of this turn's lists.
+    turn: u64,
+    by_peer: Map<NodeId, PeerLists>,
+    /// The peers that this turn has lists for.
+    addressed: Vec<NodeId>,
 }
 
 /// What one session awaits replies to.
+struct PeerLists {
+    workers: WorkerCount,
+    /// For each of those that shares shards with this one, in order.
+    lists: Vec<Lists>,
+    is_addressed: bool,
+}
+
 #[derive(Default)]
 struct Lists {
+    receiver: u8,
     appends: Outstanding<Sent>,
     catch_up: Outstanding<Sent>,
     /// Keys into `Sender::reads`.
     reads: Outstanding<usize>,
-    scanned: Vec<Scanned>,
 }
 
 struct PendingRead {
@@ -56,18 +74,147 @@ struct PendingRead {
     awaited: u8,
 }
 
-/// What one thread has made of its part of a turn's requests, for [`Sender::send`].
-#[derive(Default)]
-pub(super) struct Draft {
-    /// For each peer, with their encoding.
-    appends: Map<NodeId, (Vec<Sent>, Vec<u8>)>,
-    /// Each with the voters to ask, of which at least one is up.
-    reads: Vec<(Request, [(NodeId, Address); 2])>,
+impl Links {
+    /// The lists for the worker that has `shard` on `peer`, which has been heard in this session.
+    #[inline]
+    fn open(&mut self, peer: NodeId, shard: ShardId, env: &Env) -> (Number, &mut Lists) {
+        let link = self.by_peer.entry(peer).or_insert_with(|| {
+            let workers = env.peers.workers_of(peer);
+            let lists = |receiver| Lists { receiver: receiver as u8, ..Lists::default() };
+            let lists = workers.owners_of(self.stripes).map(lists).collect();
+            PeerLists { workers, lists, is_addressed: false }
+        });
+        if !std::mem::replace(&mut link.is_addressed, true) {
+            self.addressed.push(peer);
+        }
+        let place = link.workers.owner(shard) - usize::from(link.lists[0].receiver);
+        let lists = &mut link.lists[place];
+        (Number { turn: self.turn, sender: self.worker, receiver: lists.receiver }, lists)
+    }
+
+    fn of(&mut self, peer: NodeId) -> impl Iterator<Item = &mut Lists> {
+        self.by_peer.get_mut(&peer).into_iter().flat_map(|link| &mut link.lists)
+    }
 }
 
-impl Draft {
-    /// Appends each write to its shard's log. What the fast path cannot take goes to its lane.
-    pub fn add(&mut self, requests: &mut Vec<Request>, lanes: &mut [Lane], env: &Env) {
+impl Sender {
+    pub fn new(worker: usize, stripes: Stripes) -> Sender {
+        let (by_peer, addressed) = Default::default();
+        Sender {
+            requests: Vec::new(),
+            scanned: Vec::new(),
+            links: Links { worker: worker as u8, stripes, turn: 0, by_peer, addressed },
+            reads: Slab::new(),
+            awaited_appends: 0,
+            unsettled: VecDeque::new(),
+            settled: 0,
+        }
+    }
+
+    #[inline]
+    pub fn queue(&mut self, request: Request) {
+        self.requests.push(request);
+    }
+
+    /// For what a scan has found for `peer`.
+    pub fn queue_scanned(&mut self, peer: NodeId, found: Vec<Scanned>) {
+        self.scanned.push((peer, found));
+    }
+
+    pub fn has_requests(&self) -> bool {
+        !self.requests.is_empty()
+    }
+
+    /// Roughly the requests that have arrived and are not yet answered.
+    pub fn in_flight(&self) -> usize {
+        self.requests.len() + self.reads.len() + self.awaited_appends / 2
+    }
+
+    pub fn settled(&self) -> u64 {
+        self.settled
+    }
+
+    /// Its appends need nothing: the loss of a peer brings every replica a visit.
+    pub fn end_session(&mut self, peer: NodeId, replicas: &mut Replicas) {
+        self.abandon_reads(peer, replicas);
+        self.awaited_appends -= self.links.of(peer).map(|it| it.appends.len()).sum::<usize>();
+        self.links.by_peer.remove(&peer);
+        self.scanned.retain(|&(to, _)| to != peer);
+    }
+
+    /// For when the replies of `peer` may never come.
+    pub fn abandon_reads(&mut self, peer: NodeId, replicas: &mut Replicas) {
+        for key in self.links.of(peer).flat_map(|it| it.reads.abandon()) {
+            resolve_read(&mut self.reads, key, false, replicas);
+        }
+    }
+
+    pub fn on_reply(
+        &mut self,
+        peer: NodeId,
+        tag: u8,
+        section: &[u8],
+        replicas: &mut Replicas,
+    ) -> Result<(), Malformed> {
+        let reply = ListReply::decode(section)?;
+        let lists = self.links.of(peer).find(|it| it.receiver == reply.number.receiver);
+        let Some(lists) = lists else { return Ok(()) };
+        if tag == CONFIRMED {
+            let resolve =
+                |key, is_confirmed| resolve_read(&mut self.reads, key, is_confirmed, replicas);
+            lists.reads.on_reply(&reply, resolve);
+            return Ok(());
+        }
+        let awaited = lists.appends.len();
+        let appends = match tag {
+            ACKNOWLEDGED => &mut lists.appends,
+            CATCH_UP_ACKNOWLEDGED => &mut lists.catch_up,
+            _ => return Err(Malformed("unknown kind of section")),
+        };
+        // An exception is answered by its replica, and a lost list is found by a resync.
+        appends.on_reply(&reply, |sent, is_acknowledged| {
+            if is_acknowledged {
+                replicas.push_step(sent.address.shard, Step::Acknowledged(peer, sent));
+            }
+        });
+        self.awaited_appends -= awaited - lists.appends.len();
+        Ok(())
+    }
+
+    /// Numbers this turn's lists, works out how far earlier ones are settled (rule 7), and makes those of catch-up.
+    pub fn begin_turn(&mut self, replicas: &mut Replicas, env: &Env) {
+        self.links.turn += u64::from(!self.scanned.is_empty() || self.has_requests());
+        let lists = self.links.by_peer.values().flat_map(|link| &link.lists);
+        let unanswered = LazyCell::new(|| lists.filter_map(|it| it.appends.oldest()).min());
+        while let Some((turn, ..)) = self.unsettled.pop_front_if(|&mut (turn, batch, sent_at)| {
+            let is_answered = || unanswered.is_none_or(|oldest| turn < oldest.turn);
+            batch <= env.synced && (is_answered() || sent_at + SETTLE_PATIENCE <= env.now)
+        }) {
+            self.settled = turn;
+        }
+        self.repack(replicas, env);
+    }
+
+    /// Turns what scans of the WAL have found into appends for the followers that lack it.
+    fn repack(&mut self, replicas: &mut Replicas, env: &Env) {
+        for (peer, mut scanned) in self.scanned.drain(..) {
+            let need = |it: &Scanned| (it.shard, Need::Log);
+            for_each_prefetched(replicas, &mut scanned, need, |replicas, found| {
+                let Scanned { shard, to, first, ref entries, is_near_head } = found;
+                let replica = replicas.replica_mut(shard);
+                if let Some(append) =
+                    replica.and_then(|it| it.repack(to, first, entries.as_slice(), is_near_head))
+                {
+                    let (number, lists) = self.links.open(peer, shard, env);
+                    append.encode(lists.catch_up.push(number, sent(&append)));
+                }
+            });
+        }
+    }
+
+    /// Appends each write to its shard's log, and lists it and each read. What the fast path cannot take gets a visit.
+    pub fn send_requests(&mut self, replicas: &mut Replicas, env: &Env) {
+        let (mut requests, awaited) = (std::mem::take(&mut self.requests), self.awaited_appends);
         let need = |request: &Request| match request.operation {
             Operation::Write(_) => (request.shard, Need::Log),
             _ => (request.shard, Need::Members),
@@ -77,178 +224,76 @@ impl Draft {
                 command.prefetch();
             }
         };
-        for_each_prefetched_with(lanes, requests, need, command, |lane, request| {
+        for_each_prefetched_with(replicas, &mut requests, need, command, |replicas, request| {
             match request.operation {
-                Operation::Write(_) => self.add_write(request, lane, env),
-                _ => self.add_read(request, lane, env),
+                Operation::Write(_) => self.send_write(request, replicas, env),
+                _ => self.send_read(request, replicas, env),
             }
         });
+        if self.awaited_appends > awaited {
+            self.unsettled.push_back((self.links.turn, env.log.current, env.now));
+        }
+        requests.shrink_to(4096);
+        self.requests = requests;
     }
 
     #[inline]
-    fn add_write(&mut self, request: Request, lane: &mut Lane, env: &Env) {
+    fn send_write(&mut self, request: Request, replicas: &mut Replicas, env: &Env) {
         let shard = request.shard;
-        if !lane.holds(shard) {
-            return lane.push(shard, Event::Request(request));
+        if !replicas.holds(shard) {
+            return replicas.push(shard, Event::Request(request));
         }
         let send = |peer, append: &Append| {
-            let (items, bytes) = self.appends.entry(peer).or_default();
-            items.push(sent(append));
-            append.encode(bytes);
+            let (number, lists) = self.links.open(peer, shard, env);
+            append.encode(lists.appends.push(number, sent(append)));
+            self.awaited_appends += 1;
         };
-        lane.fast(shard, env, |replica, out| match replica.take_retry(&request, env, out) {
+        replicas.fast(shard, env, |replica, out| match replica.take_retry(&request, env, out) {
             true => Outcome::Done,
             false => replica.propose_fast(request, env, out, send),
         });
     }
 
     #[inline]
-    fn add_read(&mut self, request: Request, lane: &mut Lane, env: &Env) {
-        let shard = request.shard;
-        let voters =
-            (env.now < request.deadline).then(|| lane.replica(shard)?.read_confirmers()).flatten();
-        match voters.filter(|it| it.iter().any(|&(peer, _)| env.peers.up(peer).is_some())) {
-            Some(voters) => self.reads.push((request, voters)),
-            None => lane.push(shard, Event::Request(request)),
+    fn send_read(&mut self, request: Request, replicas: &mut Replicas, env: &Env) {
+        let (shard, is_in_time) = (request.shard, env.now < request.deadline);
+        let voters = is_in_time.then(|| replicas.replica(shard)?.read_confirmers()).flatten();
+        let (key, mut awaited) = (self.reads.vacant_key(), 0);
+        for &(peer, address) in voters.iter().flatten().filter(|it| env.peers.up(it.0).is_some()) {
+            let (number, lists) = self.links.open(peer, shard, env);
+            address.encode(lists.reads.push(number, key));
+            awaited += 1;
         }
-    }
-}
-
-impl Sender {
-    pub fn queue(&mut self, request: Request) {
-        self.requests.push(request);
-    }
-
-    pub fn has_requests(&self) -> bool {
-        !self.requests.is_empty()
-    }
-
-    /// Roughly the requests that have arrived and are not yet answered.
-    pub fn in_flight(&self) -> usize {
-        let appends: usize = self.links.values().map(|it| it.appends.len()).sum();
-        self.requests.len() + self.reads.len() + appends / 2
-    }
-
-    pub fn settled(&self) -> Number {
-        self.settled
-    }
-
-    pub(super) fn begin_session(&mut self, peer: NodeId) {
-        self.links.insert(peer, Lists::default());
-    }
-
-    /// Its appends need nothing: the loss of a peer brings every replica a visit.
-    pub(super) fn end_session(&mut self, peer: NodeId, lanes: &mut [Lane]) {
-        self.abandon_reads(peer, lanes);
-        self.links.remove(&peer);
-    }
-
-    /// For when the replies of `peer` may never come.
-    pub fn abandon_reads(&mut self, peer: NodeId, lanes: &mut [Lane]) {
-        for key in self.links.get_mut(&peer).into_iter().flat_map(|it| it.reads.abandon()) {
-            resolve_read(&mut self.reads, key, false, lanes);
+        match voters.filter(|_| awaited > 0) {
+            Some([(_, Address { term, .. }), _]) => {
+                self.reads.insert(PendingRead { request: Some(request), term, awaited });
+            }
+            None => replicas.push(shard, Event::Request(request)),
         }
     }
 
-    /// Returns whether `peer` was so far behind with its replies that some were given up on.
-    pub(super) fn forget_overdue(&mut self, peer: NodeId) -> bool {
-        let lists = self.links.get_mut(&peer).filter(|it| it.appends.len() > MAX_OUTSTANDING);
-        lists.map(|lists| lists.appends.abandon().count()).is_some()
-    }
-
-    /// Where to put what a scan has found for `peer`.
-    pub fn scanned(&mut self, peer: NodeId) -> &mut Vec<Scanned> {
-        &mut self.links.get_mut(&peer).expect("it has a session").scanned
-    }
-
-    pub fn on_reply(
+    /// Lets `send` take each of this turn's lists, with its tag. Returns the peers that are so far behind
+    /// with their replies that some were given up on.
+    pub fn close_lists(
         &mut self,
-        peer: NodeId,
-        tag: u8,
-        section: &[u8],
-        lanes: &mut [Lane],
-    ) -> Result<(), Malformed> {
-        let reply = ListReply::decode(section)?;
-        let lists = self.links.get_mut(&peer).expect("it has a session");
-        if tag == CONFIRMED {
-            let resolve =
-                |key, is_confirmed| resolve_read(&mut self.reads, key, is_confirmed, lanes);
-            lists.reads.on_reply(&reply, resolve);
-            return Ok(());
-        }
-        let appends = match tag {
-            ACKNOWLEDGED => &mut lists.appends,
-            CATCH_UP_ACKNOWLEDGED => &mut lists.catch_up,
-            _ => return Err(Malformed("unknown kind of section")),
-        };
-        // An exception is answered by its replica, and a lost list is found by a resync.
-        appends.on_reply(&reply, |sent, is_acknowledged| {
-            if is_acknowledged {
-                let shard = sent.address.shard;
-                lanes[lane_of(shard)].push_step(shard, Step::Acknowledged(peer, sent));
-            }
-        });
-        Ok(())
-    }
-
-    /// Numbers this turn's lists, and works out how far earlier ones are settled (rule 7).
-    pub(super) fn begin_turn(&mut self, synced: BatchNo, now: Moment) {
-        let has_scanned = self.links.values().any(|it| !it.scanned.is_empty());
-        self.number.0 += u64::from(has_scanned || self.has_requests());
-        let unanswered = self.links.values().filter_map(|it| it.appends.oldest()).min();
-        while let Some((number, ..)) = self.unsettled.pop_front_if(|(number, batch, sent_at)| {
-            let is_answered = unanswered.is_none_or(|oldest| *number < oldest);
-            *batch <= synced && (is_answered || *sent_at + SETTLE_PATIENCE <= now)
-        }) {
-            self.settled = number;
-        }
-    }
-
-    pub(super) fn take_requests(&mut self) -> Vec<Request> {
-        let capacity = self.requests.len().min(4096);
-        std::mem::replace(&mut self.requests, Vec::with_capacity(capacity))
-    }
-
-    /// Adds to this turn's lists.
-    pub(super) fn send(&mut self, draft: &mut Draft, env: &Env) {
-        for (peer, (sent, bytes)) in draft.appends.iter_mut().filter(|(_, it)| !it.0.is_empty()) {
-            self.links.get_mut(peer).expect("it is up").appends.append(sent, bytes);
-            if self.unsettled.back().is_none_or(|&(number, ..)| number < self.number) {
-                self.unsettled.push_back((self.number, env.log.current, env.now));
-            }
-        }
-        for (request, voters) in draft.reads.drain(..) {
-            let (key, mut awaited) = (self.reads.vacant_key(), 0);
-            for (peer, address) in voters.iter().filter(|(peer, _)| env.peers.up(*peer).is_some()) {
-                address.encode(self.links.get_mut(peer).expect("it is up").reads.push(key));
-                awaited += 1;
-            }
-            let term = voters[0].1.term;
-            self.reads.insert(PendingRead { request: Some(request), term, awaited });
-        }
-    }
-
-    /// Turns what scans of the WAL have found into appends for the followers that lack it.
-    pub(super) fn repack(&mut self, lanes: &mut [Lane]) {
-        for Lists { scanned, catch_up, .. } in self.links.values_mut() {
-            let need = |it: &Scanned| (it.shard, Need::Log);
-            for_each_prefetched(lanes, &mut std::mem::take(scanned), need, |lane, found| {
-                let Scanned { shard, to, first, ref entries, is_near_head } = found;
-                let replica = lane.replica_mut(shard);
-                if let Some(append) =
-                    replica.and_then(|it| it.repack(to, first, entries.as_slice(), is_near_head))
-                {
-                    append.encode(catch_up.push(sent(&append)));
+        mut send: impl FnMut(NodeId, Channel, u8, &mut Vec<u8>),
+    ) -> Vec<NodeId> {
+        let (sender, turn, mut overdue) = (self.links.worker, self.links.turn, Vec::new());
+        for peer in self.links.addressed.drain(..) {
+            let link = self.links.by_peer.get_mut(&peer).expect("it was addressed in this turn");
+            link.is_addressed = false;
+            for Lists { receiver, appends, catch_up, reads } in &mut link.lists {
+                let number = Number { turn, sender, receiver: *receiver };
+                appends.close(number, |list| send(peer, Channel::Live, APPENDS, list));
+                reads.close(number, |list| send(peer, Channel::Live, READS, list));
+                catch_up.close(number, |list| send(peer, Channel::Bulk, APPENDS, list));
+                if appends.len() > MAX_OUTSTANDING {
+                    self.awaited_appends -= appends.abandon().count();
+                    overdue.push(peer);
                 }
-            });
+            }
         }
-    }
-
-    pub(super) fn flush(&mut self, peer: NodeId, live: &mut Vec<u8>, bulk: &mut Vec<u8>) {
-        let lists = self.links.get_mut(&peer).expect("it has a session");
-        lists.appends.close(self.number, APPENDS, live);
-        lists.reads.close(self.number, READS, live);
-        lists.catch_up.close(self.number, APPENDS, bulk);
+        overdue
     }
 }
 
@@ -261,14 +306,19 @@ fn sent(append: &Append) -> Sent {
 
 /// A read runs on its first confirmation. With none, it goes to the ordinary ReadIndex.
 #[inline]
-fn resolve_read(reads: &mut Slab<PendingRead>, key: usize, is_confirmed: bool, lanes: &mut [Lane]) {
+fn resolve_read(
+    reads: &mut Slab<PendingRead>,
+    key: usize,
+    is_confirmed: bool,
+    replicas: &mut Replicas,
+) {
     let read = &mut reads[key];
     read.awaited -= 1;
     if let Some(request) = read.request.take_if(|_| is_confirmed || read.awaited == 0) {
         let shard = request.shard;
         match is_confirmed {
-            true => lanes[lane_of(shard)].push_confirmed_read(read.term, request),
-            false => lanes[lane_of(shard)].push(shard, Event::Request(request)),
+            true => replicas.push_confirmed_read(read.term, request),
+            false => replicas.push(shard, Event::Request(request)),
         }
     }
     if read.awaited == 0 {
@@ -278,11 +328,9 @@ fn resolve_read(reads: &mut Slab<PendingRead>, key: usize, is_confirmed: bool, l
 
 #[cfg(test)]
 mod tests {
-    use flotilla_types::ShardId;
-
     use super::*;
     use crate::format::run::{Entry, EntryKind, Run};
-    use crate::format::{LANES, sections};
+    use crate::format::sections;
     use crate::replica::raft::entries::EntryId;
     use crate::replica::raft::numbers::{LogIndex, Term};
 
@@ -291,17 +339,19 @@ mod tests {
 
     #[test]
     fn a_reply_on_one_channel_says_nothing_of_the_other_channels_list_with_its_number() {
-        let (peer, mut sender) = (NodeId(2), Sender::default());
-        let mut lanes: Vec<_> = (0..LANES).map(|_| Lane::default()).collect();
-        sender.begin_session(peer);
+        let (peer, mut replicas) = (NodeId(2), Replicas::default());
+        let (mut sender, number) = (Sender::new(0, replicas.stripes()), Number::default());
         let sent = Sent { address: ADDRESS, last_index: LogIndex(5), commit: LogIndex(4) };
-        sender.links.get_mut(&peer).unwrap().catch_up.push(sent);
-        sender.flush(peer, &mut Vec::new(), &mut Vec::new());
-        for (tag, steps) in [(ACKNOWLEDGED, 0), (CATCH_UP_ACKNOWLEDGED, 1)] {
+        let mut lists = vec![Lists::default()];
+        lists[0].catch_up.push(number, sent);
+        lists[0].catch_up.close(number, |_| {});
+        let link = PeerLists { workers: WorkerCount::default(), lists, is_addressed: false };
+        sender.links.by_peer.insert(peer, link);
+        for (tag, has_step) in [(ACKNOWLEDGED, false), (CATCH_UP_ACKNOWLEDGED, true)] {
             let mut frame = Vec::new();
-            ListReply { number: sender.number, exceptions: vec![] }.put_section(&mut frame, tag);
-            sender.on_reply(peer, tag, sections(&frame).unwrap()[0].1, &mut lanes).unwrap();
-            assert_eq!(lanes.iter().map(Lane::workload).sum::<usize>(), steps);
+            ListReply { number, exceptions: vec![] }.put_section(&mut frame, tag);
+            sender.on_reply(peer, tag, sections(&frame).unwrap()[0].1, &mut replicas).unwrap();
+            assert_eq!(replicas.wake_at() == Moment(0), has_step);
         }
     }
 

@@ -1,12 +1,12 @@
-//! How replicas come to a lane, and leave it.
+//! How replicas come to a worker, and leave it.
 //!
 //! A removed replica leaves a tombstone, so that no late snapshot or old map can bring it back.
 
 use flotilla_shard::Shard;
-use flotilla_types::{BatchNo, ShardId};
+use flotilla_types::ShardId;
 
 use super::seat::Seat;
-use super::{Lane, NO_EVENT};
+use super::{NO_EVENT, Replicas};
 use crate::Channel;
 use crate::format::frame::SnapshotHeader;
 use crate::format::message::{Body, Message};
@@ -20,7 +20,6 @@ use crate::worker::env::Env;
 #[derive(Clone, Copy)]
 pub struct Tombstone {
     pub serial: u32,
-    pub as_of: BatchNo,
 }
 
 pub enum Birth {
@@ -31,7 +30,7 @@ pub enum Birth {
     Snapshot(SnapshotHeader, Shard),
 }
 
-impl Lane {
+impl Replicas {
     pub fn push_birth(&mut self, birth: Birth) {
         self.births.push(birth);
     }
@@ -103,7 +102,7 @@ impl Lane {
     pub(super) fn bury(&mut self, shard: ShardId, env: &Env) {
         let removed = self.unseat(shard, env).expect("just visited");
         removed.records(&mut self.out).removed();
-        let tombstone = Tombstone { serial: removed.id().serial, as_of: env.log.current };
+        let tombstone = Tombstone { serial: removed.id().serial };
         self.mark_tombstone(shard, tombstone, true);
     }
 

@@ -1,18 +1,18 @@
-//! A replica, with what its lane has noted about it.
+//! A replica, with what its worker has noted about it.
 //!
-//! Each seat remembers what it has added to the lane's gauges, so they stay exact without a walk.
+//! Each seat remembers what it has added to the worker's gauges, so they stay exact without a walk.
 
 use flotilla_types::{BatchNo, Moment};
 
 use crate::api::report::Counters;
 use crate::replica::{Footprint, Replica};
 
-/// The lane's notes take the first cache line.
+/// The worker's notes take the first cache line.
 #[repr(C, align(64))]
 pub struct Seat {
     pub wake_at: Moment,
     awaited_sync: BatchNo,
-    /// It has changed since it was last saved, and the lane's `changes` knows.
+    /// It has changed since it was last saved, and the worker's `changes` knows.
     pub unsaved: bool,
     footprint: Footprint,
     pub replica: Replica,

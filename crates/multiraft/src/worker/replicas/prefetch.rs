@@ -7,38 +7,31 @@
 use flotilla_types::ShardId;
 use flotilla_types::prefetch::{Reach, prefetch};
 
-use super::Lane;
-use crate::format::lane_of;
+use super::Replicas;
 use crate::replica::{Need, Replica};
 
 /// Items between one stage and the next.
 const DISTANCE: usize = 3;
 
-/// `lanes` is all of a host's, or an aligned half, quarter and so on that holds the shard.
-#[inline]
-fn lane(lanes: &mut [Lane], shard: ShardId) -> &mut Lane {
-    &mut lanes[lane_of(shard) & (lanes.len() - 1)]
-}
-
-/// Empties `items`, calling `act` with each and its shard's lane.
+/// Empties `items`, calling `act` with each.
 #[inline]
 pub fn for_each_prefetched<T>(
-    lanes: &mut [Lane],
+    replicas: &mut Replicas,
     items: &mut Vec<T>,
     need: impl Fn(&T) -> (ShardId, Need),
-    act: impl FnMut(&mut Lane, T),
+    act: impl FnMut(&mut Replicas, T),
 ) {
-    for_each_prefetched_with(lanes, items, need, |_, _, _| {}, act);
+    for_each_prefetched_with(replicas, items, need, |_, _, _| {}, act);
 }
 
 /// The same, and lets `also` fetch what an item needs besides its replica.
 #[inline]
 pub fn for_each_prefetched_with<T>(
-    lanes: &mut [Lane],
+    replicas: &mut Replicas,
     items: &mut Vec<T>,
     need: impl Fn(&T) -> (ShardId, Need),
     also: impl Fn(&Replica, &T, Reach),
-    mut act: impl FnMut(&mut Lane, T),
+    mut act: impl FnMut(&mut Replicas, T),
 ) {
     let count = items.len();
     let mut rest = items.drain(..);
@@ -49,28 +42,28 @@ pub fn for_each_prefetched_with<T>(
             let place = step.min(lead).wrapping_sub(stage * DISTANCE);
             rest.as_slice().get(place).map(|item| (item, need(item)))
         };
-        fetch::<T, 0>(lanes, ahead(0), &also);
-        fetch::<T, 1>(lanes, ahead(1), &also);
-        fetch::<T, 2>(lanes, ahead(2), &also);
-        fetch::<T, 3>(lanes, ahead(3), &also);
+        fetch::<T, 0>(replicas, ahead(0), &also);
+        fetch::<T, 1>(replicas, ahead(1), &also);
+        fetch::<T, 2>(replicas, ahead(2), &also);
+        fetch::<T, 3>(replicas, ahead(3), &also);
         if step < lead {
             continue;
         }
         let item = rest.next().expect("they were counted");
-        act(lane(lanes, need(&item).0), item);
+        act(replicas, item);
     }
 }
 
 #[inline(always)]
 fn fetch<T, const STAGE: usize>(
-    lanes: &mut [Lane],
+    replicas: &mut Replicas,
     item: Option<(&T, (ShardId, Need))>,
     also: &impl Fn(&Replica, &T, Reach),
 ) {
     let Some((item, (shard, need))) = item.filter(|(_, (_, need))| STAGE < need.stages()) else {
         return;
     };
-    let Lane { seats, out, .. } = lane(lanes, shard);
+    let Replicas { seats, out, .. } = replicas;
     if STAGE == 0 {
         return seats.prefetch(shard);
     }

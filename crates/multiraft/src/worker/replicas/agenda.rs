@@ -5,9 +5,9 @@ use std::collections::BinaryHeap;
 
 use flotilla_types::{BatchNo, Moment, ShardId};
 
+use super::saving::Changes;
 use super::seat::Seat;
 use crate::replica::SavedProgress;
-use crate::supervisor::checkpoint::LaneChanges;
 use crate::worker::env::Env;
 
 /// Timers fall on this grid, so that many groups share a turn.
@@ -29,7 +29,7 @@ impl Agenda {
         seat: &mut Seat,
         before: SavedProgress,
         wake_at: Moment,
-        changes: &mut LaneChanges,
+        changes: &mut Changes,
         env: &Env,
     ) {
         let has_changed = seat.replica.progress() != before;

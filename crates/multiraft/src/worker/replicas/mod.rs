@@ -1,16 +1,15 @@
-//! A sixteenth of a node's replicas. Lanes share nothing mutable, so a big turn runs them in parallel.
+//! One worker's replicas.
 //!
-//! A lane's work is proportional to the replicas that something has happened to. After the fast
+//! The work is proportional to the replicas that something has happened to. After the fast
 //! path's steps it gathers events, sorts them by shard, and visits each replica once.
 
 mod agenda;
 mod births;
 mod fast_path;
 mod prefetch;
+mod saving;
 mod seat;
 mod table;
-
-use std::slice;
 
 use bytes::Bytes;
 use flotilla_shard::Slot;
@@ -19,13 +18,13 @@ use flotilla_types::{BatchNo, Error, Moment, NodeId, ShardId};
 
 use self::agenda::Agenda;
 pub use self::births::{Birth, Tombstone};
-pub use self::fast_path::Ready;
+use self::fast_path::Ready;
 pub use self::prefetch::{for_each_prefetched, for_each_prefetched_with};
+use self::saving::Changes;
 use self::table::Table;
+use crate::format::division::Stripes;
 use crate::format::message::{Body, Message};
-use crate::format::record::Saved;
 use crate::replica::{Event, Need, Replica, Step, answer_absent};
-use crate::supervisor::checkpoint::LaneChanges;
 use crate::worker::env::{Env, Review};
 use crate::worker::outbox::Outbox;
 use crate::{Channel, Map};
@@ -34,8 +33,7 @@ use crate::{Channel, Map};
 const NO_EVENT: u32 = u32::MAX;
 
 #[derive(Default)]
-#[repr(align(128))] // Keeps lanes off each other's cache lines.
-pub struct Lane {
+pub struct Replicas {
     seats: Table,
     /// The place in `seats` that the review under way has reached.
     reviewed_until: Option<usize>,
@@ -48,11 +46,21 @@ pub struct Lane {
     /// Shards to visit, each with an index into `events`.
     visits: Vec<(ShardId, u32)>,
     agenda: Agenda,
-    pub changes: LaneChanges,
+    pub changes: Changes,
     pub out: Outbox,
 }
 
-impl Lane {
+impl Replicas {
+    pub fn new(stripes: Stripes) -> Replicas {
+        Replicas { seats: Table::new(stripes), ..Replicas::default() }
+    }
+
+    /// The shards that it would hold, if they were on this node.
+    #[inline]
+    pub fn stripes(&self) -> Stripes {
+        self.seats.stripes
+    }
+
     pub fn push(&mut self, shard: ShardId, event: Event) {
         self.visits.push((shard, self.events.len() as u32));
         self.events.push(Some(event));
@@ -82,22 +90,26 @@ impl Lane {
         self.seats.get_mut(shard).map(|seat| &mut seat.replica)
     }
 
-    pub fn replicas(&self) -> impl Iterator<Item = (ShardId, &Replica)> {
+    pub fn iter(&self) -> impl Iterator<Item = (ShardId, &Replica)> {
         self.seats.from(0).map(|(_, seat)| (seat.replica.shard(), &seat.replica))
     }
 
-    /// When [`Self::run`] next has something to do, apart from a review. `Moment(0)` if it has now.
-    pub fn wake_at(&self) -> Moment {
-        let is_idle =
-            self.workload() == 0 && self.out.list_queue.is_empty() && !self.changes.has_work();
-        if is_idle { self.agenda.wake_at() } else { Moment(0) }
+    /// Every replica is in one of the `parts`, and stays there.
+    pub fn part(&self, part: usize, parts: usize) -> impl Iterator<Item = &Replica> {
+        let seats = self.seats.from(0).filter(move |(place, _)| place % parts == part);
+        seats.map(|(_, seat)| &seat.replica)
     }
 
-    /// Roughly how much the next run has to do, in steps.
-    pub fn workload(&self) -> usize {
-        let messages: usize = self.sections.iter().map(|(_, bytes)| 1 + bytes.len() / 64).sum();
-        let visits = self.visits.len() + self.after_messages.len() + self.births.len();
-        self.ready.len() + 2 * (visits + messages)
+    /// When there is next something to do, apart from a review. `Moment(0)` if there is now.
+    pub fn wake_at(&self) -> Moment {
+        let is_idle = self.ready.is_empty()
+            && self.visits.is_empty()
+            && self.sections.is_empty()
+            && self.after_messages.is_empty()
+            && self.births.is_empty()
+            && self.out.list_queue.is_empty()
+            && !self.changes.has_work();
+        if is_idle { self.agenda.wake_at() } else { Moment(0) }
     }
 
     pub fn on_synced(&mut self, synced: BatchNo) {
@@ -106,25 +118,20 @@ impl Lane {
         }
     }
 
-    pub fn run(&mut self, review: &Review, env: &Env) {
+    /// The ordinary path. It visits `review_stride` replicas for the review, if one is under way.
+    pub fn run(&mut self, review: &Review, review_stride: usize, env: &Env) {
         for birth in std::mem::take(&mut self.births) {
             self.deliver(birth, env);
         }
         self.decode_sections(env.me.node);
         self.fire_timers(env.now);
         self.make_visits(env);
-        self.continue_review(review, env);
+        self.continue_review(review, review_stride, env);
         self.continue_lists(env);
-        self.continue_checkpoint(env);
     }
 
     pub fn begin_review(&mut self) {
         self.reviewed_until = Some(0);
-    }
-
-    /// What a review adds to the [workload](Self::workload).
-    pub fn review_workload(&self, env: &Env) -> usize {
-        if self.is_reviewing() { 2 * env.review_stride } else { 0 }
     }
 
     pub fn is_reviewing(&self) -> bool {
@@ -132,10 +139,10 @@ impl Lane {
     }
 
     /// A few replicas at a time, so that no turn visits them all while requests wait.
-    fn continue_review(&mut self, review: &Review, env: &Env) {
-        let Some(place) = self.reviewed_until else { return };
+    fn continue_review(&mut self, review: &Review, stride: usize, env: &Env) {
+        let Some(place) = self.reviewed_until.filter(|_| stride > 0) else { return };
         let mut rest = self.seats.from(place);
-        let share = rest.by_ref().take(env.review_stride);
+        let share = rest.by_ref().take(stride);
         self.visits.extend(share.map(|(_, seat)| (seat.replica.shard(), NO_EVENT)));
         self.reviewed_until = rest.next().map(|(place, _)| place);
         drop(rest);
@@ -155,7 +162,7 @@ impl Lane {
 
     fn decode_sections(&mut self, me: NodeId) {
         for (peer, section) in std::mem::take(&mut self.sections) {
-            // A reference count of its own, since other lanes are using the frame's.
+            // A reference count of its own, since other workers are using the frame's.
             let section = Bytes::from_owner(section);
             let mut input = Decoder(&section);
             while !input.is_empty() {
@@ -167,7 +174,8 @@ impl Lane {
                 };
                 let is_news = message.body != Body::NotLeading
                     || self.replica(shard).is_none_or(|it| !it.knows_not_leading(&message));
-                if is_news {
+                // A smaller node's section goes to each worker here that shares shards with its writer.
+                if is_news && self.stripes().contains(shard) {
                     self.push(shard, Event::Message(message, Channel::Live));
                 }
             }
@@ -194,8 +202,8 @@ impl Lane {
         visits.sort_unstable();
         let mut by_shard: Vec<_> = visits.chunk_by(|a, b| a.0 == b.0).collect();
         let need = |visit: &&[(ShardId, u32)]| (visit[0].0, Need::Everything);
-        for_each_prefetched(slice::from_mut(self), &mut by_shard, need, |lane, visit| {
-            lane.visit(visit, env)
+        for_each_prefetched(self, &mut by_shard, need, |replicas, visit| {
+            replicas.visit(visit, env)
         });
         self.events.clear();
         self.events.shrink_to(512);
@@ -230,46 +238,6 @@ impl Lane {
     pub fn drop_slot(&mut self, slot: Slot) {
         self.changes.drop_slot(slot);
     }
-
-    fn continue_checkpoint(&mut self, env: &Env) {
-        let stride = env.checkpoint_stride;
-        assert!(
-            self.visits.is_empty() && self.sections.is_empty(),
-            "a saved replica must reflect all of its records in this turn's batch"
-        );
-        let mut releases = self.changes.take_to_release(stride);
-        let mut saves = self.changes.take_to_save(stride - releases.len());
-        let (lanes, need) = (slice::from_mut(self), |&shard: &ShardId| (shard, Need::Buffers));
-        for_each_prefetched(lanes, &mut releases, need, |lane, shard| {
-            if let Some(seat) = lane.seats.get_mut(shard) {
-                seat.replica.state().checkpointed();
-                // The leaders on other nodes go by their own memory.
-                if env.ahead_id_bytes >= 2 * env.config.ahead_id_bytes {
-                    seat.replica.state().let_go_of_ids_ahead();
-                }
-                seat.recount(&mut lane.out.counters);
-                lane.visits.extend(seat.replica.has_applied_gap().then_some((shard, NO_EVENT)));
-            }
-        });
-        let need = |&shard: &ShardId| (shard, Need::Read);
-        let also = |replica: &Replica, _: &ShardId, reach| replica.prefetch_for_save(reach);
-        for_each_prefetched_with(lanes, &mut saves, need, also, |lane, shard| {
-            lane.save(shard, env)
-        });
-    }
-
-    fn save(&mut self, shard: ShardId, env: &Env) {
-        if let Some(seat) = self.seats.get_mut(shard) {
-            let frozen = seat.replica.state().freeze();
-            let tail = seat.replica.take_tail(env, &mut self.out);
-            self.changes.saved(shard, seat.replica.save(), frozen);
-            self.changes.saved_tail(tail, seat.replica.take_spent_tail());
-            seat.recount(&mut self.out.counters);
-            seat.unsaved = false;
-        } else if let Some(tombstone) = self.tombstones.get(&shard) {
-            self.changes.saved(shard, Saved::encode(tombstone.serial, tombstone.as_of, None), None);
-        }
-    }
 }
 
 /// For a shard with no replica here.
@@ -298,10 +266,10 @@ mod tests {
         *section.last_mut().unwrap() = 0xff;
         message.encode(ShardId(0), None, &mut section);
 
-        let mut lane = Lane::default();
-        lane.sections.push((from.node, section.into()));
-        lane.decode_sections(to.node);
-        assert!(matches!(&lane.events[..], [Some(Event::Message(it, _))] if *it == message));
-        assert!(lane.out.dropped_messages);
+        let mut replicas = Replicas::default();
+        replicas.sections.push((from.node, section.into()));
+        replicas.decode_sections(to.node);
+        assert!(matches!(&replicas.events[..], [Some(Event::Message(it, _))] if *it == message));
+        assert!(replicas.out.dropped_messages);
     }
 }

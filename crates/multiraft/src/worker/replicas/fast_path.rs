@@ -1,16 +1,16 @@
-//! A lane's part in multi-appends: reaching a replica without a visit, and keeping count as one does.
+//! The replicas' part in multi-appends: reaching a replica without a visit, and keeping count as one does.
 
 use flotilla_types::ShardId;
 
 use super::prefetch::for_each_prefetched_with;
-use super::{Lane, NO_EVENT, for_each_prefetched};
+use super::{NO_EVENT, Replicas, for_each_prefetched};
 use crate::Request;
 use crate::replica::raft::numbers::Term;
 use crate::replica::{Event, Need, Outcome, Replica, Step};
 use crate::worker::env::Env;
 use crate::worker::outbox::Outbox;
 
-impl Lane {
+impl Replicas {
     #[inline]
     pub fn push_step(&mut self, shard: ShardId, step: Step) {
         self.ready.steps.push((shard, step));
@@ -42,9 +42,31 @@ impl Lane {
             Outcome::Ordinary(event) => self.push(shard, *event),
         }
     }
+
+    /// Commits, applies and answers what acknowledgements, syncs and confirmations have made possible.
+    pub fn take_steps(&mut self, env: &Env) {
+        let Ready { mut steps, mut reads } = std::mem::take(&mut self.ready);
+        let need = |&(shard, _): &(ShardId, Step)| (shard, Need::Apply);
+        for_each_prefetched(self, &mut steps, need, |replicas, (shard, step)| {
+            replicas.fast(shard, env, |replica, out| replica.step(step, env, out));
+        });
+        let need = |(_, request): &(Term, Request)| (request.shard, Need::Read);
+        let row = |replica: &Replica, (_, request): &(Term, Request), reach| {
+            replica.prefetch_row(&request.operation, env, reach);
+        };
+        for_each_prefetched_with(self, &mut reads, need, row, |replicas, (term, request)| {
+            let shard = request.shard;
+            if !replicas.holds(shard) {
+                return replicas.push(shard, Event::Request(request));
+            }
+            replicas.fast(shard, env, |replica, out| replica.finish_read(term, request, env, out));
+        });
+        steps.shrink_to(4096);
+        reads.shrink_to(1024);
+        self.ready = Ready { steps, reads };
+    }
 }
 
-/// What acknowledgements, syncs and confirmations have made possible.
 #[derive(Default)]
 pub struct Ready {
     steps: Vec<(ShardId, Step)>,
@@ -53,37 +75,7 @@ pub struct Ready {
 }
 
 impl Ready {
-    pub fn len(&self) -> usize {
-        self.steps.len() + self.reads.len()
-    }
-
-    /// Commits, applies and answers. One long list is prefetched better than one for each lane.
-    pub fn run(&mut self, lanes: &mut [Lane], env: &Env) {
-        for Lane { ready, .. } in lanes.iter_mut() {
-            self.steps.append(&mut ready.steps);
-            self.reads.append(&mut ready.reads);
-            ready.shrink();
-        }
-        let need = |&(shard, _): &(ShardId, Step)| (shard, Need::Apply);
-        for_each_prefetched(lanes, &mut self.steps, need, |lane, (shard, step)| {
-            lane.fast(shard, env, |replica, out| replica.step(step, env, out));
-        });
-        let need = |(_, request): &(Term, Request)| (request.shard, Need::Read);
-        let row = |replica: &Replica, (_, request): &(Term, Request), reach| {
-            replica.prefetch_row(&request.operation, env, reach);
-        };
-        for_each_prefetched_with(lanes, &mut self.reads, need, row, |lane, (term, request)| {
-            let shard = request.shard;
-            if !lane.holds(shard) {
-                return lane.push(shard, Event::Request(request));
-            }
-            lane.fast(shard, env, |replica, out| replica.finish_read(term, request, env, out));
-        });
-        self.shrink();
-    }
-
-    fn shrink(&mut self) {
-        self.steps.shrink_to(4096);
-        self.reads.shrink_to(1024);
+    pub fn is_empty(&self) -> bool {
+        self.steps.is_empty() && self.reads.is_empty()
     }
 }

@@ -11,8 +11,8 @@ use bytes::Bytes;
 use flotilla_types::{BatchNo, Moment};
 
 use crate::MAX_FRAME_BYTES;
-use crate::format::frame::{Grant, Heartbeat, LiveHeader, Want};
-use crate::format::multi_append::Number;
+use crate::format::frame::{Grant, Heartbeat, LiveHeader, Settled, Want};
+use crate::format::parts::Parts;
 use crate::supervisor::health::Health;
 
 /// A resync is as large as the groups are many, so it must not be what overflows a link again.
@@ -23,7 +23,7 @@ const MAX_HELD_BYTES: usize = 16 << 20;
 #[derive(Default)]
 pub struct Link {
     /// Sections for the next frame.
-    pub outgoing: Vec<u8>,
+    pub outgoing: Parts,
     /// Sections that go with the next frame, or else when the batching timer fires.
     pub unhurried: Vec<u8>,
     pub want: Option<Want>,
@@ -95,7 +95,7 @@ impl Link {
     pub fn release(&mut self, synced: BatchNo) {
         while let Some((_, sections)) = self.held.pop_front_if(|(batch, _)| *batch <= synced) {
             self.held_bytes -= sections.len();
-            self.outgoing.extend_from_slice(&sections);
+            self.outgoing.open.extend_from_slice(&sections);
         }
     }
 
@@ -109,7 +109,7 @@ impl Link {
     }
 
     pub fn hurry(&mut self) {
-        self.outgoing.append(&mut self.unhurried);
+        self.outgoing.open.append(&mut self.unhurried);
     }
 
     /// Makes a frame if there is anything to say, or nothing was said since `quiet_since`.
@@ -119,8 +119,8 @@ impl Link {
         quiet_since: Option<Moment>,
         hears_you: bool,
         heartbeat: Heartbeat,
-        settled: Number,
-    ) -> Option<Vec<Bytes>> {
+        settled: &Settled,
+    ) -> Option<impl Iterator<Item = Bytes> + use<>> {
         let telling = Some((hears_you, heartbeat.health.without_ailments()));
         let has_news = self.has_news(hears_you, heartbeat.health);
         if !has_news && quiet_since.is_none_or(|since| self.sent_at > since) {
@@ -129,7 +129,7 @@ impl Link {
         self.hurry();
         let mut sections = std::mem::take(&mut self.outgoing);
         if sections.len() > MAX_FRAME_BYTES - 1024 {
-            sections.clear();
+            sections = Parts::default();
             self.resync();
         }
         self.sent += 1;
@@ -137,7 +137,7 @@ impl Link {
         self.told = telling;
         let (want, grant) = (self.want.take(), self.grant.take());
         let resync = std::mem::take(&mut self.ask_resync);
-        let mut header = Vec::with_capacity(64);
+        let mut header = Vec::with_capacity(96);
         LiveHeader {
             number: self.sent,
             echo: self.echo + self.excused,
@@ -145,11 +145,11 @@ impl Link {
             hears_you,
             resync,
             heartbeat,
-            settled,
+            settled: *settled,
             want,
             grant,
         }
         .encode(&mut header);
-        Some(vec![header.into(), sections.into()])
+        Some([header.into()].into_iter().chain(sections.finish()))
     }
 }

@@ -1,0 +1,108 @@
+//! Fits the limits of the node's own budgets to what the ledgers of all its workers have seen.
+
+use std::time::Duration;
+
+use super::Admission;
+use super::queue_limit::QueueLimit;
+use super::wait_limit::{Samples, Waits};
+
+/// What has happened in one interval.
+#[derive(Default)]
+pub struct Tally {
+    /// With success, on the node's budget, and then on those of cold and large reads.
+    pub finished: [usize; 3],
+    pub waits: Samples,
+}
+
+pub struct NodeLimits {
+    limits: [QueueLimit; 3],
+    waits: Waits,
+    ledgers: Vec<LastReport>,
+    /// The rest is of the reports since the limits were last fitted.
+    finished: [usize; 3],
+    elapsed: Duration,
+    busiest_share: f64,
+}
+
+#[derive(Default)]
+struct LastReport {
+    is_new: bool,
+    /// Requests that hold the node's room and wait for slow copysets. They are not counted against the others.
+    stuck: usize,
+}
+
+impl NodeLimits {
+    pub fn new(first_limit: QueueLimit) -> NodeLimits {
+        let (waits, ledgers, finished, elapsed, busiest_share) = Default::default();
+        NodeLimits { limits: [first_limit; 3], waits, ledgers, finished, elapsed, busiest_share }
+    }
+
+    /// Returns its number.
+    pub fn add_ledger(&mut self) -> usize {
+        self.ledgers.push(LastReport::default());
+        self.ledgers.len() - 1
+    }
+
+    pub fn ledgers(&self) -> usize {
+        self.ledgers.len()
+    }
+
+    /// An interval ends when every ledger has reported, or when one has had to wait a whole interval for that.
+    pub fn report(
+        &mut self,
+        ledger: usize,
+        tally: Tally,
+        stuck: usize,
+        share: f64,
+        elapsed: Duration,
+        node: &Admission,
+    ) {
+        if self.ledgers[ledger].is_new {
+            self.fit(node);
+        }
+        self.ledgers[ledger] = LastReport { is_new: true, stuck };
+        self.finished.iter_mut().zip(tally.finished).for_each(|(sum, more)| *sum += more);
+        self.waits.add(tally.waits);
+        (self.elapsed, self.busiest_share) =
+            (self.elapsed.max(elapsed), self.busiest_share.max(share));
+        if self.ledgers.iter().all(|it| it.is_new) {
+            self.fit(node);
+        }
+    }
+
+    fn fit(&mut self, node: &Admission) {
+        let (elapsed, share) =
+            (std::mem::take(&mut self.elapsed), std::mem::take(&mut self.busiest_share));
+        self.ledgers.iter_mut().for_each(|it| it.is_new = false);
+        self.waits.adapt(&node.wait_limit, node.queue_length(), share, elapsed);
+        let stuck = self.ledgers.iter().map(|it| it.stuck).sum();
+        let budgets = [(&node.requests, stuck), (&node.reads[0], 0), (&node.reads[1], 0)];
+        let finished = std::mem::take(&mut self.finished);
+        for (place, (budget, excused)) in budgets.into_iter().enumerate() {
+            let in_flight = budget.used().requests.saturating_sub(excused);
+            let limit = self.limits[place].adapt(in_flight, finished[place], elapsed);
+            budget.set_request_capacity(limit + excused);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::admission::Load;
+
+    #[test]
+    fn the_limit_follows_what_all_workers_finish_together_even_if_one_never_reports() {
+        let limit_after = |ledgers: usize, reporting: usize| {
+            let node = Admission::new(Load { requests: 10, bytes: 1 << 30 });
+            let mut limits = NodeLimits::new(node.first_limit);
+            (0..ledgers).for_each(|_| _ = limits.add_ledger());
+            for ledger in (0..reporting).cycle().take(5 * reporting) {
+                let tally = Tally { finished: [1200 / reporting, 0, 0], ..Tally::default() };
+                limits.report(ledger, tally, 0, 1.0, Duration::from_millis(100), &node);
+            }
+            node.requests.room().requests
+        };
+        assert_eq!([limit_after(1, 1), limit_after(4, 4), limit_after(4, 3)], [6000; 3]);
+    }
+}

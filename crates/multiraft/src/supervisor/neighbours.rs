@@ -1,0 +1,56 @@
+//! Finds the nodes to keep links to, from every worker's replicas and from the map.
+
+use std::collections::BTreeSet;
+
+use flotilla_placement::NodeState;
+use flotilla_types::NodeId;
+
+use super::Supervisor;
+use crate::{Worker, WorkerSet};
+
+#[derive(Default)]
+pub struct NeighbourSearch {
+    /// The map or some membership has changed since the last one began.
+    pub is_due: bool,
+    pub awaited: WorkerSet,
+    found: BTreeSet<NodeId>,
+}
+
+impl Supervisor {
+    /// The nodes that share a group with this one, or are meant to.
+    pub fn neighbours(&self) -> Vec<NodeId> {
+        self.neighbours.clone()
+    }
+
+    pub(super) fn begin_search_if_due(&mut self) {
+        let search = &mut self.neighbour_search;
+        if self.map.is_some() && search.awaited.is_empty() && std::mem::take(&mut search.is_due) {
+            search.awaited = self.config.workers.all();
+        }
+    }
+
+    /// Returns whether the neighbours have changed.
+    pub(super) fn search_for_neighbours(&mut self, workers: &[&mut Worker]) -> bool {
+        if self.neighbour_search.awaited.is_empty() {
+            return false;
+        }
+        let (mut search, env) = (std::mem::take(&mut self.neighbour_search), self.env());
+        let asked = workers.iter().filter(|it| search.awaited.remove(it.number()));
+        for (shard, replica) in asked.flat_map(|it| it.replicas.iter()) {
+            search.found.extend(replica.member_nodes());
+            search.found.extend(env.target(shard));
+        }
+        self.neighbour_search = search;
+        let is_over = self.neighbour_search.awaited.is_empty();
+        let Some(map) = self.map.as_deref().filter(|_| is_over) else { return false };
+        let mut nodes = std::mem::take(&mut self.neighbour_search.found);
+        map.shards_on(self.me.node).for_each(|shard| nodes.extend(map.replicas(shard)));
+        let is_gone = |node| map.node(node).is_some_and(|it| it.state == NodeState::Removed);
+        let found: Vec<_> =
+            nodes.into_iter().filter(|&it| it != self.me.node && !is_gone(it)).collect();
+        self.await_witnesses(&found);
+        let has_changed = found != self.neighbours;
+        self.neighbours = found;
+        has_changed
+    }
+}

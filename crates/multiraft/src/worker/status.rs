@@ -1,0 +1,39 @@
+//! What can be asked of a worker between its turns, with no help from the supervisor.
+
+use flotilla_shard::MaxAgeHistory;
+use flotilla_types::{MaxAgeRules, ShardId};
+
+use super::Worker;
+use crate::{Outlook, Pledge, Report};
+
+impl Worker {
+    pub const REPORT_PARTS: usize = 16;
+
+    /// Turns may come between the parts, so that a worker with many replicas need not pause for all.
+    pub fn add_to_report(&self, outlook: &Outlook, part: usize, report: &mut Report) {
+        let env = outlook.env(self.brief.synced);
+        self.replicas.part(part, Self::REPORT_PARTS).for_each(|it| it.add_to_report(&env, report));
+    }
+
+    /// The writes so far that it has found to be retries. Each gets a [marked](crate::Ticket::split_retry) reply.
+    pub fn retries_found(&self) -> u64 {
+        let counters = &self.replicas.out.counters;
+        counters.retries_remembered + counters.retries_joined
+    }
+
+    /// Shards have much the same, so it takes the most recent of a few, and gives its version.
+    pub fn max_age_history(&self) -> Option<(u64, MaxAgeHistory)> {
+        let histories = self.replicas.iter().take(64).map(|(_, it)| it.max_age_history());
+        histories.max_by_key(|&(version, _)| version)
+    }
+
+    /// The latest list that any of its replicas goes by.
+    pub fn newest_max_ages(&self) -> Option<MaxAgeRules> {
+        let lists = self.replicas.iter().filter_map(|(_, replica)| replica.max_ages());
+        lists.max_by_key(|list| list.version).cloned()
+    }
+
+    pub fn pledge(&self, shard: ShardId) -> Option<Pledge> {
+        self.replicas.replica(shard).map(|replica| replica.pledge())
+    }
+}

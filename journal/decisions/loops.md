@@ -1,0 +1,53 @@
+# A loop for each core
+
+One thread did a third of the host's work, and lanes forked only once a turn was already long. A node stopped at about three cores, while five of eight stood idle.
+[The design](../../docs/internals/loops.md) came from five choices. Options with no figure were judged on paper.
+
+## Where the supervisor runs
+
+| Option | Verdict |
+|---|---|
+| A barrier in every period, with the supervisor between two parallel phases | Every turn is as slow as the core that was just taken away. That is the lanes' fault again |
+| A thread of its own, and messages both ways | Two more wake-ups on each leg of a write, at 20 µs each, also on an idle node. About 40 methods would become protocols |
+| A lock, taken at both ends of a turn | Chosen. A lone write crosses no thread that it did not cross before. Rare work that needs replicas is done when their worker comes by. The simulator has only two points to interleave |
+
+The lock's risk is a holder that loses its core. So nothing under it may grow with the writes: sections are dealt by their first bytes, and buffers from 2 KiB are handed over whole.
+
+## When a batch gets its number
+
+A replica notes its batch as it writes: to wait for the sync, to find its entries again, and to tell a replay what to skip.
+
+| Option | Verdict |
+|---|---|
+| When the turn begins | The WAL is written in order, so a quick turn's batch waits for a slow one's. Turns that log nothing leave gaps |
+| A sequence for each worker | Marks and saved replicas would hold numbers that mean nothing once the number of workers changes |
+| When the turn ends, with the lowest possible number as its name until then | Chosen. A lower bound is all that a mark needs, and the sync is translated once for each turn |
+
+Only the replay needs the exact number. So replicas are now saved at the start of a turn, as of the last batch that was numbered, and not at its end.
+
+## How one node's workers meet another's
+
+| Option | Verdict |
+|---|---|
+| Fixed channels, one for each of 16 lanes | A node of one core would send 16 thin lists and get 16 replies |
+| Every worker reads every list, and picks its own items | The sender need know nothing, but replies are partial, and a follower could not log a list as it came |
+| The sender splits by the receiver's workers | Chosen. Adjacent stripes keep that to one list between equal nodes. A list still has one writer and one reader, so it can later be encoded once |
+
+Ordinary messages do take the second way, since they are made before the peer's size is known, and are rare.
+With 16 stripes, seven workers would differ by a half. With 64 they differ by a ninth. Stripes are dealt with their bits reversed, so that 12 shards give each of 8 workers one or two.
+
+## What a lightly loaded node does
+
+Splitting and merging workers at run time would move timers, subscriptions and open lists, and peers would have to follow. Instead workers are fixed, and a turn takes any set of them.
+
+## A worker that is stuck
+
+Its node's heartbeats would go on, and its shards would never fail over. Health for each worker would have reached into every rule of elections.
+Instead the node drops its own frames, which is a one-way partition, and those are well tested. Its other shards fail over too, as they did when one thread ran them all.
+
+## Wrong guesses
+
+- The log was at first released only once every worker had heard of the checkpoint's end, while the node already counted that room as free. With a stuck loop the log passed its cap (seed 4000002000783).
+  The checkpoint has waited for every worker, so the release need not.
+- Several limits were for each lane, and hid both a bound on the node and one on a single shard. Giving a worker all 16 shares let one replica keep a whole checkpoint of its tail in memory.
+- The batching timer at first counted requests in flight before the turn's mail was read, and so waited longer for a small crowd. The simulator's trace, beside the old one, showed it after 49 writes.
