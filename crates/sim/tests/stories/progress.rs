@@ -110,7 +110,8 @@ fn writes_resume_within_five_syncs_when_the_deciding_voter_is_slow() {
 
 #[test]
 fn a_follower_that_applies_slowly_does_not_hold_its_shard_up_when_the_leader_dies() {
-    for other_is_behind in [false, true] {
+    // With `None` the leader dies with appends on their way, so either follower may get more of them.
+    for other_is_behind in [None, Some(false), Some(true)] {
         tell(Shape { job_time: ms(1), ..roomy(1) }, |sim| {
             let &[leader, slow, other] = sim.map().replicas(ROOM) else { panic!("three replicas") };
             sim.inject(Fault::SlowReads(slow, ms(600)));
@@ -118,8 +119,8 @@ fn a_follower_that_applies_slowly_does_not_hold_its_shard_up_when_the_leader_die
                 increment(sim, ROOM, key);
                 sim.run_for(ms(1) / 2);
             }
-            if other_is_behind {
-                sim.inject(Fault::one_way(&[leader], &[other]));
+            if let Some(is_behind) = other_is_behind {
+                is_behind.then(|| sim.inject(Fault::one_way(&[leader], &[other])));
                 increment(sim, ROOM, 0);
                 sim.run_for(ms(20));
             }
@@ -128,7 +129,8 @@ fn a_follower_that_applies_slowly_does_not_hold_its_shard_up_when_the_leader_die
             sim.inject(Fault::Kill(leader));
             let stall = longest_stall(sim, secs(3), ms(50), 10);
             assert!(stall < secs(2), "{stall:?}");
-            assert_eq!(changes(sim, Reason::ApplyBacklog), u64::from(other_is_behind));
+            let handovers = changes(sim, Reason::ApplyBacklog);
+            assert_eq!(handovers, other_is_behind.map_or(handovers.min(1), u64::from));
         });
     }
 }
