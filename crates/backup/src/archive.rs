@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use flotilla_disk::{Disk, RealDisk, read_checked, write_atomic};
-use flotilla_shard::{MAX_CHUNK_BYTES, check_chunk, epoch_of_chunk};
+use flotilla_shard::{ChunkHead, MAX_CHUNK_BYTES, check_chunk};
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{ClusterId, Epoch, MaxAgeRules, ShardId, Token, TokenRange, WallTime};
 use tokio::fs::File;
@@ -156,7 +156,8 @@ impl Archive {
         let epochs = for_each_shard(shards, 4, async |shard| {
             let (mut file, mut epoch) = (archive.open(shard).await?, None);
             while let Some(chunk) = file.next_chunk().await? {
-                epoch = epoch.or_else(|| epoch_of_chunk(&chunk));
+                epoch =
+                    epoch.or_else(|| ChunkHead::of(&chunk).ok().map(|it| Epoch::of(it.counter)));
                 meter.pace(chunk.len()).await;
             }
             meter.finish_shard();

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use flotilla_control::longer_ages;
 use flotilla_disk::{Disk, RealDisk};
 use flotilla_proto::v1::{ExportRequest, MaxAgesReply};
-use flotilla_shard::max_ages_of_chunk;
+use flotilla_shard::ChunkHead;
 use flotilla_types::{Epoch, MaxAgeRules, ShardId, Token, TokenRange, WallTime};
 use tonic::Status;
 
@@ -95,7 +95,7 @@ async fn copy_shard(
                 return Ok(Copied { tokens, summary: file.finish().await?, epoch, max_ages });
             }
             file.push(&reply.chunk).await?;
-            max_ages = max_ages.or_else(|| max_ages_of_chunk(&reply.chunk));
+            max_ages = max_ages.or_else(|| ChunkHead::of(&reply.chunk).ok().map(|it| it.max_ages));
             meter.pace(reply.chunk.len()).await;
         }
     });

@@ -69,10 +69,8 @@ pub use keys::{Slot, SlotRange, is_partition_key};
 pub use max_ages::MaxAgeHistory;
 pub use read::{Lookup, Read};
 pub use request_ids::FAR_AHEAD;
-pub use restore::{
-    MAX_CHUNK_BYTES, RestoreProgress, RestoreStep, check_chunk, epoch_of_chunk, max_ages_of_chunk,
-};
+pub use restore::{ChunkHead, MAX_CHUNK_BYTES, RestoreProgress, RestoreStep, check_chunk};
 pub use seal::{Fingerprint, is_intact, reseal};
 pub use shard::Shard;
-pub use snapshot::SnapshotReader;
+pub use snapshot::{Content, Merge, Merged, Removals, SnapshotReader, visit_chunk};
 pub use tail::TailSegment;

@@ -197,14 +197,22 @@ pub fn check_chunk(chunk: &[u8], number: u32) -> Result<(), Malformed> {
     chunk.check_entries()
 }
 
-/// The epoch that the shard was in, if `chunk` is sound.
-pub fn epoch_of_chunk(chunk: &[u8]) -> Option<Epoch> {
-    Some(Epoch::of(open_chunk(chunk).ok()?.header.counter))
+/// What a snapshot's first chunk says of its shard.
+#[derive(Clone, Debug)]
+pub struct ChunkHead {
+    /// The last version or position that it had handed out.
+    pub counter: u64,
+    pub max_ages: Arc<MaxAgeRules>,
+    /// The backup that it was restored from, or 0.
+    pub restored_from: u64,
 }
 
-/// The rules that the shard went by, if `chunk` is a sound first chunk.
-pub fn max_ages_of_chunk(chunk: &[u8]) -> Option<Arc<MaxAgeRules>> {
-    Some(open_chunk(chunk).ok()?.max_ages?.list)
+impl ChunkHead {
+    pub fn of(chunk: &[u8]) -> Result<ChunkHead, Malformed> {
+        let Chunk { header, max_ages, .. } = open_chunk(chunk)?;
+        let max_ages = max_ages.ok_or(OUT_OF_ORDER)?.list;
+        Ok(ChunkHead { counter: header.counter, max_ages, restored_from: header.origin.backup })
+    }
 }
 
 /// Whatever else a restore requires of a chunk belongs here, so that a backup requires it too.

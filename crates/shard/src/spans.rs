@@ -46,6 +46,11 @@ impl Spans {
         Spans { ended, start }
     }
 
+    /// Of the present span.
+    pub fn start(&self) -> u64 {
+        self.start
+    }
+
     /// Every position that has been handed out is above this.
     pub fn floor(&self) -> u64 {
         self.ended.iter().find(|it| it.start < it.last).map_or(self.start, |it| it.start)

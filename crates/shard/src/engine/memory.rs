@@ -137,6 +137,10 @@ impl Image {
     }
 }
 
+pub(crate) fn view_of(entries: BTreeMap<Bytes, Bytes>) -> Arc<dyn View> {
+    Arc::new(Image(entries, Arc::default(), Arc::default()))
+}
+
 impl View for Image {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, EngineError> {
         self.0.get(key).map(|value| self.check_readable(key).map(|()| value.clone())).transpose()

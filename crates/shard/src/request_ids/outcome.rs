@@ -14,6 +14,7 @@
 //!           5                                      no such record
 //!           6                                      a time is out of order (format 5)
 //!           7                                      a trim is from another history (format 5)
+//!           8 │ (version │ 0)*                     effects with no new version (format 5)
 //! ```
 
 use flotilla_types::codec::{Decoder, Encode, Malformed};
@@ -56,6 +57,17 @@ impl<'a> Remembered<'a> {
         Ok(FirstWrite { fingerprint: self.fingerprint, outcome: self.outcome.outcome()? })
     }
 
+    /// If it is known: a value that the shard's counter had not reached before the write.
+    pub fn last_version(self) -> Option<u64> {
+        match self.fingerprint.map(|_| self.outcome)? {
+            Encoded::Version(version) => Some(version),
+            Encoded::Details([0, effects @ ..]) => {
+                decode_effects(Decoder(effects)).ok()?.iter().map(|it| it.version).max()
+            }
+            Encoded::Details(_) => None,
+        }
+    }
+
     #[inline]
     pub fn encode(self, out: &mut Vec<u8>) {
         if let Some(fingerprint) = self.fingerprint {
@@ -87,13 +99,16 @@ impl<'a> Encoded<'a> {
     /// Stands in memory for an outcome that only the engine has. No real one is empty.
     pub const IN_ENGINE: Self = Encoded::Details(&[]);
 
-    /// `scratch` holds the details, if there are any.
+    /// `scratch` holds the details, if there are any. A write `looks_old` if it answers with no new
+    /// version, as a trim may.
     #[inline]
-    pub fn new(outcome: &Outcome, scratch: &'a mut Vec<u8>) -> Encoded<'a> {
+    pub fn new(outcome: &Outcome, looks_old: bool, scratch: &'a mut Vec<u8>) -> Encoded<'a> {
         match outcome.as_deref() {
-            Ok(&[Effect { version, counter: None }]) => return Encoded::Version(version),
+            Ok(&[Effect { version, counter: None }]) if !looks_old => {
+                return Encoded::Version(version);
+            }
             Ok(effects) => {
-                scratch.push(0);
+                scratch.push(if looks_old { 8 } else { 0 });
                 for effect in effects {
                     scratch.varint(effect.version);
                     scratch.push(effect.counter.is_some().into());
@@ -126,7 +141,7 @@ impl<'a> Encoded<'a> {
             Encoded::Details(details) => Decoder(details),
         };
         Ok(match decoder.byte()? {
-            0 => Ok(decode_effects(decoder)?),
+            0 | 8 => Ok(decode_effects(decoder)?),
             1 => Err(Error::GuardFailed {
                 guard: decoder.varint32()?,
                 version: Some(decoder.varint()?).filter(|&version| version > 0),

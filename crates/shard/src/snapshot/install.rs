@@ -26,7 +26,7 @@ pub(crate) struct Chunk<'a> {
     entries: Decoder<'a>,
 }
 
-enum Entry<'a> {
+pub(super) enum Entry<'a> {
     Stored(Kind, Key, &'a [u8]),
     Id(ScopedId, Remembered<'a>),
     Lapsed(Lapsed),
@@ -104,6 +104,12 @@ impl<'a> Chunk<'a> {
     /// Checks each entry, as [`Shard::absorb`] does.
     pub fn check_entries(mut self) -> Result<(), Malformed> {
         self.decode_entries(Slot(0), |_, _| {})
+    }
+
+    /// Each has been checked.
+    pub(super) fn entries(&mut self, slot: Slot) -> Result<Vec<Entry<'a>>, Malformed> {
+        let mut entries = Vec::new();
+        self.decode_entries(slot, |_, entry| entries.push(entry)).map(|()| entries)
     }
 
     fn decode_entries(

@@ -14,10 +14,15 @@
 //! hold a replacement (format 5). The order of the ids, and how records
 //! are packed, depend on the replica that sends them.
 
+mod contents;
 mod install;
+mod merge;
 mod reader;
+mod since;
 
+pub use self::contents::{Content, visit_chunk};
 pub(crate) use self::install::Chunk;
+pub use self::merge::{Merge, Merged, Removals};
 pub use self::reader::SnapshotReader;
 
 const FORMAT: u8 = 3;

@@ -8,6 +8,7 @@ use flotilla_types::codec::Encode;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::FORMAT;
+use super::since::Since;
 use crate::drops::Drops;
 use crate::garbage::{Sieve, Verdict};
 use crate::header::Header;
@@ -38,6 +39,7 @@ pub struct SnapshotReader {
     /// Ids that the view may or may not hold. They are sent last, and skipped in the view.
     unstored_ids: IdSets,
     sieve: Sieve,
+    since: Since,
     dropped: Dropped,
     chunks_read: u64,
     digested: u128,
@@ -81,6 +83,7 @@ impl Shard {
             buffered_bytes: self.buffers().map(|buffer| buffer.bytes()).sum(),
             unstored_ids: self.memory.as_mut().map(|m| m.ids.unstored()).unwrap_or_default(),
             sieve: Sieve::of_shard(self.slot, self.header.clone(), self.expiry()),
+            since: Since::default(),
             dropped: Dropped::default(),
             chunks_read: 0,
             digested: 0,
@@ -93,6 +96,13 @@ impl Shard {
 }
 
 impl SnapshotReader {
+    /// Leaves out [what a snapshot must have held](super::since) when the shard's counter was `counter`.
+    /// Returns false, and stays whole, if that was before a recovery or a restore.
+    pub fn since(&mut self, counter: u64) -> bool {
+        assert_eq!(self.chunks_read, 0, "all of a snapshot is from the same counter on");
+        Since::new(counter, &self.header).map(|since| self.since = since).is_some()
+    }
+
     /// May wait for the disk. A chunk ends with the entry, or pack of ids, that takes it past
     /// `max_bytes`, so it is longer by little more than the largest value. There is always one.
     /// Amid much garbage a chunk ends sooner, even with no entry. Only `None` is the end.
@@ -107,8 +117,7 @@ impl SnapshotReader {
             return Ok(None);
         }
         self.chunks_read += 1;
-        chunk.extend(crc32fast::hash(&chunk).to_le_bytes());
-        Ok(Some(chunk.into()))
+        Ok(Some(seal_chunk(chunk)))
     }
 
     pub fn tokens(&self) -> TokenRange {
@@ -142,14 +151,8 @@ impl SnapshotReader {
     }
 
     fn begin_chunk(&self) -> Vec<u8> {
-        let mut chunk = vec![FORMAT];
-        chunk.varint(self.chunks_read);
-        self.header.encode(&mut chunk);
-        if self.chunks_read == 0 {
-            let max_ages = self.max_ages.as_deref().unwrap_or(MaxAges::none());
-            max_ages.encode_with_first(LAPSED_IN_FIRST_CHUNK, &mut chunk);
-        }
-        chunk
+        let max_ages = self.max_ages.as_deref().unwrap_or(MaxAges::none());
+        begin_chunk(self.chunks_read, &self.header, max_ages)
     }
 
     /// Hands entries to `take` until it has had enough or none is left. For a chunk it also stops amid
@@ -171,7 +174,7 @@ impl SnapshotReader {
         while let Some(&space) = SPACES.get(self.space) {
             let mut range = self.replica.keys(space);
             range.start = range.start.max(self.next_key.clone());
-            let mut going = true;
+            let (mut going, mut seek) = (true, None);
             view.scan(&range, Direction::Forward, &mut |key, value| {
                 let mut is_garbage = true;
                 let take = &mut |entry: &[u8]| {
@@ -182,6 +185,7 @@ impl SnapshotReader {
                     Space::Ids => self.read_ids(key, value, &mut entry, take)?,
                     Space::Marks => self.read_replacement(key, value, &mut entry, take)?,
                     Space::Items => self.read_item_or_mark(key, value, &mut entry, take)?,
+                    _ if !self.since.wants_pack(key)? => seek = self.since.pass_over(key, value),
                     _ => self.read_pack(key, value, packing, &mut entry, take)?,
                 }
                 if is_garbage && packing == Packing::AsStored {
@@ -191,8 +195,14 @@ impl SnapshotReader {
                 if !going {
                     self.next_key = keys::successor(key);
                 }
-                Ok(going)
+                Ok(going && seek.is_none())
             })?;
+            if let Some(key) = seek {
+                self.next_key = key;
+                if going {
+                    continue;
+                }
+            }
             // The sieve reads only marks, which lie apart.
             if space != Space::Marks {
                 view.pass(if going { &range.end } else { &self.next_key });
@@ -205,11 +215,15 @@ impl SnapshotReader {
         let ids = self.unstored_ids.iter().flat_map(|set| set.iter());
         for (id, outcome) in ids.skip(self.unstored_ids_read) {
             self.unstored_ids_read += 1;
-            if self.header.keeps(id) && !take(encode_id(id, outcome, &mut entry)) {
+            if self.wants_id(id, outcome) && !take(encode_id(id, outcome, &mut entry)) {
                 break;
             }
         }
         Ok(())
+    }
+
+    fn wants_id(&self, id: ScopedId, outcome: Remembered) -> bool {
+        self.header.keeps(id) && self.since.wants_id(outcome)
     }
 
     fn read_ids(
@@ -221,7 +235,7 @@ impl SnapshotReader {
     ) -> Result<(), EngineError> {
         Ok(packs::for_each(key, pack, |id, outcome| {
             let sent_later = self.unstored_ids.iter().any(|set| set.get(id).is_some());
-            if self.header.keeps(id) && !sent_later {
+            if self.wants_id(id, outcome) && !sent_later {
                 take(encode_id(id, outcome, entry));
             }
         })?)
@@ -238,6 +252,7 @@ impl SnapshotReader {
         if Parts::of(key)?.kind == Kind::Erasure
             && Erasure::decode(value)?.replacement.is_some()
             && self.sieve.judge(key, value, &*self.view)? == Verdict::Keep
+            && self.since.wants_replacement(key, &*self.view)?
         {
             Erasure::decode(value)?.check(key)?;
             take(encode_stored(key, value, entry));
@@ -290,7 +305,7 @@ impl SnapshotReader {
             Verdict::Replace(pack) => pack,
             Verdict::Drop | Verdict::Delete => return Ok(()),
         };
-        let log = keys::without_position(key);
+        let (log, pack) = (keys::without_position(key), self.since.cut(key, pack)?);
         for record in pack::records(keys::position_of(key)?, pack) {
             let record = record?;
             record.check(log)?;
@@ -307,7 +322,22 @@ impl SnapshotReader {
     }
 }
 
-fn encode_stored<'a>(key: &[u8], value: &[u8], entry: &'a mut Vec<u8>) -> &'a [u8] {
+pub(super) fn begin_chunk(number: u64, header: &Header, max_ages: &MaxAges) -> Vec<u8> {
+    let mut chunk = vec![FORMAT];
+    chunk.varint(number);
+    header.encode(&mut chunk);
+    if number == 0 {
+        max_ages.encode_with_first(LAPSED_IN_FIRST_CHUNK, &mut chunk);
+    }
+    chunk
+}
+
+pub(super) fn seal_chunk(mut chunk: Vec<u8>) -> Bytes {
+    chunk.extend(crc32fast::hash(&chunk).to_le_bytes());
+    chunk.into()
+}
+
+pub(super) fn encode_stored<'a>(key: &[u8], value: &[u8], entry: &'a mut Vec<u8>) -> &'a [u8] {
     entry.clear();
     entry.push(key[0]);
     entry.blob(&key[keys::HEAD..]);
@@ -315,7 +345,7 @@ fn encode_stored<'a>(key: &[u8], value: &[u8], entry: &'a mut Vec<u8>) -> &'a [u
     entry
 }
 
-fn encode_id<'a>(id: ScopedId, outcome: Remembered, entry: &'a mut Vec<u8>) -> &'a [u8] {
+pub(super) fn encode_id<'a>(id: ScopedId, outcome: Remembered, entry: &'a mut Vec<u8>) -> &'a [u8] {
     entry.clear();
     entry.push(Space::Ids as u8);
     entry.extend_from_slice(&id.0);

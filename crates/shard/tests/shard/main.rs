@@ -13,6 +13,7 @@ mod fingerprints;
 mod formats;
 mod histories;
 mod hostile;
+mod increments;
 mod listings;
 mod max_age;
 mod model;

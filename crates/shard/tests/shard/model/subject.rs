@@ -10,6 +10,7 @@ use flotilla_types::{Answer, Error, Query, ShardTime, TokenRange};
 
 use super::steps::Disturbance;
 use crate::batches::run_together;
+use crate::increments::Chain;
 use crate::reference::Appends;
 use crate::replica::{Outcome, chunks, finish, list_partitions};
 
@@ -22,6 +23,7 @@ pub struct Subject<'a> {
     /// With the length of the log when it was taken.
     snapshot: Option<(SnapshotReader, usize)>,
     lookups: Vec<(Result<Read, Error>, Answer)>,
+    backups: Chain,
     pub checkpoint_during_fetch: bool,
 }
 
@@ -42,6 +44,7 @@ impl<'a> Subject<'a> {
             stage: Stage::Idle,
             snapshot: None,
             lookups: Vec::new(),
+            backups: Chain::default(),
             checkpoint_during_fetch: false,
         }
     }
@@ -88,8 +91,15 @@ impl<'a> Subject<'a> {
         self.shard.chores_due()
     }
 
+    /// Also takes a backup, of which ten in eleven are increments, and checks that they lead here.
     pub fn digest(&mut self) -> u128 {
-        self.shard.snapshot(&self.view).digest().unwrap()
+        let digest = self.shard.snapshot(&self.view).digest().unwrap();
+        if self.backups.layers.len() > 10 {
+            self.backups = Chain::default();
+        }
+        self.backups.add(self.shard.snapshot(&self.view));
+        assert_eq!(self.backups.digest(self.shard.tokens()), digest, "the backups differ");
+        digest
     }
 
     pub fn disturb(&mut self, disturbance: Disturbance) {
