@@ -21,6 +21,7 @@ release: tools
 
 test: tools
 	@$(stage) scripts/install-tools.sh browser
+	@$(stage) scripts/install-tools.sh s3
 	$(stage) cargo fmt --all --check
 	$(stage) faults/planted/check.sh
 	$(stage) scripts/known-issues.sh

@@ -86,6 +86,19 @@ tests:
         eval_time: 8m
         exp_samples: []
 
+  - name: a backup is stale after 26 hours, unless there has never been one
+    interval: 1m
+    input_series:
+      - { series: 'flotilla_last_backup_timestamp_seconds{job="flotilla", instance="a"}', values: 0x1679 100800x1680 }
+      - { series: 'flotilla_last_backup_timestamp_seconds{job="flotilla", instance="behind"}', values: 0x3360 }
+    promql_expr_test:
+      - expr: count by (alertname) (max_over_time(ALERTS[53h]))
+        eval_time: 53h
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 55h
+        exp_samples: [{ labels: '{alertname="FlotillaBackupStale"}', value: 1 }]
+
   - name: a node that keeps refusing raises an alarm that names the limit
     interval: 30s
     input_series:

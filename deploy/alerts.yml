@@ -125,6 +125,12 @@ groups:
         annotations:
           summary: "The directory was recovered, so no rule expires records and disks grow. Check the rules, and run `flotilla max-age --confirm`."
 
+      - alert: FlotillaBackupStale
+        expr: time() - max(flotilla_last_backup_timestamp_seconds{job="flotilla"} > 0) > 26 * 3600
+        labels: { severity: critical }
+        annotations:
+          summary: "No backup has been completed for {{ $value | humanizeDuration }}."
+
       - alert: FlotillaWritesSlow
         expr: histogram_quantile(0.99, rate(flotilla_write_seconds_bucket{job="flotilla"}[1m])) > 0.1
         for: 5m

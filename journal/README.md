@@ -72,6 +72,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [What no node can know](decisions/what-no-node-can-know.md) | Two honest nodes resume without the third, so a whole machine that goes back unseen is missed | Clocks, leases and outside witnesses: on paper |
 | [The log-only voter](decisions/log-only-voter.md) | A follower that is far behind skips to a committed entry, one at a time, and replays what it stored once it is refilled | Holding entries in memory during the snapshot `c28004c`; a solid index in every append: on paper |
 | [Damage](decisions/damage.md) | Damage stops one replica, and its node is refilled only once it is stoppable | Giving up the node at once `d949b89`; dropping the entries that it cannot apply: on paper |
+| [Incremental backups](decisions/incremental-backups.md) | A snapshot from a counter on, merged through the sieve. Runs meet only through receipts | Shipping the WAL or the engine's files, or merging in the cluster: on paper |
 | [Backup](decisions/backup.md) | Each shard's snapshot is streamed out, and comes back as Raft commands | Copying files, or replaying writes: on paper |
 | [The layout](decisions/layout.md) | Keys by token, marks stored twice, packed records, and ages that need no sweep | Sweeps `d949b89`; a floor position for each rule: on paper |
 | [Epochs](decisions/epochs.md) | The map counts recoveries and restores, and that count is the top of each position | Larger or random leaps, or the clock: on paper |

@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
 # Installs what the build lacks, or says what to install. Does nothing if all is there.
 # With the argument `faults`, it sees to what the fault runs need as well, with `browser` to what
-# the tests of the console and of clocks need, with `clients` to Go and Python, and with `release`
-# to what a profile-guided build needs.
+# the tests of the console and of clocks need, with `clients` to Go and Python, with `s3` to the
+# server that backups are tested against, and with `release` to what a profile-guided build needs.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -78,6 +78,13 @@ if ! { cargo fmt --version && cargo clippy --version; } >/dev/null 2>&1; then
 fi
 
 ! needs_go || have_go || fail "Install Go 1.21 or later: see https://go.dev/dl"
+
+if [[ $purpose == s3 && ! -x target/s3/bin/minio ]] && ! have minio; then
+  conda=$(command -v micromamba || command -v mamba || command -v conda) ||
+    fail "Put MinIO's server, minio, on the PATH. Or install micromamba or conda, and it will be fetched from conda-forge."
+  echo "Installing MinIO into target/s3" >&2
+  "$conda" create --quiet --yes --prefix "$PWD/target/s3" --override-channels --channel conda-forge minio-server
+fi
 
 if [[ $purpose == release && ! -x ${LLVM_PROFDATA:-$(rustc --print target-libdir)/../bin/llvm-profdata} ]]; then
   rustup component add llvm-tools ||

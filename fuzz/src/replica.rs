@@ -111,7 +111,12 @@ impl Replica {
     }
 
     pub fn chunks(&mut self, bytes: usize) -> Vec<Bytes> {
+        self.chunks_since(0, bytes)
+    }
+
+    pub fn chunks_since(&mut self, counter: u64, bytes: usize) -> Vec<Bytes> {
         let mut reader = self.shard.snapshot(&self.view);
+        reader.since(counter);
         std::iter::from_fn(|| reader.next_chunk(bytes).unwrap()).collect()
     }
 

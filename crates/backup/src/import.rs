@@ -9,8 +9,9 @@ use flotilla_proto::v1::{ImportReply, ImportRequest};
 use flotilla_types::{Epoch, MaxAgeRule, ShardId, TokenMap};
 
 use crate::leaders::{Leaders, promptly};
+use crate::manifest::Manifest;
 use crate::pace::Meter;
-use crate::{Archive, Error, Manifest, Settings, for_each_shard};
+use crate::{Archive, Error, Settings, for_each_shard};
 
 /// Each has one chunk in flight.
 const LOADS_AT_ONCE: usize = 16;
@@ -34,9 +35,9 @@ pub async fn restore(
     least_epoch: Epoch,
     settings: &Settings<'_>,
 ) -> Result<Epoch, Error> {
-    let epoch = archive.manifest.epoch.plus(EPOCHS_SKIPPED).max(least_epoch);
+    let epoch = archive.chain.newest().epoch.plus(EPOCHS_SKIPPED).max(least_epoch);
     let leaders = Leaders::connect(settings).await?;
-    let sources = sources(&archive.manifest, &leaders.tokens())?;
+    let sources = sources(archive.chain.newest(), &leaders.tokens())?;
     let mut restore = Restore { archive, settings, leaders, sources, epoch };
     let found = restore.pass("checking", |_| None).await?;
     if found.iter().all(|shard| shard.finished) {
@@ -49,8 +50,8 @@ pub async fn restore(
     let claimed = restore.pass("claiming", |_| Some(Step::Claim(true))).await?;
     let meter = restore.meter("loading");
     let load = async |shard: ShardId| restore.load(shard, claimed[shard.0 as usize], &meter).await;
-    for_each_shard(restore.shard_count(), LOADS_AT_ONCE, load).await?;
-    let chunks = |source: ShardId| archive.manifest.shards[source.0 as usize].1.chunks;
+    for_each_shard(restore.shards(), LOADS_AT_ONCE, load).await?;
+    let chunks = |source: ShardId| archive.chunks[source.0 as usize];
     let finish = |shard: usize| Some(Step::Finish(chunks(restore.sources[shard])));
     restore.pass("opening", finish).await?;
     Ok(restore.epoch)
@@ -60,16 +61,17 @@ pub async fn restore(
 /// each has its own time.
 fn sources(manifest: &Manifest, tokens: &TokenMap) -> Result<Vec<ShardId>, Error> {
     let by_first: BTreeMap<_, _> = manifest
-        .ranges()
+        .copies
+        .iter()
         .zip(0..)
-        .map(|(range, id)| (range.first, (range.last, ShardId(id))))
+        .map(|(copy, id)| (copy.tokens.first, (copy.tokens.last, ShardId(id))))
         .collect();
     let source = |shard| {
         let wanted = tokens.range(ShardId(shard));
         let (_, &(last, source)) = by_first.range(..=wanted.first).next_back()?;
         (wanted.last <= last).then_some(source)
     };
-    let (backup, cluster) = (manifest.shard_count(), tokens.shard_count());
+    let (backup, cluster) = (manifest.copies.len() as u32, tokens.shard_count());
     (0..cluster).map(source).collect::<Option<_>>().ok_or(Error::ShardCount { backup, cluster })
 }
 
@@ -78,13 +80,17 @@ impl Restore<'_> {
         self.sources.len() as u32
     }
 
+    fn shards(&self) -> impl Iterator<Item = ShardId> {
+        (0..self.shard_count()).map(ShardId)
+    }
+
     /// Before any record comes, since a longer age may be what spares it from a shorter one. A rule
     /// that the new cluster has for the very same logs stands. Returns a version of the map that has them all.
     async fn add_max_ages(&self) -> Result<u64, Error> {
         let admin = self.settings.admin();
         let before = admin.latest_max_ages().await?;
         let own: Vec<_> = before.rules.into_iter().map(MaxAgeRule::from).collect();
-        let mut rules = self.archive.manifest.max_ages.rules.clone();
+        let mut rules = self.archive.chain.newest().max_ages.rules.clone();
         rules.retain(|rule| !own.iter().any(|own| own.has_scope_of(rule)));
         if rules.is_empty() {
             return Ok(before.map_version);
@@ -99,7 +105,7 @@ impl Restore<'_> {
         step: impl Fn(usize) -> Option<Step>,
     ) -> Result<Vec<ImportReply>, Error> {
         let meter = self.meter(stage);
-        for_each_shard(self.shard_count(), SMALL_STEPS_AT_ONCE, async |shard| {
+        for_each_shard(self.shards(), SMALL_STEPS_AT_ONCE, async |shard| {
             let progress = self.step(shard, step(shard.0 as usize)).await?;
             meter.finish_shard();
             Ok(progress)
@@ -108,7 +114,8 @@ impl Restore<'_> {
     }
 
     async fn load(&self, shard: ShardId, had: ImportReply, meter: &Meter<'_>) -> Result<(), Error> {
-        let (mut file, mut number) = (self.archive.open(self.sources[shard.0 as usize]).await?, 0);
+        let (mut file, mut number) =
+            (self.archive.chain.read(self.sources[shard.0 as usize]).await?, 0);
         while let Some(chunk) = file.next_chunk().await? {
             if number >= had.chunks {
                 meter.pace(chunk.len()).await;
@@ -121,7 +128,7 @@ impl Restore<'_> {
     }
 
     async fn step(&self, shard: ShardId, step: Option<Step>) -> Result<ImportReply, Error> {
-        let (backup, epoch) = (self.archive.manifest.id, self.epoch.0.into());
+        let (backup, epoch) = (self.archive.id, self.epoch.0.into());
         let message = ImportRequest { shard: shard.0, backup, step, epoch };
         let attempt = self.leaders.call(shard, async |mut node| {
             Ok(promptly(node.import(self.leaders.request(message.clone()))).await?.into_inner())

@@ -7,7 +7,7 @@ use flotilla_client::{Options, Routes};
 use flotilla_proto::v1::backup_client::BackupClient;
 use flotilla_proto::{MAX_MESSAGE_BYTES, error_from_status, metadata};
 use flotilla_security::Channel;
-use flotilla_types::{Epoch, NodeId, ShardId, TokenMap};
+use flotilla_types::{Epoch, Limit, NodeId, ShardId, TokenMap};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::{Code, Request, Status};
@@ -143,6 +143,10 @@ impl Leaders {
             }
             match error_from_status(&status) {
                 Some(flotilla_types::Error::NotLeader { leader }) => hint = leader,
+                // Other slices are copying from that node, and its turn will come.
+                Some(flotilla_types::Error::Overloaded(Limit::Exports)) => {
+                    deadline = Instant::now() + self.options.timeout;
+                }
                 Some(_) => {}
                 None => _ = self.known.lock().failed_at.insert(node, Instant::now()),
             }

@@ -1,27 +1,33 @@
-//! Copies a running cluster into a directory, and fills a new cluster from one.
+//! Copies a running cluster into a directory or a bucket, and restores from there.
 //!
-//! Each shard is copied from one moment, which is after the backup began. Different shards are
-//! copied at different moments. A restore reads the whole backup before it writes anything, and the
-//! cluster serves no shard until every shard is loaded.
+//! A backup is a base and any number of increments. In each, a shard is copied from one moment, which is
+//! after it began. Different shards are copied at different moments. A restore reads all that it needs
+//! before it writes anything. A new cluster serves no shard until every shard is loaded.
 
-mod archive;
+mod chain;
 mod export;
 mod import;
 mod leaders;
+mod manifest;
 mod pace;
+mod partition;
+mod place;
+mod receipts;
+mod shard_file;
 
 use std::io;
-use std::path::PathBuf;
 
-pub use archive::{Archive, Manifest};
-pub use export::back_up;
+pub use chain::{Archive, Chain};
+pub use export::{Scope, Taken, back_up};
 use flotilla_client::ConnectError;
 use flotilla_control::{Admin, AdminError};
-use flotilla_types::{ShardId, Token};
+use flotilla_types::{ClusterId, Epoch, ShardId, Token, WallTime};
 use futures::stream::{self, StreamExt, TryStreamExt};
 pub use import::restore;
+pub use partition::{Partition, RestoredPartition};
+pub use place::Place;
 
-use crate::archive::{FORMAT, OLDEST_FORMAT};
+use crate::manifest::{FORMAT, OLDEST_FORMAT};
 
 pub struct Settings<'a> {
     /// Any nodes of the cluster.
@@ -48,6 +54,22 @@ pub struct Progress {
     pub bytes: u64,
 }
 
+#[derive(Clone, Copy, Debug)]
+pub struct Report {
+    pub cluster: ClusterId,
+    pub shards: u32,
+    /// Compressed.
+    pub bytes: u64,
+    /// The backup holds every write that was acknowledged before this.
+    pub began: WallTime,
+    /// The latest that the cluster or any of its shards was in.
+    pub epoch: Epoch,
+    /// The base is 0.
+    pub increment: u32,
+    /// Otherwise other slices have yet to finish.
+    pub is_complete: bool,
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error(transparent)]
@@ -58,12 +80,25 @@ pub enum Error {
     StaleRoutes,
     #[error("shard {0}: {1}")]
     Shard(ShardId, String),
-    #[error("{} is not empty. Give each backup a new directory", .0.display())]
-    NotEmpty(PathBuf),
-    #[error("another backup is writing to {}. Give each backup a new directory", .0.display())]
-    InUse(PathBuf),
+    #[error("{0} is not empty. Give each backup a place of its own")]
+    NotEmpty(String),
+    #[error(
+        "{0} is not empty: it holds a backup. Add to that with --incremental, or give a new place"
+    )]
+    HasBackup(String),
+    #[error("the backup there is of another cluster, {0}. Give each cluster a place of its own")]
+    OtherCluster(ClusterId),
+    #[error("another backup is writing to {0}")]
+    InUse(String),
     #[error("the backup is incomplete: it has no manifest, which is written last")]
     Incomplete,
+    #[error(
+        "the backup is incomplete: increment {0} has no manifest, which is written last. To restore what \
+         came before it, add --increment {before}", before = .0 - 1
+    )]
+    IncompleteIncrement(u32),
+    #[error("the backup's last increment is {last}")]
+    NoSuchIncrement { last: u32 },
     #[error("the backup is damaged: {0}")]
     Damaged(String),
     #[error(
@@ -80,19 +115,59 @@ pub enum Error {
     Untiled(Token),
     #[error("this backup has already been restored into this cluster, whole. Nothing was changed")]
     AlreadyRestored,
-    #[error("cannot use the backup's directory")]
+    #[error(
+        "the backup has no key or record of that partition. If it was dropped, try an earlier --increment"
+    )]
+    NoSuchPartition,
+    #[error("the partition is not empty. Nothing was changed: drop it, or restore it --as another")]
+    PartitionNotEmpty,
+    #[error(
+        "the partition holds an unfinished restore of something else. Nothing was changed: finish that \
+         one, with its --increment, or drop the partition"
+    )]
+    OtherRestore,
+    #[error(
+        "something else has written to the partition while it was being restored, or the servers' clocks \
+         are behind its records. Restore it --as another"
+    )]
+    WrittenMeanwhile,
+    #[error("the partition is not yet restored. It is safe to run this again")]
+    Call(#[from] flotilla_types::Error),
+    #[error("{0}:// is not supported. Give a directory, or s3://BUCKET/PREFIX")]
+    Scheme(String),
+    #[error(
+        "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY. Credentials are looked for nowhere else"
+    )]
+    NoCredentials,
+    #[error("AWS_ENDPOINT_URL must begin with https:// or http://")]
+    Endpoint,
+    #[error("cannot use the backup's storage: {0}")]
+    Storage(object_store::Error),
+    #[error("cannot use the backup's storage")]
     Io(#[from] io::Error),
+}
+
+/// Not as its source, since its own message already repeats its causes.
+impl From<object_store::Error> for Error {
+    fn from(error: object_store::Error) -> Error {
+        Error::Storage(error)
+    }
 }
 
 /// Runs `work` for each shard, `at_once` at a time, until any fails. The results are in order.
 async fn for_each_shard<T>(
-    shards: u32,
+    shards: impl IntoIterator<Item = ShardId>,
     at_once: usize,
     work: impl AsyncFn(ShardId) -> Result<T, Error>,
 ) -> Result<Vec<T>, Error> {
-    let numbered = async |shard| work(ShardId(shard)).await.map(|result| (shard, result));
+    let numbered = async |shard| work(shard).await.map(|result| (shard, result));
     let mut results: Vec<_> =
-        stream::iter(0..shards).map(numbered).buffer_unordered(at_once).try_collect().await?;
+        stream::iter(shards).map(numbered).buffer_unordered(at_once).try_collect().await?;
     results.sort_by_key(|&(shard, _)| shard);
     Ok(results.into_iter().map(|(_, result)| result).collect())
+}
+
+/// Runs `work` on another thread, so that the shards in hand use a core each.
+async fn aside<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    tokio::task::spawn_blocking(work).await.expect("the work does not panic")
 }

@@ -34,9 +34,9 @@ mod value;
 mod worker;
 mod workload;
 
+pub use flotilla_types::Slice;
 pub use html::html;
 pub use report::Report;
-pub use rooms::Slice;
 pub use run::{Bench, Settings};
 pub use sample::{ReadBack, Sample};
 pub use search::{Search, find_rate};

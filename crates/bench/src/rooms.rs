@@ -2,11 +2,10 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::str::FromStr;
 
 use flotilla_client::Routes;
 use flotilla_types::prefetch::prefetch;
-use flotilla_types::{NodeId, ShardId, TokenMap};
+use flotilla_types::{NodeId, ShardId, Slice, TokenMap};
 use rand::{Rng, RngExt};
 use rand_distr::weighted::WeightedAliasIndex;
 
@@ -17,34 +16,6 @@ use crate::workload::RoomSpec;
 const BAND_FINENESS: f64 = 128.0;
 /// So that a room has been fetched from the long list by the time that it is wanted.
 const DRAWN_AHEAD: usize = 16;
-
-/// One load generator's share of the nodes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Slice {
-    index: usize,
-    count: usize,
-}
-
-impl Slice {
-    pub const WHOLE: Slice = Slice { index: 0, count: 1 };
-}
-
-impl FromStr for Slice {
-    type Err = &'static str;
-
-    /// `N/N` is the same as `0/N`, so that slices can be counted from 0 or from 1.
-    fn from_str(text: &str) -> Result<Slice, Self::Err> {
-        let parse = |(index, count): (&str, &str)| {
-            Some((index.parse::<usize>().ok()?, count.parse().ok()?))
-        };
-        match text.split_once('/').and_then(parse) {
-            Some((index, count)) if count > 0 && index <= count => {
-                Ok(Slice { index: index % count, count })
-            }
-            _ => Err("expected I/N, with I at most N"),
-        }
-    }
-}
 
 /// The thread that owns each shard, or `None` for a shard of another slice. With `spread`, every
 /// thread gets shards of every node.
@@ -62,7 +33,7 @@ fn owners_by_leader(
     let mut nodes = leaders.to_vec();
     nodes.sort_unstable();
     nodes.dedup();
-    let ours: Vec<NodeId> = nodes.into_iter().skip(slice.index).step_by(slice.count).collect();
+    let ours: Vec<NodeId> = slice.of(nodes).collect();
     // One thread for each node makes fewer, larger messages, if the nodes can be shared fairly.
     let by_node = !spread && (ours.len().is_multiple_of(threads) || ours.len() >= 4 * threads);
     let mut shards_so_far = vec![0; ours.len()];

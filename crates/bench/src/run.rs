@@ -17,8 +17,9 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::sleep_until;
 
+use crate::Slice;
 use crate::report::{Conditions, Report};
-use crate::rooms::{self, Rooms, Slice};
+use crate::rooms::{self, Rooms};
 use crate::sample::Sample;
 use crate::scans::KeyOrder;
 use crate::servers::{Scrape, Servers};

@@ -45,9 +45,9 @@ enum Command {
     /// Make the certificates, users and tokens of a secured cluster
     #[command(subcommand, after_help = commands::cert::EXAMPLE)]
     Cert(commands::cert::Command),
-    /// Copy a running cluster's data into a new directory
+    /// Copy a running cluster's data to a directory or to S3
     Backup(commands::backup::Args),
-    /// Fill a new cluster from a backup
+    /// Fill a new cluster from a backup, or bring back one partition
     Restore(commands::backup::RestoreArgs),
     /// Verify and print a stopped node's log
     Inspect(commands::inspect::Args),

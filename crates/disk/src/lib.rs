@@ -32,7 +32,9 @@ pub use real::RealDisk;
 pub use schedule::{IoClass, IoScheduler, STEP_BYTES, lower_priority};
 #[cfg(any(test, feature = "sim"))]
 pub use sim::{SimDisk, Stray};
-pub use small_file::{MAGIC as SMALL_FILE_MAGIC, read_checked, write_atomic};
+pub use small_file::{
+    MAGIC as SMALL_FILE_MAGIC, checked_contents, read_checked, with_checksum, write_atomic,
+};
 pub use sync_turns::{SyncTurns, Syncer};
 
 /// The unit in which a torn write does harm.

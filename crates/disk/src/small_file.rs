@@ -11,11 +11,22 @@ use crate::{Disk, split_path};
 /// How every such file begins.
 pub const MAGIC: &[u8; 4] = b"FLF1";
 
+/// The bytes of a file with these contents.
+pub fn with_checksum(contents: &[u8]) -> Vec<u8> {
+    [MAGIC, &crc32fast::hash(contents).to_le_bytes(), contents].concat()
+}
+
+/// `None` if the file is damaged.
+pub fn checked_contents(file: &[u8]) -> Option<&[u8]> {
+    let (checksum, contents) = file.strip_prefix(MAGIC)?.split_first_chunk()?;
+    (*checksum == crc32fast::hash(contents).to_le_bytes()).then_some(contents)
+}
+
 /// Durably replaces the file at `path`. Calls for the same path must not overlap.
 pub fn write_atomic(disk: &dyn Disk, path: &str, contents: &[u8]) -> io::Result<()> {
     let draft = format!("{path}.new");
     let file = disk.create(&draft)?;
-    file.write_at(0, &[MAGIC, &crc32fast::hash(contents).to_le_bytes(), contents].concat())?;
+    file.write_at(0, &with_checksum(contents))?;
     file.sync()?;
     disk.rename(&draft, path)?;
     disk.sync_dir(split_path(path).0)
@@ -30,11 +41,9 @@ pub fn read_checked(disk: &dyn Disk, path: &str) -> io::Result<Option<Vec<u8>>> 
     };
     let mut bytes = vec![0; file.metadata()?.len as usize];
     file.read_at(0, &mut bytes)?;
-    match bytes.strip_prefix(MAGIC).and_then(|rest| rest.split_first_chunk()) {
-        Some((checksum, contents)) if *checksum == crc32fast::hash(contents).to_le_bytes() => {
-            Ok(Some(contents.to_vec()))
-        }
-        _ => Err(io::Error::new(ErrorKind::InvalidData, format!("{path} is damaged"))),
+    match checked_contents(&bytes) {
+        Some(contents) => Ok(Some(contents.to_vec())),
+        None => Err(io::Error::new(ErrorKind::InvalidData, format!("{path} is damaged"))),
     }
 }
 

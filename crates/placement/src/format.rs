@@ -6,20 +6,24 @@
 //!          list(token)                              splits: the first tokens of the last shards
 //!          rules                                    maximum ages: `types/src/max_age.rs`
 //!          list(rules)                              those that await confirmation, if any do
+//!          time                                     of the last backup
 //! delta  = format:u8(3) version epoch
 //!          list(node) list(shard ids) list(shard)   nodes, targets, settled
 //!          list(token) list(rules)                  splits, maximum ages if they change
+//!          list(time)                               of a backup
 //! epoch  = number offset
 //! node   = id addr:blob rack:blob incarnation:u64 state:u8
 //! ids    = list(node id)
 //! list(x) = count x...
 //! ```
 //!
-//! Format 2 has only the number of an epoch, a map only its latest, and no rules that await confirmation.
+//! Format 2 has only the number of an epoch, a map only its latest, no rules that await confirmation,
+//! and no time of a backup.
 
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{
     ClusterId, EpochStart, Incarnation, MaxAgeRule, MaxAgeRules, NodeId, ShardId, Token, TokenMap,
+    WallTime,
 };
 
 use crate::{ClusterMap, Delta, NodeInfo, NodeState, REPLICAS, Replicas};
@@ -50,6 +54,7 @@ impl ClusterMap {
         put_tokens(&mut out, self.tokens.splits());
         self.max_ages.encode(&mut out);
         put_rules(&mut out, self.max_ages.version, &self.proposed_max_ages);
+        out.varint(self.last_backup.0);
         out
     }
 
@@ -80,6 +85,7 @@ impl ClusterMap {
             previous,
             max_ages: MaxAgeRules::decode(input)?,
             proposed_max_ages: if *format == OLDEST_FORMAT { None } else { rules(input)? },
+            last_backup: if *format == OLDEST_FORMAT { WallTime(0) } else { time(input)? },
         };
         let named = map.targets.iter().flat_map(|target| target.iter());
         let consistent = input.is_empty()
@@ -103,6 +109,7 @@ impl Delta {
         put_list(&mut out, &self.settled, |out, shard| out.varint(shard.0.into()));
         put_tokens(&mut out, &self.splits);
         put_rules(&mut out, self.version, &self.max_ages);
+        put_list(&mut out, self.backup, |out, time| out.varint(time.0));
         out
     }
 
@@ -116,6 +123,11 @@ impl Delta {
             settled: list(input, shard)?,
             splits: list(input, token)?,
             max_ages: rules(input)?,
+            backup: if *format == OLDEST_FORMAT {
+                None
+            } else {
+                list::<_, Vec<_>>(input, time)?.pop()
+            },
         };
         input.is_empty().then_some(delta).ok_or(Malformed("bytes follow the delta"))
     }
@@ -182,6 +194,10 @@ fn rules(input: &mut Decoder) -> Result<Option<Vec<MaxAgeRule>>, Malformed> {
 
 fn shard(input: &mut Decoder) -> Result<ShardId, Malformed> {
     input.varint32().map(ShardId)
+}
+
+fn time(input: &mut Decoder) -> Result<WallTime, Malformed> {
+    input.varint().map(WallTime)
 }
 
 fn token(input: &mut Decoder) -> Result<Token, Malformed> {

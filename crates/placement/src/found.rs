@@ -65,6 +65,7 @@ pub fn found(
         previous,
         max_ages: MaxAgeRules::default(),
         proposed_max_ages: None,
+        last_backup: Default::default(),
     })
 }
 

@@ -9,7 +9,7 @@ use std::ops::Deref;
 
 use flotilla_types::{
     ClusterId, Epoch, EpochStart, Error, Incarnation, MaxAgeRule, MaxAgeRules, NodeId, ShardId,
-    Token, TokenMap, TokenRange,
+    Token, TokenMap, TokenRange, WallTime,
 };
 
 /// Replicas of each shard. Only a cluster of fewer nodes has fewer.
@@ -116,6 +116,7 @@ pub struct ClusterMap {
     pub(crate) previous: BTreeMap<ShardId, Vec<NodeId>>,
     pub(crate) max_ages: MaxAgeRules,
     pub(crate) proposed_max_ages: Option<Vec<MaxAgeRule>>,
+    pub(crate) last_backup: WallTime,
 }
 
 /// What changes between one version of the map and the next.
@@ -134,6 +135,8 @@ pub struct Delta {
     pub settled: Vec<ShardId>,
     /// The whole list, if it gets a new version. It settles any proposal.
     pub max_ages: Option<Vec<MaxAgeRule>>,
+    /// When a backup was completed.
+    pub backup: Option<WallTime>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -165,6 +168,11 @@ impl ClusterMap {
     /// The latest that any shard has been told to begin.
     pub fn epoch(&self) -> Epoch {
         self.epoch_start().epoch()
+    }
+
+    /// When the last backup was completed, or 0.
+    pub fn last_backup(&self) -> WallTime {
+        self.last_backup
     }
 
     pub fn epoch_start(&self) -> EpochStart {
@@ -286,6 +294,7 @@ impl ClusterMap {
         self.check(delta)?;
         self.split(&delta.splits)?;
         self.version = delta.version;
+        self.last_backup = delta.backup.unwrap_or(self.last_backup);
         if delta.epoch.epoch() > self.epoch() {
             self.epochs.push(delta.epoch);
         }

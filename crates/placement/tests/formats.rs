@@ -5,7 +5,7 @@ use std::time::Duration;
 use flotilla_placement::{ClusterMap, Delta, NodeInfo, NodeState};
 use flotilla_types::{
     ClusterId, Epoch, EpochStart, Error, Incarnation, MaxAgeRule, MaxAgeRules, NodeId, ShardId,
-    Token,
+    Token, WallTime,
 };
 
 /// Three nodes, one shard and the directory. Node 3 is leaving, and the shard is moving off it.
@@ -34,7 +34,7 @@ fn a_map_of_format_2_is_read() {
     assert_eq!(map.replicas(ShardId(0)), [2, 1].map(NodeId));
     assert_eq!(map.replicas(ShardId::DIRECTORY), [1, 2, 3].map(NodeId));
     assert_eq!(map.previous_replicas(ShardId(0)), [NodeId(3)]);
-    assert_eq!(map.encode(), [&[3], &MAP[1..11], b"\x01\x05\x00", &MAP[12..], &[0]].concat());
+    assert_eq!(map.encode(), [&[3], &MAP[1..11], b"\x01\x05\x00", &MAP[12..], &[0, 0]].concat());
     assert_eq!(ClusterMap::decode(&map.encode()), Ok(map));
 }
 
@@ -59,12 +59,21 @@ fn a_delta_of_format_2_is_read() {
             log: Some("l".into()),
             max_age: Duration::from_millis(9),
         }]),
+        backup: None,
     };
     assert_eq!(Delta::decode(DELTA).as_ref(), Ok(&delta));
 
-    let delta = Delta { epoch: EpochStart::drawn(Epoch(6), 9), ..delta };
-    assert_eq!(delta.encode(), [b"\x03\x03\x06\x09", &DELTA[3..]].concat());
+    let delta = Delta { epoch: EpochStart::drawn(Epoch(6), 9), backup: Some(WallTime(8)), ..delta };
+    assert_eq!(delta.encode(), [b"\x03\x03\x06\x09", &DELTA[3..], &[1, 8]].concat());
     assert_eq!(Delta::decode(&delta.encode()), Ok(delta));
+}
+
+#[test]
+fn a_stored_map_keeps_the_time_of_the_last_backup() {
+    let mut map = ClusterMap::decode(MAP).unwrap();
+    map.apply(&Delta { backup: Some(WallTime(8)), ..map.next_delta() }).unwrap();
+    map.apply(&map.next_delta()).unwrap();
+    assert_eq!(ClusterMap::decode(&map.encode()).unwrap().last_backup(), WallTime(8));
 }
 
 #[test]

@@ -33,7 +33,9 @@ impl Need {
             )
             | ("flotilla.v1.Admin", "SetMaxAges") => Role::Write,
             ("flotilla.v1.Admin", "ChangeNodes" | "ConfirmMaxAges")
-            | ("flotilla.v1.Backup", "Export" | "Import") => Role::Admin,
+            | ("flotilla.v1.Backup", "Export" | "ExportSince" | "Completed" | "Import") => {
+                Role::Admin
+            }
             // What `init`, `drain`, `vouch` and `recover` call. Asking for a seat, or offering one, is for nodes.
             (
                 "flotilla.internal.v1.Control",

@@ -10,6 +10,7 @@ pub mod prefetch;
 mod read;
 mod refusal;
 pub mod settings;
+mod slice;
 mod subscription;
 mod time;
 mod token_map;
@@ -25,6 +26,7 @@ pub use read::{
     common_prefixes, prefix_end,
 };
 pub use refusal::Limit;
+pub use slice::Slice;
 pub use subscription::{Cursor, Event, Start, Subscription, Target};
 pub use time::{Moment, Now, ShardTime, WallTime};
 pub use token_map::TokenMap;

@@ -1,29 +1,37 @@
 //! `flotilla backup` and `flotilla restore`.
 
 use std::cell::Cell;
+use std::ffi::OsString;
 use std::io::IsTerminal;
+use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
 
 use bytesize::ByteSize;
-use flotilla_backup::{Archive, Manifest, Progress, Settings};
-use flotilla_types::Epoch;
+use flotilla_backup::{
+    Chain, Error, Partition, Place, Progress, Report, RestoredPartition, Scope, Settings,
+};
+use flotilla_types::{Epoch, Slice, WallTime};
 use indicatif::{ProgressBar, ProgressStyle};
+use rustix::fs::Mode;
 use serde_json::json;
 
 use crate::ClientOptions;
+use crate::exit::Failure;
 use crate::options::{parse_path, parse_rate};
+use crate::terminal::escaped;
 
 /// Between lines of progress, when they go to a file.
 const LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
-pub struct Args {
-    /// The backup's directory
-    #[arg(value_parser = parse_path)]
-    directory: PathBuf,
+pub struct Common {
+    /// The backup's directory, or s3://BUCKET/PREFIX. That takes AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY,
+    /// and AWS_REGION or AWS_ENDPOINT_URL from the environment
+    #[arg(value_name = "DIR|URL", value_parser = parse_path)]
+    place: PathBuf,
 
-    /// The most to copy in a second, over the whole cluster
+    /// The most that this process copies in a second, before compression
     #[arg(long, default_value = "64MiB", value_name = "SIZE", value_parser = parse_rate)]
     rate: ByteSize,
 
@@ -32,10 +40,36 @@ pub struct Args {
 }
 
 #[derive(clap::Args)]
+pub struct Args {
+    /// Add what has changed to the backup that is there. If there is none, take a whole one
+    #[arg(long)]
+    incremental: bool,
+
+    /// Copy only this share of the shards, while other machines copy the rest to the same place
+    #[arg(long, value_name = "I/N")]
+    slice: Option<Slice>,
+
+    #[command(flatten)]
+    common: Common,
+}
+
+#[derive(clap::Args)]
 pub struct RestoreArgs {
     /// Only check that the backup is whole; needs no cluster
     #[arg(long)]
     verify_only: bool,
+
+    /// Restore the data as of this increment, and not the last. The base is 0. What was erased since comes back
+    #[arg(long, value_name = "N")]
+    increment: Option<u32>,
+
+    /// Restore only this partition. The cluster may be in use, if the partition is empty there
+    #[arg(long, value_name = "P", conflicts_with = "epoch")]
+    partition: Option<OsString>,
+
+    /// Give the partition this name
+    #[arg(long = "as", value_name = "Q", requires = "partition", conflicts_with = "verify_only")]
+    new_name: Option<OsString>,
 
     /// Begin in this epoch or a later one. If a backup of the same cluster has been restored before,
     /// name one above any that the result reached, so that its positions are not used again
@@ -43,47 +77,94 @@ pub struct RestoreArgs {
     epoch: u16,
 
     #[command(flatten)]
-    args: Args,
+    common: Common,
 }
 
-pub async fn backup(args: Args) -> anyhow::Result<()> {
-    let progress = show_progress();
-    let manifest = flotilla_backup::back_up(&args.directory, &args.settings(&progress)).await?;
+pub async fn backup(Args { incremental, slice, common }: Args) -> anyhow::Result<()> {
+    // Only their owner may read a backup's files.
+    rustix::process::umask(Mode::RWXG | Mode::RWXO);
+    let (place, progress) = (Place::new(&common.place)?, show_progress());
+    let scope = Scope { is_incremental: incremental, slice: slice.unwrap_or(Slice::WHOLE) };
+    let taken = flotilla_backup::back_up(&place, scope, &common.settings(&progress)).await?;
     drop(progress);
-    args.print("backed up", &manifest, manifest.epoch)
+    if !taken.cluster_knows {
+        eprintln!(
+            "warning: the backup is complete, but the cluster could not record that, so its metrics will not show it"
+        );
+    }
+    common.print("backed up", taken.report)
 }
 
-pub async fn restore(RestoreArgs { verify_only, epoch, args }: RestoreArgs) -> anyhow::Result<()> {
+pub async fn restore(args: RestoreArgs) -> anyhow::Result<()> {
+    let RestoreArgs { verify_only, increment, epoch, ref common, .. } = args;
+    let chain = Chain::open(&Place::new(&common.place)?, increment).await?;
+    if let Some(name) = &args.partition {
+        return restore_partition(&chain, name.as_bytes(), &args).await;
+    }
     let progress = show_progress();
-    let archive = Archive::verify(&args.directory, &progress).await?;
-    let (done, epoch) = if verify_only {
-        ("verified", archive.manifest.epoch)
-    } else {
-        let settings = args.settings(&progress);
-        ("restored", flotilla_backup::restore(&archive, Epoch(epoch), &settings).await?)
+    let archive = chain.verify(&progress).await?;
+    let mut report = archive.report();
+    if !verify_only {
+        report.epoch =
+            flotilla_backup::restore(&archive, Epoch(epoch), &common.settings(&progress)).await?;
+    }
+    drop(progress);
+    common.print(if verify_only { "verified" } else { "restored" }, report)
+}
+
+async fn restore_partition(chain: &Chain, name: &[u8], args: &RestoreArgs) -> anyhow::Result<()> {
+    let progress = show_progress();
+    let settings = args.common.settings(&progress);
+    let partition = match Partition::read(chain, name, &settings).await {
+        Err(absent @ Error::NoSuchPartition) => Err(Failure::NotFound(absent.to_string()))?,
+        partition => partition?,
+    };
+    let name = args.new_name.as_ref().map_or(name, |it| it.as_bytes());
+    let (done, RestoredPartition { keys, records, redated, was_there }) = match args.verify_only {
+        true => ("verified", partition.counts()),
+        false => ("restored", partition.restore(name.to_vec().into(), &settings).await?),
     };
     drop(progress);
-    args.print(done, &archive.manifest, epoch)
+    if redated > 0 {
+        eprintln!(
+            "warning: {redated} records were dated out of order, and take the time of a neighbour"
+        );
+    }
+    let (began, done) =
+        (date(chain.report().began), if was_there { "had already restored" } else { done });
+    args.common.client.print(
+        &json!({ "keys": keys, "records": records, "redated": redated, "already_restored": was_there, "began": began }),
+        format_args!("{done} {}, as of {began}: {keys} keys and {records} records", escaped(name)),
+    )
 }
 
-impl Args {
+impl Common {
     fn settings<'a>(&'a self, progress: &'a dyn Fn(Progress)) -> Settings<'a> {
         let client = self.client.client_options();
         Settings { addrs: &self.client.addr, client, bytes_per_s: self.rate.as_u64(), progress }
     }
 
-    fn print(&self, done: &str, manifest: &Manifest, epoch: Epoch) -> anyhow::Result<()> {
-        let cluster = manifest.cluster.to_string();
-        let shards = manifest.shard_count();
-        let bytes = manifest.bytes();
-        let began = SystemTime::UNIX_EPOCH + Duration::from_millis(manifest.began.0);
-        let began = humantime::format_rfc3339_seconds(began).to_string();
-        let size = ByteSize(bytes);
+    fn print(&self, done: &str, report: Report) -> anyhow::Result<()> {
+        let Report { shards, bytes, epoch, increment, is_complete, .. } = report;
+        let (cluster, began, size) =
+            (report.cluster.to_string(), date(report.began), ByteSize(bytes));
+        let which =
+            if increment > 0 { format!(", at increment {increment}") } else { String::new() };
+        let rest =
+            if is_complete { "" } else { ". It is not complete until the other slices have ended" };
         self.client.print(
-            &json!({ "cluster": cluster, "shards": shards, "bytes": bytes, "began": began, "epoch": epoch }),
-            format_args!("{done} {shards} shards of cluster {cluster}, as of {began}: {size}, in epoch {epoch}"),
+            &json!({
+                "cluster": cluster, "shards": shards, "bytes": bytes, "began": began, "epoch": epoch,
+                "increment": increment, "complete": is_complete,
+            }),
+            format_args!("{done} {shards} shards of cluster {cluster}, as of {began}: {size}, in epoch {epoch}{which}{rest}"),
         )
     }
+}
+
+fn date(time: WallTime) -> String {
+    humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(time.0))
+        .to_string()
 }
 
 /// A bar on a terminal, and otherwise a line now and then.

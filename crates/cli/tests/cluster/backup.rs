@@ -23,28 +23,42 @@ use crate::recover::recover_without;
 
 const SHARDS: u32 = 8;
 
-fn new_directory() -> (TempDir, PathBuf) {
+pub fn new_directory() -> (TempDir, PathBuf) {
     let parent = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let directory = parent.path().join("backup");
     (parent, directory)
 }
 
-async fn new_cluster(nodes: usize, shards: u32) -> Cluster {
+pub async fn new_cluster(nodes: usize, shards: u32) -> Cluster {
     let mut cluster = Cluster::stopped(nodes, "");
     cluster.found(nodes, shards).await;
     cluster
 }
 
+/// It cannot be compressed.
+pub fn noise(bytes: usize) -> Vec<u8> {
+    rand::random_iter().take(bytes).collect()
+}
+
 /// Several chunks, all in one shard.
-async fn add_large_room(client: &Client) {
-    for byte in 0..12 {
-        client.append("large", "messages", vec![byte; 200 << 10]).await.unwrap();
+pub async fn add_large_room(client: &Client) {
+    for _ in 0..12 {
+        client.append("large", "messages", noise(200 << 10)).await.unwrap();
     }
 }
 
-fn begin(cluster: &Cluster, line: &str) -> tokio::process::Child {
+pub fn begin(cluster: &Cluster, line: &str) -> tokio::process::Child {
     let line = format!("{line} --addr {} --timeout {PATIENCE:?}", cluster.addrs().join(","));
-    flotilla(&line).stdout(Stdio::null()).stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap()
+    flotilla(&line).stdout(Stdio::null()).stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap()
+}
+
+/// Those whose names begin so.
+pub fn files_named(directory: &Path, start: &str) -> Vec<PathBuf> {
+    let files = fs::read_dir(directory).into_iter().flatten().map(Result::unwrap);
+    files
+        .filter(|it| it.file_name().to_string_lossy().starts_with(start))
+        .map(|it| it.path())
+        .collect()
 }
 
 fn bytes_in(directory: &Path) -> u64 {
@@ -255,7 +269,7 @@ async fn a_backup_fails_if_one_of_its_files_is_removed_meanwhile() {
     add_large_room(&cluster.client().await).await;
     let mut backup = begin(&cluster, &format!("backup {} --rate 500KiB", directory.display()));
     eventually("the copy has begun", async || bytes_in(&directory) > 100 << 10).await;
-    fs::remove_file(directory.join("shard-0")).unwrap();
+    fs::remove_file(files_named(&directory, "shard-0").remove(0)).unwrap();
 
     assert!(!backup.wait().await.unwrap().success());
     run(&format!("restore {} --verify-only", directory.display())).await.fails(1, "incomplete");
@@ -291,7 +305,7 @@ async fn a_rule_that_is_raised_and_lowered_during_a_backup_expires_no_log_that_w
     };
     // The last shard is copied only once one of the others has been.
     for shard in 0..9 {
-        client.put(room_on(shard), "large", vec![0; 1 << 20]).await.unwrap();
+        client.put(room_on(shard), "large", noise(1 << 20)).await.unwrap();
     }
     let own_age = |age| format!("max-age {} messages {age}", room_on(8));
     old.run(&own_age("10years")).await.text();
@@ -303,7 +317,7 @@ async fn a_rule_that_is_raised_and_lowered_during_a_backup_expires_no_log_that_w
     let raise = ["max-age --prefix room/ 10years".into(), own_age("0s")];
     let lower = [own_age("10years"), "max-age --prefix room/ 1ms".into()];
     for (files, lines) in [(1, raise), (9, lower)] {
-        let has_begun = async || fs::read_dir(&directory).is_ok_and(|it| it.count() >= files);
+        let has_begun = async || files_named(&directory, "shard-").len() >= files;
         eventually("so many copies have begun", has_begun).await;
         kill_process(pid, Signal::STOP).unwrap();
         for line in lines {
@@ -443,7 +457,10 @@ async fn a_restore_that_is_refused_writes_nothing() {
     old.run(&format!("backup {}", directory.display())).await.fails(1, "is not empty");
     let (new, restore) = (new_cluster(1, SHARDS).await, format!("restore {}", directory.display()));
 
-    for (name, if_missing) in [("manifest", "incomplete"), ("shard-7", "shard-7 is missing")] {
+    let shard = files_named(&directory, "shard-7").remove(0);
+    let shard = shard.file_name().unwrap().to_str().unwrap();
+    for (name, if_missing) in [("manifest", "incomplete"), (shard, &format!("{shard} is missing"))]
+    {
         let path = directory.join(name);
         let whole = fs::read(&path).unwrap();
         let flipped = (0..whole.len()).step_by(5).map(|at| {

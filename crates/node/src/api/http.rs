@@ -33,11 +33,12 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 const METRICS_INTERVAL: Duration = Duration::from_millis(25);
 
 pub fn router(
-    registry: Registry,
+    mut registry: Registry,
     front: Arc<Front>,
     host: Arc<HostHandle>,
     control: Control<Local>,
 ) -> Router {
+    crate::telemetry::last_backup::register(&mut registry, control.membership());
     let (registry, pages) = (Arc::new(registry), Arc::default());
     let survey = move || {
         let control = control.clone();

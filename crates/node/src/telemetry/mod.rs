@@ -1,5 +1,6 @@
 //! What a node tells its operator: log lines, latencies and metrics.
 
 pub mod chronicle;
+pub mod last_backup;
 pub mod latency;
 pub mod metrics;

@@ -120,6 +120,11 @@ impl SnapshotReader {
         Ok(Some(seal_chunk(chunk)))
     }
 
+    /// What it has read and left out as too old, since this was last asked.
+    pub fn take_passed_bytes(&mut self) -> usize {
+        std::mem::take(&mut self.since.passed_bytes)
+    }
+
     pub fn tokens(&self) -> TokenRange {
         self.replica.tokens
     }

@@ -32,6 +32,8 @@ pub(super) struct Since {
     edited: (Key, BTreeSet<u64>),
     /// The last log that had an old pack, and how many bytes of those have been read.
     old: (Key, usize),
+    /// Of all old packs, since this was last taken.
+    pub passed_bytes: usize,
     cut: Builder,
 }
 
@@ -82,6 +84,7 @@ impl Since {
             (*known, *bytes) = (log.into(), 0);
         }
         *bytes += key.len() + pack.len();
+        self.passed_bytes += key.len() + pack.len();
         (*bytes >= OLD_BYTES_BEFORE_SEEK).then(|| keys::starting_with(log.into()).end)
     }
 

@@ -5,6 +5,7 @@ mod cluster;
 mod faketime;
 pub mod http2;
 mod load;
+mod s3;
 
 use std::process::{Output, Stdio};
 use std::time::{Duration, Instant};
@@ -12,6 +13,7 @@ use std::time::{Duration, Instant};
 use serde_json::Value;
 use tokio::process::Command;
 
+pub use self::s3::S3;
 pub use browser::Browser;
 pub use cluster::Cluster;
 pub use load::{Acknowledged, Load, append, read_all, record_value, undated};

@@ -8,12 +8,15 @@ use flotilla_multiraft::Operation;
 use flotilla_multiraft::admission::{Budget, Load};
 use flotilla_proto::v1::backup_server::Backup;
 use flotilla_proto::v1::import_request::Step;
-use flotilla_proto::v1::{ExportReply, ExportRequest, ImportReply, ImportRequest};
+use flotilla_proto::v1::{
+    CompletedReply, CompletedRequest, ExportReply, ExportRequest, ExportSinceRequest, ImportReply,
+    ImportRequest,
+};
 use flotilla_proto::{self as proto, status_from_error};
 use flotilla_shard::{
     Command, EngineError, MAX_CHUNK_BYTES, RestoreProgress, RestoreStep, SnapshotReader,
 };
-use flotilla_types::{Epoch, Error, Limit, Query, ShardId, TokenRange, limits};
+use flotilla_types::{Epoch, Error, Limit, Query, ShardId, TokenRange, WallTime, limits};
 use futures::stream::{self, BoxStream, StreamExt};
 use tokio::sync::mpsc;
 use tonic::{Request, Response, Status};
@@ -30,6 +33,8 @@ const _: () = assert!(CHUNK_BYTES + 2 * limits::VALUE_BYTES <= MAX_CHUNK_BYTES);
 const MAX_EXPORTS: usize = 8;
 /// An export keeps the engine from reclaiming space, so one that nobody reads is given up.
 const PATIENCE: Duration = Duration::from_secs(600);
+
+type Replies = BoxStream<'static, Result<ExportReply, Status>>;
 
 pub(in crate::api) struct BackupService {
     front: Arc<Front>,
@@ -51,14 +56,48 @@ impl BackupService {
 
     /// Once a linearizable read has been answered here, this replica has applied every write that
     /// was acknowledged before it. That stays true even if it no longer leads.
-    async fn snapshot(&self, request: &Request<ExportRequest>) -> Result<SnapshotReader, Error> {
-        let shard = ShardId(request.get_ref().shard);
+    async fn snapshot<T>(
+        &self,
+        request: &Request<T>,
+        shard: ShardId,
+    ) -> Result<SnapshotReader, Error> {
         let context = self.context(request, shard)?;
         let partition = self.front.membership()?.map.range(shard).any_partition().to_vec().into();
         let operation = Operation::Read(Query::Get { partition, key: Bytes::new() });
         self.front.call_host(&context, Call { tag: 0, shard, operation }).await?;
         let snapshot = self.front.host.visit(move |host| host.snapshot(shard)).await;
         snapshot.flatten().ok_or(Error::NotLeader { leader: None })
+    }
+
+    async fn copy<T>(
+        &self,
+        request: &Request<T>,
+        shard: ShardId,
+        since: Option<u64>,
+    ) -> Result<Response<Replies>, Status> {
+        let permit = self.exports.acquire(Load::requests(1));
+        let permit = permit.map_err(|limit| status_from_error(refuse(limit)))?;
+        let mut reader = self.snapshot(request, shard).await.map_err(status_from_error)?;
+        let map = self.front.membership().map_err(status_from_error)?.map;
+        let (sender, mut replies) = mpsc::channel(1);
+        let host = self.front.host.clone();
+        let TokenRange { first, last } = reader.tokens();
+        let done = ExportReply {
+            done: true,
+            epoch: map.epoch().0.into(),
+            first_token: first.0,
+            last_token: last.0,
+            partial: since.is_some_and(|counter| reader.since(counter)),
+            ..ExportReply::default()
+        };
+        tokio::spawn(async move {
+            if let Some(error) = send_chunks(reader, done, &sender).await {
+                host.input(failure::survive_read(shard, error));
+            }
+            drop(permit);
+        });
+        let replies = stream::poll_fn(move |task| replies.poll_recv(task)).map(Ok);
+        Ok(Response::new(replies.take_until(self.front.closing.clone().cancelled_owned()).boxed()))
     }
 
     async fn take_step(&self, request: &Request<ImportRequest>) -> Result<RestoreProgress, Error> {
@@ -90,34 +129,28 @@ impl BackupService {
 
 #[tonic::async_trait]
 impl Backup for BackupService {
-    type ExportStream = BoxStream<'static, Result<ExportReply, Status>>;
+    type ExportStream = Replies;
+    type ExportSinceStream = Replies;
 
-    async fn export(
+    async fn export(&self, request: Request<ExportRequest>) -> Result<Response<Replies>, Status> {
+        self.copy(&request, ShardId(request.get_ref().shard), None).await
+    }
+
+    async fn export_since(
         &self,
-        request: Request<ExportRequest>,
-    ) -> Result<Response<Self::ExportStream>, Status> {
-        let permit = self.exports.acquire(Load::requests(1));
-        let permit = permit.map_err(|limit| status_from_error(refuse(limit)))?;
-        let reader = self.snapshot(&request).await.map_err(status_from_error)?;
-        let map = self.front.membership().map_err(status_from_error)?.map;
-        let (sender, mut replies) = mpsc::channel(1);
-        let (host, shard) = (self.front.host.clone(), ShardId(request.get_ref().shard));
-        let TokenRange { first, last } = reader.tokens();
-        let done = ExportReply {
-            chunk: Bytes::new(),
-            done: true,
-            epoch: map.epoch().0.into(),
-            first_token: first.0,
-            last_token: last.0,
-        };
-        tokio::spawn(async move {
-            if let Some(error) = send_chunks(reader, done, &sender).await {
-                host.input(failure::survive_read(shard, error));
-            }
-            drop(permit);
-        });
-        let replies = stream::poll_fn(move |task| replies.poll_recv(task)).map(Ok);
-        Ok(Response::new(replies.take_until(self.front.closing.clone().cancelled_owned()).boxed()))
+        request: Request<ExportSinceRequest>,
+    ) -> Result<Response<Replies>, Status> {
+        let &ExportSinceRequest { shard, counter } = request.get_ref();
+        self.copy(&request, ShardId(shard), Some(counter)).await
+    }
+
+    async fn completed(
+        &self,
+        request: Request<CompletedRequest>,
+    ) -> Result<Response<CompletedReply>, Status> {
+        self.front.context(&request).map_err(status_from_error)?;
+        self.front.control.note_backup(WallTime::now()).await?;
+        Ok(Response::new(CompletedReply {}))
     }
 
     async fn import(
@@ -137,19 +170,20 @@ async fn send_chunks(
     done: ExportReply,
     replies: &mpsc::Sender<ExportReply>,
 ) -> Option<EngineError> {
-    loop {
+    let done = loop {
         let chunk;
         let read = move || (reader.next_chunk(CHUNK_BYTES), reader);
         (chunk, reader) = tokio::task::spawn_blocking(read).await.ok()?;
+        let passed_bytes = reader.take_passed_bytes() as u64;
         let reply = match chunk {
-            Ok(Some(chunk)) => ExportReply { chunk, ..ExportReply::default() },
-            Ok(None) => break,
+            Ok(Some(chunk)) => ExportReply { chunk, passed_bytes, ..ExportReply::default() },
+            Ok(None) => break ExportReply { passed_bytes, ..done },
             // The disk needed the room. The client copies the shard again, from a later moment.
             Err(EngineError::Withdrawn) => return None,
             Err(error) => return Some(error),
         };
         replies.send_timeout(reply, PATIENCE).await.ok()?;
-    }
+    };
     let _ = replies.send_timeout(done, PATIENCE).await;
     None
 }

@@ -1,0 +1,212 @@
+//! A base and its increments, read as one whole copy of each shard.
+
+use bytes::Bytes;
+use flotilla_shard::{ChunkHead, Merge, Merged, Removals, check_chunk};
+use flotilla_types::codec::Malformed;
+use flotilla_types::{Epoch, ShardId};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::manifest::{MANIFEST, Manifest, ShardCopy};
+use crate::pace::Meter;
+use crate::place::{Folder, Place};
+use crate::shard_file::{FileReader, READ_BYTES};
+use crate::{Error, Progress, Report, aside, for_each_shard};
+
+const SHARDS_AT_ONCE: usize = 16;
+const MERGED_CHUNK_BYTES: usize = 256 << 10;
+
+pub struct Chain {
+    /// The newest first, back to where every shard has had a whole copy.
+    links: Vec<(Folder, Manifest)>,
+}
+
+/// A chain that has been read from end to end, and found whole.
+pub struct Archive {
+    pub(crate) chain: Chain,
+    /// What the shards know it by while they are restored. Only the same chunks have the same id, since
+    /// a restore that is run again carries on from a chunk's number. Its upper half is the base's.
+    pub(crate) id: u64,
+    /// How many each shard has.
+    pub(crate) chunks: Vec<u32>,
+}
+
+/// The chunks of a whole copy of one shard.
+pub(crate) struct ShardReader {
+    shard: ShardId,
+    /// The oldest first.
+    layers: Vec<FileReader>,
+    /// If there are several.
+    merge: Option<Box<Merge>>,
+    chunks_merged: u32,
+}
+
+impl Chain {
+    /// Reads only the manifests: up to that of increment `last`, or else all.
+    pub async fn open(place: &Place, last: Option<u32>) -> Result<Chain, Error> {
+        place.check_exists()?;
+        let begun = place.folder(0).list().await?.last_increment();
+        if last > Some(begun) {
+            return Err(Error::NoSuchIncrement { last: begun });
+        }
+        let (mut links, mut wanting) = (Vec::<(Folder, Manifest)>::new(), Vec::new());
+        for folder in (0..=last.unwrap_or(begun)).rev().map(|number| place.folder(number)) {
+            let name = folder.name(MANIFEST);
+            let manifest = match (Manifest::read(&folder).await?, links.last()) {
+                (None, None) if folder.increment == 0 => return Err(Error::Incomplete),
+                (None, None) => return Err(Error::IncompleteIncrement(folder.increment)),
+                (None, Some(_)) => return Err(Error::Damaged(format!("{name} is missing"))),
+                (Some(it), Some((_, next)))
+                    if (it.id, it.copies.len()) != (next.parent, next.copies.len()) =>
+                {
+                    return Err(Error::Damaged(format!(
+                        "the increment after {name} does not follow on from it"
+                    )));
+                }
+                (Some(manifest), _) => manifest,
+            };
+            if links.is_empty() {
+                wanting.extend(0..manifest.copies.len());
+            }
+            wanting.retain(|&shard| !manifest.copies[shard].is_whole);
+            links.push((folder, manifest));
+            if wanting.is_empty() {
+                return Ok(Chain { links });
+            }
+        }
+        Err(Error::Damaged("it is only an increment. Name the place that holds its base".into()))
+    }
+
+    pub(crate) fn newest(&self) -> &Manifest {
+        &self.links[0].1
+    }
+
+    pub(crate) fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.newest().copies.len() as u32).map(ShardId)
+    }
+
+    /// Its bytes are those that a restore reads.
+    pub fn report(&self) -> Report {
+        let (folder, Manifest { cluster, began, epoch, copies, .. }) = &self.links[0];
+        let layers = self.shards().flat_map(|shard| self.layers(shard));
+        Report {
+            cluster: *cluster,
+            shards: copies.len() as u32,
+            bytes: layers.fold(0, |sum, (_, copy)| copy.summary.bytes.saturating_add(sum)),
+            began: *began,
+            epoch: *epoch,
+            increment: folder.increment,
+            is_complete: true,
+        }
+    }
+
+    /// The shard's last whole copy, and those since.
+    fn layers(&self, shard: ShardId) -> Vec<(&Folder, ShardCopy)> {
+        let copies = self.links.iter().map(|(folder, it)| (folder, it.copies[shard.0 as usize]));
+        let increments = copies.clone().take_while(|(_, copy)| !copy.is_whole).count();
+        copies.take(increments + 1).rev().collect()
+    }
+
+    /// For each shard, the counter that an increment may go on from. It has none if a file that such an
+    /// increment would rest on is missing or has the wrong length.
+    pub(crate) async fn counters(&self) -> Result<Vec<Option<u64>>, Error> {
+        let copies = self.newest().copies.iter();
+        let mut counters = Vec::from_iter(copies.map(|it| (it.run != 0).then_some(it.counter)));
+        let mut wanting = Vec::from_iter(self.shards());
+        for (folder, manifest) in &self.links {
+            let files = folder.list().await?.files;
+            wanting.retain(|&shard| {
+                let copy = manifest.copies[shard.0 as usize];
+                if files.get(&copy.file(shard)) != Some(&copy.summary.bytes) {
+                    counters[shard.0 as usize] = None;
+                }
+                !copy.is_whole
+            });
+        }
+        Ok(counters)
+    }
+
+    pub(crate) async fn read(&self, shard: ShardId) -> Result<ShardReader, Error> {
+        let layers = self.layers(shard);
+        let mut merge = None;
+        if layers.len() > 1 {
+            let mut removals = Removals::default();
+            for &(folder, copy) in &layers[1..] {
+                let mut file = FileReader::open(folder, shard, copy, READ_BYTES).await?;
+                while let Some(chunk) = file.next_chunk().await? {
+                    let noted = aside(move || removals.note(&chunk).map(|()| removals)).await;
+                    removals = noted.map_err(|it| unmergeable(shard, it))?;
+                }
+            }
+            merge = Some(Merge::new(removals).map_err(|it| unmergeable(shard, it))?.into());
+        }
+        let read_bytes = READ_BYTES / layers.len().min(16);
+        let mut files = Vec::new();
+        for (folder, copy) in layers {
+            files.push(FileReader::open(folder, shard, copy, read_bytes).await?);
+        }
+        Ok(ShardReader { shard, layers: files, merge, chunks_merged: 0 })
+    }
+
+    pub async fn verify(mut self, progress: &dyn Fn(Progress)) -> Result<Archive, Error> {
+        let meter = Meter::new("verifying", self.newest().copies.len() as u32, u64::MAX, progress);
+        let found = for_each_shard(self.shards(), SHARDS_AT_ONCE, async |shard| {
+            let (mut reader, mut chunks, mut hash, mut counter) =
+                (self.read(shard).await?, 0, 0, 0);
+            while let Some(chunk) = reader.next_chunk().await? {
+                if chunks == 0 {
+                    counter = ChunkHead::of(&chunk).expect("it has been checked").counter;
+                }
+                if reader.merge.is_some() {
+                    hash = xxh3_64_with_seed(&chunk, hash);
+                }
+                chunks += 1;
+                meter.pace(chunk.len()).await;
+            }
+            meter.finish_shard();
+            Ok((chunks, hash as u32, Epoch::of(counter)))
+        });
+        let (found, newest) = (found.await?, &mut self.links[0].1);
+        // Before format 5, a recovery could leave the map in an earlier epoch than the shards.
+        newest.epoch = found.iter().map(|it| it.2).fold(newest.epoch, Epoch::max);
+        let id = found.iter().fold(newest.id, |id, it| id ^ u64::from(it.1));
+        Ok(Archive { chain: self, id, chunks: found.iter().map(|it| it.0).collect() })
+    }
+}
+
+impl Archive {
+    pub fn report(&self) -> Report {
+        self.chain.report()
+    }
+}
+
+impl ShardReader {
+    /// Each has been checked. Returns `None` only once every layer has been read to its end.
+    pub async fn next_chunk(&mut self) -> Result<Option<Bytes>, Error> {
+        let Some(mut merge) = self.merge.take() else { return self.layers[0].next_chunk().await };
+        let mut supply: Option<Option<Bytes>> = None;
+        let number = self.chunks_merged;
+        let chunk = loop {
+            let advance = move || {
+                supply.map_or(Ok(()), |chunk| merge.supply(chunk.as_ref()))?;
+                let next = merge.advance(MERGED_CHUNK_BYTES)?;
+                if let Merged::Chunk(chunk) = &next {
+                    check_chunk(chunk, number)?;
+                }
+                Ok((next, merge))
+            };
+            let next;
+            (next, merge) = aside(advance).await.map_err(|it| unmergeable(self.shard, it))?;
+            match next {
+                Merged::Needs(layer) => supply = Some(self.layers[layer].next_chunk().await?),
+                Merged::Chunk(chunk) => break Some(chunk),
+                Merged::Done => break None,
+            }
+        };
+        (self.merge, self.chunks_merged) = (Some(merge), number + 1);
+        Ok(chunk)
+    }
+}
+
+fn unmergeable(shard: ShardId, why: Malformed) -> Error {
+    Error::Damaged(format!("the copies of shard {shard} do not fit together: {why}"))
+}

@@ -1,0 +1,244 @@
+//! A backup's files (format 5). The base lies at the root, and increment N in `increment-N/`.
+//!
+//! ```text
+//! shard-N-RUN      (length: u32, little-endian │ a snapshot's chunk, as a Zstandard frame)*
+//! manifest         format u8 │ id u64 │ cluster u64 │ began │ epoch │ maximum ages │ count │ copy* │ parent u64
+//! receipt-RUN-N    format u8 │ cluster u64 │ began │ parent u64 │ count │ maximum ages* │ count │ (shard │ copy)*
+//! copy             token range │ bytes │ chunks │ XXH3-64 of the frames u64 │ run u64 │ counter │ 1 if whole
+//! ```
+//!
+//! Formats 3 and 4 have no increments and no compression. A copy ends with its hash, its file is
+//! `shard-N`, and a manifest ends with its copies.
+//!
+//! Each run of the command has a random number, which is in the names of its files, so no file is ever
+//! overwritten. A receipt names copies that are durable and have been read back. The manifest is written once
+//! every shard has one. So a folder that has a manifest is complete, and it vouches for every byte. Its copies'
+//! ranges tile the tokens, so every partition is in exactly one. Both are checksummed small files.
+
+use flotilla_disk::{checked_contents, with_checksum};
+use flotilla_types::codec::{Decoder, Encode, Malformed};
+use flotilla_types::{ClusterId, Epoch, MaxAgeRules, ShardId, Token, TokenRange, WallTime};
+
+use crate::Error;
+use crate::place::Folder;
+
+pub(crate) const FORMAT: u8 = 5;
+/// Every format from this one on is read.
+pub(crate) const OLDEST_FORMAT: u8 = 3;
+pub(crate) const MANIFEST: &str = "manifest";
+pub(crate) const RECEIPT: &str = "receipt-";
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Manifest {
+    /// Random, and never 0. An increment's upper half is its base's.
+    pub id: u64,
+    pub cluster: ClusterId,
+    /// The backup holds every write that was acknowledged before this.
+    pub began: WallTime,
+    /// The latest that the cluster was in when the backup was taken.
+    pub epoch: Epoch,
+    /// The rules for many logs at once. A log's own setting is with its records.
+    pub max_ages: MaxAgeRules,
+    /// By shard.
+    pub copies: Vec<ShardCopy>,
+    /// The id of the manifest before, or 0 for the base.
+    pub parent: u64,
+}
+
+/// One shard's file.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ShardCopy {
+    /// As the shard had them at the moment of its copy, whatever the routes say.
+    pub tokens: TokenRange,
+    pub summary: Summary,
+    /// It is 0 in formats 3 and 4, which give no counter either.
+    pub run: u64,
+    pub counter: u64,
+    /// Otherwise it holds only what is new since the copy before.
+    pub is_whole: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Summary {
+    pub bytes: u64,
+    pub chunks: u32,
+    pub hash: u64,
+}
+
+/// Some of what one run has done.
+#[derive(Clone, Debug)]
+pub(crate) struct Receipt {
+    pub cluster: ClusterId,
+    pub began: WallTime,
+    pub parent: u64,
+    /// Those in force when the run began, and then any later ones that these shards went by.
+    pub max_ages: Vec<MaxAgeRules>,
+    pub copies: Vec<(ShardId, ShardCopy)>,
+}
+
+/// Whether a run of the command may have left a file of this name.
+pub(crate) fn is_work_of_a_run(name: &str) -> bool {
+    matches!(name.split('-').collect::<Vec<_>>()[..], ["shard", _, run] | ["receipt", run, _] if run.len() == 16)
+}
+
+impl ShardCopy {
+    pub fn file(&self, shard: ShardId) -> String {
+        file_of(shard, self.run)
+    }
+
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.tokens.encode(out);
+        out.varint(self.summary.bytes);
+        out.varint(self.summary.chunks.into());
+        out.fixed(self.summary.hash);
+        out.fixed(self.run);
+        out.varint(self.counter);
+        out.push(self.is_whole.into());
+    }
+
+    fn decode(input: &mut Decoder, format: u8) -> Result<ShardCopy, Malformed> {
+        let tokens = TokenRange::decode(input)?;
+        let summary =
+            Summary { bytes: input.varint()?, chunks: input.varint32()?, hash: input.fixed()? };
+        let (run, counter, is_whole) = match format {
+            FORMAT => (input.fixed()?, input.varint()?, input.byte()? == 1),
+            _ => (0, 0, true),
+        };
+        Ok(ShardCopy { tokens, summary, run, counter, is_whole })
+    }
+}
+
+pub(crate) fn file_of(shard: ShardId, run: u64) -> String {
+    if run == 0 { format!("shard-{shard}") } else { format!("shard-{shard}-{run:016x}") }
+}
+
+impl Manifest {
+    pub async fn read(folder: &Folder) -> Result<Option<Manifest>, Error> {
+        let manifest = read(folder, MANIFEST, Manifest::decode).await?;
+        manifest.map(|it| it.check_tiling().map(|()| it)).transpose()
+    }
+
+    pub fn check_tiling(&self) -> Result<(), Error> {
+        let mut ranges = Vec::from_iter(self.copies.iter().map(|copy| copy.tokens));
+        ranges.sort_unstable();
+        let mut next = Some(Token::MIN);
+        for range in ranges {
+            if next != Some(range.first) {
+                return Err(Error::Untiled(next.map_or(range.first, |next| next.min(range.first))));
+            }
+            next = range.last.next();
+        }
+        next.map_or(Ok(()), |token| Err(Error::Untiled(token)))
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let mut out = vec![FORMAT];
+        out.fixed(self.id);
+        out.fixed(self.cluster.0);
+        out.varint(self.began.0);
+        out.varint(self.epoch.0.into());
+        self.max_ages.encode(&mut out);
+        out.varint(self.copies.len() as u64);
+        self.copies.iter().for_each(|copy| copy.encode(&mut out));
+        out.fixed(self.parent);
+        with_checksum(&out)
+    }
+
+    fn decode(input: &mut Decoder, format: u8) -> Result<Manifest, Malformed> {
+        Ok(Manifest {
+            id: input.fixed()?,
+            cluster: ClusterId(input.fixed()?),
+            began: WallTime(input.varint()?),
+            epoch: input.varint32()?.try_into()?,
+            max_ages: MaxAgeRules::decode(input)?,
+            copies: list(input, |input| ShardCopy::decode(input, format))?,
+            parent: if format == FORMAT { input.fixed()? } else { 0 },
+        })
+    }
+}
+
+impl Receipt {
+    pub async fn read(folder: &Folder, file: &str) -> Result<Option<Receipt>, Error> {
+        read(folder, file, Receipt::decode).await
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let mut out = vec![FORMAT];
+        out.fixed(self.cluster.0);
+        out.varint(self.began.0);
+        out.fixed(self.parent);
+        out.varint(self.max_ages.len() as u64);
+        self.max_ages.iter().for_each(|list| list.encode(&mut out));
+        out.varint(self.copies.len() as u64);
+        for (shard, copy) in &self.copies {
+            out.varint(shard.0.into());
+            copy.encode(&mut out);
+        }
+        with_checksum(&out)
+    }
+
+    fn decode(input: &mut Decoder, format: u8) -> Result<Receipt, Malformed> {
+        Ok(Receipt {
+            cluster: ClusterId(input.fixed()?),
+            began: WallTime(input.varint()?),
+            parent: input.fixed()?,
+            max_ages: list(input, MaxAgeRules::decode)?,
+            copies: list(input, |it| {
+                Ok((ShardId(it.varint32()?), ShardCopy::decode(it, format)?))
+            })?,
+        })
+    }
+}
+
+async fn read<T>(
+    folder: &Folder,
+    file: &str,
+    decode: fn(&mut Decoder, u8) -> Result<T, Malformed>,
+) -> Result<Option<T>, Error> {
+    let Some(bytes) = folder.read(file).await? else { return Ok(None) };
+    let damaged = || Error::Damaged(format!("{} is unreadable", folder.name(file)));
+    match checked_contents(&bytes).and_then(<[u8]>::split_first).ok_or_else(damaged)? {
+        (&format @ OLDEST_FORMAT..=FORMAT, fields) => {
+            decode(&mut Decoder(fields), format).map(Some).map_err(|_| damaged())
+        }
+        (&format, _) => Err(Error::Format(format)),
+    }
+}
+
+fn list<T>(
+    input: &mut Decoder,
+    item: impl Fn(&mut Decoder) -> Result<T, Malformed>,
+) -> Result<Vec<T>, Malformed> {
+    (0..input.varint32()?).map(|_| item(input)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_manifest_must_hold_each_token_once() {
+        let fault = |ranges: &[(u32, u32)]| {
+            let copy = |&(first, last)| {
+                let tokens = TokenRange { first: Token(first), last: Token(last) };
+                ShardCopy {
+                    tokens,
+                    summary: Summary::default(),
+                    run: 0,
+                    counter: 0,
+                    is_whole: true,
+                }
+            };
+            let copies = ranges.iter().map(copy).collect();
+            match (Manifest { copies, ..Manifest::default() }).check_tiling() {
+                Err(Error::Untiled(token)) => Some(token.0),
+                _ => None,
+            }
+        };
+        assert_eq!(fault(&[(10, u32::MAX), (0, 9)]), None);
+        assert_eq!(fault(&[(0, 8), (10, u32::MAX)]), Some(9));
+        assert_eq!(fault(&[(0, u32::MAX), (10, u32::MAX)]), Some(10));
+        assert_eq!(fault(&[(0, 9)]), Some(10));
+        assert_eq!(fault(&[]), Some(0));
+    }
+}

@@ -1,0 +1,358 @@
+//! Restores one partition into a live cluster, by ordinary writes.
+//!
+//! It first sets a progress key, and only then relies on the partition being empty. Each batch moves that key
+//! on under a guard, and the last deletes it. So a rerun carries on, and two runs at once add nothing twice.
+
+use std::collections::{BTreeMap, HashMap};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use flotilla_client::Client;
+use flotilla_shard::{Content, visit_chunk};
+use flotilla_types::{
+    self as types, Condition, Guard, LogRange, Mutation, RecordKind, RequestId, Token, WallTime,
+    Write,
+};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::pace::Meter;
+use crate::{Chain, Error, Settings};
+
+/// It holds the hash of what is being restored, and how many of its mutations are in.
+const PROGRESS_KEY: Bytes = Bytes::from_static(b"flotilla/restore");
+/// A batch holds up its shard while it is applied, so it stays well below the limits.
+const BATCH_MUTATIONS: usize = 500;
+const BATCH_BYTES: usize = 256 << 10;
+const PAUSE: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RestoredPartition {
+    pub keys: usize,
+    pub records: usize,
+    /// Records that were given a neighbour's time, since a wrong clock had left their own out of order.
+    pub redated: usize,
+    /// The partition held just this already.
+    pub was_there: bool,
+}
+
+/// What a backup holds of one partition, as the writes that would make it.
+pub struct Partition {
+    /// Puts in the order of their keys, then each log's records, then the logs' own ages.
+    mutations: Vec<Mutation>,
+    hash: u64,
+    /// Of its keys and records, in the backup.
+    last_version: u64,
+    counts: RestoredPartition,
+}
+
+/// What a partition holds, beside a backup's keys and records.
+enum Found {
+    /// Just those, at other versions.
+    Copy,
+    OriginalOrMore,
+    Other,
+}
+
+struct Target<'a> {
+    client: Client,
+    name: Bytes,
+    settings: &'a Settings<'a>,
+}
+
+impl Partition {
+    /// Reads and checks all of its shard's files, and no other's.
+    pub async fn read(
+        chain: &Chain,
+        name: &[u8],
+        settings: &Settings<'_>,
+    ) -> Result<Partition, Error> {
+        let mut shards = chain.shards().zip(&chain.newest().copies);
+        let (shard, _) =
+            shards.find(|(_, it)| it.tokens.contains(Token::of(name))).expect("they tile");
+        let (mut mutations, mut ages, mut replacements) = (Vec::new(), Vec::new(), HashMap::new());
+        let mut logs = BTreeMap::<Bytes, Vec<(WallTime, Bytes)>>::new();
+        let mut last_version = 0;
+        let mut take = |_: &[u8], name: &[u8], content| {
+            let name = Bytes::copy_from_slice(name);
+            match content {
+                Content::Key { .. } if name == PROGRESS_KEY => {}
+                Content::Key { version, value, ttl } => {
+                    last_version = last_version.max(version);
+                    mutations.push(match ttl {
+                        Some(ttl) => Mutation::PutWithTtl { key: name, value, ttl },
+                        None => Mutation::Put { key: name, value },
+                    });
+                }
+                Content::Log { max_age: None, .. } | Content::LogsDropped { .. } => {}
+                Content::Log { max_age, .. } => {
+                    ages.push(Mutation::SetMaxAge { log: name, max_age })
+                }
+                Content::Replacement { position, value } => {
+                    _ = replacements.insert(position, value)
+                }
+                Content::Record(record) => {
+                    let own = (record.kind == RecordKind::Data).then_some(record.value);
+                    if let Some(value) = replacements.remove(&record.position).or(own) {
+                        last_version = last_version.max(record.position);
+                        logs.entry(name).or_default().push((record.time, value));
+                    }
+                }
+            }
+        };
+        let (mut reader, meter) =
+            (chain.read(shard).await?, Meter::new("reading", 1, u64::MAX, settings.progress));
+        while let Some(chunk) = reader.next_chunk().await? {
+            visit_chunk(&chunk, |partition| partition == name, &mut take)
+                .expect("it has been checked");
+            meter.pace(chunk.len()).await;
+        }
+
+        let mut counts = RestoredPartition { keys: mutations.len(), ..Default::default() };
+        for (log, records) in logs {
+            let (mut times, values): (Vec<_>, Vec<_>) = records.into_iter().rev().unzip();
+            counts.records += times.len();
+            counts.redated += put_in_order(&mut times, WallTime::now());
+            let append = |(time, record)| Mutation::AppendAt { log: log.clone(), record, time };
+            mutations.extend(times.into_iter().zip(values).map(append));
+        }
+        if mutations.is_empty() {
+            return Err(Error::NoSuchPartition);
+        }
+        mutations.extend(ages);
+        let hash =
+            mutations.iter().flat_map(parts).fold(0, |hash, part| xxh3_64_with_seed(part, hash));
+        Ok(Partition { mutations, hash, last_version, counts })
+    }
+
+    pub fn counts(&self) -> RestoredPartition {
+        self.counts
+    }
+
+    /// Changes nothing unless the partition `name` is empty, or holds an unfinished restore of this.
+    pub async fn restore(
+        &self,
+        name: Bytes,
+        settings: &Settings<'_>,
+    ) -> Result<RestoredPartition, Error> {
+        let client = Client::connect(settings.addrs, settings.client.clone()).await?;
+        let target = Target { client, name, settings };
+        let meter = Meter::new("writing", 1, settings.bytes_per_s, settings.progress);
+        let mut has_taken_part = false;
+        // Another run at once makes a guard on the progress key fail.
+        loop {
+            let result = match target.progress().await? {
+                Some((hash, done, version)) if hash == self.hash && done < self.mutations.len() => {
+                    has_taken_part = true;
+                    self.write_from(done, version, &target, &meter).await.map(|()| true)
+                }
+                Some(_) => return Err(Error::OtherRestore),
+                None if target.is_empty().await? => {
+                    let claim = [self.progress(0)];
+                    target.write(Condition::Absent, claim).await.map(|_| false)
+                }
+                None if target.progress().await?.is_some() => Ok(false),
+                None => match (self.compare(&target).await?, has_taken_part) {
+                    (Found::Copy, false) => {
+                        return Ok(RestoredPartition { was_there: true, ..self.counts });
+                    }
+                    // Another run has ended it, and it may be in use by now.
+                    (Found::Copy | Found::OriginalOrMore, true) => Ok(true),
+                    _ => return Err(Error::PartitionNotEmpty),
+                },
+            };
+            match result {
+                Ok(true) => return Ok(self.counts),
+                Ok(false) | Err(Error::Call(types::Error::GuardFailed { guard: 0, .. })) => {}
+                Err(Error::Call(
+                    types::Error::GuardFailed { .. } | types::Error::TimeOutOfOrder,
+                )) => {
+                    return Err(Error::WrittenMeanwhile);
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    async fn write_from(
+        &self,
+        mut done: usize,
+        mut version: u64,
+        target: &Target<'_>,
+        meter: &Meter<'_>,
+    ) -> Result<(), Error> {
+        if done == 0 && !target.is_empty().await? {
+            target
+                .write(Condition::Version(version), [Mutation::Delete { key: PROGRESS_KEY }])
+                .await?;
+            return Err(Error::PartitionNotEmpty);
+        }
+        while done < self.mutations.len() {
+            let (start, mut bytes) = (done, 0);
+            while done < self.mutations.len().min(start + BATCH_MUTATIONS) && bytes < BATCH_BYTES {
+                bytes += parts(&self.mutations[done]).iter().map(|part| part.len()).sum::<usize>();
+                done += 1;
+            }
+            let batch = self.mutations[start..done].iter().cloned().chain([self.progress(done)]);
+            version = target.write(Condition::Version(version), batch).await?;
+            meter.pace(bytes).await;
+        }
+        Ok(())
+    }
+
+    fn progress(&self, done: usize) -> Mutation {
+        if done == self.mutations.len() {
+            return Mutation::Delete { key: PROGRESS_KEY };
+        }
+        Mutation::Put { key: PROGRESS_KEY, value: format!("{} {done}", self.hash).into() }
+    }
+
+    async fn compare(&self, target: &Target<'_>) -> Result<Found, Error> {
+        let Target { client, name, .. } = target;
+        let (keys, rest) = self.mutations.split_at(self.counts.keys);
+        let items = client.scan_prefix(name.clone(), "").await?;
+        let mut found = items.iter().map(|it| [&it.key[..], &it.value]);
+        if !keys.iter().all(|key| found.any(|it| it == parts(key))) {
+            return Ok(Found::Other);
+        }
+        let mut versions = Vec::from_iter(items.iter().map(|it| it.version));
+        let logs = rest[..self.counts.records].chunk_by(|a, b| parts(a)[0] == parts(b)[0]);
+        for records in logs.clone() {
+            let log = Bytes::copy_from_slice(parts(&records[0])[0]);
+            let (mut values, mut from) = (records.iter().map(|it| parts(it)[1]), Some(0));
+            while let Some(position) = from {
+                let page =
+                    client.read(name.clone(), log.clone(), LogRange::From(position), 0).await?;
+                from = page.records.last().map(|last| last.position + 1);
+                if !page.records.iter().zip(&mut values).all(|(it, value)| it.value == value) {
+                    return Ok(Found::Other);
+                }
+                versions.extend(page.records.iter().map(|it| it.position));
+            }
+            if values.next().is_some() {
+                return Ok(Found::Other);
+            }
+        }
+        let has_more = versions.len() > keys.len() + self.counts.records
+            || target.count_logs().await? > logs.count();
+        Ok(match has_more {
+            false if versions.iter().max() != Some(&self.last_version) => Found::Copy,
+            _ => Found::OriginalOrMore,
+        })
+    }
+}
+
+impl Target<'_> {
+    /// What the progress key holds, and its version.
+    async fn progress(&self) -> Result<Option<(u64, usize, u64)>, Error> {
+        let Some(item) = self.client.get(self.name.clone(), PROGRESS_KEY).await? else {
+            return Ok(None);
+        };
+        let parse = || {
+            let (hash, done) = str::from_utf8(&item.value).ok()?.split_once(' ')?;
+            Some((hash.parse().ok()?, done.parse().ok()?, item.version))
+        };
+        parse().map(Some).ok_or(Error::PartitionNotEmpty)
+    }
+
+    /// But for the progress key.
+    async fn is_empty(&self) -> Result<bool, Error> {
+        let page = self.client.scan(self.name.clone(), "", None, 2).await?;
+        Ok(page.items.iter().all(|item| item.key == PROGRESS_KEY) && self.count_logs().await? == 0)
+    }
+
+    async fn count_logs(&self) -> Result<usize, Error> {
+        let (mut count, mut cursor) = (0, None);
+        loop {
+            let page = self.client.list_logs(self.name.clone(), cursor, 0).await?;
+            (count, cursor) = (count + page.names.len(), page.next);
+            if cursor.is_none() {
+                return Ok(count);
+            }
+        }
+    }
+
+    /// Guards the progress key by `condition`, and overwrites no other. Returns the last mutation's version.
+    async fn write(
+        &self,
+        condition: Condition,
+        mutations: impl IntoIterator<Item = Mutation>,
+    ) -> Result<u64, Error> {
+        let mut write = Write {
+            id: RequestId::generate(),
+            partition: self.name.clone(),
+            guards: vec![Guard { key: PROGRESS_KEY, condition }],
+            mutations: mutations.into_iter().collect(),
+        };
+        for mutation in &write.mutations {
+            if let Mutation::Put { key, .. } | Mutation::PutWithTtl { key, .. } = mutation
+                && *key != PROGRESS_KEY
+            {
+                write.guards.push(Guard { key: key.clone(), condition: Condition::Absent });
+            }
+        }
+        let began = Instant::now();
+        loop {
+            match self.client.write(write.clone()).await {
+                Err(types::Error::Overloaded(_))
+                    if began.elapsed() < self.settings.client.timeout =>
+                {
+                    tokio::time::sleep(PAUSE).await
+                }
+                written => return Ok(written?.effects[write.mutations.len() - 1].version),
+            }
+        }
+    }
+}
+
+/// Its name and its value.
+fn parts(mutation: &Mutation) -> [&[u8]; 2] {
+    match mutation {
+        Mutation::Put { key, value } | Mutation::PutWithTtl { key, value, .. } => [key, value],
+        Mutation::AppendAt { log, record, .. } => [log, record],
+        Mutation::SetMaxAge { log, .. } => [log, &[]],
+        _ => unreachable!("a partition is made of no others"),
+    }
+}
+
+/// A log takes no time that is before its last, or in the future. This changes as few as it can, to that of
+/// the record before, and returns how many.
+fn put_in_order(times: &mut [WallTime], now: WallTime) -> usize {
+    // The longest subsequence that never falls: where the best one of each length ends, and what precedes each time.
+    let (mut ends, mut before) = (Vec::<usize>::new(), vec![None; times.len()]);
+    for (at, &time) in times.iter().enumerate().filter(|(_, time)| **time <= now) {
+        let length = ends.partition_point(|&end| times[end] <= time);
+        before[at] = length.checked_sub(1).map(|shorter| ends[shorter]);
+        match ends.get_mut(length) {
+            Some(end) => *end = at,
+            None => ends.push(at),
+        }
+    }
+    let mut kept = Vec::from_iter(std::iter::successors(ends.last().copied(), |&at| before[at]));
+    let mut last = kept.last().map_or(now, |&first| times[first]);
+    for (at, time) in times.iter_mut().enumerate() {
+        if kept.pop_if(|next| *next == at).is_some() {
+            last = *time;
+        }
+        *time = last;
+    }
+    times.len() - ends.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_records_that_a_wrong_clock_dated_lose_their_times() {
+        for (times, expected, redated) in [
+            ([1, 2, 2, 3, 4], [1, 2, 2, 3, 4], 0),
+            ([1, 90, 2, 3, 4], [1, 1, 2, 3, 4], 1),
+            ([5, 6, 7, 8, 1], [5, 6, 7, 8, 8], 1),
+            ([200, 201, 202, 3, 4], [3, 3, 3, 3, 4], 3),
+        ] {
+            let mut times = times.map(WallTime);
+            assert_eq!(put_in_order(&mut times, WallTime(100)), redated);
+            assert_eq!(times, expected.map(WallTime));
+        }
+    }
+}

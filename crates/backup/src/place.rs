@@ -1,0 +1,221 @@
+//! Where a backup is kept: a directory, or a prefix in S3-compatible storage.
+//!
+//! A file appears whole or not at all, and is durable once it has.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::fs::{File, TryLockError};
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use flotilla_disk::RealDisk;
+use futures::StreamExt;
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::buffered::BufWriter;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+
+use crate::Error;
+
+/// S3 takes 10,000 parts, of at least 5 MiB.
+const PART_BYTES: usize = 16 << 20;
+const LOCAL_PART_BYTES: usize = 128 << 10;
+
+#[derive(Clone)]
+pub struct Place {
+    store: Arc<dyn ObjectStore>,
+    root: Path,
+    /// As the user gave it.
+    name: PathBuf,
+    is_local: bool,
+}
+
+/// The part of a place that holds the base, or one increment.
+#[derive(Clone)]
+pub(crate) struct Folder {
+    place: Place,
+    /// The base is 0.
+    pub increment: u32,
+}
+
+pub(crate) struct Listing {
+    /// With their lengths.
+    pub files: BTreeMap<String, u64>,
+    pub folders: Vec<String>,
+}
+
+/// Keeps other backups out of a directory, where its file system can.
+pub(crate) struct Lock {
+    _directory: Option<File>,
+    is_exclusive: bool,
+}
+
+impl fmt::Display for Place {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        self.name.display().fmt(out)
+    }
+}
+
+impl Place {
+    /// A path, or `s3://BUCKET/PREFIX`.
+    pub fn new(name: &std::path::Path) -> Result<Place, Error> {
+        let (store, root, is_local): (Arc<dyn ObjectStore>, _, _) =
+            match name.to_str().and_then(|name| name.split_once("://")) {
+                Some(("s3", rest)) => {
+                    let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+                    (Arc::new(s3(bucket)?), Path::parse(prefix), false)
+                }
+                Some(("file", path)) => return Place::new(path.as_ref()),
+                Some((scheme, _)) => return Err(Error::Scheme(scheme.into())),
+                None => {
+                    let store = LocalFileSystem::new().with_fsync(true);
+                    (Arc::new(store), Path::from_absolute_path(resolved(name)?), true)
+                }
+            };
+        let root = root.map_err(object_store::Error::from)?;
+        Ok(Place { store, root, name: name.into(), is_local })
+    }
+
+    pub(crate) fn folder(&self, increment: u32) -> Folder {
+        Folder { place: self.clone(), increment }
+    }
+
+    /// A directory that is not there would seem to be a backup without its manifest.
+    pub(crate) fn check_exists(&self) -> Result<(), Error> {
+        if self.is_local {
+            self.name.metadata()?;
+        }
+        Ok(())
+    }
+
+    /// Makes the directory too. The slices of one backup share a lock.
+    pub(crate) fn lock(&self, is_shared: bool) -> Result<Lock, Error> {
+        if !self.is_local {
+            return Ok(Lock { _directory: None, is_exclusive: false });
+        }
+        RealDisk::new(&self.name)?;
+        let file = File::open(&self.name)?;
+        match if is_shared { file.try_lock_shared() } else { file.try_lock() } {
+            Err(TryLockError::WouldBlock) => Err(Error::InUse(self.to_string())),
+            // Some network file systems cannot lock a directory, and are still good places for a backup.
+            locked => {
+                Ok(Lock { _directory: Some(file), is_exclusive: locked.is_ok() && !is_shared })
+            }
+        }
+    }
+}
+
+/// Absolute and without `..`, though its end need not exist.
+fn resolved(path: &std::path::Path) -> std::io::Result<PathBuf> {
+    let path = std::path::absolute(path)?;
+    let existing = path.ancestors().find(|it| it.exists()).unwrap_or(&path);
+    Ok(existing.canonicalize()?.join(path.strip_prefix(existing).expect("it is an ancestor")))
+}
+
+/// Without a key the library would ask an instance metadata address for one, so a key is required.
+fn s3(bucket: &str) -> Result<AmazonS3, Error> {
+    use AmazonS3ConfigKey::{AccessKeyId, Endpoint, S3Endpoint, SecretAccessKey};
+    let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
+    let setting = |key| builder.get_config_value(&key).filter(|value| !value.is_empty());
+    if setting(AccessKeyId).and(setting(SecretAccessKey)).is_none() {
+        return Err(Error::NoCredentials);
+    }
+    let endpoint = setting(S3Endpoint).or(setting(Endpoint));
+    let is_plain = match endpoint.as_deref().map(|it| it.split_once("://")) {
+        Some(Some(("http", _))) => true,
+        None | Some(Some(("https", _))) => false,
+        Some(_) => return Err(Error::Endpoint),
+    };
+    // It fails only if one is installed already.
+    #[expect(deprecated, reason = "ring has no post-quantum key exchange")]
+    rustls::crypto::ring::default_provider().install_default().ok();
+    Ok(builder.with_allow_http(is_plain).build()?)
+}
+
+impl Listing {
+    /// Of the root: the last increment that was begun, or 0.
+    pub fn last_increment(&self) -> u32 {
+        let number = |name: &String| name.strip_prefix("increment-")?.parse().ok();
+        self.folders.iter().filter_map(number).max().unwrap_or(0)
+    }
+}
+
+impl Folder {
+    /// From the place's root.
+    pub fn name(&self, file: &str) -> String {
+        match self.increment {
+            0 => file.into(),
+            number => format!("increment-{number}/{file}"),
+        }
+    }
+
+    fn path(&self, file: &str) -> Path {
+        self.place.root.parts().chain(Path::from(self.name(file)).parts()).collect()
+    }
+
+    pub async fn list(&self) -> Result<Listing, Error> {
+        let found = self.place.store.list_with_delimiter(Some(&self.path(""))).await?;
+        let name = |path: &Path| path.filename().unwrap_or_default().to_owned();
+        Ok(Listing {
+            files: found.objects.iter().map(|it| (name(&it.location), it.size)).collect(),
+            folders: found.common_prefixes.iter().map(name).collect(),
+        })
+    }
+
+    pub async fn length(&self, file: &str) -> Result<Option<u64>, Error> {
+        Ok(if_found(self.place.store.head(&self.path(file)).await)?.map(|it| it.size))
+    }
+
+    pub async fn read(&self, file: &str) -> Result<Option<Bytes>, Error> {
+        if_found(async { self.place.store.get(&self.path(file)).await?.bytes().await }.await)
+    }
+
+    pub async fn read_part(&self, file: &str, bytes: Range<u64>) -> Result<Bytes, Error> {
+        Ok(self.place.store.get_range(&self.path(file), bytes).await?)
+    }
+
+    pub async fn write(&self, file: &str, bytes: Vec<u8>) -> Result<(), Error> {
+        Ok(self.place.store.put(&self.path(file), bytes.into()).await.map(drop)?)
+    }
+
+    /// Of several processes that write the same file, only the first does. It is not told so.
+    pub async fn write_first(&self, file: &str, bytes: Vec<u8>, lock: &Lock) -> Result<(), Error> {
+        // In a directory that takes a hard link, which not every file system has.
+        let mode = if lock.is_exclusive { PutMode::Overwrite } else { PutMode::Create };
+        match self.place.store.put_opts(&self.path(file), bytes.into(), mode.into()).await {
+            Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    pub fn writer(&self, file: &str) -> BufWriter {
+        let part = if self.place.is_local { LOCAL_PART_BYTES } else { PART_BYTES };
+        BufWriter::with_capacity(self.place.store.clone(), self.path(file), part)
+            .with_max_concurrency(2)
+    }
+
+    /// Removes `files`, and in a directory those that were left half written. It may fail, since a bucket
+    /// may allow no deletion. Then they only take space.
+    pub async fn tidy(&self, files: impl Iterator<Item = String>) {
+        let paths = Vec::from_iter(files.map(|file| Ok(self.path(&file))));
+        self.place.store.delete_stream(futures::stream::iter(paths).boxed()).count().await;
+        let entries = self.place.is_local.then(|| self.place.name.join(self.name("")).read_dir());
+        for entry in entries.into_iter().flatten().flatten().flatten() {
+            let name = entry.file_name();
+            let staged = name.to_str().and_then(|name| name.split_once('#'));
+            if staged.is_some_and(|(file, _)| crate::manifest::is_work_of_a_run(file)) {
+                std::fs::remove_file(entry.path()).ok();
+            }
+        }
+    }
+}
+
+fn if_found<T>(result: object_store::Result<T>) -> Result<Option<T>, Error> {
+    match result {
+        Err(object_store::Error::NotFound { .. }) => Ok(None),
+        result => Ok(Some(result?)),
+    }
+}

@@ -1,0 +1,132 @@
+//! How runs that never meet make one backup: each leaves receipts for the shards that it has copied, and
+//! whichever finds one for every shard writes the manifest. They may be slices, or one run and its rerun.
+
+use std::cell::RefCell;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashSet};
+use std::time::Duration;
+
+use flotilla_control::longer_ages;
+use flotilla_types::{ClusterId, Epoch, MaxAgeRules, ShardId, WallTime};
+use futures::stream::{self, StreamExt, TryStreamExt};
+use tokio::sync::Notify;
+use tokio::time::timeout;
+
+use crate::Error;
+use crate::manifest::{MANIFEST, Manifest, RECEIPT, Receipt, ShardCopy, is_work_of_a_run};
+use crate::place::{Folder, Lock};
+
+/// A run that is killed loses the shards that it finished within so long.
+const SAVING_INTERVAL: Duration = Duration::from_secs(1);
+const READS_AT_ONCE: usize = 32;
+
+/// One run's.
+pub struct Receipts<'a> {
+    folder: &'a Folder,
+    run: u64,
+    blank: Receipt,
+    unsaved: RefCell<Receipt>,
+}
+
+impl<'a> Receipts<'a> {
+    pub fn new(folder: &'a Folder, run: u64, blank: Receipt) -> Receipts<'a> {
+        Receipts { folder, run, unsaved: blank.clone().into(), blank }
+    }
+
+    /// `max_ages` are those that the shard went by at the moment of its copy.
+    pub fn add(&self, shard: ShardId, copy: ShardCopy, max_ages: &MaxAgeRules) {
+        let unsaved = &mut *self.unsaved.borrow_mut();
+        unsaved.copies.push((shard, copy));
+        // A shard with an older list was about to take a new one.
+        if max_ages.version > unsaved.max_ages[0].version && !unsaved.max_ages.contains(max_ages) {
+            unsaved.max_ages.push(max_ages.clone());
+        }
+    }
+
+    /// Saves them now and then, and when `work` has ended, even if it failed.
+    pub async fn saved_during<T>(
+        &self,
+        work: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let ended = Notify::new();
+        let working = async {
+            let result = work.await;
+            ended.notify_one();
+            Ok(result)
+        };
+        let saving = async {
+            for serial in 0_u64.. {
+                let is_last = timeout(SAVING_INTERVAL, ended.notified()).await.is_ok();
+                let receipt = self.unsaved.replace(self.blank.clone());
+                if !receipt.copies.is_empty() {
+                    let file = format!("{RECEIPT}{:016x}-{serial}", self.run);
+                    self.folder.write(&file, receipt.encode()).await?;
+                }
+                if is_last {
+                    break;
+                }
+            }
+            Ok::<_, Error>(())
+        };
+        tokio::try_join!(working, saving)?.0
+    }
+}
+
+/// Those of `cluster` that follow on from the manifest `parent`. Any may vanish once the folder is complete.
+pub async fn read_all(
+    folder: &Folder,
+    cluster: ClusterId,
+    parent: u64,
+) -> Result<Vec<Receipt>, Error> {
+    let files = folder.list().await?.files;
+    let names = files.keys().filter(|name| name.starts_with(RECEIPT));
+    let reads = stream::iter(names).map(|name| Receipt::read(folder, name));
+    let found: Vec<_> = reads.buffered(READS_AT_ONCE).try_collect().await?;
+    let mut receipts = Vec::from_iter(found.into_iter().flatten());
+    // A cluster that was restored from this backup may take over an increment that the old one left unfinished.
+    if let Some(other) = receipts.iter().find(|it| it.cluster != cluster && parent == 0) {
+        return Err(Error::OtherCluster(other.cluster));
+    }
+    receipts.retain(|it| (it.cluster, it.parent) == (cluster, parent));
+    // A listing that was under way may have missed a file that a receipt names. This one cannot.
+    let files = folder.list().await?.files;
+    for receipt in &mut receipts {
+        receipt.copies.retain(|(shard, it)| files.get(&it.file(*shard)) == Some(&it.summary.bytes));
+    }
+    Ok(receipts)
+}
+
+/// With a copy for each shard that has any, and as yet no cluster. `max_ages` are the cluster's present ones.
+pub fn manifest(
+    receipts: &[Receipt],
+    max_ages: MaxAgeRules,
+    parent: u64,
+    began: WallTime,
+) -> Manifest {
+    let copies = BTreeMap::from_iter(receipts.iter().flat_map(|it| it.copies.iter().copied()));
+    let mut lists = Vec::from_iter(receipts.iter().flat_map(|it| &it.max_ages));
+    lists.sort_by_key(|list| Reverse(list.version));
+    lists.dedup();
+    let base = if parent == 0 { rand::random_range(1..=u32::MAX).into() } else { parent >> 32 };
+    Manifest {
+        id: base << 32 | u64::from(rand::random_range(1..=u32::MAX)),
+        cluster: ClusterId::default(),
+        began: receipts.iter().map(|it| it.began).fold(began, WallTime::min),
+        epoch: copies.values().map(|copy| Epoch::of(copy.counter)).max().unwrap_or_default(),
+        max_ages: lists.into_iter().fold(max_ages, |held, list| longer_ages(list, &held)),
+        copies: copies.into_values().collect(),
+        parent,
+    }
+}
+
+/// Writes the manifest, unless another run has. Then it removes what the one that was written does not need.
+pub async fn complete(folder: &Folder, manifest: &Manifest, lock: &Lock) -> Result<(), Error> {
+    manifest.check_tiling()?;
+    folder.write_first(MANIFEST, manifest.encode(), lock).await?;
+    let written = Manifest::read(folder).await?.ok_or(Error::Incomplete)?;
+    let needed: HashSet<_> =
+        (0..).zip(&written.copies).map(|(shard, it)| it.file(ShardId(shard))).collect();
+    let files = folder.list().await?.files.into_keys();
+    folder.tidy(files.filter(|file| is_work_of_a_run(file) && !needed.contains(file))).await;
+    Ok(())
+}

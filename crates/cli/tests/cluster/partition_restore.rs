@@ -1,0 +1,97 @@
+//! One partition, restored into a live cluster.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_client::Client;
+use flotilla_types::{LogRange, WallTime};
+
+use crate::backup::{add_large_room, begin, new_cluster, new_directory};
+use crate::harness::{eventually, read_all};
+
+async fn messages(client: &Client, room: &str) -> Vec<(WallTime, Bytes)> {
+    read_all(client, room).await.into_iter().map(|it| (it.time, it.value)).collect()
+}
+
+#[tokio::test]
+async fn a_partition_comes_back_with_its_times_and_edits_and_only_where_nothing_is() {
+    let (cluster, (_parent, directory)) = (new_cluster(1, 1).await, new_directory());
+    let (client, place) = (cluster.client().await, directory.display());
+    for text in ["trimmed", "erased", "misspelt", "kept"] {
+        client.append("room", "messages", text).await.unwrap();
+    }
+    client.put_with_ttl("room", "invitation", "open", Duration::from_secs(3600)).await.unwrap();
+    let backup = &format!("backup {place} --incremental");
+    for line in [
+        "put room topic boats",
+        "put room deleted soon",
+        "put neighbour key value",
+        backup,
+        "trim room messages 2",
+        "erase room messages 2",
+        "replace room messages 3 mended",
+        "delete room deleted",
+        "append room events joined",
+        "max-age room typing 1ms",
+        backup,
+    ] {
+        cluster.run(line).await.text();
+    }
+    let original = messages(&client, "room").await;
+    assert!(original.iter().map(|it| &it.1).eq(["mended", "kept"]));
+
+    let restore =
+        async |rest: &str| cluster.run(&format!("restore {place} --json --partition {rest}")).await;
+    for was_there in [false, true] {
+        assert_eq!(restore("room --as copy").await.json()["already_restored"], was_there);
+        assert_eq!(messages(&client, "copy").await, original);
+        let items =
+            client.scan_prefix("copy", "").await.unwrap().into_iter().map(|it| [it.key, it.value]);
+        assert_eq!(Vec::from_iter(items), [["invitation", "open"], ["topic", "boats"]]);
+    }
+    assert!(cluster.run("read copy events").await.text().ends_with("\tjoined\n"));
+    client.append("copy", "typing", "ada").await.unwrap();
+    let has_expired = async || {
+        client.read("copy", "typing", LogRange::LATEST, 1).await.unwrap().records.is_empty()
+    };
+    eventually("the log's own age has come with it", has_expired).await;
+
+    client.append("copy", "messages", "live").await.unwrap();
+    for taken in ["room", "copy", "neighbour"] {
+        restore(&format!("room --as {taken}")).await.fails(1, "not empty");
+    }
+    assert_eq!(client.scan_prefix("neighbour", "").await.unwrap().len(), 1);
+
+    cluster.run("drop room").await.text();
+    cluster.run(backup).await.text();
+    restore("room").await.fails(3, "try an earlier --increment");
+    restore("room --increment 1").await.json();
+    assert_eq!(messages(&client, "room").await, original);
+}
+
+#[tokio::test]
+async fn a_partitions_restore_that_is_killed_and_run_twice_at_once_through_a_failover_adds_each_record_once()
+ {
+    let (mut cluster, (_parent, directory)) = (new_cluster(3, 1).await, new_directory());
+    let client = cluster.client().await;
+    add_large_room(&client).await;
+    client.put("other", "key", "value").await.unwrap();
+    cluster.run(&format!("backup {}", directory.display())).await.text();
+    let restore = format!("restore {} --as copy --partition", directory.display());
+
+    let mut first = begin(&cluster, &format!("{restore} large --rate 10KiB"));
+    client.follow("copy", "messages", 0).next().await.unwrap();
+    first.kill().await.unwrap();
+    client.put("other", "key", "the shard still serves").await.unwrap();
+    cluster.run(&format!("{restore} other")).await.fails(1, "unfinished restore of something else");
+
+    let reruns = [(); 2].map(|()| begin(&cluster, &format!("{restore} large --rate 1MiB")));
+    cluster.kill([cluster.leader_of("copy").await]);
+    for rerun in reruns {
+        let output = rerun.wait_with_output().await.unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
+    assert!(messages(&client, "copy").await == messages(&client, "large").await);
+    // Finding the leader wrote this key, in the middle of the restore.
+    assert!(client.scan_prefix("copy", "").await.unwrap().iter().map(|it| &it.key).eq(["probe"]));
+}
