@@ -1,23 +1,37 @@
 #!/usr/bin/env bash
-# Runs `chat` on three nodes of two cores: as it is, with its 100,000 busiest rooms followed, and beside
-# one room with 10,000 followers. It needs 32 cores, and prints a line for each.
+# Runs `chat` on three new nodes of two cores, and prints a line of figures. It needs 32 cores.
+#
+# Usage: busy.sh usual|followed|crowd RATE [SECONDS]
+#   followed: its 100,000 busiest rooms are followed.
+#   crowd:    beside it, one room has 10,000 followers and 200 messages a second.
 set -euo pipefail
-rate=${1:-120000}
+case=$1 rate=$2 seconds=${3:-20}
 folder=$(mktemp -d target/busy.XXXXXX)
 flotilla=target/release/flotilla
-$flotilla local --dir "$folder/cluster" --shards 40000 --cpus 0-5 2>/dev/null &
+$flotilla local --dir "$folder/cluster" --shards "${SHARDS:-40000}" --cpus 0-5 >/dev/null 2>&1 &
 trap 'kill %1; wait; rm -r "$folder"' EXIT
 until [[ -e $folder/cluster/cluster.json ]]; do sleep 0.2; done
+nodes() { python3 -c 'import json, sys; print(*(it[sys.argv[1]] for it in json.load(sys.stdin)["nodes"]))' "$1" <"$folder/cluster/cluster.json"; }
+addrs=$(nodes addr | tr ' ' ,)
 
 bench() {
-    taskset -c "$1" $flotilla bench --json --warmup 3s --duration 10s --workload "$2" --rate "$3" 2>/dev/null |
+    taskset -c "$2" $flotilla bench --addr "$addrs" --metrics "$(nodes http | tr " " ,)" --json --warmup 3s --duration "${seconds}s" \
+        --workload "$folder/$3.toml" --rate "$4" 2>/dev/null |
         python3 -c 'import json, sys
 it = json.load(sys.stdin)
-names = "rate holds write_p99_ms read_p99_ms records_followed follow_lag_p99_ms records_missed errors"
-print(sys.argv[1], {name: it[name] for name in names.split()})' "$4" || true
+it |= it["servers"]
+names = "rate holds write_p99_ms read_p99_ms cpu_us_per_write records_followed follow_lag_p99_ms records_missed errors generator_cores"
+print(sys.argv[1], *(f"{name}={round(it[name], 1)}" for name in names.split()))' "$1" || true
 }
 
-sed 's/^followed = .*/followed = 100_000/' workloads/chat.toml >"$folder/followed.toml"
+leader_changes() {
+    for node in $(nodes http); do curl -s "$node/metrics"; done |
+        awk '/^flotilla_(elections|transfers)_total/ { sum += $2 } END { print sum }'
+}
+
+followed=1000
+[[ $case != followed ]] || followed=100_000
+sed "s/^followed = .*/followed = $followed/" workloads/chat.toml >"$folder/chat.toml"
 cat >"$folder/crowd.toml" <<'END'
 reads_per_write = 0
 [rooms]
@@ -29,14 +43,20 @@ op = "append"
 weight = 1
 size = 200
 END
-bench 8-15 chat "$rate" usual
-bench 8-15 "$folder/followed.toml" "$rate" followed
-# One generator could not check two million deliveries a second, so ten share the room.
+before=$(leader_changes)
 crowd=()
-for _ in {1..10}; do
-    bench 16-31 "$folder/crowd.toml" 20 crowd &
-    crowd+=($!)
-done
-sed 's/^followed = .*/followed = 0/' workloads/chat.toml >"$folder/beside.toml"
-bench 8-15 "$folder/beside.toml" $((rate / 2)) beside
-wait "${crowd[@]}"
+if [[ $case == crowd ]]; then
+    # One generator could not check two million deliveries a second, so ten share the room.
+    for core in {16..25}; do
+        bench room "$core" crowd 20 >>"$folder/crowd.txt" &
+        crowd+=($!)
+    done
+fi
+bench "$case" 8-15 chat "$rate"
+if [[ $case == crowd ]]; then
+    wait "${crowd[@]}"
+    # The generator with the longest lag, and how many of them missed nothing.
+    sort -t= -k8n "$folder/crowd.txt" | tail -1
+    echo "whole=$(grep -c 'records_missed=0 errors=0' "$folder/crowd.txt")/10"
+fi
+echo "leader_changes=$(($(leader_changes) - before))"

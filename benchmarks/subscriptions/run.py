@@ -1,7 +1,8 @@
 """Follows a million rooms on three nodes, and kills one of them under load.
 
 Usage: run.py FOLLOWER [--rooms N] [--shards N] [--rate R] [--start now|start]
-FOLLOWER is target/release/examples/followers, or a build of clients/go/internal/followers.
+FOLLOWER is a command: target/release/examples/followers, a build of clients/go/internal/followers,
+or 'target/venv/bin/python benchmarks/subscriptions/followers.py'.
 It needs 24 cores, and prints one line of JSON.
 """
 
@@ -84,7 +85,8 @@ def measure(nodes: list[Node], follower: Follower, rooms: int, load: list[str]) 
 
     bench = subprocess.Popen(load, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
     follower.go_on()
-    time.sleep(10)
+    time.sleep(2)
+    [result["busy_client_cores"]] = cores([client], 8)
     reads = "flotilla_subscription_reads_total"
     moved, caught_up = metric(nodes[0], "flotilla_subscriptions"), follower.caught_up
     reads_before = sum(metric(node, reads) for node in nodes[1:])
@@ -122,7 +124,7 @@ def main() -> None:
             seconds_until(listing.exists, 120)
             nodes = json.loads(listing.read_text())["nodes"]
             addrs = ",".join(node["addr"] for node in nodes)
-            follower = Follower([options.follower, addrs, str(options.rooms), options.start])
+            follower = Follower([*options.follower.split(), addrs, str(options.rooms), options.start])
             load = ["taskset", "-c", "16-23", FLOTILLA, "bench", "--addr", addrs, "--json"]
             load += ["--workload", str(workload), "--rate", options.rate, "--duration", "16s"]
             try:
