@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
 
 	"flotilla/clients/go/internal/pb"
 )
@@ -132,7 +133,7 @@ func (s *subscribeStream) receive(ctx context.Context, node pb.SubscriptionsClie
 // transmit is a goroutine. If a send fails, the replies say why.
 func (s *subscribeStream) transmit(ctx context.Context, call pb.Subscriptions_SubscribeClient) {
 	for {
-		request := &pb.SubscribeRequest{}
+		request := &pb.SubscribeRequest{SharesEvents: true}
 		s.hub.locked(func() { s.fill(request) })
 		if len(request.Add)+len(request.Cancel) > 0 {
 			if call.Send(request) != nil {
@@ -187,23 +188,11 @@ func (s *Subscription) encode() *pb.Subscription {
 func (s *subscribeStream) onReply(reply *pb.SubscribeReply) {
 	s.heard = s.hub.now()
 	for _, event := range reply.Events {
-		subscription := s.byID[event.Id]
-		if subscription == nil {
-			continue
+		// Each gets bytes of its own, since a caller may change them. None is read until the lock is free.
+		s.deliver(event.Id, event, reply.EpochStart)
+		for _, id := range event.Also {
+			s.deliver(id, proto.CloneOf(&pb.Event{Kind: event.Kind}), reply.EpochStart)
 		}
-		if failure := event.GetEnded(); failure != nil {
-			delete(s.byID, event.Id)
-			failedOn := s
-			if failure.Limit == pb.Error_LIMIT_BUFFERS { // It was only read too slowly, so the node is the right one.
-				failedOn = nil
-			}
-			s.hub.fail(subscription, failedOn, toError(failure), s.heard)
-			continue
-		}
-		if subscription.place == unheard {
-			subscription.place, s.unheardBytes = catchingUp, s.unheardBytes-subscription.addBytes()
-		}
-		subscription.onEvent(event, reply.EpochStart)
 	}
 	for _, progress := range reply.Progress {
 		s.progress[progress.Shard] = cursor{progress.Through, reply.EpochStart}
@@ -211,6 +200,26 @@ func (s *subscribeStream) onReply(reply *pb.SubscribeReply) {
 	if len(s.queued) > 0 {
 		signal(s.wake)
 	}
+}
+
+func (s *subscribeStream) deliver(id uint64, event *pb.Event, epochStart uint64) {
+	subscription := s.byID[id]
+	if subscription == nil {
+		return
+	}
+	if failure := event.GetEnded(); failure != nil {
+		delete(s.byID, id)
+		failedOn := s
+		if failure.Limit == pb.Error_LIMIT_BUFFERS { // It was only read too slowly, so the node is the right one.
+			failedOn = nil
+		}
+		s.hub.fail(subscription, failedOn, toError(failure), s.heard)
+		return
+	}
+	if subscription.place == unheard {
+		subscription.place, s.unheardBytes = catchingUp, s.unheardBytes-subscription.addBytes()
+	}
+	subscription.onEvent(event, epochStart)
 }
 
 func (s *Subscription) onEvent(event *pb.Event, epochStart uint64) {

@@ -95,3 +95,23 @@ func TestASetThatIsNotReadHoldsUpNoOtherAndMissesNothing(t *testing.T) {
 		equal(t, nextRecord(idle), position)
 	}
 }
+
+func TestEachFollowerOfOneLogGetsItsOwnCopyOfARecord(t *testing.T) {
+	client := startCluster(t).connect(flotilla.Options{})
+	set := client.Subscriptions()
+	for range 3 {
+		set.Add(flotilla.Target{Partition: "room", Name: "log"})
+		next(t, set)
+	}
+	_, err := client.Append(t.Context(), "room", "log", []byte("Ahoy"))
+	check(t, err)
+	heard := map[*flotilla.Subscription]bool{}
+	for range 3 {
+		event := next(t, set)
+		if string(event.Record.Value) != "Ahoy" || heard[event.Subscription] {
+			t.Fatalf("got %+v", event)
+		}
+		heard[event.Subscription] = true
+		clear(event.Record.Value)
+	}
+}

@@ -168,7 +168,7 @@ class Stream:
         self.will_flush = False
         if self.rpc.unsent or self.rpc.ended.done():
             return
-        request = wire.SubscribeRequest(cancel=self.cancels[:MOST_CANCELS])
+        request = wire.SubscribeRequest(cancel=self.cancels[:MOST_CANCELS], shares_events=True)
         del self.cancels[:MOST_CANCELS]
         while self.queued and self.unheard_bytes < MOST_UNHEARD_BYTES:
             each = self.queued.popleft()
@@ -189,19 +189,8 @@ class Stream:
         reply = wire.SubscribeReply.FromString(message)
         self.heard, self.replies = monotonic(), self.replies + 1
         for event in reply.events:
-            if not (subscription := self.by_id.get(event.id)):
-                continue
-            if event.HasField("ended"):
-                del self.by_id[event.id]
-                # If it was only read too slowly, the node is the right one.
-                failed_on = None if event.ended.limit == pb.Error.LIMIT_BUFFERS else self
-                error = exception_for(event.ended, f"at {self.link.addr}")
-                self.hub.fail(subscription, failed_on, error, self.heard)
-                continue
-            if subscription.stage is Stage.UNHEARD:
-                self.unheard_bytes -= subscription.add_bytes()
-                subscription.stage = Stage.CATCHING_UP
-            subscription.on_event(event, reply.epoch_start)
+            for id in (event.id, *event.also):
+                self.deliver(id, event, reply.epoch_start)
         self.progress |= {it.shard: (it.through, reply.epoch_start) for it in reply.progress}
         if not reply.events and self.replies > 1:
             self.hub.patience = SILENCE_LIMIT
@@ -211,6 +200,21 @@ class Stream:
         self.silence = self.loop.call_later(self.hub.patience, self.on_silence)
         if self.queued:
             self.flush_soon()
+
+    def deliver(self, id: int, event: wire.Event, epoch_start: int) -> None:
+        if not (subscription := self.by_id.get(id)):
+            return
+        if event.HasField("ended"):
+            del self.by_id[id]
+            # If it was only read too slowly, the node is the right one.
+            failed_on = None if event.ended.limit == pb.Error.LIMIT_BUFFERS else self
+            error = exception_for(event.ended, f"at {self.link.addr}")
+            self.hub.fail(subscription, failed_on, error, self.heard)
+            return
+        if subscription.stage is Stage.UNHEARD:
+            self.unheard_bytes -= subscription.add_bytes()
+            subscription.stage = Stage.CATCHING_UP
+        subscription.on_event(event, epoch_start)
 
     def on_silence(self) -> None:
         self.hub.patience = max(min(2 * self.hub.patience, self.hub.pipeline.timeout), SILENCE_LIMIT)

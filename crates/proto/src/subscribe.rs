@@ -77,7 +77,25 @@ impl v1::Event {
             }
             Event::Ended(error) => Kind::Ended(error.into()),
         };
-        v1::Event { id, kind: Some(kind) }
+        v1::Event { id, kind: Some(kind), also: Vec::new() }
+    }
+
+    /// One for each run of equal events.
+    pub fn shared(events: Vec<(u64, Event)>) -> Vec<v1::Event> {
+        let (mut events, mut shared) = (events.into_iter().peekable(), Vec::new());
+        while let Some((id, event)) = events.next() {
+            let equal = std::iter::from_fn(|| events.next_if(|(_, next)| *next == event));
+            let also = equal.map(|(id, _)| id).collect();
+            shared.push(v1::Event { also, ..v1::Event::new(id, event) });
+        }
+        shared
+    }
+
+    /// The event for each subscription that gets it.
+    pub fn for_each_id(mut self) -> impl Iterator<Item = (u64, Event)> {
+        let count = 1 + self.also.len();
+        let ids = std::iter::once(self.id).chain(std::mem::take(&mut self.also));
+        ids.zip(self.into_event().into_iter().flat_map(move |it| std::iter::repeat_n(it, count)))
     }
 
     /// `None` for a kind that this build does not know.

@@ -1532,7 +1532,8 @@ func (x *FollowRequest) GetFrom() uint64 {
 	return 0
 }
 
-// An empty one comes at once, and after each second of quiet, as a sign of life.
+// The first comes at once, and is empty if there is nothing to send. An empty one also follows each
+// second of quiet, as a sign of life.
 type FollowReply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Records []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`

@@ -25,9 +25,10 @@ class Cursor(_message.Message):
     def __init__(self, through: _Optional[int] = ..., cluster_id: _Optional[int] = ..., epoch_start: _Optional[int] = ...) -> None: ...
 
 class Event(_message.Message):
-    __slots__ = ["absent", "absent_prefix", "caught_up", "ended", "id", "item", "record", "reset", "trimmed_before"]
+    __slots__ = ["absent", "absent_prefix", "also", "caught_up", "ended", "id", "item", "record", "reset", "trimmed_before"]
     ABSENT_FIELD_NUMBER: _ClassVar[int]
     ABSENT_PREFIX_FIELD_NUMBER: _ClassVar[int]
+    ALSO_FIELD_NUMBER: _ClassVar[int]
     CAUGHT_UP_FIELD_NUMBER: _ClassVar[int]
     ENDED_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
@@ -37,6 +38,7 @@ class Event(_message.Message):
     TRIMMED_BEFORE_FIELD_NUMBER: _ClassVar[int]
     absent: bytes
     absent_prefix: bytes
+    also: _containers.RepeatedScalarFieldContainer[int]
     caught_up: CaughtUp
     ended: _store_pb2.Error
     id: int
@@ -44,7 +46,7 @@ class Event(_message.Message):
     record: _store_pb2.Record
     reset: bool
     trimmed_before: int
-    def __init__(self, id: _Optional[int] = ..., record: _Optional[_Union[_store_pb2.Record, _Mapping]] = ..., trimmed_before: _Optional[int] = ..., item: _Optional[_Union[_store_pb2.Item, _Mapping]] = ..., absent: _Optional[bytes] = ..., absent_prefix: _Optional[bytes] = ..., reset: bool = ..., caught_up: _Optional[_Union[CaughtUp, _Mapping]] = ..., ended: _Optional[_Union[_store_pb2.Error, _Mapping]] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., record: _Optional[_Union[_store_pb2.Record, _Mapping]] = ..., trimmed_before: _Optional[int] = ..., item: _Optional[_Union[_store_pb2.Item, _Mapping]] = ..., absent: _Optional[bytes] = ..., absent_prefix: _Optional[bytes] = ..., reset: bool = ..., caught_up: _Optional[_Union[CaughtUp, _Mapping]] = ..., ended: _Optional[_Union[_store_pb2.Error, _Mapping]] = ..., also: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Progress(_message.Message):
     __slots__ = ["shard", "through"]
@@ -67,12 +69,14 @@ class SubscribeReply(_message.Message):
     def __init__(self, events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ..., progress: _Optional[_Iterable[_Union[Progress, _Mapping]]] = ..., cluster_id: _Optional[int] = ..., epoch_start: _Optional[int] = ...) -> None: ...
 
 class SubscribeRequest(_message.Message):
-    __slots__ = ["add", "cancel"]
+    __slots__ = ["add", "cancel", "shares_events"]
     ADD_FIELD_NUMBER: _ClassVar[int]
     CANCEL_FIELD_NUMBER: _ClassVar[int]
+    SHARES_EVENTS_FIELD_NUMBER: _ClassVar[int]
     add: _containers.RepeatedCompositeFieldContainer[Subscription]
     cancel: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, add: _Optional[_Iterable[_Union[Subscription, _Mapping]]] = ..., cancel: _Optional[_Iterable[int]] = ...) -> None: ...
+    shares_events: bool
+    def __init__(self, add: _Optional[_Iterable[_Union[Subscription, _Mapping]]] = ..., cancel: _Optional[_Iterable[int]] = ..., shares_events: bool = ...) -> None: ...
 
 class Subscription(_message.Message):
     __slots__ = ["after", "edits", "from_now", "id", "key", "log", "partition", "prefix"]

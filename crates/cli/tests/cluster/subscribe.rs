@@ -62,7 +62,8 @@ impl Plain {
     }
 
     fn send(&mut self, add: Vec<v1::Subscription>, cancel: Vec<u64>) {
-        self.requests.unbounded_send(v1::SubscribeRequest { add, cancel }).unwrap();
+        let request = v1::SubscribeRequest { add, cancel, shares_events: false };
+        self.requests.unbounded_send(request).unwrap();
     }
 
     async fn try_next(&mut self) -> Result<(u64, Event), Status> {
@@ -108,6 +109,42 @@ fn positions(events: &[Event]) -> Vec<u64> {
         .iter()
         .filter_map(|it| if let Event::Record(it) = it { Some(it.position) } else { None })
         .collect()
+}
+
+#[tokio::test]
+async fn a_record_crosses_a_stream_once_for_all_its_followers_only_if_the_client_asks() {
+    let (cluster, client) = one_node("").await;
+    for (via, shares_events) in [(Via::Leader, true), (Via::AnyNode, true), (Via::Leader, false)] {
+        let mut plain = Plain::open(&cluster, 0, via).await;
+        let request = v1::SubscribeRequest { shares_events, ..Default::default() };
+        plain.requests.unbounded_send(request).unwrap();
+        for log in ["log", "other", "log", "log"] {
+            let wanted = Subscription { start: Start::Now, ..Subscription::log("room", log, 0) };
+            plain.catch_up(wanted).await;
+        }
+        client.append("room", "log", "Ahoy").await.unwrap();
+        let mut sent = Vec::new();
+        while sent.is_empty() {
+            let events = plain.replies.message().await.unwrap().unwrap().events;
+            sent.extend(events.into_iter().map(|it| [vec![it.id], it.also].concat()));
+        }
+        assert_eq!(sent.len(), if shares_events { 1 } else { 3 });
+        let mut ids = sent.concat();
+        ids.sort();
+        assert_eq!(ids, [1, 3, 4]);
+    }
+}
+
+#[tokio::test]
+async fn the_first_reply_of_follow_has_the_records_so_far_and_is_otherwise_empty() {
+    let (cluster, client) = one_node("").await;
+    let position = client.append("room", "log", "Ahoy").await.unwrap();
+    let mut store = StoreClient::new(endpoint(&cluster, 0).connect().await.unwrap());
+    for (from, count) in [(0, 1), (position + 1, 0)] {
+        let wanted = v1::FollowRequest { partition: "room".into(), log: "log".into(), from };
+        let first = store.follow(wanted).await.unwrap().into_inner().message().await.unwrap();
+        assert_eq!(first.unwrap().records.len(), count);
+    }
 }
 
 #[tokio::test]

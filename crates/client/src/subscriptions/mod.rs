@@ -251,10 +251,9 @@ impl<T> Subscriptions<T> {
             self.patience = SILENT_TICKS;
         }
         (stream.heard, stream.silence) = (Some(Instant::now()), 0);
-        for event in reply.events {
+        for (id, event) in reply.events.into_iter().flat_map(|it| it.for_each_id()) {
             let stream = &mut self.streams[number];
-            let (id, key) = (event.id, stream.by_id.get(&event.id).copied());
-            let Some((key, event)) = key.zip(event.into_event()) else { continue };
+            let Some(&key) = stream.by_id.get(&id) else { continue };
             bytes += 64 + event.bytes();
             if let Event::Ended(error) = event {
                 stream.by_id.remove(&id);

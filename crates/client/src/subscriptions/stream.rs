@@ -114,6 +114,7 @@ impl Stream {
 
     pub fn flush(&mut self) {
         if !self.next.add.is_empty() || !self.next.cancel.is_empty() {
+            self.next.shares_events = true;
             // If the call has ended, its replies say why.
             _ = self.requests.send(std::mem::take(&mut self.next));
         }

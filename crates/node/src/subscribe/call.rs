@@ -34,6 +34,7 @@ pub struct Subscribing {
     permit: Permit,
     server: Server,
     has_replied: bool,
+    shares_events: bool,
 }
 
 enum Server {
@@ -66,6 +67,7 @@ impl Front {
             permit: self.connections.empty_permit(context.pass.as_ref()),
             server,
             has_replied: false,
+            shares_events: false,
         })
     }
 }
@@ -82,7 +84,10 @@ impl Stream for Subscribing {
         let progress =
             progress.into_iter().map(|(shard, through)| v1::Progress { shard: shard.0, through });
         Poll::Ready(Some(Ok(v1::SubscribeReply {
-            events: events.into_iter().map(|(id, event)| v1::Event::new(id, event)).collect(),
+            events: match self.shares_events {
+                true => v1::Event::shared(events),
+                false => events.into_iter().map(|(id, event)| v1::Event::new(id, event)).collect(),
+            },
             progress: progress.collect(),
             cluster_id: map.cluster().0,
             epoch_start: map.epoch_start().0,
@@ -123,13 +128,14 @@ impl Subscribing {
 
     fn on_request(
         &mut self,
-        v1::SubscribeRequest { add, cancel }: v1::SubscribeRequest,
+        v1::SubscribeRequest { add, cancel, shares_events }: v1::SubscribeRequest,
     ) -> Result<(), Error> {
         if add.len() + cancel.len() > WISHES_PER_MESSAGE {
             return Err(Error::Invalid(format!(
                 "a message adds and cancels over {WISHES_PER_MESSAGE} subscriptions"
             )));
         }
+        self.shares_events |= shares_events;
         let map = self.front.membership()?.map;
         for wanted in add {
             let (id, last) = (wanted.id, std::mem::replace(&mut self.last_id, wanted.id));
