@@ -36,10 +36,12 @@ test: tools
 	$(MAKE) test-clients
 	$(MAKE) test-faults
 
-# Lints all Python, type-checks what is not a test, and follows the documents' links.
-lint: target/venv/installed
+# Lints all Python and the chat's JavaScript, type-checks what is not a test, and follows the documents' links.
+lint: target/venv/installed target/js/installed
 	target/venv/bin/ruff check --no-cache --quiet .
 	target/venv/bin/mypy
+	NODE_PATH=target/js/node_modules target/js/node_modules/.bin/eslint --config examples/chat/eslint.config.cjs examples/chat
+	target/js/node_modules/.bin/tsc --project examples/chat
 	target/venv/bin/python -B scripts/check_links.py
 
 # Runs the simulator over many seeds, on every core: see docs/internals/simulator.md.
@@ -54,6 +56,7 @@ planted: tools target/venv/installed
 # The Go and Python clients and the example, against real nodes.
 test-clients: export FLOTILLA_BIN := $(CURDIR)/target/release/flotilla
 test-clients: build target/venv/installed
+	@scripts/install-tools.sh browser
 	! gofmt -l clients/go benchmarks/peers | grep .
 	$(stage) go -C clients/go vet ./...
 	$(stage) go -C clients/go test -count 1 ./...
@@ -65,6 +68,12 @@ target/venv/installed: clients/python/pyproject.toml
 	@scripts/install-tools.sh clients
 	python3 -m venv target/venv
 	target/venv/bin/pip install --quiet --disable-pip-version-check --editable 'clients/python[check]'
+	touch $@
+
+target/js/installed: examples/chat/package.json examples/chat/package-lock.json
+	@scripts/install-tools.sh javascript
+	mkdir -p target/js && cp $^ target/js
+	cd target/js && npm ci --loglevel error --ignore-scripts --no-audit --no-fund
 	touch $@
 
 # Regenerates the committed Go and Python stubs, after a change under proto/. Needs protoc.

@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
 # Installs what the build lacks, or says what to install. Does nothing if all is there.
 # With the argument `faults`, it sees to what the fault runs need as well, with `browser` to what
-# the tests of the console and of clocks need, with `clients` to Go and Python, with `s3` to the
-# server that backups are tested against, and with `release` to what a profile-guided build needs.
+# the tests of the console and of clocks need, with `clients` to Go and Python, with `javascript` to npm,
+# with `s3` to the server that backups are tested against, and with `release` to what a profile-guided build needs.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -55,6 +55,7 @@ have_rust || have rustup || have curl || packages+=(curl ca-certificates)
 [[ ${1:-} != browser ]] || have "${CHROMIUM:-chromium}" || packages+=(chromium fonts-inter)
 [[ ${1:-} != browser ]] || have_faketime || packages+=(libfaketime)
 [[ ${1:-} != clients ]] || python3 -c 'import ensurepip' 2>/dev/null || packages+=(python3-venv)
+[[ $purpose != javascript ]] || have npm || packages+=(npm)
 [[ $purpose != release ]] || have python3 || packages+=(python3)
 ! needs_go || have go || packages+=(golang-go)
 if [[ ${1:-} == faults ]]; then

@@ -1,7 +1,6 @@
-"""A chat service on Flotilla. It keeps no state, so any number of copies can run side by side.
+"""A web chat on Flotilla. It keeps no state, so any number of copies can run side by side.
 
-A room is the partition `chat/ROOM`. Its messages are a log, and each member's read cursor is a key
-that holds the position of the last message that they have read.
+This file is its HTTP. rooms.py has all that it asks of Flotilla.
 """
 
 import contextlib
@@ -9,111 +8,116 @@ import json
 import os
 import re
 import sys
+from datetime import datetime
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 from urllib.parse import parse_qsl, urlsplit
 
+import events
 import flotilla
+from rooms import Room
 
-LOG = "messages"
-PAGE = 50
-
-
-class Room:
-    def __init__(self, store, name):
-        self.store, self.partition = store, f"chat/{name}"
-
-    def post(self, user, text):
-        return self.store.append(self.partition, LOG, json.dumps({"user": user, "text": text}))
-
-    def history(self, before=None):
-        page = self.store.read(self.partition, LOG, before=before, limit=PAGE)
-        return [message(record) for record in page.records]
-
-    def cursor(self, user):
-        """The position that the user has read up to, and the version of that fact."""
-        item = self.store.get(self.partition, f"cursor/{user}")
-        return (int(item.value), item.version) if item else (0, flotilla.ABSENT)
-
-    def mark_read(self, user, position):
-        """The guard keeps a cursor from moving back when two of the user's devices race."""
-        while True:
-            read_to, version = self.cursor(user)
-            if read_to >= position:
-                return read_to
-            with contextlib.suppress(flotilla.GuardFailed):
-                self.store.put(self.partition, f"cursor/{user}", str(position), if_version=version)
-
-    def unread(self, user):
-        page = self.store.read(self.partition, LOG, start=self.cursor(user)[0] + 1, limit=PAGE)
-        return [message(record) for record in page.records]
-
-    def live(self, after):
-        """Yields each message after a position, and None while the room is quiet."""
-        for event in self.store.follow(self.partition, LOG, after + 1, heartbeats=True):
-            yield message(event) if isinstance(event, flotilla.Record) else None
+FILES = {
+    "/": ("index.html", "text/html"),
+    "/chat.js": ("chat.js", "text/javascript"),
+    "/chat.css": ("chat.css", "text/css"),
+}
+MOST_BODY_BYTES = 1 << 20
+STATUSES = {"INVALID": 400, "NO_SUCH_RECORD": 404}
 
 
-def message(record):
-    return {"position": record.position} | json.loads(record.value)
+class Server(ThreadingHTTPServer):
+    store: flotilla.Client
 
 
 class Handler(BaseHTTPRequestHandler):
-    def route(self):
-        url = urlsplit(self.path)
-        if not (path := re.fullmatch(r"/rooms/([\w-]+)/(\w+)", url.path)):
-            return self.send_error(404)
-        room, query = Room(self.server.store, path[1]), dict(parse_qsl(url.query))
-        body = self.rfile.read(int(self.headers.get("Content-Length", 0))).decode()
-        match self.command, path[2]:
-            case "POST", "messages":
-                self.reply({"position": room.post(query["user"], body)})
-            case "GET", "messages":
-                self.reply(room.history(int(query["before"]) if "before" in query else None))
-            case "PUT", "cursor":
-                self.reply({"position": room.mark_read(query["user"], int(body))})
-            case "GET", "unread":
-                self.reply(room.unread(query["user"]))
-            case "GET", "live":
-                # A browser that reconnects sends the id of the last event that it got.
-                after = self.headers.get("Last-Event-ID") or room.cursor(query["user"])[0]
-                self.send_events(room.live(int(after)))
-            case _:
-                self.send_error(404)
+    server: Server
 
-    def serve(self):
+    def route(self) -> None:
+        url = urlsplit(self.path)
+        if self.command == "GET" and url.path in FILES:
+            name, content_type = FILES[url.path]
+            return self.send(200, content_type, (Path(__file__).parent / "page" / name).read_bytes())
+        if not (path := re.fullmatch(r"/rooms/([\w-]+)/(\w+)(?:/(\d+))?", url.path)):
+            return self.refuse(404, "There is no such page.")
+        room, query = Room(self.server.store, path[1]), dict(parse_qsl(url.query))
+        if not 0 <= (length := int(self.headers.get("Content-Length", 0))) <= MOST_BODY_BYTES:
+            return self.refuse(413, "A message has at most 1 MiB.")
+        body = self.rfile.read(length).decode()
+        start, before = (int(query[it]) if it in query else None for it in ["start", "before"])
+        last_event = self.headers.get("Last-Event-ID")
+        match self.command, path[2], path[3]:
+            case "POST", "messages", None:
+                self.reply({"position": room.post(query["user"], body)})
+            case "PUT", "messages", str(position):
+                room.edit(query["user"], int(position), body)
+                self.reply({})
+            case "DELETE", "messages", str(position):
+                room.delete(query["user"], int(position))
+                self.reply({})
+            case "GET", "messages", None:
+                self.reply(room.page(before=before)["messages"])
+            case "GET", "page", None:
+                since = datetime.fromisoformat(query["since"]) if "since" in query else None
+                self.reply(room.page(start, before, since))
+            case "PUT", "cursor", None:
+                self.reply({"position": room.mark_read(query["user"], int(body))})
+            case "GET", "unread", None:
+                self.reply(room.page(start=room.cursor(query["user"])[0] + 1)["messages"])
+            case "GET", "live", None:
+                after = int(last_event or room.cursor(query["user"])[0])
+                self.stream(events.messages(room, after, edits=False))
+            case "GET", "events", None:
+                self.stream(events.for_tab(room, query["user"], int(last_event) if last_event else None))
+            case _:
+                self.refuse(404, "There is no such page.")
+
+    def serve(self) -> None:
         try:
             self.route()
-        except (KeyError, ValueError) as error:
-            self.send_error(400, explain=repr(error))
+        except KeyError as error:
+            self.refuse(400, f"The parameter {error} is missing.")
+        except (ValueError, OverflowError) as error:
+            self.refuse(400, str(error))
+        except PermissionError as error:
+            self.refuse(403, str(error))
+        except flotilla.OutcomeUnknown:
+            self.refuse(503, "That may or may not have been saved. Look before you try again.")
         except flotilla.Error as error:
-            self.send_error(400 if error.reason == "INVALID" else 503, explain=str(error))
+            self.refuse(STATUSES.get(error.reason, 503), str(error))
 
-    do_GET = do_POST = do_PUT = serve
+    do_GET = do_POST = do_PUT = do_DELETE = serve
 
-    def begin(self, content_type):
-        self.send_response(200)
-        self.send_header("Content-Type", content_type)
+    def send(self, status: int, content_type: str, body: bytes) -> None:
+        self.send_response(status)
+        self.send_header("Content-Type", f"{content_type}; charset=utf-8")
+        self.send_header("Content-Security-Policy", "default-src 'self'; img-src data:")
+        self.send_header("X-Content-Type-Options", "nosniff")
+        self.send_header("Cache-Control", "no-store")
         self.end_headers()
+        self.wfile.write(body)
 
-    def reply(self, value):
-        self.begin("application/json")
-        self.wfile.write(f"{json.dumps(value)}\n".encode())
+    def refuse(self, status: int, why: str) -> None:
+        self.send(status, "text/plain", f"{why}\n".encode())
 
-    def send_events(self, messages):
-        """Server-sent events. The comments between them find out when the reader has left."""
-        self.begin("text/event-stream")
-        with contextlib.suppress(ConnectionError, flotilla.Error), contextlib.closing(messages):
-            for each in messages:
-                event = f"id: {each['position']}\ndata: {json.dumps(each)}" if each else ":"
-                self.wfile.write(f"{event}\n\n".encode())
+    def reply(self, value: object) -> None:
+        self.send(200, "application/json", f"{json.dumps(value)}\n".encode())
+
+    def stream(self, source: events.Events) -> None:
+        self.send(200, "text/event-stream", b"")
+        with contextlib.suppress(ConnectionError, flotilla.Error), contextlib.closing(source):
+            for event in source:
+                self.wfile.write(event.encode())
 
 
-def make_server(store, port):
-    server = ThreadingHTTPServer(("127.0.0.1", port), Handler)
+def make_server(store: flotilla.Client, port: int) -> Server:
+    server = Server(("127.0.0.1", port), Handler)
     server.store = store
     return server
 
 
 if __name__ == "__main__":
     with flotilla.Client(os.environ.get("FLOTILLA_ADDR", "127.0.0.1:7400")) as client:
-        make_server(client, int(sys.argv[1]) if sys.argv[1:] else 8080).serve_forever()
+        chat = make_server(client, int(sys.argv[1]) if sys.argv[1:] else 8080)
+        print(f"Open http://127.0.0.1:{chat.server_port}", file=sys.stderr)
+        chat.serve_forever()

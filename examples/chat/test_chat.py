@@ -3,6 +3,7 @@ import os
 import signal
 import threading
 import unittest
+from urllib.error import HTTPError
 from urllib.request import Request, urlopen
 
 import chat
@@ -52,3 +53,18 @@ class ChatTest(unittest.TestCase):
             os.kill(self.cluster.leader("chat/lobby")["pid"], signal.SIGKILL)
             self.say("four")
             self.assertEqual(next(live), "four")
+
+    def test_a_bad_request_is_refused_and_changes_nothing(self):
+        position = self.say("mine")
+        for status, method, path in [
+            (403, "PUT", f"lobby/messages/{position}?user=bob"),
+            (403, "DELETE", f"lobby/messages/{position}?user=bob"),
+            (404, "PUT", f"lobby/messages/{position - 1}?user=ann"),
+            (400, "POST", "lobby/messages"),
+            (400, "GET", "lobby/page?since=yesterday"),
+            (400, "GET", "lobby/page?before=-1"),
+        ]:
+            with self.subTest(path), self.assertRaises(HTTPError) as refusal:
+                self.call(method, path, "other")
+            self.assertEqual(refusal.exception.code, status)
+        self.assertEqual(self.texts("lobby/messages"), ["mine"])

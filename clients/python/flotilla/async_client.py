@@ -353,16 +353,19 @@ class AsyncClient:
                     yield None
 
     async def watch(
-        self, partition: Data, key: Data, *, prefix: bool = False
-    ) -> AsyncGenerator[Watched, None]:
+        self, partition: Data, key: Data, *, prefix: bool = False, heartbeats: bool = False
+    ) -> AsyncGenerator[Watched | None, None]:
         """A key's state and then its changes, for ever. It raises as `follow` does.
 
-        With `prefix`, those of every key that starts with `key`.
+        With `prefix`, those of every key that starts with `key`. With `heartbeats`, it yields
+        None after each second of quiet.
         """
-        async with aclosing(self._watched(partition, key, prefix)) as batches:
+        async with aclosing(self._watched(partition, key, prefix, heartbeats)) as batches:
             async for batch in batches:
                 for event in batch:
                     yield event
+                if not batch:
+                    yield None
 
     async def _batches(
         self, partition: Data, log: Data, start: int, heartbeats: bool, edits: bool
@@ -374,11 +377,11 @@ class AsyncClient:
                 yield [event for event in batch if isinstance(event, (Record, Trimmed))]
 
     async def _watched(
-        self, partition: Data, key: Data, prefix: bool
+        self, partition: Data, key: Data, prefix: bool, heartbeats: bool
     ) -> AsyncGenerator[list[Watched], None]:
         wanted = wire.Subscription(partition=to_bytes(partition))
         setattr(wanted, "prefix" if prefix else "key", to_bytes(key))
-        async with aclosing(self._subscribe(wanted, heartbeats=False)) as batches:
+        async with aclosing(self._subscribe(wanted, heartbeats)) as batches:
             async for batch in batches:
                 yield [event for event in batch if not isinstance(event, (Record, Trimmed))]
 

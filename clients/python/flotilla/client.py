@@ -200,8 +200,11 @@ class Client:
                 yield None
 
     def watch(
-        self, partition: Data, key: Data, *, prefix: bool = False
-    ) -> Generator[Watched, None, None]:
+        self, partition: Data, key: Data, *, prefix: bool = False, heartbeats: bool = False
+    ) -> Generator[Watched | None, None, None]:
         """See `AsyncClient.watch`."""
-        for batch in self._runner.iterate(self._runner.client._watched(partition, key, prefix)):
+        batches = self._runner.client._watched(partition, key, prefix, heartbeats)
+        for batch in self._runner.iterate(batches):
             yield from batch
+            if not batch:
+                yield None

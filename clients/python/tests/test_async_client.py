@@ -25,6 +25,19 @@ class AsyncClientTest(unittest.IsolatedAsyncioTestCase):
         counts = await asyncio.gather(*(self.client.increment(f"{n % 50}", "n") for n in range(2000)))
         self.assertEqual([sorted(counts[n::50]) for n in range(50)], 50 * [[*range(1, 41)]])
 
+    async def test_each_follower_of_one_log_gets_its_record(self):
+        followers = [self.client.follow("crowd", "log", heartbeats=True) for _ in range(3)]
+        for follower in followers:
+            self.assertIsNone(await anext(follower))
+        position = await self.client.append("crowd", "log", "Ahoy")
+        for follower in followers:
+            self.assertEqual(await anext(follower) or await anext(follower), (position, b"Ahoy"))
+
+    async def test_a_quiet_watch_with_heartbeats_gives_its_caller_a_chance_to_stop(self):
+        watch = self.client.watch("quiet", "key", heartbeats=True)
+        events = [await anext(watch) for _ in range(3)]
+        self.assertEqual(events, [flotilla.Absent(b"key"), flotilla.CaughtUp(), None])
+
     async def test_a_follower_that_stops_reading_holds_up_nobody_and_misses_nothing(self):
         follower = self.client.follow("large", "log", heartbeats=True)
         self.assertIsNone(await anext(follower))
