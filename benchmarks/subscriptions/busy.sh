@@ -24,9 +24,11 @@ names = "rate holds write_p99_ms read_p99_ms cpu_us_per_write records_followed f
 print(sys.argv[1], *(f"{name}={round(it[name], 1)}" for name in names.split()))' "$1" || true
 }
 
-leader_changes() {
-    for node in $(nodes http); do curl -s "$node/metrics"; done |
-        awk '/^flotilla_(elections|transfers)_total/ { sum += $2 } END { print sum }'
+leaders_of_crowd() {
+    for ((second = 0; second < seconds + 3; second++)); do
+        $flotilla locate --addr "$addrs" --json bench-0 | grep -o '"leader": *[0-9]*' || echo none
+        sleep 1
+    done
 }
 
 followed=1000
@@ -43,7 +45,6 @@ op = "append"
 weight = 1
 size = 200
 END
-before=$(leader_changes)
 crowd=()
 if [[ $case == crowd ]]; then
     # One generator could not check two million deliveries a second, so ten share the room.
@@ -51,6 +52,8 @@ if [[ $case == crowd ]]; then
         bench room "$core" crowd 20 >>"$folder/crowd.txt" &
         crowd+=($!)
     done
+    echo "leaders_of_the_room=$(leaders_of_crowd | uniq | wc -l)" &
+    crowd+=($!)
 fi
 bench "$case" 8-15 chat "$rate"
 if [[ $case == crowd ]]; then
@@ -59,4 +62,3 @@ if [[ $case == crowd ]]; then
     sort -t= -k8n "$folder/crowd.txt" | tail -1
     echo "whole=$(grep -c 'records_missed=0 errors=0' "$folder/crowd.txt")/10"
 fi
-echo "leader_changes=$(($(leader_changes) - before))"
