@@ -10,6 +10,8 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 |---|---|---|
 | [The baseline](decisions/baseline.md) | Every measurement is held against `9c1ec62`, the first commit that did the whole job | |
 | [Subscriptions](decisions/subscriptions.md) | Small rows in the lanes. One that falls behind is ended, and added again from its cursor | A stream and a tail for each log `b81beb9f`; credits in the host: on paper |
+| [Shared events](decisions/shared-events.md) | A record crosses a stream once for all its subscribers | Groups in the registry, or in the clients: on paper |
+| [Busy rooms, each client, and etcd](runs/busy-subscriptions.md) | None: measured | |
 | [A million followed rooms](runs/subscriptions.md) | None: their memory, CPU and failover, measured | |
 | [Host turns](decisions/host-turns.md) | One loop works in turns, and forks a big one into 16 lanes | Several hosts, or a loop for each worker: on paper |
 | | Replicas are prefetched, and entries kept as encoded runs | Cold visits `cf1bb05^`; an allocation for each entry `4687c42^` |

@@ -20,8 +20,8 @@ bench() {
         python3 -c 'import json, sys
 it = json.load(sys.stdin)
 it |= it["servers"]
-names = "rate holds write_p99_ms read_p99_ms cpu_us_per_write records_followed follow_lag_p99_ms records_missed errors generator_cores"
-print(sys.argv[1], *(f"{name}={round(it[name], 1)}" for name in names.split()))' "$1" || true
+names = "rate holds write_p99_ms read_p99_ms cpu_us_per_write records_followed follow_lag_p99_ms records_missed errors wrong_answers generator_cores"
+sys.stdout.write(sys.argv[1] + "".join(f" {name}={round(it[name], 1)}" for name in names.split()) + "\n")' "$1" || true
 }
 
 leaders_of_crowd() {
@@ -60,5 +60,5 @@ if [[ $case == crowd ]]; then
     wait "${crowd[@]}"
     # The generator with the longest lag, and how many of them missed nothing.
     sort -t= -k8n "$folder/crowd.txt" | tail -1
-    echo "whole=$(grep -c 'records_missed=0 errors=0' "$folder/crowd.txt")/10"
+    echo "whole=$(grep -c 'records_missed=0 errors=0 wrong_answers=0' "$folder/crowd.txt")/10"
 fi

@@ -21,7 +21,7 @@ What this does not show:
 - The clients use their sets, with one queue of events. A handle, task or goroutine for each room takes more.
 - The rooms are empty. Following from an old position takes a read for each room, and was not timed.
 - The node is killed, and so its connections break at once. A silent one takes up to a second longer to be noticed.
-- The Python client, a stream that forwards, and etcd's watches were not measured. Nor were 100,000 busy rooms, or one room with 10,000 subscribers: `benchmarks/subscriptions/busy.sh` runs both.
+- A stream that forwards was not measured. [Busy rooms, Python and etcd](busy-subscriptions.md) were measured later.
 
 A first run on a busy machine, with 1,000 shards at 2,000 writes/s, took 6.8 s to resume and read every room. We took the cause to be the rule that then distrusted a slot's first
 change list, since the first checkpoint falls at about that moment of a young cluster. The rule was narrowed before the runs above.
