@@ -174,13 +174,16 @@ impl Log<'_> {
                 self.search(start..u64::MAX, |it| came_before(it.times, time - CLOCK_JITTER))?;
         }
         while let Some(next) = self.first(passed.map_or(start, |it| it.position + 1))? {
-            let is_ahead = came_before(next.times, next.times.wall - CLOCK_JITTER);
-            let date = |times: Times| if is_ahead { real_date(times) } else { times.wall };
-            if date(next.times) >= time {
+            let Times { era, wall, .. } = next.times;
+            let is_earlier = |times: Times| match wall < time {
+                true => (times.era, times.wall) < (era, time),
+                false => times.era <= era && came_before(times, time.min(wall - CLOCK_JITTER)),
+            };
+            if !is_earlier(next.times) {
                 break;
             }
-            let is_earlier = |it: &Packed| (it.times.era, date(it.times)) < (next.times.era, time);
-            passed = self.search(next.position..u64::MAX, is_earlier)?.or(Some(next));
+            passed =
+                self.search(next.position..u64::MAX, |it| is_earlier(it.times))?.or(Some(next));
         }
         Ok(passed)
     }

@@ -142,7 +142,7 @@ impl Shard {
         own_times: Option<Times>,
         tell: &mut Listener,
     ) {
-        let (position, now) = (self.header.counter, self.header.note_append(self.lag_ms));
+        let (position, now) = (self.header.counter, self.header.note_append(self.lag_ms()));
         let key = partition.record(log, position);
         let (value, checksum) =
             (value.bytes, value.checksum(keys::without_position(&key), position));

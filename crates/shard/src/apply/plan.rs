@@ -45,7 +45,7 @@ impl Shard {
             match change {
                 Change::Append(_) if facts.records.is_empty() => {}
                 Change::Append(_) => {
-                    note_end(partition.log(name), last, self.header.times(self.lag_ms), facts)
+                    note_end(partition.log(name), last, self.header.times(self.lag_ms()), facts)
                 }
                 Change::AppendAt(_, date) => {
                     let times = self.plan_date(&partition.log(name), date, facts)?;
@@ -133,7 +133,7 @@ impl Shard {
                     let erased = Found { kind: RecordKind::Erased, ..record };
                     facts.records.insert((log.clone(), position), Some(erased));
                 }
-                note_end(log.clone(), effect.version, self.header.times(self.lag_ms), facts);
+                note_end(log.clone(), effect.version, self.header.times(self.lag_ms()), facts);
                 new.last_erased = old.last_erased.max(position);
                 Step::Erase(new, record.times.shard)
             }
@@ -146,7 +146,7 @@ impl Shard {
     /// Reading from a time bisects each era of a log, so a record that brings its own date joins the
     /// era of the one before, and must not be earlier. One that was dated in the future binds nothing.
     fn plan_date(&self, log: &Key, date: WallTime, facts: &Facts) -> Result<Times, Error> {
-        let now = self.header.times(self.lag_ms);
+        let now = self.header.times(self.lag_ms());
         let last = self.readable_record(log, u64::MAX, facts).map(|it| it.times);
         let last = last.filter(|last| last.wall <= now.wall);
         if date > now.wall || last.is_some_and(|last| date < last.wall) {

@@ -43,10 +43,9 @@ impl Log {
         let Some((now, newest)) = all.last() else { return 0 };
         let (then, first) = all.iter().find(|(at, _)| at.steps_back == now.steps_back).unwrap();
         let is_earlier = |(at, record): &&(Stamped, Record)| {
-            let was_ahead = at.steps_back < now.steps_back
-                && newest.time - (now.time - at.time) < time
-                && first.time - (then.time - at.time) < time;
-            record.time < time || was_ahead
+            let real = (newest.time - (now.time - at.time)).max(first.time - (then.time - at.time));
+            let was_ahead = at.steps_back < now.steps_back && real.0 + 500 < record.time.0;
+            if was_ahead { real < time } else { record.time < time }
         };
         let earlier = self.records.iter().take_while(is_earlier).last();
         let earlier = earlier.or(self.last_expired.iter().find(is_earlier));
