@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -116,7 +117,22 @@ func (c *Cluster) Command(args ...string) (string, error) {
 
 // CommandAt is Command with only these addresses.
 func (c *Cluster) CommandAt(addrs []string, args ...string) (string, error) {
-	return shell.Pipe("", slices.Concat([]string{c.options.Binary}, args, []string{"--addr", strings.Join(addrs, ",")})...)
+	return shell.Pipe("", c.argv(addrs, args)...)
+}
+
+// Prepare returns a client command, for the caller to start.
+func (c *Cluster) Prepare(args ...string) *exec.Cmd {
+	return exec.Command(c.options.Binary, c.argv(Addrs(c.Members), args)[1:]...)
+}
+
+func (c *Cluster) argv(addrs, args []string) []string {
+	return slices.Concat([]string{c.options.Binary}, args, []string{"--addr", strings.Join(addrs, ",")})
+}
+
+// FoundAnother starts an empty cluster of one node, with as many shards. The caller must Close it, even after an error.
+func (c *Cluster) FoundAnother() (*Cluster, error) {
+	dir := filepath.Join(c.options.Dir, ScratchDir, fmt.Sprint("another-", rand.Uint32()))
+	return Start(Options{Binary: c.options.Binary, Dir: dir, Nodes: 1, Shards: c.options.Shards, Config: c.options.Config}, history.NewRecorder(0))
 }
 
 // Close kills every node, and removes their disks.

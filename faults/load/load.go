@@ -139,7 +139,10 @@ func (l *Load) auditAll(patience time.Duration) {
 
 // audit reads all of a room, and reports whether it could.
 func (l *Load) audit(room string, patience time.Duration) bool {
-	requests := []history.Request{{Room: room, Kind: history.Scan}}
+	return l.readAll(append([]history.Request{{Room: room, Kind: history.Scan}}, readsOfLogs(room)...), patience)
+}
+
+func readsOfLogs(room string) (requests []history.Request) {
 	for _, log := range logs {
 		requests = append(requests, history.Request{Room: room, Kind: history.Read, Name: log, Forward: true})
 	}
@@ -149,6 +152,10 @@ func (l *Load) audit(room string, patience time.Duration) bool {
 		}
 		requests = append(requests, history.Request{Room: room, Kind: history.ListLogs})
 	}
+	return requests
+}
+
+func (l *Load) readAll(requests []history.Request, patience time.Duration) bool {
 	for _, request := range requests {
 		deadline := time.Now().Add(patience)
 		for {
