@@ -41,7 +41,7 @@ impl Sim {
     pub(crate) fn may_be_misled(&self, node: NodeId, shard: ShardId) -> bool {
         let report = self.host(node).and_then(|host| host.shard_report(shard));
         let seems_behind = |voter| match voter == self.machines[node].id {
-            true => self.is_behind(node),
+            true => self.machines[node].process.as_ref().is_some_and(|it| it.ran_behind),
             false => self.is_behind(voter) || self.now() < self.machines[voter].seems_behind_until,
         };
         // Clocks that were behind only one after another are no excuse.
@@ -56,7 +56,7 @@ impl Sim {
         may_refuse(nodes.into_iter().map(|node| self.is_behind(node)))
     }
 
-    fn is_behind(&self, node: NodeId) -> bool {
+    pub(crate) fn is_behind(&self, node: NodeId) -> bool {
         self.wall_clock(node) < self.true_time() - FAR_BEHIND
     }
 

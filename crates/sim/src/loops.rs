@@ -26,6 +26,7 @@ pub(crate) struct Loop {
     due_at: Moment,
     pub rests_until: Moment,
     turn: Option<Turn>,
+    began_behind: bool,
     /// For its next turn, each with its worker.
     calls: Vec<(usize, Call)>,
 }
@@ -45,6 +46,7 @@ impl Loop {
             due_at: Moment::NEVER,
             rests_until: Moment(0),
             turn: None,
+            began_behind: false,
             calls: Vec::new(),
         };
         (0..count).map(new).collect()
@@ -165,7 +167,7 @@ impl Sim {
     }
 
     fn begin_turn(&mut self, node: NodeId, place: usize, out: &mut Output) -> bool {
-        let now = self.read_heartbeats(node);
+        let (now, is_behind) = (self.read_heartbeats(node), self.is_behind(node));
         let process = self.machines[node].running();
         let overlaps = process.loops.iter().any(|it| it.turn.is_some());
         self.coverage.hit_if(overlaps, Rare::OverlappingTurns);
@@ -178,6 +180,7 @@ impl Sim {
                 Call::Wish(stream, wish) => worker.wish(now.moment, stream, wish),
             }
         }
+        own.began_behind = is_behind;
         own.turn = supervisor.begin_turn(now, &mut workers, out);
         own.turn.is_some()
     }
@@ -190,6 +193,7 @@ impl Sim {
         let (supervisor, mut workers) = process.host.parts(own.workers);
         workers.iter_mut().for_each(|worker| worker.run(&turn, out));
         supervisor.end_turn(now, turn, &mut workers, out);
+        process.ran_behind = own.began_behind;
         process.turns += u64::from(place == 0);
         own.due_at = Moment::NEVER;
         own.rests_until =

@@ -205,6 +205,8 @@ pub(crate) struct Process {
     /// The host's monotonic clock counts from here.
     pub started: Moment,
     pub loops: Vec<Loop>,
+    /// The wall clock was far behind when the turn began that has ended last.
+    pub ran_behind: bool,
     /// When it exits at the latest, after SIGTERM.
     pub retire_by: Option<Moment>,
     /// When each thread for jobs is free again, if their number is limited.
@@ -289,6 +291,7 @@ impl Sim {
             engine,
             custody,
             started,
+            ran_behind: false,
             retire_by: None,
             job_threads: Vec::new(),
             links: BTreeMap::new(),
