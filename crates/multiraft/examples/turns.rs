@@ -3,7 +3,7 @@
 //! Three hosts are wired together in one thread, with no sockets, disk or engine.
 //!
 //! ```text
-//! cargo run --release -p flotilla-multiraft --example turns -- SHARDS READS_PER_WRITE [WRITES_PER_TURN]
+//! cargo run --release -p flotilla-multiraft --example turns -- SHARDS READS_PER_WRITE [WRITES_PER_TURN [WORKERS]]
 //! ```
 
 use std::sync::Arc;
@@ -13,6 +13,7 @@ use bytes::Bytes;
 use flotilla_disk::SimDisk;
 use flotilla_multiraft::{
     Config, Host, Identity, Input, OneCore, Operation, Output, Recovery, Reply, Request, Ticket,
+    WorkerCount,
 };
 use flotilla_placement::{ClusterMap, NodeInfo, NodeState};
 use flotilla_shard::{Checkpoint, Command, Engine, EngineError, MemEngine, View};
@@ -57,7 +58,7 @@ struct Cluster {
 fn main() {
     let arg = |n, default| std::env::args().nth(n).map_or(default, |it| it.parse().unwrap());
     let (shards, reads, writes) = (arg(1, 400), arg(2, 0), arg(3, 300));
-    let mut cluster = Cluster::new(shards);
+    let mut cluster = Cluster::new(shards, WorkerCount::new(arg(4, 1) as usize));
     (0..5000).for_each(|_| cluster.turn());
     // The first round only warms up.
     for round in 0..4 {
@@ -75,7 +76,7 @@ fn main() {
 }
 
 impl Cluster {
-    fn new(shards: u32) -> Cluster {
+    fn new(shards: u32, workers: WorkerCount) -> Cluster {
         let node = |id: u32| NodeInfo {
             id: NodeId(id),
             addr: id.to_string(),
@@ -89,8 +90,12 @@ impl Cluster {
             (NoEngine(MemEngine::new().view()), Now { moment: Moment(0), wall: WallTime::now() });
         let start = |node: &NodeInfo| {
             let me = Identity { node: node.id, incarnation: node.incarnation };
-            let recovery =
-                Recovery::begin(Config::default(), me, node.incarnation.0, engine.view());
+            let recovery = Recovery::begin(
+                Config { workers, ..Config::default() },
+                me,
+                node.incarnation.0,
+                engine.view(),
+            );
             let mut host = recovery.unwrap().finish(BatchNo(0), now, &OneCore).unwrap();
             host.handle(now, Input::Map(map.clone()));
             for peer in map.nodes().iter().filter(|peer| peer.id != node.id) {

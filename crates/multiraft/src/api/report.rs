@@ -149,6 +149,8 @@ pub struct Condition {
     pub snapshots: IoUrgency,
     pub disk_full: bool,
     pub disk_stalled: bool,
+    /// Some worker takes no turns, so the node sends its peers nothing.
+    pub loop_stalled: bool,
     /// Some neighbour is lost, slow or takes no entries, so commits may wait for this node's disk.
     pub is_needed: bool,
     /// The neighbours that are down or stalled.

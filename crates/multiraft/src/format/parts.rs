@@ -18,7 +18,9 @@ pub struct Parts {
 impl Parts {
     /// Empties `body` into a section, in a time that does not grow with its length.
     pub fn take_section(&mut self, tag: u8, body: &mut Vec<u8>) {
-        self.open.reserve(16 + if body.len() < LEAST_PART_BYTES { body.len() } else { 0 });
+        if self.open.is_empty() {
+            self.open.reserve(LEAST_PART_BYTES / 2);
+        }
         self.open.push(tag);
         self.open.varint(body.len() as u64);
         if body.len() < LEAST_PART_BYTES {

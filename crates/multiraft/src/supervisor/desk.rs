@@ -142,6 +142,11 @@ impl Desks {
         self.iter().map(|desk| gauge(&desk.last.counters)).sum::<u64>() as usize
     }
 
+    /// How many workers have sent requests on in the last second.
+    pub fn busy(&self, now: Moment) -> usize {
+        self.iter().filter(|desk| now < desk.fires_at + Duration::from_secs(1)).count()
+    }
+
     /// For how long the slowest worker has owed a turn.
     pub fn longest_stall(&self, awake: Moment) -> Duration {
         self.iter().filter_map(|desk| desk.called_at).min().map_or(Duration::ZERO, |at| awake - at)

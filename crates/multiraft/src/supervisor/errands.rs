@@ -60,8 +60,9 @@ impl Supervisor {
             !worker.replicas.stripes().contains(shard)
                 || worker.replicas.replica(shard).is_some_and(|it| it.may_have_to_lend(&env))
         });
-        if lenders != self.retention.lenders {
-            self.retention.lenders = lenders;
+        self.retention.lenders = lenders;
+        let mut errands = self.desks.iter().flat_map(|desk| &desk.errands);
+        if !errands.any(|it| matches!(it, Errand::ReviewLenders)) {
             self.release = Some(self.retention.release());
         }
     }

@@ -116,9 +116,12 @@ impl Supervisor {
         self.counters.checkpoints += 1;
         let (needed, awake) = (self.checkpointer.on_written(now), self.vitals.awake.now());
         self.retention.on_checkpoint(needed, awake, 2 * self.config.suspect_after);
-        self.release = Some(self.retention.release());
         self.desks.post_to_all(|| Mail::CheckpointWritten);
-        self.desks.iter_mut().for_each(|desk| desk.errands.push(Errand::ReviewLenders));
+        if self.retention.lenders.is_empty() {
+            self.release = Some(self.retention.release());
+        } else {
+            self.desks.iter_mut().for_each(|desk| desk.errands.push(Errand::ReviewLenders));
+        }
     }
 
     pub(super) fn install_snapshots(&mut self) {

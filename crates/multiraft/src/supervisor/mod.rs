@@ -229,6 +229,7 @@ impl Supervisor {
             suspicion: self.suspicion,
             awaits_witnesses: !self.gate.check.is_open(),
             health: self.vitals.health,
+            busy_workers: self.desks.busy(self.vitals.now.moment),
             backlogged: self.is_backlogged(),
             ration_bytes: self.vitals.ration.bytes(),
             buffers_full: self.vitals.buffers_full,

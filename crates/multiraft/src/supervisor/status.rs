@@ -45,6 +45,7 @@ impl Supervisor {
             snapshots: self.snapshot_urgency(),
             disk_full: self.vitals.health.disk_low,
             disk_stalled: self.vitals.health.disk_stalled,
+            loop_stalled: self.has_stuck_worker(),
             is_needed: !self.neighbours.iter().all(|it| working(it).is_some_and(is_quick)),
             lost_peers: self.neighbours.iter().filter(|it| working(it).is_none()).count(),
             damaged: self.refill != Refill::NotNeeded,

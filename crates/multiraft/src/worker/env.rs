@@ -73,6 +73,8 @@ pub struct Facts {
     /// The node has just started, and a neighbour may yet prove its disk old.
     pub awaits_witnesses: bool,
     pub health: Health,
+    /// How many have lately had requests.
+    pub busy_workers: usize,
     /// Checkpoints are falling behind, so new writes are refused.
     pub backlogged: bool,
     /// What is left of the [ration](crate::worker::ration).

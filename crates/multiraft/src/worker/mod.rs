@@ -82,7 +82,7 @@ impl Worker {
             has_fired: false,
             has_looked_up: false,
             review: Arc::default(),
-            throttle: Throttle::new(now, count.get()),
+            throttle: Throttle::new(now),
             polled: Vec::new(),
         }
     }
@@ -98,6 +98,7 @@ impl Worker {
         let mut mail = std::mem::take(&mut self.mail);
         mail.drain(..).for_each(|mail| self.read(mail, env));
         self.mail = mail;
+        self.throttle.workers = env.busy_workers.max(1);
         self.tend_throttle(env.now, brief.pressure);
 
         let Worker { replicas, sender, receiver, .. } = self;

@@ -30,8 +30,8 @@ const LONGEST_WAIT: Duration = Duration::from_millis(500);
 const MOST_WAITING: usize = 2048;
 
 pub struct Throttle<T> {
-    /// Each has a throttle, with its share of the least rate and of the queue.
-    workers: usize,
+    /// So many have writers, and share the least rate and the queue.
+    pub workers: usize,
     usual_bytes_per_s: f64,
     /// Let through since `revised_at`.
     recent_bytes: usize,
@@ -52,10 +52,10 @@ pub enum Verdict<T> {
 }
 
 impl<T> Throttle<T> {
-    pub fn new(now: Moment, workers: usize) -> Throttle<T> {
+    pub fn new(now: Moment) -> Throttle<T> {
         Throttle {
-            workers,
-            usual_bytes_per_s: LEAST_USUAL_BYTES_PER_S / workers as f64,
+            workers: 1,
+            usual_bytes_per_s: LEAST_USUAL_BYTES_PER_S,
             recent_bytes: 0,
             revised_at: now,
             limit_bytes_per_s: None,
@@ -90,7 +90,7 @@ impl<T> Throttle<T> {
         if self.waiting.is_empty() && self.pay(now, bytes) {
             return Some(Verdict::Pass(write));
         }
-        if self.waiting.len() == MOST_WAITING / self.workers {
+        if self.waiting.len() >= MOST_WAITING / self.workers {
             return Some(Verdict::Refuse(write));
         }
         self.waiting.push_back((write, bytes, now));
@@ -146,7 +146,7 @@ mod tests {
 
     impl Flood {
         fn at_full_rate() -> Flood {
-            let (throttle, longest_wait) = (Throttle::new(Moment(0), 1), Duration::ZERO);
+            let (throttle, longest_wait) = (Throttle::new(Moment(0)), Duration::ZERO);
             let mut flood = Flood { throttle, now: Moment(0), longest_wait };
             (0..30_000).for_each(|_| _ = flood.millisecond(0.0));
             flood

@@ -121,3 +121,27 @@ fn a_lost_frame_is_made_good_in_the_idle_shards_of_every_worker() {
         }
     });
 }
+
+/// A leader that has restarted would take it for the reply to its new list with that number.
+#[test]
+fn a_reply_from_a_turn_that_outlasted_its_session_is_not_sent_in_the_next() {
+    for moment in 0..40 {
+        let shape = Shape { workers: &[4], turn_time: ms(5), ..Shape::plain(3, 4) };
+        let sim = &mut Sim::new(Seed(moment), shape);
+        let [leader, follower, _] = cast(sim, ROOM);
+        for _ in 0..20 {
+            let write = sim.new_append(ROOM, "in a list");
+            sim.send_to(leader, write);
+            sim.run_for(ms(1) / 2);
+        }
+        let stall = sim.inject(Fault::StuckLoop(follower, ROOM));
+        sim.inject(Fault::Reset(follower, leader));
+        for shard in (0..4).map(ShardId).cycle().take(100) {
+            let query = sim.whole_log(shard);
+            sim.ask(follower, query);
+            sim.run_for(ms(5));
+        }
+        sim.heal(&stall);
+        sim.run_for(secs(1));
+    }
+}
