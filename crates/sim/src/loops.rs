@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use flotilla_multiraft::subscribe::{StreamId, Wish};
-use flotilla_multiraft::{Output, Request, Turn, WorkerCount, WorkerSet};
+use flotilla_multiraft::{Output, Request, Supervisor, Turn, WorkerCount, WorkerSet};
 use flotilla_types::{Moment, NodeId, ShardId};
 
 use crate::coverage::Rare;
@@ -22,6 +22,8 @@ const SHORTEST_TURN: Duration = us(20);
 
 pub(crate) struct Loop {
     workers: WorkerSet,
+    /// Those of them that had something to do when its last turn began. There may be none.
+    in_turn: WorkerSet,
     /// When the turn under way ends, or else the next begins.
     due_at: Moment,
     pub rests_until: Moment,
@@ -38,11 +40,12 @@ enum Call {
 
 impl Loop {
     /// One for each worker. Some may have none to run.
-    pub fn deal(workers: WorkerCount, dice: &mut Dice) -> Vec<Loop> {
+    pub fn deal(workers: WorkerCount, most: usize, dice: &mut Dice) -> Vec<Loop> {
         let count = workers.get();
-        let busy = if count == 1 { 1 } else { dice.pick(&[1, 2, count, count, count]) };
+        let busy = if count == 1 { 1 } else { dice.pick(&[1, 2, count, count, count]).min(most) };
         let new = |place| Loop {
             workers: (0..count).filter(|worker| worker % busy == place).collect(),
+            in_turn: WorkerSet::default(),
             due_at: Moment::NEVER,
             rests_until: Moment(0),
             turn: None,
@@ -134,7 +137,8 @@ impl Sim {
         let process = self.machines[node].running();
         let Loop { workers, calls, .. } = &process.loops[place];
         let next = workers.iter().map(|it| process.host.next_turn(it));
-        if let Some(next) = next.chain(calls.first().map(|_| now)).min() {
+        let takes_calls_at = workers.iter().map(|it| process.host.takes_requests_at(it)).max();
+        if let Some(next) = next.chain(calls.first().and(takes_calls_at)).min() {
             self.wake(node, place, (next - now).clamp(SHORTEST_TURN, ms(60_000)));
         }
     }
@@ -172,8 +176,21 @@ impl Sim {
         let overlaps = process.loops.iter().any(|it| it.turn.is_some());
         self.coverage.hit_if(overlaps, Rare::OverlappingTurns);
         let own = &mut process.loops[place];
-        let (supervisor, mut workers) = process.host.parts(own.workers);
-        for (number, call) in own.calls.drain(..) {
+        let is_gathering =
+            own.workers.iter().any(|it| now.moment < process.host.takes_requests_at(it));
+        let calls = if is_gathering && !self.shape.workers.is_empty() {
+            Vec::new()
+        } else {
+            std::mem::take(&mut own.calls)
+        };
+        let has_work = |&worker: &usize| {
+            self.shape.workers.is_empty()
+                || process.host.next_turn(worker) <= now.moment
+                || calls.iter().any(|call| call.0 == worker)
+        };
+        own.in_turn = own.workers.iter().filter(has_work).collect();
+        let (supervisor, mut workers) = process.host.parts(own.in_turn);
+        for (number, call) in calls {
             let worker = workers.iter_mut().find(|it| it.number() == number).expect("it runs here");
             match call {
                 Call::Request(request) => worker.request(now.moment, request),
@@ -190,21 +207,23 @@ impl Sim {
         let process = self.machines[node].running();
         let own = &mut process.loops[place];
         let turn = own.turn.take().expect("it has begun");
-        let (supervisor, mut workers) = process.host.parts(own.workers);
+        let (supervisor, mut workers) = process.host.parts(own.in_turn);
         workers.iter_mut().for_each(|worker| worker.run(&turn, out));
         supervisor.end_turn(now, turn, &mut workers, out);
         process.ran_behind = own.began_behind;
         process.turns += u64::from(place == 0);
         own.due_at = Moment::NEVER;
-        own.rests_until =
-            process.started + (supervisor.rests_until(workers[0].number()) - Moment(0));
+        let latest = |time: fn(&Supervisor, usize) -> Moment| {
+            own.workers.iter().map(|it| time(supervisor, it)).fold(Moment(0), Moment::max)
+        };
+        own.rests_until = process.started + (latest(Supervisor::rests_until) - Moment(0));
         if !self.shape.apply_time.is_zero() {
             let applied = supervisor.counters().entries_applied - process.counters.entries_applied;
             let busy = self.shape.apply_time * applied as u32;
             process.front_end.busy += busy;
             own.rests_until = own.rests_until.max(self.agenda.now() + busy);
         }
-        let is_gathering = supervisor.takes_requests_at(workers[0].number()) > now.moment;
+        let is_gathering = latest(Supervisor::takes_requests_at) > now.moment;
         self.coverage.hit_if(supervisor.awaits_sync(), Rare::HeldFrames);
         self.coverage.hit_if(is_gathering, Rare::Gathering);
         let others = supervisor.due().iter().filter(|&it| !own.workers.contains(it)).collect();
@@ -217,7 +236,8 @@ impl Sim {
         let process = self.machines[node].running();
         let are_free = process.loops.iter().all(|it| it.turn.is_none() && it.calls.is_empty());
         if process.loops.len() > 1 && are_free && self.dice.chance(0.005) {
-            process.loops = Loop::deal(process.host.workers(), &mut self.dice);
+            process.loops =
+                Loop::deal(process.host.workers(), self.shape.most_loops, &mut self.dice);
             (0..process.loops.len()).for_each(|place| self.wake_in_time(node, place));
         }
     }

@@ -285,7 +285,7 @@ impl Sim {
         data.pledges = recovered;
         self.machines[node].process = Some(Process {
             front_end: FrontEnd::new(&self.shape, host.node()),
-            loops: Loop::deal(host.workers(), &mut self.dice),
+            loops: Loop::deal(host.workers(), self.shape.most_loops, &mut self.dice),
             host,
             log: LogWriter::new(wal, stamps),
             engine,

@@ -23,6 +23,7 @@ pub struct Shape {
     pub config: Config,
     /// Each process has one of these numbers of workers. If it is empty, one, whose turns take no time.
     pub workers: &'static [usize],
+    pub most_loops: usize,
     pub log: flotilla_wal::Options,
     pub strict_rejoin: bool,
     pub stamp_file: bool,
@@ -73,6 +74,7 @@ impl Shape {
             nodes,
             racks: 0,
             shards,
+            most_loops: usize::MAX,
             workers: if std::env::var_os("FLOTILLA_SIM_LOOPS").is_some() {
                 MIXED_WORKERS
             } else {
@@ -171,6 +173,7 @@ impl Shape {
             nodes,
             racks: dice.pick(&[0, 0, 3]),
             shards,
+            most_loops: usize::MAX,
             workers: &[],
             strict_rejoin: dice.chance(0.1),
             stamp_file: dice.chance(0.3),

@@ -17,7 +17,7 @@ use crate::{Outlook, Output, Worker, WorkerSet};
 #[must_use]
 pub struct Turn {
     pub(crate) outlook: Outlook,
-    fires: bool,
+    is_timer_due: bool,
 }
 
 impl Supervisor {
@@ -45,7 +45,7 @@ impl Supervisor {
         let fires = workers.iter().any(|it| self.desks[it.number()].fires_at <= now);
         let sharers = workers.len();
         workers.iter_mut().for_each(|worker| self.brief(worker, fires, sharers));
-        Some(Turn { outlook: self.outlook(), fires })
+        Some(Turn { outlook: self.outlook(), is_timer_due: self.batching.fires_at() <= now })
     }
 
     /// The timer starts again only if requests have gone. Workers that fire later join the same period.
@@ -102,7 +102,8 @@ impl Supervisor {
             self.timekeeper = worker.number();
             self.note_review(worker);
         }
-        if workers.iter().any(|it| it.has_fired) {
+        let has_fired = workers.iter().any(|it| it.has_fired);
+        if has_fired {
             self.restart_batching_timer(turn.outlook.facts.now, workers);
         }
         let was_log_full = self.is_log_full();
@@ -118,7 +119,7 @@ impl Supervisor {
         out.refill_due = self.refill == Refill::Due;
         let is_heartbeat = std::mem::take(&mut self.owes_heartbeat);
         self.catch_up(workers, is_heartbeat, out);
-        self.send_frames(is_heartbeat, turn.fires, out);
+        self.send_frames(is_heartbeat, turn.is_timer_due || has_fired, out);
         out.neighbours_changed |= self.search_for_neighbours(workers);
     }
 

@@ -34,6 +34,7 @@ pub struct Chronicle {
     catch_up: Episode,
     disk_full: Episode,
     disk_stalled: Episode,
+    loop_stalled: Episode,
     damaged: Episode,
     stopped: Episode,
     log_only: Episode,
@@ -55,6 +56,7 @@ impl Chronicle {
         self.watch_leadership(now, &status.counters);
         self.watch_catch_up(now, status);
         self.watch_disk(now, status);
+        self.watch_loops(now, status);
         self.watch_damage(now, status);
         self.watch_admission(now, refusals);
         self.watch_capacity(now, &status.condition);
@@ -156,6 +158,14 @@ impl Chronicle {
         match self.disk_stalled.step(now, status.condition.disk_stalled, &self.before) {
             Some(Turn::Began | Turn::Lasting(_)) => warn!("disk stalled: giving leadership away"),
             Some(Turn::Ended(_, seconds)) => info!(seconds, "disk answers again"),
+            None => {}
+        }
+    }
+
+    fn watch_loops(&mut self, now: Instant, status: &Status) {
+        match self.loop_stalled.step(now, status.condition.loop_stalled, &self.before) {
+            Some(Turn::Began | Turn::Lasting(_)) => warn!("loop stalled: peers will take over"),
+            Some(Turn::Ended(_, seconds)) => info!(seconds, "every loop runs again"),
             None => {}
         }
     }

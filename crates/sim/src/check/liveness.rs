@@ -384,6 +384,11 @@ impl Sim {
         );
     }
 
+    /// Of all running processes, so far.
+    pub fn syncs_and_frames(&self) -> [u64; 2] {
+        [0, 1].map(|kind| self.activity().iter().map(|(_, counts)| counts[kind]).sum())
+    }
+
     fn activity(&self) -> Vec<(NodeId, [u64; 3])> {
         let running = self
             .machines

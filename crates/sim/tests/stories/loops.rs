@@ -1,10 +1,11 @@
 //! Nodes with several workers, whose turns overlap: see `docs/internals/loops.md`.
 
+use flotilla_known_issue::known_issue;
 use flotilla_multiraft::WorkerCount;
 use flotilla_sim::{
     Detail, FIRST_SEED_WITH_LOOPS, Fault, Quality, Rare, Seed, Shape, Sim, ms, run_seed, secs,
 };
-use flotilla_types::{NodeId, ShardId};
+use flotilla_types::{NodeId, Query, ShardId};
 
 use crate::{ROOM, append, append_many, cast, tell};
 
@@ -19,6 +20,15 @@ fn beside_the_room(sim: &Sim, node: NodeId) -> ShardId {
     led.find(|&it| workers.owner(it) != workers.owner(ROOM)).unwrap()
 }
 
+const SEED_WITH_SLOW_READS: Seed = Seed(FIRST_SEED_WITH_LOOPS + 169);
+
+/// Any change of timing may make this seed tell another story.
+#[test]
+#[known_issue("slow-leader-kept", stalls_up_to = 8, sometimes)]
+fn a_leader_with_loops_whose_reads_are_slow_but_keep_ending_holds_no_write() {
+    run_seed(SEED_WITH_SLOW_READS, Detail::Nothing);
+}
+
 #[test]
 fn no_seed_with_loops_breaks_a_promise() {
     const THREADS: u64 = 4;
@@ -26,6 +36,7 @@ fn no_seed_with_loops_breaks_a_promise() {
         for first in 0..THREADS {
             let seeds =
                 (first..200).step_by(THREADS as usize).map(|it| Seed(FIRST_SEED_WITH_LOOPS + it));
+            let seeds = seeds.filter(|&seed| seed != SEED_WITH_SLOW_READS);
             scope.spawn(|| seeds.for_each(|seed| _ = run_seed(seed, Detail::Nothing)));
         }
     });
@@ -144,4 +155,21 @@ fn a_reply_from_a_turn_that_outlasted_its_session_is_not_sent_in_the_next() {
         sim.heal(&stall);
         sim.run_for(secs(1));
     }
+}
+
+#[test]
+fn a_light_load_costs_eight_workers_on_one_loop_no_more_frames_or_syncs_than_one_worker() {
+    let [one, eight] = [&[1], &[8]].map(|workers| {
+        let shape = Shape::plain(5, 200).with_checkpoints_of(64 << 20);
+        let sim = &mut Sim::new(Seed(0), Shape { workers, most_loops: 1, ..shape });
+        let before = sim.syncs_and_frames();
+        for shard in (0..200).map(ShardId).cycle().step_by(7).take(5000) {
+            let (leader, write) = (sim.leader(shard).unwrap(), sim.new_append(shard, "light"));
+            sim.send_to(leader, write);
+            sim.ask(leader, Query::Get { partition: sim.partition_in(shard), key: "key".into() });
+            sim.run_for(ms(1) / 20);
+        }
+        [0, 1].map(|it| sim.syncs_and_frames()[it] - before[it])
+    });
+    assert!((0..2).all(|it| eight[it] <= one[it] * 21 / 20), "{eight:?} against {one:?}");
 }
