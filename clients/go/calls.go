@@ -215,6 +215,9 @@ func (c *Client) onFailure(k *call, l *link, failure *pb.Error, now time.Time) {
 		}
 		c.onFailed(l, now)
 		c.hold(k, l.addr)
+		if failure.UnconfirmedNode != 0 {
+			c.searches[k.shard].unconfirmed = k.err
+		}
 	}
 }
 

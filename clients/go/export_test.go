@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"time"
 )
 
 // NameServers holds a func() []string for each host name that a test answers for.
@@ -16,4 +17,12 @@ func init() {
 		}
 		return net.DefaultResolver.LookupHost(ctx, host)
 	}
+}
+
+// Glimpse acts as if the node had just been heard, over a link that was then cut again.
+func (c *Client) Glimpse(addr string) {
+	c.locked(func() {
+		c.usable(addr)
+		c.links[addr].heard = time.Now()
+	})
 }

@@ -133,6 +133,9 @@ func (c *Client) expire(k *call, cause error) {
 	if k.abandonAttempt(); k.place == sent && k.isLarge() {
 		k.link.distrustBulk()
 	}
+	if s := c.searches[k.shard]; s != nil && s.unconfirmed != nil {
+		k.err = s.unconfirmed
+	}
 	c.finish(k, nil, fmt.Errorf("%w: %w%s", cause, k.err, c.describeLost(k.shard)))
 	c.searchOnWithout(k)
 }

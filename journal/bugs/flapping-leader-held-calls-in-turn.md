@@ -10,4 +10,4 @@ A call that is 2 s old is now forwarded whenever its hint names a node that is l
 In 72 traced plays of 25 s, 12 calls took over 3.2 s before, and none after.
 The wait of 7.9 s left no trace of its own, so this is its likely cause and not a proved one.
 
-Test: `test_an_old_call_is_forwarded_past_a_leader_that_is_heard_often_but_cannot_be_used`, in Python. The scenario covers the other clients.
+Test: `test_an_old_call_is_forwarded_past_a_leader_that_is_heard_often_but_cannot_be_used`, in Python. Rust and Go each have one of much the same name.

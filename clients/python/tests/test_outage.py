@@ -62,6 +62,19 @@ class OutageTest(unittest.IsolatedAsyncioTestCase):
                 await asyncio.wait_for(follower.asked_to_forward.wait(), 8)
                 call.cancel()
 
+    async def test_every_call_that_times_out_names_vouch_though_a_node_said_so_only_once(self):
+        told = iter([{"unconfirmed_node": 1, "absent_node": 2, "message": "see `flotilla vouch`"}])
+
+        def refuse(call):
+            error = pb.Error(outcome=pb.Error.NOT_APPLIED, reason=pb.Error.NO_QUORUM, **next(told, {}))
+            return pb.Reply(tag=call.tag, error=error), 0
+
+        async with FakeNode() as node, flotilla.AsyncClient(node.addr, timeout=2) as client:
+            node.answer = refuse
+            calls = [client.append("room", "log", "text") for _ in range(12)]
+            for error in await asyncio.gather(*calls, return_exceptions=True):
+                self.assertIn("flotilla vouch", str(error))
+
     async def test_steady_callers_resume_after_an_outage_that_outlasts_their_timeout(self):
         async def run(size):
             written = asyncio.Event()

@@ -32,6 +32,14 @@ async fn a_redirect_is_followed_and_remembered() {
 }
 
 #[tokio::test]
+async fn old_calls_are_forwarded_past_a_leader_that_is_heard_often_but_cannot_be_used() {
+    let cluster = Cluster::start();
+    cluster.state().flapping = 1;
+    let client = cluster.client(Duration::from_secs(8)).await;
+    assert!(append_many(&client, 50).await.iter().all(Result::is_ok));
+}
+
+#[tokio::test]
 async fn concurrent_calls_share_messages() {
     let cluster = Cluster::start();
     let client = cluster.client(PATIENT).await;

@@ -25,6 +25,8 @@ pub struct State {
     pub leader: u32,
     /// A node that reads calls, and even applies them, but says nothing.
     pub silent: u32,
+    /// A node that is heard on each new stream, and then hangs up.
+    pub flapping: u32,
     /// A node that belongs to another cluster.
     pub foreign: u32,
     /// What the leader does with the next calls, instead of serving them.
@@ -238,6 +240,10 @@ store! {
         self.check_pin(&request)?;
         let (id, cluster) = (self.id, self.cluster.clone());
         cluster.state().connections.insert(request.remote_addr());
+        if cluster.state().flapping == id {
+            let glimpse = [Ok(v1::StreamReply::default()), Err(Status::unavailable("connection reset"))];
+            return Ok(tonic::Response::new(Box::pin(stream::iter(glimpse))));
+        }
         let replies = request.into_inner().map(move |message| {
             let reply = message.ok().and_then(|message| cluster.state().on_message(id, message.calls));
             let is_pong = matches!(&reply, Some(Ok(reply)) if reply.replies.is_empty());
