@@ -7,32 +7,34 @@
 //!
 //! It also begins a new epoch in every shard, since nothing shows which of them have lost history.
 
+mod discovery;
+mod loans;
+mod lost_nodes;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_multiraft::{Kept, LoanReport, Membership, Remains, Remnant, Survivor};
-use flotilla_placement::{ClusterMap, NodeInfo, NodeState};
+use flotilla_multiraft::{Kept, Remains, Remnant, Survivor};
+use flotilla_placement::{ClusterMap, NodeState};
 use flotilla_proto::metadata::pinned;
 use flotilla_security::Dialer;
-use flotilla_types::codec::Decoder;
 use flotilla_types::{Epoch, NodeId, ShardId};
-use futures::future::{join_all, select_ok};
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use tonic::Status;
 
+pub(crate) use self::discovery::find_replicas;
+use self::discovery::{best_informed, newest_map};
+use self::loans::HeldUp;
+use self::lost_nodes::{check_lost, check_off};
 use crate::ballot::{Ballot, outbid};
-use crate::dial::{Client, FAN_OUT, call};
+use crate::dial::{FAN_OUT, call};
 use crate::survey::Survey;
-use crate::upkeep::INVITED_WITHIN;
 use crate::wire::change::Kind;
-use crate::wire::introduction::Allegiance;
 use crate::{controller, spread, wire};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
-const NEWS_WAIT: Duration = INVITED_WITHIN.saturating_mul(2);
-const SIGN_OF_LIFE_WAIT: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const NOT_KEPT: &str = ". Do not wait: that node has not confirmed that it will keep them";
 
@@ -73,21 +75,6 @@ pub struct Rescue {
     /// `None` if no replica is left, so that the shard begins again empty.
     pub survivor: Option<Survivor>,
 }
-
-/// One that is under way.
-struct Loan {
-    borrower: NodeId,
-    order: wire::Lender,
-    /// To the borrower, which may have restarted.
-    is_known: bool,
-    /// The term and index at which the borrower's log ends.
-    reached: Option<(u64, u64)>,
-    /// As the lender last said.
-    kept: Kept,
-}
-
-/// The borrower and the lender, for each shard that is left down, and what has become of the entries.
-type HeldUp = BTreeMap<ShardId, (NodeId, NodeId, Kept)>;
 
 #[derive(Debug, thiserror::Error)]
 pub enum RecoverError {
@@ -408,97 +395,6 @@ impl Recovery {
         Ok(())
     }
 
-    /// Has each survivor take what this turn's lender holds. Returns the loans that are not over, once
-    /// none has advanced for `patience`.
-    async fn borrow_logs(
-        &self,
-        map: &ClusterMap,
-        rescues: &[&Rescue],
-        turn: usize,
-        patience: Duration,
-    ) -> Result<HeldUp, RecoverError> {
-        let loan = |rescue: &&Rescue| {
-            let (from, survivor) = (self.lenders[&rescue.shard].get(turn)?, rescue.survivor?);
-            let (shard, highest_term) = (rescue.shard.0, survivor.high_water.term);
-            let order =
-                wire::Lender { shard, node: from.node.0, serial: from.serial, highest_term };
-            Some((
-                rescue.shard,
-                Loan {
-                    borrower: rescue.node,
-                    order,
-                    is_known: false,
-                    reached: None,
-                    kept: from.kept,
-                },
-            ))
-        };
-        let mut left: BTreeMap<_, _> = rescues.iter().filter_map(loan).collect();
-        let (blank, mut advanced_at) = (order_with(map), Instant::now());
-        while !left.is_empty() && advanced_at.elapsed() < patience {
-            let mut orders = BTreeMap::new();
-            for loan in left.values().filter(|it| !it.is_known) {
-                orders
-                    .entry(loan.borrower)
-                    .or_insert_with(|| blank.clone())
-                    .lenders
-                    .push(loan.order);
-            }
-            self.send(map, orders).await?;
-            sleep(RETRY_PAUSE).await;
-            let survey = Survey::take(&self.dialer, map).await;
-            let shards = left.keys().copied().collect();
-            let (remains, _) = find_replicas(&self.dialer, map, &survey, shards).await?;
-            left.retain(|shard, loan| {
-                loan.kept =
-                    remains[shard].on(NodeId(loan.order.node)).map_or(loan.kept, |it| it.kept);
-                let Some(borrower) = remains[shard].on(loan.borrower) else { return true };
-                if loan.reached < Some(borrower.last()) {
-                    (loan.reached, advanced_at) = (Some(borrower.last()), Instant::now());
-                }
-                let report = borrower.loan.filter(|it| it.lender.0 == loan.order.node);
-                loan.is_known = report.is_some();
-                !report.is_some_and(|it| it.is_over)
-            });
-        }
-        Ok(left
-            .into_iter()
-            .map(|(shard, it)| (shard, (it.borrower, NodeId(it.order.node), it.kept)))
-            .collect())
-    }
-
-    /// The shards whose loans are over, but may have fallen short of what their lenders were told to keep.
-    async fn find_recycled(&self, map: &ClusterMap, rescues: &[&Rescue]) -> Result<HeldUp, Status> {
-        let borrowers = || rescues.iter().filter(|it| !self.lenders[&it.shard].is_empty());
-        let shards: Vec<_> = borrowers().map(|it| it.shard).collect();
-        if shards.is_empty() {
-            return Ok(HeldUp::new());
-        }
-        let survey = Survey::take(&self.dialer, map).await;
-        let (remains, _) = find_replicas(&self.dialer, map, &survey, shards).await?;
-        let recycled = |&&Rescue { shard, node, .. }: &&Rescue| {
-            let remains = &remains[&shard];
-            let lender =
-                self.lenders[&shard].iter().find(|it| remains.may_have_recycled(it, node))?;
-            // One that has just stopped answering may still have them.
-            let kept = remains.on(lender.node).map_or(lender.kept, |it| it.kept);
-            Some((shard, (node, lender.node, kept)))
-        };
-        Ok(borrowers().filter_map(recycled).collect())
-    }
-
-    /// It comes first, since this run may end anywhere, and the writes of the shards that it has brought
-    /// back would then push the entries out of the lenders' WALs.
-    async fn keep_logs(&self) -> Result<(), Status> {
-        let (blank, mut orders) = (order_with(&self.map), BTreeMap::new());
-        for (shard, lenders) in &self.lenders {
-            for lender in lenders {
-                orders.entry(lender.node).or_insert_with(|| blank.clone()).kept.push(shard.0);
-            }
-        }
-        self.send(&self.map, orders).await
-    }
-
     /// The newest map, which `nodes` are handed so that they have shut the lost nodes out.
     async fn map_in(
         &self,
@@ -563,131 +459,12 @@ fn addr(map: &ClusterMap, node: NodeId) -> &str {
     &map.node(node).expect("the node is from this map or an older one").addr
 }
 
-fn check_lost(
-    map: &ClusterMap,
-    survey: &Survey,
-    lost: &BTreeSet<NodeId>,
-) -> Result<(), RecoverError> {
-    for &node in lost {
-        map.node(node).ok_or(RecoverError::UnknownNode(node))?;
-        if survey.is_up(node) || survey.is_heard_by_a_neighbour(node) {
-            return Err(RecoverError::Alive(node));
-        }
-    }
-    Ok(())
-}
-
-/// Silence is not death: the node may be paused, or still starting, and would then carry on.
-async fn check_off(dialer: &Dialer, map: &ClusterMap, seat: &NodeInfo) -> Result<(), RecoverError> {
-    let probe = |mut node: Client| async move { node.probe(wire::Empty {}).await };
-    // A slow name server must not use up the wait, and so make a frozen node seem switched off.
-    _ = flotilla_security::names::resolve(&seat.addr).await;
-    let (answer, connection) = tokio::join!(
-        timeout(SIGN_OF_LIFE_WAIT, call(dialer, &seat.addr, CALL_TIMEOUT, probe)),
-        timeout(SIGN_OF_LIFE_WAIT, dialer.connect_by_name(&seat.addr)),
-    );
-    match (answer.map(|it| it.map(|node| node.allegiance)), connection) {
-        (Ok(Ok(Some(Allegiance::Member(of)))), _) if of.cluster == map.cluster().0 => {
-            Err(RecoverError::Starting(seat.id))
-        }
-        (Err(_), Ok(Ok(_))) => Err(RecoverError::Frozen(seat.id)),
-        _ => Ok(()),
-    }
-}
-
-/// The address with the newest map, once a node that has just come back has had time to be invited and
-/// fetch one. By its old map, nodes that were replaced long ago would seem lost.
-async fn best_informed<'a>(dialer: &Dialer, addrs: &'a [String]) -> Option<&'a String> {
-    let asks = addrs.iter().map(|addr| spread::whole_map(dialer, addr, NEWS_WAIT));
-    let (maps, ()) = tokio::join!(join_all(asks), sleep(NEWS_WAIT));
-    let versions =
-        addrs.iter().zip(maps).filter_map(|(addr, map)| Some((map.ok()?.version(), addr)));
-    versions.max().map(|(_, addr)| addr)
-}
-
-/// The newest map that any node has, and a survey of its nodes.
-async fn newest_map(dialer: &Dialer, addrs: &[String]) -> Result<(ClusterMap, Survey), Status> {
-    if addrs.is_empty() {
-        return Err(Status::invalid_argument("no address was given"));
-    }
-    let (mut map, _) =
-        select_ok(addrs.iter().map(|addr| Box::pin(spread::whole_map(dialer, addr, CALL_TIMEOUT))))
-            .await?;
-    loop {
-        let survey = Survey::take(dialer, &map).await;
-        match survey.reports.iter().max_by_key(|(_, report)| report.map_version) {
-            Some((&node, report)) if report.map_version > map.version() => {
-                map = spread::whole_map(dialer, addr(&map, node), CALL_TIMEOUT).await?;
-            }
-            Some(_) => return Ok((map, survey)),
-            None => return Err(Status::unavailable("no node answers at its advertised address")),
-        }
-    }
-}
-
-/// Asks every node that is up, since an interrupted recovery may have left a replica anywhere.
-/// Also returns those that have set files aside.
-pub(crate) async fn find_replicas(
-    dialer: &Dialer,
-    map: &ClusterMap,
-    survey: &Survey,
-    shards: Vec<ShardId>,
-) -> Result<(BTreeMap<ShardId, Remains>, BTreeSet<NodeId>), Status> {
-    let ids: Vec<_> = shards.iter().map(|shard| shard.0).collect();
-    let asks = stream::iter(Vec::from_iter(survey.reports.keys().copied())).map(|node| {
-        let request = pinned(wire::Shards { ids: ids.clone() }, map.cluster());
-        let ask = call(dialer, addr(map, node), CALL_TIMEOUT, |mut n| async move {
-            n.report_shards(request).await
-        });
-        async move { Ok::<_, Status>((node, ask.await?)) }
-    });
-    let mut answers: Vec<_> = asks.buffer_unordered(FAN_OUT).try_collect().await?;
-    // So that a dry run and the real one break ties alike.
-    answers.sort_by_key(|(node, _)| *node);
-    let mut found: BTreeMap<_, _> =
-        shards.into_iter().map(|shard| (shard, Remains::default())).collect();
-    let mut unreadable = BTreeSet::new();
-    for (node, wire::ShardReports { reports, has_set_aside }) in answers {
-        unreadable.extend(has_set_aside.then_some(node));
-        for report in reports {
-            found.entry(ShardId(report.shard)).or_default().0.push(remnant(node, report)?);
-        }
-    }
-    Ok((found, unreadable))
-}
-
-fn remnant(node: NodeId, report: wire::ShardReport) -> Result<Remnant, Status> {
-    let membership = Membership::decode(&mut Decoder(&report.membership));
-    Ok(Remnant {
-        node,
-        serial: report.serial,
-        membership: membership.map_err(|error| Status::internal(error.to_string()))?,
-        term: report.term,
-        last_term: report.last_term,
-        last_index: report.last_index,
-        committed: report.committed,
-        rejoining: report.rejoining,
-        quarantined: report.quarantined,
-        damaged: report.damaged,
-        diverged: report.diverged,
-        log_only: Some((report.old_state_term, report.old_state_index)).filter(|it| it.1 > 0),
-        gap_filled_to: Some(report.gap_filled_to).filter(|&it| it > 0),
-        logged_from: report.logged_from,
-        beyond_log: report.beyond_log.into_iter().map(NodeId).collect(),
-        loan: (report.lender > 0)
-            .then_some(LoanReport { lender: NodeId(report.lender), is_over: report.is_loan_over }),
-        kept: match (report.is_recycled, report.is_kept) {
-            (true, _) => Kept::Recycled,
-            (false, true) => Kept::Durably,
-            (false, false) => Kept::No,
-        },
-    })
-}
-
 #[cfg(test)]
 mod tests {
+    use flotilla_multiraft::Membership;
     use flotilla_types::Incarnation;
 
+    use super::discovery::remnant;
     use super::*;
     use crate::fixtures::map;
 

@@ -1,0 +1,115 @@
+//! Asks the nodes what is left: the newest map, and the replicas of each shard.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use flotilla_multiraft::{Kept, LoanReport, Membership, Remains, Remnant};
+use flotilla_placement::ClusterMap;
+use flotilla_proto::metadata::pinned;
+use flotilla_security::Dialer;
+use flotilla_types::codec::Decoder;
+use flotilla_types::{NodeId, ShardId};
+use futures::future::{join_all, select_ok};
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::sleep;
+use tonic::Status;
+
+use super::{CALL_TIMEOUT, addr};
+use crate::dial::{FAN_OUT, call};
+use crate::survey::Survey;
+use crate::upkeep::INVITED_WITHIN;
+use crate::{spread, wire};
+
+const NEWS_WAIT: Duration = INVITED_WITHIN.saturating_mul(2);
+
+/// The address with the newest map, once a node that has just come back has had time to be invited and
+/// fetch one. By its old map, nodes that were replaced long ago would seem lost.
+pub(super) async fn best_informed<'a>(dialer: &Dialer, addrs: &'a [String]) -> Option<&'a String> {
+    let asks = addrs.iter().map(|addr| spread::whole_map(dialer, addr, NEWS_WAIT));
+    let (maps, ()) = tokio::join!(join_all(asks), sleep(NEWS_WAIT));
+    let versions =
+        addrs.iter().zip(maps).filter_map(|(addr, map)| Some((map.ok()?.version(), addr)));
+    versions.max().map(|(_, addr)| addr)
+}
+
+/// The newest map that any node has, and a survey of its nodes.
+pub(super) async fn newest_map(
+    dialer: &Dialer,
+    addrs: &[String],
+) -> Result<(ClusterMap, Survey), Status> {
+    if addrs.is_empty() {
+        return Err(Status::invalid_argument("no address was given"));
+    }
+    let (mut map, _) =
+        select_ok(addrs.iter().map(|addr| Box::pin(spread::whole_map(dialer, addr, CALL_TIMEOUT))))
+            .await?;
+    loop {
+        let survey = Survey::take(dialer, &map).await;
+        match survey.reports.iter().max_by_key(|(_, report)| report.map_version) {
+            Some((&node, report)) if report.map_version > map.version() => {
+                map = spread::whole_map(dialer, addr(&map, node), CALL_TIMEOUT).await?;
+            }
+            Some(_) => return Ok((map, survey)),
+            None => return Err(Status::unavailable("no node answers at its advertised address")),
+        }
+    }
+}
+
+/// Asks every node that is up, since an interrupted recovery may have left a replica anywhere.
+/// Also returns those that have set files aside.
+pub(crate) async fn find_replicas(
+    dialer: &Dialer,
+    map: &ClusterMap,
+    survey: &Survey,
+    shards: Vec<ShardId>,
+) -> Result<(BTreeMap<ShardId, Remains>, BTreeSet<NodeId>), Status> {
+    let ids: Vec<_> = shards.iter().map(|shard| shard.0).collect();
+    let asks = stream::iter(Vec::from_iter(survey.reports.keys().copied())).map(|node| {
+        let request = pinned(wire::Shards { ids: ids.clone() }, map.cluster());
+        let ask = call(dialer, addr(map, node), CALL_TIMEOUT, |mut n| async move {
+            n.report_shards(request).await
+        });
+        async move { Ok::<_, Status>((node, ask.await?)) }
+    });
+    let mut answers: Vec<_> = asks.buffer_unordered(FAN_OUT).try_collect().await?;
+    // So that a dry run and the real one break ties alike.
+    answers.sort_by_key(|(node, _)| *node);
+    let mut found: BTreeMap<_, _> =
+        shards.into_iter().map(|shard| (shard, Remains::default())).collect();
+    let mut unreadable = BTreeSet::new();
+    for (node, wire::ShardReports { reports, has_set_aside }) in answers {
+        unreadable.extend(has_set_aside.then_some(node));
+        for report in reports {
+            found.entry(ShardId(report.shard)).or_default().0.push(remnant(node, report)?);
+        }
+    }
+    Ok((found, unreadable))
+}
+
+pub(super) fn remnant(node: NodeId, report: wire::ShardReport) -> Result<Remnant, Status> {
+    let membership = Membership::decode(&mut Decoder(&report.membership));
+    Ok(Remnant {
+        node,
+        serial: report.serial,
+        membership: membership.map_err(|error| Status::internal(error.to_string()))?,
+        term: report.term,
+        last_term: report.last_term,
+        last_index: report.last_index,
+        committed: report.committed,
+        rejoining: report.rejoining,
+        quarantined: report.quarantined,
+        damaged: report.damaged,
+        diverged: report.diverged,
+        log_only: Some((report.old_state_term, report.old_state_index)).filter(|it| it.1 > 0),
+        gap_filled_to: Some(report.gap_filled_to).filter(|&it| it > 0),
+        logged_from: report.logged_from,
+        beyond_log: report.beyond_log.into_iter().map(NodeId).collect(),
+        loan: (report.lender > 0)
+            .then_some(LoanReport { lender: NodeId(report.lender), is_over: report.is_loan_over }),
+        kept: match (report.is_recycled, report.is_kept) {
+            (true, _) => Kept::Recycled,
+            (false, true) => Kept::Durably,
+            (false, false) => Kept::No,
+        },
+    })
+}
