@@ -23,6 +23,9 @@ A, B and C hold the same bytes as if B had only rebooted and C had lost its disk
 The report of a disk that is lost after it answered is no longer forgotten either. Its longer log may end in the very entry that moves the shard.
 Only `recover`, which says what it gives up, still excuses a peer or drops its report. A node that is declared lost was never excused otherwise, and the directory's group runs the same code.
 
+The excuse had a twin. A node whose `wal/` was missing gave up its incarnation as soon as both peers had replicas, even unconfirmed ones, so that they could excuse it.
+That would now destroy the one disk that can confirm them, though the folder may only be unmounted. It now waits until they are a majority.
+
 ## The cost
 
 One lost disk beside one honest reboot needs `flotilla vouch`, unless the rebooted node has a `stamp_dir`. We had thought of that as two unrelated faults. But a disk that is convicted

@@ -2,7 +2,7 @@
 
 use flotilla_multiraft::Remains;
 use flotilla_placement::ClusterMap;
-use flotilla_types::{NodeId, ShardId};
+use flotilla_types::ShardId;
 
 use crate::control::Shared;
 use crate::survey::Survey;
@@ -18,16 +18,13 @@ pub(crate) async fn shards_in_need<L>(node: &Shared<L>, held: &ClusterMap) -> us
     };
     let ours: Vec<_> = map.shards().filter(is_ours).collect();
     match recover::find_replicas(dialer, &map, &survey, ours.clone()).await {
-        Ok((found, _)) => found.values().filter(|it| !can_do_without(it, me)).count(),
+        Ok((found, _)) => found.values().filter(|it| !can_do_without(it)).count(),
         Err(_) => ours.len(),
     }
 }
 
-/// A leader is not enough, since it may be about to notice that both its peers are gone. Replicas that
-/// rejoin strictly elect nobody until `me` is back, but between them they hold every write.
-fn can_do_without(remains: &Remains, me: NodeId) -> bool {
-    let sound = || remains.0.iter().filter(|it| !it.quarantined && !it.damaged);
-    let mut others = remains.voters().filter(|&node| node != me);
-    sound().next().is_some()
-        && (!remains.needs_rescue() || others.all(|node| sound().any(|it| it.node == node)))
+/// A leader is not enough, since it may be about to notice that both its peers are gone. Nor are replicas
+/// that rejoin, since only this node's disk can confirm them.
+fn can_do_without(remains: &Remains) -> bool {
+    remains.0.iter().any(|it| !it.quarantined && !it.damaged) && !remains.needs_rescue()
 }

@@ -229,19 +229,42 @@ async fn a_dead_node_that_waits_for_its_folder_is_given_no_replicas() {
     assert!(!cluster.nodes().any(|node| cluster.log_text(node).contains(&returned)));
 }
 
-#[tokio::test]
-async fn a_node_without_its_log_is_refilled_once_its_peers_are_back_even_if_they_wait_for_it() {
-    let mut cluster = Cluster::with_config("strict_rejoin = true").await;
+/// All lose power, and the first comes back without its log, before the others.
+async fn reboot_all_with_one_log_away(config: &str) -> Cluster {
+    let mut cluster = Cluster::with_config(config).await;
     cluster.run("put lobby topic news").await.text();
-    cluster.kill(cluster.nodes());
-    cluster.shell("rm node-0/wal/*").await;
+    cluster.cut_power(cluster.nodes());
+    cluster.shell("mkdir away; mv node-0/wal/* away").await;
     cluster.restart(0);
     await_log(&cluster, 0, "so this node waits").await;
-
     cluster.restart(1);
     cluster.restart(2);
-    crate::reboots::vouch_beside_emptied(&cluster, 0).await;
+    cluster
+}
+
+#[tokio::test]
+async fn a_node_without_its_log_is_refilled_once_its_peers_are_back_with_proved_disks() {
+    let cluster = reboot_all_with_one_log_away("stamp_dir = 'stamps'").await;
     cluster.await_whole().await;
+    assert_eq!(cluster.run("get lobby topic").await.text().trim(), "news");
+}
+
+#[tokio::test]
+async fn a_node_without_its_log_is_refilled_once_its_rebooted_peers_are_vouched_for() {
+    let cluster = reboot_all_with_one_log_away("").await;
+    cluster.run("get lobby topic --timeout 6s").await.fails(1, "waits for node 1");
+    cluster.run("vouch 2 3 --yes").await.text();
+    crate::reboots::assert_resumes_in_time(&cluster).await;
+    cluster.await_whole().await;
+}
+
+#[tokio::test]
+async fn a_node_whose_log_is_put_back_still_confirms_its_rebooted_peers() {
+    let mut cluster = reboot_all_with_one_log_away("").await;
+    cluster.run("get lobby topic --timeout 6s").await.fails(1, "waits for node 1");
+    cluster.kill([0]);
+    cluster.shell("mv away/* node-0/wal").await;
+    cluster.restart(0);
     assert_eq!(cluster.run("get lobby topic").await.text().trim(), "news");
 }
 

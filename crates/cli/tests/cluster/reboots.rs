@@ -18,7 +18,7 @@ async fn two_reboot(config: &str) -> Cluster {
     cluster
 }
 
-async fn assert_resumes_in_time(cluster: &Cluster) {
+pub async fn assert_resumes_in_time(cluster: &Cluster) {
     let began = Instant::now();
     cluster.run("put lobby other 1").await.text();
     assert!(began.elapsed() < PROMISE, "it took {:?}", began.elapsed());
