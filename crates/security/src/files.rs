@@ -1,8 +1,8 @@
 //! The files of a certificate directory.
 
-use std::fs::OpenOptions;
+use std::fs::Permissions;
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 pub const CA_CERT: &str = "ca.crt";
@@ -59,19 +59,19 @@ impl File {
 /// Replaces the file in one step, so that a running node never reads half of it. Once this
 /// has returned, a power loss does not bring back the old one.
 pub fn write(path: &Path, text: &str, mode: u32) -> Result<(), SetupError> {
-    let draft = path.with_added_extension("new");
     // The parent of a bare name is empty, and so cannot be opened.
     let dotted = Path::new(".").join(path);
     let folder = dotted.parent().unwrap_or(&dotted);
     let attempt = || {
         let new_folders = folder.ancestors().take_while(|it| !it.exists()).count();
         std::fs::create_dir_all(folder)?;
-        // A draft that is left over would keep its own mode.
-        _ = std::fs::remove_file(&draft);
-        let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()?;
-        std::fs::rename(&draft, path)?;
+        // Its name is random, since `NAME.new` may be an operator's own file.
+        let mut draft = tempfile::Builder::new()
+            .permissions(Permissions::from_mode(mode))
+            .tempfile_in(folder)?;
+        draft.write_all(text.as_bytes())?;
+        draft.as_file().sync_all()?;
+        let file = draft.persist(path)?;
         folder.ancestors().take(1 + new_folders).try_for_each(|it| sync_folder(it, &file))
     };
     attempt().map_err(|error| SetupError::new(path, error))
@@ -86,5 +86,22 @@ fn sync_folder(folder: &Path, file: &std::fs::File) -> io::Result<()> {
             Ok(rustix::fs::syncfs(file)?)
         }
         outcome => outcome,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[test]
+    fn writing_a_key_leaves_an_operators_own_new_one_alone() {
+        let folder = tempfile::tempdir().unwrap();
+        let [key, theirs] = [NODE_KEY, "node.key.new"].map(|name| folder.path().join(name));
+        fs::write(&theirs, "theirs").unwrap();
+        write(&key, "ours", 0o600).unwrap();
+        assert_eq!(key.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+        assert_eq!([key, theirs].map(|it| fs::read_to_string(it).unwrap()), ["ours", "theirs"]);
     }
 }

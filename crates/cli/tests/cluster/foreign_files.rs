@@ -10,7 +10,8 @@ async fn a_replacement_node_refuses_a_directory_with_another_programs_files_and_
     let mut cluster = Cluster::start().await;
     cluster.kill([2]);
     let small = ["identity", "identity.condemned", "membership", "recovery", "stamp"];
-    for name in ["state/notes.txt", "wal/000001.log"].into_iter().chain(small) {
+    let drafts = ["identity.new", "membership.new", "wal.new/notes.txt"];
+    for name in ["state/notes.txt", "wal/000001.log"].into_iter().chain(drafts).chain(small) {
         cluster.wipe(2);
         let foreign = cluster.data_dir(2).join(name);
         fs::create_dir_all(foreign.parent().unwrap()).unwrap();

@@ -199,8 +199,9 @@ async fn found_and_await_leaders(
 
 /// A script that waits for the file never sees half of it.
 fn write_json(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
-    let draft = path.with_extension("new");
-    std::fs::write(&draft, serde_json::to_string_pretty(value)? + "\n")
+    let text = serde_json::to_string_pretty(value)? + "\n";
+    let draft = path.with_added_extension(format!("{}.new", std::process::id()));
+    std::fs::write(&draft, text)
         .and_then(|()| std::fs::rename(&draft, path))
         .with_context(|| format!("cannot write {}", path.display()))
 }
