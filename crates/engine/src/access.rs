@@ -3,11 +3,15 @@
 use bytes::Bytes;
 use flotilla_disk::ReadBatch;
 
+use crate::Trail;
+
 /// By default it waits for the disk, and keeps nothing.
 #[derive(Default)]
 pub struct Access<'a> {
     /// With one, a read never waits for the disk, and may fail with [`crate::Error::WouldBlock`].
     pub batch: Option<&'a mut ReadBatch>,
+    /// With one, a read that is tried again does not repeat its work.
+    pub trail: Option<&'a mut Trail>,
     pub blocks: Option<&'a dyn BlockCache>,
     /// About how much a scan will visit, which it then reads in its first trip to the disk.
     pub expected_bytes: usize,
@@ -31,7 +35,7 @@ pub struct BlockId {
 
 impl Access<'_> {
     pub fn reborrow(&mut self) -> Access<'_> {
-        Access { batch: self.batch.as_deref_mut(), ..*self }
+        Access { batch: self.batch.as_deref_mut(), trail: self.trail.as_deref_mut(), ..*self }
     }
 }
 

@@ -4,12 +4,21 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
-pub type Key = SmallVec<[u8; 24]>;
+pub type Key = SmallVec<[u8; 48]>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Direction {
     Forward,
     Backward,
+}
+
+impl Direction {
+    pub(crate) fn take_next(self, range: &mut Range<usize>) -> Option<usize> {
+        match self {
+            Direction::Forward => range.next(),
+            Direction::Backward => range.next_back(),
+        }
+    }
 }
 
 /// The first key after `key`.

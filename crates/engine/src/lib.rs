@@ -32,6 +32,7 @@ mod snapshot;
 mod storage;
 mod store;
 mod version;
+mod walk;
 
 pub use access::{Access, BlockCache, BlockId};
 pub use batch::{Batch, Part};
@@ -42,3 +43,4 @@ pub use key::{Direction, Key};
 pub use options::{Dating, Family, Grouping, Options, Rewriter, Rule, Sink};
 pub use snapshot::{Scan, Snapshot};
 pub use store::{Stats, Store};
+pub use walk::Trail;

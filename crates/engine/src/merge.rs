@@ -2,6 +2,9 @@
 
 use std::cmp::Ordering;
 
+use bytes::Bytes;
+use smallvec::SmallVec;
+
 use crate::key::abbreviate;
 use crate::run::Cursor;
 use crate::storage::Reader;
@@ -13,8 +16,8 @@ pub(crate) struct Merge {
     /// Oldest first.
     cursors: Vec<Cursor>,
     direction: Direction,
-    /// How many of the cursors have been moved to their first entry.
-    started: usize,
+    /// Those that have yet to be moved to their first entry, the next one last.
+    unstarted: SmallVec<[usize; 4]>,
     /// A binary heap of the cursors that are at an entry, the next to be visited first.
     heap: Vec<Head>,
     /// Whether the first of the heap has been visited.
@@ -33,9 +36,18 @@ struct Head {
 
 impl Merge {
     pub fn new(cursors: Vec<Cursor>, direction: Direction) -> Merge {
-        let heap = Vec::with_capacity(cursors.len());
-        let (is_spent, may_repeat, last_key) = Default::default();
-        Merge { cursors, direction, started: 0, heap, is_spent, may_repeat, last_key }
+        let unstarted = (0..cursors.len()).rev().collect();
+        let (heap, is_spent, may_repeat, last_key) = Default::default();
+        Merge { cursors, direction, unstarted, heap, is_spent, may_repeat, last_key }
+    }
+
+    /// Goes through other runs, once it has ended.
+    pub fn restart(&mut self, cursors: impl ExactSizeIterator<Item = Cursor>) {
+        assert!(self.heap.is_empty() && self.unstarted.is_empty(), "entries would be missed");
+        self.cursors.clear();
+        self.cursors.reserve_exact(cursors.len());
+        self.cursors.extend(cursors);
+        self.unstarted.extend((0..self.cursors.len()).rev());
     }
 
     #[inline]
@@ -48,11 +60,16 @@ impl Merge {
         self.cursors[self.heap[0].cursor].value()
     }
 
-    /// Returns whether there was another key. After damage it can go on, but what it then gives for
-    /// the keys named may be out of date.
+    /// It keeps its block in memory.
+    pub fn shared_value(&self) -> Option<Bytes> {
+        self.cursors[self.heap[0].cursor].shared_value()
+    }
+
+    /// Returns whether there was another key. If it would block, it can be called again. After damage
+    /// it can go on too, but what it then gives for the keys named may be out of date.
     #[inline]
     pub fn advance(&mut self, reader: &mut Reader) -> Result<bool> {
-        if self.started < self.cursors.len() {
+        if !self.unstarted.is_empty() {
             self.start(reader)?;
         }
         while let Some(&Head { cursor, rank }) = self.heap.first() {
@@ -77,25 +94,28 @@ impl Merge {
         Ok(false)
     }
 
-    /// The cursor that has just returned an error.
+    /// The cursor that has just returned an error, to a reader with no batch.
     pub fn failed(&self) -> &Cursor {
-        self.cursors.get(self.started).unwrap_or_else(|| &self.cursors[self.heap[0].cursor])
+        &self.cursors[self.unstarted.last().copied().unwrap_or_else(|| self.heap[0].cursor)]
     }
 
     /// Has every cursor note what it lacks before giving up, so that they wait for the disk together.
     fn start(&mut self, reader: &mut Reader) -> Result<()> {
-        let mut outcome = Ok(());
-        while let Some(cursor) = self.cursors.get_mut(self.started) {
-            match cursor.advance(reader) {
-                Ok(true) => self.heap.push(self.head(self.started)),
+        for at in (0..self.unstarted.len()).rev() {
+            let cursor = self.unstarted[at];
+            match self.cursors[cursor].advance(reader) {
+                Ok(true) => self.heap.push(self.head(cursor)),
                 Ok(false) => {}
-                Err(Error::WouldBlock) => outcome = Err(Error::WouldBlock),
+                Err(Error::WouldBlock) => continue,
                 Err(error) => return Err(error),
             }
-            self.started += 1;
+            self.unstarted.swap_remove(at);
+        }
+        if !self.unstarted.is_empty() {
+            return Err(Error::WouldBlock);
         }
         (0..self.heap.len() / 2).rev().for_each(|at| self.sift_down(at));
-        outcome
+        Ok(())
     }
 
     #[inline]

@@ -5,6 +5,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use flotilla_types::prefetch::prefetch;
 use rangemap::{RangeMap, RangeSet};
 use smallvec::{SmallVec, smallvec};
 
@@ -12,6 +13,9 @@ use crate::key::{borrowed, intersection, overlap, owned};
 use crate::run::{Cursor, Probe, ReadAhead, Resident, Run, Spans};
 use crate::storage::Reader;
 use crate::{Direction, Error, Key, Result};
+
+/// The numbers of some of a partition's runs, oldest first.
+pub(crate) type Candidates = SmallVec<[usize; 12]>;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Partition {
@@ -126,33 +130,46 @@ impl Partition {
         !self.lost.is_empty() || self.filters.iter().any(may_hold)
     }
 
-    /// The runs that may hold keys of `range`, and that pass `probe` if there is one.
-    pub fn candidates(
-        &self,
-        range: Range<&[u8]>,
-        probe: Option<Probe>,
-        reader: &mut Reader,
-    ) -> Result<SmallVec<[usize; 16]>> {
+    /// The runs that may hold keys of `range`, by those filters that are in memory.
+    pub fn candidates(&self, range: Range<&[u8]>, probe: Option<Probe>) -> Candidates {
         if let Some(probe) = probe {
             self.filters.iter().flatten().for_each(|filter| filter.prefetch(probe));
         }
-        let (mut candidates, mut outcome) = (SmallVec::new(), Ok(()));
-        for (number, (run, resident)) in self.runs.iter().zip(&self.filters).enumerate() {
-            if probe.zip(resident.as_ref()).is_some_and(|(probe, filter)| !filter.may_hold(probe))
-                || intersection(borrowed(&run.keys), range.clone()).is_none()
-            {
-                continue;
+        let mut candidates = Candidates::new();
+        for (number, resident) in self.filters.iter().enumerate() {
+            if probe.zip(resident.as_ref()).is_none_or(|(probe, filter)| filter.may_hold(probe)) {
+                prefetch(&*self.runs[number]);
+                candidates.push(number);
             }
-            let paged = run.filter.as_ref().filter(|_| resident.is_none()).zip(probe);
-            match paged.map_or(Ok(true), |(filter, probe)| filter.may_hold(probe, reader)) {
-                Ok(true) => candidates.push(number),
+        }
+        candidates
+            .retain(|it| intersection(borrowed(&self.runs[*it].keys), range.clone()).is_some());
+        candidates
+    }
+
+    /// Those of some `candidates` that the filters on the disk do not rule out either.
+    pub fn confirm(
+        &self,
+        candidates: &[usize],
+        probe: Option<Probe>,
+        reader: &mut Reader,
+    ) -> Result<Candidates> {
+        let (mut confirmed, mut outcome) = (Candidates::new(), Ok(()));
+        for &number in candidates {
+            let paged =
+                self.runs[number].filter.as_ref().filter(|_| self.filters[number].is_none());
+            match paged
+                .zip(probe)
+                .map_or(Ok(true), |(filter, probe)| filter.may_hold(probe, reader))
+            {
+                Ok(true) => confirmed.push(number),
                 Ok(false) => {}
                 // The other runs note their pages too, so that all are read together.
                 Err(Error::WouldBlock) => outcome = Err(Error::WouldBlock),
                 Err(error) => return Err(error),
             }
         }
-        outcome.map(|()| candidates)
+        outcome.map(|()| confirmed)
     }
 
     /// Over a run's keys in `range`. It neither shows nor reads what has been dropped.

@@ -132,7 +132,7 @@ fn copied(read: Result<Bytes>) -> Result<Bytes> {
 
 /// How one operation reaches the disk.
 pub(crate) struct Reader<'a> {
-    storage: &'a Storage,
+    pub storage: &'a Storage,
     /// Without one, reads wait for the disk.
     batch: Option<&'a mut ReadBatch>,
     pub blocks: Option<&'a dyn BlockCache>,
@@ -143,6 +143,10 @@ impl<'a> Reader<'a> {
     pub fn new(storage: &'a Storage, access: impl Into<Access<'a>>) -> Reader<'a> {
         let Access { batch, blocks, .. } = access.into();
         Reader { storage, batch, blocks, read_bytes: 0 }
+    }
+
+    pub fn is_batched(&self) -> bool {
+        self.batch.is_some()
     }
 
     /// What the cache holds for this place in `blob`, or else what `load` returns.

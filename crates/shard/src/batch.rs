@@ -1,7 +1,7 @@
 //! Runs many lookups or fetches on one thread, so that they share their trips to the disk.
 //!
 //! Each is tried until it needs a block that has not been read. Then all those blocks are read at
-//! once, and each is tried again from its start. Trying again costs far less than a thread's sleep.
+//! once, and each is tried again. A lookup keeps a trail, so the engine goes on where it had stopped.
 
 use std::ops::Range;
 
@@ -17,7 +17,7 @@ use crate::{Direction, EngineError, Rows, View, Visitor};
 const JOIN_BYTES: usize = 1 << 20;
 /// A batch ends before it reads more than this, or after this many trips to the disk.
 const MOST_BYTES: usize = 8 << 20;
-const MOST_ROUNDS: usize = 8;
+const MOST_ROUNDS: usize = 16;
 /// What has finished is handed over as soon as it holds this much.
 const DELIVERY_BYTES: usize = 512 << 10;
 

@@ -144,11 +144,12 @@ impl Survey {
             return Ok(None);
         }
         let (end, probe) = (successor(key), shared.context.probe_for(key));
-        for newer in self.partition.candidates(key..&end, probe, reader)? {
-            let cursor = || {
-                self.partition.cursor(newer, key..&end, Direction::Forward, ReadAhead::Growing(0))
-            };
-            if newer > run && cursor().advance(reader)? {
+        let mut candidates = self.partition.candidates(key..&end, probe);
+        candidates.retain(|newer| *newer > run);
+        for newer in self.partition.confirm(&candidates, probe, reader)? {
+            let mut cursor =
+                self.partition.cursor(newer, key..&end, Direction::Forward, ReadAhead::Growing(0));
+            if cursor.advance(reader)? {
                 return Ok(Some(newer));
             }
         }

@@ -84,6 +84,10 @@ impl BlockCursor {
         self.value.clone().map(|range| &self.block[range])
     }
 
+    pub fn shared_value(&self) -> Option<Bytes> {
+        self.value.clone().map(|range| self.block.slice(range))
+    }
+
     /// Returns whether there was another entry.
     #[inline]
     pub fn advance(&mut self) -> Result<bool, Malformed> {

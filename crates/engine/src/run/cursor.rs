@@ -61,13 +61,6 @@ pub(crate) struct Cursor {
     reads: u32,
 }
 
-fn take_next(range: &mut Range<usize>, direction: Direction) -> Option<usize> {
-    match direction {
-        Direction::Forward => range.next(),
-        Direction::Backward => range.next_back(),
-    }
-}
-
 impl Cursor {
     pub fn new(
         run: Arc<Run>,
@@ -107,6 +100,10 @@ impl Cursor {
         self.entries.value()
     }
 
+    pub fn shared_value(&self) -> Option<Bytes> {
+        self.entries.shared_value()
+    }
+
     pub fn run(&self) -> &Run {
         &self.run
     }
@@ -116,7 +113,8 @@ impl Cursor {
         &self.span
     }
 
-    /// Returns whether there was another entry. After damage it can go on, past the keys named.
+    /// Returns whether there was another entry. If it would block, it stays where it is. After damage
+    /// it can go on, past the keys named.
     #[inline]
     pub fn advance(&mut self, reader: &mut Reader) -> Result<bool> {
         loop {
@@ -146,17 +144,25 @@ impl Cursor {
 
     fn next_block(&mut self, reader: &mut Reader) -> Result<bool> {
         loop {
-            if let Some(block) = take_next(&mut self.blocks, self.direction) {
+            let before = (self.blocks.clone(), self.segments.clone());
+            let loaded = if let Some(block) = self.direction.take_next(&mut self.blocks) {
                 self.may_end_late = self.blocks.is_empty() && self.segments.is_empty();
-                return self.load_block(block, reader).map(|()| true);
-            } else if let Some(segment) = take_next(&mut self.segments, self.direction) {
-                self.load_segment(segment, reader)?;
+                self.load_block(block, reader).map(|()| true)
+            } else if let Some(segment) = self.direction.take_next(&mut self.segments) {
+                self.load_segment(segment, reader).map(|()| false)
             } else if let Some(span) = self.spans.pop() {
                 self.segments = self.run.segments_within(borrowed(&span));
                 (self.span, self.may_start_early) = (span, true);
+                continue;
             } else {
                 return Ok(false);
+            };
+            match loaded {
+                Ok(false) => continue,
+                Err(Error::WouldBlock) => (self.blocks, self.segments) = before,
+                _ => {}
             }
+            return loaded;
         }
     }
 
@@ -240,7 +246,7 @@ impl Cursor {
             _ => WINDOW_BYTES,
         };
         let (mut chosen, mut remaining) = (block..block + 1, self.blocks.clone());
-        while let Some(next) = take_next(&mut remaining, self.direction) {
+        while let Some(next) = self.direction.take_next(&mut remaining) {
             let wider = chosen.start.min(next)..chosen.end.max(next + 1);
             if self.index.place_of(wider.clone()).len() > most_bytes {
                 break;

@@ -52,7 +52,7 @@ impl Hash {
 }
 
 /// What a lookup asks of each filter.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Probe {
     /// For a filter without whole keys, and for one with them.
     hashes: [Hash; 2],

@@ -12,6 +12,7 @@ mod writer;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 pub(crate) use self::block::BlockCursor;
 pub(crate) use self::compression::expand;
@@ -38,6 +39,8 @@ pub(crate) struct Run {
     pub date: Option<u64>,
     /// Of its segments, on disk.
     pub bytes: u64,
+    /// How many lookups went to it after a newer run. A restart forgets them.
+    pub detours: AtomicU64,
 }
 
 impl Run {
@@ -48,12 +51,27 @@ impl Run {
         filter: Option<Arc<Filter>>,
     ) -> Run {
         let bytes = segments.iter().map(|segment| segment.blob.disk_bytes()).sum();
-        Run { checkpoint, keys, segments, filter, prepends: false, date: None, bytes }
+        Run {
+            checkpoint,
+            keys,
+            segments,
+            filter,
+            prepends: false,
+            date: None,
+            bytes,
+            detours: 0.into(),
+        }
     }
 
     fn part(&self, keys: Range<Key>, segments: Vec<Arc<Segment>>) -> Arc<Run> {
         let part = Run::new(self.checkpoint, keys, segments, self.filter.clone());
-        Arc::new(Run { prepends: self.prepends, date: self.date, ..part })
+        let share = part.bytes as f64 / self.bytes.max(1) as f64;
+        let detours = AtomicU64::new((self.detours.load(Relaxed) as f64 * share) as u64);
+        Arc::new(Run { prepends: self.prepends, date: self.date, detours, ..part })
+    }
+
+    pub fn count_detour(&self) {
+        self.detours.fetch_add(1, Relaxed);
     }
 
     /// The part of it that is within `range`, if any.

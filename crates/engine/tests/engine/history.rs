@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_disk::{Disk, PAGE_BYTES, ReadBatch, ReadMethod, SimDisk};
-use flotilla_engine::{Direction, Error, Excerpt, Job, Key, Result, Scan, Snapshot};
+use flotilla_engine::{Access, Direction, Error, Excerpt, Job, Key, Result, Scan, Snapshot, Trail};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
@@ -64,11 +64,27 @@ impl SlowReader {
     }
 }
 
-/// Runs a read with or without a batch.
-fn read<T>(batched: bool, mut read: impl FnMut(Option<&mut ReadBatch>) -> Result<T>) -> Result<T> {
+/// Runs a read with or without a batch. With one it is done three times: with no trail, with one
+/// that is empty, and with the same again. All must agree.
+fn read<T: PartialEq>(batched: bool, mut read: impl FnMut(Access) -> Result<T>) -> Result<T> {
+    let (first, mut trail) = (read_with(batched, None, &mut read), Trail::default());
+    for _ in 0..if batched && !matches!(first, Err(Error::Io(_))) { 2 } else { 0 } {
+        match read_with(true, Some(&mut trail), &mut read) {
+            failure @ Err(Error::Io(_)) => return failure,
+            again => assert!(again.ok().as_ref() == first.as_ref().ok(), "a trail changes a read"),
+        }
+    }
+    first
+}
+
+fn read_with<T>(
+    batched: bool,
+    mut trail: Option<&mut Trail>,
+    mut read: impl FnMut(Access) -> Result<T>,
+) -> Result<T> {
     let mut batch = batched.then(|| ReadBatch::new(ReadMethod::Plain));
     loop {
-        match read(batch.as_mut()) {
+        match read(Access { trail: trail.as_deref_mut(), ..batch.as_mut().into() }) {
             Err(Error::WouldBlock) => assert!(batch.as_mut().unwrap().submit() > 0),
             outcome => return outcome,
         }
@@ -222,7 +238,8 @@ impl History {
             snapshot.scan(scan.clone(), batch, |key, value| {
                 found.push((key.to_vec(), value.to_vec()));
                 Ok::<_, Error>(true)
-            })
+            })?;
+            Ok(found.clone())
         });
         let is_whole = self.excuse(outcome, scan.keys.clone())?.is_some();
         let mut expected = live(all.iter().filter(|(key, _)| range.contains(*key)), all);

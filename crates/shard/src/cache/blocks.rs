@@ -24,9 +24,12 @@ const MOST_OFFERED_BYTES: usize = 2 << 20;
 pub struct Blocks<'a> {
     table: &'a Table,
     least_bytes: usize,
-    /// With their total size.
-    offered: Mutex<(Vec<(BlockId, Bytes)>, usize)>,
+    offered: Mutex<Offered>,
 }
+
+/// The blocks that a read has had from the disk, and their total size.
+#[derive(Debug, Default)]
+pub(crate) struct Offered(Vec<(BlockId, Bytes)>, usize);
 
 impl<'a> Blocks<'a> {
     pub(super) fn new(table: &'a Table) -> Blocks<'a> {
@@ -36,6 +39,11 @@ impl<'a> Blocks<'a> {
     /// For a read that leaves a row, unless what it finds is too large for one.
     pub(crate) fn only_large(self) -> Blocks<'a> {
         Blocks { least_bytes: self.table.largest_row_bytes(), ..self }
+    }
+
+    /// For a read that has kept them from one attempt to the next.
+    pub(crate) fn swap_offered(&mut self, other: &mut Offered) {
+        std::mem::swap(self.offered.get_mut(), other);
     }
 
     /// Call it once the read has succeeded. Otherwise its next attempt would count as a hit.
@@ -69,7 +77,7 @@ impl BlockCache for Blocks<'_> {
     }
 
     fn offer(&self, id: BlockId, block: &Bytes) {
-        let (offered, bytes) = &mut *self.offered.lock();
+        let Offered(offered, bytes) = &mut *self.offered.lock();
         if block.len() >= self.least_bytes && *bytes < MOST_OFFERED_BYTES {
             *bytes += block.len();
             offered.push((id, block.clone()));

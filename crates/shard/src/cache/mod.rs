@@ -28,6 +28,7 @@ use flotilla_engine::Access;
 use flotilla_types::prefetch::Reach;
 
 pub use self::blocks::Blocks;
+pub(crate) use self::blocks::Offered;
 use self::slots::Slots;
 pub use self::table::CacheStats;
 use self::table::{Entry, Table};

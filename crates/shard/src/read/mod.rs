@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use flotilla_disk::ReadBatch;
+use flotilla_engine::Trail;
 use flotilla_types::limits::{PAGE_BYTES, PAGE_ITEMS};
 use flotilla_types::prefetch::Reach;
 use flotilla_types::{Answer, Error, Item, LogPage, LogRange, Query, Record, ShardTime};
@@ -17,6 +18,7 @@ use self::list::{Lister, Listing};
 use self::records::{LogRead, Wanted};
 use self::scan::ItemScan;
 use crate::batch::{Task, through};
+use crate::cache::Offered;
 use crate::cache::items::{self, Asker};
 use crate::keys::{self, Key, Partition, Space};
 use crate::max_ages::Expiry;
@@ -36,6 +38,8 @@ pub struct Lookup {
     now: ShardTime,
     last_drop: u64,
     plan: Plan,
+    trail: Trail,
+    offered: Offered,
 }
 
 #[derive(Clone, Debug)]
@@ -183,6 +187,8 @@ impl Shard {
             now: self.header.time,
             last_drop: self.header.last_drop,
             plan,
+            trail: Trail::default(),
+            offered: Offered::default(),
         })
     }
 }
@@ -214,16 +220,23 @@ impl Task for Lookup {
 
     fn attempt(&mut self, batch: Option<&mut ReadBatch>) -> Result<Answer, EngineError> {
         let leaves_a_row = matches!(self.plan, Plan::Get { .. } | Plan::Latest { .. });
-        let blocks = self.view.blocks().map(|it| if leaves_a_row { it.only_large() } else { it });
+        let mut blocks =
+            self.view.blocks().map(|it| if leaves_a_row { it.only_large() } else { it });
         let expected_bytes = match &self.plan {
             Plan::Scan(scan) => scan.expected_bytes(),
             _ => 0,
         };
-        let access = Access { batch, blocks: blocks.as_ref().map(|it| it as _), expected_bytes };
+        blocks.iter_mut().for_each(|it| it.swap_offered(&mut self.offered));
+        let trail = batch.is_some().then_some(&mut self.trail);
+        let access =
+            Access { batch, trail, blocks: blocks.as_ref().map(|it| it as _), expected_bytes };
         let run = |view: &dyn View| self.plan.clone().run(view, self.now, self.last_drop);
-        let answer = through(&*self.view, access, run)?;
-        blocks.into_iter().for_each(Blocks::admit);
-        Ok(answer)
+        let answer = through(&*self.view, access, run);
+        match answer {
+            Ok(_) => blocks.into_iter().for_each(Blocks::admit),
+            Err(_) => blocks.iter_mut().for_each(|it| it.swap_offered(&mut self.offered)),
+        }
+        answer
     }
 
     fn bytes_of(answer: &Answer) -> usize {

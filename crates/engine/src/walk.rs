@@ -1,0 +1,213 @@
+//! One get or scan, on its way through the partitions and their runs.
+//!
+//! It opens runs in *stages*, and as few as can hold the next key. When a block has yet to be read
+//! it stops, and it can go on from there.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::key::{borrowed, owned};
+use crate::merge::Merge;
+use crate::partition::Candidates;
+use crate::run::{Probe, ReadAhead};
+use crate::storage::Reader;
+use crate::version::Version;
+use crate::{Direction, Error, Key, Result, Snapshot};
+
+/// How many runs a batched walk opens in each stage, where it need not open all. Most want only one
+/// or two, and the others should not take a trip to the disk for each.
+const BATCHED_STAGE_RUNS: [usize; 4] = [1, 1, 2, 4];
+/// A trail keeps no more. Whatever is beyond these begins again at each attempt.
+const MOST_WALKS: usize = 32;
+const MOST_ENTRIES: usize = 4096;
+
+/// What the earlier attempts at one lookup have done. A get or a scan that is repeated with it is
+/// given the entries that it has found so far, and goes on where it stopped.
+#[derive(Debug, Default)]
+pub struct Trail(Vec<(Arc<Version>, Walk)>);
+
+/// What all the keys of a walk have in common.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Reach {
+    Key(Option<Probe>),
+    Group(Probe),
+    Wide,
+}
+
+#[derive(Debug)]
+pub(crate) struct Walk {
+    keys: Range<Key>,
+    direction: Direction,
+    reach: Reach,
+    pub expected_bytes: usize,
+    /// Those that are left, and the one that it is in.
+    partitions: Range<usize>,
+    partition: usize,
+    /// That one's runs that are left, oldest first. The first `mixed` of them must be opened together.
+    /// Each of the others has its keys before those of all older runs, or overrules them.
+    runs: Candidates,
+    mixed: usize,
+    /// The runs of a stage that waits for pages of their filters.
+    chosen: Candidates,
+    stages: usize,
+    /// Whether it has gone to the disk for any run of this partition.
+    has_read: bool,
+    merge: Merge,
+    /// If it is in a trail: all that it has found.
+    found: Vec<(Key, Option<Bytes>)>,
+}
+
+impl Trail {
+    pub(crate) fn take(
+        &mut self,
+        version: &Arc<Version>,
+        keys: Range<&[u8]>,
+        direction: Direction,
+        reach: Reach,
+    ) -> Option<Walk> {
+        let at = self.0.iter().position(|(of, it)| {
+            (it.reach, it.direction) == (reach, direction)
+                && borrowed(&it.keys) == keys
+                && Arc::ptr_eq(of, version)
+        })?;
+        Some(self.0.swap_remove(at).1)
+    }
+}
+
+impl Walk {
+    pub fn new(version: &Version, keys: Range<&[u8]>, direction: Direction, reach: Reach) -> Walk {
+        Walk {
+            partitions: version.overlapping(keys.clone()),
+            keys: owned(keys),
+            direction,
+            reach,
+            expected_bytes: 0,
+            partition: 0,
+            runs: Candidates::new(),
+            mixed: 0,
+            chosen: Candidates::new(),
+            stages: 0,
+            has_read: false,
+            merge: Merge::new(Vec::new(), direction),
+            found: Vec::new(),
+        }
+    }
+
+    /// Visits its entries from the first, deletions too, until `visit` returns `false`.
+    #[inline]
+    pub fn run<E: From<Error>>(
+        mut self,
+        snapshot: &Snapshot,
+        reader: &mut Reader,
+        mut trail: Option<&mut Trail>,
+        mut visit: impl FnMut(&[u8], Option<&[u8]>) -> Result<bool, E>,
+    ) -> Result<(), E> {
+        let mut visits = self.found.iter().map(|(key, value)| visit(key, value.as_deref()));
+        let mut visited = visits.find(|it| !matches!(it, Ok(true))).unwrap_or(Ok(true));
+        let mut advanced = Ok(true);
+        while matches!(visited, Ok(true)) {
+            advanced = self.advance(snapshot, reader);
+            if !matches!(advanced, Ok(true)) {
+                break;
+            }
+            trail.take_if(|_| self.found.len() == MOST_ENTRIES);
+            if trail.is_some() {
+                self.found.push((Key::from_slice(self.merge.key()), self.merge.shared_value()));
+            }
+            visited = visit(self.merge.key(), self.merge.value());
+        }
+        // After damage a merge would go on past the bad keys, as if they were absent.
+        let may_go_on = matches!(advanced, Ok(_) | Err(Error::WouldBlock));
+        if let Some(Trail(walks)) = trail.filter(|_| may_go_on && self.stages > 0)
+            && walks.len() < MOST_WALKS
+        {
+            walks.push((snapshot.version.clone(), self));
+        }
+        advanced?;
+        visited.map(drop)
+    }
+
+    /// Returns whether there was another entry.
+    #[inline]
+    fn advance(&mut self, snapshot: &Snapshot, reader: &mut Reader) -> Result<bool> {
+        let version = &snapshot.version;
+        while !self.merge.advance(reader).inspect_err(|error| snapshot.note(error))? {
+            while self.chosen.is_empty() {
+                if !self.runs.is_empty() {
+                    self.choose_stage(reader.is_batched());
+                } else if !self.enter_partition(version)? {
+                    return Ok(false);
+                }
+            }
+            self.open_stage(version, reader)?;
+        }
+        Ok(true)
+    }
+
+    fn enter_partition(&mut self, version: &Version) -> Result<bool> {
+        let Some(next) = self.direction.take_next(&mut self.partitions) else { return Ok(false) };
+        let partition = &version.partitions[next];
+        partition.check_not_lost(borrowed(&self.keys))?;
+        self.runs = partition.candidates(borrowed(&self.keys), self.reach.probe());
+        let is_mixed = |run: &usize| match self.reach {
+            Reach::Key(_) => false,
+            Reach::Group(_) => !partition.runs[*run].prepends,
+            Reach::Wide => true,
+        };
+        self.mixed = self.runs.iter().rposition(is_mixed).map_or(0, |newest| newest + 1);
+        (self.partition, self.has_read) = (next, false);
+        Ok(true)
+    }
+
+    fn choose_stage(&mut self, is_batched: bool) {
+        let widest = BATCHED_STAGE_RUNS.len() - 1;
+        let number = if self.expected_bytes > 0 { widest } else { self.stages.min(widest) };
+        let (most, left) =
+            (if is_batched { BATCHED_STAGE_RUNS[number] } else { 1 }, self.runs.len());
+        let stage = match self.direction {
+            Direction::Forward if self.mixed < left => left - most.min(left - self.mixed)..left,
+            Direction::Backward if self.mixed == 0 => 0..most.min(left),
+            _ => 0..std::mem::take(&mut self.mixed),
+        };
+        self.chosen.extend(self.runs.drain(stage));
+        self.stages += 1;
+    }
+
+    fn open_stage(&mut self, version: &Version, reader: &mut Reader) -> Result<()> {
+        let partition = &version.partitions[self.partition];
+        let stage = partition.confirm(&self.chosen, self.reach.probe(), reader)?;
+        let is_lookup = self.reach != Reach::Wide && self.direction == Direction::Forward;
+        for run in self.chosen.drain(..).rev().filter(|_| is_lookup) {
+            if std::mem::replace(&mut self.has_read, true) {
+                partition.runs[run].count_detour();
+            }
+        }
+        let stage_bytes: u64 = stage.iter().map(|run| partition.runs[*run].bytes).sum();
+        let cursor = |run: &usize| {
+            let share = partition.runs[*run].bytes as f64 / stage_bytes.max(1) as f64;
+            let share_of = |bytes: usize| (bytes as f64 * share) as usize;
+            let read_ahead = if self.reach == Reach::Wide && !reader.is_batched() {
+                // Half goes by size, since a scan gets through a large run the quickest.
+                let half = reader.storage.read_ahead_bytes() / 2;
+                ReadAhead::Shared(half / stage.len() + share_of(half))
+            } else {
+                ReadAhead::Growing(share_of(self.expected_bytes))
+            };
+            partition.cursor(*run, borrowed(&self.keys), self.direction, read_ahead)
+        };
+        self.merge.restart(stage.iter().map(cursor));
+        Ok(())
+    }
+}
+
+impl Reach {
+    fn probe(self) -> Option<Probe> {
+        match self {
+            Reach::Key(probe) => probe,
+            Reach::Group(probe) => Some(probe),
+            Reach::Wide => None,
+        }
+    }
+}
