@@ -29,7 +29,7 @@ pub use batch::{ReadBatch, ReadMethod};
 pub use private_folder::{claim_folder, private_folder};
 pub use queue_depth::QueueDepth;
 pub use real::RealDisk;
-pub use schedule::{IoClass, IoScheduler, STEP_BYTES, lower_priority};
+pub use schedule::{IoClass, IoScheduler, STEP_BYTES, SpareCpu, lower_priority};
 #[cfg(any(test, feature = "sim"))]
 pub use sim::{SimDisk, Stray};
 pub use small_file::{

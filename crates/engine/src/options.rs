@@ -13,7 +13,8 @@ pub struct Options {
     /// Filters stay in memory up to this much. The largest of the rest are read a page at a time.
     /// It also sets how much memory a compaction may take.
     pub filter_bytes: usize,
-    /// For indexes, pages of filters, and blocks that were read ahead.
+    /// For indexes, pages of filters, and blocks that were read ahead. They also get what the
+    /// filters leave of theirs.
     pub cache_bytes: usize,
     /// A step of a compaction reads about a quarter of this.
     pub segment_bytes: usize,
@@ -23,6 +24,10 @@ pub struct Options {
     pub partition_bytes: RangeInclusive<u64>,
     /// How often garbage is looked for in each partition, and spare space is given back.
     pub survey_interval: Duration,
+    /// How much merging it is worth to spare a lookup one read. Runs are merged once the lookups
+    /// that went to several of them have paid for it at this price, or at sixteen times this
+    /// while [CPU is spare](crate::Store::set_cpu_spare).
+    pub detour_bytes: u64,
     /// As the room on the disk falls through this range, garbage is collected ever more eagerly.
     /// Compactions leave three eighths of its start free for others.
     pub scarce_disk_bytes: Range<u64>,
@@ -38,6 +43,7 @@ impl Default for Options {
             file_bytes: 256 << 20,
             partition_bytes: 8 << 20..=1 << 30,
             survey_interval: Duration::from_secs(15),
+            detour_bytes: 4 << 10,
             scarce_disk_bytes: 0..0,
         }
     }
@@ -74,6 +80,9 @@ pub struct Family {
     /// Whether keys are written again, and read one at a time. If not, surveys need not look for
     /// older values, and filters need not hold whole keys.
     pub overwrites: bool,
+    /// If most lookups want only about this much from the start of a group. A merge for their sake
+    /// then puts the rest of each group in a run of its own, which the next such merge can leave alone.
+    pub head_bytes: Option<usize>,
     pub rule: Option<Rule>,
     /// If its entries expire by date. Each run then knows its latest, and once the rule condemns
     /// all up to that, the run is dropped without being read.
@@ -90,6 +99,7 @@ impl Family {
             compressed: false,
             mirrored: false,
             overwrites: true,
+            head_bytes: None,
             rule: None,
             date: None,
         }

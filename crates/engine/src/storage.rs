@@ -30,6 +30,8 @@ pub(crate) struct Storage {
     pub heap: Arc<Heap>,
     /// For each [`Cached`].
     caches: [Cache; 2],
+    /// What the cache of metadata has of its own.
+    metadata_bytes: usize,
     /// Zeroing a new buffer costs more than reading into it.
     buffers: Arc<Mutex<Vec<AlignedBuf>>>,
     /// Starts anywhere, so that ids differ from those of earlier starts and of other stores.
@@ -70,13 +72,19 @@ impl Storage {
         let read_ahead = (cache_bytes / 4)
             .clamp(AMPLE_READ_AHEAD_BYTES, MOST_READ_AHEAD_BYTES)
             .min(cache_bytes / 2);
+        let metadata_bytes = cache_bytes - read_ahead;
         // What is read ahead is soon used and then never again, so most of that cache is a queue.
-        let caches = [new_cache(cache_bytes - read_ahead, 8, 0.97), new_cache(read_ahead, 1, 0.1)];
-        Storage { heap, caches, buffers: Arc::default(), next_id: salt.into() }
+        let caches = [new_cache(metadata_bytes, 8, 0.97), new_cache(read_ahead, 1, 0.1)];
+        Storage { heap, caches, metadata_bytes, buffers: Arc::default(), next_id: salt.into() }
     }
 
     pub fn new_id(&self) -> u64 {
         self.next_id.fetch_add(1, Ordering::Relaxed)
+    }
+
+    /// In place of any earlier loan.
+    pub fn lend_to_cache(&self, bytes: usize) {
+        self.caches[Cached::Metadata as usize].set_capacity((self.metadata_bytes + bytes) as u64);
     }
 
     pub fn cached_bytes(&self) -> u64 {

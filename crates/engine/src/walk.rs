@@ -16,9 +16,9 @@ use crate::storage::Reader;
 use crate::version::Version;
 use crate::{Direction, Error, Key, Result, Snapshot};
 
-/// How many runs a batched walk opens in each stage, where it need not open all. Most want only one
-/// or two, and the others should not take a trip to the disk for each.
-const BATCHED_STAGE_RUNS: [usize; 4] = [1, 1, 2, 4];
+/// How many runs a batched walk opens in each stage, where it need not open all. Most want only one,
+/// and the others should not take a trip to the disk for each.
+const BATCHED_STAGE_RUNS: [usize; 3] = [1, 4, 6];
 /// A trail keeps no more. Whatever is beyond these begins again at each attempt.
 const MOST_WALKS: usize = 32;
 const MOST_ENTRIES: usize = 4096;
@@ -136,7 +136,7 @@ impl Walk {
         while !self.merge.advance(reader).inspect_err(|error| snapshot.note(error))? {
             while self.chosen.is_empty() {
                 if !self.runs.is_empty() {
-                    self.choose_stage(reader.is_batched());
+                    self.choose_stage(version, reader.is_batched());
                 } else if !self.enter_partition(version)? {
                     return Ok(false);
                 }
@@ -161,13 +161,20 @@ impl Walk {
         Ok(true)
     }
 
-    fn choose_stage(&mut self, is_batched: bool) {
+    fn choose_stage(&mut self, version: &Version, is_batched: bool) {
         let widest = BATCHED_STAGE_RUNS.len() - 1;
         let number = if self.expected_bytes > 0 { widest } else { self.stages.min(widest) };
         let (most, left) =
             (if is_batched { BATCHED_STAGE_RUNS[number] } else { 1 }, self.runs.len());
         let stage = match self.direction {
-            Direction::Forward if self.mixed < left => left - most.min(left - self.mixed)..left,
+            Direction::Forward if self.mixed < left => {
+                // Few lookups go on beyond a run of heads.
+                let (runs, first) = (
+                    &version.partitions[self.partition].runs,
+                    self.mixed.max(left.saturating_sub(most)),
+                );
+                (first..left).rfind(|&at| runs[self.runs[at]].has_heads).unwrap_or(first)..left
+            }
             Direction::Backward if self.mixed == 0 => 0..most.min(left),
             _ => 0..std::mem::take(&mut self.mixed),
         };

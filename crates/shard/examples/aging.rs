@@ -31,7 +31,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const LOG: Bytes = Bytes::from_static(b"messages");
 const CURSORS: u64 = 16;
-const TURN_MS: u64 = 4;
+/// At the usual rate, a turn has as many calls as that of a node under ten times the load.
+const TURN_MS: u64 = 20;
 
 #[derive(Parser)]
 struct Args {
@@ -63,6 +64,12 @@ struct Args {
     /// Shared out as in a node.
     #[arg(long, default_value_t = 200)]
     memory_mib: usize,
+    /// The merging that one read saved is worth, in place of the engine's own figure.
+    #[arg(long)]
+    detour_kib: Option<u64>,
+    /// Such merges do not keep logs' heads apart.
+    #[arg(long)]
+    no_heads: bool,
 }
 
 /// Of some kind of work, since the last line of the table.
@@ -122,7 +129,10 @@ fn main() -> Result<()> {
 impl Node {
     fn new(args: &Args, disk: RealDisk) -> Result<Node> {
         let memory_bytes = args.memory_mib << 20;
-        let options = RunsOptions { threads: 0, ..RunsOptions::new(memory_bytes / 16 * 3) };
+        let mut options = RunsOptions { threads: 0, ..RunsOptions::new(memory_bytes / 16 * 3) };
+        let store = &mut options.store;
+        store.detour_bytes = args.detour_kib.map_or(store.detour_bytes, |kib| kib << 10);
+        store.families.iter_mut().filter(|_| args.no_heads).for_each(|it| it.head_bytes = None);
         let engine = RunsEngine::open(Arc::new(disk), "state", options)?;
         let (rows, mut random) =
             (RowCache::new(memory_bytes / 5 * 2, 1), SmallRng::seed_from_u64(1));
@@ -223,20 +233,15 @@ impl Node {
     }
 
     fn checkpoint(&mut self) -> Result<()> {
-        let (began, used_bytes) = (cpu_s(), self.needed_bytes());
+        let (began, written_before) = (cpu_s(), written_bytes()?);
         let shards = self.shards.iter_mut().filter_map(|(shard, _)| shard.freeze()).collect();
         self.view =
             self.rows.commit(&self.engine, Checkpoint { shards, ..Checkpoint::default() })?;
         self.shards.iter_mut().for_each(|(shard, _)| shard.checkpointed());
         self.buffered_bytes = 0;
-        self.costs.checkpoints.written_bytes += self.needed_bytes() - used_bytes;
+        self.costs.checkpoints.written_bytes += written_bytes()? - written_before;
         self.costs.checkpoints.cpu_s += cpu_s() - began;
         Ok(())
-    }
-
-    fn needed_bytes(&self) -> u64 {
-        let stats = self.engine.store().stats();
-        stats.used_bytes - stats.borrowed_bytes
     }
 
     fn write(&mut self, room: u64, mutation: Mutation) -> Result<()> {
@@ -325,6 +330,11 @@ fn look_up(batcher: &mut Batcher, lookups: Vec<((), Lookup)>, cost: &mut Cost) {
             batcher.run(lookups, |done| assert!(done.iter().all(|it| it.1.is_ok()))).reads;
         cost.cpu_s += cpu_s() - began;
     }
+}
+
+fn written_bytes() -> Result<u64> {
+    let counters = std::fs::read_to_string("/proc/self/io")?;
+    Ok(counters.lines().find_map(|line| line.strip_prefix("wchar: ")).unwrap_or("0").parse()?)
 }
 
 fn cpu_s() -> f64 {

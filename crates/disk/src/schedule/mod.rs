@@ -5,6 +5,7 @@
 //! decides; this file adds the clock and the waiting.
 
 mod policy;
+mod spare_cpu;
 mod timetable;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -14,6 +15,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use self::policy::Policy;
+pub use self::spare_cpu::SpareCpu;
 
 /// Background work reads and writes about this much at a time. A sync of the WAL is up to three
 /// requests to the disk, and each may queue behind one step of every background thread.

@@ -11,12 +11,12 @@ use std::sync::{Arc, Weak};
 
 use rangemap::RangeSet;
 
+use super::output::Output;
 use super::policy;
-use crate::heap::Purpose;
 use crate::key::{borrowed, intersection, owned};
 use crate::merge::Merge;
 use crate::partition::Partition;
-use crate::run::{ReadAhead, Run, RunWriter};
+use crate::run::{ReadAhead, Run};
 use crate::storage::Reader;
 use crate::store::Shared;
 use crate::{Direction, Error, Key, Result, Rewriter, Rule, Snapshot};
@@ -30,17 +30,14 @@ pub(super) struct Compaction {
     inputs: Range<usize>,
     input_bytes: u64,
     prepends: bool,
-    /// The last checkpoint when it began, and that of its output.
+    /// The last checkpoint when it began.
     began_at: u64,
-    output_checkpoint: u64,
     merge: Merge,
     rule: Option<Rule>,
     rewriter: Option<Box<dyn Rewriter>>,
     /// What the rewriter judges by.
     judged_by: Weak<Snapshot>,
-    writer: RunWriter,
-    /// Those that were full.
-    outputs: Vec<Run>,
+    output: Output,
     lost: RangeSet<Key>,
     /// The checkpoint of the run with a block that it has given up on for now.
     pub unreadable_run: Option<u64>,
@@ -61,32 +58,30 @@ impl Compaction {
     fn of_all(shared: &Shared, start: &[u8], inputs: Range<usize>) -> Compaction {
         let family = *shared.context.family_of(start).expect("a partition has a family");
         // First, so that it dates its output no later than what it knows of garbage.
-        let mut writer = shared.context.run_writer(family, Purpose::Compaction);
+        let mut output = Output::new(&shared.context, family);
         let version = shared.version();
         let partition = &version.partitions[version.position(start)];
         // What other runs have overwritten stays in its output, so that does not count for a purge.
         if inputs.len() < partition.runs.len() {
-            partition.runs[inputs.clone()].iter().for_each(|run| writer.backdate(run.epoch()));
+            partition.runs[inputs.clone()].iter().for_each(|run| output.backdate(run.epoch()));
         }
+        // It applies every tombstone so far, so its output can be dated as late as order allows.
+        let next = partition.runs.get(inputs.end);
+        output.checkpoint = next.map_or(version.checkpoint, |it| it.checkpoint);
         let keys = borrowed(&partition.keys);
         let cursor = |run| partition.cursor(run, keys.clone(), Direction::Forward, ReadAhead::Full);
         Compaction {
             keys: partition.keys.clone(),
             input_bytes: partition.runs[inputs.clone()].iter().map(|run| run.bytes).sum(),
-            prepends: partition.runs[inputs.clone()].iter().all(|run| run.prepends),
+            prepends: inputs.start == 0
+                || partition.runs[inputs.clone()].iter().all(|run| run.prepends),
             began_at: version.checkpoint,
-            // It applies every tombstone so far, so its output can be dated as late as order allows.
-            output_checkpoint: partition
-                .runs
-                .get(inputs.end)
-                .map_or(version.checkpoint, |it| it.checkpoint),
             merge: Merge::new(inputs.clone().map(cursor).collect(), Direction::Forward),
             rule: family.rule,
             rewriter: None,
             judged_by: Weak::new(),
             inputs,
-            writer,
-            outputs: Vec::new(),
+            output,
             lost: RangeSet::new(),
             unreadable_run: None,
         }
@@ -107,25 +102,19 @@ impl Compaction {
         (count > 0).then(|| Compaction { merge, ..Compaction::of_all(shared, start, 0..count) })
     }
 
+    pub fn with_heads_apart(mut self) -> Compaction {
+        self.output.keep_heads_apart();
+        self
+    }
+
     pub fn written_bytes(&self) -> u64 {
-        self.writer.written_bytes()
+        self.output.written_bytes()
     }
 
     /// Returns how many bytes it has freed, once it has ended.
     pub fn step(&mut self, shared: &Shared, reader: &mut Reader) -> Result<Option<u64>> {
         let is_bottom = self.inputs.start == 0;
-        let (writer, outputs) = (&mut self.writer, &mut self.outputs);
-        let (checkpoint, most_hashes) =
-            (self.output_checkpoint, shared.context.options.most_hashes());
-        let mut push = |key: &[u8], value: Option<&[u8]>| {
-            if writer.is_full(most_hashes) {
-                let run = writer.finish(checkpoint)?.expect("it is not empty");
-                // It is loaded again once it is in use, if the budget allows.
-                run.filter.iter().for_each(|filter| filter.evict());
-                outputs.push(run);
-            }
-            writer.push(key, value)
-        };
+        let mut push = |key: &[u8], value: Option<&[u8]>| self.output.push(key, value);
         let mut output = |key: &[u8], value: Option<&[u8]>| match value {
             None if is_bottom => Ok(()),
             _ => push(key, value),
@@ -169,18 +158,14 @@ impl Compaction {
     }
 
     fn install(&mut self, shared: &Shared) -> Result<u64> {
-        self.outputs.extend(self.writer.finish(self.output_checkpoint)?);
-        let output = self.outputs.drain(..).map(|run| Run { prepends: self.prepends, ..run });
-        let output: Vec<_> = output.map(Arc::new).collect();
+        let (output, cuts) = self.output.finish(self.prepends)?;
+        let output: Vec<_> = output.into_iter().map(Arc::new).collect();
         for run in &output {
             assert!(self.keys.start <= run.keys.start && run.keys.end <= self.keys.end);
         }
-        assert!(output.is_sorted_by(|a, b| a.keys.end <= b.keys.start), "outputs overlap");
         let freed = self.input_bytes.saturating_sub(output.iter().map(|run| run.bytes).sum());
-        let cuts = output.iter().skip(1).map(|run| &run.keys.start);
-        let bounds: Vec<Key> =
-            [&self.keys.start].into_iter().chain(cuts).chain([&self.keys.end]).cloned().collect();
-        let is_cut = output.len() > 1;
+        let is_cut = !cuts.is_empty();
+        let bounds = [vec![self.keys.start.clone()], cuts, vec![self.keys.end.clone()]].concat();
         // The planner counts on partitions keeping their places while it works.
         let _planner = is_cut.then(|| shared.planner.lock());
         shared.rearrange(|version, partitions| {

@@ -33,6 +33,7 @@ pub(super) fn fit(shared: &Shared, version: &Version) -> (u64, Vec<Arc<Filter>>)
             None => {}
         }
     }
+    shared.context.storage.lend_to_cache(budget.saturating_sub(total));
     if has_evicted {
         refresh(shared);
     }

@@ -2,6 +2,7 @@
 
 mod compaction;
 mod filters;
+mod output;
 mod planner;
 mod policy;
 mod room;

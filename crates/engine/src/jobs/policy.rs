@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -38,8 +39,7 @@ pub(super) fn due(partition: &Partition, family: &Family, options: &Options) -> 
     if partition.dropped.len() > MOST_TOMBSTONES {
         return Some(Due { runs: all, urgency: 1.0 });
     }
-    // Below some size, rewriting a run costs next to nothing, so all such runs count as equal.
-    let least = options.segment_bytes as u64 / 32;
+    let least = least_run_bytes(options);
     let survivors = survivors(partition, family);
     // What outlives its run is little, and cheap to merge more often.
     let fan_in =
@@ -63,6 +63,30 @@ pub(super) fn due(partition: &Partition, family: &Family, options: &Options) -> 
         }
         false => Some(best).filter(|best| best.urgency >= 1.0),
     }
+}
+
+/// The newest runs, if lookups have paid for merging them, and by how many bytes they have overpaid.
+///
+/// A lookup makes a *detour* to each run that it reads after a newer one. Had the runs from some run
+/// on been one, it would have made none to those. So merging never costs more than detours already have.
+pub(super) fn paid_for(
+    partition: &Partition,
+    family: &Family,
+    options: &Options,
+    detour_bytes: u64,
+) -> Option<(Range<usize>, i64)> {
+    let (newest, older) = survivors(partition, family).split_last()?;
+    let cost = |run: &Run| run.bytes.max(least_run_bytes(options)) as i64;
+    let surpluses = older.iter().enumerate().rev().scan(-cost(newest), |surplus, (first, run)| {
+        *surplus += (run.detours.load(Relaxed) * detour_bytes) as i64 - cost(run);
+        Some((first..older.len() + 1, *surplus))
+    });
+    surpluses.max_by_key(|it| it.1).filter(|it| it.1 > 0)
+}
+
+/// Below some size, rewriting a run costs next to nothing, so all such runs count as equal.
+fn least_run_bytes(options: &Options) -> u64 {
+    options.segment_bytes as u64 / 32
 }
 
 /// The runs that are worth merging. The younger ones are expected to die as they are, as those

@@ -35,6 +35,8 @@ pub(crate) struct Run {
     pub filter: Option<Arc<Filter>>,
     /// Within each group, its keys come before those of every older run.
     pub prepends: bool,
+    /// It has the [heads](crate::Family::head_bytes) of its groups. A restart forgets that.
+    pub has_heads: bool,
     /// The latest of its entries', if its family dates them.
     pub date: Option<u64>,
     /// Of its segments, on disk.
@@ -57,6 +59,7 @@ impl Run {
             segments,
             filter,
             prepends: false,
+            has_heads: false,
             date: None,
             bytes,
             detours: 0.into(),
@@ -67,7 +70,13 @@ impl Run {
         let part = Run::new(self.checkpoint, keys, segments, self.filter.clone());
         let share = part.bytes as f64 / self.bytes.max(1) as f64;
         let detours = AtomicU64::new((self.detours.load(Relaxed) as f64 * share) as u64);
-        Arc::new(Run { prepends: self.prepends, date: self.date, detours, ..part })
+        Arc::new(Run {
+            prepends: self.prepends,
+            has_heads: self.has_heads,
+            date: self.date,
+            detours,
+            ..part
+        })
     }
 
     pub fn count_detour(&self) {

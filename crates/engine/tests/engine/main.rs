@@ -1,5 +1,6 @@
 mod damage;
 mod history;
+mod lookups;
 mod model;
 mod parts;
 mod rig;

@@ -41,7 +41,7 @@ pub fn options() -> Options {
             Family { compressed: true, mirrored: true, group: None, ..family(MIRRORED) },
             family(PLAIN),
             Family { rule: Some(expiry), ..family(EXPIRING) },
-            family(LOGS),
+            Family { head_bytes: Some(300), ..family(LOGS) },
         ],
         filter_bytes: 2 << 10,
         cache_bytes: 256 << 10,

@@ -18,7 +18,7 @@ pub(crate) use self::sieve::{Sieve, Verdict};
 use crate::checkpoint::Store;
 use crate::header::Header;
 use crate::keys::{self, Space};
-use crate::pack::Joiner;
+use crate::pack::{Joiner, Origin, origin};
 use crate::{Direction, EngineError, View};
 
 /// A [`Sieve`] that also joins each log's packs. So the runs must be neighbours in age: none that
@@ -52,7 +52,10 @@ impl Compaction {
             Some(Ok(Verdict::Replace(value))) => Some(value),
         };
         match left {
-            Some(pack) if Space::of(key) == Some(Space::Records) => {
+            // While a snapshot arrives, the run of its logs' heads may lie next to that of much older records.
+            Some(pack)
+                if Space::of(key) == Some(Space::Records) && origin(pack) == Origin::Appended =>
+            {
                 self.joiner.push(key, pack, out)
             }
             _ => self.joiner.flush(out).and_then(|()| out(key, left)),

@@ -40,8 +40,13 @@ pub(super) fn all() -> Vec<Family> {
         },
         Family { fan_in: 6, ..of_shards(Space::Marks) },
         Family { fan_in: 8, ..of_shards(Space::Items) },
-        // Most of the bytes, so the fewest rewrites.
-        Family { fan_in: 24, overwrites: false, ..of_shards(Space::Records) },
+        // Most of the bytes, so the fewest rewrites. A log's head is its latest full pack.
+        Family {
+            fan_in: 24,
+            overwrites: false,
+            head_bytes: Some(3 << 10),
+            ..of_shards(Space::Records)
+        },
         // Usually dropped within minutes, and unread.
         Family { group: None, fan_in: 32, overwrites: false, ..Family::new(Space::Tails as u8) },
     ]

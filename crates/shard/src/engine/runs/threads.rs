@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use flotilla_disk::{IoClass, IoScheduler, lower_priority};
+use flotilla_disk::{IoClass, IoScheduler, SpareCpu, lower_priority};
 use flotilla_engine::{Error, Job, Store};
 
 /// Some jobs come due with time alone.
@@ -64,7 +64,9 @@ impl Drop for Threads {
 impl Worker {
     fn run(self) {
         lower_priority();
+        let mut cpu = SpareCpu::default();
         while self.ending.get().is_none() {
+            self.store.set_cpu_spare(cpu.was_spare());
             match self.store.next_job(self.began.elapsed()).map(|job| self.finish(job)) {
                 None => thread::park_timeout(TICK),
                 Some(Ok(())) => {}
