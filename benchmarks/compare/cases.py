@@ -8,6 +8,7 @@ import hardware
 from aged import aged
 from cluster import NODES, USUAL_CORES, Cluster, run_for_json, split_cores
 from report import USER_BYTES
+from copies import copies
 from sustained import SUSTAINED, YCSB
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -164,4 +165,4 @@ VARIANTS = {
     "tls": partial(search, "chat", 40_000, 100_000, secure=True),
 }
 GROUPS = {"comparison": COMPARISON, "steady": STEADY, "variants": VARIANTS, "sustained": SUSTAINED, "ycsb": YCSB}
-CASES = COMPARISON | STEADY | VARIANTS | SUSTAINED | YCSB | {"aged": aged}
+CASES = COMPARISON | STEADY | VARIANTS | SUSTAINED | YCSB | {"aged": aged, "copies": copies}

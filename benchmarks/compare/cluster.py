@@ -122,13 +122,15 @@ class Cluster(contextlib.ExitStack):
         self.start_in_cgroups()
         return time.monotonic() - began
 
+    def start_in_cgroup(self, node, cgroup):
+        join = ["sh", "-c", 'echo $$ >"$0" && exec "$@"', cgroup / "cgroup.procs"]
+        process = subprocess.Popen(join + node["argv"], stderr=self.options.log)
+        self.callback(process.wait)
+        self.callback(process.kill)
+        return process
+
     def start_in_cgroups(self):
-        self.processes = []
-        for node, cgroup in zip(self.nodes, self.cgroups):
-            join = ["sh", "-c", 'echo $$ >"$0" && exec "$@"', cgroup / "cgroup.procs"]
-            self.processes.append(process := subprocess.Popen(join + node["argv"], stderr=self.options.log))
-            self.callback(process.wait)
-            self.callback(process.kill)
+        self.processes = list(map(self.start_in_cgroup, self.nodes, self.cgroups))
         self.pids = [process.pid for process in self.processes]
         deadline = time.monotonic() + START_LIMIT_S
         while not self.is_ready():
