@@ -73,7 +73,8 @@ impl Compaction {
         Compaction {
             keys: partition.keys.clone(),
             input_bytes: partition.runs[inputs.clone()].iter().map(|run| run.bytes).sum(),
-            prepends: inputs.start == 0
+            // Without groups, a join of partitions may yet put older neighbours beneath it.
+            prepends: (inputs.start == 0 && family.group.is_some())
                 || partition.runs[inputs.clone()].iter().all(|run| run.prepends),
             began_at: version.checkpoint,
             merge: Merge::new(inputs.clone().map(cursor).collect(), Direction::Forward),
