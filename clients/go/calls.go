@@ -49,6 +49,7 @@ type call struct {
 	deadline  time.Time
 
 	place               place
+	flow                *flow              // Of a large one that has been sent.
 	link                *link              // If queued or sent.
 	due                 time.Time          // Likewise: when it is next looked at.
 	stopUnary           context.CancelFunc // For an attempt that is not on a stream.

@@ -170,7 +170,9 @@ func (s *Subscription) offer(event Event) bool {
 	event.Subscription = s
 	set.events, set.bytes = append(set.events, event), set.bytes+event.bytes()
 	s.takesState = event.Kind == Reset || s.takesState && event.Kind != CaughtUp
-	s.failures, s.unserved = 0, 0
+	if event.Kind != Reset { // A node sends that before it has read anything.
+		s.failures, s.unserved = 0, 0
+	}
 	signal(set.ready)
 	return true
 }

@@ -3,12 +3,16 @@ package flotilla_test
 import (
 	"context"
 	"fmt"
+	"net"
 	"slices"
 	"syscall"
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+
 	flotilla "flotilla/clients/go"
+	"flotilla/clients/go/internal/pb"
 )
 
 func next(t *testing.T, set *flotilla.Subscriptions) flotilla.Event {
@@ -113,5 +117,43 @@ func TestEachFollowerOfOneLogGetsItsOwnCopyOfARecord(t *testing.T) {
 		}
 		heard[event.Subscription] = true
 		clear(event.Record.Value)
+	}
+}
+
+// A resettingNode begins each watch, and then loses its majority.
+type resettingNode struct {
+	pb.UnimplementedSubscriptionsServer
+}
+
+func (resettingNode) Subscribe(stream pb.Subscriptions_SubscribeServer) error {
+	for {
+		request, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		for _, add := range request.Add {
+			ended := &pb.Event_Ended{Ended: &pb.Error{Outcome: pb.Error_NOT_APPLIED, Reason: pb.Error_NO_QUORUM}}
+			stream.Send(&pb.SubscribeReply{Events: []*pb.Event{{Id: add.Id, Kind: &pb.Event_Reset_{Reset_: true}}, {Id: add.Id, Kind: ended}}})
+		}
+	}
+}
+
+func TestAWatchThatGetsNothingButResetsEnds(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	node, server := &brittleNode{slowNode{addr: listener.Addr().String()}}, grpc.NewServer()
+	pb.RegisterStoreServer(server, node)
+	pb.RegisterSubscriptionsServer(server, resettingNode{})
+	go server.Serve(listener)
+	defer server.Stop()
+	client, err := flotilla.Connect(t.Context(), []string{node.addr}, flotilla.Options{Timeout: 2 * time.Second})
+	check(t, err)
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	set := client.Subscriptions()
+	set.Add(flotilla.Target{Partition: "room", Of: flotilla.OfPrefix})
+	for event := (flotilla.Event{}); event.Kind != flotilla.Ended; check(t, err) {
+		event, err = set.Next(ctx)
 	}
 }

@@ -67,8 +67,10 @@ func (c *Client) recheck(k *call, now time.Time) {
 	}
 	s := c.searches[k.shard]
 	isScout, stays := s != nil && s.scout == k, k.isLarge() || !k.isWrite() && !k.isProbe()
+	// On a narrow link, a large call may itself be why its node answers nothing else.
+	isFlowing := k.flow != nil && k.flow.isFlowing(now)
 	// A sound node forwards a large call itself, which beats starting it again.
-	mayMove := !isScout && !(k.isLarge() && k.link.isAnswering() && k.link.isServing(now))
+	mayMove := !isScout && !isFlowing && !(k.isLarge() && k.link.isAnswering() && k.link.isServing(now))
 	switch {
 	case mayMove && c.leaderOf(k.shard) != k.link.addr:
 		k.abandonAttempt()

@@ -23,6 +23,8 @@ const (
 	// Their connection is pinged after one bulkStep without a byte, and closed after bulkSilentSteps.
 	bulkStep        = time.Second
 	bulkSilentSteps = 3
+	// It counts as flowing through a pause this long.
+	bulkPause = 900 * time.Millisecond
 	// Its first byte takes several round trips, and the stream puts up with 2 s for one.
 	bulkHandshakeSteps = 6
 	// At a shared address it is not pinged, since a balancer or another node would answer.
@@ -35,9 +37,28 @@ const (
 type bulk struct {
 	conn     *grpc.ClientConn
 	received *atomic.Int64 // Bytes.
+	pings    atomic.Int64
 	turns    chan struct{}
 	users    sync.WaitGroup
 	isShared bool
+}
+
+// A flow is what one large call has seen of its connection.
+type flow struct {
+	bulk            *bulk
+	received, pings int64
+	since           time.Time // Of that count of bytes.
+}
+
+// isFlowing reports whether the node is taking in a call, as it shows by signs of life.
+func (f *flow) isFlowing(now time.Time) bool {
+	if received := f.bulk.received.Load(); received != f.received {
+		f.received, f.since = received, now
+	}
+	// A ping shows a longer pause, which its answer could hide between two looks.
+	before := f.pings
+	f.pings = f.bulk.pings.Load()
+	return f.pings == before && now.Sub(f.since) < bulkPause
 }
 
 // forward uses the stream's own connection, so that its pings speak for this call too.
@@ -88,6 +109,7 @@ func (l *link) sendLarge(k *call, now time.Time) {
 	ctx, stop := context.WithDeadline(l.ctx, k.deadline)
 	k.setUnary(stop)
 	b := l.bulk
+	k.flow = &flow{bulk: b, pings: b.pings.Load()}
 	b.users.Go(func() {
 		select {
 		case b.turns <- struct{}{}:
@@ -123,6 +145,7 @@ func (b *bulk) closeWhenSilent(ctx context.Context) {
 		if silentSteps++; b.received.Load() != counted {
 			silentSteps = 0
 		} else if silentSteps == 1 && !b.isShared {
+			b.pings.Add(1)
 			go b.ping(ctx)
 		}
 	}

@@ -7,6 +7,7 @@
 - [An import repeated records after a first line was edited](import-repeated-an-edited-file.md)
 - [A record's time fell though every clock was right](record-times-fell.md)
 - [Ways round the rejoin](ways-round-the-rejoin.md)
+- [A watch that got nothing but resets never ended](resets-kept-a-watch-waiting.md)
 - [A subscriber of a blank cluster could skip what was then restored](subscriber-skipped-a-restore.md)
 - [A replacement node deleted another program's folder](foreign-folder-was-deleted.md)
 - [A message that was not understood dropped those behind it](unknown-message-dropped-the-rest.md)

@@ -16,5 +16,5 @@ Now a ping counts as a pause. Test: `many_large_writes_leave_a_node_that_sits_on
 
 ## What stays open
 
-With 100 packets, which is a queue of 3 s, the write still times out. Go and Python have not been changed, and in `narrow-link` each has timed out in one run.
-That was not traced, but Go decides as Rust did. With offloaded packets of 64 KB on one shared link, Rust also started again once, apparently for 3 s of silence.
+With 100 packets, which is a queue of 3 s, the write still times out. Go and Python each timed out in one run of `narrow-link`, and got the same rule later. Against a scripted pair of nodes,
+Go had moved the write after 1.5 s, and Python timed out. With offloaded packets of 64 KB on one shared link, Rust also started again once, apparently for 3 s of silence.

@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 from google.protobuf.message import Message
 
 from .errors import unanswered
+from .flow import Flow
 from .v1 import store_pb2 as pb
 
 if TYPE_CHECKING:
@@ -60,6 +61,7 @@ class Call:
     link: "Link"  # If queued or sent.
     due = 0.0  # Likewise: when it is next looked at.
     unary: asyncio.Task[pb.Reply] | None = None  # An attempt that is not on a stream.
+    flow: Flow | None = None  # Of a large one, while it has a connection.
     ignored_by: "Link | None" = None  # The last that left it unanswered.
     # For a probe that asks whether this node has been deposed. It is dropped if it fails.
     doubts: "Link | None" = None

@@ -123,7 +123,8 @@ class Subscription:
                 self.stage, self.shard, self.takes_state = Stage.LIVE, event.caught_up.shard, False
                 self.advance(event.caught_up.through, epoch_start)
         self.unread_bytes += 200 + event.ByteSize()
-        self.failures, self.unserved, self.last_error = 0, None, None
+        if not event.reset:  # A node sends that before it has read anything.
+            self.failures, self.unserved, self.last_error = 0, None, None
         self.wake()
 
 

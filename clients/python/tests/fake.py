@@ -89,7 +89,8 @@ class Session(asyncio.Protocol):
 
     def send(self, stream, message):
         if not self.transport.is_closing():
-            message.epoch = self.node.epoch
+            if hasattr(message, "epoch"):
+                message.epoch = self.node.epoch
             encoded = message.SerializeToString()
             self.h2.send_data(stream, b"\0" + len(encoded).to_bytes(4, "big") + encoded)
             self.transport.write(self.h2.data_to_send())

@@ -545,6 +545,21 @@ async fn a_follower_whose_streams_keep_breaking_gets_each_record_once_by_its_rea
 }
 
 #[tokio::test]
+async fn a_watch_that_gets_nothing_but_resets_ends() {
+    let cluster = Cluster::start();
+    cluster.state().only_resets = true;
+    let mut watch = cluster.client(HASTY).await.watch_prefix("room", "");
+    let mut resets = 0;
+    let ending = async {
+        while watch.next().await.is_ok() {
+            resets += 1;
+        }
+    };
+    timeout(PATIENT, ending).await.expect("it never ends");
+    assert!(resets > 0);
+}
+
+#[tokio::test]
 async fn a_follower_that_is_not_served_says_so_however_often_its_wait_is_cancelled() {
     let run = async |(step, expected)| {
         let cluster = Cluster::start();

@@ -61,7 +61,7 @@ struct Entry<T> {
     /// Its start is past all that has been accepted.
     wanted: Subscription,
     place: Place,
-    /// Both since its last event.
+    /// Both since its last event other than `Reset`.
     failures: u8,
     unserved_since: Option<Instant>,
 }
@@ -287,10 +287,15 @@ impl<T> Subscriptions<T> {
     fn offer(&mut self, key: Key, event: Event, history: Cursor, accept: &mut Accept<T>) -> bool {
         let entry = &mut self.entries[key.0 as usize];
         let (mut start, is_change) = (entry.wanted.start, event.is_change());
+        // A node sends `Reset` before it has read anything, so that does not show that it can serve.
+        let is_served = !matches!(event, Event::Reset);
         start.pass(&event, history);
         let is_accepted = accept(key, &mut entry.token, event);
         if is_accepted {
-            (entry.wanted.start, entry.failures, entry.unserved_since) = (start, 0, None);
+            entry.wanted.start = start;
+            if is_served {
+                (entry.failures, entry.unserved_since) = (0, None);
+            }
         } else {
             // No progress covers one that has not been told that it has caught up.
             if let (Place::Sent { stage, .. }, false) = (&mut entry.place, is_change) {

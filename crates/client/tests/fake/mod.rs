@@ -43,6 +43,8 @@ pub struct State {
     pub lost_forwards: u32,
     /// What every node does with a follow, instead of serving it.
     pub on_follow: Option<Step>,
+    /// Every node begins each watch, and then loses its majority.
+    pub only_resets: bool,
     /// Three for each shard.
     pub replicas: Vec<u32>,
     pub equal_shards: u32,
@@ -342,6 +344,15 @@ async fn next_records(
         }
         if state.leader != id {
             return Err(status_from_error(Error::NotLeader { leader: None }));
+        }
+        if state.only_resets && !wanted.is_empty() {
+            let both =
+                |id| [Event::Reset, Event::Ended(Error::NoQuorum)].map(|it| v1::Event::new(id, it));
+            let events = wanted.drain().flat_map(|(id, _)| both(id)).collect();
+            return Ok(Some((
+                v1::SubscribeReply { events, ..Default::default() },
+                (requests, wanted),
+            )));
         }
         let events = Vec::from_iter(wanted.iter_mut().filter_map(|(&id, from)| {
             let record = state.log.iter().find(|record| record.position >= *from)?;
