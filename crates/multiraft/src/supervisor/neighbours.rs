@@ -30,21 +30,15 @@ impl Supervisor {
     }
 
     /// Returns whether the neighbours have changed.
-    pub(super) fn search_for_neighbours(&mut self, workers: &[&mut Worker]) -> bool {
-        if self.neighbour_search.awaited.is_empty() {
-            return false;
+    pub(super) fn search_for_neighbours(&mut self, workers: &mut [&mut Worker]) -> bool {
+        let (search, mut is_over) = (&mut self.neighbour_search, false);
+        for worker in workers.iter_mut().filter(|it| it.brief.finds_neighbours) {
+            search.found.append(&mut worker.neighbours);
+            search.awaited.remove(worker.number());
+            is_over = search.awaited.is_empty();
         }
-        let (mut search, env) = (std::mem::take(&mut self.neighbour_search), self.env());
-        let asked = workers.iter().filter(|it| search.awaited.remove(it.number()));
-        for (shard, replica) in asked.flat_map(|it| it.replicas.iter()) {
-            search.found.extend(replica.member_nodes());
-            search.found.extend(env.target(shard));
-        }
-        self.neighbour_search = search;
-        let is_over = self.neighbour_search.awaited.is_empty();
         let Some(map) = self.map.as_deref().filter(|_| is_over) else { return false };
-        let mut nodes = std::mem::take(&mut self.neighbour_search.found);
-        map.shards_on(self.me.node).for_each(|shard| nodes.extend(map.replicas(shard)));
+        let nodes = std::mem::take(&mut search.found);
         let is_gone = |node| map.node(node).is_some_and(|it| it.state == NodeState::Removed);
         let found: Vec<_> =
             nodes.into_iter().filter(|&it| it != self.me.node && !is_gone(it)).collect();

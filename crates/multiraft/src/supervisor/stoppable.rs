@@ -82,9 +82,17 @@ pub struct StoppableCheck {
 
 struct Round {
     ends_at: Moment,
-    groups: Map<ShardId, Group>,
-    /// The workers that must look at their groups again before there can be a verdict.
+    /// By worker.
+    parts: Vec<Part>,
+    /// The workers that have not looked at their groups since the last heartbeat. A verdict needs all.
     awaited: WorkerSet,
+}
+
+/// One worker's groups, as it last saw them.
+#[derive(Default)]
+struct Part {
+    groups: Map<ShardId, Group>,
+    refusal: Option<NotStoppable>,
 }
 
 struct Group {
@@ -105,7 +113,8 @@ impl StoppableCheck {
 
     pub fn on_answer(&mut self, shard: ShardId, from: ReplicaId, status: ReplicaStatus) {
         let round = self.round.as_mut().filter(|_| status.round == self.begun.0);
-        let Some(group) = round.and_then(|round| round.groups.get_mut(&shard)) else { return };
+        let mut parts = round.into_iter().flat_map(|round| &mut round.parts);
+        let Some(group) = parts.find_map(|part| part.groups.get_mut(&shard)) else { return };
         match group.answers.iter_mut().find(|(id, _)| *id == from) {
             Some((_, earlier)) => *earlier = status,
             None => {
@@ -119,10 +128,10 @@ impl StoppableCheck {
     pub fn on_heartbeat(&mut self, now: Moment, workers: WorkerSet) {
         if self.round.is_none() && self.wanted > self.begun && self.next_round_at <= now {
             self.begun = self.wanted;
-            let (groups, awaited) = Default::default();
-            self.round = Some(Round { ends_at: now + ROUND_TIME, groups, awaited });
+            let parts = workers.iter().map(|_| Part::default()).collect();
+            self.round = Some(Round { ends_at: now + ROUND_TIME, parts, awaited: workers });
         }
-        if let Some(round) = self.round.as_mut().filter(|it| it.awaited.is_empty()) {
+        if let Some(round) = &mut self.round {
             round.awaited = workers;
         }
     }
@@ -131,31 +140,44 @@ impl StoppableCheck {
     pub fn ask(&mut self, now: Moment, worker: &mut Worker, peers: &Peers) {
         let Some(round) = &mut self.round else { return };
         round.awaited.remove(worker.number());
-        round.follow_replicas(&worker.replicas);
-        let in_doubt = || round.groups.iter().filter(|(_, group)| !group.can_spare_us(peers));
-        let first = round.awaited.is_empty().then(|| in_doubt().min_by_key(|&(&shard, _)| shard));
-        let Some(first) = first.filter(|first| first.is_none() || round.ends_at <= now) else {
-            for (&shard, group) in &round.groups {
-                if worker.replicas.stripes().contains(shard) && !group.can_spare_us(peers) {
-                    group.ask(shard, self.begun, peers, &mut worker.replicas);
-                }
+        let part = &mut round.parts[worker.number()];
+        part.follow_replicas(&worker.replicas);
+        let in_doubt = part.judge(peers);
+        let refusals = || round.parts.iter().filter_map(|part| part.refusal);
+        let first = refusals().min_by_key(|it| it.shard);
+        if !round.awaited.is_empty() || first.is_some() && now < round.ends_at {
+            let groups = &round.parts[worker.number()].groups;
+            for shard in in_doubt {
+                groups[&shard].ask(shard, self.begun, peers, &mut worker.replicas);
             }
             return;
-        };
-        let shards = in_doubt().count();
-        let refusal =
-            first.map(|(&shard, group)| NotStoppable { shards, shard, voter: group.blame(peers) });
+        }
+        let shards = refusals().map(|it| it.shards).sum();
+        let refusal = first.map(|first| NotStoppable { shards, ..first });
         self.verdict = StoppableVerdict(Some((self.begun, refusal.map_or(Ok(()), Err))));
-        self.next_round_at = now + PAUSE_PER_REPLICA * round.groups.len() as u32;
+        let groups: usize = round.parts.iter().map(|part| part.groups.len()).sum();
+        self.next_round_at = now + PAUSE_PER_REPLICA * groups as u32;
         self.round = None;
     }
 }
 
-impl Round {
+impl Part {
+    /// Returns the shards that cannot yet do without this node.
+    fn judge(&mut self, peers: &Peers) -> Vec<ShardId> {
+        let in_doubt = self.groups.iter().filter(|(_, group)| !group.can_spare_us(peers));
+        let in_doubt: Vec<_> = in_doubt.map(|(&shard, _)| shard).collect();
+        let refuse = |&shard| NotStoppable {
+            shards: in_doubt.len(),
+            shard,
+            voter: self.groups[&shard].blame(peers),
+        };
+        self.refusal = in_doubt.iter().min().map(refuse);
+        in_doubt
+    }
+
     /// Replicas come and go during a round, and answers about earlier members no longer count.
     fn follow_replicas(&mut self, replicas: &Replicas) {
-        self.groups
-            .retain(|&shard, _| !replicas.stripes().contains(shard) || replicas.holds(shard));
+        self.groups.retain(|&shard, _| replicas.holds(shard));
         for (shard, replica) in replicas.iter() {
             let (me, membership) = (replica.id(), replica.committed_membership());
             if self.groups.get(&shard).is_none_or(|it| it.me != me || it.membership != membership) {

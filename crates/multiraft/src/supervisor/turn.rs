@@ -76,6 +76,7 @@ impl Supervisor {
             synced: desk.synced(self.syncs.synced),
             fires,
             review_stride,
+            finds_neighbours: self.neighbour_search.awaited.contains(worker.number()),
             // Only this node's own stop refuses writes. Another's must still hold them back.
             pressure: self.vitals.slowing_pressure().max(self.vitals.majority_pressure.min(0.99)),
             is_backed_up: self.vitals.pressure.backlog() > THROTTLED,

@@ -13,9 +13,10 @@ mod status;
 mod subscribers;
 pub mod throttle;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use flotilla_types::{BatchNo, Error, Limit, Moment, ShardId};
+use flotilla_types::{BatchNo, Error, Limit, Moment, NodeId, ShardId};
 
 use self::env::Review;
 use self::mail::Mail;
@@ -41,6 +42,8 @@ pub struct Worker {
     pub(crate) has_fired: bool,
     /// That turn has left reads for the disk.
     pub(crate) has_looked_up: bool,
+    /// As that turn found them, if it was told to.
+    pub(crate) neighbours: BTreeSet<NodeId>,
     /// The one under way, or else the last.
     review: Arc<Review>,
     throttle: Throttle<Request>,
@@ -56,6 +59,7 @@ pub struct Brief {
     /// The batching timer has come due, so requests go.
     pub fires: bool,
     pub review_stride: usize,
+    pub finds_neighbours: bool,
     pub checkpoint_stride: Stride,
     /// What the throttle goes by.
     pub pressure: f64,
@@ -81,6 +85,7 @@ impl Worker {
             in_flight: 0,
             has_fired: false,
             has_looked_up: false,
+            neighbours: BTreeSet::new(),
             review: Arc::default(),
             throttle: Throttle::new(now),
             polled: Vec::new(),
@@ -114,6 +119,9 @@ impl Worker {
         if replicas.wake_at() <= env.now || replicas.is_reviewing() {
             replicas.take_steps(env);
             replicas.run(&self.review, brief.review_stride, env);
+        }
+        if brief.finds_neighbours {
+            self.neighbours = self.find_neighbours(env);
         }
         self.collect_answers(out);
     }

@@ -1,9 +1,12 @@
-//! What can be asked of a worker between its turns, with no help from the supervisor.
+//! What can be asked of a worker, with no help from the supervisor.
+
+use std::collections::BTreeSet;
 
 use flotilla_shard::MaxAgeHistory;
-use flotilla_types::{MaxAgeRules, ShardId};
+use flotilla_types::{MaxAgeRules, NodeId, ShardId};
 
 use super::Worker;
+use super::env::Env;
 use crate::{Outlook, Pledge, Report};
 
 impl Worker {
@@ -31,6 +34,19 @@ impl Worker {
     pub fn newest_max_ages(&self) -> Option<MaxAgeRules> {
         let lists = self.replicas.iter().filter_map(|(_, replica)| replica.max_ages());
         lists.max_by_key(|list| list.version).cloned()
+    }
+
+    /// The nodes that have any of its shards, or are meant to. It walks every replica, so not under the lock.
+    pub(super) fn find_neighbours(&self, env: &Env) -> BTreeSet<NodeId> {
+        let mut nodes = BTreeSet::new();
+        for (shard, replica) in self.replicas.iter() {
+            nodes.extend(replica.member_nodes());
+            nodes.extend(env.target(shard));
+        }
+        let planned = env.map.into_iter().flat_map(|map| map.shards_on(env.me.node));
+        let own = planned.filter(|&shard| self.replicas.stripes().contains(shard));
+        own.for_each(|shard| nodes.extend(env.target(shard)));
+        nodes
     }
 
     pub fn pledge(&self, shard: ShardId) -> Option<Pledge> {
