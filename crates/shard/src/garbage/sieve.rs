@@ -188,8 +188,10 @@ impl Sieve {
             }
             Kind::Erasure => {
                 self.enter_log(key, view)?;
+                // A snapshot brings a log's state, and so its own age, only after its erasures.
+                let knows_age = self.log.last_erased > 0;
                 keys::position_of(key)? < self.log.mark
-                    || ShardTime(values::number(value)?) < self.log.expired_before
+                    || (knows_age && ShardTime(values::number(value)?) < self.log.expired_before)
             }
             // Readers must always be told that a log's records were dropped.
             Kind::LogsDropped | Kind::Pack => false,

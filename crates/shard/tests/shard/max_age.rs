@@ -139,3 +139,19 @@ fn changing_a_rule_again_and_again_takes_no_more_space() {
     });
     assert!(sizes.all(|bytes| bytes < 120));
 }
+
+#[test]
+fn a_replacement_that_arrives_before_its_logs_own_age_is_not_expired_by_a_rule() {
+    let (mut source, mut copy) = (Replica::in_memory(), Replica::in_memory());
+    set_rule(&mut source, Some(MINUTE));
+    source.write(set_max_age(Some(60 * MINUTE)));
+    let position = source.write(append(1));
+    source.write(Mutation::Replace { log: LOG, position, record: "new".into() });
+    source.wait(2 * MINUTE);
+    for chunk in chunks(source.shard.snapshot(&source.view), 1) {
+        copy.shard.install(&chunk).unwrap();
+        copy.checkpoint();
+    }
+    let whole = || read_log(LogRange::From(0), 0);
+    assert_eq!(copy.read(whole()), source.read(whole()));
+}
