@@ -6,6 +6,7 @@ mod import;
 mod input;
 mod list;
 mod max_age;
+mod read_ahead;
 mod read_many;
 mod reads;
 mod removal;

@@ -8,6 +8,7 @@ use flotilla_proto::v1::ScanRequest;
 use flotilla_types::{Error, LogPage, LogRange, Query, WallTime, limits};
 use serde_json::{Value, json};
 
+use super::read_ahead::ReadAhead;
 use super::show::{item_json, note_trim, page_json, print_line, print_record, set_bytes};
 use super::times::parse_since;
 use super::{raw, read_many};
@@ -164,10 +165,17 @@ pub async fn read_pages(
     edits: bool,
 ) -> Result<LogPage, Error> {
     let mut all = LogPage { more: true, ..LogPage::default() };
+    let read = |range, room| client.read_log(partition.clone(), log.clone(), range, room, edits);
+    let mut ahead = ReadAhead::new(|from, room| read(LogRange::From(from), room));
     while all.more
         && let Some(room) = room_left(limit, all.records.len())
     {
-        let page = client.read_log(partition.clone(), log.clone(), range, room, edits).await?;
+        let page = match range {
+            LogRange::From(from) => {
+                ahead.page(from, limit.unwrap_or(usize::MAX) - all.records.len()).await?
+            }
+            _ => read(range, room).await?,
+        };
         all.trimmed_before = all.trimmed_before.max(page.trimmed_before);
         all.more = page.more;
         all.end = all.end.filter(|_| matches!(range, LogRange::Before(_))).or(page.end);
