@@ -14,6 +14,7 @@ use crate::keys::{self, Key, Space};
 use crate::max_ages::MaxAges;
 use crate::pack::Joiner;
 use crate::request_ids::{AHEAD, HORIZON, IdSet, IdSets, JOIN, RecentIds, packs};
+use crate::values::StoredItem;
 use crate::{
     ChangeList, Direction, Engine, EngineError, Shard, Slot, SlotRange, TailSegment, View, Writers,
 };
@@ -161,7 +162,8 @@ pub(crate) fn write_shards(
             entries.extend(frozen.buffer.sorted(&mut sorting));
             let first_record = entries.partition_point(|it| it.key[0] < Space::Records as u8);
             let (others, records) = entries.split_at(first_record);
-            others.iter().try_for_each(|entry| store(entry.key, entry.value))?;
+            let mut others = others.iter().filter(|entry| !frozen.has_dropped(entry));
+            others.try_for_each(|entry| store(entry.key, entry.value))?;
             write_records(records, &mut joiner, store)?;
             if let Some(before) = frozen.stored_counter {
                 list.add(frozen.slot, before..frozen.header.counter, &entries);
@@ -210,6 +212,14 @@ fn write_records(
 impl Frozen {
     fn slot_range(&self) -> SlotRange {
         SlotRange { slot: self.slot, tokens: self.header.tokens }
+    }
+
+    /// Whether it is an item that a later drop in the same buffer hides.
+    #[inline]
+    fn has_dropped(&self, &Entry { key, value }: &Entry) -> bool {
+        let drops = &self.buffer.drops;
+        let item = value.filter(|_| drops.hide(key, 0)).map(|it| StoredItem::checked(key, it));
+        item.is_some_and(|item| item.is_ok_and(|it| drops.hide(key, it.version)))
     }
 
     fn write_header(&self, value: &mut Vec<u8>, store: &mut Store) -> Result<(), EngineError> {

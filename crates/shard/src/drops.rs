@@ -2,7 +2,7 @@
 //! item of a lower version, until compaction has removed them all, and then it goes too.
 
 use std::collections::BTreeMap;
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 
 use crate::keys::{self, Key};
 
@@ -13,6 +13,18 @@ pub(crate) struct Drops(BTreeMap<Key, u64>);
 impl Drops {
     pub fn insert(&mut self, prefix: Key, version: u64) {
         self.0.insert(prefix, version);
+    }
+
+    /// The keys under each mark.
+    pub fn ranges(&self) -> impl Iterator<Item = Range<Key>> {
+        self.0.keys().cloned().map(keys::starting_with)
+    }
+
+    /// The prefix of a mark that all of `items` are under, if the nearest one is.
+    pub fn over_all_of(&self, items: &Range<Key>) -> Option<&Key> {
+        let (prefix, _) = self.0.range::<Key, _>(..=&items.start).next_back()?;
+        (items.end <= keys::starting_with(prefix.clone()).end && items.start.starts_with(prefix))
+            .then_some(prefix)
     }
 
     pub fn clear(&mut self) {

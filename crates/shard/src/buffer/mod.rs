@@ -174,17 +174,27 @@ impl Buffer {
     pub fn history(
         &self,
         group: impl AsRef<[u8]>,
-        GroupHash(hash): GroupHash,
+        hash: GroupHash,
     ) -> impl Iterator<Item = Entry<'_>> {
+        self.places(group, hash).map(|(_, entry)| entry)
+    }
+
+    #[inline]
+    fn places(
+        &self,
+        group: impl AsRef<[u8]>,
+        GroupHash(hash): GroupHash,
+    ) -> impl Iterator<Item = (Place, Entry<'_>)> {
         let last = self.index.find(widen(hash), |indexed| indexed.hash == hash);
         let mut next = last.map_or(Place::NOWHERE, |indexed| indexed.place);
         let chain = std::iter::from_fn(move || {
-            let Place { page, offset } = Some(next).filter(|&place| place != Place::NOWHERE)?;
+            let place @ Place { page, offset } =
+                Some(next).filter(|&place| place != Place::NOWHERE)?;
             let page = self.full.get(page as usize).map_or(&self.open, |page| page);
             next = page.previous(offset);
-            Some(page.entry(offset))
+            Some((place, page.entry(offset)))
         });
-        chain.filter(move |entry| group_of(entry.key) == group.as_ref())
+        chain.filter(move |(_, entry)| group_of(entry.key) == group.as_ref())
     }
 
     /// Every entry, oldest first.
@@ -206,7 +216,17 @@ impl Buffer {
 
     /// Lays at least the entries within `ranges` over what `overlay` already has.
     pub fn share(&self, ranges: &[Range<Key>], overlay: &mut Overlay) {
-        overlay.pages.extend(self.full.iter().cloned());
+        self.share_from_page(0, ranges, overlay);
+    }
+
+    /// The same, but it may leave out what was written before the last entry of `key`.
+    pub fn share_since(&self, key: &[u8], ranges: &[Range<Key>], overlay: &mut Overlay) {
+        let last = self.places(key, GroupHash::of(key)).next();
+        self.share_from_page(last.map_or(0, |(place, _)| place.page as usize), ranges, overlay);
+    }
+
+    fn share_from_page(&self, first: usize, ranges: &[Range<Key>], overlay: &mut Overlay) {
+        overlay.pages.extend(self.full[first..].iter().cloned());
         let extract = self.open.extract(ranges);
         if extract.len() > 0 {
             overlay.copied_bytes += extract.len();

@@ -26,6 +26,8 @@ pub(crate) struct Overlay {
     /// Oldest first. The base may hold some of the oldest already.
     pub(super) pages: Vec<Arc<Page>>,
     pub(super) copied_bytes: usize,
+    /// No page has a record at this position or before.
+    pub stored_position: u64,
     base: Arc<dyn View>,
     frozen: Option<FrozenPages>,
     scans: AtomicU32,
@@ -45,7 +47,15 @@ struct FrozenPages {
 impl Overlay {
     pub fn new(base: Arc<dyn View>) -> Overlay {
         let (scans, indexes) = Default::default();
-        Overlay { pages: Vec::new(), copied_bytes: 0, base, frozen: None, scans, indexes }
+        Overlay {
+            pages: Vec::new(),
+            copied_bytes: 0,
+            stored_position: 0,
+            base,
+            frozen: None,
+            scans,
+            indexes,
+        }
     }
 
     /// Says that the pages so far are those of `freeze`, which is saved under `header`.
@@ -104,7 +114,32 @@ impl Overlay {
         Changes::Indexed(pages, &index[start..before(&range.end).max(start)])
     }
 
+    /// Searching every page takes long, so a log is read from the base for as far as that goes.
     fn scan_over(
+        &self,
+        base: &dyn View,
+        range: &Range<Key>,
+        direction: Direction,
+        visit: &mut Visitor,
+    ) -> Result<(), EngineError> {
+        let is_oldest_first =
+            direction == Direction::Backward && Space::of(&range.start) == Some(Space::Records);
+        let log = is_oldest_first.then(|| keys::group_of_range(range)).flatten();
+        let border = log.map(|log| keys::record(log, self.stored_position));
+        let Some(border) = border.filter(|border| range.contains(border)) else {
+            return self.merge_over(base, range, direction, visit);
+        };
+        let mut going = true;
+        base.scan(&(border.clone()..range.end.clone()), direction, &mut |key, value| {
+            visit(key, value).inspect(|&wants_more| going = wants_more)
+        })?;
+        if going {
+            self.merge_over(base, &(range.start.clone()..border), direction, visit)?;
+        }
+        Ok(())
+    }
+
+    fn merge_over(
         &self,
         base: &dyn View,
         range: &Range<Key>,

@@ -23,7 +23,10 @@ use crate::cache::items::{self, Asker};
 use crate::keys::{self, Key, Partition, Space};
 use crate::max_ages::Expiry;
 use crate::values::StoredItem;
-use crate::{Access, Blocks, Damage, Direction, EngineError, Shard, View, stored};
+use crate::{Access, Blocks, Damage, Direction, EngineError, Shard, View};
+
+/// What a replay reads of a run in its first trip to the disk, if the log has so much there.
+const REPLAY_BYTES: usize = 256 << 10;
 
 #[derive(Debug)]
 pub enum Read {
@@ -85,7 +88,7 @@ impl Shard {
                 let all = keys::starting_with(partition.item(&[]));
                 let end = end.as_ref().map_or(all.end, |end| partition.item(end));
                 let range = partition.item(start)..end;
-                let view = self.overlay(&[stored::drop_marks(partition), range.clone()], view);
+                let view = self.overlay_of_items(partition, &range, view);
                 let (name_at, room) = (all.start.len(), Room::new(*limit));
                 let is_forward = matches!(query, Query::Scan { .. });
                 let direction = if is_forward { Direction::Forward } else { Direction::Backward };
@@ -224,6 +227,11 @@ impl Task for Lookup {
             self.view.blocks().map(|it| if leaves_a_row { it.only_large() } else { it });
         let expected_bytes = match &self.plan {
             Plan::Scan(scan) => scan.expected_bytes(),
+            Plan::Log(read) if read.is_replay() => {
+                // Its blocks are not read again, and would push rows out.
+                blocks = None;
+                REPLAY_BYTES
+            }
             _ => 0,
         };
         blocks.iter_mut().for_each(|it| it.swap_offered(&mut self.offered));

@@ -10,13 +10,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use flotilla_types::limits::PAGE_ITEMS;
 use flotilla_types::{Answer, LogPage, LogRange, Record, RecordKind, ShardTime, WallTime};
 use smallvec::SmallVec;
 
 use super::{Plan, Read, Room};
 use crate::cache::tail::{self, Tail};
 use crate::keys::{self, Key, Partition};
-use crate::log::{Erasures, Log};
+use crate::log::{Erasures, Found, Log};
 use crate::max_ages::Expiry;
 use crate::pack::Packed;
 use crate::shard::LONGEST_WALK;
@@ -57,6 +58,8 @@ pub(super) struct LogRead {
     /// The last position that has been dealt with.
     passed: Option<u64>,
     end: Option<u64>,
+    /// The last record, if it is known to be in the buffers. It may have gone.
+    newest: Option<Found>,
     /// In the order of reading.
     pub records: Vec<Record>,
     room: Room,
@@ -87,6 +90,11 @@ impl Shard {
         };
         let buffered = self.buffered_page(&read).filter(|page| !wanted.end || shows_the_end(page));
         let Some(buffered) = buffered else {
+            match self.buffered_records(&read.log).map(|mut records| records.next()) {
+                // Each erasure comes with a marker, so the buffers have none of those either.
+                Some(None) => return self.defer(view.clone(), Plan::Log(read.into())),
+                newest => read.newest = newest.flatten().map(Found::from),
+            }
             let positions = read.mark.max(1)..u64::MAX;
             let ranges = [keys::erasures, keys::records].map(|of| of(&read.log, positions.clone()));
             return self.defer(self.overlay(&ranges, view), Plan::Log(read.into()));
@@ -170,10 +178,16 @@ impl LogRead {
             mark: 0,
             passed: None,
             end: None,
+            newest: None,
             records: Vec::new(),
             room: Room::new(wanted.limit),
             damage: None,
         }
+    }
+
+    /// Whether it reads forward by full pages, as whoever goes through a whole log does.
+    pub fn is_replay(&self) -> bool {
+        matches!(self.range, LogRange::From(_)) && self.room.items == PAGE_ITEMS as usize
     }
 
     fn learn(&mut self, state: LogState) {
@@ -246,7 +260,10 @@ impl LogRead {
             }
         }
         if self.wants_end && self.end.is_none() && self.range != LogRange::LATEST {
-            let last = log.last(self.mark.max(1)..u64::MAX)?;
+            let last = match self.newest {
+                None => log.last(self.mark.max(1)..u64::MAX)?,
+                newest => newest.filter(|it| it.position >= self.mark),
+            };
             self.end =
                 last.filter(|it| it.times.shard >= self.expired_before).map(|it| it.position);
         }

@@ -8,6 +8,7 @@ mod clocks;
 mod damage;
 mod dates;
 mod differential;
+mod dropped_keys;
 mod fetches;
 mod fingerprints;
 mod formats;

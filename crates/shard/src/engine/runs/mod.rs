@@ -10,7 +10,7 @@ use std::thread;
 use std::time::Duration;
 
 use flotilla_disk::{Disk, IoClass, IoScheduler};
-use flotilla_engine::{Batch, Error, Options, Part, Store};
+use flotilla_engine::{Batch, Error, Options, Part, Snapshot, Store};
 
 use self::threads::Threads;
 use self::view::RunsView;
@@ -22,6 +22,7 @@ use crate::{
 
 /// How long a checkpoint waits for room before it tries again.
 const FULL_DISK_PAUSE: Duration = Duration::from_millis(500);
+const LARGE_DROP_BYTES: u64 = 128 << 10;
 
 #[derive(Debug)]
 pub struct RunsEngine {
@@ -68,6 +69,7 @@ impl RunsEngine {
         let mut batch = self.store.batch();
         checkpoint.sort();
         checkpoint.dropped_ranges().for_each(|range| batch.drop_range(&range.start..&range.end));
+        drop_large_prefixes(checkpoint, &self.store.snapshot(), &mut batch);
         promise_prepended(checkpoint, &mut batch);
         let shares = checkpoint.divide(&self.writers).into_iter();
         let mut shares: Vec<_> =
@@ -157,6 +159,17 @@ impl Engine for RunsEngine {
             sorted_runs: stats.most_runs as u64,
             compaction_debt_bytes: stats.due_bytes,
             cache_bytes: stats.filter_bytes + stats.cache_bytes,
+        }
+    }
+}
+
+/// A mark hides all that `stored` has under its prefix. Where that is much, scans should not have to
+/// pass over it. Small drops are left to compaction, since a partition keeps only so many ranges.
+fn drop_large_prefixes(checkpoint: &Checkpoint, stored: &Snapshot, batch: &mut Batch) {
+    for Range { start, end } in checkpoint.shards.iter().flat_map(|it| it.buffer.drops.ranges()) {
+        if stored.may_contain(&start) && stored.approximate_bytes(&start..&end) >= LARGE_DROP_BYTES
+        {
+            batch.drop_range(&start..&end);
         }
     }
 }
