@@ -51,3 +51,35 @@ Instead the node drops its own frames, which is a one-way partition, and those a
   The checkpoint has waited for every worker, so the release need not.
 - Several limits were for each lane, and hid both a bound on the node and one on a single shard. Giving a worker all 16 shares let one replica keep a whole checkpoint of its tail in memory.
 - The batching timer at first counted requests in flight before the turn's mail was read, and so waited longer for a small crowd. The simulator's trace, beside the old one, showed it after 49 writes.
+- The throttle's least rate was divided among all workers, so one hot shard got an eighth of it. It is now divided among those that have requests.
+- A turn of an idle worker counted as a firing of the timer, which would have sent the others' confirmations early. Links now go by the node's timer.
+
+## What it costs
+
+`examples/turns.rs` runs three hosts on one thread, with no sockets or engine. Each row is one run of three rounds, with the three builds side by side on a busy machine. So only large differences count.
+
+| µs for a write and its read | 16 lanes | One worker | Eight workers, all in every turn |
+|---|---|---|---|
+| 40,000 shards, 300 writes a turn | 9.2-13.8 | 10.3-13.6 | 10.8-15.6 |
+| 400 shards, 10 writes a turn | 10.1-11.7 | 9.9-10.8 | 13.0-16.1 |
+
+So a light load does cost more with eight workers: about 12 µs for each turn, spread over thinner lists and their allocations. Loops have since left idle workers out of a turn, which this does not measure.
+A story holds frames and syncs to within 5% of one worker's.
+
+In a profile of a node with four loops, neither the lock nor any function of the supervisor reached 0.25%. In the example, a third of the time is in the three passes that reach replicas,
+and the rest is spread thinly: copies 6%, the allocator 8%, hashes 5%. Nothing there is serial, and nothing is cheap to remove. The next gain is in reaching each replica less often.
+
+## How it was checked
+
+| Fresh seeds with loops | Failed |
+|---|---|
+| 3,300, of the first version | One: the log's cap, above |
+| 3,000 | Two where the check of refused ids read the clock at the wrong end of a turn. One stall, with 1 MiB values on the only useful link, which was narrow (4000002004183). It looks like `large-write-blocks`, and was not traced |
+| 4,000 | None |
+
+Seed 4000000000169 meets `slow-leader-kept`, with 29 slow reads in a row. It runs under that mark, which is looser than the check of its 199 neighbours.
+
+Seven bugs were planted against the new rules. Random seeds missed the one in which a turn answers in the next session, so that has a story.
+
+With `FLOTILLA_SIM_LOOPS=1`, 21 of 588 stories failed at first. Nine lifted a lender's cap for one turn too long, and one met the throttle. Both are mended, though the first showed once more afterwards, and was not traced.
+The others missed a count, a precondition or a time that they had fitted to one worker, and most were not traced. Among them are a retry storm with attempts of 100 ms, and two stalls on very slow disks. None lost a write or answered wrongly.
