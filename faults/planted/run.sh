@@ -76,7 +76,7 @@ catch() {
     else
         read -r package test <<<"$(header "$1" 'Caught by')"
         run_test "$package" "$test" || true
-        grep -qE "^test .*$test \.\.\. FAILED|^(--- )?FAIL: $test " run.log && echo "$package's test $test"
+        grep -qE "^test .*$test(::\w+)? \.\.\. FAILED|^(--- )?FAIL: $test " run.log && echo "$package's test $test"
     fi
 }
 
