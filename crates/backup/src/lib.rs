@@ -131,7 +131,7 @@ pub enum Error {
          are behind its records. Restore it --as another"
     )]
     WrittenMeanwhile,
-    #[error("the partition is not yet restored. It is safe to run this again")]
+    #[error("the partition's restore stopped, and a rerun would add nothing twice")]
     Call(#[from] flotilla_types::Error),
     #[error("{0}:// is not supported. Give a directory, or s3://BUCKET/PREFIX")]
     Scheme(String),
@@ -141,16 +141,23 @@ pub enum Error {
     NoCredentials,
     #[error("AWS_ENDPOINT_URL must begin with https:// or http://")]
     Endpoint,
+    #[error("s3:// must be followed by a bucket's name, of letters, digits, dots and hyphens")]
+    Bucket,
     #[error("cannot use the backup's storage: {0}")]
-    Storage(object_store::Error),
+    Storage(String),
     #[error("cannot use the backup's storage")]
     Io(#[from] io::Error),
 }
 
-/// Not as its source, since its own message already repeats its causes.
+/// Its own message repeats its nearer causes, but lacks the first: a refused connection, or a bad certificate.
 impl From<object_store::Error> for Error {
     fn from(error: object_store::Error) -> Error {
-        Error::Storage(error)
+        let causes = std::iter::successors(std::error::Error::source(&error), |it| it.source());
+        let (message, cause) = (error.to_string(), causes.last().map(ToString::to_string));
+        Error::Storage(match cause.filter(|cause| !message.contains(cause)) {
+            Some(cause) => format!("{message}: {cause}"),
+            None => message,
+        })
     }
 }
 

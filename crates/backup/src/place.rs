@@ -118,8 +118,21 @@ fn resolved(path: &std::path::Path) -> std::io::Result<PathBuf> {
 /// Without a key the library would ask an instance metadata address for one, so a key is required.
 fn s3(bucket: &str) -> Result<AmazonS3, Error> {
     use AmazonS3ConfigKey::{AccessKeyId, Endpoint, S3Endpoint, SecretAccessKey};
-    let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
-    let setting = |key| builder.get_config_value(&key).filter(|value| !value.is_empty());
+    if bucket.is_empty()
+        || !bucket.bytes().all(|it| it.is_ascii_alphanumeric() || b"-._".contains(&it))
+    {
+        return Err(Error::Bucket);
+    }
+    let mut builder = AmazonS3Builder::new();
+    for (name, value) in std::env::vars_os() {
+        let name = name.to_string_lossy().to_ascii_lowercase();
+        // A file of settings that was saved on Windows leaves a carriage return in each.
+        let value = value.to_str().unwrap_or_default().trim();
+        if let (true, Ok(key)) = (name.starts_with("aws_") && !value.is_empty(), name.parse()) {
+            builder = builder.with_config(key, value);
+        }
+    }
+    let setting = |key| builder.get_config_value(&key);
     if setting(AccessKeyId).and(setting(SecretAccessKey)).is_none() {
         return Err(Error::NoCredentials);
     }
@@ -132,7 +145,7 @@ fn s3(bucket: &str) -> Result<AmazonS3, Error> {
     // It fails only if one is installed already.
     #[expect(deprecated, reason = "ring has no post-quantum key exchange")]
     rustls::crypto::ring::default_provider().install_default().ok();
-    Ok(builder.with_allow_http(is_plain).build()?)
+    Ok(builder.with_bucket_name(bucket).with_allow_http(is_plain).build()?)
 }
 
 impl Listing {

@@ -318,7 +318,7 @@ async fn slices_make_one_compressed_backup_and_its_increments_in_a_directory_and
         );
     }
     let mut stranger = s3.flotilla(&format!("restore {}/chat --verify-only", S3::BUCKET));
-    stranger.env("AWS_SECRET_ACCESS_KEY", "wrong");
+    stranger.envs([("AWS_SECRET_ACCESS_KEY", "wrong"), ("AWS_REGION", "us-east-1\r")]);
     finish(stranger).await.fails(1, "SignatureDoesNotMatch");
     finish(s3.flotilla("restore s3://misspelt/chat --verify-only")).await.fails(1, "NoSuchBucket");
 }
