@@ -57,3 +57,31 @@ said "not empty, nothing was changed" after the other had finished and a live wr
 
 ## Figures
 
+`python3 benchmarks/backups --fill 30 --seconds 8` at `02fb91f1`, three runs on an otherwise idle machine. Three nodes of two cores shared one disk with the backup's directory.
+The backup and the load had sixteen other cores. The data, 0.4 to 1 GB, was all in memory, and its bytes are random. Neither S3, nor cold data, nor the compression of real text was measured.
+
+| With no load, and no limit on the rate | MB/s |
+|---|---|
+| A base of 443 MB, read back too | 297 to 340 |
+| An increment of 201 MB | 135 to 151 |
+| Verifying and merging a chain of 1,120 MB | 664 to 818 |
+| Restoring it, verifying included. None of 5,000 sampled writes was lost | 127 |
+
+| `chat` at 50,000 writes/s, for 8 s | Write p99 in each run, ms | Read p99 | MB/s written |
+|---|---|---|---|
+| No backup, before | 3.0, 3.8, 5.0 | 2.7 to 4.4 | |
+| Whole backups at the default rate | 5.8, 5.2, 6.8 | 4.1 to 5.5 | 57 |
+| Increments, one after another | 5.4, 5.2, 5.9 | 4.3 to 5.2 | 18 |
+| Whole backups with no limit | 13.6, 17.8, 15.1 | 10.2 to 13.2 | 297 to 333 |
+| No backup, after | 5.3, 5.0, 3.6 | 3.3 to 4.3 | |
+
+At the default rate the p99 stays within twice the usual: 1.4 to 1.9 times the better of each run's two baselines. With no limit it is 4.2 to 4.7 times.
+
+An increment took 106 MB, for 40 MB of new records' bare values and 52.5 MB of keys, which is 1.14 to 1.15 times their sum. The keys were measured as an increment with nothing new.
+The excess is mostly the request ids of the new writes, all still remembered, and each record's name, time and checksum. So with few keys and records of 200 random bytes it would be 1.33, and miss 1.2.
+These rooms are small, so an increment read nearly all of the old records too, and at a given `--rate` took about as long as a whole backup. It saves time only where logs are long.
+
+## Fuzzing
+
+After 1.3 million executions the `backup` target found chunks, under repaired checksums, whose records' dates fall within an era. A read from a time then depends on how they are packed.
+Any forged snapshot can do that, with no merge, and it cannot be refused, since an import may put an earlier date after an expired record. So that target does not compare reads from a time.
