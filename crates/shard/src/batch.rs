@@ -11,7 +11,7 @@ use flotilla_engine::Access;
 use parking_lot::Mutex;
 
 use crate::keys::Key;
-use crate::{Direction, EngineError, Rows, View, Visitor};
+use crate::{Blocks, Direction, EngineError, Rows, View, Visitor};
 
 /// No further task joins a batch once it has asked for this much.
 const JOIN_BYTES: usize = 1 << 20;
@@ -159,6 +159,10 @@ impl View for Through<'_> {
 
     fn rows(&self) -> Option<Rows<'_>> {
         self.view.rows()
+    }
+
+    fn blocks(&self) -> Option<Blocks<'_>> {
+        self.view.blocks()
     }
 }
 

@@ -41,6 +41,17 @@ impl<'a> Blocks<'a> {
         Blocks { least_bytes: self.table.largest_row_bytes(), ..self }
     }
 
+    /// A note is like a block: it stays true, whatever is written later. No row has its key.
+    pub(crate) fn note(&self, key: &[u8]) -> Option<Vec<u8>> {
+        let mut entry = self.table.try_entry(key, self.table.hash(key))?;
+        entry.earn_credit();
+        entry.value().map(Vec::from)
+    }
+
+    pub(crate) fn set_note(&self, key: &[u8], note: &[u8]) {
+        self.table.entry(key, self.table.hash(key)).set(note, &[]);
+    }
+
     /// For a read that has kept them from one attempt to the next.
     pub(crate) fn swap_offered(&mut self, other: &mut Offered) {
         std::mem::swap(self.offered.get_mut(), other);

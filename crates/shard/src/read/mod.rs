@@ -1,6 +1,7 @@
 //! Answers queries from the buffers and cached rows where they suffice, and otherwise prepares
 //! a lookup.
 
+mod gaps;
 mod list;
 mod records;
 mod scan;

@@ -4,7 +4,7 @@
 //! first is stored, so the second is found while reading.
 //!
 //! A reader that wants no edits passes over erased records and markers, however many they are: an
-//! empty page would look like the end of the log to it.
+//! empty page would look like the end of the log to it. It jumps over the [gaps](super::gaps) that are known.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,6 +14,7 @@ use flotilla_types::limits::PAGE_ITEMS;
 use flotilla_types::{Answer, LogPage, LogRange, Record, RecordKind, ShardTime, WallTime};
 use smallvec::SmallVec;
 
+use super::gaps::Gaps;
 use super::{Plan, Read, Room};
 use crate::cache::tail::{self, Tail};
 use crate::keys::{self, Key, Partition};
@@ -63,6 +64,7 @@ pub(super) struct LogRead {
     /// In the order of reading.
     pub records: Vec<Record>,
     room: Room,
+    gaps: Gaps,
     /// One of them has failed its checksum.
     damage: Option<Box<Damage>>,
 }
@@ -76,7 +78,7 @@ impl Shard {
         view: &Arc<dyn View>,
     ) -> Read {
         let Wanted { range, limit, .. } = wanted;
-        let mut read = LogRead::new(log, wanted, self.expiry());
+        let mut read = LogRead::new(log, wanted, self.expiry(), self.header.counter);
         if let Some(state) = self.buffered_log_state(partition, &read.log) {
             read.learn(state);
         }
@@ -166,7 +168,7 @@ impl Shard {
 }
 
 impl LogRead {
-    fn new(log: Key, wanted: Wanted, expiry: Expiry) -> LogRead {
+    fn new(log: Key, wanted: Wanted, expiry: Expiry, counter: u64) -> LogRead {
         LogRead {
             log,
             range: wanted.range,
@@ -181,6 +183,7 @@ impl LogRead {
             newest: None,
             records: Vec::new(),
             room: Room::new(wanted.limit),
+            gaps: Gaps::at(counter),
             damage: None,
         }
     }
@@ -251,6 +254,9 @@ impl LogRead {
         }
         let key = self.log.clone();
         let log = Log { view, key: &key };
+        if !self.wants_edits && self.state.is_some_and(|state| state.last_erased > 0) {
+            self.gaps.recall(view, &key);
+        }
         match self.range {
             LogRange::From(_) => self.scan_on(log)?,
             LogRange::Before(_) => self.scan_back(log)?,
@@ -259,6 +265,7 @@ impl LogRead {
                 self.scan_on(log)?;
             }
         }
+        self.gaps.remember(view, &key);
         if self.wants_end && self.end.is_none() && self.range != LogRange::LATEST {
             let last = match self.newest {
                 None => log.last(self.mark.max(1)..u64::MAX)?,
@@ -287,14 +294,19 @@ impl LogRead {
         let mut count = self.room.items;
         loop {
             let erasures = self.erasures(log, Direction::Backward, count)?;
-            let (mut has_expired, mut needs_erasures) = (false, false);
+            let (mut has_expired, mut needs_erasures, mut gap) = (false, false, None);
             log.oldest_first(self.positions().start, |it| {
                 has_expired = !self.is_live(it);
                 needs_erasures = it.position >= erasures.covered.end;
-                !has_expired && !needs_erasures && self.push(it, erasures.of(it.position))
+                !has_expired && !needs_erasures && self.push(it, erasures.of(it.position)) && {
+                    gap = self.gaps.jump_from(it.position);
+                    gap.is_none()
+                }
             })?;
             if has_expired {
                 self.skip_expired(log)?;
+            } else if let Some(gap) = gap {
+                self.passed = Some(gap.last);
             } else if needs_erasures {
                 (self.passed, count) = (Some(erasures.covered.end - 1), FURTHER_ERASURES);
             } else {
@@ -311,7 +323,7 @@ impl LogRead {
             // Starting at the log's end saves looking for the pack that `wanted.end` cuts.
             let is_near_the_end = self.range == LogRange::LATEST && count == self.room.items;
             let end = if is_near_the_end { u64::MAX } else { wanted.end };
-            let mut needs_erasures = false;
+            let (mut needs_erasures, mut gap) = (false, None);
             log.newest_first(wanted.start..end, |it| {
                 if it.position >= wanted.end {
                     return true;
@@ -319,12 +331,19 @@ impl LogRead {
                     return false;
                 }
                 needs_erasures = it.position < erasures.covered.start;
-                !needs_erasures && self.push(it, erasures.of(it.position))
+                !needs_erasures && self.push(it, erasures.of(it.position)) && {
+                    gap = self.gaps.jump_from(it.position);
+                    gap.is_none()
+                }
             })?;
-            if !needs_erasures {
+            if gap.is_some() {
+                // The newest expired record may lie in the gap.
+                self.skip_expired(log)?;
+            } else if !needs_erasures {
                 break;
             }
-            (self.passed, count) = (Some(erasures.covered.start), FURTHER_ERASURES);
+            let passed = gap.map_or(erasures.covered.start, |gap| gap.first);
+            (self.passed, count) = (Some(passed), FURTHER_ERASURES);
         }
         // The range lay before every live record, so newer ones may have expired too.
         if self.passed.is_none() && self.range != LogRange::LATEST {
@@ -375,6 +394,7 @@ impl LogRead {
                 self.end = Some(position);
             }
         }
+        self.gaps.pass(position, self.wants_edits || kind == RecordKind::Data);
         if self.wants_edits || kind == RecordKind::Data {
             self.room.spend(value.len());
             let value = own(value);

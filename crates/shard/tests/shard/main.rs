@@ -9,6 +9,7 @@ mod damage;
 mod dates;
 mod differential;
 mod dropped_keys;
+mod erased_records;
 mod fetches;
 mod fingerprints;
 mod formats;

@@ -1,0 +1,71 @@
+//! Only the first read walks a long stretch of erased records.
+
+use std::sync::Arc;
+
+use flotilla_disk::SimDisk;
+use flotilla_shard::*;
+use flotilla_types::{Answer, LogRange, Mutation};
+
+use crate::replica::*;
+
+/// With the row cache in front of it.
+struct Cached(RunsEngine, RowCache);
+
+impl Engine for Cached {
+    fn view(&self) -> Arc<dyn View> {
+        self.1.in_front_of(self.0.view())
+    }
+
+    fn commit(&self, checkpoint: Checkpoint) -> Result<Arc<dyn View>, EngineError> {
+        self.1.commit(&self.0, checkpoint)
+    }
+}
+
+fn positions(answer: Result<Answer, EngineError>) -> Vec<u64> {
+    let Answer::Log(page) = answer.unwrap() else { panic!() };
+    page.records.iter().map(|record| record.position).collect()
+}
+
+#[test]
+fn later_reads_jump_over_many_erased_records_and_earlier_ones_still_see_them() {
+    let disk = Arc::new(SimDisk::new(0));
+    let mut options = RunsOptions { threads: 0, ..RunsOptions::new(1 << 20) };
+    options.store.families.iter_mut().for_each(|family| family.compressed = false);
+    let engine = RunsEngine::open(disk.clone(), "state", options).unwrap();
+    // So small a cache keeps no blocks.
+    let mut replica = Replica::new(Cached(engine, RowCache::new(64 << 10, 1)));
+    for position in 1..=6000 {
+        let record = if position == 3000 { "the middle" } else { "one of many" }.into();
+        replica.write(Mutation::Append { log: LOG, record });
+    }
+    replica.write(Mutation::Erase { log: LOG, position: 2 });
+    replica.checkpoint();
+    let earlier = replica.shard.read(read_log(LogRange::From(0), 3), &replica.view);
+    (3..6000).for_each(|position| _ = replica.write(Mutation::Erase { log: LOG, position }));
+    replica.checkpoint();
+    let read = |replica: &Replica<_>, range| {
+        positions(finish(replica.shard.read(read_log(range, 10), &replica.view)))
+    };
+    assert_eq!(read(&replica, LogRange::LATEST), [1, 6000]);
+    assert_eq!(positions(finish(earlier)), [1, 3, 4]);
+
+    // Whoever walks them again meets a bad block.
+    spoil(&disk, b"the middle");
+    let newest = replica.write(append(1));
+    for range in [LogRange::LATEST, LogRange::From(0), LogRange::Before(newest + 1)] {
+        assert_eq!(read(&replica, range), [1, 6000, newest]);
+    }
+}
+
+fn spoil(disk: &SimDisk, text: &[u8]) {
+    use flotilla_disk::Disk;
+    let mut paths = disk.list("state").unwrap().into_iter().map(|name| format!("state/{name}"));
+    let found = paths.find_map(|path| {
+        let file = disk.open(&path).unwrap();
+        let mut bytes = vec![0; file.metadata().unwrap().len as usize];
+        file.read_at(0, &mut bytes).unwrap();
+        Some((path, bytes.windows(text.len()).position(|it| it == text)?))
+    });
+    let (path, at) = found.unwrap();
+    disk.flip_bit(&path, 8 * at as u64);
+}
