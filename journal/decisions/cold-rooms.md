@@ -34,6 +34,20 @@ items, and runs whose filters are paged.
 Merging took 1 to 1.5 ns a byte and a read some 15 µs, so CPU is least at 10 to 16 KiB. A busy node uses 4 KiB, which adds few bytes. A node that uses under a quarter of its cores uses 64.
 At 15,000 writes/s that would be 20 MB/s of compaction (*projected*), if nearly every cold read finds a full room. Writing without reading costs what it did: 1.16 bytes during the fill, at every price.
 
+## Drift
+
+An hour of `chat-steady` at a tenth of the scale (`--shards 4000 --max-age 120 --seconds 3600 --every 600`), at 4 KiB:
+
+| | Second ten minutes: before, after | Last ten: before, after |
+|---|---|---|
+| Reads for a latest-ten | 3.4, 2.1 | 6.6, 2.2 |
+| Reads that miss memory | 5.2%, 5.1% | 17%, 15% |
+| Lookups' µs for a write (before on a disk, after in memory, so compare only the growth) | 2.4, 0.8 | 7.6, 1.3 |
+| Compaction's bytes for a byte of value | 0.80, 0.91 | 0.84, 1.11 |
+| MB of `state/` | 786, 726 | 1,106, 896 |
+
+Each lookup now costs the same all hour, for a quarter of a byte more. **But there are three times as many,** because ever more of the rare keys exist, and no filter can rule those out. So some drift remains.
+
 ## Heads
 
 Most of the bytes are the old history of busy rooms, which a latest-ten never reads. So these merges put the first 3 KiB of each log in one run, and the rest in an older one, which then gets few detours and is left alone.

@@ -26,7 +26,7 @@ The price is that a subscriber reads the record again after a marker.
 | Option | Verdict |
 |---|---|
 | Filter the page in the front end | "The latest 10" would give fewer, and a page could be empty with more behind it. The released command takes an empty page for the end of the log |
-| **The shard passes over them, and counts only data** | Chosen. Its memory is bounded, since it reads erasures 1,024 at a time. Its time is not: a read walks every erased record in its way |
+| **The shard passes over them, and counts only data** | Chosen. Its memory is bounded, since it reads erasures 1,024 at a time. Its time is not: the first read walks every erased record in its way. It leaves each stretch of 1,024 or more in the row cache, and later reads jump over those |
 
 `Follow` had a second way to leak. A node kept the newest records of a followed log in memory, so a follower that joined after an erasure, and was not shown the marker, would have
 been sent the old bytes from there. It was found by reading, and `read_and_follow_never_show_an_erased_record_or_a_marker_at_any_node` has such a follower.

@@ -64,4 +64,4 @@ Listing 1,000 partitions by prefix, among about 87,000, took 620 to 730 ms. The 
 ## What is left
 
 - A read from a time, or an edit, in a large room that was just imported. In a profile of the first, three quarters of the nodes' time went to searching the pages of the buffers, once for each step of the bisection. A checkpoint should end that, which was not measured.
-- A scan passes over each dropped key until compaction has removed it. A page could end early, as a listing's does, but a script that asks for one key and gets none would take the range for empty.
+- A scan passed over each dropped key until compaction had removed it; [since narrowed](bulk-reads.md#dropped-keys). A page could end early, as a listing's does, but a script that asks for one key and gets none would take the range for empty.
