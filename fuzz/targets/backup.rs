@@ -12,7 +12,7 @@ mod manifest;
 use bytes::Bytes;
 use flotilla_fuzz::replica::{KINDS, Replica, START, queries, set_max_ages, write};
 use flotilla_fuzz::sow;
-use flotilla_shard::{ChunkHead, Command, Merge, Merged, Removals, visit_chunk};
+use flotilla_shard::{ChunkHead, Command, Merge, Merged, Removals, check_chunk, visit_chunk};
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{LogRange, Query, ShardId, Token, TokenRange};
 use futures::executor::block_on;
@@ -81,7 +81,10 @@ fn merge(mut input: Decoder) -> Result<(), Malformed> {
         match chunk.split_last_chunk::<4>() {
             Some((content, _)) => {
                 let chunk = [content, &crc32fast::hash(content).to_le_bytes()].concat();
-                layers.last_mut().unwrap().push(Bytes::from(chunk));
+                let layer = layers.last_mut().unwrap();
+                // As the reader of a shard's file does.
+                check_chunk(&chunk, layer.len() as u32)?;
+                layer.push(Bytes::from(chunk));
             }
             None => layers.push(Vec::new()),
         }
