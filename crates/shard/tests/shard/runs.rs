@@ -7,8 +7,9 @@ use flotilla_disk::SimDisk;
 use flotilla_shard::{
     Checkpoint, Direction, Engine, EngineError, RunsEngine, RunsOptions, Shard, Slot, View,
 };
+use flotilla_types::LogRange;
 
-use crate::replica::{Replica, WINDOW, append, chunks, put};
+use crate::replica::{Replica, WINDOW, append, chunks, put, read_log};
 
 /// Runs every job that is due, after each commit.
 pub struct Compacting(RunsEngine);
@@ -118,4 +119,26 @@ fn a_checkpoint_that_waits_for_room_is_written_whole_when_there_is_some() {
     disk.power_loss();
     let mut replica = Replica::new(open());
     assert_eq!(replica.shard.snapshot(&replica.view).digest(), digest);
+}
+
+#[test]
+fn a_log_whose_head_is_merged_while_its_snapshot_arrives_keeps_every_record() {
+    let mut options = RunsOptions { threads: 0, ..RunsOptions::new(1 << 20) };
+    // One lookup pays for two small runs, and not for the large record.
+    options.store.detour_bytes = 70 << 10;
+    options.store.families.iter_mut().for_each(|family| family.compressed = false);
+    let engine = RunsEngine::open(Arc::new(SimDisk::new(0)), "state", options).unwrap();
+    let (mut source, mut copy) = (Replica::in_memory(), Replica::new(Compacting(engine)));
+    [10, 200_000, 3200].into_iter().for_each(|bytes| _ = source.write(append(bytes)));
+    let latest = || read_log(LogRange::LATEST, 0);
+    for chunk in chunks(source.shard.snapshot(&source.view), 1) {
+        copy.shard.install(&chunk).unwrap();
+        copy.checkpoint();
+        for _ in 0..4 {
+            copy.read(latest());
+            copy.engine.run_jobs();
+            copy.view = copy.engine.view();
+        }
+    }
+    assert!(copy.read(latest()) == source.read(latest()));
 }
