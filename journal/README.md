@@ -109,6 +109,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [What `recover` keeps](decisions/what-recover-keeps.md) | The longest unbroken history that a surviving disk can read | Storing entries that are not known to be committed: a trial that was not kept |
 | [Marks](decisions/marks.md) | A mark names one failure, and an excused stall does not end its story | Any panic `5a2d934e` |
 | [Supervisor and worker](decisions/supervisor-and-worker.md) | Two types, with the same order within a turn | Messages between them at once: on paper |
+| [The loops' threads](decisions/hand-over.md) | One WAL thread through the page cache, shared sockets, and loops that follow the load | The first loop to arrive writing for all, `O_DIRECT`, two writes in flight, sockets or connections on each loop: in a model |
 | [A loop for each core](decisions/loops.md) | Fixed workers, and a supervisor that is a lock | A barrier, or a thread for the supervisor: on paper |
 | [Fault runs](decisions/fault-runs.md) | A judge written from the documents alone, and real ext4 on a drive that we can cut | Copied images, or our own file system: on paper |
 | [Judging reboots and edits](decisions/judging-reboots-and-edits.md) | A rebooted node counts when it says so, with two checks on its word, and a key expires only when a step needs it to | A fixed time, or sets of states: on paper |

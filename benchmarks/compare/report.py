@@ -12,7 +12,7 @@ WINDOW_S, MINUTE_S, TARGET_MS, MB = 10, 60, 25, 1e6
 USER_BYTES = {"puts": 200, "chat": 116, "ycsb": 1000}
 # Threads by name. `other` includes the last second of each thread that ended.
 GROUPS = {
-    "host": ("host", "lane"),
+    "host": ("host", "loop", "lane"),
     "front": ("front",),
     "log": ("log", "log-keeper"),
     "checkpoint": ("checkpoint",),

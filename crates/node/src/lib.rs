@@ -1,7 +1,7 @@
 //! A Flotilla node: the threads, sockets and disks around the pure Multi-Raft host.
 //!
 //! ```text
-//!            async runtime                host thread                  other threads
+//!            async runtime                   loops                     other threads
 //! clients ─► listener ─► front ─────────► inbox ─► turn ─► batch ────► log: write and sync
 //!               │      (admission)  ◄─── replies   │ ▲  └─► lookups ─► reads, scans
 //!               │                                  ▼ │  └─► jobs ────► fetches, checkpoint, background
@@ -9,7 +9,7 @@
 //! ```
 //!
 //! A write is acknowledged only by the host, which counts this node's copy only when the log
-//! thread reports its sync. Start reading at `node`, and then `host`.
+//! thread reports its sync. Start reading at `lifecycle`, and then `driver`.
 
 mod api;
 mod config;

@@ -23,7 +23,7 @@ pub use codec::decode;
 pub use error::{error_from_status, status_from_error};
 pub use flotilla_types::prefix_end;
 pub use generated::flotilla::*;
-pub use plain::PlainMessage;
+pub use plain::{EncodedCall, PlainBuilder, PlainMessage};
 pub use reply::Response;
 pub use request::{Request, Reversed};
 pub use unary::call_unary;

@@ -88,6 +88,62 @@ impl PlainMessage {
             Some(parse_call(call, |part| self.bytes.slice_ref(part)).expect("it was checked"))
         })
     }
+
+    pub fn encoded_calls(&self) -> impl Iterator<Item = EncodedCall<'_>> {
+        let mut input = &self.bytes[..];
+        std::iter::from_fn(move || {
+            loop {
+                let before = input;
+                if let (2, Blob(call)) = field(&mut input)? {
+                    return Some(EncodedCall {
+                        field: &before[..before.len() - input.len()],
+                        call,
+                    });
+                }
+            }
+        })
+    }
+}
+
+/// One call of a plain message.
+#[derive(Clone, Copy)]
+pub struct EncodedCall<'a> {
+    /// With its key and length.
+    field: &'a [u8],
+    call: &'a [u8],
+}
+
+impl<'a> EncodedCall<'a> {
+    /// It is field 1 of every request that can be plain.
+    #[inline]
+    pub fn partition(self) -> &'a [u8] {
+        let last_blob = |mut input: &'a [u8], is_wanted: fn(u8) -> bool| {
+            std::iter::from_fn(|| field(&mut input)).fold(&[][..], |last, field| match field {
+                (number, Blob(blob)) if is_wanted(number) => blob,
+                _ => last,
+            })
+        };
+        last_blob(last_blob(self.call, |_| true), |number| number == 1)
+    }
+}
+
+/// Makes one message, with no timeout, from calls of others.
+#[derive(Default)]
+pub struct PlainBuilder {
+    bytes: Vec<u8>,
+    call_count: usize,
+}
+
+impl PlainBuilder {
+    #[inline]
+    pub fn push(&mut self, call: EncodedCall) {
+        self.bytes.extend_from_slice(call.field);
+        self.call_count += 1;
+    }
+
+    pub fn finish(self) -> PlainMessage {
+        PlainMessage { bytes: self.bytes.into(), timeout_ms: 0, call_count: self.call_count }
+    }
 }
 
 enum Value<'a> {
@@ -238,6 +294,14 @@ mod tests {
         let Some(mut plain) = PlainMessage::check(message) else { return false };
         let calls: Vec<_> = plain.calls().collect();
         assert_eq!(calls.len(), plain.call_count());
+        let mut copy = PlainBuilder::default();
+        for (encoded, call) in plain.encoded_calls().zip(&calls) {
+            copy.push(encoded);
+            if let Ok(request) = crate::Request::try_from(call.clone()) {
+                assert_eq!(flotilla_types::Token::of(encoded.partition()), request.token());
+            }
+        }
+        assert!(copy.finish().calls().eq(calls.iter().cloned()));
         let (kept, rest) = calls.split_at(calls.len() / 2);
         assert!(plain.split_off(kept.len()).eq(rest.iter().map(|call| call.tag)));
         assert!(plain.calls().eq(kept.iter().cloned()) && plain.call_count() == kept.len());

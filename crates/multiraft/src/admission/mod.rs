@@ -253,6 +253,12 @@ impl Admitted {
         Ok(())
     }
 
+    /// Takes over the room of `later`, which is of the same account, and which no request holds yet.
+    pub fn join(&mut self, mut later: Admitted) {
+        self.taken += later.taken;
+        (self.account, self.ahead) = (later.account.take(), later.ahead);
+    }
+
     /// Gives some of the room that no request holds yet to those that go to another worker.
     pub fn split_off(&mut self, load: Load) -> Admitted {
         let taken = load.beyond(load.beyond(self.taken.beyond(self.held)));

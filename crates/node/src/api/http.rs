@@ -29,7 +29,7 @@ use crate::server::limits::provisional::ProvisionalPool;
 use crate::server::listener::Door;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-/// Each page has the host's thread walk every replica, and takes one of the few blocking threads.
+/// Each page has the loops walk every replica, and takes one of the few blocking threads.
 const METRICS_INTERVAL: Duration = Duration::from_millis(25);
 
 pub fn router(

@@ -7,8 +7,8 @@ use flotilla_control::LocalNode;
 use flotilla_disk::Disk;
 use flotilla_multiraft::admission::Admitted;
 use flotilla_multiraft::{
-    Condition, HighWater, Host, Input, MaxAgeHistory, Operation, Order, PeerReport, ReplicaOrder,
-    Reply, Report, ShardReport,
+    Condition, HighWater, Input, MaxAgeHistory, Operation, Order, PeerReport, ReplicaOrder, Reply,
+    Report, ShardReport,
 };
 use flotilla_placement::ClusterMap;
 use flotilla_proto::internal::v1::{Activity, DiskUsage};
@@ -67,16 +67,25 @@ impl LocalNode for Local {
     }
 
     async fn shard_reports(&self, shards: Vec<ShardId>) -> Option<Vec<(ShardId, ShardReport)>> {
-        let report = |host: &Host, shard| Some((shard, host.shard_report(shard)?));
-        self.0.inspect(move |host| shards.iter().filter_map(|&it| report(host, it)).collect()).await
+        let workers = self.0.workers();
+        let reports = self.0.ask_each(move |worker, hub| {
+            let owned = shards.iter().filter(|&&shard| workers.owner(shard) == worker.number());
+            let report = |&shard| Some((shard, hub.lock().supervisor.shard_report(worker, shard)?));
+            Vec::from_iter(owned.filter_map(report))
+        });
+        let mut reports = Vec::from_iter(reports.await?.into_iter().flatten());
+        reports.sort_by_key(|&(shard, _)| shard);
+        Some(reports)
     }
 
     async fn max_age_history(&self) -> Option<MaxAgeHistory> {
-        self.0.inspect(|host| host.max_age_history()).await.flatten()
+        let histories = self.0.ask_each(|worker, _| worker.max_age_history()).await?;
+        Some(histories.into_iter().flatten().max_by_key(|&(version, _)| version)?.1)
     }
 
     async fn newest_max_ages(&self) -> Option<MaxAgeRules> {
-        self.0.inspect(|host| host.newest_max_ages()).await.flatten()
+        let lists = self.0.ask_each(|worker, _| worker.newest_max_ages()).await?;
+        lists.into_iter().flatten().max_by_key(|list| list.version)
     }
 
     async fn check_stoppable(&self) -> Result<(), String> {

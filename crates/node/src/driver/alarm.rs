@@ -1,4 +1,4 @@
-//! Wakes the host thread at a given moment. `epoll`'s own timeout counts in whole milliseconds, which
+//! Wakes the first loop at a given moment. `epoll`'s own timeout counts in whole milliseconds, which
 //! is as long as the batching timer's period.
 
 use std::io;

@@ -1,4 +1,4 @@
-//! The host thread's record of who is waiting for which replies.
+//! The record of who is waiting for which of a worker's replies.
 //!
 //! There is one entry for each submission, not for each request. A ticket names the entry and
 //! carries the request's charge, so that admission can be repaid without looking the request up.
@@ -200,6 +200,5 @@ impl Callers {
             }
         }
         to_wake.into_iter().for_each(Waker::wake);
-        handle.front_pause.end();
     }
 }

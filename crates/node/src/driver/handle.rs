@@ -1,26 +1,30 @@
-//! What other threads hold of the host thread: its inbox, and its last published status.
-//!
-//! The inbox needs no bound of its own. Admission bounds the requests, and all else answers
-//! something that the host asked for, or comes a few times a second.
+//! What other threads hold of the loops: their inboxes and bells, and the last published status.
 
 use std::collections::BTreeMap;
-use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{
+    AtomicBool, AtomicU64, AtomicUsize,
+    Ordering::{Relaxed, SeqCst},
+};
 use std::time::{Duration, Instant};
 
-use flotilla_multiraft::admission::Admitted;
+use flotilla_multiraft::admission::{Admitted, Load};
 use flotilla_multiraft::{
-    Condition, Counters, Host, Input, Operation, PeerReport, Reply, Report, Ticket,
+    Condition, Counters, Input, Operation, PeerReport, Reply, Report, Supervisor, Ticket, Worker,
+    WorkerCount, WorkerSet,
 };
-use flotilla_types::{AwaitedPeer, Error, Moment, NodeId};
+use flotilla_types::{AwaitedPeer, Error, Moment, NodeId, ShardId};
 use mio::{Registry, Token, Waker};
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use super::bell::{Bell, Ring};
+use super::grouping::Grouping;
+use super::hub::Hub;
+use super::inbox::Inbox;
 use super::mailbox::Mailbox;
-use super::submission::{Call, Submission};
+use super::submission::{Call, Calls, Submission};
 use super::subscribers::Wishes;
 use crate::os::clock;
 use crate::os::runtime::Pause;
@@ -30,18 +34,17 @@ use crate::transport::Established;
 /// No socket has this token, since node ids start at 1.
 pub(super) const WAKE: Token = Token(0);
 
-const ANSWER_BYTES: usize = 4 << 20;
 /// Longer than a starting node takes to find its neighbours.
 const CUT_OFF_AFTER: Duration = Duration::from_secs(1);
 const VERDICT_POLL: Duration = Duration::from_millis(50);
 /// The longest wait for a verdict, which may queue behind another and then takes seconds itself.
 const VERDICT_PATIENCE: Duration = Duration::from_secs(20);
 
-/// Anything but a request. These are all taken at the start of the next turn.
+/// For the node as a whole. The first loop takes them all at the start of its next turn.
 pub enum Message {
     Input(Input),
     Connected(Established),
-    Inspect(Box<dyn FnOnce(&mut Host) + Send>),
+    Inspect(Box<dyn FnOnce(&mut Supervisor) + Send>),
 }
 
 /// Refreshed several times a second.
@@ -52,12 +55,12 @@ pub struct Status {
     /// The peers that matter now. Others have left, or no longer share a shard with this node.
     pub neighbours: Vec<NodeId>,
     pub condition: Condition,
-    /// See [`Host::awaited_peers`].
+    /// See [`Supervisor::awaited_peers`].
     pub awaited_peers: BTreeMap<AwaitedPeer, u64>,
 }
 
 impl Status {
-    pub fn of(host: &Host) -> Status {
+    pub fn of(host: &Supervisor) -> Status {
         Status {
             counters: host.counters(),
             peers: host.peers(),
@@ -74,11 +77,14 @@ impl Status {
 }
 
 pub struct HostHandle {
-    inbox: Mutex<Inbox>,
-    taken: Condvar,
-    /// For a host thread that waits for messages alone, and not for its sockets.
-    posted: Condvar,
-    waker: Waker,
+    /// Each answers something that the node asked for, or comes a few times a second.
+    messages: Mutex<Vec<Message>>,
+    /// By the workers' numbers.
+    inboxes: Vec<Inbox>,
+    /// By the loops' numbers.
+    bells: Vec<Bell>,
+    workers: WorkerCount,
+    loops: AtomicUsize,
     status: Mutex<Option<Status>>,
     /// Both follow from the status.
     alone_since: Mutex<Option<Instant>>,
@@ -89,34 +95,20 @@ pub struct HostHandle {
     pub(super) front_pause: Arc<Pause>,
 }
 
-#[derive(Default)]
-struct Inbox {
-    messages: Vec<Message>,
-    /// From lookups. Like submissions, they wait for the next turn while requests gather.
-    answers: Vec<(Ticket, Reply)>,
-    answer_bytes: usize,
-    submissions: VecDeque<(Submission, Instant)>,
-    /// They too wait while requests gather. Each session bounds its own.
-    wishes: VecDeque<Wishes>,
-    /// Only for this is it worth a system call to wake the host thread.
-    host_awaits: Awaited,
-}
-
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-enum Awaited {
-    #[default]
-    Nothing,
-    Messages,
-    MessagesAndSubmissions,
-}
-
 impl HostHandle {
-    pub fn new(registry: &Registry, front_pause: Arc<Pause>) -> io::Result<HostHandle> {
+    pub fn new(
+        registry: &Registry,
+        front_pause: Arc<Pause>,
+        workers: WorkerCount,
+        loops: usize,
+    ) -> io::Result<HostHandle> {
+        let first = Bell::beside_sockets(Waker::new(registry, WAKE)?);
         Ok(HostHandle {
-            inbox: Mutex::default(),
-            taken: Condvar::new(),
-            posted: Condvar::new(),
-            waker: Waker::new(registry, WAKE)?,
+            messages: Mutex::default(),
+            inboxes: (0..workers.get()).map(|_| Inbox::one_of(workers.get())).collect(),
+            bells: [first].into_iter().chain((0..workers.get()).map(|_| Bell::default())).collect(),
+            workers,
+            loops: loops.into(),
             status: Mutex::default(),
             alone_since: Mutex::default(),
             is_cut_off: AtomicBool::new(false),
@@ -126,40 +118,77 @@ impl HostHandle {
         })
     }
 
-    pub fn send(&self, message: Message) {
-        self.post(Awaited::Messages, |inbox| inbox.messages.push(message));
-        self.posted.notify_one();
+    pub fn workers(&self) -> WorkerCount {
+        self.workers
     }
 
-    /// First waits while the answers that the host has not yet taken hold too many `bytes`. Nothing
-    /// else counts them until then, and many threads can read faster than one host delivers.
-    pub fn send_answers(&self, replies: Vec<(Ticket, Reply)>, bytes: usize) {
-        self.taken.wait_while(&mut self.inbox.lock(), |inbox| inbox.answer_bytes > ANSWER_BYTES);
-        let is_large = bytes > ANSWER_BYTES / 16;
-        let wakes = if is_large { Awaited::Messages } else { Awaited::MessagesAndSubmissions };
-        self.post(wakes, |inbox| {
-            inbox.answer_bytes += bytes;
-            inbox.answers.extend(replies);
-        });
+    /// How many run the workers at present.
+    pub fn loops(&self) -> usize {
+        self.loops.load(SeqCst)
     }
 
-    pub fn send_all(&self, mut messages: Vec<Message>) {
-        self.post(Awaited::Messages, |inbox| inbox.messages.append(&mut messages));
+    pub fn send(&self, messages: impl IntoIterator<Item = Message>) {
+        self.messages.lock().extend(messages);
+        self.bell(0).ring(Ring::Message);
     }
 
     pub fn input(&self, input: Input) {
-        self.send(Message::Input(input));
+        self.send([Message::Input(input)]);
     }
 
-    pub fn submit(&self, submission: Submission) {
-        let now = Instant::now();
-        self.post(Awaited::MessagesAndSubmissions, |inbox| {
-            inbox.submissions.push_back((submission, now))
-        });
+    /// Each with its size. It may [wait](Inbox::answer) for a worker to take earlier ones.
+    pub fn send_answers(&self, mut answers: Vec<(ShardId, Ticket, Reply, usize)>) {
+        let owners = WorkerSet::from_iter(answers.iter().map(|it| self.workers.owner(it.0)));
+        for worker in owners.iter() {
+            let (inbox, is_own) = (self.inbox(worker), |shard| self.workers.owner(shard) == worker);
+            let bytes = answers.iter().filter(|it| is_own(it.0)).map(|it| it.3).sum();
+            inbox.answer(answers.extract_if(.., |it| is_own(it.0)).map(|it| (it.1, it.2)), bytes);
+            inbox.urgency().inspect(|&ring| self.ring_for(worker, ring));
+        }
     }
 
-    pub fn wish(&self, wishes: Wishes) {
-        self.post(Awaited::MessagesAndSubmissions, |inbox| inbox.wishes.push_back(wishes));
+    /// `admitted` is for all of `calls`.
+    pub fn submit(
+        &self,
+        mut calls: Vec<Call>,
+        mut admitted: Admitted,
+        deadline: Moment,
+        reply_to: &Arc<Mailbox>,
+    ) {
+        let owner = |call: &Call| self.workers.owner(call.shard);
+        self.submit_sorted(WorkerSet::from_iter(calls.iter().map(owner)).iter().map(|worker| {
+            let own = match calls.iter().all(|call| owner(call) == worker) {
+                true => std::mem::take(&mut calls),
+                false => calls.extract_if(.., |call| owner(call) == worker).collect(),
+            };
+            let cost = own.iter().fold(Load::default(), |sum, call| sum + call.operation.cost());
+            let (calls, admitted) = (Calls::Checked(own), admitted.split_off(cost));
+            (worker, Submission { calls, admitted, deadline, reply_to: reply_to.clone() })
+        }));
+    }
+
+    /// Each with the number of its worker. No loop is woken until all are in, so they can share a turn.
+    pub fn submit_sorted(&self, submissions: impl Iterator<Item = (usize, Submission)>) {
+        let (now, mut workers) = (Instant::now(), WorkerSet::default());
+        for (worker, submission) in submissions {
+            self.inbox(worker).submit(submission, now);
+            workers.insert(worker);
+        }
+        workers.iter().for_each(|worker| self.ring_for(worker, Ring::Requests));
+    }
+
+    pub fn wish(&self, Wishes { stream, subscriber, wishes }: Wishes) {
+        let mut sorted = vec![Vec::new(); self.workers.get()];
+        for wish in wishes {
+            match wish.shard() {
+                Some(shard) => sorted[self.workers.owner(shard)].push(wish),
+                None => sorted.iter_mut().for_each(|own| own.push(wish.clone())),
+            }
+        }
+        for (worker, wishes) in sorted.into_iter().enumerate().filter(|(_, it)| !it.is_empty()) {
+            self.inbox(worker).wish(Wishes { stream, subscriber: subscriber.clone(), wishes });
+            self.ring_for(worker, Ring::Requests);
+        }
     }
 
     /// Makes one call. If the deadline passes first, a write's outcome is unknown.
@@ -175,7 +204,7 @@ impl HostHandle {
             _ => Error::DeadlinePassed,
         };
         let mailbox = Arc::new(mailbox);
-        self.submit(Submission::of(call, admitted, deadline, mailbox.clone()));
+        self.submit(vec![call], admitted, deadline, &mailbox);
         let replies = tokio::time::timeout(clock::until(deadline), mailbox.collect()).await;
         match replies.or(Err(late))?.remove(0) {
             (_, Reply::Failed(error)) => Err(error),
@@ -183,42 +212,56 @@ impl HostHandle {
         }
     }
 
-    /// Runs `question` on the host thread, between turns. `None` if there is no host yet.
+    /// Runs `question` under the hub's lock, so it must be quick. `None` if the node has not recovered yet.
     pub async fn inspect<T: Send + 'static>(
         &self,
-        question: impl FnOnce(&Host) -> T + Send + 'static,
+        question: impl FnOnce(&mut Supervisor) -> T + Send + 'static,
     ) -> Option<T> {
-        self.visit(|host| question(host)).await
+        self.check_running().ok()?;
+        let (sender, answer) = oneshot::channel();
+        self.send([Message::Inspect(Box::new(|host| drop(sender.send(question(host)))))]);
+        answer.await.ok()
+    }
+
+    /// Likewise for a question that reaches a worker's replicas. It runs on that worker's loop, between turns.
+    pub async fn ask<T: Send + 'static>(
+        &self,
+        worker: usize,
+        question: impl FnOnce(&mut Worker, &Mutex<Hub>) -> T + Send + 'static,
+    ) -> Option<T> {
+        self.check_running().ok()?;
+        let (sender, answer) = oneshot::channel();
+        self.inbox(worker).ask(Box::new(|worker, hub| drop(sender.send(question(worker, hub)))));
+        self.ring_for(worker, Ring::Work);
+        answer.await.ok()
+    }
+
+    pub async fn ask_each<T: Send + 'static>(
+        &self,
+        question: impl FnOnce(&mut Worker, &Mutex<Hub>) -> T + Clone + Send + 'static,
+    ) -> Option<Vec<T>> {
+        let asked = (0..self.workers.get()).map(move |worker| self.ask(worker, question.clone()));
+        futures::future::join_all(asked).await.into_iter().collect()
     }
 
     /// Each part waits for a turn of its own: 40,000 replicas at once held up writes for 12 ms.
     pub async fn report(&self) -> Option<Report> {
-        let mut report = self.inspect(|host| host.begin_report()).await?;
-        for part in 0..flotilla_multiraft::Worker::REPORT_PARTS {
-            let add = move |host: &Host| {
-                host.add_to_report(part, &mut report);
-                report
-            };
-            report = self.inspect(add).await?;
+        let report = Arc::new(Mutex::new(self.inspect(|it| it.begin_report()).await?));
+        for part in 0..Worker::REPORT_PARTS {
+            let report = report.clone();
+            let add = self.ask_each(move |worker, hub| {
+                let outlook = hub.lock().supervisor.outlook();
+                worker.add_to_report(&outlook, part, &mut report.lock());
+            });
+            add.await?;
         }
-        Some(report)
-    }
-
-    /// Like [`Self::inspect`], for a question that must borrow the host mutably.
-    pub async fn visit<T: Send + 'static>(
-        &self,
-        question: impl FnOnce(&mut Host) -> T + Send + 'static,
-    ) -> Option<T> {
-        self.check_running().ok()?;
-        let (sender, answer) = oneshot::channel();
-        self.send(Message::Inspect(Box::new(|host| drop(sender.send(question(host))))));
-        answer.await.ok()
+        Some(std::mem::take(&mut report.lock()))
     }
 
     /// Asks the other replicas, now, whether they could do without this node. An error says why not.
     pub async fn check_stoppable(&self) -> Result<(), String> {
         let verdict = async {
-            let round = self.visit(|host| host.check_stoppable()).await?;
+            let round = self.inspect(|host| host.check_stoppable()).await?;
             loop {
                 tokio::time::sleep(VERDICT_POLL).await;
                 if let Some(verdict) = self.status.lock().as_ref()?.condition.stoppable.since(round)
@@ -247,19 +290,9 @@ impl HostHandle {
     pub fn status(&self) -> Option<Status> {
         self.status.lock().clone()
     }
-
-    fn post(&self, wakes: Awaited, add: impl FnOnce(&mut Inbox)) {
-        let mut inbox = self.inbox.lock();
-        add(&mut inbox);
-        if inbox.host_awaits >= wakes {
-            inbox.host_awaits = Awaited::Nothing;
-            drop(inbox);
-            self.waker.wake().expect("an event file can always be written");
-        }
-    }
 }
 
-/// The host thread's side.
+/// The loops' side.
 impl HostHandle {
     pub(super) fn publish(&self, status: Status) {
         let is_alone = status.counters.leaders == 0 && status.neighbours_up().next().is_none();
@@ -270,47 +303,29 @@ impl HostHandle {
         *self.status.lock() = Some(status);
     }
 
-    /// Returns whether there is nothing to take. If so, whatever comes next wakes the host thread,
-    /// except a submission or a short answer while requests are gathering.
-    pub(super) fn prepare_to_wait(&self, is_gathering: bool) -> bool {
-        let mut inbox = self.inbox.lock();
-        let has_gathered =
-            !inbox.submissions.is_empty() || !inbox.answers.is_empty() || !inbox.wishes.is_empty();
-        let is_empty = inbox.messages.is_empty() && (is_gathering || !has_gathered);
-        inbox.host_awaits = match (is_empty, is_gathering) {
-            (false, _) => Awaited::Nothing,
-            (true, true) => Awaited::Messages,
-            (true, false) => Awaited::MessagesAndSubmissions,
-        };
-        is_empty
+    pub(super) fn take_messages(&self) -> Vec<Message> {
+        std::mem::take(&mut self.messages.lock())
     }
 
-    /// Returns whether a message is there in time.
-    pub(super) fn await_message(&self, patience: Duration) -> bool {
-        let is_empty = |inbox: &mut Inbox| inbox.messages.is_empty();
-        !self.posted.wait_while_for(&mut self.inbox.lock(), is_empty, patience).timed_out()
+    pub(super) fn inbox(&self, worker: usize) -> &Inbox {
+        &self.inboxes[worker]
     }
 
-    /// Swaps the messages for an empty vector.
-    pub(super) fn take_messages(&self, empty: &mut Vec<Message>) {
-        let mut inbox = self.inbox.lock();
-        inbox.host_awaits = Awaited::Nothing;
-        std::mem::swap(&mut inbox.messages, empty);
+    pub(super) fn bell(&self, number: usize) -> &Bell {
+        &self.bells[number]
     }
 
-    pub(super) fn take_answers(&self) -> Vec<(Ticket, Reply)> {
-        let mut inbox = self.inbox.lock();
-        inbox.answer_bytes = 0;
-        self.taken.notify_all();
-        std::mem::take(&mut inbox.answers)
+    pub(super) fn ring_for(&self, worker: usize, ring: Ring) {
+        self.bell(self.grouping().loop_of(worker)).ring(ring);
     }
 
-    pub(super) fn take_wishes(&self) -> Option<Wishes> {
-        self.inbox.lock().wishes.pop_front()
+    pub(super) fn grouping(&self) -> Grouping {
+        Grouping { workers: self.workers, loops: self.loops() }
     }
 
-    /// With the time at which it was submitted.
-    pub(super) fn take_submission(&self) -> Option<(Submission, Instant)> {
-        self.inbox.lock().submissions.pop_front()
+    /// Every bell must then be rung, since earlier rings went by the old grouping.
+    pub(super) fn set_loops(&self, loops: usize) -> Grouping {
+        self.loops.store(loops, SeqCst);
+        self.grouping()
     }
 }

@@ -1,15 +1,16 @@
 //! The replies that wait for one client.
 //!
-//! A stream's short replies are encoded as the host delivers them, so that all their objects are
+//! A stream's short replies are encoded by the loop that delivers them, so that all their objects are
 //! freed on the thread that made them, and the front end collects one buffer. Copying the long ones
-//! is left to the front end.
+//! is left to the front end. Every loop delivers to the same mailbox, so they encode outside its lock.
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
+use std::iter::Peekable;
 use std::task::{Context, Poll, Waker, ready};
 
-use flotilla_multiraft::Reply;
 use flotilla_multiraft::admission::{Load, OVERHEAD_BYTES, Permit};
+use flotilla_multiraft::{Reply, WorkerCount};
 use flotilla_proto::v1;
 use flotilla_types::{Answer, Error, Item, Limit, Record};
 use parking_lot::Mutex;
@@ -22,14 +23,15 @@ use crate::server::limits::refusals::refuse;
 const MAILBOX_BYTES: usize = 8 << 20;
 /// One collection ends with the reply that takes it past this size.
 const COLLECTION_BYTES: usize = 1 << 20;
-/// The longest reply that the host's thread encodes.
+/// The longest reply that a loop encodes.
 const SHORT_REPLY_BYTES: usize = 8 << 10;
 
-/// The host never waits for a client to collect: once its mailbox is full, answers
+/// A loop never waits for a client to collect: once its mailbox is full, answers
 /// become `Overloaded`. The outcome of a write is always kept.
 #[derive(Default)]
 pub struct Mailbox {
     waiting: Mutex<Waiting>,
+    is_for_stream: bool,
 }
 
 #[derive(Default)]
@@ -57,13 +59,13 @@ impl Mailbox {
     /// It is also full as soon as its connection has no more room for buffers.
     pub fn for_call(buffers: &Buffers) -> Mailbox {
         let waiting = Mutex::new(Waiting { permit: Some(buffers.permit()), ..Waiting::default() });
-        Mailbox { waiting }
+        Mailbox { waiting, is_for_stream: false }
     }
 
     pub fn for_stream(buffers: &Buffers) -> Mailbox {
         let mut mailbox = Mailbox::for_call(buffers);
         mailbox.waiting.get_mut().encoded = Some(EncodedReplies::default());
-        mailbox
+        Mailbox { is_for_stream: true, ..mailbox }
     }
 
     /// Whether its client is so far behind that a large answer would probably be turned away.
@@ -75,10 +77,13 @@ impl Mailbox {
 
     /// Returns whom to wake.
     pub(super) fn deliver(&self, replies: impl IntoIterator<Item = (u64, Reply)>) -> Option<Waker> {
+        let mut replies = replies.into_iter().peekable();
+        let encoded = self.encode_ahead(&mut replies);
         let mut waiting = self.waiting.lock();
-        let before = waiting.bytes();
-        let room = waiting.permit.as_ref().map_or(usize::MAX, |permit| permit.room().bytes);
-        let most_bytes = before.saturating_add(room).max(FREE_BYTES);
+        if let Some(all) = &mut waiting.encoded {
+            all.append(encoded);
+        }
+        let most_bytes = waiting.most_bytes();
         for (tag, mut reply) in replies {
             let (held, mut bytes) = (waiting.bytes(), size_of_reply(&reply));
             let is_full = held > MAILBOX_BYTES || held + bytes > most_bytes;
@@ -89,6 +94,29 @@ impl Mailbox {
         }
         waiting.update_permit();
         waiting.collector.take()
+    }
+
+    /// Takes the first of `replies`, for as long as they are short and would fit if every loop did the same.
+    fn encode_ahead(
+        &self,
+        replies: &mut Peekable<impl Iterator<Item = (u64, Reply)>>,
+    ) -> EncodedReplies {
+        let mut encoded = EncodedReplies::default();
+        if !self.is_for_stream {
+            return encoded;
+        }
+        let room = {
+            let waiting = self.waiting.lock();
+            waiting.most_bytes().min(COLLECTION_BYTES / 2).saturating_sub(waiting.bytes())
+        };
+        while let Some((tag, reply)) = replies.next_if(|(_, reply)| {
+            let left = (room / WorkerCount::MAX).saturating_sub(encoded.byte_count());
+            !matches!(reply, Reply::Failed(_))
+                && size_of_reply(reply) <= left.min(SHORT_REPLY_BYTES)
+        }) {
+            encoded.push(&to_wire(tag, reply));
+        }
+        encoded
     }
 
     /// Waits for at least one reply to calls that did not come on a stream. Cancelling it loses none.
@@ -122,6 +150,12 @@ impl Waiting {
     fn bytes(&self) -> usize {
         let encoded = self.encoded.as_ref().map_or(0, EncodedReplies::byte_count);
         self.reply_bytes + encoded + self.refusals.byte_count()
+    }
+
+    /// What its connection has room for.
+    fn most_bytes(&self) -> usize {
+        let room = self.permit.as_ref().map_or(usize::MAX, |permit| permit.room().bytes);
+        self.bytes().saturating_add(room).max(FREE_BYTES)
     }
 
     fn push(&mut self, tag: u64, reply: Reply, bytes: usize) {

@@ -1,4 +1,4 @@
-//! How calls reach the host, and the checks that they pass on the way.
+//! How calls reach a worker, and the checks that they pass on the way.
 
 use std::sync::Arc;
 
@@ -11,7 +11,7 @@ use flotilla_types::{Error, Moment, Query, ShardId, TokenMap, common_prefixes};
 
 use super::mailbox::Mailbox;
 
-/// At least one call.
+/// At least one call, all for the same worker.
 pub struct Submission {
     pub calls: Calls,
     pub admitted: Admitted,
@@ -19,20 +19,9 @@ pub struct Submission {
     pub reply_to: Arc<Mailbox>,
 }
 
-impl Submission {
-    pub fn of(
-        call: Call,
-        admitted: Admitted,
-        deadline: Moment,
-        reply_to: Arc<Mailbox>,
-    ) -> Submission {
-        Submission { calls: Calls::Checked(vec![call]), admitted, deadline, reply_to }
-    }
-}
-
 pub enum Calls {
     Checked(Vec<Call>),
-    /// To be parsed on the host's thread, which then makes and frees all of their objects itself.
+    /// To be parsed by the worker's loop, which then makes and frees all of their objects itself.
     Plain {
         message: PlainMessage,
         pass: Option<Arc<Pass>>,

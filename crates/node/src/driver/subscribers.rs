@@ -1,4 +1,4 @@
-//! The host thread's record of the streams that have subscriptions, and what it shares with each.
+//! A worker's record of the streams that have subscriptions, and what it shares with each.
 
 use std::sync::Arc;
 use std::task::Waker;
@@ -9,7 +9,7 @@ use flotilla_types::Moment;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 
-/// The host takes the lock once in a turn, and the stream once for each message.
+/// Each worker takes the lock once in a turn, and the stream once for each message.
 pub struct Subscriber {
     pub session: Session,
     /// For the session's backlog.
@@ -31,11 +31,13 @@ impl Subscribers {
     /// Returns how many subscriptions they concern.
     pub fn enter(&mut self, wishes: Wishes, mut host: impl FnMut(StreamId, Wish)) -> usize {
         let (Wishes { stream, subscriber, wishes }, mut count) = (wishes, 0);
-        self.0.entry(stream).or_insert(subscriber);
         for wish in wishes {
             count += if let Wish::Add(_, adds) = &wish { adds.len() } else { 1 };
-            if matches!(wish, Wish::Close) {
-                self.0.remove(&stream);
+            match wish {
+                Wish::Close => _ = self.0.remove(&stream),
+                // One that another worker has made may follow the close.
+                Wish::Cancel(_) if !self.0.contains_key(&stream) => continue,
+                _ => _ = self.0.entry(stream).or_insert_with(|| subscriber.clone()),
             }
             host(stream, wish);
         }
@@ -47,7 +49,7 @@ impl Subscribers {
         &mut self,
         news: impl Iterator<Item = (StreamId, Vec<Notice>)>,
         now: Moment,
-        mut host: impl FnMut(StreamId, Wish),
+        pass_on: impl Fn(Wishes),
     ) {
         let mut to_wake = Vec::new();
         for (stream, notices) in news {
@@ -55,7 +57,11 @@ impl Subscribers {
             let Subscriber { session, buffers, waker } = &mut *subscriber.lock();
             session.on_notices(notices, buffers.room().bytes, now);
             buffers.resize(Load::bytes(session.backlog_bytes()));
-            session.cancellations().for_each(|wish| host(stream, wish));
+            let wishes = Vec::from_iter(session.cancellations());
+            // Under the lock, so that they come before whatever the stream wishes next.
+            if !wishes.is_empty() {
+                pass_on(Wishes { stream, subscriber: subscriber.clone(), wishes });
+            }
             to_wake.extend(waker.take());
         }
         to_wake.into_iter().for_each(Waker::wake);

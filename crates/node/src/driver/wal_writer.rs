@@ -1,9 +1,13 @@
-//! The log thread. All the batches that gather during one sync share the next.
+//! The log thread. All the batches that gather during one sync share the next, whichever loops made them.
+//!
+//! A sync costs a page of log and about 0.1 ms of a core, however little it holds. So while the
+//! batching timer runs, which takes a crowd of requests, syncs are spaced out. A lone write never waits.
 //!
 //! Its queue needs no bound of its own: the host stops taking writes when too much is unflushed.
 
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
+use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -24,18 +28,25 @@ const SPACE_INTERVAL: Duration = Duration::from_secs(1);
 /// After a sync this slow, the thread waits a thirty-second as long again. What peers send in reply to
 /// it then shares the next sync, and does not wait for the one after.
 const SLOW_SYNC: Duration = Duration::from_millis(500);
+/// From the start of one sync to that of the next, in a crowd.
+const SYNC_SPACING: Duration = Duration::from_millis(1);
+/// A thin crowd lets the timer stop now and then.
+const CROWD_LASTS: Duration = Duration::from_millis(20);
 
 pub type Batch = (BatchNo, Vec<Bytes>);
 
 enum Order {
-    Append(Vec<Batch>),
+    Append { batches: Vec<Batch>, is_crowded: bool },
     Release(Release),
     ConfirmStamps,
     Seal(oneshot::Sender<()>),
 }
 
 #[derive(Clone)]
-pub struct Log(Sender<Order>);
+pub struct Log {
+    orders: Sender<Order>,
+    thread: Thread,
+}
 
 pub struct LogThread {
     pub wal: Wal,
@@ -49,44 +60,63 @@ pub struct LogThread {
 
 impl Log {
     pub fn start(thread: LogThread) -> Log {
-        // Crossbeam's channel would spin and yield before each sleep, which is once for each sync.
         let (sender, orders) = mpsc::channel();
         thread.measure_space();
-        failure::spawn("log", move || thread.run(orders));
-        Log(sender)
+        Log { orders: sender, thread: failure::spawn("log", move || thread.run(orders)) }
     }
 
-    /// They share a sync. The host is told `Synced` once they are durable, and never otherwise.
-    pub fn append(&self, batches: Vec<Batch>) {
-        self.0.send(Order::Append(batches)).expect("the log thread outlives its queue");
+    /// Call it after `append` and `release`. They wake nobody, so they may be called under a lock.
+    pub fn wake(&self) {
+        self.thread.unpark();
+    }
+
+    /// They share a sync. The supervisor is told `Synced` once they are durable, and never otherwise.
+    pub fn append(&self, batches: Vec<Batch>, batching_period: Duration) {
+        self.queue(Order::Append { batches, is_crowded: !batching_period.is_zero() });
     }
 
     pub fn release(&self, release: Release) {
-        self.0.send(Order::Release(release)).expect("the log thread outlives its queue");
+        self.queue(Order::Release(release));
     }
 
     /// The disk is known to be current.
     pub fn confirm_stamps(&self) {
-        self.0.send(Order::ConfirmStamps).expect("the log thread outlives its queue");
+        self.queue(Order::ConfirmStamps);
+        self.wake();
     }
 
     /// Marks the last batch as complete, so that damage to it is not taken for a torn write.
     pub async fn seal(&self) {
         let (done, sealed) = oneshot::channel();
-        self.0.send(Order::Seal(done)).expect("the log thread outlives its queue");
+        self.queue(Order::Seal(done));
+        self.wake();
         sealed.await.ok();
+    }
+
+    fn queue(&self, order: Order) {
+        self.orders.send(order).expect("the log thread outlives its queue");
     }
 }
 
 impl LogThread {
     fn run(mut self, orders: Receiver<Order>) {
         Syncer::Log.take_this_thread();
-        let mut measured = Instant::now();
+        let (mut measured, mut crowded_until) = (Instant::now(), Instant::now());
         loop {
-            match orders.recv_timeout(SPACE_INTERVAL) {
-                Ok(first) => self.commit([first].into_iter().chain(orders.try_iter())),
-                Err(RecvTimeoutError::Timeout) => {}
-                Err(RecvTimeoutError::Disconnected) => return,
+            match orders.try_recv() {
+                Ok(first) => {
+                    let began = Instant::now();
+                    let taken = Vec::from_iter([first].into_iter().chain(orders.try_iter()));
+                    if taken.iter().any(|it| matches!(it, Order::Append { is_crowded: true, .. })) {
+                        crowded_until = began + CROWD_LASTS;
+                    }
+                    self.commit(taken.into_iter());
+                    if began < crowded_until {
+                        thread::sleep(SYNC_SPACING.saturating_sub(began.elapsed()));
+                    }
+                }
+                Err(TryRecvError::Empty) => thread::park_timeout(SPACE_INTERVAL),
+                Err(TryRecvError::Disconnected) => return,
             }
             if measured.elapsed() > SPACE_INTERVAL / 10 {
                 self.measure_space();
@@ -99,7 +129,7 @@ impl LogThread {
         let mut appended_bytes = None;
         for order in orders {
             match order {
-                Order::Append(batches) => {
+                Order::Append { batches, .. } => {
                     for (number, parts) in batches {
                         self.wal.append(number, &parts);
                         let bytes: usize = parts.iter().map(Bytes::len).sum();
@@ -130,7 +160,7 @@ impl LogThread {
             self.metrics.fsyncs.inc();
             self.metrics.fsync_seconds.observe(latency.as_secs_f64());
             if latency > SLOW_SYNC {
-                std::thread::sleep(latency.min(4 * SLOW_SYNC) / 32);
+                thread::sleep(latency.min(4 * SLOW_SYNC) / 32);
             }
         }
     }
@@ -217,12 +247,15 @@ mod tests {
             disk: disk.clone(),
             engine: Arc::new(MemEngine::new()),
             scheduler: Arc::default(),
-            host: Arc::new(HostHandle::new(poll.registry(), Arc::default()).unwrap()),
+            host: Arc::new(
+                HostHandle::new(poll.registry(), Arc::default(), Default::default(), 1).unwrap(),
+            ),
             metrics: Arc::default(),
         };
         let (sync, began) = (Duration::from_millis(1200), Instant::now());
         *disk.1.lock() = sync;
-        thread.commit([Order::Append(vec![(BatchNo(1), vec!["vote".into()])])].into_iter());
+        let batches = vec![(BatchNo(1), vec!["vote".into()])];
+        thread.commit([Order::Append { batches, is_crowded: false }].into_iter());
         assert!(began.elapsed() >= sync + sync / 32);
     }
 }

@@ -133,8 +133,9 @@ pub fn log_failed_read(ReadFailure { shard, error, .. }: &ReadFailure) {
 }
 
 /// Starts a thread that the node cannot do without.
-pub fn spawn(name: &str, body: impl FnOnce() + Send + 'static) {
-    std::thread::Builder::new().name(name.into()).spawn(body).unwrap_or_else(|error| stop(error));
+pub fn spawn(name: &str, body: impl FnOnce() + Send + 'static) -> std::thread::Thread {
+    let spawned = std::thread::Builder::new().name(name.into()).spawn(body);
+    spawned.unwrap_or_else(|error| stop(error)).thread().clone()
 }
 
 #[cfg(test)]

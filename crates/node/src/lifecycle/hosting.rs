@@ -1,10 +1,10 @@
-//! A restart: the last checkpoint and the log become a host, and the host gets its thread.
+//! A restart: the last checkpoint and the log become a host, and the host gets its first loop.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use flotilla_control::{Control, ControlError, FOUNDING_FILE, Membership};
-use flotilla_multiraft::{Host, Identity, Input, Recovery};
+use flotilla_multiraft::{Cores, Host, Identity, Input, Recovery};
 use flotilla_placement::ClusterMap;
 use flotilla_shard::Engine;
 use flotilla_wal::Wal;
@@ -16,14 +16,13 @@ use tokio::time::{sleep, timeout};
 use super::Node;
 use crate::api::local::Local;
 use crate::config::Config;
-use crate::driver::pools::{Crew, Log, LogThread, Readers, Workers};
-use crate::driver::{Alarm, HostThread, Message};
+use crate::driver::pools::{Log, LogThread, Pools, Readers};
+use crate::driver::{Driver, FirstLoop, Message, Upkeep};
 use crate::lifecycle::data_dir::{self, DataDirError};
 use crate::lifecycle::engine;
 use crate::lifecycle::failure::{self, Failure};
+use crate::os::clock;
 use crate::os::huge_pages::HugeHeap;
-use crate::os::{clock, process};
-use crate::telemetry::chronicle::Chronicle;
 use crate::transport::{Connector, Links, Member};
 
 /// While a folder is absent, how often the node asks whether its shards can do without it, and says so.
@@ -33,7 +32,7 @@ const COMPLAIN_EVERY: Duration = Duration::from_secs(30);
 const LONE_PATIENCE: Duration = Duration::from_secs(10);
 
 impl Node {
-    /// Starts the host thread with the first map, and passes each later one on to it.
+    /// Starts the first loop with the first map, and passes each later one on to it.
     pub(super) async fn host_when_member(
         self: Arc<Self>,
         control: Control<Local>,
@@ -67,9 +66,12 @@ impl Node {
         let (node, runtime) = (self.clone(), Handle::current());
         failure::spawn("host", move || {
             let map = first.map.clone();
-            let error = match node.start_host(first, control.clone(), poll, stamps, runtime.clone())
-            {
-                Ok(thread) => thread.run(),
+            let confirm_seat = || {
+                let confirmed = runtime.block_on(control.confirm_seat());
+                confirmed.unwrap_or_else(|error| failure::stop(error))
+            };
+            let error = match node.start_host(first, poll, stamps, runtime.clone()) {
+                Ok(first_loop) => first_loop.run(confirm_seat),
                 Err(error) => error,
             };
             if error.is_of_a_wrong_folder(node.data_dir.stamped) && data_dir::can_refill(&map) {
@@ -88,20 +90,17 @@ impl Node {
     fn start_host(
         self: &Arc<Self>,
         Membership { node, map, .. }: Membership,
-        control: Control<Local>,
         poll: Poll,
         mut stamps: StampFiles,
         runtime: Handle,
-    ) -> Result<HostThread, Failure> {
+    ) -> Result<FirstLoop, Failure> {
         let (began, incarnation) = (Instant::now(), self.data_dir.incarnation);
-        // With a thread on every core, one is often put aside in mid-lane, and the turn waits for it.
-        let crew = Crew::new((process::cores() * 3).div_ceil(4).min(8))?;
         let replicas = map.shards_on(node).count();
         let huge_pages = HugeHeap::for_node(replicas, self.config.memory.as_u64());
         let config = self.config.beside(replicas);
         let engine = self.open_engine(&config)?;
         let (mut host, wal) =
-            self.recover(&config, Identity { node, incarnation }, &*engine, &crew, &mut stamps)?;
+            self.recover(&config, Identity { node, incarnation }, &*engine, &mut stamps)?;
         self.rows.get_or_init(|| host.row_cache().clone());
         let refilled = map.node(node).is_some_and(|seat| seat.incarnation != incarnation);
 
@@ -117,35 +116,19 @@ impl Node {
             host.handle(clock::now(), Input::Map(map));
         }
 
-        let workers = self.start_workers(wal, stamps, engine);
+        let pools = self.start_pools(wal, stamps, engine);
         if let Some(heap) = huge_pages {
             heap.touch_when_needed(self.scheduler.clone());
         }
         tracing::info!(%node, took = ?began.elapsed(), "recovered");
-        Ok(HostThread {
-            handle: self.host.clone(),
-            cpu: process::CpuMeter::start(),
-            in_turns: Default::default(),
-            unwritten: Vec::new(),
-            alarm: Alarm::new(poll.registry())?,
-            admission: self.admission.clone(),
-            metrics: self.metrics.clone(),
-            chronicle: Chronicle::default(),
-            on_healed: self.clone().on_healed(refilled, runtime.clone()),
-            confirm_seat: Box::new(move || {
-                runtime
-                    .block_on(control.confirm_seat())
-                    .unwrap_or_else(|error| failure::stop(error))
-            }),
-            disk: self.data_dir.disk.clone(),
-            host,
-            poll,
-            links,
-            workers,
-        })
+        let (handle, metrics) = (self.host.clone(), self.metrics.clone());
+        let on_healed = self.clone().on_healed(refilled, runtime);
+        let driver = Driver::new(host, handle, pools, &self.admission, metrics, on_healed);
+        let upkeep = Upkeep::new(self.data_dir.disk.clone(), self.config.loops.is_none());
+        Ok(FirstLoop::new(driver, poll, links, upkeep)?)
     }
 
-    fn start_workers(&self, wal: Wal, stamps: StampFiles, engine: Arc<dyn Engine>) -> Workers {
+    fn start_pools(&self, wal: Wal, stamps: StampFiles, engine: Arc<dyn Engine>) -> Pools {
         let (reader, disk) = (wal.reader(), self.data_dir.disk.clone());
         let log = Log::start(LogThread {
             wal,
@@ -160,10 +143,10 @@ impl Node {
         let method = self.config.read_method();
         tracing::info!(?method, "cold reads");
         let readers = Readers::new(method, &self.host, &self.metrics);
-        Workers::new(log, readers, reader, engine, self.scheduler.clone(), self.host.clone())
+        Pools::new(log, readers, reader, engine, self.scheduler.clone(), self.host.clone())
     }
 
-    fn on_healed(self: Arc<Self>, refilled: bool, runtime: Handle) -> Box<dyn Fn()> {
+    fn on_healed(self: Arc<Self>, refilled: bool, runtime: Handle) -> Box<dyn Fn() + Send + Sync> {
         Box::new(move || {
             let node = self.clone();
             runtime.spawn_blocking(move || {
@@ -186,7 +169,6 @@ impl Node {
         config: &Config,
         identity: Identity,
         engine: &dyn Engine,
-        crew: &Crew,
         stamps: &mut StampFiles,
     ) -> Result<(Host, Wal), Failure> {
         let mut recovery = Recovery::begin(config.host(), identity, rand::random(), engine.view())?;
@@ -205,7 +187,7 @@ impl Node {
         recovery.set_replayed_bytes(wal.replayed_bytes());
         wal.set_allowance(self.config.log_allowance());
         wal.keep_house_in_background()?;
-        Ok((recovery.finish(wal.last(), clock::now(), crew)?, wal))
+        Ok((recovery.finish(wal.last(), clock::now(), &ThreadForEach)?, wal))
     }
 
     /// From this call on, the listener accepts links.
@@ -217,7 +199,7 @@ impl Node {
             runtime,
             seat_of: Box::new(move |peer| membership.borrow().as_ref()?.map.node(peer).cloned()),
             handshakes: self.handshakes.clone(),
-            deliver: Box::new(move |connection| host.send(Message::Connected(connection))),
+            deliver: Box::new(move |connection| host.send([Message::Connected(connection)])),
         };
         let connector = self.connector.get_or_init(|| Arc::new(connector)).clone();
         let searcher = connector.clone();
@@ -227,6 +209,19 @@ impl Node {
             }
         });
         connector
+    }
+}
+
+/// Lets each worker replay its part of the log on a core of its own.
+struct ThreadForEach;
+
+impl Cores for ThreadForEach {
+    fn for_each<T: Send>(&self, items: &mut [T], _: usize, work: impl Fn(&mut T) + Sync) {
+        let Some((first, others)) = items.split_first_mut() else { return };
+        std::thread::scope(|scope| {
+            others.iter_mut().for_each(|item| _ = scope.spawn(|| work(item)));
+            work(first);
+        });
     }
 }
 

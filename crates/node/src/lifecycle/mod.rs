@@ -18,7 +18,7 @@ use std::time::Duration;
 use flotilla_control::{Control, Membership, Settings};
 use flotilla_disk::IoScheduler;
 use flotilla_multiraft::admission::{Admission, LEAST_REQUEST_LIMIT, Load};
-use flotilla_multiraft::{Host, Input};
+use flotilla_multiraft::{Input, Supervisor};
 use flotilla_security::{Dialer, Security};
 use flotilla_shard::{Engine, RowCache};
 use mio::Poll;
@@ -128,7 +128,8 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
     let doors = addresses.bind()?;
 
     let poll = Poll::new()?;
-    let host = Arc::new(HostHandle::new(poll.registry(), pause)?);
+    let (workers, loops) = (config.host().workers, config.loops.unwrap_or(1));
+    let host = Arc::new(HostHandle::new(poll.registry(), pause, workers, loops)?);
     let advertise = addresses.advertise.clone();
     let settings = Settings {
         advertise,
@@ -249,7 +250,7 @@ impl Node {
         front.retire();
         self.host.input(Input::Retire);
         // When a whole cluster stops at once, there is nobody to wait for.
-        let can_hand_over = |host: &Host| {
+        let can_hand_over = |host: &mut Supervisor| {
             host.counters().leaders > 0 && host.peers().iter().any(|peer| peer.up && !peer.retiring)
         };
         let hand_over = async {

@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::io::{IsTerminal, Write};
+use std::sync::OnceLock;
 
 use rustix::process::{Resource, Rlimit};
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
@@ -95,9 +96,10 @@ pub fn can_spare(file: &impl std::os::fd::AsRawFd) -> bool {
     (file.as_raw_fd() as usize) < file_limit() / 4 * 3
 }
 
-/// How many cores the node may use, by its affinity and its cgroup.
+/// How many cores the node may use, by its affinity and its cgroup. The first answer stands.
 pub fn cores() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from)
+    static CORES: OnceLock<usize> = OnceLock::new();
+    *CORES.get_or_init(|| std::thread::available_parallelism().map_or(1, usize::from))
 }
 
 /// Of the calling thread, in the kernel too.

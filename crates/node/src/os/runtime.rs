@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::os::process;
@@ -24,6 +24,8 @@ const PAUSES_PER_RENEWAL: u32 = 8;
 const FRESH: Duration = Duration::from_micros(500);
 /// It is woken ahead of the host by this part of the batching period.
 const LEADS_PER_PERIOD: u32 = 10;
+/// With several loops delivering, a thread still pauses for at least this part of the period.
+const ROUNDS_PER_PERIOD: u32 = 4;
 
 /// At least one. The first also runs whatever belongs to no connection.
 pub fn start(pause: &Arc<Pause>) -> io::Result<Vec<Runtime>> {
@@ -49,7 +51,7 @@ fn start_one(pause: Arc<Pause>) -> io::Result<Runtime> {
         .build()
 }
 
-/// How the host's thread tells the front end's when to work.
+/// How the loops tell the front end's threads when to work.
 #[derive(Default)]
 pub struct Pause {
     state: Mutex<State>,
@@ -58,6 +60,7 @@ pub struct Pause {
 
 #[derive(Default)]
 struct State {
+    shortest: Duration,
     longest: Duration,
     allowed_until: Option<Instant>,
     read_at: Option<Instant>,
@@ -67,8 +70,9 @@ struct State {
 
 impl Pause {
     /// Call it in each turn. Zero has the front end read each message as it comes.
-    pub fn allow(&self, longest: Duration, until_requests: Duration) {
+    pub fn allow(&self, longest: Duration, until_requests: Duration, loops: usize) {
         let (now, mut state) = (Instant::now(), self.state.lock());
+        state.shortest = if loops > 1 { longest / ROUNDS_PER_PERIOD } else { Duration::ZERO };
         state.longest = longest;
         state.allowed_until = Some(now + PAUSES_PER_RENEWAL * longest);
         state.read_at = until_requests.checked_sub(longest / LEADS_PER_PERIOD).map(|it| now + it);
@@ -85,6 +89,8 @@ impl Pause {
         let (now, mut state) = (Instant::now(), self.state.lock());
         let longest = (Some(now) < state.allowed_until).then_some(state.longest)?;
         let end = state.read_at.filter(|&read_at| read_at > now + FRESH).unwrap_or(now + longest);
+        let shortest = state.shortest.min(end - now);
+        MutexGuard::unlocked(&mut state, || std::thread::sleep(shortest));
         self.ended.wait_while_until(&mut state, |state| state.deliveries == deliveries_seen, end);
         Some(state.deliveries)
     }
@@ -103,7 +109,7 @@ mod tests {
     #[test]
     fn sockets_are_read_in_each_round_however_long_a_pause_is_allowed() {
         let pause = Arc::new(Pause::default());
-        pause.allow(Duration::from_secs(3600), Duration::ZERO);
+        pause.allow(Duration::from_secs(3600), Duration::ZERO, 1);
         let runtime = start_one(pause.clone()).unwrap();
         let (mut client, server) = std::os::unix::net::UnixStream::pair().unwrap();
         server.set_nonblocking(true).unwrap();

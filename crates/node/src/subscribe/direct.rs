@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, Sleep, sleep};
 
 use crate::api::{Context, Front};
-use crate::driver::{Call, Calls, Mailbox, Submission, Subscriber, Wishes};
+use crate::driver::{Call, Mailbox, Subscriber, Wishes};
 use crate::os::clock;
 use crate::server::limits::refusals::refuse;
 
@@ -133,9 +133,7 @@ impl Direct {
         }
         if !calls.is_empty() {
             self.front.metrics.subscriptions.reads.inc_by(calls.len() as u64);
-            let (calls, reply_to) = (Calls::Checked(calls), self.answers.clone());
-            let deadline = now + READ_PATIENCE;
-            self.front.host.submit(Submission { calls, admitted, deadline, reply_to });
+            self.front.host.submit(calls, admitted, now + READ_PATIENCE, &self.answers);
         }
         outcome
     }

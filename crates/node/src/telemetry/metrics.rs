@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -14,15 +14,16 @@ use flotilla_shard::{Engine, RowCache};
 use flotilla_types::{NodeId, WallTime};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
-use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::metrics::{MetricType, TypedMetric};
 use prometheus_client::registry::Registry;
 use tokio::runtime::Handle;
 
+use super::loop_meter::{LoopMeter, MOST_LOOPS};
 use crate::driver::{HostHandle, Status};
-use crate::os::process;
+use crate::os::{clock, process};
 use crate::server::limits::connections::ConnectionBudget;
 use crate::server::limits::refusals::Refusals;
 use crate::subscribe::metrics::SubscriptionMetrics;
@@ -30,6 +31,9 @@ use crate::subscribe::metrics::SubscriptionMetrics;
 /// What the node's own threads count. The host keeps its own counters.
 pub struct Metrics {
     pub turn_seconds: Histogram,
+    pub loops: [LoopMeter; MOST_LOOPS],
+    /// The share of its time that it has lately spent in turns.
+    pub busiest_loop: Gauge<f64, AtomicU64>,
     pub fsync_seconds: Histogram,
     pub fsyncs: Counter,
     pub log_written_bytes: Counter,
@@ -56,6 +60,8 @@ impl Default for Metrics {
         let from_50_microseconds = || Histogram::new(exponential_buckets(50e-6, 2.0, 17));
         Metrics {
             turn_seconds: from_50_microseconds(),
+            loops: Default::default(),
+            busiest_loop: Gauge::default(),
             fsync_seconds: from_50_microseconds(),
             fsyncs: Counter::default(),
             log_written_bytes: Counter::default(),
@@ -82,14 +88,14 @@ pub struct Exporter {
 }
 
 impl Exporter {
-    /// Encoding the registry waits for the disk and for the host thread, so it needs a blocking task.
+    /// Encoding the registry waits for the disk and for the loops, so it needs a blocking task.
     pub fn into_registry(self) -> Registry {
         let mut registry = Registry::default();
         registry.register_collector(Box::new(self));
         registry
     }
 
-    /// Left out if the host thread does not answer promptly, since no figure would be true.
+    /// Left out if a loop does not answer promptly, since no figure would be true.
     #[rustfmt::skip]
     fn encode_shards(&self, out: &mut Page) -> fmt::Result {
         let ask = async { tokio::time::timeout(Duration::from_secs(1), self.host.report()).await };
@@ -104,7 +110,12 @@ impl Exporter {
         let (own, load, refusals) = (&self.metrics, self.admission.in_flight(), Refusals::so_far());
         out.add("flotilla_write_seconds", "Time that a write spent in its leader", &self.host.latencies.writes)?;
         out.add("flotilla_read_seconds", "Time that a read spent in its leader", &self.host.latencies.reads)?;
-        out.add("flotilla_turn_seconds", "Time that a turn of the host took", &own.turn_seconds)?;
+        out.add("flotilla_turn_seconds", "Time that a turn of a loop took", &own.turn_seconds)?;
+        out.gauge("flotilla_loops", "Threads that run the node's replicas at present", self.host.loops() as u64)?;
+        out.add("flotilla_busiest_loop_share", "The share of its time that the busiest of them has lately spent in turns", &own.busiest_loop)?;
+        let (meters, now) = (&own.loops[..=self.host.workers().get()], clock::moment());
+        out.by_loop("flotilla_loop_busy_seconds", "Time that each loop has spent in turns", meters.iter().map(|it| ConstCounter::new(it.in_turns().as_secs_f64())))?;
+        out.by_loop("flotilla_loop_turn_age_seconds", "How long each loop's turn under way has taken so far", meters.iter().map(|it| ConstGauge::new(it.in_this_turn(now).as_secs_f64())))?;
         out.add("flotilla_fsync_seconds", "Time to write and sync the shared log", &own.fsync_seconds)?;
         out.add("flotilla_fsyncs", "Syncs of the shared log", &own.fsyncs)?;
         out.add("flotilla_log_written_bytes", "Bytes appended to the shared log", &own.log_written_bytes)?;
@@ -259,6 +270,18 @@ impl Page<'_> {
 
     fn counter(&mut self, name: &str, help: &str, value: u64) -> fmt::Result {
         self.add(name, help, &ConstCounter::new(value))
+    }
+
+    fn by_loop<M: EncodeMetric + TypedMetric>(
+        &mut self,
+        name: &str,
+        help: &str,
+        metrics: impl Iterator<Item = M>,
+    ) -> fmt::Result {
+        let mut family = self.0.encode_descriptor(name, help, None, M::TYPE)?;
+        metrics
+            .zip(0u32..)
+            .try_for_each(|(it, number)| it.encode(family.encode_family(&[("loop", number)])?))
     }
 
     fn refusals(&mut self, name: &str, help: &str, refusals: Refusals) -> fmt::Result {

@@ -3,4 +3,5 @@
 pub mod chronicle;
 pub mod last_backup;
 pub mod latency;
+pub mod loop_meter;
 pub mod metrics;

@@ -1,4 +1,4 @@
-//! Makes and accepts connections on the async runtime, so that the host thread only ever sees
+//! Makes and accepts connections on the async runtime, so that the first loop only ever sees
 //! sockets that have passed the handshake.
 
 use std::io;

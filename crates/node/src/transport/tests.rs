@@ -1,4 +1,4 @@
-//! Two nodes' links over real loopback sockets, driven by hand as the host thread would.
+//! Two nodes' links over real loopback sockets, driven by hand as the first loop would.
 
 use std::io::Write;
 use std::net::SocketAddr;

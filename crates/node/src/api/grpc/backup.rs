@@ -18,11 +18,12 @@ use flotilla_shard::{
 };
 use flotilla_types::{Epoch, Error, Limit, Query, ShardId, TokenRange, WallTime, limits};
 use futures::stream::{self, BoxStream, StreamExt};
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tonic::{Request, Response, Status};
 
 use crate::api::{Context, Front};
-use crate::driver::Call;
+use crate::driver::{Call, Hub};
 use crate::lifecycle::failure;
 use crate::server::limits::refusals::refuse;
 
@@ -65,7 +66,10 @@ impl BackupService {
         let partition = self.front.membership()?.map.range(shard).any_partition().to_vec().into();
         let operation = Operation::Read(Query::Get { partition, key: Bytes::new() });
         self.front.call_host(&context, Call { tag: 0, shard, operation }).await?;
-        let snapshot = self.front.host.visit(move |host| host.snapshot(shard)).await;
+        let host = &self.front.host;
+        let take =
+            move |worker: &mut _, hub: &Mutex<Hub>| hub.lock().supervisor.snapshot(worker, shard);
+        let snapshot = host.ask(host.workers().owner(shard), take).await;
         snapshot.flatten().ok_or(Error::NotLeader { leader: None })
     }
 

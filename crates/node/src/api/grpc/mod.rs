@@ -3,6 +3,7 @@
 mod backup;
 pub mod encoded_replies;
 pub mod framing;
+mod gathering;
 mod health;
 pub mod paced_refusals;
 mod read_many;

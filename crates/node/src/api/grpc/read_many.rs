@@ -22,7 +22,7 @@ use tonic::Status;
 use super::unary::hold;
 use crate::api::forward::Hop;
 use crate::api::{Context, Front};
-use crate::driver::{Call, Calls, Mailbox, Submission, confine, to_wire};
+use crate::driver::{Call, Mailbox, confine, to_wire};
 use crate::os::clock;
 use crate::server::limits::refusals::refuse;
 
@@ -133,9 +133,8 @@ impl Many<'_> {
         let calls = Vec::from_iter(group.iter().map(call));
         let cost = calls.iter().map(|it| it.operation.cost()).fold(Load::default(), |a, b| a + b);
         let admitted = account.admit(cost).map_err(refuse)?;
-        let reply_to = Arc::new(Mailbox::for_call(buffers));
-        let (calls, deadline, mailbox) = (Calls::Checked(calls), *deadline, reply_to.clone());
-        self.front.host.submit(Submission { calls, admitted, deadline, reply_to });
+        let (deadline, mailbox) = (*deadline, Arc::new(Mailbox::for_call(buffers)));
+        self.front.host.submit(calls, admitted, deadline, &mailbox);
 
         let mut results = Results::new();
         while results.len() < group.len()

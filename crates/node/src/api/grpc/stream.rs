@@ -1,8 +1,8 @@
-//! The batched stream. A message of calls becomes one submission to the host, and the replies of
-//! a turn come back as one buffer, with no task, timer or lock for each call.
+//! The batched stream. Calls are [gathered](super::gathering) into one submission for each worker, and
+//! the replies of a turn come back as one buffer, with no task, timer or lock for each call.
 //!
 //! The calls that find no room are [shed](shedding) first. What is left of a plain message goes to the
-//! host as its bytes. Any other is decoded here, so that neither a hostile message nor an overload costs the host's thread anything extra.
+//! workers as its bytes. Any other is decoded here, so that neither a hostile message nor an overload costs a loop anything extra.
 //!
 //! Requests are read only while replies are being sent, so a client that stops reading stops
 //! being served, and holds a bounded amount of memory.
@@ -23,11 +23,12 @@ use tokio_util::sync::WaitForCancellationFutureOwned;
 use tonic::Status;
 
 use super::framing::Messages;
+use super::gathering::{Gathering, cost_of};
 use super::paced_refusals::PacedRefusals;
 use super::shedding::{self, Room, Shed};
 use crate::api::grpc::encoded_replies::EncodedReplies;
 use crate::api::{Context, DEFAULT_TIMEOUT, Front};
-use crate::driver::{Call, Calls, Mailbox, Submission};
+use crate::driver::{Call, Mailbox};
 use crate::os::clock;
 use crate::server::limits::refusals::{self, refuse};
 
@@ -46,6 +47,8 @@ pub struct Exchange {
     mailbox: Arc<Mailbox>,
     refusals: PacedRefusals,
     requests: Messages,
+    /// Only while the stream is being polled.
+    gathering: Option<Box<Gathering>>,
     /// Of a token of its own, since each poll takes the token's lock.
     closing: Pin<Box<WaitForCancellationFutureOwned>>,
     awaits_closing: bool,
@@ -69,6 +72,7 @@ impl Front {
             account,
             pass,
             requests,
+            gathering: None,
             closing: Box::pin(self.closing.child_token().cancelled_owned()),
             awaits_closing: false,
             host_runs: false,
@@ -86,7 +90,9 @@ impl Stream for Exchange {
         mut self: Pin<&mut Self>,
         context: &mut task::Context,
     ) -> Poll<Option<Self::Item>> {
-        let replies = ready!(self.poll_replies(context))?;
+        let replies = self.poll_replies(context);
+        self.submit_gathered();
+        let replies = ready!(replies)?;
         let (routes_version, epoch) = self.front.routes_version_and_epoch();
         Poll::Ready(replies.map(|replies| Ok(replies.finish(routes_version, epoch))))
     }
@@ -201,22 +207,35 @@ impl Exchange {
     /// Of the calls that do not fit, only the tags are read.
     fn submit_plain(&mut self, mut message: PlainMessage, tokens: TokenMap) {
         while let count @ 1.. = message.call_count() {
-            let bytes = message.byte_count() + count * OVERHEAD_BYTES;
-            match self.account.admit(Load { requests: count, bytes }) {
-                Ok(admitted) => {
-                    let (timeout_ms, pass) = (message.timeout_ms(), self.pass.clone());
-                    let calls = Calls::Plain { message, pass, tokens };
-                    return self.submit(calls, admitted, count, timeout_ms);
-                }
+            let cost = cost_of(&message);
+            match self.account.admit(cost) {
+                Ok(admitted) => return self.gather(&message, admitted, tokens),
                 Err(limit) => {
                     let room = self.account.room();
-                    let fitting = room.requests.min(room.bytes * count / bytes).min(count - 1);
+                    let fitting = room.requests.min(room.bytes * count / cost.bytes).min(count - 1);
                     refusals::count(limit, count - fitting);
                     self.refusals
                         .waiting
                         .push_all(message.split_off(fitting), Error::Overloaded(limit));
                 }
             }
+        }
+    }
+
+    fn gather(&mut self, message: &PlainMessage, admitted: Admitted, tokens: TokenMap) {
+        let timeout = timeout_of(message.timeout_ms());
+        let deadline = clock::moment() + timeout;
+        if self.gathering.as_ref().is_some_and(|it| !it.can_take(deadline, timeout)) {
+            self.submit_gathered();
+        }
+        let begin = || Box::new(Gathering::new(tokens, self.front.host.workers()));
+        self.gathering.get_or_insert_with(begin).add(message, admitted, deadline);
+        self.unanswered += message.call_count();
+    }
+
+    fn submit_gathered(&mut self) {
+        if let Some(gathering) = self.gathering.take() {
+            self.front.host.submit_sorted(gathering.into_submissions(&self.pass, &self.mailbox));
         }
     }
 
@@ -236,15 +255,11 @@ impl Exchange {
                 Err((tag, error)) => self.refusals.waiting.push(&v1::Reply::new(tag, error)),
             }
         }
-        if let count @ 1.. = calls.len() {
-            self.submit(Calls::Checked(calls), admitted, count, message.timeout_ms);
-        }
-    }
-
-    fn submit(&mut self, calls: Calls, admitted: Admitted, count: usize, timeout_ms: u32) {
-        self.unanswered += count;
-        let (deadline, reply_to) = (clock::moment() + timeout_of(timeout_ms), self.mailbox.clone());
-        self.front.host.submit(Submission { calls, admitted, deadline, reply_to });
+        // First, so that each shard gets its calls in the order of the stream.
+        self.submit_gathered();
+        self.unanswered += calls.len();
+        let deadline = clock::moment() + timeout_of(message.timeout_ms);
+        self.front.host.submit(calls, admitted, deadline, &self.mailbox);
     }
 
     /// Looked up for each message, since a stream outlasts many maps.

@@ -1,9 +1,8 @@
-//! The threads that wait for the disk, so that the host thread never does.
+//! The threads that wait for the disk, so that no loop ever does.
 //!
 //! Each kind of work has its own threads, so a slow kind cannot hold up a quick one. Results go
 //! back through the host's inbox, and any error but a shard's unreadable state stops the node.
 
-mod crew;
 mod pool;
 mod readers;
 
@@ -14,10 +13,9 @@ use flotilla_multiraft::{Input, Job, JobKind, Ticket};
 use flotilla_shard::{Engine, Lookup};
 use flotilla_types::ShardId;
 
-pub use self::crew::Crew;
 use self::pool::{Pool, Settings};
 pub use self::readers::Readers;
-pub use super::wal_writer::{Batch, Log, LogThread};
+pub use super::wal_writer::{Log, LogThread};
 use crate::driver::HostHandle;
 use crate::lifecycle::failure;
 use crate::os::spare_time::in_spare_time;
@@ -27,14 +25,14 @@ const CHECKPOINTS: Settings =
     Settings { name: "checkpoint", max_threads: 1, batch: 1, niceness: 0 };
 const BACKGROUND: Settings = Settings { name: "background", max_threads: 4, batch: 1, niceness: 5 };
 
-pub struct Workers {
+pub struct Pools {
     pub log: Log,
     pub scheduler: Arc<IoScheduler>,
     readers: Readers,
     jobs: [(JobKind, Pool<Job>); 3],
 }
 
-impl Workers {
+impl Pools {
     pub fn new(
         log: Log,
         readers: Readers,
@@ -42,7 +40,7 @@ impl Workers {
         engine: Arc<dyn Engine>,
         scheduler: Arc<IoScheduler>,
         host: Arc<HostHandle>,
-    ) -> Workers {
+    ) -> Pools {
         let jobs = |settings| {
             let (host, engine, reader) = (host.clone(), engine.clone(), reader.clone());
             let scheduler = scheduler.clone();
@@ -64,7 +62,7 @@ impl Workers {
                 Box::new(move |jobs| jobs.into_iter().for_each(&run))
             })
         };
-        Workers {
+        Pools {
             log,
             readers,
             jobs: [
@@ -82,6 +80,13 @@ impl Workers {
 
     pub fn scan(&self, lookups: impl Iterator<Item = (Ticket, ShardId, Lookup)>) {
         self.readers.scans.submit(lookups.map(|(ticket, shard, it)| ((ticket, shard), it)));
+    }
+
+    /// Sets more threads going wherever tasks are left over. Call it in every turn of one loop.
+    pub fn hurry(&self) {
+        self.look_up([].into_iter());
+        self.scan([].into_iter());
+        self.run(&mut Vec::new());
     }
 
     /// Takes all of `jobs`.

@@ -65,17 +65,17 @@ fn batching<L: Send + 'static, T: Task + Send + 'static>(
     })
 }
 
-/// Going by way of the host lets the answers share a message with the turn's others.
+/// Going by way of the worker lets the answers share a message with the turn's others.
 fn answer(host: &HostHandle, finished: Vec<(Caller, Result<Answer, EngineError>)>) {
-    let bytes = finished.iter().flat_map(|(_, answer)| answer).map(Lookup::bytes_of).sum();
     let replies = finished.into_iter().map(|((ticket, shard), outcome)| {
+        let bytes = outcome.as_ref().map_or(0, Lookup::bytes_of);
         let reply = outcome.map(Reply::Answer).unwrap_or_else(|error| {
             host.input(failure::survive_read(shard, error));
             Reply::Failed(Error::NotLeader { leader: None })
         });
-        (ticket, reply)
+        (shard, ticket, reply, bytes)
     });
-    host.send_answers(replies.collect(), bytes);
+    host.send_answers(replies.collect());
 }
 
 fn supply(host: &HostHandle, finished: Vec<Finished<FetchFor, Fetch>>) {
@@ -84,5 +84,5 @@ fn supply(host: &HostHandle, finished: Vec<Finished<FetchFor, Fetch>>) {
         done.failure.iter().for_each(failure::log_failed_read);
         Message::Input(Input::Done(done))
     });
-    host.send_all(done.collect());
+    host.send(Vec::from_iter(done));
 }

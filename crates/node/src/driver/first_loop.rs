@@ -1,0 +1,143 @@
+//! The first loop, which has the sockets to peers, hears the disk, and decides how many loops there are.
+//!
+//! Peers and the disk are heard before clients, and a turn takes only so many requests, so no load
+//! can keep a node from its heartbeats.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use flotilla_multiraft::Input;
+use mio::{Events, Poll};
+
+use super::alarm::Alarm;
+use super::bell::Ring;
+use super::handle::{Message, Status};
+use super::loops::Loop;
+use super::upkeep::Upkeep;
+use super::{Driver, UPKEEP_INTERVAL};
+use crate::lifecycle::failure;
+use crate::os::clock;
+use crate::transport::Links;
+
+/// No `recover` gives a node up after a shorter silence than this.
+const LONG_PAUSE: Duration = Duration::from_secs(2);
+
+pub struct FirstLoop {
+    driver: Arc<Driver>,
+    turns: Loop,
+    poll: Poll,
+    alarm: Alarm,
+    links: Links,
+    upkeep: Upkeep,
+}
+
+impl FirstLoop {
+    pub fn new(driver: Driver, poll: Poll, links: Links, upkeep: Upkeep) -> io::Result<FirstLoop> {
+        let (driver, alarm) = (Arc::new(driver), Alarm::new(poll.registry())?);
+        Ok(FirstLoop { turns: Loop::new(0, driver.clone()), driver, poll, alarm, links, upkeep })
+    }
+
+    /// `confirm_seat` returns unless another node says that this one has been removed. It takes half a
+    /// second at most, and meanwhile no frame comes or goes.
+    pub fn run(mut self, confirm_seat: impl Fn()) -> ! {
+        let (mut events, mut last_awake) = (Events::with_capacity(256), clock::since_boot());
+        let driver = self.driver.clone();
+        follow_neighbours(&driver, &mut self.links);
+        driver.regroup(driver.handle.grouping().loops);
+        loop {
+            self.wait(&mut events);
+            // Two nodes that were given up while they were frozen would be a majority of their old groups.
+            let awake = clock::since_boot();
+            if awake.saturating_sub(std::mem::replace(&mut last_awake, awake)) >= LONG_PAUSE {
+                confirm_seat();
+                last_awake = clock::since_boot();
+                continue;
+            }
+
+            let began = Instant::now();
+            self.hear(began, true);
+            if self.upkeep.run_if_due(&driver, began) {
+                self.links.tend(began);
+            }
+            self.take_turn(began, true);
+
+            // Past the rest, the process may have been paused, and peers must be heard first.
+            while let plan = self.turns.plan
+                && plan.awaits_sync
+                && driver.handle.bell(0).wait(Ring::Message, clock::until(plan.rests_until))
+                && clock::moment() < plan.rests_until
+            {
+                let began = Instant::now();
+                self.hear(began, false);
+                self.take_turn(began, false);
+            }
+            // Nothing wakes this sleep: whatever arrives meanwhile costs no system call.
+            std::thread::sleep(clock::until(self.turns.plan.rests_until));
+        }
+    }
+
+    /// Returns when there is something to do. While requests gather, their arrival wakes nobody.
+    fn wait(&mut self, events: &mut Events) {
+        let now = clock::moment();
+        let (least, due) = self.turns.plan.wait(now);
+        let bell = self.driver.handle.bell(0);
+        let is_idle = now < due && !self.links.has_unread() && bell.prepare_to_poll(least);
+        if is_idle {
+            self.alarm.ring_by(due, now).unwrap_or_else(|error| failure::stop(error));
+        }
+        let mut timeout = if is_idle { 2 * UPKEEP_INTERVAL } else { Duration::ZERO };
+        while let Err(error) = self.poll.poll(events, Some(timeout)) {
+            if error.kind() != ErrorKind::Interrupted {
+                failure::stop(error);
+            }
+            // The process was paused. See what came meanwhile, before judging anyone silent.
+            timeout = Duration::ZERO;
+        }
+        events.iter().for_each(|event| self.links.note(event));
+    }
+
+    /// Frames are read and checked before the hub is locked.
+    fn hear(&mut self, began: Instant, reads_sockets: bool) {
+        self.driver.handle.bell(0).clear();
+        let (mut inputs, mut questions) = (Vec::<Input>::new(), Vec::new());
+        for message in self.driver.handle.take_messages() {
+            match message {
+                Message::Input(input) => inputs.push(input),
+                Message::Connected(connection) => self.links.adopt(connection, began),
+                Message::Inspect(question) => questions.push(question),
+            }
+        }
+        let read_at = reads_sockets.then(clock::moment);
+        if reads_sockets {
+            inputs.extend(self.links.receive(began));
+        }
+        let (mut hub, now) = (self.driver.hub.lock(), clock::now());
+        inputs.into_iter().for_each(|input| hub.handle(now, input));
+        questions.into_iter().for_each(|question| question(&mut hub.supervisor));
+        hub.heard_at = read_at.unwrap_or(hub.heard_at);
+        drop(hub);
+        self.driver.heard.notify_all();
+    }
+
+    fn take_turn(&mut self, began: Instant, hears_clients: bool) {
+        let FirstLoop { driver, links, turns, .. } = self;
+        turns.take_turn_and_send(began, hears_clients, || {
+            let mut hub = driver.hub.lock();
+            let frames = std::mem::take(&mut hub.frames);
+            let neighbours_changed = std::mem::take(&mut hub.neighbours_changed);
+            drop(hub);
+            driver.metrics.frames_dropped.inc_by(links.send(frames, began));
+            if neighbours_changed {
+                follow_neighbours(driver, links);
+            }
+        });
+        driver.pools.hurry();
+    }
+}
+
+fn follow_neighbours(driver: &Driver, links: &mut Links) {
+    let status = Status::of(&driver.hub.lock().supervisor);
+    links.set_neighbours(status.neighbours.iter().copied());
+    driver.handle.publish(status);
+}

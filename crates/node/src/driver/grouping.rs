@@ -1,0 +1,88 @@
+//! How many loops run a node's workers.
+//!
+//! Each loop makes frames and batches of its own, and must be woken. So a node runs as few as
+//! keep up: it doubles them as soon as one is busy, and halves them once that has long been safe.
+
+use std::time::Duration;
+
+use flotilla_multiraft::{WorkerCount, WorkerSet};
+
+/// With this share of its time in turns a loop is busy, and with that one it is far behind.
+const BUSY: f64 = 0.7;
+const FULL: f64 = 0.9;
+/// Half as many loops must each have had less than this to do, for `CALM_FOR`.
+const CALM: f64 = 0.55;
+const CALM_FOR: Duration = Duration::from_secs(2);
+/// The sockets take about a thirtieth of a core for each loop.
+const MOST_WITHOUT_SOCKET_LOOP: usize = 4;
+
+/// Loop 0 has the sockets. It also runs its share of the workers, unless there are many loops.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Grouping {
+    pub workers: WorkerCount,
+    /// Those that run workers.
+    pub loops: usize,
+}
+
+impl Grouping {
+    pub fn loop_of(self, worker: usize) -> usize {
+        usize::from(self.loops > MOST_WITHOUT_SOCKET_LOOP)
+            + worker * self.loops / self.workers.get()
+    }
+
+    pub fn workers_of(self, number: usize) -> WorkerSet {
+        (0..self.workers.get()).filter(|&worker| self.loop_of(worker) == number).collect()
+    }
+}
+
+#[derive(Default)]
+pub struct Regrouping {
+    calm_for: Duration,
+}
+
+impl Regrouping {
+    /// Returns how many loops there should be, if the busiest has spent `share` of `elapsed` in turns.
+    pub fn loops_after(&mut self, current: Grouping, share: f64, elapsed: Duration) -> usize {
+        let (loops, most) = (current.loops, current.workers.get());
+        self.calm_for = if 2.0 * share < CALM { self.calm_for + elapsed } else { Duration::ZERO };
+        if self.calm_for >= CALM_FOR {
+            self.calm_for = Duration::ZERO;
+            return loops.div_ceil(2);
+        }
+        match share {
+            FULL.. => most,
+            BUSY.. => most.min(2 * loops),
+            _ => loops,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_sockets_get_a_loop_of_their_own_only_beside_many_others() {
+        let loops_of = |loops| {
+            let grouping = Grouping { workers: WorkerCount::new(6), loops };
+            [0, 1, 2, 3, 4, 5].map(|worker| grouping.loop_of(worker))
+        };
+        assert_eq!([1, 2, 6].map(loops_of), [[0; 6], [0, 0, 0, 1, 1, 1], [1, 2, 3, 4, 5, 6]]);
+    }
+
+    #[test]
+    fn loops_are_added_at_once_and_taken_away_slowly() {
+        let mut regrouping = Regrouping::default();
+        let mut grouping = Grouping { workers: WorkerCount::new(8), loops: 1 };
+        // The work in cores, for how many tenths of a second, and the loops after that.
+        let story =
+            [(0.6, 99, 1), (0.8, 99, 2), (5.0, 1, 8), (1.5, 19, 8), (1.5, 99, 4), (0.1, 40, 1)];
+        for (cores, tenths, loops) in story {
+            for _ in 0..tenths {
+                let (share, tenth) = (cores / grouping.loops as f64, Duration::from_millis(100));
+                grouping.loops = regrouping.loops_after(grouping, share.min(1.0), tenth);
+            }
+            assert_eq!(grouping.loops, loops, "at {cores} cores");
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! What the first loop does ten times a second: it weighs up the loops, and publishes the node's status.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use flotilla_disk::Disk;
+use flotilla_multiraft::Input;
+
+use super::grouping::Regrouping;
+use super::handle::Status;
+use super::{Driver, UPKEEP_INTERVAL};
+use crate::os::clock;
+use crate::os::process::CpuMeter;
+use crate::server::limits::refusals::Refusals;
+use crate::telemetry::chronicle::Chronicle;
+use crate::telemetry::loop_meter::MOST_LOOPS;
+
+pub struct Upkeep {
+    disk: Arc<dyn Disk>,
+    /// `None` if the number of loops is fixed.
+    regrouping: Option<Regrouping>,
+    cpu: CpuMeter,
+    chronicle: Chronicle,
+    done_at: Instant,
+    /// Each loop's time in turns until then.
+    in_turns: [Duration; MOST_LOOPS],
+}
+
+impl Upkeep {
+    pub fn new(disk: Arc<dyn Disk>, loops_follow_load: bool) -> Upkeep {
+        Upkeep {
+            disk,
+            regrouping: loops_follow_load.then(Regrouping::default),
+            cpu: CpuMeter::start(),
+            chronicle: Chronicle::default(),
+            done_at: Instant::now(),
+            in_turns: Default::default(),
+        }
+    }
+
+    pub(super) fn run_if_due(&mut self, driver: &Arc<Driver>, now: Instant) -> bool {
+        let elapsed = now - self.done_at;
+        if elapsed < UPKEEP_INTERVAL {
+            return false;
+        }
+        self.done_at = now;
+        let (share, host_share) = (self.cpu.share_of(elapsed), self.weigh_loops(driver, elapsed));
+        let mut hub = driver.hub.lock();
+        hub.handle(clock::now(), Input::CpuUsed { share, host_share });
+        let status = Status::of(&hub.supervisor);
+        drop(hub);
+
+        for (class, urgency) in status.condition.urgencies() {
+            driver.pools.scheduler.set_urgency(class, urgency);
+        }
+        if let Some(turns) = self.disk.sync_turns() {
+            turns.set_need(status.condition.is_needed, status.condition.lost_peers);
+            turns.set_backlogged(status.condition.pressure.backlog() >= 1.0);
+        }
+        self.chronicle.observe(now, &status, Refusals::so_far());
+        driver.handle.publish(status);
+        true
+    }
+
+    /// Returns the share of `elapsed` that the busiest loop has spent in turns.
+    fn weigh_loops(&mut self, driver: &Arc<Driver>, elapsed: Duration) -> f64 {
+        let in_turns = driver.metrics.loops.each_ref().map(|meter| meter.in_turns());
+        let before = std::mem::replace(&mut self.in_turns, in_turns);
+        let grouping = driver.handle.grouping();
+        let working = grouping.workers.all().iter().map(|worker| grouping.loop_of(worker));
+        let longest = working.map(|number| in_turns[number] - before[number]).max();
+        let share = longest.unwrap_or_default().div_duration_f64(elapsed).min(1.0);
+        driver.metrics.busiest_loop.set(share);
+        if let Some(regrouping) = &mut self.regrouping
+            && let loops = regrouping.loops_after(grouping, share, elapsed)
+            && loops != grouping.loops
+        {
+            driver.regroup(loops);
+        }
+        share
+    }
+}
