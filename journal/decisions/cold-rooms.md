@@ -60,7 +60,7 @@ We guessed that this would make merges three times cheaper. **It did far less,**
 | `chat`'s skew (`--rooms 300000 --fill 14 --skewed-fill`), at 32 KiB | 2.08, 10.9 | 1.91, 8.9 |
 
 It is kept for the last row, which is the realistic one. It brought one hazard, found by reading. A snapshot arrives newest first, so the run after a log's head may hold much older records,
-with the rest between them. Joining those packs would hide the rest. Compaction therefore no longer joins packs that came in a snapshot, which are full anyway.
+with the rest between them. Joining those packs would hide the rest. Compaction therefore no longer joins packs that came in a snapshot. The checkpoint has already joined nearly all that could be.
 
 ## Going on where it stopped
 

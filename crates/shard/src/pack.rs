@@ -15,7 +15,8 @@
 //!
 //! Invariant: no record of a log lies between two of one pack. An append is blind, so only the
 //! order of writing shows which packs are neighbours. A snapshot is written newest first, and
-//! appends oldest first, so the two [origins](Origin) are never joined.
+//! appends oldest first, so the two [origins](Origin) are never joined. A snapshot's packs are joined
+//! only within one checkpoint.
 
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{Record, RecordKind, ShardTime, WallTime};

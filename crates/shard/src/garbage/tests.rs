@@ -138,5 +138,5 @@ fn no_pack_is_joined_across_a_record_in_another_run() {
         Vec::from_iter(records.map(|record| record.unwrap().position))
     };
     let packs = Vec::from_iter(Run::merged(&runs).of_kind(Kind::Pack).map(positions));
-    assert_eq!(packs, [&[5, 4][..], &[3], &[2, 1]]);
+    assert_eq!(packs, [&[5, 4][..], &[3], &[2], &[1]]);
 }
