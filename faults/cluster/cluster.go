@@ -30,6 +30,9 @@ type Options struct {
 	Rigged bool
 	// Gives each node a `stamp_dir`, on a second disk that loses power with it but is never rolled back.
 	StampDirs bool
+	// Each start of a node draws its `loops` from these, by Seed. With 0, or none, the node chooses.
+	Loops []int
+	Seed  uint64
 }
 
 // ScratchDir is the part of Options.Dir that is of no use after a run.
@@ -60,6 +63,7 @@ func New(options Options, recorder *history.Recorder) (*Cluster, error) {
 		if err != nil {
 			return c, err
 		}
+		node.dice = rand.New(rand.NewPCG(options.Seed, uint64(i)))
 		if options.RackSize > 0 {
 			node.rack = "rack" + strconv.Itoa((i-1)/options.RackSize)
 		}

@@ -34,6 +34,16 @@ func (n *Node) config() string {
 	return config
 }
 
+// drawLoops returns the setting for the node's next start.
+func (n *Node) drawLoops() string {
+	if choices := n.cluster.options.Loops; len(choices) > 0 {
+		if loops := choices[n.dice.IntN(len(choices))]; loops > 0 {
+			return fmt.Sprintf("loops = %d\n", loops)
+		}
+	}
+	return ""
+}
+
 // HasStampDir reports whether the node can prove its disk current after a reboot.
 func (n *Node) HasStampDir() bool { return strings.Contains(n.config(), "stamp_dir") }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"os/exec"
@@ -29,6 +30,7 @@ type Node struct {
 
 	cluster    *Cluster
 	rack       string
+	dice       *rand.Rand
 	stampDisk  *disk.Volume
 	process    *process
 	mayExit    atomic.Bool
@@ -55,7 +57,8 @@ func (n *Node) Start() error {
 	}
 	options := n.cluster.options
 	config := filepath.Join(options.Dir, n.Name+".toml")
-	if err := os.WriteFile(config, []byte(n.config()), 0o644); err != nil {
+	loops := n.drawLoops()
+	if err := os.WriteFile(config, []byte(loops+n.config()), 0o644); err != nil {
 		return err
 	}
 	log, err := os.OpenFile(n.logFile(), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
@@ -64,7 +67,7 @@ func (n *Node) Start() error {
 	}
 	defer log.Close()
 	banner := fmt.Sprintf("---- started %v into the run\n", n.cluster.recorder.Now())
-	fmt.Fprint(log, banner)
+	fmt.Fprint(log, banner, loops)
 
 	cmd := exec.Command(options.Binary, "node", "--data-dir", n.DataDir, "--listen", n.Addr,
 		"--http", n.IP+":"+httpPort, "--join", strings.Join(n.Join, ","), "--config", config)

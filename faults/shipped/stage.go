@@ -84,7 +84,7 @@ func (s *stage) playOnCluster(scenario Scenario, dir string) error {
 	count := cmp.Or(scenario.nodes, 3)
 	shape := cluster.Options{
 		Binary: s.Binary, Dir: dir, Nodes: count, Shards: shardsPerNode * count, RackSize: count / 3,
-		Config: "memory = '512 MiB'\nlog_cap = '64 MiB'\n",
+		Config: "memory = '512 MiB'\nlog_cap = '64 MiB'\n", Loops: []int{0, 2, 3},
 	}
 	nodes, err := cluster.Start(shape, history.NewRecorder(0))
 	s.cleanup = append(s.cleanup, nodes.Close)

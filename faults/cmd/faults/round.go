@@ -58,7 +58,7 @@ func (c *campaign) playRound(ctx context.Context, seed uint64, duration time.Dur
 			return nil, err
 		}
 	}
-	r.chooseShape(dir)
+	r.chooseShape(dir, seed)
 	fmt.Printf("seed %d: %d nodes, %d shards\n", seed, r.shape.Nodes, r.shape.Shards)
 
 	faults, err := r.record(ctx, duration)
@@ -77,7 +77,7 @@ func (c *campaign) playRound(ctx context.Context, seed uint64, duration time.Dur
 
 // chooseShape keeps the log small. It wraps every few seconds, so checkpoints never stop, and a
 // node that was away for long needs snapshots.
-func (r *round) chooseShape(dir string) {
+func (r *round) chooseShape(dir string, seed uint64) {
 	nodes, shards, logMiB := []int{3, 3, 4, 5}[r.dice.IntN(4)], []int{4, 12, 32, manyShards}[r.dice.IntN(4)], 8<<r.dice.IntN(2)
 	if r.load.Bulky {
 		logMiB *= 8
@@ -85,6 +85,7 @@ func (r *round) chooseShape(dir string) {
 	r.shape = cluster.Options{
 		Binary: r.binary, Dir: dir, Nodes: cmp.Or(r.nodes, nodes), Shards: cmp.Or(r.shards, shards), Rigged: r.network != nil,
 		Config: fmt.Sprintf(nodeConfig, r.memory, logMiB, idWindow, nemesis.DeadAfter), StampDirs: r.stampDirs,
+		Loops: r.loops, Seed: seed,
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -31,6 +32,7 @@ type campaign struct {
 	keep, keepGoing bool
 	healsLate       bool
 	stampDirs       bool
+	loops           []int
 	load            load.Options
 	faults          []nemesis.Fault
 	knownIssue      knownIssue
@@ -82,13 +84,17 @@ func parseCampaign(args []string) (*campaign, error) {
 	flags.IntVar(&c.load.Rate, "rate", 12000, "operations a second, if each took no time")
 	flags.BoolVar(&c.load.Bulky, "bulky", false, "write larger values to a larger log, so that faults meet long merges")
 	flags.BoolVar(&c.load.Basic, "basic", false, "demand only what a node of format version 4 offers")
+	loops := flags.String("loops", "0,1,2,3,4", "each start of a node draws its number of loops from these; 0 lets the node choose")
 	only := flags.String("only", "", "faults to use, with commas, among: "+faultNames(nemesis.Catalogue))
 	except := flags.String("except", "", "faults to leave out")
 	c.knownIssue.addFlags(flags)
 	flags.BoolVar(&c.healsLate, "heals-late", false, "the known issue also excuses a catch-up that ends only within a minute of the load")
 	flags.Parse(args)
 
-	errs := [5]error{4: c.knownIssue.validate()}
+	errs := [6]error{4: c.knownIssue.validate()}
+	if !c.load.Basic {
+		c.loops, errs[5] = parseNumbers(*loops)
+	}
 	c.faults, errs[0] = nemesis.Select(splitList(*only), splitList(*except))
 	c.binary, errs[1] = exec.LookPath(c.binary)
 	c.out, errs[2] = filepath.Abs(c.out)
@@ -176,4 +182,15 @@ func faultNames(faults []nemesis.Fault) string {
 
 func splitList(list string) []string {
 	return strings.FieldsFunc(list, func(r rune) bool { return r == ',' })
+}
+
+func parseNumbers(list string) (numbers []int, _ error) {
+	for _, word := range splitList(list) {
+		number, err := strconv.Atoi(word)
+		if err != nil {
+			return nil, err
+		}
+		numbers = append(numbers, number)
+	}
+	return numbers, nil
 }
