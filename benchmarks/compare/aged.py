@@ -69,6 +69,7 @@ def aged(options: Namespace) -> Figures:
         figures = {"rooms": rooms, "fill_s": time.monotonic() - began}
         figures["fill_disk_bytes_per_user_byte"] = cluster.own_written_bytes() / total_bytes
         figures["restart_s"] = restart_on(cluster, cores_per_node)
+        print(json.dumps(figures), file=options.log, flush=True)
         steps = climb(rate_of(cluster, FIRST_RATE_PER_CORE), lambda rate: step(cluster, chat, rate))
     held = max((it["rate"] for it in steps if it["held"]), default=0)
     failed = next(({"failed": it["failed"]} for it in steps if "failed" in it), {})
