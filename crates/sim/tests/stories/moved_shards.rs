@@ -86,11 +86,13 @@ fn an_emptied_node_does_not_confirm_an_image_though_nobody_in_reach_knows_of_the
 /// B misses a move to D. D is emptied and dropped from the map, so only A's report tells B to dial it.
 #[test]
 fn a_rebooted_node_learns_that_a_member_which_it_never_knew_was_emptied() {
-    tell(Shape::plain(4, 1), |sim| {
-        let ([a, b, c], d) = (cast(sim, ROOM), spare(sim));
+    // With four nodes, D is a neighbour of B anyway.
+    tell(Shape::plain(12, 1), |sim| {
+        let [a, b, c] = cast(sim, ROOM);
         let outage = sim.inject(Fault::PowerLoss(b));
         assert!(sim.change(Change::Dead(c)));
         await_move(sim, a);
+        let d = *sim.map().replicas(ROOM).iter().find(|it| ![a, b].contains(it)).unwrap();
         bounce(sim, Fault::Wipe(d));
         assert!(sim.change(Change::Resume(c)) && sim.change(Change::Dead(d)));
         sim.run_for(secs(2));
