@@ -75,11 +75,15 @@ and the rest is spread thinly: copies 6%, the allocator 8%, hashes 5%. Nothing t
 |---|---|
 | 3,300, of the first version | One: the log's cap, above |
 | 3,000 | Two where the check of refused ids read the clock at the wrong end of a turn. One stall, with 1 MiB values on the only useful link, which was narrow (4000002004183). It looks like `large-write-blocks`, and was not traced |
-| 4,000 | None |
+| 7,000, of the last two versions | None |
 
 Seed 4000000000169 meets `slow-leader-kept`, with 29 slow reads in a row. It runs under that mark, which is looser than the check of its 199 neighbours.
 
 Seven bugs were planted against the new rules. Random seeds missed the one in which a turn answers in the next session, so that has a story.
 
-With `FLOTILLA_SIM_LOOPS=1`, 21 of 588 stories failed at first. Nine lifted a lender's cap for one turn too long, and one met the throttle. Both are mended, though the first showed once more afterwards, and was not traced.
-The others missed a count, a precondition or a time that they had fitted to one worker, and most were not traced. Among them are a retry storm with attempts of 100 ms, and two stalls on very slow disks. None lost a write or answered wrongly.
+With `FLOTILLA_SIM_LOOPS=1`, 21 of 588 stories failed at first, which found the throttle's floor and a lender's cap that was lifted for one turn too long. 17 of 591 still fail, and which they are shifts with any change of timing.
+None loses a write or answers wrongly. Most miss a count, a precondition or a time that was fitted to one worker, and only a few of those were traced. Three deserve a closer look:
+
+- In a retry storm of guarded writes on nodes of different sizes, useful work falls to 70% of the capacity, where the story wants 80%. An earlier run, of appends, had two seconds with none.
+- Vouching on slow disks, with one node behind and one away, does not resume every shard in time.
+- A node whose checkpoints crawl still leads two shards after 8 s.

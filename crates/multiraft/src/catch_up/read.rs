@@ -1,4 +1,4 @@
-//! The disk reads behind catch-up, which run off the host's thread.
+//! The disk reads behind catch-up, which run off the loops.
 
 use flotilla_shard::EngineError;
 use flotilla_types::ShardId;

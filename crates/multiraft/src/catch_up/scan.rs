@@ -2,7 +2,7 @@
 //!
 //! The WAL has no index of entries, and a returning node lacks some of every shard's. So one cursor
 //! moves toward the head and keeps what is wanted. The whole state travels with each step, so the
-//! host's thread does nothing in proportion to the shards or to the WAL.
+//! supervisor does nothing in proportion to the shards or to the WAL.
 //!
 //! What is found is held for a while, and joined by what follows it in the same shard. Both hosts then
 //! pay to reach a replica once for several entries.

@@ -1,4 +1,4 @@
-//! Work that touches the disk, and so must happen off the host's thread.
+//! Work that touches the disk, and so must happen off the loops.
 
 use std::sync::Arc;
 
@@ -101,7 +101,7 @@ enum Work {
         from: BatchNo,
         chunk_bytes: usize,
     },
-    /// In parts, since joining them would take the host's thread milliseconds.
+    /// In parts, since joining them would take a loop milliseconds.
     Checkpoint(Vec<Checkpoint>, RowCache),
     CatchUp {
         peer: NodeId,

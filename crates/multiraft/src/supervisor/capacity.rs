@@ -19,7 +19,7 @@ pub struct CapacityMeter {
     /// The longest that a sync, a read or most links have kept the node waiting of late. It fades,
     /// since disks that stall together never recover at the same instant.
     pub wait: Duration,
-    /// Of its cores or of the host's thread, whichever is fuller.
+    /// Of its cores or of its busiest loop, whichever is fuller.
     pub utilisation: f64,
     /// While there is any, the node's capacity is none.
     pub trouble: Option<Reason>,
