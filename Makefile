@@ -8,7 +8,7 @@ DURATION := 1h
 STAGE_LIMIT := 30m
 stage = scripts/within.sh $(STAGE_LIMIT)
 
-.PHONY: drills build release test lint sim planted test-clients stubs fixtures test-faults known-stalls long-checks faults client-faults drivers faults-tool bench fuzz demo audit tools
+.PHONY: drills build release test lint sim planted test-clients test-benchmarks check-peers check-kafka check-floor check-compare stubs fixtures test-faults known-stalls long-checks faults client-faults drivers faults-tool bench fuzz demo audit tools
 
 # Leaves the binary at target/release/flotilla.
 build: tools
@@ -34,6 +34,7 @@ test: tools
 	 else echo "Not running the alert rules' tests, which need Prometheus's promtool."; fi
 	$(stage) $(MAKE) build drivers faults-tool
 	$(MAKE) test-clients
+	$(MAKE) test-benchmarks
 	$(MAKE) test-faults
 
 # Lints all Python and the chat's JavaScript, type-checks what is not a test, and follows the documents' links.
@@ -57,12 +58,31 @@ planted: tools target/venv/installed
 test-clients: export FLOTILLA_BIN := $(CURDIR)/target/release/flotilla
 test-clients: build target/venv/installed
 	@scripts/install-tools.sh browser
-	! gofmt -l clients/go benchmarks/peers | grep .
+	! gofmt -l clients/go | grep .
 	$(stage) go -C clients/go vet ./...
 	$(stage) go -C clients/go test -count 1 ./...
 	cd clients/python && ../../$(stage) ../../target/venv/bin/mypy --cache-dir ../../target/mypy flotilla
 	$(stage) target/venv/bin/python -B -m unittest discover clients/python/tests
 	$(stage) target/venv/bin/python -B -m unittest discover examples/chat
+
+# Checks the comparison's own code. It starts no store.
+test-benchmarks:
+	@scripts/install-tools.sh rivals
+	$(stage) $(MAKE) --jobs 4 check-peers check-kafka check-floor check-compare
+
+check-peers:
+	! gofmt -l benchmarks | grep .
+	go -C benchmarks/peers vet .
+
+check-kafka:
+	benchmarks/peers/kafka/build.sh
+
+check-floor:
+	go -C benchmarks/floor vet .
+	go -C benchmarks/floor test .
+
+check-compare:
+	python3 -B -m unittest discover benchmarks/compare
 
 target/venv/installed: clients/python/pyproject.toml
 	@scripts/install-tools.sh clients
@@ -140,9 +160,9 @@ faults-tool:
 	@scripts/install-tools.sh faults
 	CGO_ENABLED=0 go -C faults build -o ../target/release/faults ./cmd/faults
 
-# Measures Flotilla, its baseline, Dragonboat and etcd in turn: see benchmarks/compare/README.md.
+# Measures Flotilla, its baseline and its rivals in turn: see benchmarks/compare/README.md.
 bench: build
-	@scripts/install-tools.sh clients
+	@scripts/install-tools.sh rivals
 	python3 benchmarks/compare $(BENCH_FLAGS)
 
 # Runs the fuzzers side by side, for DURATION each: see fuzz/README.md.

@@ -2,6 +2,7 @@
 # Installs what the build lacks, or says what to install. Does nothing if all is there.
 # With the argument `faults`, it sees to what the fault runs need as well, with `browser` to what
 # the tests of the console and of clocks need, with `clients` to Go and Python, with `javascript` to npm,
+# with `rivals` to what the comparison needs,
 # with `s3` to the server that backups are tested against, and with `release` to what a profile-guided build needs.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -11,7 +12,7 @@ rust_version=$(sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
 have() { command -v "$1" >/dev/null; }
 
 purpose=${1:-}
-needs_go() { [[ $purpose == faults || $purpose == clients ]]; }
+needs_go() { [[ $purpose == faults || $purpose == clients || $purpose == rivals ]]; }
 
 fail() {
   printf '%s\n' "$@" >&2
@@ -58,6 +59,12 @@ have_rust || have rustup || have curl || packages+=(curl ca-certificates)
 [[ $purpose != javascript ]] || have npm || packages+=(npm)
 [[ $purpose != release ]] || have python3 || packages+=(python3)
 ! needs_go || have go || packages+=(golang-go)
+if [[ $purpose == rivals ]]; then
+  have python3 || packages+=(python3)
+  have javac || packages+=(default-jdk-headless)
+  have mvn || packages+=(maven)
+  have strace || packages+=(strace)
+fi
 if [[ ${1:-} == faults ]]; then
   if ((EUID == 0)); then # Only root can run the faults that use these.
     have nft || packages+=(nftables)

@@ -1,4 +1,4 @@
-"""Measures Flotilla, its baseline commit, Dragonboat and etcd in turn, and prints a line of JSON
+"""Measures Flotilla, its baseline commit and its rivals in turn, and prints a line of JSON
 for each run. See benchmarks/compare/README.md."""
 
 import argparse
@@ -14,6 +14,7 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 
 from cases import CASES, COMPARISON, GROUPS, ROOT
+from floor import beside_floor
 from report import rounded
 
 BASELINE_COMMIT = "9c1ec62"
@@ -31,11 +32,13 @@ def parse_options():
     def path(text):
         return Path(text).resolve()
 
-    parser.add_argument("names", nargs="*", metavar="CASE", help="or group (default: comparison aged)")
+    parser.add_argument("names", nargs="*", metavar="CASE", help="or group (default: comparison failover following aged)")
     option("--rounds", int, None, "default: 3 of the comparison's cases, and 1 of the others")
     option("--step", int, 5, "the seconds of each step of a search")
+    option("--jvm-warmup", int, 90, "the seconds of load that Kafka gets before a search")
+    parser.add_argument("--floor", action="store_true", help="run benchmarks/floor beside each case")
     option("--rate", int, None, "writes/s: where a search starts, or the rate that holds")
-    option("--duration", int, None, "the measured seconds of a steady or sustained case")
+    option("--duration", int, None, "the measured seconds of a case that is not a search")
     option("--cores-per-node", int, None, "default: 4, or 2 in most sustained cases. The nodes get the first cores")
     option("--load-cores", int, 8, "and at most this many more to the load generator")
     option("--memory-mib", int, 1024, "each node's `memory` setting, in the case of that name")
@@ -43,26 +46,30 @@ def parse_options():
     option("--shards", int, None, "in a sustained case (default: mostly 40000)")
     option("--fill-gb", float, None, "the data of `aged`, `trim`, `fill` or a YCSB mix (default: 10.7, 5, 40, 10.7)")
     parser.add_argument("--set", dest="settings", action="append", default=[], metavar="KEY=VALUE",
-                        help="a line of the nodes' configuration, in a sustained case")
+                        help="a line of the nodes' configuration in a sustained case, or a rival's setting")
     parser.add_argument("--no-backup", action="store_true", help="skip the backup that measures live data")
-    option("--port", int, 7400, "the first of Flotilla's six")
+    option("--port", int, 7400, "the first of the nodes' six")
     option("--dir", path, WORK / "data", "on the disk to be measured")
     option("--results", path, WORK / "results.jsonl", "each line is also appended here")
     option("--binary", path, ROOT / "target/release/flotilla", "Flotilla")
     option("--baseline", path, None, f"Flotilla at {BASELINE_COMMIT} (default: build it)")
     option("--peers", path, None, "benchmarks/peers (default: build it)")
     options = parser.parse_intermixed_args()
-    names = options.names or ["comparison", "aged"]
+    names = options.names or ["comparison", "failover", "following", "aged"]
     options.names = [case for name in names for case in GROUPS.get(name, [name])]
     if unknown := set(options.names) - set(CASES):
         parser.error(f"no such case: {', '.join(unknown)}")
     return options
 
 
-def build_peers():
-    command = ["go", "-C", ROOT / "benchmarks/peers", "build", "-o", WORK / "peers", "."]
-    subprocess.run(command, check=True)
-    return WORK / "peers"
+def build_go(name):
+    subprocess.run(["go", "-C", ROOT / "benchmarks" / name, "build", "-o", WORK / name, "."], check=True)
+    return WORK / name
+
+
+def build_kafka():
+    subprocess.run([ROOT / "benchmarks/peers/kafka/build.sh"], check=True)
+    return WORK / "kafka"
 
 
 def build_baseline():
@@ -82,8 +89,12 @@ def prepare(options):
     for directory in WORK / "runs", options.dir, options.results.parent:
         directory.mkdir(parents=True, exist_ok=True)
     options.results.touch()
-    if any(name.startswith(("dragonboat", "etcd")) for name in options.names):
-        options.peers = options.peers or build_peers()
+    if any(name.startswith(("dragonboat", "etcd", "jetstream")) for name in options.names):
+        options.peers = options.peers or build_go("peers")
+    if any(name.startswith("kafka") for name in options.names):
+        options.kafka = build_kafka()
+    if options.floor:
+        build_go("floor")
     if any(name.startswith("baseline") for name in options.names):
         options.baseline = options.baseline or build_baseline()
 
@@ -93,7 +104,7 @@ def run(name, options):
     log = WORK / "runs" / f"{time.strftime('%Y%m%d-%H%M%S')}-{os.getpid()}-{name}.log"
     with open(log, "a") as options.log:
         try:
-            figures = CASES[name](options)
+            figures = beside_floor(WORK / "floor", CASES[name], options) if options.floor else CASES[name](options)
         except Exception as error:
             traceback.print_exc(file=options.log)
             figures = {"failed": f"{error}"[:200]}

@@ -6,13 +6,17 @@ from pathlib import Path
 
 import hardware
 from aged import aged
-from cluster import NODES, USUAL_CORES, Cluster, run_for_json, split_cores
+from cluster import NODES, USUAL_CORES, Cluster
 from report import USER_BYTES
 from copies import copies
+from following import following
+from frozen import failover
+from rivals import Kafka, Peer
+from search import search
 from sustained import SUSTAINED, YCSB
+from system import Flotilla
 
 ROOT = Path(__file__).resolve().parents[2]
-STEP_WARMUP_S = 1
 
 
 def cores_per_node(options):
@@ -23,40 +27,27 @@ def first_rate(options, usual):
     return options.rate or usual * cores_per_node(options) // USUAL_CORES
 
 
-def search_peer(system, shards, start, options):
-    node_cores, load_cores = split_cores(cores_per_node(options), options.load_cores)
-    command = [options.peers, "run", "--json", "--find-rate", "--dir", options.dir]
-    command += ["--system", system, "--shards", shards, "--rate", first_rate(options, start)]
-    command += ["--server-cpus", node_cores, "--client-cpus", load_cores]
-    command += ["--warmup", f"{STEP_WARMUP_S}s", "--duration", f"{options.step}s"]
-    found = run_for_json(command, 20 * (options.step + 40), stderr=options.log)
-    Path(options.log.name).with_suffix(".json").write_text(json.dumps(found))
-    return {
-        "step_s": options.step,
-        "holds": (found["at_target"] or {}).get("offered_writes_per_s"),
-        "peak": found["peak"]["acked_writes_per_s"],
-        "cpu_us": found["peak"].get("server_cpu_s_per_million_writes"),
-    }
+def rival(system, shards, start, options, **setup):
+    return search(system(options, shards, **setup), first_rate(options, start))
 
 
-def search(workload, shards, start, options, flags=(), **setup):
+def flotilla(workload, shards, start, options, **setup):
     workload = ROOT / f"workloads/{workload}.toml" if workload not in USER_BYTES else workload
-    # By default every shard is probed within each run. In a short step that is a load of its own.
-    flags = "--find-rate", "--probe-interval", f"{max(250, shards // 2)}ms", *flags
-    with Cluster(options, shards, **setup) as cluster:
-        rate = first_rate(options, start)
-        found = cluster.bench(workload, rate, STEP_WARMUP_S, options.step, *flags)
-        figures = {
-            "step_s": options.step,
-            "holds": found["holding_rate"],
-            "peak": found["peak_writes_per_s"],
-            "cpu_us": (found["peak"]["servers"] or {}).get("cpu_us_per_write"),
-            "rss_mb": cluster.peak_rss_mb(),
-        }
-    errors = (kind for step in found["steps"] for kind in step["errors_by_kind"])
-    if any("disk" in kind.lower() for kind in errors):
-        figures["failed"] = "the disk filled up: use a shorter --step"
-    return figures | verdict(found)
+    return search(Flotilla(options, shards, workload, **setup), first_rate(options, start))
+
+
+def frozen(system, shards, options, **setup):
+    return failover(system(options, shards, **setup))
+
+
+def followed(system, shards, options, **setup):
+    return following(system(options, shards, **setup))
+
+
+def etcd_watches(options):
+    etcd = Etcd(options, 1, job="watches")
+    with etcd.running():
+        return etcd.greeting
 
 
 def verdict(report):
@@ -65,16 +56,16 @@ def verdict(report):
 
 
 def baseline(workload, shards, start, options):
-    return search(workload, shards, start, options, binary=options.baseline)
+    return flotilla(workload, shards, start, options, binary=options.baseline)
 
 
 def doubled_cores(workload, shards, start, options):
-    return search(workload, shards, start, options, cores_per_node=2 * cores_per_node(options))
+    return flotilla(workload, shards, start, options, cores_per_node=2 * cores_per_node(options))
 
 
 def bounded_memory(options):
     config = f'memory = "{options.memory_mib} MiB"'
-    figures = search("chat", 40_000, 60_000, options, config=config)
+    figures = flotilla("chat", 40_000, 60_000, options, config=config)
     return figures | {"memory_mb": options.memory_mib * 2**20 / 1e6}
 
 
@@ -135,16 +126,31 @@ def lone_write(options):
     } | verdict(report)
 
 
+Dragonboat, Etcd, JetStream = (partial(Peer, name) for name in ("dragonboat", "etcd", "jetstream"))
+
 # A search is given the workload or system, the shards, and a rate that is likely to hold.
 COMPARISON = {
-    "dragonboat-400": partial(search_peer, "dragonboat", 400, 20_000),
-    "puts-400": partial(search, "puts", 400, 225_000),
-    "dragonboat-4000": partial(search_peer, "dragonboat", 4_000, 4_000),
-    "puts-4000": partial(search, "puts", 4_000, 225_000),
-    "etcd": partial(search_peer, "etcd", 1, 8_000),
-    "puts-40000": partial(search, "puts", 40_000, 150_000),
+    "kafka-12": partial(rival, Kafka, 12, 400_000),
+    "kafka-nosync-12": partial(rival, Kafka, 12, 800_000, syncs=False),
+    "puts-12": partial(flotilla, "puts", 12, 225_000),
+    "jetstream-12": partial(rival, JetStream, 12, 15_000),
+    "jetstream-nosync-12": partial(rival, JetStream, 12, 60_000, syncs=False),
+    "kafka-400": partial(rival, Kafka, 400, 3_000),
+    "kafka-nosync-400": partial(rival, Kafka, 400, 60_000, syncs=False),
+    "dragonboat-400": partial(rival, Dragonboat, 400, 20_000),
+    "puts-400": partial(flotilla, "puts", 400, 225_000),
+    "jetstream-400": partial(rival, JetStream, 400, 6_000),
+    "jetstream-nosync-400": partial(rival, JetStream, 400, 30_000, syncs=False),
+    "kafka-4000": partial(rival, Kafka, 4_000, 2_000),
+    "kafka-nosync-4000": partial(rival, Kafka, 4_000, 4_000, syncs=False),
+    "dragonboat-4000": partial(rival, Dragonboat, 4_000, 4_000),
+    "puts-4000": partial(flotilla, "puts", 4_000, 225_000),
+    "jetstream-4000": partial(rival, JetStream, 4_000, 3_000),
+    "jetstream-nosync-4000": partial(rival, JetStream, 4_000, 10_000, syncs=False),
+    "etcd": partial(rival, Etcd, 1, 8_000),
+    "puts-40000": partial(flotilla, "puts", 40_000, 150_000),
     "baseline-puts-400": partial(baseline, "puts", 400, 200_000),
-    "chat-40000": partial(search, "chat", 40_000, 100_000),
+    "chat-40000": partial(flotilla, "chat", 40_000, 100_000),
     "baseline-chat-40000": partial(baseline, "chat", 40_000, 90_000),
 }
 STEADY = {
@@ -156,13 +162,28 @@ STEADY = {
 VARIANTS = {
     "double-cores": partial(doubled_cores, "chat", 40_000, 150_000),
     "memory": bounded_memory,
-    "3-reads": partial(search, "chat-3-reads", 40_000, 60_000),
-    "7-reads": partial(search, "chat-7-reads", 40_000, 30_000),
-    "flat": partial(search, "chat-flat", 40_000, 80_000),
-    "4k-records": partial(search, "chat-4k-records", 40_000, 20_000),
-    "1000-followers": partial(search, "chat-1000-followers", 40_000, 60_000),
-    "unary": partial(search, "chat", 40_000, 15_000, flags=["--unary"]),
-    "tls": partial(search, "chat", 40_000, 100_000, secure=True),
+    "3-reads": partial(flotilla, "chat-3-reads", 40_000, 60_000),
+    "7-reads": partial(flotilla, "chat-7-reads", 40_000, 30_000),
+    "flat": partial(flotilla, "chat-flat", 40_000, 80_000),
+    "4k-records": partial(flotilla, "chat-4k-records", 40_000, 20_000),
+    "1000-followers": partial(flotilla, "chat-1000-followers", 40_000, 60_000),
+    "unary": partial(flotilla, "chat", 40_000, 15_000, flags=["--unary"]),
+    "tls": partial(flotilla, "chat", 40_000, 100_000, secure=True),
 }
-GROUPS = {"comparison": COMPARISON, "steady": STEADY, "variants": VARIANTS, "sustained": SUSTAINED, "ycsb": YCSB}
-CASES = COMPARISON | STEADY | VARIANTS | SUSTAINED | YCSB | {"aged": aged, "copies": copies}
+FAILOVER = {
+    "puts-frozen": partial(frozen, Flotilla, 12),
+    "kafka-frozen": partial(frozen, Kafka, 12, also=["failover"]),
+    "jetstream-frozen": partial(frozen, JetStream, 12),
+    "dragonboat-frozen": partial(frozen, Dragonboat, 12),
+    "etcd-frozen": partial(frozen, Etcd, 1),
+}
+FOLLOWING = {
+    "appends-followed": partial(followed, Flotilla, 12, workload=ROOT / "workloads/followed.toml"),
+    "kafka-followed": partial(followed, Kafka, 12, rooms=10_000),
+    "jetstream-followed": partial(followed, JetStream, 12, rooms=10_000),
+    "etcd-followed": partial(followed, Etcd, 1, rooms=10_000),
+}
+GROUPS = {"comparison": COMPARISON, "failover": FAILOVER, "following": FOLLOWING, "steady": STEADY,
+          "variants": VARIANTS, "sustained": SUSTAINED, "ycsb": YCSB}
+CASES = COMPARISON | FAILOVER | FOLLOWING | STEADY | VARIANTS | SUSTAINED | YCSB
+CASES |= {"aged": aged, "copies": copies, "etcd-watches": etcd_watches}

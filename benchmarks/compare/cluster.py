@@ -158,8 +158,7 @@ class Cluster(contextlib.ExitStack):
         command += ["--cluster", self.manifest, "--workload", workload, "--rate", round(rate)]
         command += ["--warmup", f"{warmup_s}s", "--duration", f"{duration_s}s"]
         command += ["--report", kept.with_suffix(".html")]
-        steps = 20 if "--find-rate" in flags else 1
-        limit_s += steps * (warmup_s + duration_s + 15) + 120
+        limit_s += warmup_s + duration_s + 135
         report = run_for_json(command, limit_s, stderr=self.options.log, env=self.client_env)
         kept.with_suffix(".json").write_text(json.dumps(report))
         return report

@@ -4,11 +4,11 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"runtime/debug"
 	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -34,27 +34,21 @@ type watchesResult struct {
 	Missed         int     `json:"missed"`
 }
 
-// measureWatches watches many keys of etcd, and then writes to some while a node is killed.
-func measureWatches(ctx context.Context, o options) (r watchesResult, err error) {
-	debug.SetGCPercent(100)
-	os.Setenv("GOGC", "100") // Or the nodes' garbage would count as the watches' memory.
-	os.Setenv("GOMEMLIMIT", "off")
-	c, err := startCluster(ctx, o)
+// watchesCommand watches many keys of etcd, and then writes to some while a node is killed.
+func watchesCommand(o options) error {
+	var r watchesResult
+	ctx := context.Background()
+	c, err := dialEtcd(o, o.ClientAddrs)
 	if err != nil {
-		return r, err
+		return err
 	}
-	defer c.stop()
-	config := clientv3.Config{Logger: zap.NewNop()}
-	for _, node := range c.client.(*etcdClient).nodes {
-		config.Endpoints = append(config.Endpoints, node.Endpoints()...)
-	}
-	etcd, err := clientv3.New(config)
+	etcd, err := clientv3.New(clientv3.Config{Endpoints: o.ClientAddrs, Logger: zap.NewNop()})
 	if err != nil {
-		return r, err
+		return err
 	}
 	key := func(number int) string { return fmt.Sprintf("followed-room-%08dmessages", number) }
 
-	nodesBefore, clientBefore, began := c.usage(), readUsage(os.Getpid()), time.Now()
+	nodesBefore, clientBefore, began := readUsage(o.Pids...), readUsage(os.Getpid()), time.Now()
 	watches := make([]clientv3.WatchChan, o.Watches)
 	var group sync.WaitGroup
 	for stream := range watchStreams {
@@ -68,10 +62,10 @@ func measureWatches(ctx context.Context, o options) (r watchesResult, err error)
 	group.Wait()
 	r.SubscribedSeconds = time.Since(began).Seconds()
 	time.Sleep(2 * time.Second)
-	quiet := c.usage()
+	quiet := readUsage(o.Pids...)
 	time.Sleep(8 * time.Second)
-	r.QuietCoresEach = (c.usage().cpuSeconds - quiet.cpuSeconds) / 8 / float64(o.Nodes)
-	r.NodeBytesEach = int(c.usage().rssBytes-nodesBefore.rssBytes) / o.Watches
+	r.QuietCoresEach = (readUsage(o.Pids...).cpuSeconds - quiet.cpuSeconds) / 8 / float64(o.Nodes)
+	r.NodeBytesEach = int(readUsage(o.Pids...).rssBytes-nodesBefore.rssBytes) / o.Watches
 	r.ClientBytesEach = int(readUsage(os.Getpid()).rssBytes-clientBefore.rssBytes) / o.Watches
 
 	// A prime step spreads the puts over the keys and the streams.
@@ -91,7 +85,7 @@ func measureWatches(ctx context.Context, o options) (r watchesResult, err error)
 	for put := range watchedPuts {
 		time.Sleep(time.Until(first.Add(time.Duration(put) * time.Second / watchedPutsPerSecond)))
 		if put == watchedPuts/2 {
-			c.kill((c.client.leader(0) + 1) % o.Nodes) // A follower, so that no election is counted.
+			syscall.Kill(o.Pids[(c.leader(0)+1)%o.Nodes], syscall.SIGKILL) // A follower, so that no election is counted.
 		}
 		sent[put] = time.Since(began)
 		group.Go(func() {
@@ -113,7 +107,8 @@ func measureWatches(ctx context.Context, o options) (r watchesResult, err error)
 			}
 		}
 		if r.ResumedSeconds = slices.Max(lags).Seconds(); r.Missed == 0 || time.Now().After(limit) {
-			return r, nil
+			printJSON(r)
+			return nil
 		}
 	}
 }
