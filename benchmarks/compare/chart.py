@@ -11,10 +11,15 @@ FLOOR_US = 7, 10
 # A heading, and then each row's case, label and colour.
 SECTIONS = {
     "puts: writes only": [
+        ("puts-12", "Flotilla, 12 shards", "ours"),
         ("puts-400", "Flotilla, 400 shards", "ours"),
         ("puts-4000", "Flotilla, 4,000 shards", "ours"),
         ("puts-40000", "Flotilla, 40,000 shards", "ours"),
         ("baseline-puts-400", "Its baseline, 400 shards", "baseline"),
+        *((f"{name.lower()}{case}-{shards}", f"{name}, {shards:,}{label}", "peer")
+          for name in ("Kafka", "JetStream")
+          for case, label in (("", ""), ("-nosync", ", no fsync"))
+          for shards in (12, 400, 4000)),
         ("dragonboat-400", "Dragonboat, 400 shards", "peer"),
         ("dragonboat-4000", "Dragonboat, 4,000 shards", "peer"),
         ("etcd", "etcd, one group", "peer"),

@@ -7,8 +7,8 @@ import tempfile
 
 from system import Figures, System
 
-# So light a load that no two writes share a sync.
-RATE, DURATION_S = 20, 3
+# Light enough that writes do not share syncs, and heavy enough to outnumber those of Kafka's controllers.
+RATE, DURATION_S = 50, 3
 # Two of three replicas must sync each. The rest is slack, for writes that a pause brought together.
 LEAST_PER_WRITE = 1.5
 
