@@ -76,11 +76,12 @@ fn read_small_file(contents: &[u8]) {
 }
 
 fn merge(mut input: Decoder) -> Result<(), Malformed> {
-    let mut layers = vec![Vec::new()];
+    let (mut layers, mut is_forged) = (vec![Vec::new()], false);
     while let Ok(chunk) = input.blob() {
         match chunk.split_last_chunk::<4>() {
-            Some((content, _)) => {
+            Some((content, checksum)) => {
                 let chunk = [content, &crc32fast::hash(content).to_le_bytes()].concat();
+                is_forged |= !chunk.ends_with(checksum);
                 let layer = layers.last_mut().unwrap();
                 // As the reader of a shard's file does.
                 check_chunk(&chunk, layer.len() as u32)?;
@@ -106,7 +107,7 @@ fn merge(mut input: Decoder) -> Result<(), Malformed> {
     // Forged dates may fall, and a search among those depends on how the records are packed.
     let answer = |replica: &Replica, query| {
         let is_by_date = matches!(query, Query::Read { range: LogRange::Since(_), .. });
-        Some(replica.read(query)).filter(|_| !is_by_date)
+        Some(replica.read(query)).filter(|_| !(is_by_date && is_forged))
     };
     let answers = queries().map(|query| answer(&replica, query));
     replica.restart();

@@ -104,9 +104,11 @@ async fn a_rerun_takes_only_what_is_new_and_a_file_that_differs_or_has_a_bad_lin
 
     // Another file, for a log that has taken a live record since.
     cluster.run("append room/0 log live").await.text();
-    import(vec![line(700)])
+    let key = json!({"partition": "room/0", "key": "topic", "value": "boats"}).to_string();
+    import(vec![key, line(700)])
         .await
-        .fails(1, "line 1, for the log log of room/0: not applied: the record's time is before");
+        .fails(1, "line 2, for the log log of room/0: not applied: the record's time is before");
+    assert_eq!(cluster.run("get room/0 topic").await.text(), "boats\n");
 }
 
 /// Imports records into a log of `room`. Each is given as `TEXT@SECONDS`.
