@@ -451,6 +451,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_stream_is_reassured_only_if_every_worker_is_sure() {
+        for answers in [[true, true], [true, false], [false, true]] {
+            let mut session = Session::default();
+            let heartbeats = answers.map(|is_sure| {
+                session.on_notices(vec![Notice::Polled { is_sure, workers: 2 }], 0, Moment(0));
+                session.take(Moment(0)).unwrap().is_some_and(|it| it.is_heartbeat)
+            });
+            assert_eq!(heartbeats, [false, answers == [true, true]]);
+        }
+    }
+
+    #[test]
     fn subscriptions_whose_reads_hang_are_ended_and_a_late_answer_is_ignored() {
         let (mut session, mut reads) = (Session::default(), Vec::new());
         for id in [1, 2] {

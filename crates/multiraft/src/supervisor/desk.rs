@@ -152,3 +152,29 @@ impl Desks {
         self.iter().filter_map(|desk| desk.called_at).min().map_or(Duration::ZERO, |at| awake - at)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use flotilla_shard::{Engine, MemEngine};
+    use flotilla_types::{Incarnation, Now, WallTime};
+
+    use super::*;
+    use crate::{Config, Identity, OneCore, Recovery};
+
+    #[test]
+    fn a_new_session_drops_what_the_last_left_unread_on_every_desk() {
+        let me = Identity { node: NodeId(1), incarnation: Incarnation(1) };
+        let config = Config { workers: WorkerCount::new(2), ..Config::default() };
+        let recovery = Recovery::begin(config, me, 0, MemEngine::new().view()).unwrap();
+        let now = Now { moment: Moment(0), wall: WallTime(0) };
+        let (mut supervisor, _) = recovery.finish(BatchNo(0), now, &OneCore).unwrap().into_parts();
+        for peer in [2, 3].map(NodeId) {
+            supervisor.desks.post_to_all(|| Mail::Messages(peer, "vote".into()));
+        }
+
+        supervisor.begin_session(NodeId(2), Incarnation(2));
+        for desk in supervisor.desks.iter() {
+            assert!(matches!(desk.mail[..], [Mail::Messages(NodeId(3), _)]));
+        }
+    }
+}

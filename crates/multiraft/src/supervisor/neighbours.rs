@@ -48,3 +48,30 @@ impl Supervisor {
         has_changed
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use flotilla_shard::{Engine, MemEngine};
+    use flotilla_types::{BatchNo, Incarnation, Moment, Now, WallTime};
+
+    use super::*;
+    use crate::{Identity, OneCore, Output, Recovery};
+
+    /// That worker's replicas may name the only peer that can prove the disk old.
+    #[test]
+    fn the_wait_for_witnesses_does_not_run_out_while_a_worker_has_yet_to_name_its_neighbours() {
+        let at = |tenths: u64| Now { moment: Moment(tenths * 100_000), wall: WallTime(0) };
+        for awaited in [WorkerSet::default(), WorkerSet::from_iter([0])] {
+            let me = Identity { node: NodeId(1), incarnation: Incarnation(1) };
+            let recovery = Recovery::begin(Default::default(), me, 0, MemEngine::new().view());
+            let mut host = recovery.unwrap().finish(BatchNo(0), at(0), &OneCore).unwrap();
+            host.neighbour_search.awaited = awaited;
+            for now in (0..50).map(at) {
+                let out = &mut Output::default();
+                let turn = host.begin_turn(now, &mut [], out).unwrap();
+                host.end_turn(now, turn, &mut [], out);
+            }
+            assert_eq!(host.gate.check.is_open(), awaited.is_empty());
+        }
+    }
+}
