@@ -45,7 +45,12 @@ impl Blob {
     }
 
     pub fn epoch(&self) -> u32 {
-        self.copies[0].epoch
+        self.copies[0].epoch()
+    }
+
+    /// It has been found to hold nothing that was garbage when `epoch` began.
+    pub fn redate(&self, epoch: u32) {
+        self.copies.iter().for_each(|copy| copy.redate(epoch));
     }
 
     /// Reads whole blocks, and does not check them.

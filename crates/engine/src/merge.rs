@@ -60,6 +60,17 @@ impl Merge {
         self.cursors[self.heap[0].cursor].value()
     }
 
+    /// The number of the cursor that the entry is from.
+    pub fn source(&self) -> usize {
+        self.heap[0].cursor
+    }
+
+    /// The other cursors that have its key.
+    pub fn overwritten(&self) -> impl Iterator<Item = usize> {
+        let others = self.heap[1..].iter().take_while(|_| self.may_repeat).map(|head| head.cursor);
+        others.filter(|&cursor| self.cursors[cursor].key() == self.key())
+    }
+
     /// It keeps its block in memory.
     pub fn shared_value(&self) -> Option<Bytes> {
         self.cursors[self.heap[0].cursor].shared_value()

@@ -123,6 +123,16 @@ pub type Rule = fn(Arc<Snapshot>) -> Box<dyn Rewriter>;
 pub trait Rewriter: Send {
     fn push(&mut self, key: &[u8], value: Option<&[u8]>, output: &mut Sink) -> Result<()>;
 
+    /// Whether `push` would take any garbage out of this entry. It too is given keys in order.
+    fn condemns(&mut self, key: &[u8], value: &[u8]) -> bool {
+        let mut is_kept = false;
+        let outcome = self.push(key, Some(value), &mut |left_key, left| {
+            is_kept = (left_key, left) == (key, Some(value));
+            Ok(())
+        });
+        outcome.is_err() || !is_kept
+    }
+
     /// Whether every entry within `keys` that is [dated](Family::date) no later than this is garbage.
     fn condemns_all(&self, _keys: Range<&[u8]>, _date: u64) -> bool {
         false

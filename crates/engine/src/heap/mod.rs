@@ -12,6 +12,7 @@ mod space;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use flotilla_disk::{AlignedBuf, Disk, File, PAGE_BYTES};
 use flotilla_types::codec::Malformed;
@@ -60,11 +61,21 @@ pub(crate) struct Extent {
     heap: Arc<Heap>,
     pub file: Arc<dyn File>,
     pub addresses: Range<u64>,
-    /// When the work that wrote it began.
-    pub epoch: u32,
+    /// When the work that wrote it, or last found it free of garbage, began.
+    epoch: AtomicU32,
 }
 
 impl Extent {
+    pub fn epoch(&self) -> u32 {
+        self.epoch.load(Relaxed)
+    }
+
+    pub fn redate(&self, epoch: u32) {
+        let mut space = self.heap.space.lock();
+        space.forget_extent(self.epoch.fetch_max(epoch, Relaxed));
+        *space.extents.entry(self.epoch()).or_default() += 1;
+    }
+
     /// Where it starts in its file.
     pub fn offset(&self) -> u64 {
         offset_of(self.addresses.start)
@@ -79,9 +90,8 @@ impl Drop for Extent {
     fn drop(&mut self) {
         let mut space = self.heap.space.lock();
         space.used_bytes -= self.addresses.end - self.addresses.start;
-        space.extents.entry(self.epoch).and_modify(|extents| *extents -= 1);
-        space.extents.retain(|_, extents| *extents > 0);
-        space.put(self.addresses.clone(), Vacancy::Freed(self.epoch));
+        space.forget_extent(self.epoch());
+        space.put(self.addresses.clone(), Vacancy::Freed(self.epoch()));
     }
 }
 
@@ -176,8 +186,8 @@ impl Heap {
         purpose: Purpose,
     ) -> Result<Extent> {
         let file = file_of(first.addresses.start);
-        match self.write_outside(Some(file), pages, purpose, first.epoch) {
-            Err(Error::Full) => self.write(pages, purpose, first.epoch),
+        match self.write_outside(Some(file), pages, purpose, first.epoch()) {
+            Err(Error::Full) => self.write(pages, purpose, first.epoch()),
             outcome => outcome,
         }
     }
@@ -258,7 +268,7 @@ impl Heap {
         *space.extents.entry(epoch).or_default() += 1;
         space.used_bytes += addresses.end - addresses.start;
         let file = self.file(addresses.start);
-        Extent { heap: self.clone(), file, addresses, epoch }
+        Extent { heap: self.clone(), file, addresses, epoch: epoch.into() }
     }
 
     /// Takes more from the file system, where it helps to meet `need`.

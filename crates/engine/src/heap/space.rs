@@ -50,6 +50,11 @@ pub(super) struct Space {
 }
 
 impl Space {
+    pub fn forget_extent(&mut self, epoch: u32) {
+        self.extents.entry(epoch).and_modify(|extents| *extents -= 1);
+        self.extents.retain(|_, extents| *extents > 0);
+    }
+
     /// The ranges that are spare, or `with_holes`, vacant in any way. Adjacent ones are joined.
     fn stretches(&self, with_holes: bool) -> impl Iterator<Item = Range<u64>> {
         let counts = move |(_, vacancy): &(_, &Vacancy)| with_holes || **vacancy != Vacancy::Hole;

@@ -6,6 +6,7 @@ mod output;
 mod planner;
 mod policy;
 mod room;
+mod sift;
 mod signals;
 mod survey;
 
@@ -15,6 +16,7 @@ use std::sync::Arc;
 use self::compaction::Compaction;
 pub(crate) use self::planner::Planner;
 use self::planner::{Claim, Outcome};
+use self::sift::{Sift, Sifted};
 pub(crate) use self::signals::Signals;
 use self::survey::Survey;
 use crate::run::Filter;
@@ -48,6 +50,7 @@ enum Task {
         survey: Survey,
         least_share: f64,
     },
+    Sift(Box<Sift>),
     /// Makes the results of compactions durable, when no commit comes to do so.
     Save,
     LoadFilters(Vec<Arc<Filter>>),
@@ -103,6 +106,20 @@ impl Job {
                 Compaction::of_expired(shared, survey.start())
                     .or_else(|| Some(Compaction::new(shared, survey.start(), best?.runs)))
                     .map(|compaction| Task::Compact(Box::new(compaction)))
+            }
+            Task::Sift(mut sift) => {
+                let before = sift.written_bytes();
+                let sifted = sift.step(shared, reader)?;
+                step.written_bytes = sift.written_bytes() - before;
+                match sifted {
+                    Sifted::NotYet => Some(Task::Sift(sift)),
+                    Sifted::Done => None,
+                    Sifted::NeedsCompaction => {
+                        let (start, version) = (&sift.partition.keys.start, shared.version());
+                        let runs = 0..version.partitions[version.position(start)].runs.len();
+                        Some(Task::Compact(Box::new(Compaction::new(shared, start, runs))))
+                    }
+                }
             }
             Task::Save => {
                 let mut manifest = shared.manifest.lock();

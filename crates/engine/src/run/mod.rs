@@ -66,7 +66,7 @@ impl Run {
         }
     }
 
-    fn part(&self, keys: Range<Key>, segments: Vec<Arc<Segment>>) -> Arc<Run> {
+    pub fn part(&self, keys: Range<Key>, segments: Vec<Arc<Segment>>) -> Arc<Run> {
         let part = Run::new(self.checkpoint, keys, segments, self.filter.clone());
         let share = part.bytes as f64 / self.bytes.max(1) as f64;
         let detours = AtomicU64::new((self.detours.load(Relaxed) as f64 * share) as u64);
@@ -112,14 +112,19 @@ impl Run {
         first..first + later.take_while(|segment| &segment.keys.start[..] < range.end).count()
     }
 
+    /// The number of the segment that holds `key`, which one must.
+    pub fn segment_of(&self, key: &[u8]) -> usize {
+        self.segments.partition_point(|segment| &segment.keys.end[..] <= key)
+    }
+
     pub fn blobs(&self) -> impl Iterator<Item = &Blob> {
         let filter = self.filter.iter().map(|filter| &filter.blob);
         filter.chain(self.segments.iter().map(|segment| &segment.blob))
     }
 
-    /// In which it was written.
+    /// Of its oldest part.
     pub fn epoch(&self) -> u32 {
-        self.blobs().next().map_or(u32::MAX, Blob::epoch)
+        self.blobs().map(Blob::epoch).min().unwrap_or(u32::MAX)
     }
 
     /// Counts the blocks that end within `range`, so the sizes of adjacent ranges add up.

@@ -140,6 +140,39 @@ fn a_purge_takes_condemned_bytes_out_of_the_files_once_no_snapshot_needs_them() 
 }
 
 #[test]
+fn a_purge_rewrites_only_the_segments_that_hold_garbage() {
+    let mut rig = Rig::roomy();
+    let secret = |expiry: u8| Some([&[expiry][..], b"a secret"].concat());
+    rig.fill(0..100, |_| 9);
+    let [expired, deleted, overwritten, dropped] =
+        [5, 15_005, 25_005, 35_005].map(|it| key(EXPIRING, it));
+    let mut changes =
+        Changes::from([&deleted, &overwritten, &dropped].map(|it| (it.clone(), secret(9))));
+    changes.insert(expired, secret(0));
+    rig.commit(&[], &changes).unwrap();
+    let purge = |rig: &mut Rig| {
+        let before = rig.written_bytes;
+        rig.store.purge(Duration::ZERO);
+        rig.idle(60);
+        assert!(!rig.store.is_purging());
+        rig.written_bytes - before
+    };
+    let first_bytes = purge(&mut rig);
+    assert!(rig.find(b"a secret").len() >= 4);
+    assert_eq!(purge(&mut rig), 0);
+
+    let range = dropped..key(EXPIRING, 35_006);
+    rig.commit(&[range], &[(deleted, None), (overwritten, Some(vec![9]))].into()).unwrap();
+    rig.raise_floor(1);
+    let written_bytes = purge(&mut rig);
+    println!("{first_bytes} and then {written_bytes} of {} bytes", 100 * COMMIT_BYTES);
+    assert!(written_bytes < 5 * COMMIT_BYTES, "{written_bytes}");
+    assert_eq!(rig.find(b"a secret"), []);
+    let left = contents(&rig.store.snapshot(), &[EXPIRING]..&[EXPIRING + 1]).unwrap();
+    assert_eq!(left.len(), 100 * PER_COMMIT as usize - 3);
+}
+
+#[test]
 fn a_full_disk_refuses_commits_and_still_lets_garbage_be_collected() {
     let mut rig = Rig::roomy();
     rig.fill(0..100, |number| (number % 2) as u8);

@@ -62,6 +62,11 @@ impl Compaction {
         }
     }
 
+    /// Whether any of it is garbage. Packs that could only be joined are not.
+    pub fn condemns(&mut self, key: &[u8], value: &[u8]) -> bool {
+        self.sieve.judge(key, value, &*self.view).is_ok_and(|it| it != Verdict::Keep)
+    }
+
     /// Whether the replicas of all the slots that `packs` reaches have forgotten their ids of `date`
     /// and before. A header is saved with its ids, so it covers every one that the view holds.
     pub fn has_forgotten_ids(

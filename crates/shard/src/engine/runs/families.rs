@@ -57,6 +57,10 @@ impl Rewriter for Compaction {
         through_store(|store| Compaction::push(self, key, value, store), output)
     }
 
+    fn condemns(&mut self, key: &[u8], value: &[u8]) -> bool {
+        Compaction::condemns(self, key, value)
+    }
+
     /// Only request ids are dated.
     fn condemns_all(&self, keys: Range<&[u8]>, date: u64) -> bool {
         self.has_forgotten_ids(keys, WallTime(date)).unwrap_or(false)
