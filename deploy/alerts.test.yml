@@ -99,6 +99,29 @@ tests:
         eval_time: 55h
         exp_samples: [{ labels: '{alertname="FlotillaBackupStale"}', value: 1 }]
 
+  - name: one altered entry raises an alarm, and an old one does not
+    interval: 1m
+    input_series:
+      - { series: 'flotilla_altered_appends_total{job="flotilla", instance="now"}', values: 0x4 1x5 }
+      - { series: 'flotilla_altered_appends_total{job="flotilla", instance="long-ago"}', values: 3x10 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{ labels: '{alertname="FlotillaMemoryAltersEntries", instance="now"}', value: 1 }]
+
+  - name: a node that holds removed data too long raises an alarm, until it has purged
+    interval: 1m
+    input_series:
+      - { series: 'flotilla_purge_overdue_seconds{job="flotilla", instance="late"}', values: 0+60x4 0x4 }
+      - { series: 'flotilla_purge_overdue_seconds{job="flotilla", instance="prompt"}', values: 0x9 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{ labels: '{alertname="FlotillaPurgeOverdue", instance="late"}', value: 1 }]
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples: []
+
   - name: a node that keeps refusing raises an alarm that names the limit
     interval: 30s
     input_series:

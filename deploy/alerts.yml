@@ -88,6 +88,21 @@ groups:
         annotations:
           summary: "A scrub on {{ $labels.instance }} found replicas that differ: bad memory, or a bug."
 
+      - alert: FlotillaMemoryAltersEntries
+        expr: increase(flotilla_altered_appends_total{job="flotilla"}[1h]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has refused entries that bad memory had altered, there or at their leader."
+
+      - alert: FlotillaPurgeOverdue
+        expr: flotilla_purge_overdue_seconds{job="flotilla"} > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: >-
+            {{ $labels.instance }} may have held removed data for {{ $value | humanizeDuration }} longer than erase_within.
+            `flotilla status` says why.
+
       - alert: FlotillaWaitsForAbsentNode
         expr: flotilla_awaiting_peer{job="flotilla"} > 0
         for: 1m

@@ -28,6 +28,7 @@ const EXAMPLES: &[(&str, &[&str])] = &[
     ("drain", &["7", "10.0.0.4:7400 10.0.0.5:7400"]),
     ("resume", &["7"]),
     ("decommission", &["4 5 6", "4 --no-wait"]),
+    ("purge", &["--wait"]),
     ("vouch", &["1 2 --yes", "10.0.0.4:7400 --yes"]),
     ("recover", &["--lost 4,9 --dry-run", "--lost 4,9 --accept-data-loss"]),
     ("backup", &["/backups/monday --rate 200MiB", "s3://backups/chat --incremental --slice 1/4"]),

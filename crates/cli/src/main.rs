@@ -38,6 +38,8 @@ enum Command {
     Resume(commands::retire::Args),
     /// Move every replica off nodes, and remove them for good
     Decommission(commands::retire::Args),
+    /// Take the bytes of what has been removed out of every node's files now
+    Purge(commands::purge::Args),
     /// Let rebooted nodes count while a peer is absent; loses writes if one was rolled back
     Vouch(commands::vouch::Args),
     /// Bring back shards that have lost their majority for good; may lose writes
@@ -75,6 +77,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Locate(args) => block_on(commands::status::locate(args)),
         Command::Drain(args) => block_on(commands::retire::run(Action::Drain, args)),
         Command::Resume(args) => block_on(commands::retire::run(Action::Resume, args)),
+        Command::Purge(args) => block_on(commands::purge::run(args)),
         Command::Vouch(args) => block_on(commands::vouch::run(args)),
         Command::Recover(args) => block_on(commands::recover::run(args)),
         Command::Decommission(args) => block_on(commands::retire::run(Action::Decommission, args)),

@@ -61,19 +61,23 @@ function drawHeader() {
   const { cluster, shards, leaderless, under_replicated, moving, directory_leader } = state.status;
   const down = state.trend.at(-1).nodes_down;
   const ailing = state.status.nodes.filter((node) => node.disk_full || node.disk_stalled || node.disk_damaged).length;
+  const overdue = state.status.nodes.filter((node) => node.purge_overdue_ms).length;
   const refusing = [...nodes.values()].filter((node) => limitsOf(node).length).length;
   const troubles = [
     ...waitsAmong(state.status.nodes),
     down && `${counted(down, "node")} down`,
     ailing && `${counted(ailing, "disk")} full or stalled`,
     refusing && `${counted(refusing, "node")} overloaded`,
+    overdue && `${counted(overdue, "node")} late in purging removed data`,
     !leaderless && under_replicated && `${counted(under_replicated, "shard")} under-replicated`,
     directory_leader == null && "the directory has no leader",
   ].filter(Boolean);
   const serving = leaderless ? `${counted(leaderless, "shard")} not serving` : "All shards serving";
   const remarks = [serving, ...troubles, moving && `${exact(moving)} moving`].filter(Boolean);
   announce(leaderless ? "bad" : troubles.length ? "warn" : "good", remarks.join(" · "));
-  show("cluster", `cluster ${cluster} · ${counted(shards, "shard")} · seen from node ${state.surveyor}`);
+  const { purged_through_ms } = state.status;
+  const purged = purged_through_ms ? ` · purged up to ${new Date(purged_through_ms).toLocaleString()}` : "";
+  show("cluster", `cluster ${cluster} · ${counted(shards, "shard")}${purged} · seen from node ${state.surveyor}`);
 }
 
 // Which nodes wait to be confirmed by an absent or emptied one, and the way out.
@@ -139,6 +143,7 @@ function condition(node) {
   if (node.disk_full) return ["warn", "disk full"];
   if (limitsOf(node).length) return ["warn", `overloaded: ${limitsOf(node).join(", ")}`];
   if (node.log_only_replicas) return ["warn", `refilling ${node.log_only_replicas} log-only`];
+  if (node.purge_overdue_ms) return ["warn", "purge overdue"];
   if (node.catch_up) return ["warn", "catching up"];
   if (node.state === "active" && node.leadership?.limited_by) return ["warn", spoken(node.leadership.limited_by)];
   return node.state === "active" ? ["good", "up"] : ["third", node.state];

@@ -80,6 +80,11 @@ impl Admin {
         self.ask(|mut node| async move { node.locate(request.clone()).await }).await
     }
 
+    /// Begins a purge, or with the tickets of an earlier reply says how that one stands.
+    pub async fn purge(&self, request: &v1::PurgeRequest) -> Result<v1::PurgeReply, AdminError> {
+        self.ask(|mut node| async move { node.purge(request.clone()).await }).await
+    }
+
     /// Starts a change, and returns a version of the map that has it.
     pub async fn change_nodes(&self, action: Action, nodes: &[NodeId]) -> Result<u64, AdminError> {
         let nodes = nodes.iter().map(|node| node.0).collect();

@@ -24,6 +24,7 @@ mod max_ages;
 mod new_rack;
 mod overview;
 mod policy;
+mod purge;
 mod recover;
 mod refill;
 mod routes;

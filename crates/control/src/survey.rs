@@ -138,6 +138,7 @@ impl Survey {
             let moving_off = moving_off.get(&seat.id).map_or(&[][..], Vec::as_slice);
             self.node_status(seat, &plans[seat.id.0 as usize - 1], moving_off)
         };
+        let purged = |seat: &NodeInfo| self.reports.get(&seat.id)?.purged_through_ms;
         v1::ClusterStatus {
             cluster: map.cluster().to_string(),
             map_version: map.version(),
@@ -147,6 +148,7 @@ impl Survey {
             moving: count(&|shard| !map.previous_replicas(shard).is_empty()),
             unplaced: map.unplaced(),
             crowded: map.crowded(),
+            purged_through_ms: present(map).map(purged).min().flatten(),
             max_ages_unconfirmed: map.proposed_max_ages().is_some(),
             directory_leader: leaders.get(&ShardId::DIRECTORY).map(|node| node.0),
             nodes: present(map).map(node_status).collect(),
@@ -183,6 +185,9 @@ impl Survey {
             disk_stalled: report.disk_stalled,
             leadership: report.leadership.clone(),
             disk_damaged: report.disk_damaged,
+            purged_through_ms: report.purged_through_ms,
+            purge_overdue_ms: report.purge_overdue_ms,
+            purge_holdup: report.purge_holdup.clone(),
             stopped_replicas: report.stopped_replicas,
             log_only_replicas: report.log_only_replicas,
             catch_up: report.catch_up,
@@ -201,7 +206,7 @@ impl Survey {
     }
 }
 
-fn present(map: &ClusterMap) -> impl Iterator<Item = &NodeInfo> {
+pub(crate) fn present(map: &ClusterMap) -> impl Iterator<Item = &NodeInfo> {
     map.nodes().iter().filter(|seat| seat.state != NodeState::Removed)
 }
 
@@ -219,6 +224,7 @@ pub(crate) async fn own_report(local: &impl LocalNode, me: NodeId) -> Option<wir
     let directory = local.shard_reports(vec![ShardId::DIRECTORY]).await?;
     let report = local.report().await?;
     let Report { counters, peers, condition, .. } = &report;
+    let purged = local.purge_status().await?;
     let awaited = |is_emptied| {
         let peers = report.waits_for.iter().filter(|peer| peer.is_emptied() == is_emptied);
         peers.map(|peer| peer.node().0).collect()
@@ -243,6 +249,9 @@ pub(crate) async fn own_report(local: &impl LocalNode, me: NodeId) -> Option<wir
         disk_stalled: condition.disk_stalled,
         leadership: Some(leadership(&report)),
         disk_damaged: condition.damaged,
+        purged_through_ms: purged.through.map(|time| time.0),
+        purge_overdue_ms: purged.overdue.as_millis() as u64,
+        purge_holdup: crate::purge::in_words(purged.holdup),
         unproved: condition.unproved,
         restored: condition.restored,
         rejoining_replicas: counters.rejoining as u32,

@@ -16,6 +16,7 @@ mod config;
 mod driver;
 mod lifecycle;
 mod os;
+mod purge;
 mod server;
 mod subscribe;
 mod telemetry;

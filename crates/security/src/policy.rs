@@ -32,7 +32,7 @@ impl Need {
                 | "BatchIf",
             )
             | ("flotilla.v1.Admin", "SetMaxAges") => Role::Write,
-            ("flotilla.v1.Admin", "ChangeNodes" | "ConfirmMaxAges")
+            ("flotilla.v1.Admin", "ChangeNodes" | "ConfirmMaxAges" | "Purge")
             | ("flotilla.v1.Backup", "Export" | "ExportSince" | "Completed" | "Import") => {
                 Role::Admin
             }

@@ -231,6 +231,7 @@ impl Sim {
         self.time_out_links(node);
         self.dial(node);
         self.plan(node, HOUSEKEEPING_INTERVAL, ProcessEvent::Housekeeping);
+        self.step_purger(node);
     }
 
     fn trace_replicas(&mut self, node: NodeId) {

@@ -87,7 +87,12 @@ impl State {
             spoiled: self.spoiled.clone(),
             withdrawals: self.withdrawals.clone(),
             has_filters: shape.filters,
-            purge_chance: dice.pick(&[0.0, 0.1, 1.0]),
+            // Those would hide a node that forgets to purge.
+            purge_chance: if shape.erase_within.is_some() {
+                0.0
+            } else {
+                dice.pick(&[0.0, 0.1, 1.0])
+            },
             jobs: 0,
             dice,
         })
@@ -126,6 +131,14 @@ impl Engine for SimEngine {
 
     fn commit(&self, checkpoint: Checkpoint) -> Result<Arc<dyn View>, EngineError> {
         self.real.commit(checkpoint).map(|view| self.wrap(view))
+    }
+
+    fn purge(&self, within: std::time::Duration) {
+        self.real.purge(within);
+    }
+
+    fn is_purging(&self) -> bool {
+        self.real.is_purging()
     }
 
     fn damage(&self) -> Vec<Damage> {

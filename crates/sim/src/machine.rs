@@ -220,6 +220,7 @@ pub(crate) struct Process {
     pub held: VecDeque<ProcessEvent>,
     /// Mere heartbeats, which do not wake the host.
     pub unread: Vec<Input>,
+    pub purger: flotilla_multiraft::Purger,
     pub frames: inspect::Frames,
     pub checkpointing: bool,
     /// Damage that names no shard.
@@ -283,7 +284,10 @@ impl Sim {
         self.coverage.hit_if(wal.last() < data.last_handed_out, Rare::UnsyncedBatchLost);
         data.last_handed_out = wal.last();
         data.pledges = recovered;
+        let (erase_within, boot) =
+            (self.shape.erase_within.unwrap_or_default(), self.machines[node].boots);
         self.machines[node].process = Some(Process {
+            purger: flotilla_multiraft::Purger::new(erase_within, boot as u32),
             front_end: FrontEnd::new(&self.shape, host.node()),
             loops: Loop::deal(host.workers(), self.shape.most_loops, &mut self.dice),
             host,

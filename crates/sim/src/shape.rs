@@ -54,6 +54,8 @@ pub struct Shape {
     pub map_delay: Duration,
     /// The most that an ordinary wall clock is off.
     pub clock_skew: Duration,
+    /// With none, nodes do not purge.
+    pub erase_within: Option<Duration>,
     /// The one node whose wall clock may be off by any amount.
     pub wild_clock: Option<NodeId>,
 
@@ -97,6 +99,7 @@ impl Shape {
             cpu_share: 0.0,
             apply_time: Duration::ZERO,
             map_delay: ms(200),
+            erase_within: None,
             clock_skew: ms(100),
             wild_clock: None,
             rooms: shards.div_ceil(2),
@@ -194,6 +197,7 @@ impl Shape {
             cpu_share: dice.pick(&[0.0, 0.9]),
             apply_time: Duration::ZERO,
             map_delay: dice.span(ms(1), secs(2)),
+            erase_within: None,
             clock_skew: dice.span(ms(1), (config.request_id_window / 8).min(secs(10))),
             wild_clock: (nodes >= 3).then(|| NodeId(dice.within(1..=nodes.into()) as u32)),
             rooms: dice.within(1..=6) as u32,

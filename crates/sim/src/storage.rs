@@ -7,7 +7,7 @@ use bytes::Bytes;
 use flotilla_disk::SimDisk;
 use flotilla_multiraft::{Job, JobError, JobKind, Release, describe_batch};
 use flotilla_types::{BatchNo, NodeId};
-use flotilla_wal::{Allowance, ReadError, Wal};
+use flotilla_wal::{Allowance, ReadError, Wal, WriteError};
 use flotilla_witness::StampFiles;
 
 use crate::check::Pledges;
@@ -15,7 +15,7 @@ use crate::coverage::Rare;
 use crate::dice::{Dice, us};
 use crate::driver::ProcessEvent;
 use crate::faults::Trap;
-use crate::machine::Ending;
+use crate::machine::{Ending, Machine};
 use crate::sim::Sim;
 use crate::trace::{Detail, trace};
 
@@ -53,8 +53,23 @@ impl LogWriter {
         }
     }
 
+    pub fn purger(&self) -> flotilla_wal::Purger {
+        self.wal.purger()
+    }
+
     pub fn is_syncing(&self) -> bool {
         self.syncing.is_some()
+    }
+}
+
+impl Machine {
+    fn apply_release(&mut self) {
+        let log = &mut self.running().log;
+        if let Some(Release { needed, wanted, lifts_cap }) = log.release.take() {
+            log.wal.lift_cap(lifts_cap);
+            log.wal.release(needed, wanted);
+            (self.data.is_cap_lifted, self.data.starts_since_checkpoint) = (lifts_cap, 0);
+        }
     }
 }
 
@@ -92,30 +107,16 @@ impl Sim {
     pub(crate) fn sync(&mut self, node: NodeId) {
         self.limit_space(node);
         let machine = &mut self.machines[node];
-        if let Some(Release { lifts_cap, .. }) = machine.running().log.release {
-            machine.data.is_cap_lifted = lifts_cap;
-            machine.data.starts_since_checkpoint = 0;
-        }
+        let oldest = machine.running().log.wal.reader().oldest();
+        machine.apply_release();
         let log = &mut machine.running().log;
         let pledges = log.syncing.take().expect("a sync is under way");
-        let oldest = log.wal.reader().oldest();
-        if let Some(Release { needed, wanted, lifts_cap }) = log.release.take() {
-            log.wal.lift_cap(lifts_cap);
-            log.wal.release(needed, wanted);
-        }
         let outcome = log.wal.sync();
         log.syncs += 1;
         self.coverage.hit_if(log.wal.reader().oldest() > oldest, Rare::LogRecycled);
         let batch = match outcome {
             Ok(batch) => batch,
-            Err(_) if machine.disk_has_failed() => return self.spring_trap(node),
-            Err(error) => {
-                assert!(
-                    self.is_out_of_space(node, &error.0),
-                    "node {node} cannot write to a healthy disk: {error}"
-                );
-                return self.run_out_of_space(node);
-            }
+            Err(error) => return self.on_log_failed(node, error),
         };
         let (used, cap) = (machine.data.disk.used_bytes(), self.shape.log.cap_bytes);
         // Every start writes the tail again and seals it, even if it dies before any checkpoint.
@@ -134,6 +135,33 @@ impl Sim {
         trace!(self, Everything, "n{node} synced {batch}");
         self.plan(node, us(30), ProcessEvent::Synced(batch));
         self.start_sync(node);
+    }
+
+    /// What the log thread does between syncs.
+    pub(crate) fn tend_logs_purge(&mut self, node: NodeId) {
+        self.limit_space(node);
+        let machine = &mut self.machines[node];
+        let log = &machine.running().log;
+        if log.is_syncing() || log.purger().is_done() || machine.hung_disk {
+            return;
+        }
+        machine.apply_release();
+        match machine.running().log.wal.tend_purge() {
+            Err(error) => self.on_log_failed(node, error),
+            Ok(()) if machine.disk_has_failed() => self.spring_trap(node),
+            Ok(()) => {}
+        }
+    }
+
+    fn on_log_failed(&mut self, node: NodeId, error: WriteError) {
+        if self.machines[node].disk_has_failed() {
+            return self.spring_trap(node);
+        }
+        assert!(
+            self.is_out_of_space(node, &error.0),
+            "node {node} cannot write to a healthy disk: {error}"
+        );
+        self.run_out_of_space(node)
     }
 
     pub(crate) fn start_job(&mut self, node: NodeId, job: Job) {

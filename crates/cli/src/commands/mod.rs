@@ -8,6 +8,7 @@ pub mod init;
 pub mod inspect;
 pub mod local;
 pub mod node;
+pub mod purge;
 pub mod recover;
 pub mod retire;
 pub mod status;

@@ -69,7 +69,7 @@ fn summary(status: &ClusterStatus) -> String {
     if status.max_ages_unconfirmed {
         text += &format!("\n{}", flotilla_control::UNCONFIRMED);
     }
-    text + &super::vouch::advice(status)
+    text + "\n" + &super::purge::summary(status) + &super::vouch::advice(status)
 }
 
 fn table(status: &ClusterStatus) -> Table {
@@ -126,6 +126,7 @@ fn notes(node: &NodeStatus) -> String {
         (node.quarantined_replicas > 0)
             .then(|| format!("{} replicas in quarantine", node.quarantined_replicas)),
         node.catch_up.as_ref().map(catch_up),
+        super::purge::note(node),
     ];
     notes.into_iter().flatten().collect::<Vec<String>>().join("; ")
 }

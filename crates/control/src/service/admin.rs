@@ -33,6 +33,11 @@ impl<L: LocalNode> v1::admin_server::Admin for Control<L> {
         Ok(Response::new(survey::locate(&self.0.settings.dialer, &map, shard).await))
     }
 
+    async fn purge(&self, request: Request<v1::PurgeRequest>) -> Reply<v1::PurgeReply> {
+        let (map, dialer) = (self.admit(&request)?.map, &self.0.settings.dialer);
+        Ok(Response::new(crate::purge::ask_all(dialer, &map, request.into_inner()).await))
+    }
+
     async fn change_nodes(
         &self,
         request: Request<v1::ChangeNodesRequest>,

@@ -141,7 +141,10 @@ fn a_purge_takes_condemned_bytes_out_of_the_files_once_no_snapshot_needs_them() 
 
 #[test]
 fn a_purge_rewrites_only_the_segments_that_hold_garbage() {
-    let mut rig = Rig::roomy();
+    let mut options = roomy_options();
+    // So that no compaction falls due.
+    options.families.iter_mut().for_each(|family| family.fan_in = 24);
+    let mut rig = Rig::open_with(Arc::new(SimDisk::new(1)), options).unwrap();
     let secret = |expiry: u8| Some([&[expiry][..], b"a secret"].concat());
     rig.fill(0..100, |_| 9);
     let [expired, deleted, overwritten, dropped] =

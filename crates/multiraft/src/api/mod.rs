@@ -89,6 +89,7 @@ pub enum Input {
     /// A lookup or a backup could not read a shard's state, so its replica here must stop.
     ReadFailed(ReadFailure),
     Order(ShardId, Order),
+    Purge(crate::PurgeOrder),
     /// An operator's word that an [unproved](crate::Suspicion::Unproved) disk was not rolled back.
     Vouch,
 }

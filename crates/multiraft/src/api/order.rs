@@ -1,4 +1,4 @@
-//! An operator's orders, for a shard that `flotilla recover` has found unable to serve.
+//! An operator's orders, for a shard that `flotilla recover` has found unable to serve, and those of a purge.
 
 use flotilla_types::NodeId;
 
@@ -20,6 +20,8 @@ pub enum ReplicaOrder {
     Rescue(HighWater),
     /// It is rejoining, and is to wait for no peer that has yet to report.
     Excuse,
+    /// Find out how far it must apply for this round of a purge.
+    CatchUp { round: u64 },
     /// It is about to be passed over, and must take no further part.
     Fence,
     /// It is about to be rescued, and should first take the entries that follow its own from this

@@ -137,6 +137,8 @@ pub struct Report {
     pub stale_max_ages: Vec<ShardId>,
     /// Of those, the ones that are in use, with their requests a second.
     pub loads: Vec<(ShardId, u64)>,
+    /// The replicas that may lack something that was committed when the last purge began.
+    pub not_caught_up: Vec<ShardId>,
     pub condition: Condition,
     /// The silent peers that replicas here wait to be confirmed by.
     pub waits_for: Vec<AwaitedPeer>,
@@ -158,6 +160,7 @@ pub struct Condition {
     /// The engine is damaged, and the node waits until it is stoppable to be refilled.
     pub damaged: bool,
     pub stoppable: StoppableVerdict,
+    pub purge: crate::PurgeReport,
     /// Its leader capacity, and why that is not full.
     pub capacity: Capacity,
     pub limited_by: Option<Reason>,

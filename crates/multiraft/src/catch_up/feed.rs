@@ -52,6 +52,7 @@ pub struct Reach<'a, 'w> {
     pub desks: &'a mut Desks,
     pub workers: &'a mut [&'w mut Worker],
     pub view: &'a Arc<dyn View>,
+    pub caught_up: crate::Horizon,
 }
 
 /// How the sender stands, at a heartbeat.
@@ -393,9 +394,11 @@ impl Needs for SnapshotTasks<'_, '_, '_> {
     ) -> Option<(SnapshotHeader, SnapshotReader)> {
         let is_due = |task: &&mut Task| task.stage == Stage::Queued && task.need.urgency == urgency;
         let task = self.tasks.by_shard.get_mut(&(shard, Kind::Snapshot)).filter(is_due)?;
-        let Reach { workers, view, .. } = self.reach;
+        let Reach { workers, view, caught_up, .. } = self.reach;
         let replica = workers.iter_mut().find_map(|it| it.replicas.replica_mut(shard))?;
-        replica.take_snapshot(task.to, view).inspect(|_| task.stage = Stage::InBatch(batch))
+        replica
+            .take_snapshot(task.to, view, *caught_up)
+            .inspect(|_| task.stage = Stage::InBatch(batch))
     }
 
     fn belongs_to(&self, shard: ShardId, batch: u64) -> bool {

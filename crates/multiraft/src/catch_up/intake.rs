@@ -318,6 +318,18 @@ impl Intake {
         self.saved.pop_front_if(|(due, _)| *due <= now).map(|(_, staged)| staged)
     }
 
+    /// Of the snapshots that have begun to arrive, and have yet to be installed.
+    pub fn headers(&self) -> impl Iterator<Item = &SnapshotHeader> {
+        let arriving = self.senders.values().filter_map(|sender| sender.staging.as_ref());
+        let saved = self.saved.iter().map(|(_, staged)| staged);
+        arriving.chain(&self.finished).chain(&self.saving).chain(saved).map(|(header, _)| header)
+    }
+
+    /// Of the one that `peer` is sending.
+    pub fn header_from(&self, peer: NodeId) -> Option<&SnapshotHeader> {
+        self.senders.get(&peer)?.staging.as_ref().map(|(header, _)| header)
+    }
+
     fn shards(&mut self) -> impl Iterator<Item = &mut Shard> {
         let arriving = self.senders.values_mut().filter_map(|sender| sender.staging.as_mut());
         arriving.chain(&mut self.finished).chain(&mut self.saving).map(|(_, shard)| shard)
@@ -361,8 +373,15 @@ mod tests {
             Membership::founding([1, 2].map(|n| (NodeId(n), Incarnation(1))).into_iter());
         let [to, from] = [0, 1].map(|member| membership.members[member].id);
         let applied = EntryId { term: Term(1), index: LogIndex(1) };
-        let header =
-            SnapshotHeader { shard: ShardId(0), from, to, term: Term(1), applied, membership };
+        let header = SnapshotHeader {
+            shard: ShardId(0),
+            from,
+            to,
+            term: Term(1),
+            applied,
+            membership,
+            caught_up: Default::default(),
+        };
         for (incarnation, is_taken) in [(Incarnation(1), true), (Incarnation(2), false)] {
             let mut intake =
                 Intake::new(Identity { node: to.node, incarnation }, &Config::default());

@@ -20,6 +20,7 @@ use flotilla_types::{Moment, ShardId, WallTime};
 
 use super::counter;
 use super::division::WorkerCount;
+use crate::Horizon;
 use crate::replica::raft::entries::EntryId;
 use crate::replica::raft::membership::{Membership, ReplicaId};
 use crate::replica::raft::numbers::{LogIndex, Term};
@@ -120,6 +121,8 @@ pub struct SnapshotHeader {
     pub term: Term,
     pub applied: EntryId,
     pub membership: Membership,
+    /// It holds nothing that was removed before this.
+    pub caught_up: Horizon,
 }
 
 impl LiveHeader {
@@ -233,6 +236,7 @@ impl SnapshotHeader {
         self.term.encode(&mut out);
         self.applied.encode(&mut out);
         self.membership.encode(&mut out);
+        self.caught_up.encode(&mut out);
         out
     }
 
@@ -245,6 +249,7 @@ impl SnapshotHeader {
             term: Term::decode(input)?,
             applied: EntryId::decode(input)?,
             membership: Membership::decode(input)?,
+            caught_up: Horizon::decode(input)?,
         };
         if header.shard.0 >= MAX_SHARDS && header.shard != ShardId::DIRECTORY {
             return Err(Malformed("a snapshot's shard is impossible"));
@@ -313,8 +318,15 @@ mod tests {
             Membership::founding([1, 2].map(|n| (NodeId(n), Incarnation(9))).into_iter());
         let [from, to] = [0, 1].map(|member| membership.members[member].id);
         let applied = EntryId { term: Term(3), index: LogIndex(400) };
-        let snapshot =
-            SnapshotHeader { shard: ShardId(7), from, to, term: Term(4), applied, membership };
+        let snapshot = SnapshotHeader {
+            shard: ShardId(7),
+            from,
+            to,
+            term: Term(4),
+            applied,
+            membership,
+            caught_up: Default::default(),
+        };
         let mut bulk = Vec::new();
         put_section(&mut bulk, SNAPSHOT_BEGIN, &snapshot.encode());
         put_section(&mut bulk, SNAPSHOT_CHUNK, b"chunk");

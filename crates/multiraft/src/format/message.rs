@@ -131,6 +131,14 @@ pub enum Body {
     /// Can the receiver read all of its state? It answers only if so, once it has.
     AskIfReadable,
     Readable,
+    /// Where does the receiver's log end? The sender's node is purging.
+    AskLogEnd {
+        round: u64,
+    },
+    LogEnd {
+        round: u64,
+        last: EntryId,
+    },
     /// The sender is about to be rescued, or has met a newcomer, and wants the receiver's entries past this one.
     Borrow {
         after: LogIndex,
@@ -269,6 +277,8 @@ impl Message {
             Body::Complete { through } => put(33, &[through.0]),
             Body::AskIfReadable => put(40, &[]),
             Body::Readable => put(41, &[]),
+            Body::AskLogEnd { round } => put(60, &[round]),
+            Body::LogEnd { round, last } => put(61, &[round, last.term.0, last.index.0]),
             Body::Borrow { after } => put(44, &[after.0]),
             Body::Lent { previous, commit, ref entries } => {
                 put(45, &[previous.term.0, previous.index.0, commit.0]);
@@ -362,6 +372,8 @@ impl Message {
             33 => Body::Complete { through: LogIndex::decode(input)? },
             40 => Body::AskIfReadable,
             41 => Body::Readable,
+            60 => Body::AskLogEnd { round: input.varint()? },
+            61 => Body::LogEnd { round: input.varint()?, last: EntryId::decode(input)? },
             44 => Body::Borrow { after: LogIndex::decode(input)? },
             45 => decode_lent(input, section, term)?,
             19 => Body::AskStatus {

@@ -20,7 +20,7 @@
 //! saved    serial, as_of, then nothing for a removed replica, or image, [history, [doubts, [log-only], [fenced: 1]]]
 //! image    slot, token range, term, vote, commit, applied (term, index), membership, unapplied entries
 //!
-//! node     incarnation: 8 bytes, checkpoint's number, replay_from, must_reach, next_slot
+//! node     incarnation: 8 bytes, checkpoint's number, replay_from, must_reach, next_slot, [horizon of purges]
 //! lenders  for each shard whose entries are kept for `recover`: shard, the first of them
 //! ```
 //!
@@ -35,6 +35,7 @@ use flotilla_types::{BatchNo, Incarnation, NodeId, ShardId, TokenRange};
 use super::log_only::{Doubt, LogOnly, decode_doubts, encode_doubts};
 use super::run::Run;
 use super::{counter, history, is_workers, sections};
+use crate::Horizon;
 use crate::StopReason;
 use crate::replica::raft::entries::{Entries, EntryId};
 use crate::replica::raft::membership::{Membership, ReplicaId};
@@ -111,6 +112,7 @@ pub struct SavedNode {
     /// Synced before the checkpoint was published, so a log that ends sooner is damaged.
     pub must_reach: BatchNo,
     pub next_slot: Slot,
+    pub horizon: Horizon,
 }
 
 #[derive(Debug)]
@@ -369,7 +371,14 @@ impl SavedNode {
     /// What stands for the checkpoint of an empty engine.
     pub fn new(incarnation: Incarnation) -> SavedNode {
         let (replay_from, must_reach) = (BatchNo(1), BatchNo(0));
-        SavedNode { incarnation, number: 0, replay_from, must_reach, next_slot: Slot(0) }
+        SavedNode {
+            incarnation,
+            number: 0,
+            replay_from,
+            must_reach,
+            next_slot: Slot(0),
+            horizon: Horizon::default(),
+        }
     }
 
     pub fn encode(self) -> Vec<u8> {
@@ -379,6 +388,7 @@ impl SavedNode {
         out.varint(self.replay_from.0);
         out.varint(self.must_reach.0);
         out.varint(self.next_slot.0.into());
+        self.horizon.encode(&mut out);
         out
     }
 
@@ -390,6 +400,7 @@ impl SavedNode {
             replay_from: BatchNo(input.varint()?),
             must_reach: BatchNo(input.varint()?),
             next_slot: Slot(input.varint32()?),
+            horizon: Horizon::decode(input)?,
         })
     }
 }

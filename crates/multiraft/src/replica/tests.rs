@@ -230,7 +230,15 @@ fn a_snapshot_that_the_log_has_overtaken_does_not_shorten_it() {
     follower.consensus.step(Message { from, to, term, body });
 
     let applied = EntryId { term, index: LogIndex(3) };
-    let header = SnapshotHeader { shard, from, to, term, applied, membership };
+    let header = SnapshotHeader {
+        shard,
+        from,
+        to,
+        term,
+        applied,
+        membership,
+        caught_up: Default::default(),
+    };
     assert!(!follower.is_superseded_by(&header));
     let refilled = Replica::from_snapshot(&header, Shard::new(Slot(1)), Some(&follower), env, out);
     assert_eq!(refilled.consensus.last(), EntryId { term, index: LogIndex(5) });

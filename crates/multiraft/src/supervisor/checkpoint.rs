@@ -30,7 +30,7 @@ use crate::format::put_section;
 use crate::format::record::{CHECKPOINTED, LENDERS_KEY, SavedNode, TESTIMONY_KEY, encode_lenders};
 use crate::supervisor::retention::Retention;
 use crate::worker::mail::Mail;
-use crate::{Config, Job, Output, Worker, WorkerSet};
+use crate::{Config, Horizon, Job, Output, Worker, WorkerSet};
 
 /// The least time between commits that finished snapshots, filled gaps or a full disk ask for.
 const HURRIED_INTERVAL: Duration = Duration::from_millis(400);
@@ -80,6 +80,8 @@ pub struct Checkpointer {
     /// When the oldest unsaved change was noticed.
     changed_at: Option<Moment>,
     finished_at: Moment,
+    /// A purge waits for the next to begin.
+    is_asked: bool,
 }
 
 enum Stage {
@@ -114,6 +116,7 @@ impl Checkpointer {
             all_log_bytes: 0,
             changed_at: None,
             finished_at: Moment(0),
+            is_asked: false,
         }
     }
 
@@ -121,6 +124,25 @@ impl Checkpointer {
         let slot = self.next_slot;
         self.next_slot = Slot(slot.0.checked_add(1).expect("slots are never reused"));
         slot
+    }
+
+    pub fn has_used_a_slot(&self) -> bool {
+        self.next_slot > Slot(0)
+    }
+
+    pub fn horizon(&self) -> Horizon {
+        self.node.horizon
+    }
+
+    /// The next commit saves it.
+    pub fn set_horizon(&mut self, horizon: Horizon) {
+        self.node.horizon = horizon;
+    }
+
+    /// Has a checkpoint begin soon. Returns how many more will have been written once that one is.
+    pub fn ask(&mut self) -> u64 {
+        self.is_asked = true;
+        if matches!(self.stage, Stage::Idle) { 1 } else { 2 }
     }
 
     pub fn began(&self) -> BatchNo {
@@ -190,13 +212,14 @@ impl Checkpointer {
         if !matches!(self.stage, Stage::Idle) {
             return;
         }
-        let has_news = self.new_log_bytes > 0 || demand.has_unsaved_lenders;
+        let has_news = self.new_log_bytes > 0 || demand.has_unsaved_lenders || self.is_asked;
         if has_news || intake.has_abandoned() || desks.iter().any(|it| it.last.has_unsaved) {
             self.changed_at.get_or_insert(now);
         }
         let Some(changed_at) = self.changed_at else { return };
         let bytes = self.new_log_bytes.max(demand.buffered_bytes);
         let is_awaited = demand.disk_low
+            || self.is_asked
             || demand.has_unsaved_lenders
             || desks.iter().any(|it| it.last.awaits_checkpoint);
         let is_due = bytes >= config.checkpoint_bytes
@@ -207,7 +230,7 @@ impl Checkpointer {
         }
         desks.post_to_all(|| Mail::BeginCheckpoint);
         self.began = syncs.issued.next();
-        self.changed_at = None;
+        (self.changed_at, self.is_asked) = (None, false);
         self.old_log_bytes = std::mem::take(&mut self.new_log_bytes);
         let (awaited, dropped) = (config.workers.all(), intake.take_abandoned());
         self.stage = Stage::Saving { awaited, saved: Vec::new(), dropped };

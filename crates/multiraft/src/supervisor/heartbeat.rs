@@ -51,6 +51,7 @@ impl Supervisor {
         }
         self.transfer_budget
             .refill(self.config.heartbeat_interval, self.vitals.traffic.requests_per_s);
+        self.tend_horizon();
         self.begin_scrubs();
         self.stoppable.on_heartbeat(now, self.config.workers.all());
         let random = foldhash::quality::FixedState::with_seed(self.seed).hash_one(now);

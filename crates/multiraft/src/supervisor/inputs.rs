@@ -37,6 +37,7 @@ impl Supervisor {
             Input::Map(map) => self.on_map(map),
             Input::ReadFailed(failure) => self.on_read_failed(failure),
             Input::Order(shard, order) => self.on_order(shard, order),
+            Input::Purge(order) => self.on_purge_order(order),
             Input::Vouch => self.on_vouch(),
             Input::CpuUsed { share, host_share } => {
                 self.batching.on_cpu_used(share, host_share);
@@ -95,10 +96,11 @@ impl Supervisor {
                 self.on_checkpoint(view)
             }
             Finished::CatchUp(peer, number, done) => {
+                let caught_up = self.caught_up();
                 if let Some(session) = self.sessions.get_mut(&peer).filter(|it| it.number == number)
                 {
                     let (desks, view) = (&mut self.desks, &self.view);
-                    let reach = &mut Reach { desks, workers: &mut [], view };
+                    let reach = &mut Reach { desks, workers: &mut [], view, caught_up };
                     let sent = session.feed.on_read_done(done, peer, self.vitals.now.moment, reach);
                     self.counters.snapshots_sent += sent as u64;
                 }
@@ -146,6 +148,7 @@ impl Supervisor {
         if map.version() == 1
             && map.node(self.me.node).is_some_and(|node| node.incarnation == self.me.incarnation)
         {
+            self.is_founder = true;
             self.desks.iter_mut().for_each(|desk| desk.errands.push(Errand::Found(map.clone())));
         }
         self.map = Some(map);

@@ -22,6 +22,7 @@ mod neighbours;
 mod outputs;
 pub mod peers;
 pub mod pressure;
+pub mod purge;
 pub mod refill;
 pub mod retention;
 mod review;
@@ -50,6 +51,7 @@ use self::gate::Healing;
 use self::heartbeat::EntryWindow;
 use self::neighbours::NeighbourSearch;
 use self::peers::Peers;
+use self::purge::Purges;
 use self::refill::{OtherCopies, Refill};
 use self::retention::Retention;
 use self::review::Reviews;
@@ -87,6 +89,9 @@ pub struct Supervisor {
     /// By worker.
     awaited: Vec<BTreeMap<AwaitedPeer, u64>>,
     stoppable: StoppableCheck,
+    purges: Purges,
+    /// The founding map names this very disk.
+    is_founder: bool,
     refill: Refill,
     copies: OtherCopies,
     bad_blocks: Vec<Damage>,
@@ -155,6 +160,8 @@ impl Supervisor {
             healing: Healing::Underway { check_at: now.moment },
             awaited: vec![BTreeMap::new(); workers.len()],
             stoppable: StoppableCheck::default(),
+            purges: Purges::default(),
+            is_founder: false,
             refill: Refill::NotNeeded,
             copies: OtherCopies::default(),
             bad_blocks: Vec::new(),

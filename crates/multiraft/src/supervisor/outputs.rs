@@ -198,7 +198,8 @@ impl Supervisor {
             wal_bytes_per_s: vitals.traffic.wal_bytes_per_s,
             wal_cap_bytes: vitals.storage.wal_cap_bytes,
         };
-        let reach = &mut Reach { desks: &mut self.desks, workers, view: &self.view };
+        let caught_up = self.caught_up();
+        let reach = &mut Reach { desks: &mut self.desks, workers, view: &self.view, caught_up };
         for (&peer, Session { number, link, feed, .. }) in &mut self.sessions {
             link.want =
                 feed.pace(now, is_heartbeat, node, reach.desks).then(|| feed.want()).flatten();

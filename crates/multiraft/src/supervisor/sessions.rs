@@ -11,6 +11,7 @@ use super::link::Link;
 use super::routing::Router;
 use crate::catch_up::Feed;
 use crate::format::frame::LiveHeader;
+use crate::format::frame::SNAPSHOT_BEGIN;
 use crate::format::multi_append::APPENDS;
 use crate::format::sections;
 use crate::worker::mail::Mail;
@@ -112,6 +113,9 @@ impl Supervisor {
                 let new_slot = || self.checkpointer.new_slot();
                 outcome =
                     outcome.and(self.intake.on_snapshot_section(peer, tag, section, new_slot));
+                if tag == SNAPSHOT_BEGIN {
+                    self.on_snapshot_begun(peer);
+                }
             }
         }
         outcome

@@ -50,6 +50,7 @@ impl Supervisor {
             lost_peers: self.neighbours.iter().filter(|it| working(it).is_none()).count(),
             damaged: self.refill != Refill::NotNeeded,
             stoppable: self.stoppable.verdict,
+            purge: self.purge_report(),
             capacity: meter.capacity(),
             limited_by: meter.trouble.or(is_cut.then_some(meter.controller.reason)),
             clock_skew_ms: self.peers.clock_skew_ms(self.vitals.now.wall, self.vitals.awake.now()),

@@ -7,8 +7,8 @@ use flotilla_control::LocalNode;
 use flotilla_disk::Disk;
 use flotilla_multiraft::admission::Admitted;
 use flotilla_multiraft::{
-    Condition, HighWater, Input, MaxAgeHistory, Operation, Order, PeerReport, ReplicaOrder, Reply,
-    Report, ShardReport,
+    Condition, HighWater, Input, MaxAgeHistory, Operation, Order, PeerReport, PurgeStatus,
+    ReplicaOrder, Reply, Report, ShardReport,
 };
 use flotilla_placement::ClusterMap;
 use flotilla_proto::internal::v1::{Activity, DiskUsage};
@@ -17,6 +17,7 @@ use flotilla_types::{Answer, Error, MaxAgeRules, NodeId, Query, ShardId, Write, 
 
 use crate::driver::{Call, HostHandle, Mailbox};
 use crate::os::{clock, process};
+use crate::purge::Purges;
 use crate::server::limits::refusals::Refusals;
 
 pub struct Local(pub Arc<HostHandle>, pub Storage);
@@ -26,6 +27,7 @@ pub struct Storage {
     /// Empty until the node is a member.
     pub engine: Arc<OnceLock<Arc<dyn Engine>>>,
     pub reserve_bytes: u64,
+    pub purges: Arc<Purges>,
 }
 
 impl Local {
@@ -131,8 +133,16 @@ impl LocalNode for Local {
         self.0.status().unwrap_or_default().peers
     }
 
+    async fn purge(&self, ticket: u64) -> Option<(u64, bool)> {
+        self.1.purges.ask(ticket).await
+    }
+
+    async fn purge_status(&self) -> Option<PurgeStatus> {
+        self.1.purges.status().await
+    }
+
     fn disk_usage(&self) -> Option<DiskUsage> {
-        let Storage { disk, engine, reserve_bytes } = &self.1;
+        let Storage { disk, engine, reserve_bytes, .. } = &self.1;
         Some(DiskUsage {
             data_bytes: engine.get().map_or(0, |engine| engine.stats().disk_bytes),
             free_bytes: disk.free_bytes().ok()?.saturating_sub(*reserve_bytes),

@@ -59,7 +59,7 @@ pub struct LogThread {
 }
 
 impl Log {
-    pub fn start(thread: LogThread) -> Log {
+    pub fn start(mut thread: LogThread) -> Log {
         let (sender, orders) = mpsc::channel();
         thread.measure_space();
         Log { orders: sender, thread: failure::spawn("log", move || thread.run(orders)) }
@@ -165,8 +165,8 @@ impl LogThread {
         }
     }
 
-    fn measure_space(&self) {
-        self.wal.keep_house();
+    fn measure_space(&mut self) {
+        self.wal.tend_purge().unwrap_or_else(|error| failure::stop(error));
         self.metrics.log_bytes.set(self.wal.disk_bytes() as i64);
         self.metrics.background_budget.set(self.scheduler.budget_bytes_per_s() as i64);
         match self.disk.free_bytes() {

@@ -102,6 +102,8 @@ impl Node {
         let (mut host, wal) =
             self.recover(&config, Identity { node, incarnation }, &*engine, &mut stamps)?;
         self.rows.get_or_init(|| host.row_cache().clone());
+        let (disk, metrics) = (self.data_dir.disk.clone(), self.metrics.clone());
+        runtime.spawn(self.purges.clone().run(disk, engine.clone(), wal.purger(), metrics));
         let refilled = map.node(node).is_some_and(|seat| seat.incarnation != incarnation);
 
         let us = Member { cluster: map.cluster(), node, incarnation, process: rand::random() };

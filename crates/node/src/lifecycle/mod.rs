@@ -40,6 +40,7 @@ use crate::driver::HostHandle;
 use crate::driver::pools::Log;
 use crate::os::runtime::{self, Pause};
 use crate::os::{allocator, process};
+use crate::purge::Purges;
 use crate::server::auth;
 use crate::server::limits::buffers::BufferBudget;
 use crate::server::limits::connections::ConnectionBudget;
@@ -78,6 +79,7 @@ struct Node {
     dialer: Dialer,
     membership: watch::Receiver<Option<Membership>>,
     host: Arc<HostHandle>,
+    purges: Arc<Purges>,
     admission: Arc<Admission>,
     connections: Arc<ConnectionBudget>,
     handshakes: Arc<Handshakes>,
@@ -147,7 +149,13 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
     };
     let (disk, engine) = (data_dir.disk.clone(), Arc::default());
     let reserve_bytes = config.host().disk_reserve_bytes;
-    let storage = Storage { disk: disk.clone(), engine: Arc::clone(&engine), reserve_bytes };
+    let purges = Arc::new(Purges::new(host.clone(), config.erase_within));
+    let storage = Storage {
+        disk: disk.clone(),
+        engine: Arc::clone(&engine),
+        reserve_bytes,
+        purges: purges.clone(),
+    };
     let control =
         Control::open(settings, data_dir.incarnation, disk, Local(host.clone(), storage))?;
     let node = Arc::new(Node {
@@ -168,6 +176,7 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
         data_dir,
         dialer,
         host,
+        purges,
     });
 
     node.config.report();

@@ -44,6 +44,8 @@ pub struct Metrics {
     pub fetches: PoolMetrics,
     pub log_bytes: Gauge,
     pub disk_free_bytes: Gauge,
+    pub purged_through_seconds: Gauge,
+    pub purge_overdue_seconds: Gauge,
     pub background_budget: Gauge,
 }
 
@@ -72,6 +74,8 @@ impl Default for Metrics {
             fetches: PoolMetrics::default(),
             log_bytes: Gauge::default(),
             disk_free_bytes: Gauge::default(),
+            purged_through_seconds: Gauge::default(),
+            purge_overdue_seconds: Gauge::default(),
             background_budget: Gauge::default(),
         }
     }
@@ -132,6 +136,8 @@ impl Exporter {
         out.add("flotilla_forwarded", "Calls passed on to another node", &own.forwarded)?;
         out.add("flotilla_log_bytes", "Size of the shared log on disk", &own.log_bytes)?;
         out.add("flotilla_disk_free_bytes", "Free space on the data directory's disk", &own.disk_free_bytes)?;
+        out.add("flotilla_purged_through_seconds", "Nothing that was removed before this time is in the node's files; 0 if it cannot say", &own.purged_through_seconds)?;
+        out.add("flotilla_purge_overdue_seconds", "For how long past erase_within the node may have held removed data", &own.purge_overdue_seconds)?;
         out.add("flotilla_background_budget_bytes_per_second", "What the disk is believed to have to spare for background I/O", &own.background_budget)?;
         let engine = self.engine.get().map(|engine| engine.stats()).unwrap_or_default();
         out.gauge("flotilla_engine_bytes", "Size of the state engine on disk", engine.disk_bytes)?;

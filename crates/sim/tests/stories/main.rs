@@ -22,6 +22,7 @@ mod membership;
 mod moved_shards;
 mod overload;
 mod progress;
+mod purges;
 mod reboots;
 mod recover;
 mod regressions;

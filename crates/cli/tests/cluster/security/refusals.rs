@@ -390,14 +390,14 @@ async fn only_an_admin_may_confirm_the_rules_of_a_recovered_directory() {
 async fn commands_say_at_once_what_they_lack() {
     let Secured { cluster, writer, .. } = Secured::start().await;
     // Were a refusal retried, this timeout would outlast the test's patience.
-    for command in ["init --shards 8", "drain 1", "put bank/a k v"] {
+    for command in ["init --shards 8", "drain 1", "purge", "put bank/a k v"] {
         let as_writer = format!("{command} --token {writer} --timeout 1h");
         cluster.run(&as_writer).await.fails(1, "permission denied");
         let plain = format!("{command} --addr {} --timeout 1h", cluster.addr(0));
         run(&plain).await.fails(1, "needs TLS");
     }
     cluster.run(&format!("recover --dry-run --token {writer}")).await.fails(1, "permission denied");
-    for command in ["recover --dry-run", "drain 1", "resume 1"] {
+    for command in ["recover --dry-run", "drain 1", "resume 1", "purge --wait"] {
         cluster.run(command).await.text();
     }
     cluster.run(&format!("put chat/a k v --token {writer}")).await.text();

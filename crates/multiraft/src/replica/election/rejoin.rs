@@ -143,6 +143,7 @@ impl Replica {
             Body::Enquire { .. } => self.asker = Some(message.from.node),
             Body::Attest { .. } | Body::AskStatus { .. } | Body::Status(_) | Body::NotLeading => {}
             Body::AskIfComplete | Body::Complete { .. } => {}
+            Body::AskLogEnd { .. } | Body::LogEnd { .. } => {}
             _ => _ = self.asker.take_if(|it| *it == message.from.node),
         }
     }

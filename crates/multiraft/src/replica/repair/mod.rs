@@ -20,6 +20,7 @@ impl Replica {
         match order {
             ReplicaOrder::Rescue(high_water) => self.rescue(high_water, env, out),
             ReplicaOrder::Excuse => self.excuse_silent_peers(),
+            ReplicaOrder::CatchUp { round } => self.ask_where_logs_end(round, out),
             ReplicaOrder::Fence => self.fence(env, out),
             ReplicaOrder::Borrow { node, serial, planned_in } => {
                 self.borrow_from(ReplicaId { node, serial }, Term(planned_in), env, out)

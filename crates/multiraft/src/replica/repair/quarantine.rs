@@ -97,7 +97,13 @@ impl Replica {
         out: &mut Outbox,
     ) {
         let merely_asks = message.to.serial == 0
-            || matches!(message.body, Body::Enquire { .. } | Body::AskStatus { .. });
+            || matches!(
+                message.body,
+                Body::Enquire { .. }
+                    | Body::AskStatus { .. }
+                    | Body::AskLogEnd { .. }
+                    | Body::LogEnd { .. }
+            );
         let is_whole = self.consensus.leader().is_some()
             && self.stopped.is_none()
             && self.membership.voters().count() >= env.target(self.shard).len();

@@ -281,6 +281,7 @@ impl Replica {
         &mut self,
         to: ReplicaId,
         view: &Arc<dyn View>,
+        caught_up: crate::Horizon,
     ) -> Option<(SnapshotHeader, SnapshotReader)> {
         let applied = self.consensus.entries().applied_id();
         let followers = &mut self.role.leader_mut()?.followers;
@@ -294,7 +295,7 @@ impl Replica {
         self.replicated = LogIndex::ZERO;
         let (shard, from, term) = (self.shard, self.id, self.consensus.term());
         let membership = self.membership.clone();
-        let header = SnapshotHeader { shard, from, to, term, applied, membership };
+        let header = SnapshotHeader { shard, from, to, term, applied, membership, caught_up };
         Some((header, self.state.snapshot(view)))
     }
 }

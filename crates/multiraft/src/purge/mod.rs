@@ -1,0 +1,364 @@
+//! Takes the bytes of whatever has been removed out of a node's files. docs/internals/purging.md says why
+//! these steps are enough.
+//!
+//! ```text
+//! Idle ─► CatchingUp ─► LeavingLog ─► Checkpointing ─► Sifting ─► DeletingLog ─► Idle
+//!         each replica applies all that was committed when the round began
+//!                       the WAL goes on in files that never held older batches
+//!                                     the engine learns of the removals, and no replay needs the old files
+//!                                                      the engine rewrites what holds garbage
+//! ```
+//!
+//! The driver runs a [`Purger`] beside the host, which it knows only by reports and orders.
+
+mod horizon;
+
+use std::fmt;
+use std::time::Duration;
+
+use flotilla_shard::{Damage, Engine};
+use flotilla_types::{Moment, Now, ShardId, WallTime};
+
+pub use self::horizon::Horizon;
+use crate::{Counters, Input, Order, PurgeOrder, PurgeReport, ReplicaOrder, Report};
+
+/// Replicas that are told to catch up in one step.
+const ORDERS_PER_STEP: usize = 512;
+const STEP_INTERVAL: Duration = Duration::from_millis(100);
+const IDLE_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a round that was asked for waits for its replicas, before it purges what it can without them.
+const HURRIED_PATIENCE: Duration = Duration::from_secs(10);
+/// The longest pause before replicas that are behind ask again.
+const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+/// How long the old log stays for a follower that is being fed, which would otherwise need snapshots.
+const FEED_PATIENCE: Duration = Duration::from_secs(30);
+
+/// What a node stores.
+pub struct Files<'a> {
+    pub engine: &'a dyn Engine,
+    pub log: &'a flotilla_wal::Purger,
+    pub has_set_aside: bool,
+}
+
+/// Why a node keeps bytes that may have been removed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Holdup {
+    /// They may lack a removal, or be their shard's last copy.
+    Replicas {
+        count: usize,
+        first: ShardId,
+    },
+    Damage,
+    SetAside,
+    Recovery,
+    Snapshots,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PurgeStatus {
+    /// Nothing that was removed before this is in the node's files.
+    pub through: Option<WallTime>,
+    /// For how long past the limit it may have held some bytes.
+    pub overdue: Duration,
+    pub holdup: Option<Holdup>,
+}
+
+pub struct Purger {
+    erase_within: Duration,
+    /// Rounds count on from a random number, so that no other process's ticket or answer passes for ours.
+    before_first: u64,
+    begun: u64,
+    wanted: u64,
+    round: Option<Round>,
+    /// The last round that left nothing behind, and what had happened by then.
+    clean: Option<(u64, Changes)>,
+    /// A round that cannot finish purges what it can, but no more often than whole rounds would.
+    next_partial_at: Moment,
+    next_round_at: Moment,
+    /// A round is due by then, whatever the wall clock does.
+    due_at: Moment,
+    holdup: Option<Holdup>,
+    /// It is taken to, until a step has shown otherwise.
+    has_set_aside: bool,
+}
+
+struct Round {
+    stage: Stage,
+    stage_began: Moment,
+    is_hurried: bool,
+    /// It has gone on in spite of a holdup, so it keeps the old log and proves nothing.
+    is_partial: bool,
+    changes: Changes,
+}
+
+enum Stage {
+    CatchingUp {
+        to_order: Vec<ShardId>,
+        look_at: Moment,
+        looks: u32,
+    },
+    /// The counters of the report that showed it are older than its replicas, so it takes another.
+    CaughtUp,
+    LeavingLog,
+    Checkpointing,
+    Sifting {
+        known_damage: Vec<Damage>,
+    },
+    DeletingLog,
+}
+
+/// Stays the same for as long as nothing can have become garbage.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Changes {
+    counts: [u64; 3],
+    snapshots: u64,
+}
+
+impl Changes {
+    fn of(Report { counters, condition, .. }: &Report) -> Changes {
+        let counts = [counters.entries_applied, counters.replicas, counters.rebases];
+        Changes { counts, snapshots: condition.purge.snapshots_begun }
+    }
+}
+
+impl Purger {
+    pub fn new(erase_within: Duration, random: u32) -> Purger {
+        let before_first = u64::from(random) << 20;
+        Purger {
+            erase_within,
+            before_first,
+            begun: before_first,
+            wanted: before_first,
+            round: None,
+            clean: None,
+            next_partial_at: Moment(0),
+            next_round_at: Moment(0),
+            due_at: Moment::NEVER,
+            holdup: None,
+            has_set_aside: true,
+        }
+    }
+
+    pub fn status(&self, now: WallTime, host: &PurgeReport) -> PurgeStatus {
+        let Horizon { time, is_proved } = host.horizon;
+        PurgeStatus {
+            through: (is_proved && !self.has_set_aside).then_some(time),
+            overdue: (now - time).saturating_sub(self.erase_within),
+            holdup: self.holdup,
+        }
+    }
+
+    /// Asks that all that has been removed so far leave the files now. Returns a ticket, and whether that
+    /// has been done. Ask again with the ticket, or begin with 0.
+    pub fn ask(&mut self, ticket: u64, host: &PurgeReport) -> (u64, bool) {
+        if (self.before_first + 1..=self.wanted).contains(&ticket) {
+            match self.clean.filter(|&(round, _)| round >= ticket) {
+                None => return (ticket, false),
+                Some((_, then)) if then.snapshots == host.snapshots_begun => return (ticket, true),
+                // A snapshot may have brought some of it back.
+                Some(_) => {}
+            }
+        }
+        (self.wanted, self.next_partial_at) = (self.begun + 1, Moment(0));
+        self.next_round_at = Moment(0);
+        // Any other ends soon, and would never end if calls kept coming.
+        let is_held = self.holdup.is_some();
+        self.round.take_if(|round| !round.is_hurried || is_held && !round.is_partial);
+        (self.wanted, false)
+    }
+
+    /// Whether the next step needs a report that the replicas have been added to.
+    pub fn wants_replicas(&self, now: Moment) -> bool {
+        matches!(
+            self.round.as_ref().map(|it| &it.stage),
+            Some(Stage::CatchingUp { to_order, look_at, .. }) if to_order.is_empty() && *look_at <= now
+        )
+    }
+
+    /// How soon to take the next step.
+    pub fn interval(&self) -> Duration {
+        if self.round.is_some() || self.is_asked() { STEP_INTERVAL } else { IDLE_INTERVAL }
+    }
+
+    /// Never waits. The host must take the inputs before it makes the next `report`.
+    pub fn step(
+        &mut self,
+        now: Now,
+        report: &Report,
+        has_replicas: bool,
+        files: &Files,
+    ) -> Vec<Input> {
+        let mut inputs = Vec::new();
+        self.round = match self.round.take() {
+            Some(round) => self.advance(round, now, report, has_replicas, files, &mut inputs),
+            None => self.begin_if_due(now, &report.condition.purge, &mut inputs),
+        };
+        self.has_set_aside = files.has_set_aside;
+        self.due_at = self.due_at.min(now.moment + self.sixths(4));
+        inputs
+    }
+
+    fn is_asked(&self) -> bool {
+        self.wanted > self.clean.map_or(self.before_first, |(round, _)| round)
+    }
+
+    /// A round begins when two thirds of the time are gone, and aims to end with a sixth to spare.
+    fn sixths(&self, count: u32) -> Duration {
+        self.erase_within / 6 * count
+    }
+
+    fn begin_if_due(
+        &mut self,
+        now: Now,
+        host: &PurgeReport,
+        inputs: &mut Vec<Input>,
+    ) -> Option<Round> {
+        let is_hurried = self.is_asked() && !host.is_receiving_snapshots;
+        if self.is_asked() && !is_hurried {
+            self.holdup = Some(Holdup::Snapshots);
+        }
+        let is_due = is_hurried
+            || host.horizon.time + self.sixths(4) <= now.wall
+            || self.due_at <= now.moment;
+        (is_due && self.next_round_at <= now.moment).then_some(())?;
+        (self.begun, self.due_at) = (self.begun + 1, now.moment + self.sixths(4));
+        inputs.push(Input::Purge(PurgeOrder::Begin { round: self.begun }));
+        Some(Round {
+            stage: Stage::CatchingUp { to_order: Vec::new(), look_at: now.moment, looks: 0 },
+            stage_began: now.moment,
+            is_hurried,
+            is_partial: false,
+            changes: Changes::default(),
+        })
+    }
+
+    /// Returns the round unless it has ended.
+    fn advance(
+        &mut self,
+        mut round: Round,
+        now: Now,
+        report: &Report,
+        has_replicas: bool,
+        files: &Files,
+        inputs: &mut Vec<Input>,
+    ) -> Option<Round> {
+        let (host, waited) = (&report.condition.purge, now.moment - round.stage_began);
+        round.stage = match &mut round.stage {
+            Stage::CatchingUp { to_order, look_at, .. } if !to_order.is_empty() => {
+                let order = Order::Replica(ReplicaOrder::CatchUp { round: self.begun });
+                let some = to_order.drain(to_order.len().saturating_sub(ORDERS_PER_STEP)..);
+                inputs.extend(some.map(|shard| Input::Order(shard, order)));
+                *look_at = now.moment + (waited / 4).min(LONGEST_PAUSE);
+                return Some(round);
+            }
+            Stage::CatchingUp { to_order, look_at, looks } if has_replicas => {
+                *to_order = report.not_caught_up.clone();
+                (*look_at, *looks) = (now.moment + (waited / 4).min(LONGEST_PAUSE), *looks + 1);
+                let behind = to_order.iter().min();
+                let behind = behind.map(|&first| Holdup::Replicas { count: to_order.len(), first });
+                let holdup = behind.or_else(|| last_copies(report, files));
+                // Every replica is behind until its peers have had time to answer.
+                let is_early = *looks < 3 || waited < IDLE_INTERVAL;
+                self.holdup = holdup.and(if is_early { self.holdup } else { holdup });
+                let patience = if round.is_hurried { HURRIED_PATIENCE } else { self.sixths(1) / 4 };
+                if holdup.is_none() {
+                    inputs.push(Input::Purge(PurgeOrder::CaughtUp));
+                } else if !is_early && waited >= patience && self.next_partial_at <= now.moment {
+                    (round.is_partial, self.next_partial_at) = (true, now.moment + self.sixths(4));
+                } else {
+                    return Some(round);
+                }
+                Stage::CaughtUp
+            }
+            Stage::CaughtUp => {
+                round.changes = Changes::of(report);
+                if self.clean.is_some_and(|(_, then)| then == round.changes) {
+                    return self.end(&round, now, host, inputs);
+                }
+                files.log.begin();
+                Stage::LeavingLog
+            }
+            Stage::LeavingLog if files.log.has_moved_on() => {
+                inputs.push(Input::Purge(PurgeOrder::Checkpoint));
+                Stage::Checkpointing
+            }
+            Stage::Checkpointing if host.is_checkpointed => {
+                let time_left = host.horizon.time + self.sixths(5) - now.wall;
+                files.engine.purge(if round.is_hurried { Duration::ZERO } else { time_left });
+                Stage::Sifting { known_damage: files.engine.damage() }
+            }
+            Stage::Sifting { known_damage } if !files.engine.is_purging() => {
+                // A mark that could not be read has condemned nothing.
+                if files.engine.damage().iter().any(|it| !known_damage.contains(it)) {
+                    (round.is_partial, self.holdup) = (true, Some(Holdup::Damage));
+                }
+                Stage::DeletingLog
+            }
+            Stage::DeletingLog => {
+                if let Some(holdup) = last_copies(report, files).filter(|_| !round.is_partial) {
+                    (round.is_partial, self.holdup) = (true, Some(holdup));
+                }
+                if round.is_partial || files.log.is_done() {
+                    return self.end(&round, now, host, inputs);
+                }
+                if !host.is_feeding || waited >= FEED_PATIENCE.min(self.sixths(1) / 2) {
+                    files.log.stop_wanting_old_files();
+                }
+                return Some(round);
+            }
+            _ => return Some(round),
+        };
+        Some(Round { stage_began: now.moment, ..round })
+    }
+
+    fn end(
+        &mut self,
+        round: &Round,
+        now: Now,
+        host: &PurgeReport,
+        inputs: &mut Vec<Input>,
+    ) -> Option<Round> {
+        if !round.is_partial {
+            inputs.push(Input::Purge(PurgeOrder::Finish));
+        }
+        if round.is_partial || host.has_met_snapshots {
+            // The next may be due at once, and fare no better.
+            let pause = if self.is_asked() { IDLE_INTERVAL } else { self.sixths(1) / 4 };
+            self.next_round_at = now.moment + pause;
+        } else {
+            self.clean = Some((self.begun, round.changes));
+        }
+        None
+    }
+}
+
+/// Why the files may hold what no other node does.
+fn last_copies(report: &Report, files: &Files) -> Option<Holdup> {
+    let Counters { stopped, log_only, quarantined, .. } = report.counters;
+    [
+        (report.condition.purge.keeps_log_for_recovery, Holdup::Recovery),
+        (stopped + log_only + quarantined > 0 || report.condition.damaged, Holdup::Damage),
+        (files.has_set_aside, Holdup::SetAside),
+    ]
+    .into_iter()
+    .find_map(|(holds, holdup)| holds.then_some(holdup))
+}
+
+impl fmt::Display for Holdup {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            Holdup::Replicas { count, first } => {
+                match first {
+                    ShardId::DIRECTORY => write!(f, "its replica of the directory")?,
+                    shard => write!(f, "its replica of shard {shard}")?,
+                }
+                write!(f, " is behind, stopped, in quarantine or without a majority")?;
+                if count > 1 { write!(f, ", and so are {} more", count - 1) } else { Ok(()) }
+            }
+            Holdup::Damage => write!(f, "some of its replicas have yet to be repaired"),
+            Holdup::SetAside => write!(f, "it keeps files in set-aside/"),
+            Holdup::Recovery => write!(f, "it keeps its log for a recovery"),
+            Holdup::Snapshots => write!(f, "it is receiving snapshots"),
+        }
+    }
+}

@@ -1,0 +1,1 @@
+# Taking removed bytes out of the files
