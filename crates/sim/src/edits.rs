@@ -28,6 +28,9 @@ const DATED: &str = LOGS[2];
 
 impl Sim {
     pub(crate) fn start_editing_call(&mut self) {
+        if self.shape.erase_within.is_some() && self.dice.chance(0.1) {
+            return self.start_putting_secret();
+        }
         let (room, patience) =
             (Bytes::from(self.dice.pick(&ROOMS)), self.dice.span(ms(20), secs(3)));
         let shard = self.shard_of(&room);

@@ -1,14 +1,22 @@
 //! Runs each node's purger, and searches the nodes' files.
 
+use std::time::Duration;
+
 use flotilla_disk::{Disk, SimDisk};
 use flotilla_multiraft::{Files, PurgeStatus};
-use flotilla_types::NodeId;
+use flotilla_types::{Mutation, NodeId, ShardId};
 use flotilla_witness::set_aside;
 
+use crate::clients::Ask;
+use crate::dice::{ms, secs};
 use crate::sim::Sim;
 
 /// From this seed on, the nodes of every fourth purge every few seconds.
 pub const FIRST_PURGING_SEED: u64 = 4_000_005_000_000;
+
+const SECRET_KEY: &str = "secret";
+/// Compression leaves its first copy in a block as it is.
+const SECRET: &[u8] = b"q7Zr!k2V#xW9m@Lp4^Tc8&Hs1*Ny6(Bd";
 
 impl Sim {
     /// Call last of all in an event, since it may end the process.
@@ -28,10 +36,49 @@ impl Sim {
         self.tend_logs_purge(node);
     }
 
-    /// See [`Purger::ask`](flotilla_multiraft::Purger::ask).
-    pub fn ask_to_purge(&mut self, node: NodeId, ticket: u64) -> (u64, bool) {
-        let process = self.machines[node].running();
-        process.purger.ask(ticket, &process.host.condition().purge)
+    /// As `flotilla purge --wait` does. Returns whether all of `nodes` have finished in time.
+    pub fn purge(&mut self, nodes: &[NodeId], limit: Duration) -> bool {
+        let mut tickets = vec![0; nodes.len()];
+        self.run_until(ms(250), limit, |sim| {
+            let mut are_done = true;
+            for (&node, ticket) in nodes.iter().zip(&mut tickets) {
+                let process = sim.machines[node].process.as_mut();
+                let answer = process.map(|it| it.purger.ask(*ticket, &it.host.condition().purge));
+                let (next, is_done) = answer.unwrap_or_default();
+                (*ticket, are_done) = (next, are_done && is_done);
+            }
+            are_done
+        })
+    }
+
+    pub(crate) fn start_putting_secret(&mut self) {
+        let shard = ShardId(self.dice.index(self.map.shard_count() as usize) as u32);
+        let value = [SECRET, &self.clients.next_serial().to_le_bytes()].concat().into();
+        let put = Mutation::Put { key: SECRET_KEY.into(), value };
+        let write = self.new_write(self.partition_in(shard), Vec::new(), vec![put]);
+        self.start_call(shard, Ask::Write(write), secs(1));
+    }
+
+    /// Wherever the faults have left copies of the secret, a purge must reach them. Then purges end, so
+    /// that the cluster can fall quiet.
+    pub(crate) fn expect_secret_purged(&mut self) {
+        if self.shape.erase_within.is_none() {
+            return;
+        }
+        for shard in (0..self.map.shard_count()).map(ShardId) {
+            let delete = Mutation::Delete { key: SECRET_KEY.into() };
+            let write = self.new_write(self.partition_in(shard), Vec::new(), vec![delete]);
+            self.call(write).expect("the secret is deleted");
+        }
+        let mut nodes = self.nodes();
+        nodes.retain(|&node| !self.machines[node].removed);
+        let is_done = self.purge(&nodes, secs(60));
+        let statuses = Vec::from_iter(nodes.iter().map(|&it| (it, self.purge_status(it))));
+        assert!(is_done, "a purge never ended: {statuses:?}");
+        for node in nodes {
+            assert!(!self.files_hold(node, SECRET), "node {node} has purged, and kept the secret");
+        }
+        self.shape.erase_within = None;
     }
 
     /// `None` while it is down.

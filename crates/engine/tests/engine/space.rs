@@ -164,7 +164,7 @@ fn a_purge_rewrites_only_the_segments_that_hold_garbage() {
     assert!(rig.find(b"a secret").len() >= 4);
     assert_eq!(purge(&mut rig), 0);
 
-    let range = dropped..key(EXPIRING, 35_006);
+    let range = dropped.clone()..[dropped, vec![0]].concat();
     rig.commit(&[range], &[(deleted, None), (overwritten, Some(vec![9]))].into()).unwrap();
     rig.raise_floor(1);
     let written_bytes = purge(&mut rig);

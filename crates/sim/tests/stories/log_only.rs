@@ -38,7 +38,7 @@ fn takes_no_write_ahead_of(sim: &mut Sim, follower: NodeId) {
 }
 
 /// `node` misses 100 writes, and catches up on none of them until the fault is healed.
-fn leave_behind(sim: &mut Sim, node: NodeId) -> Fault {
+pub fn leave_behind(sim: &mut Sim, node: NodeId) -> Fault {
     let slow = sim.inject(Fault::SlowCatchUp(node, secs(10_000)));
     let absence = sim.inject(Fault::Kill(node));
     append_many(sim, ROOM, 100);

@@ -4,10 +4,11 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_multiraft::{Holdup, StopReason};
+use flotilla_multiraft::Holdup;
 use flotilla_sim::{Change, Fault, Shape, Sim, ms, secs};
 use flotilla_types::{Mutation, NodeId, ShardId, WallTime};
 
+use crate::log_only::leave_behind;
 use crate::{ROOM, append, cast, each_seed};
 
 const LIMIT: Duration = Duration::from_secs(30);
@@ -61,15 +62,6 @@ fn await_purge(sim: &mut Sim, nodes: &[NodeId], time: WallTime, names: &[&str], 
     assert!(sim.run_until(ms(100), limit, is_done), "{:?}", sim.purge_status(left[0]));
 }
 
-/// As `flotilla purge --wait` does.
-fn purge_now(sim: &mut Sim, nodes: &[NodeId], limit: Duration) -> bool {
-    let mut tickets = Vec::from_iter(nodes.iter().map(|&node| (node, (0, false))));
-    sim.run_until(ms(250), limit, |sim| {
-        tickets.iter_mut().for_each(|(node, answer)| *answer = sim.ask_to_purge(*node, answer.0));
-        tickets.iter().all(|(_, (_, is_done))| *is_done)
-    })
-}
-
 #[test]
 fn every_kind_of_removal_leaves_the_files_of_an_idle_cluster_in_time_though_nodes_restart() {
     for restarts in [false, true] {
@@ -79,8 +71,9 @@ fn every_kind_of_removal_leaves_the_files_of_an_idle_cluster_in_time_though_node
             let keys = ["deleted", "overwritten", "prefixed"];
             let [erased, replaced, trimmed, ..] = logs.map(|name| add(sim, ROOM, name));
             _ = keys.map(|it| write(sim, ROOM, Put { key: it.into(), value: secret(it) }));
-            let replace = |record| Replace { log: "replaced".into(), position: replaced, record };
-            write(sim, ROOM, replace(secret("replaced again")));
+            let twice = write(sim, ROOM, Append { log: "replaced".into(), record: "first".into() });
+            let replace = |position, record| Replace { log: "replaced".into(), position, record };
+            write(sim, ROOM, replace(twice, secret("replaced again")));
             add(sim, OTHER_ROOM, "in a dropped partition");
             write(
                 sim,
@@ -89,13 +82,14 @@ fn every_kind_of_removal_leaves_the_files_of_an_idle_cluster_in_time_though_node
             );
             let more = ["replaced again", "in a dropped partition", "lapsed"];
             let (names, nodes) = ([&logs[..5], &keys, &more].concat(), sim.nodes());
-            assert!(purge_now(sim, &nodes, secs(9)));
+            assert!(sim.purge(&nodes, secs(9)));
             assert!(nodes.iter().all(|&node| names.iter().all(|it| holds(sim, node, it))));
 
             write(sim, ROOM, SetMaxAge { log: "aged".into(), max_age: Some(secs(1)) });
             sim.run_for(secs(10));
             for mutation in [
-                replace("new".into()),
+                replace(replaced, "new".into()),
+                replace(twice, "new".into()),
                 Trim { log: "trimmed".into(), before: trimmed + 1 },
                 DropLog { log: "dropped".into() },
                 Delete { key: "deleted".into() },
@@ -155,7 +149,7 @@ fn a_snapshot_from_before_a_removal_takes_back_what_its_receiver_had_claimed_eve
         (0..150).for_each(|it| _ = write(sim, ROOM, put(format!("b{it}"), vec![it; 2000].into())));
         sim.run_for(secs(1));
         let slowness = sim.inject(Fault::SlowCatchUp(spare, secs(2)));
-        assert!(purge_now(sim, &[spare], secs(20)));
+        assert!(sim.purge(&[spare], secs(20)));
         assert!(sim.purge_status(spare).unwrap().through.is_some());
 
         assert!(sim.change(Change::Dead(leaving)));
@@ -172,39 +166,44 @@ fn a_snapshot_from_before_a_removal_takes_back_what_its_receiver_had_claimed_eve
         let has_left = |sim: &mut Sim| sim.replicas(ROOM).all(|(node, _)| node != leaving);
         assert!(sim.run_until(ms(100), secs(60), has_left));
         let nodes = Vec::from_iter(nodes.into_iter().filter(|&it| it != leaving));
-        assert!(purge_now(sim, &nodes, secs(20)));
+        assert!(sim.purge(&nodes, secs(20)));
         assert!(!nodes.iter().any(|&node| holds(sim, node, "deleted")));
     });
 }
 
 #[test]
-fn a_replica_that_cannot_be_repaired_keeps_its_bytes_and_its_node_says_why() {
+fn a_log_only_voter_keeps_its_bytes_until_it_is_complete_and_its_node_says_why() {
     each_seed(purging(3, LIMIT), |sim| {
         append(sim, ROOM, "kept");
-        let (position, [leader, damaged, _]) = (add(sim, ROOM, "erased"), cast(sim, ROOM));
-        let slowness = sim.inject(Fault::SlowCatchUp(damaged, secs(3600)));
-        sim.stop_replica(damaged, ROOM, StopReason::Damaged);
-        sim.run_for(secs(3));
+        let (position, [gone, complete, log_only]) = (add(sim, ROOM, "erased"), cast(sim, ROOM));
+        let slowness = leave_behind(sim, log_only);
+        sim.inject(Fault::Kill(gone));
         let in_tail = add(sim, ROOM, "in its tail");
         erase(sim, ROOM, "in its tail", in_tail);
         let time = erase(sim, ROOM, "erased", position);
         sim.run_for(LIMIT + secs(5));
-        let status = sim.purge_status(damaged).unwrap();
-        assert_eq!(status.holdup, Some(Holdup::Replicas { count: 1, first: ROOM }));
+        assert!(sim.host(log_only).unwrap().shard_report(ROOM).unwrap().log_only.is_some());
+        let status = sim.purge_status(log_only).unwrap();
+        assert!(matches!(status.holdup, Some(Holdup::Replicas { first: ROOM, .. })));
         assert!(!status.overdue.is_zero() && status.through < Some(time));
-        assert!(holds(sim, damaged, "in its tail") && !holds(sim, leader, "in its tail"));
+        assert!(holds(sim, log_only, "in its tail"));
 
         sim.heal(&slowness);
-        await_purge(sim, &sim.nodes(), time, &["erased", "in its tail"], LIMIT);
-        assert_eq!(sim.read_log(ROOM), ["kept"]);
+        await_purge(sim, &[complete, log_only], time, &["erased", "in its tail"], LIMIT);
+        assert_eq!(sim.read_log(ROOM).len(), 101);
     });
 }
 
 #[test]
 fn what_was_set_aside_holds_a_purge_up_until_the_node_is_whole() {
-    each_seed(purging(3, DAY), |sim| {
+    let mut shape = purging(3, DAY);
+    shape.config.checkpoint_interval = DAY;
+    each_seed(shape, |sim| {
         let (position, [_, damaged, _]) = (add(sim, ROOM, "erased"), cast(sim, ROOM));
-        ["spoilt batch", "later", "last"].iter().for_each(|it| append(sim, ROOM, it));
+        for record in ["first", "spoilt batch", "later"] {
+            append(sim, ROOM, record);
+            sim.run_for(ms(100));
+        }
         erase(sim, ROOM, "erased", position);
         sim.run_for(ms(100));
         let crash = sim.inject(Fault::Kill(damaged));
@@ -212,9 +211,10 @@ fn what_was_set_aside_holds_a_purge_up_until_the_node_is_whole() {
         let slowness = sim.inject(Fault::SlowCatchUp(damaged, secs(3600)));
         sim.heal(&crash);
         sim.run_for(secs(5));
-        assert!(!purge_now(sim, &[damaged], secs(20)) && holds(sim, damaged, "erased"));
+        assert!(sim.host(damaged).unwrap().counters().quarantined > 0);
+        assert!(!sim.purge(&[damaged], secs(20)) && holds(sim, damaged, "erased"));
 
         sim.heal(&slowness);
-        assert!(purge_now(sim, &[damaged], secs(60)) && !holds(sim, damaged, "erased"));
+        assert!(sim.purge(&[damaged], secs(60)) && !holds(sim, damaged, "erased"));
     });
 }
