@@ -57,6 +57,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Storms of retries](decisions/retry-storms.md) | A write is taken only if it can be answered in a quarter of its timeout. Retries stay out of the log, and clients send a refusing node less | A limit on the number of requests alone `5a2d934e` |
 | [Budgets](decisions/budgets.md) | A request is charged to what it waits for: the node, a slow copyset or the disk | One limit for all `22cc793`; charging large reads only at the disk `0fe50a3` |
 | | A hot shard has at most 1,024 entries under way | A bound in bytes alone `4055333^` |
+| [Purging](decisions/purging.md) | Each node catches up, and rewrites only the segments with removed data | Rewriting every partition; a marker in every log |
 | [Memory](decisions/memory.md) | Connections pay a fixed price, and free pages go back only near the limit | Always returning them: still `MIMALLOC_PURGE_DELAY=0` |
 | | Every connection is a guest until it shows credentials; HTTP/2's windows stay uncounted | A reserve or a time limit for strangers; small or charged windows: on paper |
 | | The default follows the machine and the cgroup | A fixed 2 GiB `6c1fee9^` |

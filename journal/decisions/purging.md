@@ -1,1 +1,47 @@
 # Taking removed bytes out of the files
+
+A trial as a new user found deleted text on three disks eleven minutes later. The engine could purge, but no node asked it to, and recycling a WAL segment only changed its salt.
+[The design](../../docs/internals/purging.md) is in the manual.
+
+## What a node may claim
+
+Checkpointing and purging the engine is not enough: a follower that has not applied the erasure would say that it had purged.
+
+| Option | Verdict |
+|---|---|
+| A leader logs a marker in each shard | 40,000 writes to wake an idle cluster, and its date is another node's clock |
+| Ask the leader for a read index | A new kind of pending read, on both paths |
+| **Ask a majority where their logs end, and apply that far** | Chosen. Two messages, no write and no clock |
+
+A snapshot can bring back what its receiver had purged. Taking the horizon back to the sender's *horizon* is safe, but two nodes that keep exchanging snapshots would never move on.
+Snapshots are sieved, so the time at which the sender last *caught up* will do. Snapshots of raw runs would need the horizon.
+
+`purge --wait` was first to compare horizons with the time of the call. A node whose clock is ahead would have said "done" at once, so it uses tickets.
+
+## Bytes written
+
+The engine's purge rewrote every partition, which is all of a node's data three times in two days. Skipping clean partitions would hardly help, since one erasure soils up to 1 GiB.
+So it reads all, and rewrites segments. Counted from `/proc/PID/io`, once each, on one node with 1.5 million records in 2,000 rooms, and 2,026 MiB in its engine:
+
+| Purge | Read, MB | Written, MB |
+|---|---|---|
+| The first, after the import | 2,076 | 98 |
+| Nothing written since | 0 | 0.02 |
+| 1 record erased | 2,049 | 71 |
+| 100 erased | 2,147 | 170 |
+
+So an erasure costs a segment of 1 MiB. The fixed 70 MB fits four new WAL segments, filled with zeros. Where most segments are soiled, as by busy cursors or short maximum ages, a partition is still
+compacted whole. One with more runs than a compaction may read is compacted too. In an engine test of 100 MB in many small runs, the first purge and the compactions beside it wrote 92 MB, the next nothing, and one after four removals 0.3 MB.
+The cost to `chat` while a purge runs was not timed. Between purges a write does no new work.
+
+## What the simulator found
+
+Every fourth seed from 4000005000000 on purges every few seconds under its faults, and ends by searching all files for a secret. Of the first 750, none kept it, and four failed otherwise.
+
+- **Three took the log over its cap.** The writer left several nearly empty segments in a row, and a replay needed them all. Under a tight cap it now leaves one for each checkpoint.
+- **One purge never ended.** A half-received snapshot is kept for a sender that may only be paused. This one had been removed, so its bytes would have stayed for ever. A round now abandons it.
+
+## What remains
+
+- A snapshot that is wholly in a socket's buffers when both its ends finish is seen by neither. Its receiver's horizon goes back when it arrives, but `purge --wait` may have returned.
+- A node whose engine was set aside has lost its horizon. It claims nothing, but counts `erase_within` from then, so its alert can be that much late.

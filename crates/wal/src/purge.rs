@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use crate::Options;
 use crate::pool::{Pool, SPARES, Shelf};
 
 /// Purges a log from another thread. The writer must call [`Wal::tend_purge`](crate::Wal::tend_purge)
@@ -53,16 +54,16 @@ impl Shelf {
         self.used.back().is_some_and(|it| it.segment.header.sequence < self.purge.first_new)
     }
 
-    /// It never makes the writer wait for a spare.
-    pub(crate) fn should_leave_old_file(&self) -> bool {
-        self.writes_to_old_file() && self.spares.len() >= SPARES
+    /// It never makes the writer wait for a spare. The rest of a file that it leaves is wasted until the
+    /// next release, so under a tight cap it leaves one for each release.
+    pub(crate) fn should_leave_old_file(&self, options: &Options) -> bool {
+        let mut sizes = self.used.iter().map(|it| it.bytes);
+        let needed_bytes = sizes.clone().sum::<u64>() - self.bytes_before(self.needed);
+        let has_room = needed_bytes <= sizes.next_back().unwrap_or(0).max(options.cap_bytes / 16);
+        self.writes_to_old_file() && self.spares.len() >= SPARES && has_room
     }
 
-    /// An idle log's last segment holds only an empty group, and that is enough to open it by.
     pub(crate) fn must_delete_old_file(&self) -> bool {
-        let is_needless = self.used.get(1).is_some_and(|next| {
-            next.first <= self.needed && next.segment.header.sequence <= self.synced_sequence
-        });
-        self.purge.is_due && self.has_old_file() && is_needless && !self.is_cap_lifted
+        self.purge.is_due && self.has_old_file() && !self.is_cap_lifted
     }
 }

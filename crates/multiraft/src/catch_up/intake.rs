@@ -325,6 +325,13 @@ impl Intake {
         arriving.chain(&self.finished).chain(&self.saving).chain(saved).map(|(header, _)| header)
     }
 
+    /// Their senders may never return, and a purge cannot end while they are kept.
+    pub fn abandon_stalled_snapshots(&mut self, peers: &Peers) {
+        let absent = self.senders.iter_mut().filter(|(peer, _)| peers.up(**peer).is_none());
+        let stalled = absent.filter_map(|(_, sender)| sender.staging.take());
+        self.abandoned.extend(stalled.map(|(_, shard)| shard.slot()));
+    }
+
     /// Of the one that `peer` is sending.
     pub fn header_from(&self, peer: NodeId) -> Option<&SnapshotHeader> {
         self.senders.get(&peer)?.staging.as_ref().map(|(header, _)| header)

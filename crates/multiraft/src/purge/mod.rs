@@ -282,6 +282,11 @@ impl Purger {
                 inputs.push(Input::Purge(PurgeOrder::Checkpoint));
                 Stage::Checkpointing
             }
+            // Under a tight cap it needs room to move on.
+            Stage::LeavingLog if host.is_checkpointed && waited >= IDLE_INTERVAL => {
+                inputs.push(Input::Purge(PurgeOrder::Checkpoint));
+                Stage::LeavingLog
+            }
             Stage::Checkpointing if host.is_checkpointed => {
                 let time_left = host.horizon.time + self.sixths(5) - now.wall;
                 files.engine.purge(if round.is_hurried { Duration::ZERO } else { time_left });

@@ -52,6 +52,7 @@ impl Supervisor {
         let purges = &mut self.purges;
         match order {
             PurgeOrder::Begin { round } => {
+                self.intake.abandon_stalled_snapshots(&self.peers);
                 let arriving = self.intake.headers().map(|header| header.caught_up);
                 purges.reaches = arriving.fold(Horizon::proved(self.vitals.now.wall), Horizon::and);
                 purges.has_met_snapshots = self.intake.headers().next().is_some();
@@ -103,7 +104,10 @@ impl Supervisor {
             round,
             is_checkpointed: awaited_checkpoint <= self.counters.checkpoints,
             has_met_snapshots,
-            is_receiving_snapshots: self.intake.headers().next().is_some(),
+            is_receiving_snapshots: self
+                .intake
+                .headers()
+                .any(|it| self.peers.up(it.from.node).is_some()),
             snapshots_begun,
             is_feeding: self.is_feeding(),
             keeps_log_for_recovery: !self.retention.lenders.is_empty(),

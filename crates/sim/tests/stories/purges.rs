@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_multiraft::Holdup;
-use flotilla_sim::{Change, Fault, Shape, Sim, ms, secs};
+use flotilla_sim::{
+    Change, Detail, FIRST_PURGING_SEED, Fault, Seed, Shape, Sim, ms, run_seed, secs,
+};
 use flotilla_types::{Mutation, NodeId, ShardId, WallTime};
 
 use crate::log_only::leave_behind;
@@ -208,13 +210,20 @@ fn what_was_set_aside_holds_a_purge_up_until_the_node_is_whole() {
         sim.run_for(ms(100));
         let crash = sim.inject(Fault::Kill(damaged));
         sim.damage_batch(damaged, b"spoilt batch");
-        let slowness = sim.inject(Fault::SlowCatchUp(damaged, secs(3600)));
+        let cut = sim.inject(sim.isolation(damaged));
         sim.heal(&crash);
         sim.run_for(secs(5));
         assert!(sim.host(damaged).unwrap().counters().quarantined > 0);
         assert!(!sim.purge(&[damaged], secs(20)) && holds(sim, damaged, "erased"));
 
-        sim.heal(&slowness);
+        sim.heal(&cut);
         assert!(sim.purge(&[damaged], secs(60)) && !holds(sim, damaged, "erased"));
     });
+}
+
+#[test]
+fn no_seed_that_purges_under_faults_leaves_its_secret_behind() {
+    for seed in (FIRST_PURGING_SEED + 10_003..).step_by(4).take(20) {
+        run_seed(Seed(seed), Detail::Nothing);
+    }
 }

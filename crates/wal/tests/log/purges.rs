@@ -29,11 +29,8 @@ fn worn_log(disk: &Arc<SimDisk>) -> Wal {
 fn purge(wal: &mut Wal, needed: BatchNo) -> Result<bool, WriteError> {
     let purger = wal.purger();
     purger.begin();
-    while !purger.has_moved_on() {
-        wal.sync()?;
-        wal.tend_purge()?;
-    }
     wal.release(needed, BatchNo(0));
+    (0..10).try_for_each(|_| wal.tend_purge())?;
     assert!(!purger.is_done());
     purger.stop_wanting_old_files();
     wal.tend_purge()?;
