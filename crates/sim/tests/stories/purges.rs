@@ -198,7 +198,7 @@ fn a_log_only_voter_keeps_its_bytes_until_it_is_complete_and_its_node_says_why()
 
 #[test]
 fn what_was_set_aside_holds_a_purge_up_until_the_node_is_whole() {
-    let mut shape = purging(3, DAY);
+    let mut shape = purging(3, DAY).with_checkpoints_of(1 << 20);
     shape.config.checkpoint_interval = DAY;
     each_seed(shape, |sim| {
         let (position, [_, damaged, _]) = (add(sim, ROOM, "erased"), cast(sim, ROOM));
