@@ -15,7 +15,7 @@ that way has left the CPU's cache since the last call.
 | **Serve every call from the connection's own task** | `crates/http2`, about 1,400 lines |
 
 The last has one path for all calls, so credentials, limits and TLS stay where they were, and tonic's services run on it unchanged. A
-quiet connection holds no buffer, and a call's headers, answer and trailers leave in one write. Huffman codes are decoded by a library.
+quiet connection holds no buffer, and a call's headers, answer and trailers leave in one write. Huffman codes were decoded by a library, until [that proved dear](retry-storms.md#refusing-by-the-headers).
 The rest of HPACK is ours, as `h2` does not export its own.
 
 ## Figures

@@ -3,10 +3,9 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use httlib_huffman::DecoderSpeed;
-use httlib_huffman::encoder::table::ENCODE_TABLE;
 
 use crate::frame::{Code, Violation};
+use crate::huffman;
 
 /// The protocol's default, which we never change.
 const TABLE_BYTES: usize = 4096;
@@ -134,14 +133,10 @@ fn string(input: &mut &[u8]) -> Option<Bytes> {
     if !is_huffman {
         return Some(Bytes::copy_from_slice(bytes));
     }
-    let mut text = Vec::with_capacity(length * 8 / 5);
-    httlib_huffman::decode(bytes, &mut text, DecoderSpeed::FourBits).ok()?;
-    // The library takes some padding that is not all ones.
-    let bits: usize = text.iter().map(|&byte| usize::from(ENCODE_TABLE[usize::from(byte)].0)).sum();
-    let padding = (8 * length).checked_sub(bits).filter(|&bits| bits < 8)?;
+    let mut text = huffman::decode(bytes)?;
     // Long codes would leave it several times the room that the limits count.
     text.shrink_to(2 * text.len());
-    bytes.last().is_none_or(|last| last.trailing_ones() as usize >= padding).then(|| text.into())
+    Some(text.into())
 }
 
 pub fn encode(name: &[u8], value: &[u8], block: &mut Vec<u8>) {

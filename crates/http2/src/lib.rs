@@ -11,8 +11,8 @@
 //! ```
 //!
 //! What a peer can make it hold is bounded: one read, one frame and one header block, the windows, the
-//! calls that [`Limits`] allows, one piece of each answer, and what one write left unsent. So is the
-//! work that it does before the thread's other tasks get their turn.
+//! calls that [`Limits`] allows, a few thousand refusals, one piece of each answer, and what one write
+//! left unsent. So is the work that it does before the thread's other tasks get their turn.
 //!
 //! It pushes nothing, ignores priorities and a request's trailers, and does not compress the headers
 //! that it sends.
@@ -22,16 +22,22 @@ mod call;
 mod frame;
 mod head;
 mod hpack;
+mod huffman;
 mod incoming;
+mod refusals;
 mod serve;
 mod session;
 mod window;
+
+use std::time::Duration;
 
 use bytes::Bytes;
 use http::{Request, Response};
 use http_body::Body;
 
+pub use self::head::Glance;
 pub use self::incoming::{Incoming, Reset};
+pub use self::refusals::Refusal;
 pub use self::serve::serve;
 
 #[derive(Clone, Copy, Debug)]
@@ -53,26 +59,16 @@ pub trait Service {
 
     fn call(&mut self, request: Request<Incoming>) -> Self::Future;
 
+    /// Is asked before each call is made. It may give an answer in its place, and the longest that this
+    /// is to be held back, so that the caller does not try again at once.
+    fn refuse(&mut self, _call: &Glance) -> Option<(&'static Refusal, Duration)> {
+        None
+    }
+
     /// Is told the decoded size of every block of headers, even of one that begins no call. A few bytes
     /// can stand for thousands. False ends the connection.
     fn charge_headers(&mut self, _bytes: usize) -> bool {
         true
-    }
-}
-
-/// A service, and a function that does its [`Service::charge_headers`].
-pub struct Metered<S, M>(pub S, pub M);
-
-impl<S: Service, M: FnMut(usize) -> bool> Service for Metered<S, M> {
-    type Future = S::Future;
-    type Body = S::Body;
-
-    fn call(&mut self, request: Request<Incoming>) -> S::Future {
-        self.0.call(request)
-    }
-
-    fn charge_headers(&mut self, bytes: usize) -> bool {
-        self.1(bytes)
     }
 }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::task::coop::unconstrained;
-use tokio::time::{Instant, Sleep, sleep};
+use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
 use crate::agenda::{CONNECTION, Slot};
 use crate::frame::Splitter;
@@ -53,6 +53,7 @@ pub async fn serve(
         reading_since: None,
         slot,
         tick: pin!(sleep(TICK)),
+        refusals_due: None,
         closing: Some(pin!(closing)),
     };
     std::future::poll_fn(|context| connection.poll(context)).await
@@ -71,9 +72,11 @@ struct Connection<'a, T, S: Service, C> {
     unanswered_since: Option<Instant>,
     /// The first read since one found nothing.
     reading_since: Option<Instant>,
-    /// Wakes for `tick` and `closing`, so that a call pays for polling neither.
+    /// Wakes for the three below, so that a call pays for polling none of them.
     slot: Arc<Slot>,
     tick: Pin<&'a mut Sleep>,
+    /// For all the refusals that are held.
+    refusals_due: Option<Pin<Box<Sleep>>>,
     closing: Option<Pin<&'a mut C>>,
 }
 
@@ -89,6 +92,9 @@ where
             let read = if was_behind { Poll::Pending } else { self.poll_read(context)? };
             if read == Poll::Ready(0) {
                 return Poll::Ready(Ok(()));
+            }
+            if let Some(delay) = self.session.refusals.delay.take() {
+                self.release_refusals_by(Instant::now() + delay);
             }
             if self.session.collect_woken() {
                 self.tend()?;
@@ -192,12 +198,22 @@ where
         Poll::Ready(Ok(()))
     }
 
+    fn release_refusals_by(&mut self, deadline: Instant) {
+        if self.refusals_due.as_ref().is_none_or(|timer| deadline < timer.deadline()) {
+            self.refusals_due = Some(Box::pin(sleep_until(deadline)));
+            self.slot.wake_by_ref();
+        }
+    }
+
     fn tend(&mut self) -> io::Result<()> {
         self.slot.begin_poll();
         let waker = Waker::from(self.slot.clone());
         let context = &mut Context::from_waker(&waker);
         if self.closing.take_if(|closing| closing.as_mut().poll(context).is_ready()).is_some() {
             self.session.close();
+        }
+        if self.refusals_due.take_if(|timer| timer.as_mut().poll(context).is_ready()).is_some() {
+            self.session.refusals.release();
         }
         while self.tick.as_mut().poll(context).is_ready() {
             self.tick.as_mut().reset(Instant::now() + TICK);

@@ -3,16 +3,16 @@
 use std::cell::RefCell;
 use std::pin::Pin;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_http2::{Incoming, Limits, Reset, serve};
-use futures::future::join_all;
+use flotilla_http2::{Glance, Incoming, Limits, Refusal, Reset, Service, serve};
+use futures::future::{BoxFuture, join_all};
 use h2::client::SendRequest;
-use http::{Request, Response};
+use http::{Request, Response, StatusCode};
 use http_body_util::{BodyExt, Empty, Full, combinators::BoxBody};
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream};
 use tokio::sync::Notify;
@@ -37,6 +37,26 @@ async fn answer(request: Request<Incoming>) -> Response<BoxBody<Bytes, Reset>> {
     response
 }
 
+const REFUSAL_DELAY: Duration = Duration::from_millis(50);
+
+/// Refuses `/busy` by its headers.
+struct Answers;
+
+impl Service for Answers {
+    type Future = BoxFuture<'static, Response<Self::Body>>;
+    type Body = BoxBody<Bytes, Reset>;
+
+    fn call(&mut self, request: Request<Incoming>) -> Self::Future {
+        Box::pin(answer(request))
+    }
+
+    fn refuse(&mut self, call: &Glance) -> Option<(&'static Refusal, Duration)> {
+        static BUSY: LazyLock<Refusal> =
+            LazyLock::new(|| Refusal::new(StatusCode::TOO_MANY_REQUESTS, &Default::default()));
+        (call.header(":path")? == "/busy").then_some((&BUSY, REFUSAL_DELAY))
+    }
+}
+
 struct Server {
     task: JoinHandle<std::io::Result<()>>,
     closing: Arc<Notify>,
@@ -45,7 +65,7 @@ struct Server {
 /// The socket holds `socket_bytes` each way.
 fn start(socket_bytes: usize) -> (DuplexStream, Server) {
     let ((client, socket), closing) = (tokio::io::duplex(socket_bytes), Arc::new(Notify::new()));
-    let task = tokio::spawn(serve(socket, LIMITS, answer, closing.clone().notified_owned()));
+    let task = tokio::spawn(serve(socket, LIMITS, Answers, closing.clone().notified_owned()));
     (client, Server { task, closing })
 }
 
@@ -181,6 +201,41 @@ async fn hear(frames: &[Vec<u8>]) -> Vec<u8> {
     socket.write_all(&[OPENING, &frames.concat()].concat()).await.unwrap();
     _ = timeout(Duration::from_secs(1), socket.read_to_end(&mut heard)).await;
     heard
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusals_are_held_back_and_leave_the_connection_whole() {
+    let (mut client, server) = connect(1 << 20, 65_535).await;
+    for (bytes, ends) in [(0, true), (60_000, true), (60_000, false), (LONG_BYTES, true)].repeat(5)
+    {
+        let began = Instant::now();
+        let (response, mut sending) = client.send_request(request("/busy"), false).unwrap();
+        sending.send_data(vec![0; bytes].into(), ends).unwrap();
+        assert_eq!(promptly(response).await.unwrap().status(), StatusCode::TOO_MANY_REQUESTS);
+        assert!(began.elapsed() >= REFUSAL_DELAY);
+    }
+    assert_eq!(promptly(call(&client, "/echo", vec![0; LONG_BYTES])).await.len(), LONG_BYTES);
+
+    let (response, _) = client.send_request(request("/busy"), true).unwrap();
+    server.closing.notify_one();
+    assert_eq!(promptly(response).await.unwrap().status(), StatusCode::TOO_MANY_REQUESTS);
+    promptly(server.task).await.unwrap().unwrap();
+}
+
+/// They are more than a connection holds back.
+#[tokio::test(start_paused = true)]
+async fn each_call_in_a_flood_is_refused_once_unless_it_was_cancelled() {
+    let flood =
+        (1..=20_000).flat_map(|it| [begin(2 * it + 1, "/busy"), frame(0, 1, 2 * it + 1, &[])]);
+    let heard =
+        hear(&Vec::from_iter([begin(1, "/busy"), cancel(1)].into_iter().chain(flood))).await;
+    let (mut rest, mut answers) = (&heard[..], Vec::new());
+    while let &[_, high, low, kind, _, a, b, c, d, ..] = rest {
+        answers.push((u32::from_be_bytes([a, b, c, d]), kind));
+        rest = &rest[9 + usize::from(u16::from_be_bytes([high, low]))..];
+    }
+    answers.retain(|&(stream, _)| stream != 0);
+    assert!(answers.into_iter().eq((1..=20_000).map(|it| (2 * it + 1, 1))));
 }
 
 /// Its pings would wait behind the frame.

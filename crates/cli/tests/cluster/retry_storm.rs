@@ -118,3 +118,49 @@ async fn a_write_that_is_dropped_or_refused_as_not_applied_is_not_in_the_log() {
     }
     assert!(not_applied > 0 && !stored.is_empty());
 }
+
+/// Waves of impatient calls go on until more have been refused at once than a connection examines.
+#[tokio::test]
+async fn a_unary_write_that_is_refused_by_its_headers_is_not_in_the_log() {
+    let cluster = Cluster::start().await;
+    let (leader, _) = leader_and_other(&cluster).await;
+    let socket = tokio::net::TcpStream::connect(cluster.addr(leader)).await.unwrap();
+    // With the default window, `h2` hangs up on a hundred small replies at once.
+    let handshake = h2::client::Builder::new()
+        .initial_connection_window_size(4 << 20)
+        .handshake::<_, bytes::Bytes>(socket);
+    let (connection, driver) = handshake.await.unwrap();
+    tokio::spawn(driver);
+    // A stub would stop listening at its timeout.
+    let send = async |record: String| {
+        let (partition, log) = ("lobby".into(), "messages".into());
+        let request_id = RequestId::generate().0.to_vec().into();
+        let message =
+            v1::AppendRequest { partition, request_id, log, record: record.clone().into() };
+        let message = prost::Message::encode_to_vec(&message);
+        let request = axum::http::Request::post("http://node/flotilla.v1.Store/Append")
+            .header("content-type", "application/grpc")
+            .header("grpc-timeout", "2m");
+        let mut connection = connection.clone().ready().await.unwrap();
+        let (response, mut body) =
+            connection.send_request(request.body(()).unwrap(), false).unwrap();
+        _ = body
+            .send_data([&[0, 0, 0, 0, message.len() as u8], &message[..]].concat().into(), true);
+        let status = tonic::Status::from_header_map(response.await.unwrap().headers())?;
+        matches!(flotilla_proto::error_from_status(&status)?, Error::Overloaded(_))
+            .then_some(record)
+    };
+    let mut refused = Vec::new();
+    for wave in 0.. {
+        assert!(wave < 500, "the node never ran out of room");
+        let outcomes = join_all((0..1500).map(|call| send(format!("{wave}.{call}")))).await;
+        let before = refused.len();
+        refused.extend(outcomes.into_iter().flatten());
+        if refused.len() - before > 1000 {
+            break;
+        }
+    }
+    let stored = read_all(&cluster.client().await, "lobby").await;
+    let stored = std::collections::HashSet::<_>::from_iter(stored.into_iter().map(|it| it.value));
+    assert!(refused.iter().all(|record| !stored.contains(record.as_bytes())));
+}

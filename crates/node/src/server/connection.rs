@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use flotilla_http2::{Incoming, Limits, Metered};
+use flotilla_http2::{Incoming, Limits};
 use flotilla_multiraft::admission::{Account, Admission, Permit};
 use flotilla_proto::{metadata, status_from_error};
 use flotilla_security::{Need, Pass, Role, Stream};
@@ -21,6 +21,7 @@ use crate::server::grpc_rules;
 use crate::server::limits::buffers::{ConnectionBuffers, Leaving, Sheddable};
 use crate::server::limits::by_pass::ByPass;
 use crate::server::limits::read_limit::ReadLimited;
+use crate::server::limits::screen::Screened;
 use crate::server::limits::slot::ConnectionSlot;
 use crate::server::limits::unary_writes;
 
@@ -78,8 +79,7 @@ impl Connection {
             connection_window_bytes: 4 << 20,
         };
         let (socket, closing) = (ReadLimited::new(stream, self.slot.clone()), &self.slot.closing);
-        let service =
-            Metered(|request| self.call(request), |bytes| self.slot.charge_headers(bytes));
+        let service = Screened::new(|request| self.call(request), &self.slot, &self.account);
         flotilla_http2::serve(socket, limits, service, closing.cancelled()).await
     }
 

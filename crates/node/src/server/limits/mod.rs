@@ -10,5 +10,6 @@ pub mod handshakes;
 pub mod provisional;
 pub mod read_limit;
 pub mod refusals;
+pub mod screen;
 pub mod slot;
 pub mod unary_writes;

@@ -11,12 +11,12 @@ use std::sync::LazyLock;
 use std::task::Poll;
 use std::time::Duration;
 
-use flotilla_http2::Incoming;
+use flotilla_http2::{Incoming, Refusal};
 use flotilla_multiraft::admission::{Account, Permit};
 use flotilla_proto::status_from_error;
 use flotilla_security::{Need, Role};
 use flotilla_types::{Error, Limit};
-use hyper::{HeaderMap, Request, Response};
+use hyper::{HeaderMap, Request, Response, StatusCode};
 use tokio::time::{Sleep, sleep};
 use tonic::body::Body;
 
@@ -32,6 +32,8 @@ static REFUSAL: LazyLock<HeaderMap> = LazyLock::new(|| {
     let status = status_from_error(Error::Overloaded(Limit::Requests));
     status.into_http::<Body>().into_parts().0.headers
 });
+static ENCODED_REFUSAL: LazyLock<Refusal> =
+    LazyLock::new(|| Refusal::new(StatusCode::OK, &REFUSAL));
 
 pub struct NoRoom {
     /// Boxed, so that other calls do not carry a timer.
@@ -44,18 +46,15 @@ pub async fn admit(
     account: &Account,
     is_forwarded: bool,
 ) -> Result<Option<Permit>, NoRoom> {
-    let path = request.uri().path();
-    if !path.starts_with("/flotilla.v1.Store/") || Need::of_grpc(path) != Need::Role(Role::Write) {
+    if !is_write(request.uri().path()) {
         return Ok(None);
     }
     let behind_for = request.body().behind_for();
-    let header = (account.limits_waits() || behind_for > NOT_BEHIND)
-        .then(|| request.headers().get("grpc-timeout"))
-        .flatten();
-    let timeout = header.and_then(|it| parse_timeout(it.to_str().ok()?)).unwrap_or(DEFAULT_TIMEOUT);
+    let header = || request.headers().get("grpc-timeout")?.to_str().ok();
+    let timeout = timeout(account, behind_for, header).unwrap_or(DEFAULT_TIMEOUT);
     // Another node has already spent work on it, so it goes before those that come directly.
     let allowed = if is_forwarded { timeout + timeout / 2 } else { timeout };
-    let is_stale = behind_for > NOT_BEHIND.max(timeout / 2);
+    let is_stale = is_stale(behind_for, timeout);
     if is_stale || account.room_for_writes(allowed) == 0 {
         let mut delay = Box::pin(sleep(delay_for(timeout)));
         let is_retry = poll_fn(|context| match is_retry(request.body(), account) {
@@ -63,12 +62,40 @@ pub async fn admit(
             None => delay.as_mut().poll(context).map(|()| false),
         });
         if is_stale || !is_retry.await {
-            account.on_refused_writes();
-            refusals::count(Limit::Requests, 1);
+            count_refusal(account);
             return Err(NoRoom { delay });
         }
     }
     Ok(Some(account.count_unary_write()))
+}
+
+pub fn is_write(path: &str) -> bool {
+    path.starts_with("/flotilla.v1.Store/") && Need::of_grpc(path) == Need::Role(Role::Write)
+}
+
+/// `None` while the node keeps up with every write, so that their timeouts do not matter.
+pub fn timeout<'a>(
+    account: &Account,
+    behind_for: Duration,
+    header: impl FnOnce() -> Option<&'a str>,
+) -> Option<Duration> {
+    (account.limits_waits() || behind_for > NOT_BEHIND)
+        .then(|| header().and_then(parse_timeout).unwrap_or(DEFAULT_TIMEOUT))
+}
+
+pub fn is_stale(behind_for: Duration, timeout: Duration) -> bool {
+    behind_for > NOT_BEHIND.max(timeout / 2)
+}
+
+/// The answer, and how long to hold it back.
+pub fn refuse_unread(account: &Account, timeout: Duration) -> (&'static Refusal, Duration) {
+    count_refusal(account);
+    (&ENCODED_REFUSAL, delay_for(timeout))
+}
+
+fn count_refusal(account: &Account) {
+    account.on_refused_writes();
+    refusals::count(Limit::Requests, 1);
 }
 
 /// `None` until some of the message has come.
