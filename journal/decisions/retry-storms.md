@@ -104,6 +104,34 @@ All but one were mended before they were committed. The figures are acknowledged
 Little's law on the whole node was rejected on paper: one stuck shard with 4,096 patient requests would have had every impatient write refused. So was
 a fixed target of 50 ms for all, which refuses patient callers of a slow disk.
 
+## Refusing by the headers
+
+In the unary storm, megabytes lay unread in the nodes' sockets. Each refusal made a map of headers, a request, a future and a timer, and kept them for 50 ms.
+Now HTTP/2 asks the service as soon as a block's fields are decoded. A refused call is a few words in a list, with one timer for the connection.
+Each connection still has 32 such writes read in each 100 ms, so that a few callers' retries pass as before. The library's Huffman decoder took 5 to 8% of the node, and ours takes 4%.
+
+The two changes were measured only together, in turn with `02fb91f1`, three times each, without LTO:
+
+```sh
+benchmarks/storms/run.sh flotilla 25000 --unary --attempt-timeout 100ms --timeout 1s --threads 28 --duration 50s
+```
+
+| | Before | After |
+|---|---|---|
+| Acknowledged in the surge, of 355,000 attempts a second on one core | Under 500 a second | Under 500 a second |
+| Seconds after it until all 10,000 a second are served again | 9, 21, and not in 30 (that run's host was short of CPU) | 2, 3, and not in 30 |
+| Longest silence of a shard, s | 24, 35, 45 | 17, 22, 32 |
+| The front end's share of a node in the surge | 99% | 95% |
+| The kernel's share | 21 to 24% | 41 to 46% |
+
+**So recovery is quicker, and the surge is still lost.** We had guessed that a refusal would fall to 0.5 µs. The core has 2.8 µs for each attempt, and the front end still takes nearly all of it.
+What we saved went to the kernel, where the largest item is a lock's release, probably in waking the callers. It seems that a node which keeps up reads and writes its 28 sockets in smaller pieces, and so never has time to spare.
+The next thing to try is to read a connection that is being refused only once in each period, and to give the host its share of the core first.
+
+Lowering HTTP/2's limit on streams was rejected on paper. The queue would move into the callers' libraries, where each call would reach the front just as its time ran out.
+
+**One state is not explained.** In three of the six runs, with both builds, about 7,000 of 10,000 writes a second were served for 4 to 27 s on end, once before the surge. That is what one node refusing nearly everything would give.
+
 ## What stays open
 
 - **Plain stubs with no budget can bury their own process.** With grpc-go at 45,000 to 80,000 attempts a second, megabytes of replies lay unread in its sockets while the nodes' were empty.
