@@ -4,6 +4,7 @@
 
 [What these fixes cost](../runs/cost-of-the-fixes.md) is summed up apart. Those that are still open are the [known issues](../../docs/known-issues/README.md).
 
+- [Records aged while a stuck loop kept their shard down](stuck-loop-aged-records.md)
 - [A rule expired a replacement that was arriving](a-rule-expired-an-arriving-replacement.md)
 - [An import repeated records after a first line was edited](import-repeated-an-edited-file.md)
 - [A record's time fell though every clock was right](record-times-fell.md)

@@ -188,11 +188,13 @@ impl Supervisor {
     fn read_clocks(&mut self, mut now: Now) -> (Moment, Moment) {
         now.moment = now.moment.max(self.vitals.now.moment);
         let before = std::mem::replace(&mut self.vitals.now, now);
-        if now.moment - before.moment >= self.config.suspect_after {
+        let awake = self.vitals.awake.advance(now.moment);
+        // To its peers, a node with a stuck worker is paused. Nor do reviews tell its replicas that they are down.
+        if now.moment - before.moment >= self.config.suspect_after || self.has_stuck_worker() {
             self.peers.on_waking(now.moment);
             self.vitals.paused_for += now.moment - before.moment;
         }
-        (now.moment, self.vitals.awake.advance(now.moment))
+        (now.moment, awake)
     }
 
     /// For a worker to run with, or to report from.

@@ -93,9 +93,6 @@ impl Supervisor {
         out: &mut Output,
     ) {
         let (now, _) = self.read_clocks(now);
-        if self.has_stuck_worker() {
-            self.peers.on_waking(now);
-        }
         for worker in workers.iter_mut() {
             assert!(worker.mail.is_empty(), "each worker runs before its turn ends");
             let desk = &mut self.desks[worker.number()];

@@ -42,7 +42,15 @@ fn a_shard_that_was_down_takes_only_the_latest_ages_and_the_directory_none() {
 /// A record is 1 s old, under a rule of 20 s, when `outage` begins. The rule is raised meanwhile,
 /// or else the shard's nodes hear of that only once it is back.
 fn outage_does_not_count(outage: impl Fn(&mut Sim, [NodeId; 3]), is_raised_meanwhile: bool) {
-    each_seed(Shape::plain(3, 2), |sim| {
+    outage_does_not_count_in(Shape::plain(3, 2), outage, is_raised_meanwhile);
+}
+
+fn outage_does_not_count_in(
+    shape: Shape,
+    outage: impl Fn(&mut Sim, [NodeId; 3]),
+    is_raised_meanwhile: bool,
+) {
+    each_seed(shape, |sim| {
         set_for_all(sim, secs(20));
         sim.run_for(secs(3));
         append(sim, ROOM, "kept");
@@ -78,6 +86,17 @@ fn time_in_which_every_replica_is_paused_does_not_age_records() {
         nodes.into_iter().for_each(|node| _ = sim.inject(Fault::Pause(node)));
     };
     outage_does_not_count(pause, true);
+}
+
+#[test]
+fn time_in_which_a_shard_waits_for_a_stuck_loop_does_not_age_records() {
+    for (stuck, shard) in [(0, ROOM), (1, ROOM), (0, ShardId(1)), (1, ShardId(1))] {
+        let outage = |sim: &mut Sim, nodes: [NodeId; 3]| {
+            sim.inject(Fault::StuckLoop(nodes[stuck], shard));
+            sim.inject(Fault::Kill(nodes[2]));
+        };
+        outage_does_not_count_in(Shape { workers: &[4], ..Shape::plain(3, 2) }, outage, false);
+    }
 }
 
 #[test]
