@@ -78,7 +78,7 @@ func (x ChangeNodesRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeNodesRequest_Action.Descriptor instead.
 func (ChangeNodesRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{7, 0}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type StatusRequest struct {
@@ -141,8 +141,10 @@ type ClusterStatus struct {
 	Crowded uint32 `protobuf:"varint,11,opt,name=crowded,proto3" json:"crowded,omitempty"`
 	// The directory has been recovered, and no rule for maximum ages is in force until `ConfirmMaxAges`.
 	MaxAgesUnconfirmed bool `protobuf:"varint,70,opt,name=max_ages_unconfirmed,json=maxAgesUnconfirmed,proto3" json:"max_ages_unconfirmed,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The least of the nodes' `purged_through_ms`. Unset if any is, as while a node does not answer.
+	PurgedThroughMs *uint64 `protobuf:"varint,80,opt,name=purged_through_ms,json=purgedThroughMs,proto3,oneof" json:"purged_through_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -252,6 +254,13 @@ func (x *ClusterStatus) GetMaxAgesUnconfirmed() bool {
 	return false
 }
 
+func (x *ClusterStatus) GetPurgedThroughMs() uint64 {
+	if x != nil && x.PurgedThroughMs != nil {
+		return *x.PurgedThroughMs
+	}
+	return 0
+}
+
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -300,8 +309,14 @@ type NodeStatus struct {
 	WaitsFor []uint32 `protobuf:"varint,73,rep,packed,name=waits_for,json=waitsFor,proto3" json:"waits_for,omitempty"`
 	// The nodes that those wait for, and that are back without their data.
 	WaitsForEmptied []uint32 `protobuf:"varint,74,rep,packed,name=waits_for_emptied,json=waitsForEmptied,proto3" json:"waits_for_emptied,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Nothing that was removed before this time, by its clock, is in its files. Unset if it cannot say.
+	PurgedThroughMs *uint64 `protobuf:"varint,80,opt,name=purged_through_ms,json=purgedThroughMs,proto3,oneof" json:"purged_through_ms,omitempty"`
+	// For how long past `erase_within` it may have held some such bytes.
+	PurgeOverdueMs uint64 `protobuf:"varint,81,opt,name=purge_overdue_ms,json=purgeOverdueMs,proto3" json:"purge_overdue_ms,omitempty"`
+	// Why it cannot finish a purge, in words. Empty if nothing is in the way.
+	PurgeHoldup   string `protobuf:"bytes,82,opt,name=purge_holdup,json=purgeHoldup,proto3" json:"purge_holdup,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -530,6 +545,134 @@ func (x *NodeStatus) GetWaitsForEmptied() []uint32 {
 	return nil
 }
 
+func (x *NodeStatus) GetPurgedThroughMs() uint64 {
+	if x != nil && x.PurgedThroughMs != nil {
+		return *x.PurgedThroughMs
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetPurgeOverdueMs() uint64 {
+	if x != nil {
+		return x.PurgeOverdueMs
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetPurgeHoldup() string {
+	if x != nil {
+		return x.PurgeHoldup
+	}
+	return ""
+}
+
+type PurgeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those of the last reply, or none for a new purge.
+	Tickets       map[uint32]uint64 `protobuf:"bytes,1,rep,name=tickets,proto3" json:"tickets,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PurgeRequest) Reset() {
+	*x = PurgeRequest{}
+	mi := &file_flotilla_v1_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgeRequest) ProtoMessage() {}
+
+func (x *PurgeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgeRequest.ProtoReflect.Descriptor instead.
+func (*PurgeRequest) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PurgeRequest) GetTickets() map[uint32]uint64 {
+	if x != nil {
+		return x.Tickets
+	}
+	return nil
+}
+
+type PurgeReply struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Tickets map[uint32]uint64      `protobuf:"bytes,1,rep,name=tickets,proto3" json:"tickets,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// No node's files hold anything that was removed before the first call.
+	Done bool `protobuf:"varint,2,opt,name=done,proto3" json:"done,omitempty"`
+	// The nodes that have yet to finish, each with what is in its way, or an empty string.
+	WaitingFor    map[uint32]string `protobuf:"bytes,3,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PurgeReply) Reset() {
+	*x = PurgeReply{}
+	mi := &file_flotilla_v1_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgeReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgeReply) ProtoMessage() {}
+
+func (x *PurgeReply) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgeReply.ProtoReflect.Descriptor instead.
+func (*PurgeReply) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PurgeReply) GetTickets() map[uint32]uint64 {
+	if x != nil {
+		return x.Tickets
+	}
+	return nil
+}
+
+func (x *PurgeReply) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
+}
+
+func (x *PurgeReply) GetWaitingFor() map[uint32]string {
+	if x != nil {
+		return x.WaitingFor
+	}
+	return nil
+}
+
 type Leadership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How much of its share of leadership the node can carry, from 0 to 16, and why that is not all.
@@ -543,7 +686,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[3]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +698,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[3]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,7 +711,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Leadership) GetCapacitySixteenths() uint32 {
@@ -606,7 +749,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[4]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +761,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[4]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +774,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CatchUp) GetShardsLeft() uint64 {
@@ -671,7 +814,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[5]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +826,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[5]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +839,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LocateRequest) GetPartition() []byte {
@@ -722,7 +865,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[6]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +877,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[6]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +890,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Location) GetShard() uint32 {
@@ -796,7 +939,7 @@ type ChangeNodesRequest struct {
 
 func (x *ChangeNodesRequest) Reset() {
 	*x = ChangeNodesRequest{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[7]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +951,7 @@ func (x *ChangeNodesRequest) String() string {
 func (*ChangeNodesRequest) ProtoMessage() {}
 
 func (x *ChangeNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[7]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +964,7 @@ func (x *ChangeNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodesRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodesRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ChangeNodesRequest) GetAction() ChangeNodesRequest_Action {
@@ -848,7 +991,7 @@ type ChangeNodesReply struct {
 
 func (x *ChangeNodesReply) Reset() {
 	*x = ChangeNodesReply{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[8]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +1003,7 @@ func (x *ChangeNodesReply) String() string {
 func (*ChangeNodesReply) ProtoMessage() {}
 
 func (x *ChangeNodesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[8]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +1016,7 @@ func (x *ChangeNodesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodesReply.ProtoReflect.Descriptor instead.
 func (*ChangeNodesReply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ChangeNodesReply) GetMapVersion() uint64 {
@@ -899,7 +1042,7 @@ type MaxAgeRule struct {
 
 func (x *MaxAgeRule) Reset() {
 	*x = MaxAgeRule{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[9]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +1054,7 @@ func (x *MaxAgeRule) String() string {
 func (*MaxAgeRule) ProtoMessage() {}
 
 func (x *MaxAgeRule) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[9]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1067,7 @@ func (x *MaxAgeRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaxAgeRule.ProtoReflect.Descriptor instead.
 func (*MaxAgeRule) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MaxAgeRule) GetPrefix() []byte {
@@ -962,7 +1105,7 @@ type SetMaxAgesRequest struct {
 
 func (x *SetMaxAgesRequest) Reset() {
 	*x = SetMaxAgesRequest{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[10]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +1117,7 @@ func (x *SetMaxAgesRequest) String() string {
 func (*SetMaxAgesRequest) ProtoMessage() {}
 
 func (x *SetMaxAgesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[10]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +1130,7 @@ func (x *SetMaxAgesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaxAgesRequest.ProtoReflect.Descriptor instead.
 func (*SetMaxAgesRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetMaxAgesRequest) GetRules() []*MaxAgeRule {
@@ -1014,7 +1157,7 @@ type SetMaxAgesReply struct {
 
 func (x *SetMaxAgesReply) Reset() {
 	*x = SetMaxAgesReply{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[11]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1169,7 @@ func (x *SetMaxAgesReply) String() string {
 func (*SetMaxAgesReply) ProtoMessage() {}
 
 func (x *SetMaxAgesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[11]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1182,7 @@ func (x *SetMaxAgesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaxAgesReply.ProtoReflect.Descriptor instead.
 func (*SetMaxAgesReply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetMaxAgesReply) GetMapVersion() uint64 {
@@ -1057,7 +1200,7 @@ type MaxAgesRequest struct {
 
 func (x *MaxAgesRequest) Reset() {
 	*x = MaxAgesRequest{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[12]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1212,7 @@ func (x *MaxAgesRequest) String() string {
 func (*MaxAgesRequest) ProtoMessage() {}
 
 func (x *MaxAgesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[12]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1225,7 @@ func (x *MaxAgesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaxAgesRequest.ProtoReflect.Descriptor instead.
 func (*MaxAgesRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 type MaxAgesReply struct {
@@ -1104,7 +1247,7 @@ type MaxAgesReply struct {
 
 func (x *MaxAgesReply) Reset() {
 	*x = MaxAgesReply{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[13]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1259,7 @@ func (x *MaxAgesReply) String() string {
 func (*MaxAgesReply) ProtoMessage() {}
 
 func (x *MaxAgesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[13]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1272,7 @@ func (x *MaxAgesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaxAgesReply.ProtoReflect.Descriptor instead.
 func (*MaxAgesReply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MaxAgesReply) GetVersion() uint64 {
@@ -1179,7 +1322,7 @@ var File_flotilla_v1_admin_proto protoreflect.FileDescriptor
 const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x17flotilla/v1/admin.proto\x12\vflotilla.v1\"\x0f\n" +
-	"\rStatusRequest\"\xa1\x03\n" +
+	"\rStatusRequest\"\xe8\x03\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -1195,8 +1338,10 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\bunplaced\x18\n" +
 	" \x01(\rR\bunplaced\x12\x18\n" +
 	"\acrowded\x18\v \x01(\rR\acrowded\x120\n" +
-	"\x14max_ages_unconfirmed\x18F \x01(\bR\x12maxAgesUnconfirmedB\x13\n" +
-	"\x11_directory_leader\"\xad\a\n" +
+	"\x14max_ages_unconfirmed\x18F \x01(\bR\x12maxAgesUnconfirmed\x12/\n" +
+	"\x11purged_through_ms\x18P \x01(\x04H\x01R\x0fpurgedThroughMs\x88\x01\x01B\x13\n" +
+	"\x11_directory_leaderB\x14\n" +
+	"\x12_purged_through_ms\"\xc1\b\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -1235,7 +1380,28 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\brestored\x18G \x01(\bR\brestored\x12-\n" +
 	"\x12rejoining_replicas\x18H \x01(\rR\x11rejoiningReplicas\x12\x1b\n" +
 	"\twaits_for\x18I \x03(\rR\bwaitsFor\x12*\n" +
-	"\x11waits_for_emptied\x18J \x03(\rR\x0fwaitsForEmptied\"\xec\x01\n" +
+	"\x11waits_for_emptied\x18J \x03(\rR\x0fwaitsForEmptied\x12/\n" +
+	"\x11purged_through_ms\x18P \x01(\x04H\x00R\x0fpurgedThroughMs\x88\x01\x01\x12(\n" +
+	"\x10purge_overdue_ms\x18Q \x01(\x04R\x0epurgeOverdueMs\x12!\n" +
+	"\fpurge_holdup\x18R \x01(\tR\vpurgeHoldupB\x14\n" +
+	"\x12_purged_through_ms\"\x8c\x01\n" +
+	"\fPurgeRequest\x12@\n" +
+	"\atickets\x18\x01 \x03(\v2&.flotilla.v1.PurgeRequest.TicketsEntryR\atickets\x1a:\n" +
+	"\fTicketsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa5\x02\n" +
+	"\n" +
+	"PurgeReply\x12>\n" +
+	"\atickets\x18\x01 \x03(\v2$.flotilla.v1.PurgeReply.TicketsEntryR\atickets\x12\x12\n" +
+	"\x04done\x18\x02 \x01(\bR\x04done\x12H\n" +
+	"\vwaiting_for\x18\x03 \x03(\v2'.flotilla.v1.PurgeReply.WaitingForEntryR\n" +
+	"waitingFor\x1a:\n" +
+	"\fTicketsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a=\n" +
+	"\x0fWaitingForEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xec\x01\n" +
 	"\n" +
 	"Leadership\x12/\n" +
 	"\x13capacity_sixteenths\x18\x01 \x01(\rR\x12capacitySixteenths\x12\"\n" +
@@ -1298,7 +1464,7 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\vmap_version\x18\x04 \x01(\x04R\n" +
 	"mapVersion\x12 \n" +
 	"\vunconfirmed\x18\x05 \x01(\bR\vunconfirmed\x123\n" +
-	"\bproposed\x18\x06 \x03(\v2\x17.flotilla.v1.MaxAgeRuleR\bproposed2\xb4\x03\n" +
+	"\bproposed\x18\x06 \x03(\v2\x17.flotilla.v1.MaxAgeRuleR\bproposed2\xf1\x03\n" +
 	"\x05Admin\x12@\n" +
 	"\x06Status\x12\x1a.flotilla.v1.StatusRequest\x1a\x1a.flotilla.v1.ClusterStatus\x12;\n" +
 	"\x06Locate\x12\x1a.flotilla.v1.LocateRequest\x1a\x15.flotilla.v1.Location\x12M\n" +
@@ -1306,7 +1472,8 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"SetMaxAges\x12\x1e.flotilla.v1.SetMaxAgesRequest\x1a\x1c.flotilla.v1.SetMaxAgesReply\x12N\n" +
 	"\x0eConfirmMaxAges\x12\x1e.flotilla.v1.SetMaxAgesRequest\x1a\x1c.flotilla.v1.SetMaxAgesReply\x12A\n" +
-	"\aMaxAges\x12\x1b.flotilla.v1.MaxAgesRequest\x1a\x19.flotilla.v1.MaxAgesReplyb\x06proto3"
+	"\aMaxAges\x12\x1b.flotilla.v1.MaxAgesRequest\x1a\x19.flotilla.v1.MaxAgesReply\x12;\n" +
+	"\x05Purge\x12\x19.flotilla.v1.PurgeRequest\x1a\x17.flotilla.v1.PurgeReplyb\x06proto3"
 
 var (
 	file_flotilla_v1_admin_proto_rawDescOnce sync.Once
@@ -1321,51 +1488,61 @@ func file_flotilla_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_flotilla_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_flotilla_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_flotilla_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_flotilla_v1_admin_proto_goTypes = []any{
 	(ChangeNodesRequest_Action)(0), // 0: flotilla.v1.ChangeNodesRequest.Action
 	(*StatusRequest)(nil),          // 1: flotilla.v1.StatusRequest
 	(*ClusterStatus)(nil),          // 2: flotilla.v1.ClusterStatus
 	(*NodeStatus)(nil),             // 3: flotilla.v1.NodeStatus
-	(*Leadership)(nil),             // 4: flotilla.v1.Leadership
-	(*CatchUp)(nil),                // 5: flotilla.v1.CatchUp
-	(*LocateRequest)(nil),          // 6: flotilla.v1.LocateRequest
-	(*Location)(nil),               // 7: flotilla.v1.Location
-	(*ChangeNodesRequest)(nil),     // 8: flotilla.v1.ChangeNodesRequest
-	(*ChangeNodesReply)(nil),       // 9: flotilla.v1.ChangeNodesReply
-	(*MaxAgeRule)(nil),             // 10: flotilla.v1.MaxAgeRule
-	(*SetMaxAgesRequest)(nil),      // 11: flotilla.v1.SetMaxAgesRequest
-	(*SetMaxAgesReply)(nil),        // 12: flotilla.v1.SetMaxAgesReply
-	(*MaxAgesRequest)(nil),         // 13: flotilla.v1.MaxAgesRequest
-	(*MaxAgesReply)(nil),           // 14: flotilla.v1.MaxAgesReply
-	nil,                            // 15: flotilla.v1.Leadership.ChangesEntry
+	(*PurgeRequest)(nil),           // 4: flotilla.v1.PurgeRequest
+	(*PurgeReply)(nil),             // 5: flotilla.v1.PurgeReply
+	(*Leadership)(nil),             // 6: flotilla.v1.Leadership
+	(*CatchUp)(nil),                // 7: flotilla.v1.CatchUp
+	(*LocateRequest)(nil),          // 8: flotilla.v1.LocateRequest
+	(*Location)(nil),               // 9: flotilla.v1.Location
+	(*ChangeNodesRequest)(nil),     // 10: flotilla.v1.ChangeNodesRequest
+	(*ChangeNodesReply)(nil),       // 11: flotilla.v1.ChangeNodesReply
+	(*MaxAgeRule)(nil),             // 12: flotilla.v1.MaxAgeRule
+	(*SetMaxAgesRequest)(nil),      // 13: flotilla.v1.SetMaxAgesRequest
+	(*SetMaxAgesReply)(nil),        // 14: flotilla.v1.SetMaxAgesReply
+	(*MaxAgesRequest)(nil),         // 15: flotilla.v1.MaxAgesRequest
+	(*MaxAgesReply)(nil),           // 16: flotilla.v1.MaxAgesReply
+	nil,                            // 17: flotilla.v1.PurgeRequest.TicketsEntry
+	nil,                            // 18: flotilla.v1.PurgeReply.TicketsEntry
+	nil,                            // 19: flotilla.v1.PurgeReply.WaitingForEntry
+	nil,                            // 20: flotilla.v1.Leadership.ChangesEntry
 }
 var file_flotilla_v1_admin_proto_depIdxs = []int32{
 	3,  // 0: flotilla.v1.ClusterStatus.nodes:type_name -> flotilla.v1.NodeStatus
-	5,  // 1: flotilla.v1.NodeStatus.catch_up:type_name -> flotilla.v1.CatchUp
-	4,  // 2: flotilla.v1.NodeStatus.leadership:type_name -> flotilla.v1.Leadership
-	15, // 3: flotilla.v1.Leadership.changes:type_name -> flotilla.v1.Leadership.ChangesEntry
-	0,  // 4: flotilla.v1.ChangeNodesRequest.action:type_name -> flotilla.v1.ChangeNodesRequest.Action
-	10, // 5: flotilla.v1.SetMaxAgesRequest.rules:type_name -> flotilla.v1.MaxAgeRule
-	10, // 6: flotilla.v1.MaxAgesReply.rules:type_name -> flotilla.v1.MaxAgeRule
-	10, // 7: flotilla.v1.MaxAgesReply.proposed:type_name -> flotilla.v1.MaxAgeRule
-	1,  // 8: flotilla.v1.Admin.Status:input_type -> flotilla.v1.StatusRequest
-	6,  // 9: flotilla.v1.Admin.Locate:input_type -> flotilla.v1.LocateRequest
-	8,  // 10: flotilla.v1.Admin.ChangeNodes:input_type -> flotilla.v1.ChangeNodesRequest
-	11, // 11: flotilla.v1.Admin.SetMaxAges:input_type -> flotilla.v1.SetMaxAgesRequest
-	11, // 12: flotilla.v1.Admin.ConfirmMaxAges:input_type -> flotilla.v1.SetMaxAgesRequest
-	13, // 13: flotilla.v1.Admin.MaxAges:input_type -> flotilla.v1.MaxAgesRequest
-	2,  // 14: flotilla.v1.Admin.Status:output_type -> flotilla.v1.ClusterStatus
-	7,  // 15: flotilla.v1.Admin.Locate:output_type -> flotilla.v1.Location
-	9,  // 16: flotilla.v1.Admin.ChangeNodes:output_type -> flotilla.v1.ChangeNodesReply
-	12, // 17: flotilla.v1.Admin.SetMaxAges:output_type -> flotilla.v1.SetMaxAgesReply
-	12, // 18: flotilla.v1.Admin.ConfirmMaxAges:output_type -> flotilla.v1.SetMaxAgesReply
-	14, // 19: flotilla.v1.Admin.MaxAges:output_type -> flotilla.v1.MaxAgesReply
-	14, // [14:20] is the sub-list for method output_type
-	8,  // [8:14] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	7,  // 1: flotilla.v1.NodeStatus.catch_up:type_name -> flotilla.v1.CatchUp
+	6,  // 2: flotilla.v1.NodeStatus.leadership:type_name -> flotilla.v1.Leadership
+	17, // 3: flotilla.v1.PurgeRequest.tickets:type_name -> flotilla.v1.PurgeRequest.TicketsEntry
+	18, // 4: flotilla.v1.PurgeReply.tickets:type_name -> flotilla.v1.PurgeReply.TicketsEntry
+	19, // 5: flotilla.v1.PurgeReply.waiting_for:type_name -> flotilla.v1.PurgeReply.WaitingForEntry
+	20, // 6: flotilla.v1.Leadership.changes:type_name -> flotilla.v1.Leadership.ChangesEntry
+	0,  // 7: flotilla.v1.ChangeNodesRequest.action:type_name -> flotilla.v1.ChangeNodesRequest.Action
+	12, // 8: flotilla.v1.SetMaxAgesRequest.rules:type_name -> flotilla.v1.MaxAgeRule
+	12, // 9: flotilla.v1.MaxAgesReply.rules:type_name -> flotilla.v1.MaxAgeRule
+	12, // 10: flotilla.v1.MaxAgesReply.proposed:type_name -> flotilla.v1.MaxAgeRule
+	1,  // 11: flotilla.v1.Admin.Status:input_type -> flotilla.v1.StatusRequest
+	8,  // 12: flotilla.v1.Admin.Locate:input_type -> flotilla.v1.LocateRequest
+	10, // 13: flotilla.v1.Admin.ChangeNodes:input_type -> flotilla.v1.ChangeNodesRequest
+	13, // 14: flotilla.v1.Admin.SetMaxAges:input_type -> flotilla.v1.SetMaxAgesRequest
+	13, // 15: flotilla.v1.Admin.ConfirmMaxAges:input_type -> flotilla.v1.SetMaxAgesRequest
+	15, // 16: flotilla.v1.Admin.MaxAges:input_type -> flotilla.v1.MaxAgesRequest
+	4,  // 17: flotilla.v1.Admin.Purge:input_type -> flotilla.v1.PurgeRequest
+	2,  // 18: flotilla.v1.Admin.Status:output_type -> flotilla.v1.ClusterStatus
+	9,  // 19: flotilla.v1.Admin.Locate:output_type -> flotilla.v1.Location
+	11, // 20: flotilla.v1.Admin.ChangeNodes:output_type -> flotilla.v1.ChangeNodesReply
+	14, // 21: flotilla.v1.Admin.SetMaxAges:output_type -> flotilla.v1.SetMaxAgesReply
+	14, // 22: flotilla.v1.Admin.ConfirmMaxAges:output_type -> flotilla.v1.SetMaxAgesReply
+	16, // 23: flotilla.v1.Admin.MaxAges:output_type -> flotilla.v1.MaxAgesReply
+	5,  // 24: flotilla.v1.Admin.Purge:output_type -> flotilla.v1.PurgeReply
+	18, // [18:25] is the sub-list for method output_type
+	11, // [11:18] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_flotilla_v1_admin_proto_init() }
@@ -1374,18 +1551,19 @@ func file_flotilla_v1_admin_proto_init() {
 		return
 	}
 	file_flotilla_v1_admin_proto_msgTypes[1].OneofWrappers = []any{}
-	file_flotilla_v1_admin_proto_msgTypes[3].OneofWrappers = []any{}
-	file_flotilla_v1_admin_proto_msgTypes[4].OneofWrappers = []any{}
+	file_flotilla_v1_admin_proto_msgTypes[2].OneofWrappers = []any{}
+	file_flotilla_v1_admin_proto_msgTypes[5].OneofWrappers = []any{}
 	file_flotilla_v1_admin_proto_msgTypes[6].OneofWrappers = []any{}
-	file_flotilla_v1_admin_proto_msgTypes[9].OneofWrappers = []any{}
-	file_flotilla_v1_admin_proto_msgTypes[10].OneofWrappers = []any{}
+	file_flotilla_v1_admin_proto_msgTypes[8].OneofWrappers = []any{}
+	file_flotilla_v1_admin_proto_msgTypes[11].OneofWrappers = []any{}
+	file_flotilla_v1_admin_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_flotilla_v1_admin_proto_rawDesc), len(file_flotilla_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

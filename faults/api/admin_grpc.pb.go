@@ -30,6 +30,7 @@ const (
 	Admin_SetMaxAges_FullMethodName     = "/flotilla.v1.Admin/SetMaxAges"
 	Admin_ConfirmMaxAges_FullMethodName = "/flotilla.v1.Admin/ConfirmMaxAges"
 	Admin_MaxAges_FullMethodName        = "/flotilla.v1.Admin/MaxAges"
+	Admin_Purge_FullMethodName          = "/flotilla.v1.Admin/Purge"
 )
 
 // AdminClient is the client API for Admin service.
@@ -50,6 +51,9 @@ type AdminClient interface {
 	ConfirmMaxAges(ctx context.Context, in *SetMaxAgesRequest, opts ...grpc.CallOption) (*SetMaxAgesReply, error)
 	// Those that apply to any partition that the caller may read. Works while the directory is down.
 	MaxAges(ctx context.Context, in *MaxAgesRequest, opts ...grpc.CallOption) (*MaxAgesReply, error)
+	// Has every node take the bytes of all that has been removed so far out of its files, and returns at
+	// once. To learn when they have, call it again with the reply's tickets. It needs the admin role.
+	Purge(ctx context.Context, in *PurgeRequest, opts ...grpc.CallOption) (*PurgeReply, error)
 }
 
 type adminClient struct {
@@ -120,6 +124,16 @@ func (c *adminClient) MaxAges(ctx context.Context, in *MaxAgesRequest, opts ...g
 	return out, nil
 }
 
+func (c *adminClient) Purge(ctx context.Context, in *PurgeRequest, opts ...grpc.CallOption) (*PurgeReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PurgeReply)
+	err := c.cc.Invoke(ctx, Admin_Purge_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -138,6 +152,9 @@ type AdminServer interface {
 	ConfirmMaxAges(context.Context, *SetMaxAgesRequest) (*SetMaxAgesReply, error)
 	// Those that apply to any partition that the caller may read. Works while the directory is down.
 	MaxAges(context.Context, *MaxAgesRequest) (*MaxAgesReply, error)
+	// Has every node take the bytes of all that has been removed so far out of its files, and returns at
+	// once. To learn when they have, call it again with the reply's tickets. It needs the admin role.
+	Purge(context.Context, *PurgeRequest) (*PurgeReply, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -165,6 +182,9 @@ func (UnimplementedAdminServer) ConfirmMaxAges(context.Context, *SetMaxAgesReque
 }
 func (UnimplementedAdminServer) MaxAges(context.Context, *MaxAgesRequest) (*MaxAgesReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method MaxAges not implemented")
+}
+func (UnimplementedAdminServer) Purge(context.Context, *PurgeRequest) (*PurgeReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Purge not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -295,6 +315,24 @@ func _Admin_MaxAges_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_Purge_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PurgeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Purge(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Purge_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Purge(ctx, req.(*PurgeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -325,6 +363,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "MaxAges",
 			Handler:    _Admin_MaxAges_Handler,
+		},
+		{
+			MethodName: "Purge",
+			Handler:    _Admin_Purge_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

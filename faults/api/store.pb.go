@@ -1256,8 +1256,8 @@ type Record struct {
 	// Empty unless it is DATA.
 	Value []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	// When it was appended, in milliseconds since 1970, by the servers' clocks or as `append_at` gave
-	// it. Within a log it falls only after those clocks were set back, or if the leader has been
-	// hearing them over half a second late. An edit does not change it.
+	// it. Within a log it falls only once most of the shard's clocks are known to be before the last
+	// date: they were set back, or that date came from a clock that was ahead. An edit does not change it.
 	TimeMs uint64      `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	Kind   Record_Kind `protobuf:"varint,4,opt,name=kind,proto3,enum=flotilla.v1.Record_Kind" json:"kind,omitempty"`
 	// Of a marker: the position of the record that was edited.
@@ -1532,7 +1532,8 @@ func (x *FollowRequest) GetFrom() uint64 {
 	return 0
 }
 
-// An empty one comes at once, and after each second of quiet, as a sign of life.
+// The first comes at once, and is empty if there is nothing to send. An empty one also follows each
+// second of quiet, as a sign of life.
 type FollowReply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Records []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`

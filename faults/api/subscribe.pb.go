@@ -62,7 +62,9 @@ type SubscribeRequest struct {
 	Add []*Subscription `protobuf:"bytes,1,rep,name=add,proto3" json:"add,omitempty"`
 	// Handled after `add`. Events that are on their way still arrive, and nothing confirms it. An id
 	// that is not in use is ignored.
-	Cancel        []uint64 `protobuf:"varint,2,rep,packed,name=cancel,proto3" json:"cancel,omitempty"`
+	Cancel []uint64 `protobuf:"varint,2,rep,packed,name=cancel,proto3" json:"cancel,omitempty"`
+	// The client reads `Event.also`. Once set, it holds for the rest of the stream.
+	SharesEvents  bool `protobuf:"varint,3,opt,name=shares_events,json=sharesEvents,proto3" json:"shares_events,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,6 +111,13 @@ func (x *SubscribeRequest) GetCancel() []uint64 {
 		return x.Cancel
 	}
 	return nil
+}
+
+func (x *SubscribeRequest) GetSharesEvents() bool {
+	if x != nil {
+		return x.SharesEvents
+	}
+	return false
 }
 
 type Subscription struct {
@@ -461,7 +470,10 @@ type Event struct {
 	//	*Event_Reset_
 	//	*Event_CaughtUp
 	//	*Event_Ended
-	Kind          isEvent_Kind `protobuf_oneof:"kind"`
+	Kind isEvent_Kind `protobuf_oneof:"kind"`
+	// Only after `shares_events`: more subscriptions that get the same event, as if it were repeated
+	// here for each. So a record crosses the stream about once, however many follow its log.
+	Also          []uint64 `protobuf:"varint,10,rep,packed,name=also,proto3" json:"also,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -578,6 +590,13 @@ func (x *Event) GetEnded() *Error {
 		if x, ok := x.Kind.(*Event_Ended); ok {
 			return x.Ended
 		}
+	}
+	return nil
+}
+
+func (x *Event) GetAlso() []uint64 {
+	if x != nil {
+		return x.Also
 	}
 	return nil
 }
@@ -753,10 +772,11 @@ var File_flotilla_v1_subscribe_proto protoreflect.FileDescriptor
 
 const file_flotilla_v1_subscribe_proto_rawDesc = "" +
 	"\n" +
-	"\x1bflotilla/v1/subscribe.proto\x12\vflotilla.v1\x1a\x17flotilla/v1/store.proto\"W\n" +
+	"\x1bflotilla/v1/subscribe.proto\x12\vflotilla.v1\x1a\x17flotilla/v1/store.proto\"|\n" +
 	"\x10SubscribeRequest\x12+\n" +
 	"\x03add\x18\x01 \x03(\v2\x19.flotilla.v1.SubscriptionR\x03add\x12\x16\n" +
-	"\x06cancel\x18\x02 \x03(\x04R\x06cancel\"\x87\x02\n" +
+	"\x06cancel\x18\x02 \x03(\x04R\x06cancel\x12#\n" +
+	"\rshares_events\x18\x03 \x01(\bR\fsharesEvents\"\x87\x02\n" +
 	"\fSubscription\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x12\n" +
@@ -781,7 +801,7 @@ const file_flotilla_v1_subscribe_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\x06R\tclusterId\x12\x1f\n" +
 	"\vepoch_start\x18\x04 \x01(\x06R\n" +
-	"epochStart\"\xdb\x02\n" +
+	"epochStart\"\xef\x02\n" +
 	"\x05Event\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\x06record\x18\x02 \x01(\v2\x13.flotilla.v1.RecordH\x00R\x06record\x12'\n" +
@@ -791,7 +811,9 @@ const file_flotilla_v1_subscribe_proto_rawDesc = "" +
 	"\rabsent_prefix\x18\x06 \x01(\fH\x00R\fabsentPrefix\x12\x16\n" +
 	"\x05reset\x18\a \x01(\bH\x00R\x05reset\x124\n" +
 	"\tcaught_up\x18\b \x01(\v2\x15.flotilla.v1.CaughtUpH\x00R\bcaughtUp\x12*\n" +
-	"\x05ended\x18\t \x01(\v2\x12.flotilla.v1.ErrorH\x00R\x05endedB\x06\n" +
+	"\x05ended\x18\t \x01(\v2\x12.flotilla.v1.ErrorH\x00R\x05ended\x12\x12\n" +
+	"\x04also\x18\n" +
+	" \x03(\x04R\x04alsoB\x06\n" +
 	"\x04kind\":\n" +
 	"\bCaughtUp\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +

@@ -30,6 +30,8 @@ type Nemesis struct {
 	Dice    *rand.Rand
 	Log     io.Writer
 	Dir     string // For copies of data directories.
+	// The nodes' `erase_within`, or 0 if that is too long to wait for.
+	EraseWithin time.Duration
 
 	Injected int // How many faults have struck.
 

@@ -87,6 +87,9 @@ func (r *round) chooseShape(dir string, seed uint64) {
 		Config: fmt.Sprintf(nodeConfig, r.memory, logMiB, idWindow, nemesis.DeadAfter), StampDirs: r.stampDirs,
 		Loops: r.loops, Seed: seed,
 	}
+	if r.eraseWithin > 0 {
+		r.shape.Config += fmt.Sprintf("erase_within = \"%v\"\n", r.eraseWithin)
+	}
 }
 
 // record returns how many faults it injected.
@@ -116,7 +119,7 @@ func (r *round) record(ctx context.Context, duration time.Duration) (faults int,
 	workload.LetShardsIdle = r.shape.Shards >= manyShards
 	attacker := &nemesis.Nemesis{
 		Cluster: nodes, Network: r.network, Load: load.Start(connected, workload), Faults: r.faults,
-		Dice: r.dice, Log: log, Dir: filepath.Join(r.shape.Dir, cluster.ScratchDir),
+		Dice: r.dice, Log: log, Dir: filepath.Join(r.shape.Dir, cluster.ScratchDir), EraseWithin: r.eraseWithin,
 	}
 	if err := attacker.Run(ctx, duration == 0); err != nil {
 		return 0, err

@@ -28,6 +28,7 @@ type campaign struct {
 	memory          string
 	seed            uint64
 	duration, round time.Duration
+	eraseWithin     time.Duration
 	nodes, shards   int
 	keep, keepGoing bool
 	healsLate       bool
@@ -78,6 +79,7 @@ func parseCampaign(args []string) (*campaign, error) {
 	flags.IntVar(&c.shards, "shards", 0, "0 lets each round's seed choose")
 	flags.StringVar(&c.memory, "memory", "256 MiB", "of each node")
 	flags.BoolVar(&c.stampDirs, "stamp-dir", false, "give each node a stamp_dir, on a disk of its own")
+	flags.DurationVar(&c.eraseWithin, "erase-within", 0, "the nodes' erase_within, so that faults meet purges; 0 leaves the default")
 	flags.BoolVar(&c.keepGoing, "keep-going", false, "go on after a round that does not pass")
 	flags.BoolVar(&c.keep, "keep", false, "leave the evidence of rounds that pass too")
 	flags.IntVar(&c.load.Rooms, "rooms", 24, "busy at once")
