@@ -79,6 +79,9 @@ and the rest is spread thinly: copies 6%, the allocator 8%, hashes 5%. Nothing t
 
 Seed 4000000000169 meets `slow-leader-kept`, with 29 slow reads in a row. It runs under that mark, which is looser than the check of its 199 neighbours.
 
+Two later seeds fail. 4000005010366 stalls beside a crawling link and a dead node, and was not traced. In 4000005010498 a node is vouched for while one of its loops is stuck,
+exits 0.3 s later before it has rejoined, and starts unproved again. That is the safe side, but the check takes a vouch to hold at once.
+
 Seven bugs were planted against the new rules. Random seeds missed the one in which a turn answers in the next session, so that has a story.
 
 With `FLOTILLA_SIM_LOOPS=1`, 21 of 588 stories failed at first, which found the throttle's floor and a lender's cap that was lifted for one turn too long. 17 of 591 still fail, and which they are shifts with any change of timing.
