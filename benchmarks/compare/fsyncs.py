@@ -11,6 +11,8 @@ from system import Figures, System
 RATE, DURATION_S = 50, 3
 # Two of three replicas must sync each. The rest is slack, for writes that a pause brought together.
 LEAST_PER_WRITE = 1.5
+# The upkeep of thousands of shards can make enough syncs to pass.
+MOST_SHARDS = 12
 
 
 def count_fsyncs(system: System) -> int:
@@ -30,8 +32,11 @@ def count_fsyncs(system: System) -> int:
 
 
 def check_fsyncs(system: System) -> Figures:
+    """Starts the system afresh, with the same settings but few shards."""
+    system.shards = min(system.shards, MOST_SHARDS)
     try:
-        per_write = count_fsyncs(system) / (RATE * DURATION_S)
+        with system.running():
+            per_write = count_fsyncs(system) / (RATE * DURATION_S)
     except PermissionError as error:
         return {"failed": f"fsyncs were not counted, which needs root or kernel.yama.ptrace_scope=0: {error}"}
     figures: Figures = {"fsyncs_per_lone_write": per_write}

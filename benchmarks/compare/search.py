@@ -107,8 +107,6 @@ def search(system: System, first_rate: int) -> Figures:
         for warmed_s in range(0, system.warmup_s, WARMUP_STEP_S):
             stepper.step(first_rate, min(WARMUP_STEP_S, system.warmup_s - warmed_s))
         steps = find_rate(first_rate, try_rate)
-        stepper.make_room(0)
-        fsyncs = check_fsyncs(system)  # Last, since tracing slows the nodes.
     held, peak = highest_held(steps), max(steps, key=lambda step: step.acked)
     return {
         "step_s": step_s,
@@ -121,5 +119,5 @@ def search(system: System, first_rate: int) -> Figures:
         "rss_mb": max(rss_kib) * 1024 / MB,
         "start_s": start_s,
         "idle_cores": idle_cores,
-        **fsyncs,
+        **check_fsyncs(system),
     }

@@ -80,9 +80,7 @@ class SearchTest(unittest.TestCase):
 
     def test_a_claim_to_sync_passes_only_if_two_nodes_sync_each_write(self):
         for nodes in 1, 2:
-            system = Fake(syncing_nodes=nodes)
-            with system.running():
-                figures = check_fsyncs(system)
+            figures = check_fsyncs(Fake(syncing_nodes=nodes))
             if "Operation not permitted" in figures.get("failed", ""):
                 self.skipTest(figures["failed"])
             self.assertEqual((figures["fsyncs_per_lone_write"], "failed" in figures), (nodes, nodes < 2))
