@@ -79,6 +79,7 @@ def build_baseline():
         source.mkdir(exist_ok=True)
         archive = subprocess.check_output(["git", "-C", ROOT, "archive", BASELINE_COMMIT])
         subprocess.run(["tar", "-x", "-C", source], input=archive, check=True)
+        subprocess.run([source / "scripts/install-tools.sh"], stdout=sys.stderr, check=True)  # Its RocksDB needs more than we do.
         command = ["cargo", "build", "--release", "--package", "flotilla", "--target-dir", "target"]
         subprocess.run(command, cwd=source, check=True)
     return binary
