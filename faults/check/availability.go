@@ -118,6 +118,10 @@ func checkMinoritiesAreSilent(record *history.Record, found *findings) {
 		}
 		nodes := possibleReplicas(record, op.Shard, start, answer.Received)
 		for i := first; record.Conditions[i].LacksMajority(nodes); i++ {
+			isRepliedTo := func(earlier history.Condition) bool { return record.Conditions[i].CanReplyTo(earlier.Harm, nodes) }
+			if slices.ContainsFunc(record.Conditions[first:i], isRepliedTo) {
+				break
+			}
 			if answer.Received < conditionEnd(record, i) {
 				found.add(NeedsMajority, answer.Received, op.Room, "%s answered a %s for shard %d on %v after %q",
 					answer.Node, op.Kind, op.Shard, nodes, record.Conditions[i].Change)

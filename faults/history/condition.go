@@ -16,6 +16,8 @@ type Condition struct {
 type Harm struct {
 	Down, Doubtful []string `json:",omitempty"`
 	Cut, Poor      []Pair   `json:",omitempty"`
+	// Down, but their sockets still take in what they are sent.
+	Paused []string `json:",omitempty"`
 	// Rebooted, and not yet confirmed by their peers. They count only where all three replicas are sound.
 	Unproved []string `json:",omitempty"`
 	// Down, while all other nodes are unproved. No shard with a replica on one of them may answer.
@@ -23,7 +25,7 @@ type Harm struct {
 	ClocksBehind bool     `json:",omitempty"` // On a majority, to whom a right id seems to be from the future.
 }
 
-// A Pair is the link between two nodes, in either order.
+// A Pair is the link between two nodes, in either order. A cut drops what the first sends to the second.
 type Pair [2]string
 
 // HasMajority reports whether a shard certainly has a connected majority, given that its three
@@ -51,6 +53,21 @@ func (h Harm) LacksMajority(nodes []string) bool {
 		return true
 	}
 	return len(nodes) > 1 && !slices.ContainsFunc(Pairs(nodes), func(p Pair) bool { return !h.broken(p) })
+}
+
+// CanReplyTo reports whether a node that was paused earlier is now awake, and can reply to what it was sent meanwhile.
+// That makes a round trip even on a link that has since been cut one way.
+func (h Harm) CanReplyTo(earlier Harm, nodes []string) bool {
+	for _, woken := range earlier.Paused {
+		couldAsk := func(asker string) bool {
+			return asker != woken && !slices.Contains(earlier.Down, asker) &&
+				!slices.Contains(earlier.Cut, Pair{asker, woken}) && !slices.Contains(h.Cut, Pair{woken, asker})
+		}
+		if slices.Contains(nodes, woken) && !slices.Contains(h.Down, woken) && slices.ContainsFunc(nodes, couldAsk) {
+			return true
+		}
+	}
+	return false
 }
 
 func (h Harm) broken(p Pair) bool { return touches(p, h.Down, h.Cut) }

@@ -136,7 +136,7 @@ func (n *Nemesis) declare(t *turn, change string, harm history.Harm) {
 	for t, h := range n.harm {
 		sum.Down, sum.Doubtful = append(sum.Down, h.Down...), append(sum.Doubtful, h.Doubtful...)
 		sum.Cut, sum.Poor = append(sum.Cut, h.Cut...), append(sum.Poor, h.Poor...)
-		sum.Awaited = append(sum.Awaited, h.Awaited...)
+		sum.Awaited, sum.Paused = append(sum.Awaited, h.Awaited...), append(sum.Paused, h.Paused...)
 		sum.ClocksBehind = sum.ClocksBehind || h.ClocksBehind
 		if len(h.Down)+len(h.Doubtful)+len(h.Cut)+len(h.Poor) == 0 {
 			delete(n.harm, t)

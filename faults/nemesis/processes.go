@@ -38,7 +38,9 @@ func (t *turn) stopCleanly() {
 func pause(t *turn) {
 	t.note(doubtful(t.victim), "pausing %v", t.victim)
 	t.victim.Pause()
-	t.note(down(t.victim), "%v is paused", t.victim)
+	paused := down(t.victim)
+	paused.Paused = paused.Down
+	t.note(paused, "%v is paused", t.victim)
 	t.hold()
 	t.note(doubtful(t.victim), "waking %v", t.victim)
 	t.victim.Signal(syscall.SIGCONT)
