@@ -64,8 +64,6 @@ impl Forwarding {
 
     pub async fn new(client: &OwnClient, membership: &Membership) -> Result<Forwarding, Error> {
         let client = client.get(membership).await?;
-        let mut heartbeat = interval_at(Instant::now() + HEARTBEAT, HEARTBEAT);
-        heartbeat.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Ok(Forwarding {
             subscriptions: client.subscriptions().only_at_leaders(),
             _client: client,
@@ -73,7 +71,7 @@ impl Forwarding {
             refusals: Vec::new(),
             held_bytes: 0,
             behind_since: None,
-            heartbeat,
+            heartbeat: heartbeats(),
         })
     }
 
@@ -115,7 +113,7 @@ impl Forwarding {
             discarded.into_iter().for_each(|key| self.subscriptions.resume(key));
             if polled.is_pending() {
                 self.behind_since = None;
-                ready!(self.heartbeat.poll_tick(context));
+                ready!(poll_timely_tick(&mut self.heartbeat, context));
                 break;
             }
         }
@@ -125,5 +123,31 @@ impl Forwarding {
             self.cancel(*id);
         }
         Poll::Ready(Delivery { events, ..Delivery::default() })
+    }
+}
+
+fn heartbeats() -> Interval {
+    let mut heartbeat = interval_at(Instant::now() + HEARTBEAT, HEARTBEAT);
+    heartbeat.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    heartbeat
+}
+
+/// A node that wakes from a pause has yet to look at its leaders, so it must not reassure its client.
+fn poll_timely_tick(heartbeat: &mut Interval, context: &mut task::Context) -> Poll<()> {
+    while ready!(heartbeat.poll_tick(context)).elapsed() > HEARTBEAT / 2 {}
+    Poll::Ready(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_was_paused_runs_for_a_period_before_its_next_heartbeat() {
+        let mut heartbeat = heartbeats();
+        tokio::time::advance(2 * HEARTBEAT).await;
+        let woke_at = Instant::now();
+        std::future::poll_fn(|context| poll_timely_tick(&mut heartbeat, context)).await;
+        assert_eq!(woke_at.elapsed(), HEARTBEAT);
     }
 }
