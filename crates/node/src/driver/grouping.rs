@@ -1,7 +1,7 @@
 //! How many loops run a node's workers.
 //!
 //! Each loop makes frames and batches of its own, and must be woken. So a node runs as few as
-//! keep up: it doubles them as soon as one is busy, and halves them once that has long been safe.
+//! keep up: it doubles them once one stays busy, and halves them once that has long been safe.
 
 use std::time::Duration;
 
@@ -10,8 +10,7 @@ use flotilla_multiraft::{WorkerCount, WorkerSet};
 /// With this share of its time in turns a loop is busy, and with that one it is far behind.
 const BUSY: f64 = 0.7;
 const FULL: f64 = 0.9;
-/// Half as many loops must each have had less than this to do, for `CALM_FOR`.
-const CALM: f64 = 0.55;
+/// For so long, half as many loops must have been able to do the work without being busy.
 const CALM_FOR: Duration = Duration::from_secs(2);
 /// The sockets take about a thirtieth of a core for each loop.
 const MOST_WITHOUT_SOCKET_LOOP: usize = 4;
@@ -37,21 +36,25 @@ impl Grouping {
 
 #[derive(Default)]
 pub struct Regrouping {
+    was_busy: bool,
     calm_for: Duration,
 }
 
 impl Regrouping {
-    /// Returns how many loops there should be, if the busiest has spent `share` of `elapsed` in turns.
-    pub fn loops_after(&mut self, current: Grouping, share: f64, elapsed: Duration) -> usize {
-        let (loops, most) = (current.loops, current.workers.get());
-        self.calm_for = if 2.0 * share < CALM { self.calm_for + elapsed } else { Duration::ZERO };
+    /// Returns how many loops there should be, if they have spent these `shares` of `elapsed` in turns.
+    pub fn loops_after(&mut self, shares: &[f64], most: usize, elapsed: Duration) -> usize {
+        let (loops, share) = (shares.len(), shares.iter().copied().fold(0.0, f64::max));
+        let if_halved = shares.iter().sum::<f64>() / loops.div_ceil(2) as f64;
+        let is_calm = share.max(if_halved) < BUSY;
+        self.calm_for = if is_calm { self.calm_for + elapsed } else { Duration::ZERO };
+        let was_busy = std::mem::replace(&mut self.was_busy, share >= BUSY);
         if self.calm_for >= CALM_FOR {
             self.calm_for = Duration::ZERO;
             return loops.div_ceil(2);
         }
         match share {
             FULL.. => most,
-            BUSY.. => most.min(2 * loops),
+            BUSY.. if was_busy => most.min(2 * loops),
             _ => loops,
         }
     }
@@ -71,18 +74,25 @@ mod tests {
     }
 
     #[test]
-    fn loops_are_added_at_once_and_taken_away_slowly() {
+    fn loops_are_added_soon_and_taken_away_slowly() {
         let mut regrouping = Regrouping::default();
-        let mut grouping = Grouping { workers: WorkerCount::new(8), loops: 1 };
         // The work in cores, for how many tenths of a second, and the loops after that.
-        let story =
-            [(0.6, 99, 1), (0.8, 99, 2), (5.0, 1, 8), (1.5, 19, 8), (1.5, 99, 4), (0.1, 40, 1)];
-        for (cores, tenths, loops) in story {
+        let story = [
+            (0.6, 99, 1),
+            (0.8, 1, 1),
+            (0.8, 99, 2),
+            (5.0, 1, 8),
+            (1.5, 19, 8),
+            (1.5, 99, 4),
+            (0.1, 40, 1),
+        ];
+        let mut loops = 1;
+        for (cores, tenths, expected) in story {
             for _ in 0..tenths {
-                let (share, tenth) = (cores / grouping.loops as f64, Duration::from_millis(100));
-                grouping.loops = regrouping.loops_after(grouping, share.min(1.0), tenth);
+                let shares = vec![f64::min(cores / loops as f64, 1.0); loops];
+                loops = regrouping.loops_after(&shares, 8, Duration::from_millis(100));
             }
-            assert_eq!(grouping.loops, loops, "at {cores} cores");
+            assert_eq!(loops, expected, "at {cores} cores");
         }
     }
 }

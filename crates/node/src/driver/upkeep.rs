@@ -67,12 +67,13 @@ impl Upkeep {
         let in_turns = driver.metrics.loops.each_ref().map(|meter| meter.in_turns());
         let before = std::mem::replace(&mut self.in_turns, in_turns);
         let grouping = driver.handle.grouping();
-        let working = grouping.workers.all().iter().map(|worker| grouping.loop_of(worker));
-        let longest = working.map(|number| in_turns[number] - before[number]).max();
-        let share = longest.unwrap_or_default().div_duration_f64(elapsed).min(1.0);
+        let working = (grouping.loop_of(0)..).take(grouping.loops);
+        let share_of = |it: usize| (in_turns[it] - before[it]).div_duration_f64(elapsed).min(1.0);
+        let shares = Vec::from_iter(working.map(share_of));
+        let share = shares.iter().copied().fold(0.0, f64::max);
         driver.metrics.busiest_loop.set(share);
         if let Some(regrouping) = &mut self.regrouping
-            && let loops = regrouping.loops_after(grouping, share, elapsed)
+            && let loops = regrouping.loops_after(&shares, grouping.workers.get(), elapsed)
             && loops != grouping.loops
         {
             driver.regroup(loops);
