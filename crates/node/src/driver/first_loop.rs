@@ -1,4 +1,4 @@
-//! The first loop, which has the sockets to peers, hears the disk, and decides how many loops there are.
+//! The first loop, which reads the sockets to peers, hears the disk, and decides how many loops there are.
 //!
 //! Peers and the disk are heard before clients, and a turn takes only so many requests, so no load
 //! can keep a node from its heartbeats.
@@ -12,13 +12,12 @@ use mio::{Events, Poll};
 
 use super::alarm::Alarm;
 use super::bell::Ring;
-use super::handle::{Message, Status};
+use super::handle::Message;
 use super::loops::Loop;
 use super::upkeep::Upkeep;
 use super::{Driver, UPKEEP_INTERVAL};
 use crate::lifecycle::failure;
 use crate::os::clock;
-use crate::transport::Links;
 
 /// No `recover` gives a node up after a shorter silence than this.
 const LONG_PAUSE: Duration = Duration::from_secs(2);
@@ -28,14 +27,13 @@ pub struct FirstLoop {
     turns: Loop,
     poll: Poll,
     alarm: Alarm,
-    links: Links,
     upkeep: Upkeep,
 }
 
 impl FirstLoop {
-    pub fn new(driver: Driver, poll: Poll, links: Links, upkeep: Upkeep) -> io::Result<FirstLoop> {
+    pub fn new(driver: Driver, poll: Poll, upkeep: Upkeep) -> io::Result<FirstLoop> {
         let (driver, alarm) = (Arc::new(driver), Alarm::new(poll.registry())?);
-        Ok(FirstLoop { turns: Loop::new(0, driver.clone()), driver, poll, alarm, links, upkeep })
+        Ok(FirstLoop { turns: Loop::new(0, driver.clone()), driver, poll, alarm, upkeep })
     }
 
     /// `confirm_seat` returns unless another node says that this one has been removed. It takes half a
@@ -43,7 +41,7 @@ impl FirstLoop {
     pub fn run(mut self, confirm_seat: impl Fn()) -> ! {
         let (mut events, mut last_awake) = (Events::with_capacity(256), clock::since_boot());
         let driver = self.driver.clone();
-        follow_neighbours(&driver, &mut self.links);
+        driver.send(Instant::now());
         driver.regroup(driver.handle.grouping().loops);
         loop {
             self.wait(&mut events);
@@ -58,7 +56,7 @@ impl FirstLoop {
             let began = Instant::now();
             self.hear(began, true);
             if self.upkeep.run_if_due(&driver, began) {
-                self.links.tend(began);
+                driver.links.lock().tend(began);
             }
             self.take_turn(began, true);
 
@@ -82,7 +80,7 @@ impl FirstLoop {
         let now = clock::moment();
         let (least, due) = self.turns.plan.wait(now);
         let bell = self.driver.handle.bell(0);
-        let is_idle = now < due && !self.links.has_unread() && bell.prepare_to_poll(least);
+        let is_idle = now < due && bell.prepare_to_poll(least);
         if is_idle {
             self.alarm.ring_by(due, now).unwrap_or_else(|error| failure::stop(error));
         }
@@ -94,50 +92,37 @@ impl FirstLoop {
             // The process was paused. See what came meanwhile, before judging anyone silent.
             timeout = Duration::ZERO;
         }
-        events.iter().for_each(|event| self.links.note(event));
+        let mut links = self.driver.links.lock();
+        events.iter().for_each(|event| links.note(event));
     }
 
     /// Frames are read and checked before the hub is locked.
     fn hear(&mut self, began: Instant, reads_sockets: bool) {
         self.driver.handle.bell(0).clear();
         let (mut inputs, mut questions) = (Vec::<Input>::new(), Vec::new());
+        // Until the hub knows of a new session, no other loop may send what was meant for the old one.
+        let mut links = self.driver.links.lock();
         for message in self.driver.handle.take_messages() {
             match message {
                 Message::Input(input) => inputs.push(input),
-                Message::Connected(connection) => self.links.adopt(connection, began),
+                Message::Connected(connection) => links.adopt(connection, began),
                 Message::Inspect(question) => questions.push(question),
             }
         }
         let read_at = reads_sockets.then(clock::moment);
         if reads_sockets {
-            inputs.extend(self.links.receive(began));
+            inputs.extend(links.receive(began));
         }
         let (mut hub, now) = (self.driver.hub.lock(), clock::now());
         inputs.into_iter().for_each(|input| hub.handle(now, input));
         questions.into_iter().for_each(|question| question(&mut hub.supervisor));
         hub.heard_at = read_at.unwrap_or(hub.heard_at);
-        drop(hub);
+        drop((hub, links));
         self.driver.heard.notify_all();
     }
 
     fn take_turn(&mut self, began: Instant, hears_clients: bool) {
-        let FirstLoop { driver, links, turns, .. } = self;
-        turns.take_turn_and_send(began, hears_clients, || {
-            let mut hub = driver.hub.lock();
-            let frames = std::mem::take(&mut hub.frames);
-            let neighbours_changed = std::mem::take(&mut hub.neighbours_changed);
-            drop(hub);
-            driver.metrics.frames_dropped.inc_by(links.send(frames, began));
-            if neighbours_changed {
-                follow_neighbours(driver, links);
-            }
-        });
-        driver.pools.hurry();
+        self.turns.take_turn(began, hears_clients);
+        self.driver.pools.hurry();
     }
-}
-
-fn follow_neighbours(driver: &Driver, links: &mut Links) {
-    let status = Status::of(&driver.hub.lock().supervisor);
-    links.set_neighbours(status.neighbours.iter().copied());
-    driver.handle.publish(status);
 }

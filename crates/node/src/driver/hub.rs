@@ -10,10 +10,10 @@ use super::wal_writer::{Batch, Log};
 
 pub struct Hub {
     pub supervisor: Supervisor,
-    /// For the loop that has the sockets.
+    /// For the next loop that sends.
     pub(super) frames: Vec<Frame>,
     pub(super) neighbours_changed: bool,
-    /// When that loop last read them.
+    /// When the first loop last read the sockets.
     pub(super) heard_at: Moment,
     /// Batches that wait for room in the log. No entries are taken meanwhile, so they are small.
     unwritten: Vec<Batch>,
@@ -22,7 +22,7 @@ pub struct Hub {
 impl Hub {
     pub(super) fn new(supervisor: Supervisor) -> Hub {
         let (frames, unwritten) = Default::default();
-        Hub { supervisor, frames, neighbours_changed: false, heard_at: Moment(0), unwritten }
+        Hub { supervisor, frames, neighbours_changed: true, heard_at: Moment(0), unwritten }
     }
 
     pub(super) fn handle(&mut self, now: Now, input: Input) {

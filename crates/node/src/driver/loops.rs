@@ -89,11 +89,6 @@ impl Loop {
 
     /// The loop has been at work since `began`.
     pub fn take_turn(&mut self, began: Instant, hears_clients: bool) {
-        self.take_turn_and_send(began, hears_clients, || {})
-    }
-
-    /// `send` is called as soon as the turn's frames are in the hub.
-    pub fn take_turn_and_send(&mut self, began: Instant, hears_clients: bool, send: impl FnOnce()) {
         let driver = &*self.driver;
         let (handle, meter) = (&*driver.handle, &driver.metrics.loops[self.number]);
         let (mine, due) = self.find_workers();
@@ -120,9 +115,8 @@ impl Loop {
         drop(hub);
 
         // Frames go first, since a follower's sync ends later than ours.
-        send();
-        if needs_sockets && self.number != 0 {
-            handle.bell(0).ring(Ring::Work);
+        if needs_sockets || self.number == 0 {
+            driver.send(began);
         }
         if is_logged {
             driver.pools.log.wake();

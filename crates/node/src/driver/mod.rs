@@ -2,11 +2,11 @@
 //!
 //! ```text
 //! front end ─► inbox ─► loop 1: workers ─┐        ┌─► WAL writer: one order of batches, one sync for all
-//!           ─► inbox ─► loop n: workers ─┴─► hub ─┴─► loop 0: the sockets to peers
+//!           ─► inbox ─► loop n: workers ─┴─► hub ─┴─► the sockets to peers, which loop 0 reads
 //! ```
 //!
 //! A lightly loaded node has only loop 0, which then runs every worker too: see `grouping`. No loop
-//! waits for the disk, a socket or a client. Locks are taken in this order: stations, then the hub.
+//! waits for the disk, a socket or a client. Locks are taken in this order: stations, the links, the hub.
 
 mod alarm;
 mod bell;
@@ -26,7 +26,7 @@ mod upkeep;
 mod wal_writer;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use flotilla_multiraft::Host;
 use flotilla_multiraft::admission::{Admission, Ledger};
@@ -46,6 +46,7 @@ pub use self::upkeep::Upkeep;
 use crate::lifecycle::failure;
 use crate::telemetry::loop_meter::MOST_LOOPS;
 use crate::telemetry::metrics::Metrics;
+use crate::transport::Links;
 
 /// Upkeep rides on any turn this long after the last, and gets one of its own after twice as long.
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(100);
@@ -53,6 +54,8 @@ const UPKEEP_INTERVAL: Duration = Duration::from_millis(100);
 /// What the loops share.
 pub struct Driver {
     hub: Mutex<Hub>,
+    /// Only the first loop reads them. Any loop sends.
+    links: Mutex<Links>,
     /// The first loop has read the sockets.
     heard: Condvar,
     /// By the workers' numbers.
@@ -71,6 +74,7 @@ impl Driver {
         host: Host,
         handle: Arc<HostHandle>,
         pools: Pools,
+        links: Links,
         admission: &Arc<Admission>,
         metrics: Arc<Metrics>,
         on_healed: Box<dyn Fn() + Send + Sync>,
@@ -80,12 +84,30 @@ impl Driver {
         Driver {
             stations: workers.into_iter().map(|it| Station::new(it, ledger()).into()).collect(),
             hub: Mutex::new(Hub::new(supervisor)),
+            links: Mutex::new(links),
             heard: Condvar::new(),
             has_thread: Mutex::new(std::array::from_fn(|number| number == 0)),
             handle,
             pools,
             metrics,
             on_healed,
+        }
+    }
+
+    /// Sends all frames that are in the hub, whichever loops made them.
+    fn send(&self, now: Instant) {
+        let (mut links, mut hub) = (self.links.lock(), self.hub.lock());
+        let frames = std::mem::take(&mut hub.frames);
+        let status =
+            std::mem::take(&mut hub.neighbours_changed).then(|| Status::of(&hub.supervisor));
+        drop(hub);
+        self.metrics.frames_dropped.inc_by(links.send(frames, now));
+        if let Some(status) = status {
+            links.set_neighbours(status.neighbours.iter().copied());
+            self.handle.publish(status);
+        }
+        if links.has_unread() {
+            self.handle.bell(0).ring(Ring::Work);
         }
     }
 

@@ -125,9 +125,9 @@ impl Node {
         tracing::info!(%node, took = ?began.elapsed(), "recovered");
         let (handle, metrics) = (self.host.clone(), self.metrics.clone());
         let on_healed = self.clone().on_healed(refilled, runtime);
-        let driver = Driver::new(host, handle, pools, &self.admission, metrics, on_healed);
+        let driver = Driver::new(host, handle, pools, links, &self.admission, metrics, on_healed);
         let upkeep = Upkeep::new(self.data_dir.disk.clone(), self.config.loops.is_none());
-        Ok(FirstLoop::new(driver, poll, links, upkeep)?)
+        Ok(FirstLoop::new(driver, poll, upkeep)?)
     }
 
     fn start_pools(&self, wal: Wal, stamps: StampFiles, engine: Arc<dyn Engine>) -> Pools {

@@ -1,4 +1,4 @@
-//! Links to other nodes: one session with each peer, on sockets that the first loop owns.
+//! Links to other nodes: one session with each peer, on sockets that the loops share.
 //!
 //! The host is told `LinkUp` before a session's first frame and `LinkDown` after its last. Frames
 //! on a channel arrive intact and in order, or not at all: one that finds no session or a full
