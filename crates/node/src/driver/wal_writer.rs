@@ -21,7 +21,6 @@ use tokio::sync::oneshot;
 
 use crate::driver::HostHandle;
 use crate::lifecycle::failure::{self, Failure};
-use crate::os::process;
 use crate::telemetry::metrics::Metrics;
 
 /// Free space and the engine's debt are measured this often when idle, and ten times as often while writing.
@@ -102,8 +101,6 @@ impl Log {
 impl LogThread {
     fn run(mut self, orders: Receiver<Order>) {
         Syncer::Log.take_this_thread();
-        // A sync sleeps several times, and with a loop on every core would wait for one each time.
-        process::be_prompt();
         let (mut measured, mut crowded_until) = (Instant::now(), Instant::now());
         loop {
             match orders.try_recv() {

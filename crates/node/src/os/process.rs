@@ -81,24 +81,6 @@ pub fn be_nice(niceness: i32) {
     }
 }
 
-/// Asks for short time slices for the calling thread. It gets no more processor time, but need not wait
-/// out another thread's slice when it wakes. Linux before 6.12 ignores it, and failure does not matter.
-#[expect(unsafe_code, reason = "no library that we use wraps these calls")]
-pub fn be_prompt() {
-    const SHORTEST_SLICE_NANOS: u64 = 100_000;
-    // SAFETY: zeroes are a valid value, and the pointers are to a local of the stated size.
-    unsafe {
-        let mut settings: libc::sched_attr = std::mem::zeroed();
-        let size = size_of_val(&settings);
-        if libc::syscall(libc::SYS_sched_getattr, 0, &raw mut settings, size, 0) == 0
-            && settings.sched_policy == libc::SCHED_OTHER as u32
-        {
-            settings.sched_runtime = SHORTEST_SLICE_NANOS;
-            libc::syscall(libc::SYS_sched_setattr, 0, &raw const settings, 0);
-        }
-    }
-}
-
 /// The usual soft limit of 1,024 open files is too few for a database.
 pub fn raise_file_limit() {
     let Rlimit { maximum, .. } = rustix::process::getrlimit(Resource::Nofile);
