@@ -37,7 +37,7 @@ impl FirstLoop {
     }
 
     /// `confirm_seat` returns unless another node says that this one has been removed. It takes half a
-    /// second at most, and meanwhile no frame comes or goes.
+    /// second at most, and meanwhile no frame is read.
     pub fn run(mut self, confirm_seat: impl Fn()) -> ! {
         let (mut events, mut last_awake) = (Events::with_capacity(256), clock::since_boot());
         let driver = self.driver.clone();

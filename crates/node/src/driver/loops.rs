@@ -48,8 +48,7 @@ impl Plan {
         let short_rest = supervisor.batching_period() / SOCKET_TURNS_PER_PERIOD;
         Plan {
             requests_at: each(Supervisor::takes_requests_at).max().unwrap_or_default(),
-            next_turn: (each(Supervisor::next_turn).min())
-                .unwrap_or_else(|| supervisor.next_own_turn()),
+            next_turn: each(Supervisor::next_turn).fold(Moment::NEVER, Moment::min),
             rests_until: each(Supervisor::rests_until).max().unwrap_or(began + short_rest),
             awaits_sync: supervisor.awaits_sync(),
             period: supervisor.batching_period(),
@@ -112,6 +111,10 @@ impl Loop {
         let (grouping, due) = (handle.grouping(), hub.supervisor.due());
         let needs_sockets = !hub.frames.is_empty() || hub.neighbours_changed;
         self.plan = Plan::of(&hub.supervisor, mine, now);
+        // The node's timers go with the worker that last ended a turn, whose loop knows none that this one set.
+        if stations.is_empty() {
+            self.plan.next_turn = self.plan.next_turn.min(hub.supervisor.next_own_turn());
+        }
         drop(hub);
 
         // Frames go first, since a follower's sync ends later than ours.
