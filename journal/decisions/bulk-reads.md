@@ -33,3 +33,12 @@ Sending segments as they lie looked like the cure, but on paper it keeps most of
 
 What should be tried first is to keep the chunks, and take them off the single threads: read several large shards at once for one peer, and have the checkpoint's writers check each chunk and write it
 straight to runs, with no buffer between. Under load the rate is set by the catch-up budget, and `catch_up_rate` allows only 512 MiB/s by default.
+
+## Measured
+
+`compare copies --fill-gb 0.5 --duration 8`, once, side by side on a busy host, in MB/s. So small a rebuild includes much of a node's start.
+
+| | `5a2d934e` | `18b50d72` | Target |
+|---|---|---|---|
+| Replay, records of 200 B and of 4,000 B | 75 and 174 | 255 and 399 | 500 |
+| Rebuild, idle and with load for its first 5 s | 172 and 83 | 171 and 92 | 1,000 and 500 |

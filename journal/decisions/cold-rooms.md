@@ -78,3 +78,10 @@ We had taken a partition's 90 runs for the cause. With lookups down to two reads
 
 Not built. A log's newest expired record stays, without its value, because readers are told where the log now begins, and replicas must agree on that. So a run of expired records
 is never wholly garbage. Its stubs could be written apart by each checkpoint, but that is the same work for each log, done earlier and for records that may never expire.
+
+## On real nodes: no gain shown
+
+`compare aged --cap-mib 512 --rate 50000 --duration 10`, once, with `5a2d934e` and `18b50d72` side by side on one disk, which had no room for a cap of 1 GiB. The machine's cores waited for their host a quarter as long as they ran.
+**Neither held 50,000 writes/s,** the lowest rate tried, in the 90 s after a cold start. Lookups took 36 to 54 µs a write before and 55 to 60 after, with 2.4 to 2.8 reads each before and 2.5 to 3.1 after.
+That is too soon for most merges to have been paid for, but it does not explain why the new build was no cheaper. Its extra trip to the disk is one suspect. Start lower, run for ten minutes, and profile.
+The fill wrote 5.6 bytes for a byte before and 5.3 after, by the case's own count, which overstates both. A restart with 7 GB took 0.96 and 0.81 s.
