@@ -28,11 +28,12 @@ items, and runs whose filters are paged.
 |---|---|---|---|
 | Nothing, as before | 7.4 to 8.3, rising | 1.3 to 1.4 | 1.6 |
 | **4 KiB** | 3.4 to 4.3 | 1.2 to 1.3 | 2.2, after one pass over the old data |
-| 16 KiB | 2.5 to 2.7 | 1.1 to 1.2 | 5.4 |
-| **64 KiB** | 1.85 | 1.1 | 11.5 |
+| **16 KiB** | 2.5 to 2.7 | 1.1 to 1.2 | 5.4 |
+| 64 KiB | 1.85 | 1.1 | 11.5 |
 
-Merging took 1 to 1.5 ns a byte and a read some 15 µs, so CPU is least at 10 to 16 KiB. A busy node uses 4 KiB, which adds few bytes. A node that uses under a quarter of its cores uses 64.
-At 15,000 writes/s that would be 20 MB/s of compaction (*projected*), if nearly every cold read finds a full room. Writing without reading costs what it did: 1.16 bytes during the fill, at every price.
+Merging took 1 to 1.5 ns a byte and a read some 15 µs, so CPU is least at 10 to 16 KiB. A busy node uses 4 KiB, which adds few bytes. A node that uses under a quarter of its cores uses 16.
+It first used 64, which alone reaches two reads. But most nodes are that idle all day, and at 15,000 writes/s it would be 20 MB/s of compaction (*projected*), if nearly every cold read finds a full room.
+So no price gives both two reads and four bytes written for a byte. Writing without reading costs what it did: 1.16 bytes during the fill, at every price.
 
 ## Drift
 
