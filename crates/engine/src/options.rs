@@ -25,7 +25,7 @@ pub struct Options {
     /// How often garbage is looked for in each partition, and spare space is given back.
     pub survey_interval: Duration,
     /// How much merging it is worth to spare a lookup one read. Runs are merged once the lookups
-    /// that went to several of them have paid for it at this price, or at sixteen times this
+    /// that went to several of them have paid for it at this price, or at four times this
     /// while [CPU is spare](crate::Store::set_cpu_spare).
     pub detour_bytes: u64,
     /// As the room on the disk falls through this range, garbage is collected ever more eagerly.
