@@ -116,6 +116,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Fault runs](decisions/fault-runs.md) | A judge written from the documents alone, and real ext4 on a drive that we can cut | Copied images, or our own file system: on paper |
 | [Judging reboots and edits](decisions/judging-reboots-and-edits.md) | A rebooted node counts when it says so, with two checks on its word, and a key expires only when a step needs it to | A fixed time, or sets of states: on paper |
 | [An independent check of format 5](runs/independent-check-of-format-5.md) | None: what the judge found | |
+| [An independent check of loops, purges and backups](runs/independent-check-of-loops.md) | None: what the judge found | |
 
 [bugs/](bugs/README.md) lists the bugs that lost data, gave a wrong answer or hung, with how each was found and the test that guards it.
 [runs/](runs) has long runs and independent checks. [suspicions.md](bugs/suspicions.md) lists what reviews suspected, and what came of each.
