@@ -82,6 +82,9 @@ Seed 4000000000169 meets `slow-leader-kept`, with 29 slow reads in a row. It run
 Two later seeds fail. 4000005010366 stalls beside a crawling link and a dead node, and was not traced. In 4000005010498 a node is vouched for while one of its loops is stuck,
 exits 0.3 s later before it has rejoined, and starts unproved again. That is the safe side, but the check takes a vouch to hold at once.
 
+At `ab0daf43`, 9,998 of 10,000 fresh seeds pass. 4000009001887 is again a vouch for a node with a stuck loop. In 4000009002129 a shard takes no write while one replica's loop is stuck
+and another replica is damaged, so it may have had no majority. Neither that nor the stall of 4000003001123, which still fails, was traced.
+
 Seven bugs were planted against the new rules. Random seeds missed the one in which a turn answers in the next session, so that has a story.
 
 With `FLOTILLA_SIM_LOOPS=1`, 21 of 588 stories failed at first, which found the throttle's floor and a lender's cap that was lifted for one turn too long. 17 of 591 still fail, and which they are shifts with any change of timing.
