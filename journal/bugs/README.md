@@ -6,6 +6,7 @@
 
 - [Records aged while a stuck loop kept their shard down](stuck-loop-aged-records.md)
 - [A rule expired a replacement that was arriving](a-rule-expired-an-arriving-replacement.md)
+- [An import took an edited file for the next one](import-guessed-at-a-further-file.md)
 - [An import repeated records after a first line was edited](import-repeated-an-edited-file.md)
 - [A record's time fell though every clock was right](record-times-fell.md)
 - [Ways round the rejoin](ways-round-the-rejoin.md)

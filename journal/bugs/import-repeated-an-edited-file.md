@@ -1,5 +1,7 @@
 # An import repeated records after a first line was edited
 
+Its rule for a further file is superseded by [a rule that does not guess](import-guessed-at-a-further-file.md).
+
 A partition's progress key was named after its first line. So a file in which that line had been changed, removed or preceded by another was a new import.
 Only the server's rule that times never fall stood in its way, and that lets equal times through. `a@1 b@1 c@1`, mended to `x@1 b@1 c@1`, left six records and reported success.
 A partition of one line was enough, and so was a log that had been dropped since. It was known and documented, but editing the file is just what a person does when told that a line is bad.

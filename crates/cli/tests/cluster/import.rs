@@ -105,7 +105,8 @@ async fn a_rerun_takes_only_what_is_new_and_a_file_that_differs_or_has_a_bad_lin
     // Another file, for a log that has taken a live record since.
     cluster.run("append room/0 log live").await.text();
     let key = json!({"partition": "room/0", "key": "topic", "value": "boats"}).to_string();
-    import(vec![key, line(700)])
+    cluster
+        .run(&(save(file.path(), [key, line(700)]) + " --part next"))
         .await
         .fails(1, "line 2, for the log log of room/0: not applied: the record's time is before");
     assert_eq!(cluster.run("get room/0 topic").await.text(), "boats\n");
@@ -113,13 +114,23 @@ async fn a_rerun_takes_only_what_is_new_and_a_file_that_differs_or_has_a_bad_lin
 
 /// Imports records into a log of `room`. Each is given as `TEXT@SECONDS`.
 async fn import_records(cluster: &Cluster, room: &str, log: &str, records: &str) -> Outcome {
+    import_records_with(cluster, room, log, records, "").await
+}
+
+async fn import_records_with(
+    cluster: &Cluster,
+    room: &str,
+    log: &str,
+    records: &str,
+    flags: &str,
+) -> Outcome {
     let file = tempfile::NamedTempFile::new().unwrap();
     let lines = records.split(' ').map(|record| {
         let (text, seconds) = record.split_once('@').unwrap();
         let time = START_MS + 1000 * seconds.parse::<u64>().unwrap();
         json!({"partition": room, "log": log, "time_ms": time, "value": text}).to_string()
     });
-    cluster.run(&save(file.path(), lines)).await
+    cluster.run(format!("{} {flags}", save(file.path(), lines)).trim_end()).await
 }
 
 async fn texts(cluster: &Cluster, room: &str, log: &str) -> String {
@@ -137,6 +148,7 @@ async fn a_rerun_after_the_first_line_was_edited_is_refused_and_repeats_no_recor
         ("inserted", "a@1", "x@1 a@1"),
         ("later", "a@1", "a@2"),
         ("time-zone", "a@1 b@2", "a@3601 b@3602 c@3603"),
+        ("later-and-text", "a@1 b@2 c@3", "x@3601 b@3602 c@3603"),
     ] {
         import_records(&cluster, room, "log", first).await.json();
         let before = texts(&cluster, room, "log").await;
@@ -155,22 +167,38 @@ async fn a_rerun_after_the_first_line_was_edited_is_refused_and_repeats_no_recor
 #[tokio::test]
 async fn several_files_go_into_one_partition_once_each_whether_rerun_alone_or_joined() {
     let cluster = Cluster::start().await;
-    for (log, records, imported) in [
-        ("log", "a@1 b@2", 2),
-        ("other", "a@1 z@2", 2),
-        ("log", "c@3", 1),
-        ("log", "a@1 b@2", 0),
-        ("log", "c@3", 0),
-        ("log", "a@1 b@2 c@3", 0),
+    for (log, records, flags, imported) in [
+        ("log", "a@1 b@2", "", 2),
+        ("other", "a@1 z@2", "", 2),
+        ("log", "c@3", "--part second", 1),
+        ("log", "a@1 b@2", "", 0),
+        ("log", "c@3", "", 0),
+        ("log", "c@3", "--part second", 0),
+        ("log", "c@3", "--part renamed", 0),
+        ("log", "a@1 b@2 c@3", "", 0),
         // Alone, a file that began with this record could be an edited copy of the last.
-        ("log", "a@1 b@2 c@3 d@3", 1),
-        ("log", "a@4 e@5", 2),
+        ("log", "a@1 b@2 c@3 d@3", "", 1),
+        ("log", "a@3 e@5", "--part third", 2),
     ] {
-        let counts = import_records(&cluster, "room", log, records).await.json();
+        let counts = import_records_with(&cluster, "room", log, records, flags).await.json();
         assert_eq!(counts["imported"], imported, "{records}");
     }
     assert_eq!(texts(&cluster, "room", "log").await, "abcdae");
     assert_eq!(texts(&cluster, "room", "other").await, "az");
+}
+
+#[tokio::test]
+async fn a_rerun_of_a_named_part_after_any_edit_is_refused_and_repeats_no_record() {
+    let cluster = Cluster::start().await;
+    for (room, part) in [("alone", "b@2 c@3"), ("joined", "a@1 b@2 c@3")] {
+        import_records(&cluster, room, "log", "a@1").await.json();
+        import_records_with(&cluster, room, "log", part, "--part may").await.json();
+        for flags in ["--part may", ""] {
+            let rerun = import_records_with(&cluster, room, "log", "x@3602 c@3603", flags).await;
+            assert_eq!(texts(&cluster, room, "log").await, "abc", "{room} {flags}");
+            rerun.fails(1, "giving it a new name: --part NAME");
+        }
+    }
 }
 
 #[tokio::test]

@@ -1,8 +1,8 @@
 //! What has been imported into one log, or into one partition's keys, as its progress key holds it.
 //!
 //! ```text
-//! ledger   a line for each run, oldest first, of six hexadecimal numbers:
-//! run      first │ opening: entries, hash │ all: entries, hash │ last time
+//! ledger   a line for each run, oldest first, of five hexadecimal numbers:
+//! run      part │ opening: entries, hash │ all: entries, hash
 //! ```
 
 use bytes::Bytes;
@@ -19,22 +19,16 @@ pub struct Digest {
 /// The entries that one file gave.
 #[derive(Clone, Copy)]
 pub struct Run {
-    /// The hash of the first.
-    pub first: u64,
-    /// Of the first few, without their times.
+    /// The hash of the name that `--part` gave it, or 0.
+    pub part: u64,
+    /// Of the entries by which it is found.
     pub opening: Digest,
     pub all: Digest,
-    /// In milliseconds, and 0 for keys.
-    pub last_time: u64,
 }
 
 impl Digest {
     pub fn after(self, entries: &[Entry]) -> Digest {
         entries.iter().map(Entry::hash).fold(self, Digest::then)
-    }
-
-    fn undated(entries: &[Entry]) -> Digest {
-        entries.iter().map(|it| it.undated_hash).fold(Digest::default(), Digest::then)
     }
 
     fn then(self, entry: u64) -> Digest {
@@ -44,21 +38,20 @@ impl Digest {
 
 impl Run {
     /// One that has taken nothing yet.
-    pub fn opening_with(entries: &[Entry]) -> Run {
-        let (first, opening) = (entries[0].hash(), Digest::undated(entries));
-        Run { first, opening, all: Digest::default(), last_time: 0 }
+    pub fn opening_with(entries: &[Entry], part: u64) -> Run {
+        Run { part, opening: Digest::default().after(entries), all: Digest::default() }
     }
 
-    /// Whatever their times.
     pub fn opens_like(&self, entries: &[Entry]) -> bool {
-        entries.get(..self.opening.entries as usize).map(Digest::undated) == Some(self.opening)
+        let opening = entries.get(..self.opening.entries as usize);
+        opening.is_some_and(|it| Digest::default().after(it) == self.opening)
     }
 }
 
 pub fn encode(runs: &[Run]) -> Bytes {
-    let line = |Run { first, opening, all, last_time }: &Run| {
+    let line = |Run { part, opening, all }: &Run| {
         format!(
-            "{first:x} {:x} {:x} {:x} {:x} {last_time:x}\n",
+            "{part:x} {:x} {:x} {:x} {:x}\n",
             opening.entries, opening.hash, all.entries, all.hash
         )
     };
@@ -70,10 +63,9 @@ pub fn decode(value: &[u8]) -> Option<Vec<Run>> {
         let mut numbers = line.split(' ');
         let mut next = || u64::from_str_radix(numbers.next()?, 16).ok();
         Some(Run {
-            first: next()?,
+            part: next()?,
             opening: Digest { entries: next()?, hash: next()? },
             all: Digest { entries: next()?, hash: next()? },
-            last_time: next()?,
         })
     };
     str::from_utf8(value).ok()?.lines().map(run).collect()

@@ -28,7 +28,7 @@ pub struct Entry {
     /// Of its name and value.
     pub bytes: usize,
     /// Of its name and value, however they were spelt. Progress keys store it, so it can never change.
-    pub undated_hash: u64,
+    undated_hash: u64,
 }
 
 impl Entry {

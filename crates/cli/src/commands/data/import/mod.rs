@@ -37,6 +37,9 @@ If it stops, run it again: it adds nothing twice."#
 pub struct Import {
     /// JSON lines. `-` reads them from stdin
     file: PathBuf,
+    /// Says that the file carries on from those imported before. Each such file needs a name of its own
+    #[arg(long, value_name = "NAME")]
+    part: Option<String>,
     #[command(flatten)]
     options: ClientOptions,
 }
@@ -61,7 +64,8 @@ impl Import {
             total = Some(checked.context("nothing was imported")?);
         }
         let (sending, timeout) = (Semaphore::new(SENDING_BYTES), self.options.timeout);
-        let importer = Importer { client, sending, timeout, counts: &counts };
+        let part = self.part.map(|name| lines::hash(0, &[name.as_bytes()]));
+        let importer = Importer { client, sending, timeout, part, counts: &counts };
         let result = tokio::select! {
             result = import(&importer, read_ahead(self.file)) => result,
             never = show_progress(&counts, total) => never,

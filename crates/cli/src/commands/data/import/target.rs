@@ -2,7 +2,7 @@
 //!
 //! Every batch also sets a progress key in the partition, under a guard on that key. It holds a
 //! [ledger](super::ledger) of what each file gave. Records are passed over only if they are those of a run
-//! in it. They are written only if they follow on from its last run, or cannot be an edited copy of any.
+//! in it. They are written only if they follow on from its last run, or the user calls them a part that it does not name.
 
 use std::time::{Duration, Instant};
 
@@ -24,14 +24,14 @@ const BATCH_BYTES: usize = 512 << 10;
 pub const SENDING_BYTES: usize = 16 << 20;
 pub const CALL_BYTES: usize = 16 << 10;
 const PAUSE: Duration = Duration::from_millis(100);
-/// Two files that begin with so many of the same texts are taken for one, with its times changed.
-const OPENING_RECORDS: usize = 8;
 
 /// What all targets share.
 pub struct Importer<'a> {
     pub client: Client,
     pub sending: Semaphore,
     pub timeout: Duration,
+    /// The hash of `--part`.
+    pub part: Option<u64>,
     pub counts: &'a Counts,
 }
 
@@ -82,8 +82,9 @@ impl Target {
             };
             let (batch, rest) =
                 entries.split_at(entries.iter().take(most).take_while(fits).count());
-            let (mut runs, mut run) = self.run_for(entries).with_context(|| self.name(first))?;
-            (run.all, run.last_time) = (run.all.after(batch), batch[batch.len() - 1].time_ms());
+            let (mut runs, mut run) =
+                self.run_for(entries, importer.part).with_context(|| self.name(first))?;
+            run.all = run.all.after(batch);
             runs.push(run);
             let _turn = importer.sending.acquire_many((bytes + CALL_BYTES) as u32).await;
             let write = self.write(batch, &runs);
@@ -135,40 +136,35 @@ impl Target {
 
     /// The run that should hold the first of `entries`, with what comes before that in it.
     fn run_that_took(&self, entries: &[Entry]) -> Option<(usize, Digest)> {
-        let first = entries.first()?;
+        entries.first()?;
         if self.entries_ahead() > 0 {
             return self.at;
         }
         // Files that were imported one by one may come again joined.
         let mut later = self.at.map_or(0, |(run, _)| run + 1)..self.runs.len();
-        let run = later.find(|&run| match self.log {
-            Some(_) => self.runs[run].first == first.hash(),
-            None => self.runs[run].opens_like(entries),
-        });
+        let run = later.find(|&run| self.runs[run].opens_like(entries));
         Some((run?, Digest::default()))
     }
 
     /// The run that new entries go into, after those that the ledger keeps before it.
-    fn run_for(&self, entries: &[Entry]) -> anyhow::Result<(Vec<Run>, Run)> {
-        if let Some((run, _)) = self.at.filter(|(run, _)| run + 1 == self.runs.len()) {
-            return Ok((self.runs[..run].into(), self.runs[run]));
+    fn run_for(&self, entries: &[Entry], part: Option<u64>) -> anyhow::Result<(Vec<Run>, Run)> {
+        // A name is good once for each log, so a rerun of the same command is checked like any other.
+        let is_new_part = part.is_some_and(|part| self.runs.iter().all(|run| run.part != part));
+        if self.log.is_some() && (is_new_part || self.runs.is_empty()) {
+            Ok((self.runs.clone(), Run::opening_with(&entries[..1], part.unwrap_or(0))))
+        } else if let Some((run, _)) = self.at.filter(|(run, _)| run + 1 == self.runs.len()) {
+            Ok((self.runs[..run].into(), self.runs[run]))
         } else if self.log.is_none() {
             // These may overwrite what earlier files put, which then no longer count as imported.
-            return Ok((Vec::new(), Run::opening_with(entries)));
-        }
-        let cause = if self.runs.last().is_some_and(|run| entries[0].time_ms() <= run.last_time) {
-            "it is no later than the last record that was imported there"
-        } else if self.runs.iter().any(|run| run.opens_like(entries)) {
-            "an earlier import there began with the same text, at another time"
+            Ok((Vec::new(), Run::opening_with(entries, 0)))
         } else {
-            let opening = &entries[..entries.len().min(OPENING_RECORDS)];
-            return Ok((self.runs.clone(), Run::opening_with(opening)));
-        };
-        bail!(
-            "{cause}, so this file may be an edited copy of one that was imported. If it is, undo the \
-             edit, or drop the partition to import it afresh. If it carries on from that file, give \
-             both: cat EARLIER THIS | flotilla import -"
-        )
+            bail!(
+                "the lines do not begin with those that were last imported there, so this file may be \
+                 an edited copy of one that was imported. If it is, undo the edit, or drop the \
+                 partition to import it afresh. If it is a further part of the history, say so by \
+                 giving it a new name: --part NAME"
+            )
+        }
     }
 
     fn key(&self) -> Bytes {
