@@ -67,7 +67,7 @@ func Before(position uint64, limit uint32) LogRange {
 	return LogRange{Limit: limit, set: func(r *pb.ReadLogRequest) { r.Range = &pb.ReadLogRequest_Before{Before: position} }}
 }
 
-// Since chooses the oldest records from the first that is dated at that time or later.
+// Since chooses the oldest records that are dated at that time or later.
 func Since(at time.Time, limit uint32) LogRange {
 	since := &pb.ReadLogRequest_SinceMs{SinceMs: uint64(max(at.UnixMilli(), 0))}
 	return LogRange{Limit: limit, set: func(r *pb.ReadLogRequest) { r.Range = since }}

@@ -1,5 +1,7 @@
 # A record's time fell though every clock was right
 
+What it says of reads from a time is superseded by [reading by reported times](read-since-skipped-records.md).
+
 **Symptom.** Behind links that take up to a second, and with one node dead, a record was dated 1,041 ms before the one ahead of it. The documents allowed it
 "if the leader hears the clocks over half a second late", which was a wrong answer with a note beside it.
 

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use crate::keys::{self, Key};
 use crate::pack::{self, Packed, Times};
 use crate::values::Erasure;
-use crate::{CLOCK_JITTER, Direction, EngineError, View};
+use crate::{Direction, EngineError, View};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Log<'a> {
@@ -143,47 +143,19 @@ impl Log<'_> {
 
     /// The record, from `start` on, that comes just before the first one dated `time` or later.
     ///
-    /// Dates rise only within an era, so each era is searched in turn. A clock that has since been set
-    /// back may have been ahead. So a record of an earlier era does not count if the newest record's
-    /// date, less the shard's time between them, shows that it really came before `time`. The first
-    /// record of the newest era must show that too, since a later one may have brought an old date.
-    /// Clocks in good order differ, so a date is believed unless it is ahead by more than they do.
+    /// Dates rise only within an era, so each era is searched in turn. No date is doubted: clocks that
+    /// fall behind cannot be told from clocks that were put right.
     pub fn last_before_date(
         self,
         start: u64,
         time: WallTime,
     ) -> Result<Option<Found>, EngineError> {
-        let Some(Found { times: newest, .. }) = self.last(start..u64::MAX)? else {
-            return Ok(None);
-        };
-        let mut first = newest;
-        if newest.era > 0
-            && let Some(older) = self.search(start..u64::MAX, |it| it.times.era < newest.era)?
-            && let Some(found) = self.first(older.position + 1)?
+        let mut passed: Option<Found> = None;
+        while let Some(next) = self.first(passed.map_or(start, |it| it.position + 1))?
+            && next.times.wall < time
         {
-            first = found.times;
-        }
-        let real_date = |times: Times| {
-            let shown_by = |later: Times| later.wall - (later.shard - times.shard);
-            shown_by(newest).max(shown_by(first))
-        };
-        let came_before = |times: Times, time| times.era < newest.era && real_date(times) < time;
-        let mut passed = None;
-        if newest.era > 0 {
-            passed =
-                self.search(start..u64::MAX, |it| came_before(it.times, time - CLOCK_JITTER))?;
-        }
-        while let Some(next) = self.first(passed.map_or(start, |it| it.position + 1))? {
-            let Times { era, wall, .. } = next.times;
-            let is_earlier = |times: Times| match wall < time {
-                true => (times.era, times.wall) < (era, time),
-                false => times.era <= era && came_before(times, time.min(wall - CLOCK_JITTER)),
-            };
-            if !is_earlier(next.times) {
-                break;
-            }
-            passed =
-                self.search(next.position..u64::MAX, |it| is_earlier(it.times))?.or(Some(next));
+            let is_earlier = |it: &Packed| (it.times.era, it.times.wall) < (next.times.era, time);
+            passed = self.search(next.position..u64::MAX, is_earlier)?.or(Some(next));
         }
         Ok(passed)
     }

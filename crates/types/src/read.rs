@@ -64,8 +64,7 @@ pub enum LogRange {
     From(u64),
     /// The newest records before this position.
     Before(u64),
-    /// The oldest records from the first one that is dated this time or later, unless its clock has
-    /// since proved to have been ahead.
+    /// The oldest records that are dated this time or later.
     Since(WallTime),
 }
 

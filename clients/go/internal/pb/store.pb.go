@@ -1164,9 +1164,8 @@ type ReadLogRequest_Before struct {
 }
 
 type ReadLogRequest_SinceMs struct {
-	// The oldest records from the first whose `time_ms` is this or later. Records dated by a clock
-	// that has since proved to be ahead count by when they were really appended. Read the next page
-	// `from` one past the last position.
+	// The oldest records whose `time_ms` is this or later, whatever the clocks have done. Read the
+	// next page `from` one past the last position.
 	SinceMs uint64 `protobuf:"varint,6,opt,name=since_ms,json=sinceMs,proto3,oneof"`
 }
 

@@ -258,11 +258,11 @@ impl LogRead {
             self.gaps.recall(view, &key);
         }
         match self.range {
-            LogRange::From(_) => self.scan_on(log)?,
+            LogRange::From(_) => self.scan_on(log, WallTime(0))?,
             LogRange::Before(_) => self.scan_back(log)?,
             LogRange::Since(time) => {
                 self.range = LogRange::From(self.position_at(log, time)?);
-                self.scan_on(log)?;
+                self.scan_on(log, time)?;
             }
         }
         self.gaps.remember(view, &key);
@@ -284,27 +284,35 @@ impl LogRead {
         // The newest expired record keeps its date, which may show that none was missed. It is not
         // searched with the others, since records that were imported after it may be dated earlier.
         if before.is_none() && self.state.is_some_and(|state| state.mark < self.mark) {
-            before =
-                log.last_before_date(self.mark - 1, time)?.filter(|it| it.position < self.mark);
+            before = log.last(self.mark - 1..self.mark)?.filter(|it| it.times.wall < time);
         }
         Ok(before.map_or(0, |record| record.position + 1))
     }
 
-    fn scan_on(&mut self, log: Log) -> Result<(), EngineError> {
+    /// Passes over the records that are dated before `since`.
+    fn scan_on(&mut self, log: Log, since: WallTime) -> Result<(), EngineError> {
         let mut count = self.room.items;
         loop {
             let erasures = self.erasures(log, Direction::Backward, count)?;
-            let (mut has_expired, mut needs_erasures, mut gap) = (false, false, None);
+            let (mut has_expired, mut needs_erasures) = (false, false);
+            let (mut too_early, mut gap) = (None, None);
             log.oldest_first(self.positions().start, |it| {
                 has_expired = !self.is_live(it);
+                too_early = (it.times.wall < since).then_some(it.position);
                 needs_erasures = it.position >= erasures.covered.end;
-                !has_expired && !needs_erasures && self.push(it, erasures.of(it.position)) && {
+                let must_stop = has_expired || too_early.is_some() || needs_erasures;
+                !must_stop && self.push(it, erasures.of(it.position)) && {
                     gap = self.gaps.jump_from(it.position);
                     gap.is_none()
                 }
             })?;
             if has_expired {
                 self.skip_expired(log)?;
+            } else if let Some(position) = too_early {
+                // Other readers want these records, so they are no part of a gap.
+                self.gaps.pass(position, true);
+                let last = log.last_before_date(position, since)?;
+                self.passed = Some(last.map_or(position, |it| it.position));
             } else if let Some(gap) = gap {
                 self.passed = Some(gap.last);
             } else if needs_erasures {

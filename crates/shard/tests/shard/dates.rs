@@ -20,19 +20,37 @@ fn first_since(replica: &Replica<MemEngine>, time: WallTime) -> Record {
     page.records.remove(0)
 }
 
+fn positions_in(replica: &Replica<MemEngine>, range: LogRange) -> Vec<u64> {
+    let Answer::Log(page) = replica.read(read_log(range, 0)) else { panic!() };
+    page.records.iter().map(|it| it.position).collect()
+}
+
 #[test]
-fn a_wrong_clock_leaves_no_mark_on_other_records_or_on_reading_by_their_times() {
-    for error_ms in [YEAR_MS, -YEAR_MS] {
-        let mut replica = Replica::in_memory();
-        let mut write_with = |clock_error_ms| {
-            replica.clock_error_ms = clock_error_ms;
-            Vec::from_iter((0..100).map(|_| (replica.write(append(500)), replica.now)))
-        };
-        let [earlier, _, later] = [0, error_ms, 0].map(&mut write_with);
+fn a_read_since_a_time_gives_exactly_the_records_dated_then_or_later_whatever_the_clocks_did() {
+    let stories: [&[i64]; 5] = [
+        &[0, -YEAR_MS],
+        &[0, -2000],
+        &[0, YEAR_MS, 0],
+        &[0, -YEAR_MS, 0],
+        &[YEAR_MS, 0, -YEAR_MS, 0, -5000],
+    ];
+    for clock_errors_ms in stories {
+        let (mut replica, mut all) = (Replica::in_memory(), Vec::new());
+        for &error_ms in clock_errors_ms {
+            replica.clock_error_ms = error_ms;
+            for _ in 0..50 {
+                let position = replica.write(append(500));
+                all.push((position, WallTime(replica.now.0.strict_add_signed(error_ms))));
+            }
+        }
         replica.checkpoint();
-        for (position, time) in earlier.into_iter().chain(later) {
-            let found = first_since(&replica, time);
-            assert_eq!((found.position, found.time), (position, time));
+        for since in all.iter().flat_map(|&(_, time)| [time, WallTime(time.0 + 1)]) {
+            let wanted = Vec::from_iter(all.iter().filter(|it| it.1 >= since).map(|it| it.0));
+            assert_eq!(
+                positions_in(&replica, LogRange::Since(since)),
+                wanted,
+                "{clock_errors_ms:?}"
+            );
         }
     }
 }

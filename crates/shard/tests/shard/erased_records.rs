@@ -69,3 +69,27 @@ fn spoil(disk: &SimDisk, text: &[u8]) {
     let (path, at) = found.unwrap();
     disk.flip_bit(&path, 8 * at as u64);
 }
+
+#[test]
+fn records_that_a_read_since_a_time_passes_over_are_not_remembered_as_erased() {
+    let options = RunsOptions { threads: 0, ..RunsOptions::new(1 << 20) };
+    let engine = RunsEngine::open(Arc::new(SimDisk::new(0)), "state", options).unwrap();
+    let mut replica = Replica::new(Cached(engine, RowCache::new(1 << 20, 1)));
+    let mut kept = Vec::new();
+    for _ in 0..2 {
+        replica.clock_error_ms = 86_400_000;
+        for _ in 0..600 {
+            let position = replica.write(append(1));
+            replica.write(Mutation::Erase { log: LOG, position });
+        }
+        replica.clock_error_ms = 0;
+        kept.extend([(); 3].map(|()| replica.write(append(1))));
+    }
+    replica.checkpoint();
+    let positions_in = |range| {
+        let Answer::Log(page) = replica.read(read_log(range, 0)) else { panic!() };
+        Vec::from_iter(page.records.iter().map(|it| it.position))
+    };
+    assert_eq!(positions_in(LogRange::Since(replica.now + std::time::Duration::from_secs(60))), []);
+    assert_eq!(positions_in(LogRange::From(0)), kept);
+}

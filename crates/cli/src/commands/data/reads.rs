@@ -166,6 +166,8 @@ pub async fn read_pages(
 ) -> Result<LogPage, Error> {
     let mut all = LogPage { more: true, ..LogPage::default() };
     let read = |range, room| client.read_log(partition.clone(), log.clone(), range, room, edits);
+    // Later pages go by position, and a wrong clock may have left earlier dates there.
+    let since = if let LogRange::Since(time) = range { time } else { Default::default() };
     let mut ahead = ReadAhead::new(|from, room| read(LogRange::From(from), room));
     while all.more
         && let Some(room) = room_left(limit, all.records.len())
@@ -184,7 +186,7 @@ pub async fn read_pages(
             LogRange::From(_) | LogRange::Since(_) => LogRange::From(last.position + 1),
             LogRange::Before(_) => LogRange::Before(first.position),
         };
-        all.records.extend(page.records);
+        all.records.extend(page.records.into_iter().filter(|record| record.time >= since));
     }
     all.records.sort_by_key(|record| record.position);
     Ok(all)

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use flotilla_types::*;
 
 use super::Appends;
-use super::log::{Log, Stamped, page};
+use super::log::{Log, page};
 use crate::replica::Outcome;
 
 /// Records' times stand still through a step back of up to this.
@@ -20,7 +20,6 @@ pub struct Data {
     pub appended: Appends,
     wall: WallTime,
     last_record_time: WallTime,
-    steps_back: u32,
     /// Each with the last time at which it exists.
     items: BTreeMap<(Bytes, Bytes), (Item, ShardTime)>,
     logs: BTreeMap<(Bytes, Bytes), Log>,
@@ -43,7 +42,7 @@ impl Data {
     /// The last time at which everything still exists.
     pub fn next_expiry(&self) -> Option<ShardTime> {
         let records = self.logs.iter().filter_map(|(name, log)| {
-            Some(log.records.first()?.0.time + max_age(&self.rules, name, log)?)
+            Some(log.records.first()?.0 + max_age(&self.rules, name, log)?)
         });
         let items = self.items.values().map(|(_, last)| *last);
         records.chain(items).min().filter(|&time| time != ShardTime::NEVER)
@@ -170,8 +169,7 @@ impl Data {
                     return Err(Error::TimeOutOfOrder);
                 }
                 self.appended.last_mut().unwrap().2.time = time;
-                let (stamped, record) = self.log_mut(room, log).records.last_mut().unwrap();
-                stamped.steps_back = last.map_or(stamped.steps_back, |(at, _)| at.steps_back);
+                let (_, record) = self.log_mut(room, log).records.last_mut().unwrap();
                 record.time = time;
             }
             Mutation::DropLog { log } => self.log_mut(room, log).drop_at(version),
@@ -208,12 +206,11 @@ impl Data {
 
     fn append(&mut self, room: &Bytes, log: Bytes, kind: RecordKind, value: Bytes) {
         if !(self.wall..=self.wall + JITTER).contains(&self.last_record_time) {
-            self.steps_back += u32::from(self.wall < self.last_record_time);
             self.last_record_time = self.wall;
         }
         let record = Record { position: self.counter, time: self.last_record_time, kind, value };
         self.appended.push((room.clone(), log.clone(), record.clone()));
-        let stamped = Stamped { time: self.time, steps_back: self.steps_back };
+        let stamped = self.time;
         self.log_mut(room, log).records.push((stamped, record));
     }
 

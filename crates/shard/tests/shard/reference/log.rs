@@ -10,15 +10,8 @@ pub struct Log {
     /// Where writes have trimmed it to.
     pub mark: u64,
     pub max_age: Option<Duration>,
-    pub records: Vec<(Stamped, Record)>,
-    last_expired: Option<(Stamped, Record)>,
-}
-
-/// When a record was appended, and how often the clock had been set back by then.
-#[derive(Clone, Copy)]
-pub struct Stamped {
-    pub time: ShardTime,
-    pub steps_back: u32,
+    pub records: Vec<(ShardTime, Record)>,
+    last_expired: Option<(ShardTime, Record)>,
 }
 
 impl Log {
@@ -34,19 +27,12 @@ impl Log {
     }
 
     pub fn expire(&mut self, age: Duration, now: ShardTime) {
-        let count = self.records.partition_point(|(at, _)| at.time + age < now);
+        let count = self.records.partition_point(|(at, _)| *at + age < now);
         self.records.drain(..count).for_each(|record| self.last_expired = Some(record));
     }
 
     fn position_at(&self, time: WallTime) -> u64 {
-        let all = Vec::from_iter(self.last_expired.iter().chain(&self.records));
-        let Some((now, newest)) = all.last() else { return 0 };
-        let (then, first) = all.iter().find(|(at, _)| at.steps_back == now.steps_back).unwrap();
-        let is_earlier = |(at, record): &&(Stamped, Record)| {
-            let real = (newest.time - (now.time - at.time)).max(first.time - (then.time - at.time));
-            let was_ahead = at.steps_back < now.steps_back && real.0 + 500 < record.time.0;
-            if was_ahead { real < time } else { record.time < time }
-        };
+        let is_earlier = |(_, record): &&(ShardTime, Record)| record.time < time;
         let earlier = self.records.iter().take_while(is_earlier).last();
         let earlier = earlier.or(self.last_expired.iter().find(is_earlier));
         earlier.map_or(0, |(_, record)| record.position + 1)
@@ -59,7 +45,8 @@ impl Log {
         let size = |record: &Record| record.value.len();
         let (records, more, reached_below) = match range {
             LogRange::Since(time) => {
-                return self.read(LogRange::From(self.position_at(time)), limit, edits);
+                let (records, more) = page(&mut all.filter(|r| r.time >= time), limit, size);
+                (records, more, self.position_at(time) < mark)
             }
             LogRange::From(from) => {
                 let (records, more) = page(&mut all.filter(|r| r.position >= from), limit, size);
