@@ -7,7 +7,7 @@ from datetime import datetime, timedelta
 from typing import Any
 from uuid import UUID
 
-from .batch import Batch, Data, to_bytes, to_ms
+from .batch import Batch, Data, to_bytes, to_condition, to_ms
 from .call import (
     APPEND, BATCH, BATCH_IF, GET, LIST_LOGS, LIST_PARTITIONS, PUT, READ, READ_LOG, REVERSE_SCAN,
     SCAN, Method,
@@ -98,11 +98,11 @@ class AsyncClient:
             "request_id": request_id.bytes if request_id else new_id_bytes(),
             "mutations": batch.mutations,
         }
-        if all(guard.HasField("version") for guard in batch.guards):
-            guards = [pb.Guard(key=guard.name, version=guard.version) for guard in batch.guards]
+        guards = [guard for guard in batch.guards if isinstance(guard, pb.Guard)]
+        if len(guards) == len(batch.guards):
             reply = await self._pipeline.call(BATCH, pb.BatchRequest(guards=guards, **fields))
         else:
-            request = pb.BatchIfRequest(conditions=batch.guards, **fields)
+            request = pb.BatchIfRequest(conditions=map(to_condition, batch.guards), **fields)
             reply = await self._pipeline.call(BATCH_IF, request)
         return [Effect(each.version, each.counter) for each in reply.effects or [reply]]
 

@@ -29,6 +29,12 @@ def span_ms(span: timedelta) -> int:
     return -(-span // timedelta(milliseconds=1))
 
 
+def to_condition(guard: pb.Guard | pb.Condition) -> pb.Condition:
+    if isinstance(guard, pb.Guard):
+        return pb.Condition(name=guard.key, version=guard.version)
+    return guard
+
+
 class Batch:
     """For `Client.write`. The guards are checked first, and then the writes are applied in order.
 
@@ -37,14 +43,14 @@ class Batch:
     """
 
     def __init__(self) -> None:
-        self.guards: list[pb.Condition] = []
+        self.guards: list[pb.Guard | pb.Condition] = []
         self.mutations: list[pb.Mutation] = []
         self._value_bytes = 0
 
     def if_version(self, key: Data, version: int | None) -> "Batch":
         """Requires the key to be at this version, which may be `ABSENT`. None requires nothing."""
         if version is not None:
-            self.guards.append(pb.Condition(name=to_bytes(key), version=version))
+            self.guards.append(pb.Guard(key=to_bytes(key), version=version))
         return self._checked()
 
     def if_exists(self, key: Data) -> "Batch":
