@@ -15,4 +15,10 @@ and small files by their first four bytes unless a log or an engine lies beside 
 Tests: `foreign_files::` in the cluster tests.
 
 A second look found three more names. Every start deleted a file named `seal`, which only formats 3 and 4 had, and it is now deleted only at the upgrade.
-`recovery` and `identity.condemned` were missing from the small files. Drafts, such as `membership.new`, are still replaced unseen, since a crash may leave anything in ours.
+`recovery` and `identity.condemned` were missing from the small files.
+
+## Drafts
+
+A small file was written as `NAME.new` and then renamed, which overwrote an operator's own `membership.new`. Checking a draft's first bytes was tried, at a first start only, and was wrong
+both ways: a running node still overwrote such a file, and a draft of ours that a power cut had garbled stopped the start. Contents cannot tell the two apart, so the name does:
+drafts end in `.flotilla-draft`, and a file that ends in `.new` is never looked at. A random name would do too, but each crash would leave one behind for good.

@@ -40,6 +40,13 @@ pub use sync_turns::{SyncTurns, Syncer};
 /// The unit in which a torn write does harm.
 pub const PAGE_BYTES: usize = 4096;
 
+/// Where a file or folder is built before it is renamed to `path`.
+///
+/// A power cut may leave any bytes in a draft, so only its name can say that it is ours to replace.
+pub fn draft_of(path: &str) -> String {
+    format!("{path}.flotilla-draft")
+}
+
 /// Whether a read failed because the device could not return those sectors.
 pub fn is_bad_sector(error: &io::Error) -> bool {
     use rustix::io::Errno;

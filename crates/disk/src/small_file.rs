@@ -6,7 +6,7 @@
 
 use std::io::{self, ErrorKind};
 
-use crate::{Disk, split_path};
+use crate::{Disk, draft_of, split_path};
 
 /// How every such file begins.
 pub const MAGIC: &[u8; 4] = b"FLF1";
@@ -24,7 +24,7 @@ pub fn checked_contents(file: &[u8]) -> Option<&[u8]> {
 
 /// Durably replaces the file at `path`. Calls for the same path must not overlap.
 pub fn write_atomic(disk: &dyn Disk, path: &str, contents: &[u8]) -> io::Result<()> {
-    let draft = format!("{path}.new");
+    let draft = draft_of(path);
     let file = disk.create(&draft)?;
     file.write_at(0, &with_checksum(contents))?;
     file.sync()?;

@@ -10,8 +10,7 @@ async fn a_replacement_node_refuses_a_directory_with_another_programs_files_and_
     let mut cluster = Cluster::start().await;
     cluster.kill([2]);
     let small = ["identity", "identity.condemned", "membership", "recovery", "stamp"];
-    let drafts = ["identity.new", "membership.new", "wal.new/notes.txt"];
-    for name in ["state/notes.txt", "wal/000001.log"].into_iter().chain(drafts).chain(small) {
+    for name in ["state/notes.txt", "wal/000001.log"].into_iter().chain(small) {
         cluster.wipe(2);
         let foreign = cluster.data_dir(2).join(name);
         fs::create_dir_all(foreign.parent().unwrap()).unwrap();
@@ -25,6 +24,44 @@ async fn a_replacement_node_refuses_a_directory_with_another_programs_files_and_
     cluster.restart(2);
     cluster.await_whole().await;
     assert_eq!(fs::read_to_string(seal).unwrap(), "not ours");
+}
+
+#[tokio::test]
+async fn an_operators_files_that_end_in_new_outlast_new_maps_incarnations_and_logs() {
+    let mut cluster = Cluster::start().await;
+    let root = cluster.data_dir(0);
+    let names = ["identity.new", "membership.new", "seat.new", "wal.new/draft"];
+    for is_wiped in [false, true] {
+        cluster.stop(0).await;
+        if is_wiped {
+            cluster.wipe(0);
+        } else {
+            fs::write(root.join("identity"), "damaged").unwrap();
+        }
+        fs::create_dir_all(root.join("wal.new")).unwrap();
+        names.iter().for_each(|name| fs::write(root.join(name), "not ours").unwrap());
+        cluster.restart(0);
+        cluster.await_whole().await;
+        for name in names {
+            assert_eq!(fs::read(root.join(name)).ok(), Some("not ours".into()), "{name}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn drafts_that_a_power_cut_has_garbled_stop_no_first_start() {
+    let mut cluster = Cluster::start().await;
+    cluster.kill([2]);
+    cluster.wipe(2);
+    let root = cluster.data_dir(2);
+    fs::create_dir_all(root.join("wal.flotilla-draft")).unwrap();
+    for name in ["identity.flotilla-draft", "membership.flotilla-draft", "wal.flotilla-draft/draft"]
+    {
+        fs::write(root.join(name), [0xa7; 50]).unwrap();
+    }
+    cluster.restart(2);
+    cluster.await_whole().await;
+    assert!(!root.join("identity.flotilla-draft").exists());
 }
 
 #[tokio::test]

@@ -24,16 +24,6 @@ pub fn in_the_way(root: &Path) -> io::Result<Option<PathBuf>> {
         }
         has_data |= !entries(&path)?.is_empty();
     }
-    // Each is written under this name first, and then renamed.
-    let draft = |name| root.join(format!("{name}.new"));
-    if let Some(foreign) = within(&draft(WAL), WAL)? {
-        return Ok(Some(foreign));
-    }
-    for path in SMALL_FILES.map(draft) {
-        if path.try_exists()? && !may_be_small_file(&path)? && !is_zeroed(&path) {
-            return Ok(Some(path));
-        }
-    }
     // Beside a log or an engine of ours, a small file that is not ours by its look is merely damaged.
     for path in SMALL_FILES.map(|name| root.join(name)).into_iter().filter(|_| !has_data) {
         if path.try_exists()? && !may_be_small_file(&path)? {
@@ -94,11 +84,6 @@ fn may_be_small_file(path: &Path) -> io::Result<bool> {
         .take(flotilla_disk::SMALL_FILE_MAGIC.len() as u64)
         .read_to_end(&mut start)?;
     Ok(flotilla_disk::SMALL_FILE_MAGIC.starts_with(&start))
-}
-
-/// As a power loss can leave a draft that was not yet synced.
-fn is_zeroed(path: &Path) -> bool {
-    fs::read(path).is_ok_and(|bytes| bytes.iter().all(|&byte| byte == 0))
 }
 
 fn is_number(text: &str) -> bool {
