@@ -9,8 +9,8 @@ import (
 
 	"google.golang.org/grpc"
 
-	flotilla "flotilla/clients/go"
-	"flotilla/clients/go/internal/pb"
+	flotilla "flotilla.example/flotilla.git/clients/go"
+	"flotilla.example/flotilla.git/clients/go/internal/pb"
 )
 
 // A balancer stands for nodes that cannot be reached directly. It answers pings, but gives one call

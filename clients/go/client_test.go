@@ -15,7 +15,7 @@ import (
 	"testing"
 	"time"
 
-	flotilla "flotilla/clients/go"
+	flotilla "flotilla.example/flotilla.git/clients/go"
 )
 
 func equal[T any](t *testing.T, got, want T) {

@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	flotilla "flotilla/clients/go"
+	flotilla "flotilla.example/flotilla.git/clients/go"
 )
 
 var binary = cmp.Or(os.Getenv("FLOTILLA_BIN"), "../../target/release/flotilla")

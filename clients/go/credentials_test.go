@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	flotilla "flotilla/clients/go"
+	flotilla "flotilla.example/flotilla.git/clients/go"
 )
 
 func TestCredentialsWorkAsEditorsSaveThem(t *testing.T) {

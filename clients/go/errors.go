@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"flotilla/clients/go/internal/pb"
+	"flotilla.example/flotilla.git/clients/go/internal/pb"
 )
 
 // What went wrong, for use with [errors.Is]. A call that ran out of time matches its context's

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"log"
 
-	flotilla "flotilla/clients/go"
+	flotilla "flotilla.example/flotilla.git/clients/go"
 )
 
 func Example() {

@@ -1,4 +1,4 @@
-module flotilla/clients/go
+module flotilla.example/flotilla.git/clients/go
 
 go 1.26.0
 

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"flotilla/clients/go/internal/pb"
+	"flotilla.example/flotilla.git/clients/go/internal/pb"
 )
 
 const (

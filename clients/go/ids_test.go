@@ -7,7 +7,7 @@ import (
 
 	"github.com/google/uuid"
 
-	flotilla "flotilla/clients/go"
+	flotilla "flotilla.example/flotilla.git/clients/go"
 )
 
 func TestRequestIDsFollowAClockThatWasSetBack(t *testing.T) {

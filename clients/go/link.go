@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"flotilla/clients/go/internal/pb"
+	"flotilla.example/flotilla.git/clients/go/internal/pb"
 )
 
 const (

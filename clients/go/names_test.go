@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	flotilla "flotilla/clients/go"
+	flotilla "flotilla.example/flotilla.git/clients/go"
 )
 
 func TestALateAnswerOfTheNameServerServesWhileLaterLookupsHang(t *testing.T) {

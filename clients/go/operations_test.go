@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	flotilla "flotilla/clients/go"
+	flotilla "flotilla.example/flotilla.git/clients/go"
 )
 
 func must[T any](value T, err error) T {

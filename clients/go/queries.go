@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"flotilla/clients/go/internal/pb"
+	"flotilla.example/flotilla.git/clients/go/internal/pb"
 )
 
 // A KeyRange chooses one page of keys. The zero value is the first page of all.

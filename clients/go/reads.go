@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"flotilla/clients/go/internal/pb"
+	"flotilla.example/flotilla.git/clients/go/internal/pb"
 )
 
 // An Item is a key with its value.

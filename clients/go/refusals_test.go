@@ -12,8 +12,8 @@ import (
 
 	"google.golang.org/grpc"
 
-	flotilla "flotilla/clients/go"
-	"flotilla/clients/go/internal/pb"
+	flotilla "flotilla.example/flotilla.git/clients/go"
+	"flotilla.example/flotilla.git/clients/go/internal/pb"
 )
 
 // A refusingNode turns away every call on its stream, and serves those that it is asked to forward.

@@ -6,7 +6,7 @@ import (
 	"bytes"
 	"context"
 
-	"flotilla/clients/go/internal/pb"
+	"flotilla.example/flotilla.git/clients/go/internal/pb"
 )
 
 // Erase is [Client.Erase] for a batch.

@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"flotilla/clients/go/internal/pb"
+	"flotilla.example/flotilla.git/clients/go/internal/pb"
 )
 
 const (

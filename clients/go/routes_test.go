@@ -10,8 +10,8 @@ import (
 	"github.com/zeebo/xxh3"
 	"google.golang.org/grpc"
 
-	flotilla "flotilla/clients/go"
-	"flotilla/clients/go/internal/pb"
+	flotilla "flotilla.example/flotilla.git/clients/go"
+	"flotilla.example/flotilla.git/clients/go/internal/pb"
 )
 
 // A fake is two scripted nodes. The leader answers gets, and the other gives no hint.

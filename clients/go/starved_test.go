@@ -10,8 +10,8 @@ import (
 
 	"google.golang.org/grpc"
 
-	flotilla "flotilla/clients/go"
-	"flotilla/clients/go/internal/pb"
+	flotilla "flotilla.example/flotilla.git/clients/go"
+	"flotilla.example/flotilla.git/clients/go/internal/pb"
 )
 
 // A starvedNode answers pings at once, and five calls a second. The routes name it before its successor.

@@ -11,8 +11,8 @@ import (
 
 	"google.golang.org/grpc"
 
-	flotilla "flotilla/clients/go"
-	"flotilla/clients/go/internal/pb"
+	flotilla "flotilla.example/flotilla.git/clients/go"
+	"flotilla.example/flotilla.git/clients/go/internal/pb"
 )
 
 // A fullNode refuses every call.

@@ -8,7 +8,7 @@ import (
 	"maps"
 	"time"
 
-	"flotilla/clients/go/internal/pb"
+	"flotilla.example/flotilla.git/clients/go/internal/pb"
 )
 
 const (

@@ -14,7 +14,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
-	"flotilla/clients/go/internal/pb"
+	"flotilla.example/flotilla.git/clients/go/internal/pb"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"flotilla/clients/go/internal/pb"
+	"flotilla.example/flotilla.git/clients/go/internal/pb"
 )
 
 func TestASmallCallDoesNotWaitBehindACrowdOfLargerOnes(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/google/uuid"
 
-	"flotilla/clients/go/internal/pb"
+	"flotilla.example/flotilla.git/clients/go/internal/pb"
 )
 
 // Absent is the version of a key that does not exist.

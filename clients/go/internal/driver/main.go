@@ -12,7 +12,7 @@ import (
 	"os"
 	"strings"
 
-	flotilla "flotilla/clients/go"
+	flotilla "flotilla.example/flotilla.git/clients/go"
 )
 
 func main() {

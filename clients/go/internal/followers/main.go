@@ -14,7 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	flotilla "flotilla/clients/go"
+	flotilla "flotilla.example/flotilla.git/clients/go"
 )
 
 const appendsPerTick = 200

@@ -13,8 +13,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
-	flotilla "flotilla/clients/go"
-	"flotilla/clients/go/internal/pb"
+	flotilla "flotilla.example/flotilla.git/clients/go"
+	"flotilla.example/flotilla.git/clients/go/internal/pb"
 )
 
 const calls, page, sidebar = 50, 50, 200
