@@ -154,7 +154,8 @@ impl Sim {
     /// An honest disk is in doubt exactly when it has lost its proof, and is never called restored.
     pub(crate) fn check_suspicion(&mut self, node: NodeId, suspicion: Option<Suspicion>) {
         let Machine { data, safeguards, .. } = &mut self.machines[node];
-        let is_due = std::mem::replace(&mut data.suspected, suspicion.is_some());
+        let is_due = std::mem::replace(&mut data.suspected, suspicion.is_some())
+            | std::mem::take(&mut data.has_unsaved_vouch);
         // Under `strict_rejoin`, only the start that begins an incarnation is trusted.
         let is_free = data.tainted || safeguards.strict_rejoin && !is_due;
         let expected = is_due.then_some(Suspicion::Unproved);
@@ -212,6 +213,7 @@ impl DataDirectory {
         self.wal_model.begin_new_incarnation();
         (self.pledges, self.last_handed_out) = (Pledges::default(), BatchNo(0));
         (self.condemned, self.tainted, self.suspected) = (false, false, false);
+        self.has_unsaved_vouch = false;
         Ok((custody, stamps))
     }
 }

@@ -55,6 +55,8 @@ pub(crate) struct DataDirectory {
     pub condemned: bool,
     /// A strict rejoin is due or under way.
     pub suspected: bool,
+    /// That ended with a vouch, and no turn has ended since. So the disk does not know of it.
+    pub has_unsaved_vouch: bool,
 }
 
 impl DataDirectory {
@@ -78,6 +80,7 @@ impl DataDirectory {
             tainted: false,
             condemned: false,
             suspected: false,
+            has_unsaved_vouch: false,
         }
     }
 }

@@ -29,10 +29,12 @@ macro_rules! with_and_without_a_stamp_file {
 
 impl Sim {
     /// As `flotilla vouch` does. The node counts toward majorities from now on, and is owed the 5 s.
+    /// That must outlast the process once any of its turns has ended.
     pub fn vouch(&mut self, node: NodeId) {
         trace!(self, Story, "n{node} is vouched for");
         self.disturbed_at = self.now();
-        self.machines[node].data.suspected = false;
+        let data = &mut self.machines[node].data;
+        data.has_unsaved_vouch |= std::mem::take(&mut data.suspected);
         self.give(node, Input::Vouch);
     }
 

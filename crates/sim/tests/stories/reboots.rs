@@ -37,6 +37,21 @@ fn after_a_power_loss_on_all_two_replicas_refuse_until_the_third_returns() {
 }
 
 #[test]
+fn a_node_that_dies_before_any_turn_has_seen_its_vouch_waits_again() {
+    tell(Shape::plain(3, 6), |sim| {
+        two_return(sim, Fault::PowerLoss, NodeId(3));
+        sim.run_for(secs(3));
+        let stall = sim.inject(Fault::StuckLoop(NodeId(1), ROOM));
+        [1, 2].into_iter().for_each(|node| sim.vouch(NodeId(node)));
+        sim.run_for(ms(100));
+        bounce(sim, Fault::Kill(NodeId(1)));
+        sim.heal(&stall);
+        sim.vouch_after_refusal(ROOM);
+        assert!(sim.expect_progress());
+    });
+}
+
+#[test]
 fn a_node_that_has_been_vouched_for_restarts_without_waiting_again() {
     tell(Shape::plain(3, 6), |sim| {
         two_return(sim, Fault::PowerLoss, NodeId(3));
