@@ -44,12 +44,26 @@ impl Sim {
             true => self.machines[node].process.as_ref().is_some_and(|it| it.ran_behind),
             false => self.is_behind(voter) || self.now() < self.machines[voter].seems_behind_until,
         };
-        // Clocks that were behind only one after another are no excuse.
-        let together = self.are_behind(self.nodes()) || self.now() < self.behind_together_until;
-        report.is_some_and(|it| {
-            (together || it.voters == [self.machines[node].id])
-                && may_refuse(it.voters.into_iter().map(seems_behind))
+        // The turn that refused the id may also have removed the replica.
+        let before = || self.machines[node].process.as_ref()?.voters_before_turn.get(&shard);
+        report.map(|it| it.voters).or_else(|| before().cloned()).is_some_and(|voters| {
+            (self.were_behind_together() || voters == [self.machines[node].id])
+                && may_refuse(voters.into_iter().map(seems_behind))
         })
+    }
+
+    /// Clocks that were behind only one after another are no excuse.
+    fn were_behind_together(&self) -> bool {
+        self.are_behind(self.nodes()) || self.now() < self.behind_together_until
+    }
+
+    /// Call before a turn's workers run.
+    pub(crate) fn note_voters(&mut self, node: NodeId) {
+        let may_matter = self.were_behind_together();
+        let process = self.machines[node].running();
+        let asked = process.pending.values().take_while(|_| may_matter).map(|it| it.0.shard);
+        process.voters_before_turn =
+            asked.filter_map(|it| Some((it, process.host.shard_report(it)?.voters))).collect();
     }
 
     pub(crate) fn are_behind(&self, nodes: impl IntoIterator<Item = NodeId>) -> bool {

@@ -205,6 +205,7 @@ impl Sim {
     fn end_turn(&mut self, node: NodeId, place: usize, out: &mut Output) {
         let now = self.host_clocks(node);
         self.machines[node].data.has_unsaved_vouch = false;
+        self.note_voters(node);
         let process = self.machines[node].running();
         let own = &mut process.loops[place];
         let turn = own.turn.take().expect("it has begun");

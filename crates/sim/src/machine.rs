@@ -12,7 +12,7 @@ use flotilla_multiraft::{
 };
 use flotilla_placement::ClusterMap;
 use flotilla_shard::Engine;
-use flotilla_types::{BatchNo, Incarnation, Moment, NodeId};
+use flotilla_types::{BatchNo, Incarnation, Moment, NodeId, ShardId};
 use flotilla_wal::{OpenError, Wal};
 use flotilla_witness::{Custody, Place, Safeguards, StampFiles};
 
@@ -210,6 +210,8 @@ pub(crate) struct Process {
     pub loops: Vec<Loop>,
     /// The wall clock was far behind when the turn began that has ended last.
     pub ran_behind: bool,
+    /// While clocks are behind: the voters of each shard that had a request, before that turn ran.
+    pub voters_before_turn: BTreeMap<ShardId, Vec<NodeId>>,
     /// When it exits at the latest, after SIGTERM.
     pub retire_by: Option<Moment>,
     /// When each thread for jobs is free again, if their number is limited.
@@ -299,6 +301,7 @@ impl Sim {
             custody,
             started,
             ran_behind: false,
+            voters_before_turn: BTreeMap::new(),
             retire_by: None,
             job_threads: Vec::new(),
             links: BTreeMap::new(),

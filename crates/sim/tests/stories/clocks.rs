@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_sim::{Fault, Seed, Shape, Sim, TimeSource, WriteNo, ms, secs};
+use flotilla_sim::{Change, Fault, Quality, Rare, Seed, Shape, Sim, TimeSource, WriteNo, ms, secs};
 use flotilla_types::{Error, Limit, Mutation, NodeId, ShardId};
 
 use crate::{ROOM, append, cast, tell};
@@ -241,4 +241,33 @@ fn a_right_client_is_not_refused_for_the_memory_that_its_ids_take_while_two_cloc
         assert_eq!(sim.refusals(Limit::Storage), 0);
         sim.finish();
     }
+}
+
+/// One turn may both refuse the write and learn of the removal.
+#[test]
+fn a_leader_that_was_removed_while_paused_may_refuse_an_id_by_clocks_that_are_all_behind() {
+    let refusals = (0..20).map(|seed| {
+        let sim = &mut Sim::new(Seed(seed), Shape { turn_time: ms(20), ..Shape::plain(4, 1) });
+        let [leader, ..] = cast(sim, ROOM);
+        mislead(sim, &sim.nodes(), false, -3_600_000);
+        let clients = mislead(sim, &[], true, -3_600_000);
+        sim.run_for(secs(2));
+        // Its last append comes late, and is answered with the news of its removal.
+        let quality = Quality { live_delay: secs(3), bulk_delay: secs(3), loss: 0.0 };
+        sim.inject(Fault::BadNetwork(leader, quality));
+        let last = sim.new_append(ROOM, "");
+        sim.send_to(leader, last);
+        sim.run_for(ms(50));
+        let pause = sim.inject(Fault::Pause(leader));
+        sim.heal(&clients);
+        assert!(sim.change(Change::Dead(leader)));
+        sim.run_for(secs(7));
+        let write = sim.new_append(ROOM, "");
+        sim.send_to(leader, write);
+        sim.run_for(ms(50));
+        sim.heal(&pause);
+        sim.run_for(secs(1));
+        sim.coverage().count(Rare::IdFromFuture)
+    });
+    assert!(refusals.sum::<u64>() > 0);
 }
