@@ -83,7 +83,7 @@ Two later seeds fail. 4000005010366 stalls beside a crawling link and a dead nod
 exits 0.3 s later before it has rejoined, and starts unproved again. That is the safe side, but the check takes a vouch to hold at once.
 
 At `ab0daf43`, 9,998 of 10,000 fresh seeds pass. 4000009001887 is again a vouch for a node with a stuck loop. In 4000009002129 a shard takes no write while one replica's loop is stuck
-and another replica is damaged, so it may have had no majority. Neither that nor the stall of 4000003001123, which still fails, was traced.
+and another replica is damaged, so it may have had no majority. Neither that nor the stall of 4000003001123, which still fails, was traced then. [All have been since](../runs/seeds-with-loops.md).
 
 Seven bugs were planted against the new rules. Random seeds missed the one in which a turn answers in the next session, so that has a story.
 

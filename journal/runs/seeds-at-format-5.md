@@ -17,7 +17,7 @@ Five in 20,000 is about twice the rate of the last runs at format 4, which had 1
 
 One seed of an earlier run, 46102312, refused an id as from the future just after a pause, while every clock was behind. The answer was right: all six clocks were 95 minutes behind the client's.
 The check is at fault. It excuses such a refusal by the clocks of the shard's voters, which it asks the node for after the turn. This node woke as leader, refused the write, and learnt in the same turn
-that it had been removed, so it had no voters to name. The check is unchanged, and the seed still fails.
+that it had been removed, so it had no voters to name. The check has since been [mended](seeds-with-loops.md).
 
 ## A second look
 

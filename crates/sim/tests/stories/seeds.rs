@@ -42,8 +42,8 @@ fn seeds_that_once_stalled_break_no_promise() {
     }
 }
 
-// No story shows the next three issues, and any change of timing may make a seed tell another. So a pass
-// does not show that one is fixed. A longer stall, or any other broken promise, still fails.
+// Any change of timing may make a marked seed tell another story. So a pass does not show that its issue
+// is fixed. A longer stall, or any other broken promise, still fails.
 
 #[test]
 #[known_issue("slow-checkpoints", stalls_up_to = 8, sometimes)]
@@ -58,7 +58,24 @@ fn two_sound_voters_elect_a_leader_though_the_last_one_holds_more_behind_a_crawl
 }
 
 #[test]
-#[known_issue("slow-leader-kept", stalls_up_to = 8, sometimes)]
+#[known_issue("crawling-candidate", stalls_up_to = 8, sometimes)]
+fn two_sound_voters_elect_a_leader_though_the_third_keeps_asking_over_a_crawling_link() {
+    run_seed(Seed(4_000_005_010_366), Detail::Nothing);
+}
+
+#[test]
+#[known_issue("damage-beside-dead", stalls_until_healed, sometimes)]
+fn writes_resume_though_the_damaged_voter_cannot_fill_the_gap_and_the_third_is_cut_off() {
+    run_seed(Seed(4_000_003_001_123), Detail::Nothing);
+}
+
+#[test]
+#[known_issue("damage-beside-dead", stalls_until_healed, sometimes)]
+fn writes_resume_though_one_voter_is_damaged_one_is_far_behind_and_one_has_a_stuck_loop() {
+    run_seed(Seed(4_000_009_002_129), Detail::Nothing);
+}
+
+#[test]
 fn a_leader_whose_reads_are_slow_but_keep_ending_holds_no_write() {
     run_seed(Seed(3_000_002_202_963), Detail::Nothing);
 }
