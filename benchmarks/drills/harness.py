@@ -4,6 +4,7 @@ A drill runs in a network namespace of its own, where node N has the address 127
 the cores that it is given: up to four for each node, and up to eight for the load.
 """
 
+import contextlib
 import functools
 import json
 import os
@@ -16,6 +17,10 @@ import time
 import urllib.request
 from pathlib import Path
 
+sys.path.append(str(Path(__file__).resolve().parents[1] / "compare"))
+
+from cluster import memory_cgroup
+
 ROOT = Path(__file__).resolve().parents[2]
 CHAT = (ROOT / "workloads/chat.toml").read_text()
 CORES = sorted(os.sched_getaffinity(0))
@@ -25,8 +30,10 @@ MB = 1e6
 options = None
 
 
-def spawn(cores, *args, **popen):
+def spawn(cores, *args, cgroup=None, **popen):
     pinned = ["taskset", "-c", ",".join(map(str, cores))]
+    if cgroup:
+        pinned += ["sh", "-c", 'echo $$ >"$0" && exec "$@"', cgroup / "cgroup.procs"]
     binary = options.generator if args[0] == "bench" and options.generator else options.binary
     return subprocess.Popen([*pinned, binary, *map(str, args)], **popen)
 
@@ -67,6 +74,8 @@ class Node:
         if cluster.disk_mb:
             self.dir.mkdir()
             subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={cluster.disk_mb}000000", "disk", self.dir], check=True)
+        self.cgroup = cluster.memory_cap and cluster.cgroups.enter_context(
+            memory_cgroup(f"{cluster.dir.name}-{number}", cluster.memory_cap))
         self.delay_syncs(0)
         self.start()
 
@@ -76,7 +85,7 @@ class Node:
             self.process = spawn(
                 self.cores, "node", "--data-dir", self.dir, "--listen", self.addr, "--http", self.http,
                 "--join", self.cluster.seeds, "--config", self.cluster.dir / "node.toml",
-                stderr=log, env=os.environ | shim | {"RUNTIME_DIRECTORY": str(self.tmpfs)},
+                cgroup=self.cgroup, stderr=log, env=os.environ | shim | {"RUNTIME_DIRECTORY": str(self.tmpfs)},
             )
 
     def signal(self, number):
@@ -116,13 +125,13 @@ class Node:
     def is_ready(self):
         return self.get("/readyz") is not None
 
+    def metrics(self):
+        """Empty if the node does not answer."""
+        lines = (line.rpartition(" ") for line in (self.get("/metrics") or "").splitlines() if line[:1].isalpha())
+        return {key.removeprefix("flotilla_").removesuffix("_total"): float(value) for key, _, value in lines}
+
     def metric(self, name):
-        """Zero if the node does not answer."""
-        for line in (self.get("/metrics") or "").splitlines():
-            key, _, value = line.partition(" ")
-            if key.removeprefix("flotilla_").removesuffix("_total") == name:
-                return float(value)
-        return 0
+        return self.metrics().get(name, 0)
 
     def cpu_seconds(self):
         fields = Path(f"/proc/{self.process.pid}/stat").read_text().rpartition(")")[2].split()
@@ -135,12 +144,14 @@ class Node:
 
 class Cluster:
     """`config` is the nodes' TOML. The cores are divided by `room_for`, which defaults to `nodes`.
-    With `disk_mb`, each node has a disk of that size to itself, in memory."""
+    With `disk_mb`, each node has a disk of that size to itself, in memory.
+    With `memory_cap`, each has a cgroup of that many bytes."""
 
-    def __init__(self, nodes, shards, room_for=None, disk_mb=None, **config):
+    def __init__(self, nodes, shards, room_for=None, disk_mb=None, memory_cap=None, **config):
         self.size, self.shards, self.disk_mb, self.config = nodes, shards, disk_mb, config
+        self.memory_cap, self.cgroups = memory_cap, contextlib.ExitStack()
         room_for, spare = room_for or nodes, len(CORES) - max(1, min(4, len(CORES) // 4))
-        self.cores_each = max(1, min(4, spare // room_for))
+        self.cores_each = options.cores_per_node or max(1, min(4, spare // room_for))
         self.node_cores = CORES[:min(spare, room_for * self.cores_each)]
         self.load_cores = CORES[len(self.node_cores):][:8]
         self.seeds = ",".join(f"127.0.1.{number}:7400" for number in (1, 2, 3))
@@ -174,6 +185,7 @@ class Cluster:
             subprocess.run(["umount", node.dir], check=True)
         shutil.rmtree(self.dir)
         shutil.rmtree(self.tmpfs)
+        self.cgroups.close()
 
     def add_node(self):
         first = len(self.nodes) * self.cores_each % len(self.node_cores)
