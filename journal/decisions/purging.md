@@ -41,7 +41,17 @@ Every fourth seed from 4000005000000 on purges every few seconds under its fault
 - **Three took the log over its cap.** The writer left several nearly empty segments in a row, and a replay needed them all. Under a tight cap it now leaves one for each checkpoint.
 - **One purge never ended.** A half-received snapshot is kept for a sender that may only be paused. This one had been removed, so its bytes would have stayed for ever. A round now abandons it.
 
+## A snapshot on the wire
+
+A snapshot that lay wholly in a socket's buffers when both its ends finished was seen by neither. `purge --wait` returned, and the receiver then wrote the erased bytes to its disk.
+
+| Option | Verdict |
+|---|---|
+| The sender is not done until its frames are acknowledged | The receiver may have been asked just before they arrived. And a socket delivers after its sender has ended the session, or died |
+| The receiver refuses what was taken before its round began | A deposed leader can take a snapshot after that, and before it applies the removal |
+| The receiver refuses what was taken before it last said "done" | It says so at every poll. That would shut out a slow snapshot for as long as another node is held up |
+| **Once all are done, ask all again, and only then refuse** | Chosen. It is the two waves of termination detection, and costs at most one retaken snapshot for each shard |
+
 ## What remains
 
-- A snapshot that is wholly in a socket's buffers when both its ends finish is seen by neither. Its receiver's horizon goes back when it arrives, but `purge --wait` may have returned.
 - A node whose engine was set aside has lost its horizon. It claims nothing, but counts `erase_within` from then, so its alert can be that much late.

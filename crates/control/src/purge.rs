@@ -1,5 +1,6 @@
 //! Asks every node to purge, and whether it has. It needs no directory, and keeps nothing between calls.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use flotilla_multiraft::Holdup;
@@ -14,16 +15,18 @@ use crate::{survey, wire};
 
 const PATIENCE: Duration = Duration::from_secs(1);
 
+/// The purge is over once all are done, and then are still done when asked to `seal` it.
 pub(crate) async fn ask_all(
     dialer: &Dialer,
     map: &ClusterMap,
-    request: v1::PurgeRequest,
+    tickets: HashMap<u32, u64>,
+    seal: bool,
 ) -> v1::PurgeReply {
-    let mut reply = v1::PurgeReply { tickets: request.tickets, ..Default::default() };
+    let mut reply = v1::PurgeReply { tickets, ..Default::default() };
     let mut asks = Vec::new();
     for seat in survey::present(map) {
         let ticket = reply.tickets.get(&seat.id.0).copied().unwrap_or(0);
-        let request = pinned(wire::PurgeTicket { ticket }, map.cluster());
+        let request = pinned(wire::PurgeTicket { ticket, seal }, map.cluster());
         let ask = |mut node: Client| async move { node.purge(request).await };
         asks.push(async move {
             let progress = call(dialer, &seat.addr, PATIENCE, ask).await;

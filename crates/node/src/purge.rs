@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_disk::Disk;
-use flotilla_multiraft::{Files, PurgeStatus, Purger};
+use flotilla_multiraft::{Files, Input, PurgeOrder, PurgeStatus, Purger};
 use flotilla_shard::Engine;
 use flotilla_witness::set_aside;
 use parking_lot::Mutex;
@@ -29,7 +29,10 @@ impl Purges {
         }
     }
 
-    pub async fn ask(&self, ticket: u64) -> Option<(u64, bool)> {
+    pub async fn ask(&self, ticket: u64, seal: bool) -> Option<(u64, bool)> {
+        if seal {
+            self.host.input(Input::Purge(PurgeOrder::Seal));
+        }
         let report = self.host.inspect(|host| host.condition().purge).await?;
         let answer = self.purger.lock().ask(ticket, &report);
         self.asked.notify_one();

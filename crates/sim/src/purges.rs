@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use flotilla_disk::{Disk, SimDisk};
-use flotilla_multiraft::{Files, PurgeStatus};
+use flotilla_multiraft::{Files, Input, PurgeOrder, PurgeStatus};
 use flotilla_types::{Mutation, NodeId, ShardId};
 use flotilla_witness::set_aside;
 
@@ -39,16 +39,20 @@ impl Sim {
     /// As `flotilla purge --wait` does. Returns whether all of `nodes` have finished in time.
     pub fn purge(&mut self, nodes: &[NodeId], limit: Duration) -> bool {
         let mut tickets = vec![0; nodes.len()];
-        self.run_until(ms(250), limit, |sim| {
+        let mut ask_all = |sim: &mut Sim, seal: bool| {
             let mut are_done = true;
             for (&node, ticket) in nodes.iter().zip(&mut tickets) {
+                if seal {
+                    sim.give(node, Input::Purge(PurgeOrder::Seal));
+                }
                 let process = sim.machines[node].process.as_mut();
                 let answer = process.map(|it| it.purger.ask(*ticket, &it.host.condition().purge));
                 let (next, is_done) = answer.unwrap_or_default();
                 (*ticket, are_done) = (next, are_done && is_done);
             }
             are_done
-        })
+        };
+        self.run_until(ms(250), limit, |sim| ask_all(sim, false) && ask_all(sim, true))
     }
 
     pub(crate) fn start_putting_secret(&mut self) {

@@ -35,7 +35,14 @@ impl<L: LocalNode> v1::admin_server::Admin for Control<L> {
 
     async fn purge(&self, request: Request<v1::PurgeRequest>) -> Reply<v1::PurgeReply> {
         let (map, dialer) = (self.admit(&request)?.map, &self.0.settings.dialer);
-        Ok(Response::new(crate::purge::ask_all(dialer, &map, request.into_inner()).await))
+        let tickets = request.get_ref().tickets.clone();
+        let mut reply = crate::purge::ask_all(dialer, &map, tickets, false).await;
+        if reply.done {
+            // A node may have joined since.
+            let map = self.admit(&request)?.map;
+            reply = crate::purge::ask_all(dialer, &map, reply.tickets, true).await;
+        }
+        Ok(Response::new(reply))
     }
 
     async fn change_nodes(

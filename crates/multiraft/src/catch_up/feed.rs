@@ -17,7 +17,7 @@ use super::scan::Change;
 use super::snapshots::{Needs, Snapshots};
 use super::stream::Stream;
 use super::{Kind, Need, Notice, Scanned, Source};
-use crate::format::frame::{SnapshotHeader, Urgency, Want};
+use crate::format::frame::{Grant, SnapshotHeader, Urgency, Want};
 use crate::replica::Event;
 use crate::replica::raft::membership::ReplicaId;
 use crate::supervisor::desk::Desks;
@@ -260,6 +260,17 @@ impl Feed {
         self.tasks.insert(shard, task);
     }
 
+    /// After a seal the peer refuses the snapshots that have been taken, so they are taken again.
+    pub fn on_grant(&mut self, grant: Grant, now: Moment, desks: &mut Desks) {
+        if grant.seals != self.stream.seals() {
+            let taken = self.tasks.by_shard.iter().filter(|(_, task)| task.stage != Stage::Queued);
+            for (shard, kind) in Vec::from_iter(taken.map(|(&key, _)| key)) {
+                self.tasks.remove(shard, kind).inspect(|task| task.fail(shard, false, desks));
+            }
+        }
+        self.stream.on_grant(grant, now);
+    }
+
     /// The session has ended, and with it whatever was on its way.
     pub fn abandon(self, desks: &mut Desks) {
         self.tasks.by_shard.iter().for_each(|(&(shard, _), task)| task.fail(shard, false, desks));
@@ -323,7 +334,8 @@ impl Feed {
             return Some(CatchUpRead::Log(step));
         }
         self.is_snapshots_turn().then_some(())?;
-        let needs = &mut SnapshotTasks { tasks: &mut self.tasks, reach, now };
+        let seals = self.stream.seals();
+        let needs = &mut SnapshotTasks { tasks: &mut self.tasks, reach, now, seals };
         let available = self.snapshot_budget.available(now);
         let reading =
             self.snapshots.next_read(&mut self.stream, available, config.chunk_bytes(), needs)?;
@@ -353,7 +365,8 @@ impl Feed {
             }
             CatchUpReadDone::Snapshots(done) => {
                 self.snapshot_budget.refund(done.unused_bytes);
-                let needs = &mut SnapshotTasks { tasks: &mut self.tasks, reach, now };
+                let seals = self.stream.seals();
+                let needs = &mut SnapshotTasks { tasks: &mut self.tasks, reach, now, seals };
                 self.snapshots.on_read_done(done, &mut self.stream, needs)
             }
         }
@@ -374,6 +387,7 @@ struct SnapshotTasks<'a, 'r, 'w> {
     tasks: &'a mut Tasks,
     reach: &'a mut Reach<'r, 'w>,
     now: Moment,
+    seals: u64,
 }
 
 impl Needs for SnapshotTasks<'_, '_, '_> {
@@ -397,7 +411,7 @@ impl Needs for SnapshotTasks<'_, '_, '_> {
         let Reach { workers, view, caught_up, .. } = self.reach;
         let replica = workers.iter_mut().find_map(|it| it.replicas.replica_mut(shard))?;
         replica
-            .take_snapshot(task.to, view, *caught_up)
+            .take_snapshot(task.to, view, self.seals, *caught_up)
             .inspect(|_| task.stage = Stage::InBatch(batch))
     }
 

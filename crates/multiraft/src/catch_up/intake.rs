@@ -155,7 +155,9 @@ impl Intake {
                 let is_ours = member.is_some_and(|it| {
                     it.id.node == self.me.node && it.incarnation == self.me.incarnation
                 });
-                sender.staging = is_ours.then(|| (header, Shard::new(new_slot())));
+                let is_sealed_out = header.seals != sender.grant.seals;
+                sender.staging =
+                    (is_ours && !is_sealed_out).then(|| (header, Shard::new(new_slot())));
                 Ok(false)
             }
             (SNAPSHOT_CHUNK, Some((header, mut shard))) => {
@@ -332,6 +334,14 @@ impl Intake {
         self.abandoned.extend(stalled.map(|(_, shard)| shard.slot()));
     }
 
+    /// Refuses the snapshots that are taken before their senders hear of this.
+    pub fn seal(&mut self) {
+        for sender in self.senders.values_mut() {
+            sender.grant.seals += 1;
+            sender.grant_is_news = true;
+        }
+    }
+
     /// Of the one that `peer` is sending.
     pub fn header_from(&self, peer: NodeId) -> Option<&SnapshotHeader> {
         self.senders.get(&peer)?.staging.as_ref().map(|(header, _)| header)
@@ -387,6 +397,7 @@ mod tests {
             term: Term(1),
             applied,
             membership,
+            seals: 0,
             caught_up: Default::default(),
         };
         for (incarnation, is_taken) in [(Incarnation(1), true), (Incarnation(2), false)] {

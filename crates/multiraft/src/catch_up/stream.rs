@@ -47,6 +47,10 @@ impl Stream {
         self.grant.map_or(0, |grant| grant.limit_bytes.saturating_sub(owed) as usize)
     }
 
+    pub fn seals(&self) -> u64 {
+        self.grant.map_or(0, |grant| grant.seals)
+    }
+
     pub fn is_drained(&self) -> bool {
         self.outgoing.is_empty() && self.unsent.is_empty() && self.unacknowledged.is_empty()
     }

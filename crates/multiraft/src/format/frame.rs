@@ -110,6 +110,8 @@ pub struct Grant {
     pub stream: u64,
     pub received_frames: u64,
     pub limit_bytes: u64,
+    /// How many purges the receiver has sealed in this session.
+    pub seals: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -121,6 +123,8 @@ pub struct SnapshotHeader {
     pub term: Term,
     pub applied: EntryId,
     pub membership: Membership,
+    /// From the last grant before it was taken.
+    pub seals: u64,
     /// It holds nothing that was removed before this.
     pub caught_up: Horizon,
 }
@@ -158,6 +162,7 @@ impl LiveHeader {
             out.fixed(grant.stream);
             out.varint(grant.received_frames);
             out.varint(grant.limit_bytes);
+            out.varint(grant.seals);
         }
     }
 
@@ -222,8 +227,8 @@ impl Want {
 
 impl Grant {
     fn decode(input: &mut Decoder) -> Result<Grant, Malformed> {
-        let stream = input.fixed()?;
-        Ok(Grant { stream, received_frames: input.varint()?, limit_bytes: input.varint()? })
+        let (stream, received_frames) = (input.fixed()?, input.varint()?);
+        Ok(Grant { stream, received_frames, limit_bytes: input.varint()?, seals: input.varint()? })
     }
 }
 
@@ -236,6 +241,7 @@ impl SnapshotHeader {
         self.term.encode(&mut out);
         self.applied.encode(&mut out);
         self.membership.encode(&mut out);
+        out.varint(self.seals);
         self.caught_up.encode(&mut out);
         out
     }
@@ -249,6 +255,7 @@ impl SnapshotHeader {
             term: Term::decode(input)?,
             applied: EntryId::decode(input)?,
             membership: Membership::decode(input)?,
+            seals: input.varint()?,
             caught_up: Horizon::decode(input)?,
         };
         if header.shard.0 >= MAX_SHARDS && header.shard != ShardId::DIRECTORY {
@@ -304,7 +311,7 @@ mod tests {
             },
             settled: std::array::from_fn(|worker| [13, 19].get(worker).copied().unwrap_or(0)),
             want: Some(Want { shards: 7, bytes: 8, urgency, floor_bytes_per_s: 9 }),
-            grant: Some(Grant { stream: 10, received_frames: 11, limit_bytes: 12 }),
+            grant: Some(Grant { stream: 10, received_frames: 11, limit_bytes: 12, seals: 20 }),
         };
         let mut live = Vec::new();
         header.encode(&mut live);
@@ -325,6 +332,7 @@ mod tests {
             term: Term(4),
             applied,
             membership,
+            seals: 0,
             caught_up: Default::default(),
         };
         let mut bulk = Vec::new();

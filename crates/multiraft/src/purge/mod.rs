@@ -150,6 +150,9 @@ impl Purger {
 
     /// Asks that all that has been removed so far leave the files now. Returns a ticket, and whether that
     /// has been done. Ask again with the ticket, or begin with 0.
+    ///
+    /// A snapshot may still be on its way. So once every node is done, give each [`PurgeOrder::Seal`] and
+    /// ask it once more.
     pub fn ask(&mut self, ticket: u64, host: &PurgeReport) -> (u64, bool) {
         if (self.before_first + 1..=self.wanted).contains(&ticket) {
             match self.clean.filter(|&(round, _)| round >= ticket) {

@@ -237,6 +237,7 @@ fn a_snapshot_that_the_log_has_overtaken_does_not_shorten_it() {
         term,
         applied,
         membership,
+        seals: 0,
         caught_up: Default::default(),
     };
     assert!(!follower.is_superseded_by(&header));

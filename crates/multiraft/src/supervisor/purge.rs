@@ -18,6 +18,8 @@ pub enum PurgeOrder {
     Checkpoint,
     /// What they had removed has left the files.
     Finish,
+    /// Refuses every snapshot that has been taken, and has not begun to arrive.
+    Seal,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -66,6 +68,7 @@ impl Supervisor {
                 self.checkpointer.set_horizon(purges.reaches);
                 self.checkpointer.ask();
             }
+            PurgeOrder::Seal => self.intake.seal(),
         }
     }
 

@@ -87,7 +87,7 @@ impl Supervisor {
             self.intake.on_want(peer, want, now, awake);
         }
         if let Some(grant) = header.grant {
-            feed.stream.on_grant(grant, now);
+            feed.on_grant(grant, now, &mut self.desks);
         }
         for (tag, section) in sections {
             router.deal(Channel::Live, tag, payload.slice_ref(section), &mut self.desks)?;

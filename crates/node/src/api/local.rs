@@ -133,8 +133,8 @@ impl LocalNode for Local {
         self.0.status().unwrap_or_default().peers
     }
 
-    async fn purge(&self, ticket: u64) -> Option<(u64, bool)> {
-        self.1.purges.ask(ticket).await
+    async fn purge(&self, ticket: u64, seal: bool) -> Option<(u64, bool)> {
+        self.1.purges.ask(ticket, seal).await
     }
 
     async fn purge_status(&self) -> Option<PurgeStatus> {

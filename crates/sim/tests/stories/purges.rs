@@ -174,6 +174,28 @@ fn a_snapshot_from_before_a_removal_takes_back_what_its_receiver_had_claimed_eve
 }
 
 #[test]
+fn a_snapshot_that_is_wholly_on_the_wire_when_a_purge_ends_brings_nothing_back() {
+    each_seed(purging(4, DAY), |sim| {
+        let ([leader, _, leaving], nodes) = (cast(sim, ROOM), sim.nodes());
+        let spare = *nodes.iter().find(|it| !sim.map().replicas(ROOM).contains(it)).unwrap();
+        write(sim, ROOM, Mutation::Put { key: "a".into(), value: secret("deleted") });
+        let slowness = sim.inject(Fault::SlowCatchUp(spare, DAY));
+        assert!(sim.change(Change::Dead(leaving)));
+        sim.run_for(secs(3));
+        assert!(sim.host(leader).unwrap().counters().snapshots_sent > 0);
+
+        write(sim, ROOM, Mutation::Delete { key: "a".into() });
+        assert!(sim.purge(&nodes, secs(60)));
+        sim.heal(&slowness);
+        let has_moved = |sim: &mut Sim| {
+            assert!(!holds(sim, spare, "deleted"));
+            sim.replicas(ROOM).all(|(node, _)| node != leaving)
+        };
+        assert!(sim.run_until(ms(100), secs(60), has_moved));
+    });
+}
+
+#[test]
 fn a_log_only_voter_keeps_its_bytes_until_it_is_complete_and_its_node_says_why() {
     each_seed(purging(3, LIMIT), |sim| {
         append(sim, ROOM, "kept");

@@ -281,6 +281,7 @@ impl Replica {
         &mut self,
         to: ReplicaId,
         view: &Arc<dyn View>,
+        seals: u64,
         caught_up: crate::Horizon,
     ) -> Option<(SnapshotHeader, SnapshotReader)> {
         let applied = self.consensus.entries().applied_id();
@@ -295,7 +296,8 @@ impl Replica {
         self.replicated = LogIndex::ZERO;
         let (shard, from, term) = (self.shard, self.id, self.consensus.term());
         let membership = self.membership.clone();
-        let header = SnapshotHeader { shard, from, to, term, applied, membership, caught_up };
+        let header =
+            SnapshotHeader { shard, from, to, term, applied, membership, seals, caught_up };
         Some((header, self.state.snapshot(view)))
     }
 }
