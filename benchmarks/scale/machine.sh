@@ -8,7 +8,7 @@ usage: machine.sh node RESULTS SEEDS HOST RACK FOLDER [NODE OPTION]...
        machine.sh load RESULTS HOSTS SLICE RATE SECONDS [BENCH OPTION]...
 
 `node` runs a new node and a server of the floor, with their data under FOLDER, until it gets SIGTERM. Then it deletes that data.
-`load` runs `chat` on the slice I/N, after 10 s of warm-up. Slice 0 also probes the floor.
+`load` runs `chat` on the slice I/N, after 10 s of warm-up. Slice 1 also probes the floor.
 SEEDS and HOSTS are host names, with commas between. `flotilla` and `floor` must be on the PATH.
 END
   exit 2
@@ -29,7 +29,7 @@ node() {
 
 load() {
   local results=$1 hosts=$2 slice=$3 rate=$4 seconds=$5
-  if [[ $slice == 0/* ]]; then
+  if [[ $slice == 1/* ]]; then
     (sleep 10 && floor probe "${seconds}s" "$(with_port "$hosts" 7500)" >"$results/floor.txt") &
   fi
   flotilla bench --addr "$(with_port "$hosts" 7400)" --workload chat --rate "$rate" --slice "$slice" --linger 1ms \
