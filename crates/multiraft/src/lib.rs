@@ -20,6 +20,7 @@
 pub mod admission;
 mod api;
 mod catch_up;
+pub mod feed;
 mod format;
 mod host;
 pub mod inspect;

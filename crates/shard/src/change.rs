@@ -25,6 +25,8 @@ pub struct Change<'a> {
 pub enum ChangeKind<'a> {
     /// Data, or the marker that says which earlier record was erased or replaced.
     Appended(NewRecord<'a>),
+    /// The new bytes of the record at `position`. Its marker follows, with the same version.
+    Replaced { position: u64, value: &'a [u8] },
     /// The log's trim mark has risen to `before`.
     Trimmed { before: u64 },
     /// The log's trim mark is now the change's version.

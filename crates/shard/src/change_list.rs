@@ -1,4 +1,5 @@
-//! Which partitions the latest checkpoints changed, so that a quiet subscription resumes with no read.
+//! Which partitions the latest checkpoints changed, so that a quiet subscription resumes with no read,
+//! and a feed with few.
 //!
 //! Each checkpoint leaves one list, in memory only. Every replica has them, since any may lead next.
 //! They can only spare a read: whatever they do not reach back to counts as changed.
@@ -34,6 +35,7 @@ struct Listed {
     /// The shard's, at the checkpoint before and at this one.
     counters: Range<u64>,
     tokens: Range<u32>,
+    has_deletes: bool,
 }
 
 impl ChangeList {
@@ -47,7 +49,9 @@ impl ChangeList {
             }
         }
         self.tokens[first..].sort_unstable();
-        self.shards.push(Listed { slot, counters, tokens: first as u32..self.tokens.len() as u32 });
+        let (tokens, has_deletes) =
+            (first as u32..self.tokens.len() as u32, entries.iter().any(|it| it.value.is_none()));
+        self.shards.push(Listed { slot, counters, tokens, has_deletes });
     }
 
     /// `later` has only higher slots.
@@ -90,18 +94,30 @@ impl ChangeLists {
     }
 
     /// Whether they show that `token` had no change with a version in `after + 1..=through`.
-    fn is_quiet(&self, slot: Slot, token: Token, after: u64, mut through: u64) -> bool {
+    fn is_quiet(&self, slot: Slot, token: Token, after: u64, through: u64) -> bool {
+        self.reach(slot, after, through, |tokens, _| tokens.binary_search(&token).is_err())
+    }
+
+    /// Whether they cover those versions. `visit` is given each list's tokens, and whether any key was
+    /// deleted, and can end the search by returning false.
+    pub(crate) fn reach(
+        &self,
+        slot: Slot,
+        after: u64,
+        mut through: u64,
+        mut visit: impl FnMut(&[Token], bool) -> bool,
+    ) -> bool {
         for list in &self.0 {
             if through <= after {
                 break;
             }
             let Ok(at) = list.shards.binary_search_by_key(&slot, |it| it.slot) else { continue };
-            let Listed { counters, tokens, .. } = &list.shards[at];
+            let Listed { counters, tokens, has_deletes, .. } = &list.shards[at];
             if counters.end > through {
                 continue;
             }
             let tokens = &list.tokens[tokens.start as usize..tokens.end as usize];
-            if counters.end < through || tokens.binary_search(&token).is_ok() {
+            if counters.end < through || !visit(tokens, *has_deletes) {
                 return false;
             }
             through = counters.start;

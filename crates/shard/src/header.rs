@@ -91,6 +91,14 @@ impl Header {
         })
     }
 
+    /// Whether the shard came from `counter` to where it is by writes alone. A recovery or a restore may
+    /// have undone some of what was there.
+    pub fn came_from(&self, counter: u64) -> bool {
+        self.counter.checked_sub(counter).is_some_and(|gap| gap < LEAP)
+            && Epoch::of(counter) == Epoch::of(self.counter)
+            && self.spans.as_ref().is_none_or(|spans| spans.start() <= counter)
+    }
+
     /// Refuses a cursor or a trim that could pass over records which its sender has not seen.
     #[inline]
     pub fn check_cursor(&self, cursor: u64, next_position: u64) -> Result<(), Error> {

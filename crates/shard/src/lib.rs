@@ -26,6 +26,7 @@ mod command;
 mod drops;
 mod engine;
 mod facts;
+pub mod feed;
 mod fetch;
 mod garbage;
 mod header;

@@ -41,6 +41,11 @@ impl OwnLifetimes {
         self.ttls != Lifetimes::NONE
     }
 
+    /// By then, every key that has had a TTL has expired.
+    pub fn ttls_end(&self) -> ShardTime {
+        ShardTime(self.puts_with_ttls.last.saturating_add(self.ttls.longest_ms))
+    }
+
     pub fn ttls_due(&self, now: ShardTime) -> ShardTime {
         self.ttls.tick_due(self.puts_with_ttls, now)
     }

@@ -118,6 +118,11 @@ impl MaxAges {
         &NONE
     }
 
+    /// Whether any rule, present or past, may hide a record.
+    pub fn has_any(&self) -> bool {
+        !self.list.rules.is_empty() || !self.lapsed.is_empty()
+    }
+
     /// Rules from before `first_generation` ended while the log had an age of its own.
     fn expired_before(
         &self,

@@ -313,11 +313,11 @@ impl Joiner {
 }
 
 #[inline]
-fn zigzag(difference: u64) -> u64 {
+pub(crate) fn zigzag(difference: u64) -> u64 {
     difference << 1 ^ (difference as i64 >> 63) as u64
 }
 
 #[inline]
-fn unzigzag(code: u64) -> u64 {
+pub(crate) fn unzigzag(code: u64) -> u64 {
     code >> 1 ^ (code & 1).wrapping_neg()
 }

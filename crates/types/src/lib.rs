@@ -3,6 +3,7 @@
 pub mod codec;
 mod epoch_start;
 mod error;
+pub mod feed;
 mod ids;
 pub mod limits;
 mod max_age;

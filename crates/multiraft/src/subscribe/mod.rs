@@ -22,6 +22,7 @@ use flotilla_types::{Error, Event, ShardId, ShardTime, Subscription};
 
 pub use self::backlog::LONGEST_WAIT;
 pub use self::session::{Delivery, Session};
+use crate::feed;
 
 /// Never used twice on one host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -36,6 +37,8 @@ pub enum Wish {
     Cancel(u64),
     /// Answered by any `Progress`, and then `Polled`.
     Poll,
+    /// For a stream that is a [feed](crate::feed).
+    Feed(ShardId, feed::Ask),
     /// Nothing follows it.
     Close,
 }
@@ -44,7 +47,7 @@ impl Wish {
     /// `None` if it concerns every worker.
     pub fn shard(&self) -> Option<ShardId> {
         match *self {
-            Wish::Add(shard, _) => Some(shard),
+            Wish::Add(shard, _) | Wish::Feed(shard, _) => Some(shard),
             Wish::Cancel(_) | Wish::Poll | Wish::Close => None,
         }
     }
@@ -93,4 +96,6 @@ pub enum Notice {
         /// So many answer, each for its own shards.
         workers: usize,
     },
+    /// All that a feed's stream is told in one turn.
+    Feed(Vec<(ShardId, feed::Notice)>),
 }

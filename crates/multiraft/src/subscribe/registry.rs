@@ -20,6 +20,8 @@ use slab::Slab;
 
 use super::table::{Ids, Row, Table, Topic};
 use super::{Notice, StreamId};
+use crate::feed::Ask;
+use crate::feed::taps::{Confirmed, Taps};
 use crate::{Map, Operation, Request, Ticket};
 
 const PROBE_AFTER: Duration = Duration::from_millis(1500);
@@ -35,6 +37,7 @@ pub struct Registry {
     table: Table,
     streams: Streams,
     shards: Map<ShardId, Served>,
+    taps: Taps,
     probes: Slab<Probe>,
     pub lists: Arc<ChangeLists>,
     copied_bytes: usize,
@@ -82,6 +85,7 @@ struct Probe {
     sent_at: Moment,
     stream: StreamId,
     adds: Vec<(u64, Subscription)>,
+    ask: Option<Ask>,
 }
 
 impl Streams {
@@ -101,6 +105,12 @@ impl Registry {
         self.table.len()
     }
 
+    /// Whether anyone wants to be told of changes.
+    #[inline]
+    pub fn is_listening(&self) -> bool {
+        self.table.len() > 0 || !self.taps.is_empty()
+    }
+
     /// Returns the probe, which the caller must send on its way.
     pub fn add(
         &mut self,
@@ -110,7 +120,14 @@ impl Registry {
         now: Moment,
     ) -> Request {
         self.streams.by_id.entry(stream).or_default();
-        request(&mut self.probes, Probe { shard, sent_at: now, stream, adds })
+        request(&mut self.probes, Probe { shard, sent_at: now, stream, adds, ask: None })
+    }
+
+    /// Likewise, for a feed.
+    pub fn ask(&mut self, stream: StreamId, shard: ShardId, ask: Ask, now: Moment) -> Request {
+        self.taps.open(stream);
+        let probe = Probe { shard, sent_at: now, stream, adds: Vec::new(), ask: Some(ask) };
+        request(&mut self.probes, probe)
     }
 
     pub fn cancel(&mut self, stream: StreamId, id: u64) {
@@ -121,6 +138,7 @@ impl Registry {
     }
 
     pub fn close(&mut self, stream: StreamId) {
+        self.taps.close(stream);
         let Some(closed) = self.streams.by_id.remove(&stream) else { return };
         for number in closed.ids.rows() {
             let row = self.table.remove(number, &mut Ids::default());
@@ -143,7 +161,7 @@ impl Registry {
             if now >= served.probed_at + PROBE_AFTER {
                 served.doubted_since.get_or_insert(now);
                 served.probed_at = now;
-                let probe = Probe { shard, sent_at: now, stream: id, adds: Vec::new() };
+                let probe = Probe { shard, sent_at: now, stream: id, adds: Vec::new(), ask: None };
                 send(request(&mut self.probes, probe));
             }
             if std::mem::replace(&mut share.revision, served.revision) != served.revision {
@@ -159,8 +177,18 @@ impl Registry {
     }
 
     /// A majority has confirmed the leader, whose `state` has all that was acknowledged before the probe.
-    pub fn on_confirmed(&mut self, probe: Ticket, state: &Shard, view: &Arc<dyn View>) {
-        let Probe { shard, sent_at, stream, adds } = self.probes.remove(probe.tag as usize);
+    pub fn on_confirmed(
+        &mut self,
+        probe: Ticket,
+        state: &Shard,
+        applied: u64,
+        view: &Arc<dyn View>,
+    ) {
+        let Probe { shard, sent_at, stream, adds, ask } = self.probes.remove(probe.tag as usize);
+        if let Some(ask) = ask {
+            let leader = Confirmed { state, applied, view };
+            return self.taps.on_confirmed(stream, shard, ask, leader, &self.lists);
+        }
         if self.streams.by_id.contains_key(&stream) {
             for (id, wanted) in adds {
                 let notice = match self.bring_up_to_date(stream, id, &wanted, shard, state, view) {
@@ -186,7 +214,10 @@ impl Registry {
 
     /// Rows outlast it, since an overloaded shard may well answer the next.
     pub fn on_probe_failed(&mut self, probe: Ticket, error: Error) {
-        let Probe { shard, stream, adds, .. } = self.probes.remove(probe.tag as usize);
+        let Probe { shard, stream, adds, ask, .. } = self.probes.remove(probe.tag as usize);
+        if let Some(ask) = ask {
+            return self.taps.on_failed(stream, shard, ask, error);
+        }
         if let Some(served) = self.shards.get_mut(&shard) {
             served.probed_at = served.confirmed_at;
         }
@@ -197,6 +228,7 @@ impl Registry {
 
     /// For when the shard's changes will no longer all be reported here.
     pub fn end_shard(&mut self, shard: ShardId, error: Error) {
+        self.taps.end_shard(shard, &error);
         let Some(served) = self.shards.get(&shard) else { return };
         for number in Vec::from_iter(self.table.within(served.tokens)) {
             self.remove(number, Some(error.clone()));
@@ -206,14 +238,23 @@ impl Registry {
     /// Hands over each stream's notices of this turn.
     pub fn collect(&mut self, news: &mut Vec<(StreamId, Vec<Notice>)>) {
         self.copied_bytes = 0;
+        self.taps.collect(news);
         for id in self.streams.told.drain(..) {
             let notices = self.streams.by_id.get_mut(&id).map(|it| std::mem::take(&mut it.notices));
             news.extend(notices.map(|notices| (id, notices)));
         }
     }
 
-    /// Only a leader may call it. All subscribers share one copy of a value.
-    pub fn on_change(&mut self, change: &Change) {
+    /// Only a leader may call it.
+    pub fn on_change(&mut self, shard: ShardId, change: &Change) {
+        self.taps.on_change(shard, change);
+        if self.table.len() > 0 {
+            self.tell_subscribers(change);
+        }
+    }
+
+    /// They all share one copy of a value.
+    fn tell_subscribers(&mut self, change: &Change) {
         let Change { token, partition, name, version, kind } = *change;
         let (table, streams) = (&self.table, &mut self.streams);
         let rows = |topic| table.of_token(token, topic).filter(|row| row.partition() == partition);
@@ -232,6 +273,8 @@ impl Registry {
             }
             // Whatever it removes has been delivered, or is on its way.
             ChangeKind::Trimmed { .. } => {}
+            // They learn of it from its marker.
+            ChangeKind::Replaced { .. } => {}
             ChangeKind::LogDropped => followers().for_each(|row| streams.tell_drop(row, version)),
             ChangeKind::Put { .. } | ChangeKind::Deleted if !table.has_watches() => {}
             ChangeKind::Put { value, expiry } => {

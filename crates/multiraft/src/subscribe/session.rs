@@ -167,6 +167,7 @@ impl Session {
                     self.times.extend((!self.reading.is_empty()).then_some((shard, time)));
                 }
                 Notice::Polled { is_sure, workers } => self.on_polled(is_sure, workers),
+                Notice::Feed(_) => unreachable!("it has not asked as a feed"),
             }
         }
         if has_left {

@@ -13,6 +13,7 @@ impl Worker {
         let (sender, registry) = (&mut self.sender, &mut self.replicas.out.subscriptions);
         match wish {
             Wish::Add(shard, adds) => sender.queue(registry.add(stream, shard, adds, now)),
+            Wish::Feed(shard, ask) => sender.queue(registry.ask(stream, shard, ask, now)),
             Wish::Cancel(id) => registry.cancel(stream, id),
             Wish::Close => registry.close(stream),
             Wish::Poll => {

@@ -66,7 +66,11 @@ impl Shard {
                     self.put_log(partition, name, state);
                     let marker = match replacement {
                         None => RecordKind::Erasure(position),
-                        Some(_) => RecordKind::Replacement(position),
+                        Some((value, _)) => {
+                            let replaced = ChangeKind::Replaced { position, value };
+                            tell.tell(partition, name, version, replaced);
+                            RecordKind::Replacement(position)
+                        }
                     };
                     self.append(partition, name, marker, Value::NONE, None, tell);
                 }

@@ -81,6 +81,11 @@ impl Overlay {
         Ok(if frozen.are_in_base.get() == Some(&true) { new } else { &self.pages })
     }
 
+    /// Every entry of its pages, deletes included, oldest first.
+    pub fn entries(&self) -> impl Iterator<Item = Entry<'_>> {
+        self.pages.iter().flat_map(|page| page.entries()).map(|(_, entry)| entry)
+    }
+
     pub fn into_view(self) -> Arc<dyn View> {
         if self.pages.is_empty() { self.base } else { Arc::new(self) }
     }

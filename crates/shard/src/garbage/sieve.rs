@@ -57,9 +57,8 @@ struct Owner {
 struct LogGarbage {
     /// What the keys of its packs or erasures begin with.
     prefix: Key,
-    mark: u64,
+    state: LogState,
     expired_before: ShardTime,
-    last_erased: u64,
     /// The newest expired record stays, without its value, so that readers learn where the log now
     /// begins. Once it has been seen, the rest can go.
     has_stub: bool,
@@ -123,6 +122,16 @@ impl Sieve {
             Ok(verdict) => Ok(verdict),
             Err(error) => self.slot.insert((slot, Err(error))).1.clone().map(|()| Verdict::Keep),
         }
+    }
+
+    /// The state of a pack's log, and the time before which its records have expired. Ask in key order.
+    #[inline]
+    pub fn log_of(
+        &mut self,
+        pack: &[u8],
+        view: &dyn View,
+    ) -> Result<(LogState, ShardTime), EngineError> {
+        self.enter_log(pack, view).map(|()| (self.log.state, self.log.expired_before))
     }
 
     fn read_owners(&mut self, slot: Slot, view: &dyn View) -> Result<(), EngineError> {
@@ -189,8 +198,8 @@ impl Sieve {
             Kind::Erasure => {
                 self.enter_log(key, view)?;
                 // A snapshot brings a log's state, and so its own age, only after its erasures.
-                let knows_age = self.log.last_erased > 0;
-                keys::position_of(key)? < self.log.mark
+                let knows_age = self.log.state.last_erased > 0;
+                keys::position_of(key)? < self.log.state.mark
                     || (knows_age && ShardTime(values::number(value)?) < self.log.expired_before)
             }
             // Readers must always be told that a log's records were dropped.
@@ -208,7 +217,8 @@ impl Sieve {
         view: &dyn View,
     ) -> Result<Verdict<'static>, EngineError> {
         self.enter_log(key, view)?;
-        let LogGarbage { mark, expired_before, last_erased, has_stub, .. } = self.log;
+        let LogGarbage { state, expired_before, has_stub, .. } = self.log;
+        let LogState { mark, last_erased, .. } = state;
         let newest = keys::position_of(key)?;
         if has_stub || newest < mark {
             return Ok(Verdict::Drop);
@@ -262,9 +272,8 @@ impl Sieve {
             let owner = owner_of(&self.owners, token).expect("it was just found");
             expired_before = owner.expiry.expired_before(&log, &state);
         }
-        let LogState { mark, last_erased, .. } = state;
         let prefix = Key::from_slice(prefix);
-        self.log = LogGarbage { prefix, mark, expired_before, last_erased, has_stub: false };
+        self.log = LogGarbage { prefix, state, expired_before, has_stub: false };
         Ok(())
     }
 

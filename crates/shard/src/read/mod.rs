@@ -16,6 +16,7 @@ use flotilla_types::prefetch::Reach;
 use flotilla_types::{Answer, Error, Item, LogPage, LogRange, Query, Record, ShardTime};
 
 use self::list::{Lister, Listing};
+pub(crate) use self::records::log_page;
 use self::records::{LogRead, Wanted};
 use self::scan::ItemScan;
 use crate::batch::{Task, through};

@@ -17,6 +17,7 @@ use smallvec::SmallVec;
 use super::gaps::Gaps;
 use super::{Plan, Read, Room};
 use crate::cache::tail::{self, Tail};
+use crate::header::Header;
 use crate::keys::{self, Key, Partition};
 use crate::log::{Erasures, Found, Log};
 use crate::max_ages::Expiry;
@@ -165,6 +166,21 @@ impl Shard {
         }
         (!may_have_expired).then_some(page)
     }
+}
+
+/// A log's records and markers from a position on. `view` must have the buffers laid over it.
+pub(crate) fn log_page(
+    view: &dyn View,
+    header: &Header,
+    expiry: &Expiry,
+    log: &Key,
+    from: u64,
+    limit: u32,
+) -> Result<LogPage, EngineError> {
+    let wanted = Wanted { range: LogRange::From(from), limit, edits: true, end: false };
+    let read = LogRead::new(log.clone(), wanted, expiry.clone(), header.counter);
+    let Answer::Log(page) = read.scan(view, header.last_drop)? else { unreachable!("not a log") };
+    Ok(page)
 }
 
 impl LogRead {

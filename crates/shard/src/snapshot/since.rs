@@ -11,10 +11,9 @@
 
 use std::collections::BTreeSet;
 
-use flotilla_types::Epoch;
 use flotilla_types::codec::Malformed;
 
-use crate::header::{Header, LEAP};
+use crate::header::Header;
 use crate::keys::{self, Key};
 use crate::log::Log;
 use crate::pack::{self, Builder};
@@ -43,13 +42,9 @@ pub(super) fn was_remembered_at(counter: u64, write: Remembered) -> bool {
 }
 
 impl Since {
-    /// `None` unless the shard came from `counter` to where it is by writes alone. A recovery or a
-    /// restore may have undone some of what was there.
+    /// `None` unless the shard [came from](Header::came_from) `counter`.
     pub fn new(counter: u64, header: &Header) -> Option<Since> {
-        let is_same_history = header.counter.checked_sub(counter).is_some_and(|gap| gap < LEAP)
-            && Epoch::of(counter) == Epoch::of(header.counter)
-            && header.spans.as_ref().is_none_or(|spans| spans.start() <= counter);
-        is_same_history.then(|| Since { counter, ..Since::default() })
+        header.came_from(counter).then(|| Since { counter, ..Since::default() })
     }
 
     pub fn wants_id(&self, write: Remembered) -> bool {

@@ -45,7 +45,8 @@ impl Replica {
         out: &mut Outbox,
     ) {
         if ticket.caller == Ticket::PROBE {
-            return out.subscriptions.on_confirmed(ticket, &self.state, env.view);
+            let applied = self.consensus.entries().applied().0;
+            return out.subscriptions.on_confirmed(ticket, &self.state, applied, env.view);
         }
         out.counters.reads += 1;
         let read = match self.state.read(query, env.view) {

@@ -1,0 +1,188 @@
+//! `flotilla changes`.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use bytes::Bytes;
+use flotilla_client::feed::{Change, Kind};
+use flotilla_client::{Changes, FeedCursor, FeedOptions};
+use flotilla_types::{Slice, TokenRange};
+use serde_json::{Value, json};
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::raw;
+use super::show::{line_of, set_bytes};
+use crate::options::parse_path;
+use crate::{ClientOptions, terminal};
+
+const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Go on from the cursor in this file, if it exists, and keep it up to date
+    #[arg(long, value_name = "FILE", value_parser = parse_path)]
+    cursor: Option<PathBuf>,
+    /// Only the partitions whose names start with this
+    #[arg(long, value_name = "P", value_parser = raw())]
+    prefix: Option<Bytes>,
+    /// Only every Nth shard, so that N commands can share the work
+    #[arg(long, value_name = "I/N")]
+    slice: Option<Slice>,
+    /// Exit once all that was changed, or had expired, before the start has been printed
+    #[arg(long)]
+    once: bool,
+    #[command(flatten)]
+    options: ClientOptions,
+}
+
+impl Args {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let cursor = self.cursor.as_deref().map(load).transpose()?.flatten();
+        let (prefix, slice) = (self.prefix.clone().unwrap_or_default(), self.slice.unwrap_or(Slice::WHOLE));
+        let client = self.options.connect().await?;
+        let mut feed = client.changes(FeedOptions { cursor, prefix, slice, awaits_expiry: self.once });
+        let mut printed = Printed { cursor: feed.cursor().clone(), is_saved: true };
+        let (mut interrupt, mut terminate) =
+            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let outcome = tokio::select! {
+            outcome = self.print_all(&mut feed, &mut printed) => outcome,
+            _ = interrupt.recv() => Ok(()),
+            _ = terminate.recv() => Ok(()),
+        };
+        // A reader that has gone may not have read all that was printed.
+        if outcome.as_ref().err().is_none_or(|it| !it.is::<io::Error>()) {
+            self.save(&mut printed)?;
+        }
+        outcome
+    }
+
+    async fn print_all(&self, feed: &mut Changes, printed: &mut Printed) -> anyhow::Result<()> {
+        let (mut saved_at, mut moved_at) = (None::<Instant>, Instant::now());
+        loop {
+            let batch = feed.next().await?;
+            if !batch.moved.is_empty() || batch.shards_behind == 0 {
+                moved_at = Instant::now();
+            } else if moved_at.elapsed() > self.options.timeout {
+                let complaint = format!("no leader serves {} of the shards", batch.shards_behind);
+                anyhow::ensure!(!self.once, "{complaint}; see `flotilla status`");
+                eprintln!("note: {complaint}");
+                moved_at = Instant::now();
+            }
+            // Elsewhere, so that a reader that has stopped keeps no signal waiting.
+            let (changes, is_json) = (batch.changes, self.options.json);
+            let (done, written) = tokio::sync::oneshot::channel();
+            std::thread::spawn(move || done.send(print(&changes, is_json)));
+            written.await??;
+            printed.is_saved &= batch.moved.is_empty();
+            let moved = batch.moved.keys().map(|&shard| (shard, feed.cursor().shards[&shard].clone()));
+            printed.cursor.shards.extend(moved);
+            if self.once && batch.shards_behind == 0 {
+                return Ok(());
+            } else if !printed.is_saved && saved_at.is_none_or(|it| it.elapsed() >= SAVE_INTERVAL) {
+                self.save(printed)?;
+                saved_at = Some(Instant::now());
+            }
+        }
+    }
+
+    fn save(&self, printed: &mut Printed) -> anyhow::Result<()> {
+        let Some(path) = self.cursor.as_ref().filter(|_| !printed.is_saved) else { return Ok(()) };
+        // If the output is a file, it must outlast a power loss that the cursor does. Nothing else can be synced.
+        if rustix::fs::FileType::from_raw_mode(rustix::fs::fstat(io::stdout())?.st_mode).is_file() {
+            rustix::fs::fdatasync(io::stdout()).map_err(io::Error::from)?;
+        }
+        let write = || -> io::Result<File> {
+            let folder = path.parent().filter(|it| *it != Path::new("")).unwrap_or(Path::new("."));
+            let mut file = tempfile::NamedTempFile::new_in(folder)?;
+            file.write_all(&printed.cursor.to_bytes())?;
+            file.as_file().sync_data()?;
+            Ok(file.persist(path)?)
+        };
+        write().with_context(|| format!("cannot save the cursor in {}", path.display()))?;
+        printed.is_saved = true;
+        Ok(())
+    }
+}
+
+/// The feed's own cursor is ahead of this while a batch is being printed.
+struct Printed {
+    cursor: FeedCursor,
+    is_saved: bool,
+}
+
+fn load(path: &Path) -> anyhow::Result<Option<FeedCursor>> {
+    let cursor = match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        Err(error) => Err(error.into()),
+        Ok(bytes) => FeedCursor::from_bytes(bytes).map_err(anyhow::Error::from),
+    };
+    cursor.map(Some).with_context(|| format!("cannot read a cursor from {}", path.display()))
+}
+
+fn print(changes: &[Change], is_json: bool) -> io::Result<()> {
+    let mut stdout = io::stdout().lock();
+    let lines = if is_json {
+        let lines = changes.iter().map(|it| to_json(it).to_string() + "\n").collect();
+        terminal::disarmed(lines, &stdout).into_bytes()
+    } else {
+        Vec::from_iter(changes.iter().map(to_text)).concat()
+    };
+    stdout.write_all(&lines).and_then(|()| stdout.flush())
+}
+
+/// Its name, what its number is called, whether it has a value, and its tokens.
+fn describe(kind: &Kind) -> (&'static str, &'static str, bool, Option<TokenRange>) {
+    match kind {
+        Kind::Put => ("put", "version", true, None),
+        Kind::Deleted => ("deleted", "version", false, None),
+        Kind::KeysDropped => ("keys_dropped", "version", false, None),
+        Kind::KeysKept(kept) => ("keys_kept", "version", false, Some(kept.tokens)),
+        Kind::Record(_) => ("record", "position", true, None),
+        Kind::Replaced => ("replaced", "position", true, None),
+        Kind::Erased => ("erased", "position", false, None),
+        Kind::Trimmed => ("trimmed", "position", false, None),
+        Kind::PartitionDropped => ("partition_dropped", "version", false, None),
+        Kind::Reset(tokens) => ("reset", "version", false, Some(*tokens)),
+    }
+}
+
+fn to_json(change: &Change) -> Value {
+    let (kind, number, has_value, tokens) = describe(&change.kind);
+    let mut object = json!({ "kind": kind, "token": change.token.0, number: change.version });
+    set_bytes(&mut object, "partition", &change.partition);
+    set_bytes(&mut object, "name", &change.name);
+    if has_value {
+        set_bytes(&mut object, "value", &change.value);
+    }
+    if let Some(TokenRange { first, last }) = tokens {
+        (object["first_token"], object["last_token"]) = (first.0.into(), last.0.into());
+    }
+    match &change.kind {
+        Kind::Record(time) => object["time_ms"] = time.0.into(),
+        Kind::KeysKept(kept) => {
+            set_bytes(&mut object, "start_key", &kept.start);
+            set_bytes(&mut object, "end_key", kept.end.as_deref().unwrap_or_default());
+            object["versions"] = kept.versions[..].into();
+        }
+        _ => {}
+    }
+    object
+}
+
+fn to_text(Change { kind, partition, name, version, value, .. }: &Change) -> Vec<u8> {
+    let (word, _, has_value, tokens) = describe(kind);
+    let (word, number) = (word.as_bytes(), tokens.map_or(version.to_string(), |it| it.to_string()));
+    match kind {
+        Kind::Reset(_) => line_of(&[word, number.as_bytes()]),
+        Kind::KeysKept(kept) => {
+            let versions = Vec::from_iter(kept.versions.iter().map(u64::to_string)).join(",");
+            let end = kept.end.as_deref().unwrap_or_default();
+            line_of(&[word, number.as_bytes(), &kept.start, end, versions.as_bytes()])
+        }
+        _ if has_value => line_of(&[word, partition, name, number.as_bytes(), value]),
+        _ => line_of(&[word, partition, name, number.as_bytes()]),
+    }
+}

@@ -1,0 +1,213 @@
+//! A feed's call to each node that leads any of its shards.
+//!
+//! Invariant: each shard is on one call, or is lost. It leaves a call only with that call's last word of
+//! it, so no reply from an earlier leader follows one from a later.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use flotilla_proto::v1::{LedChangesReply, LedChangesRequest, RoutesReply};
+use flotilla_types::{Error, NodeId, ShardId};
+use foldhash::{HashMap, HashSet};
+use futures::future::{BoxFuture, FutureExt};
+use rand::seq::IteratorRandom;
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+use tokio_stream::wrappers::UnboundedReceiverStream;
+
+use super::call::Call;
+use super::{ChangeBatch, Feed, HEARTBEAT_TICKS};
+use crate::routes::fetch;
+
+/// The replies that a node may have on their way.
+const CREDITS: u32 = 3;
+/// A node that forwards passes on no reply that may have waited longer than this for its consumer.
+const LONGEST_WAIT: Duration = Duration::from_millis(500);
+/// Longer than an election takes.
+const OUT_OF_REACH_TICKS: u32 = 30;
+
+pub(super) struct Leaders {
+    /// They take turns.
+    calls: VecDeque<Led>,
+    /// By the node to ask at the next tick.
+    lost: BTreeMap<NodeId, Vec<ShardId>>,
+    shards: u32,
+    is_forwarding: bool,
+    ticks: u32,
+    heard_at: u32,
+    /// The tick since which each has not answered.
+    failing: HashMap<NodeId, u32>,
+    has_unreachable_leader: bool,
+    refresh: Option<BoxFuture<'static, Option<RoutesReply>>>,
+}
+
+struct Led {
+    node: NodeId,
+    call: Call<LedChangesReply>,
+    requests: mpsc::UnboundedSender<LedChangesRequest>,
+    shards: HashSet<ShardId>,
+    shards_live: u32,
+    credits: u32,
+    polled_at: Instant,
+    /// Its next reply may have waited too long.
+    is_stale: bool,
+    /// The tick at which a reply of its was thrown away. It is served before any other is again, or a slow
+    /// consumer would hear only from the nearest node.
+    owed_since: Option<u32>,
+}
+
+impl Leaders {
+    pub fn new(feed: &Feed, is_forwarding: bool) -> Leaders {
+        let mut lost = BTreeMap::<_, Vec<_>>::new();
+        feed.shards().for_each(|it| lost.entry(feed.routes.replicas(it)[0]).or_default().push(it));
+        Leaders {
+            calls: VecDeque::new(),
+            lost,
+            shards: feed.shards().count() as u32,
+            is_forwarding,
+            ticks: 0,
+            heard_at: 0,
+            failing: HashMap::default(),
+            has_unreachable_leader: false,
+            refresh: None,
+        }
+    }
+
+    pub fn shards_behind(&self) -> u32 {
+        self.shards.saturating_sub(self.calls.iter().map(|it| it.shards_live).sum())
+    }
+
+    /// Whether another node had better forward.
+    pub fn are_out_of_reach(&self) -> bool {
+        self.has_unreachable_leader || self.ticks > self.heard_at + OUT_OF_REACH_TICKS
+    }
+
+    pub fn tick(&mut self, feed: &Feed) {
+        self.ticks += 1;
+        if !self.lost.is_empty() && self.ticks.is_multiple_of(HEARTBEAT_TICKS) {
+            self.refresh_routes(feed);
+        }
+        for (node, shards) in std::mem::take(&mut self.lost) {
+            if self.calls.iter().all(|it| it.node != node) {
+                self.calls.push_back(Led::open(feed, node));
+            }
+            self.calls.iter_mut().filter(|it| it.node == node).for_each(|it| it.add(feed, &shards));
+        }
+        for led in self.calls.iter_mut().filter(|it| it.credits > 0) {
+            led.call.tick();
+            led.owed_since.take_if(|since| self.ticks > *since + HEARTBEAT_TICKS / 2);
+        }
+    }
+
+    /// Returns each reply, even an empty one, and why each call has failed. It carries on after either.
+    pub fn poll(&mut self, feed: &mut Feed, context: &mut Context) -> Poll<Result<ChangeBatch, Error>> {
+        if let Some(Poll::Ready(routes)) = self.refresh.as_mut().map(|it| it.poll_unpin(context)) {
+            self.refresh = None;
+            routes.into_iter().for_each(|it| _ = Arc::make_mut(&mut feed.routes).update(it));
+        }
+        let now = Instant::now();
+        self.give_credits(now);
+        for _ in 0..self.calls.len() {
+            let mut led = self.calls.pop_front().expect("each is put back");
+            led.is_stale |= self.is_forwarding && led.credits > 0 && now > led.polled_at + LONGEST_WAIT;
+            led.polled_at = now;
+            match led.call.poll(context) {
+                Poll::Pending => self.calls.push_back(led),
+                Poll::Ready(Ok(reply)) => {
+                    let batch = self.on_reply(&mut led, reply, feed);
+                    self.calls.push_back(led);
+                    self.give_credits(now);
+                    return Poll::Ready(Ok(ChangeBatch { shards_behind: self.shards_behind(), ..batch }));
+                }
+                Poll::Ready(Err(error)) => {
+                    self.failing.entry(led.node).or_insert(self.ticks);
+                    led.shards.iter().for_each(|&shard| self.lose(shard, led.node, None, feed));
+                    self.refresh_routes(feed);
+                    return Poll::Ready(Err(error));
+                }
+            }
+        }
+        Poll::Pending
+    }
+
+    /// With one at a time, a reply can be thrown away, since no later one is on its way.
+    fn give_credits(&mut self, now: Instant) {
+        let most = if self.is_forwarding { 1 } else { CREDITS };
+        let is_any_owed = self.calls.iter().any(|it| it.owed_since.is_some());
+        for led in self.calls.iter_mut().filter(|it| it.credits < most) {
+            if !is_any_owed || led.owed_since.is_some() {
+                led.send(LedChangesRequest { credits: most - led.credits, ..Default::default() });
+                (led.credits, led.polled_at) = (most, now);
+            }
+        }
+    }
+
+    fn on_reply(&mut self, led: &mut Led, reply: LedChangesReply, feed: &Feed) -> ChangeBatch {
+        let LedChangesReply { changes, shards: moved, ended, shards_live } = reply;
+        self.heard_at = self.ticks;
+        self.failing.remove(&led.node);
+        (led.shards_live, led.credits) = (shards_live, led.credits.saturating_sub(1));
+        for (shard, error) in ended.into_iter().filter(|it| led.shards.remove(&ShardId(it.0))) {
+            let hint = if let Error::NotLeader { leader } = error.into() { leader } else { None };
+            self.lose(ShardId(shard), led.node, hint, feed);
+        }
+        if std::mem::take(&mut led.is_stale) && !changes.is_empty() {
+            led.add(feed, &Vec::from_iter(moved.into_keys().map(ShardId)));
+            (led.shards_live, led.owed_since) = (0, Some(self.ticks));
+            return ChangeBatch::default();
+        }
+        led.owed_since.take_if(|_| !changes.is_empty());
+        let changes = changes.into_iter().filter_map(|it| it.into_change()).collect();
+        ChangeBatch { changes, moved, shards_behind: 0 }
+    }
+
+    /// It goes to the leader that `node` named, or else to the replica after `node`.
+    fn lose(&mut self, shard: ShardId, node: NodeId, hint: Option<NodeId>, feed: &Feed) {
+        let failing_since = hint.and_then(|it| self.failing.get(&it));
+        self.has_unreachable_leader |= failing_since.is_some_and(|it| self.ticks > it + OUT_OF_REACH_TICKS);
+        let replicas = feed.routes.replicas(shard);
+        let after = replicas.iter().position(|&it| it == node).map_or(0, |at| at + 1);
+        let hint = hint.filter(|&it| feed.routes.is_advertised(it));
+        self.lost.entry(hint.unwrap_or(replicas[after % replicas.len()])).or_default().push(shard);
+    }
+
+    fn refresh_routes(&mut self, Feed { routes, options, .. }: &Feed) {
+        let nodes = routes.nodes().map(|it| it.0).chain(routes.seeds());
+        let node = nodes.filter(|it| !self.failing.contains_key(it)).choose(&mut rand::rng());
+        if let (None, Some(addr)) = (&self.refresh, node.and_then(|it| routes.addr(it))) {
+            let (addr, options, version) = (addr.to_string(), options.clone(), routes.version());
+            self.refresh = Some(async move { fetch(&addr, &options, version).await.ok() }.boxed());
+        }
+    }
+}
+
+impl Led {
+    fn open(feed: &Feed, node: NodeId) -> Led {
+        let (requests, queue) = mpsc::unbounded_channel();
+        let queue = UnboundedReceiverStream::new(queue);
+        Led {
+            node,
+            call: Call::open(feed, node, queue, |mut stub, it| async move { stub.led_changes(it).await }),
+            requests,
+            shards: HashSet::default(),
+            shards_live: 0,
+            credits: 0,
+            polled_at: Instant::now(),
+            is_stale: false,
+            owed_since: None,
+        }
+    }
+
+    fn add(&mut self, feed: &Feed, shards: &[ShardId]) {
+        self.shards.extend(shards);
+        let add = feed.cursor.with_shards(shards.iter().map(|&it| feed.position(it)).collect());
+        self.send(LedChangesRequest { add: Some(add), awaits_expiry: feed.wanted.awaits_expiry, credits: 0 });
+    }
+
+    /// If the call has ended, its replies say why.
+    fn send(&self, request: LedChangesRequest) {
+        _ = self.requests.send(request);
+    }
+}

@@ -1,0 +1,230 @@
+//! The change feed, from every leader at once or else through one node.
+//!
+//! It has no task, and connections of its own. So one that is not read takes nothing but what is on its
+//! way, and one that is holds up no call.
+
+mod call;
+mod leaders;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_proto::v1::{ChangesReply, ChangesRequest, FeedCursor};
+use flotilla_types::feed::Change;
+use flotilla_types::{Error, ShardId, Slice};
+use tokio::time::{Interval, MissedTickBehavior, interval};
+
+use self::call::Call;
+use self::leaders::Leaders;
+use crate::{Options, Routes};
+
+/// Time is counted in these, and only while the consumer waits, so that its own pauses are blamed on no node.
+const TICK: Duration = Duration::from_millis(100);
+const HEARTBEAT_TICKS: u32 = 10;
+const NO_LEADER: Error = Error::NotLeader { leader: None };
+
+#[derive(Clone, Debug)]
+pub struct FeedOptions {
+    /// With none, the feed begins with all that exists.
+    pub cursor: Option<FeedCursor>,
+    /// Only the partitions whose names begin with it.
+    pub prefix: Bytes,
+    /// This consumer's share of the shards.
+    pub slice: Slice,
+    /// A shard counts as behind until what had expired has been announced too. That reads the whole of each
+    /// shard that has TTLs or maximum ages, so it is for consumers that run only now and then.
+    pub awaits_expiry: bool,
+}
+
+impl Default for FeedOptions {
+    fn default() -> FeedOptions {
+        FeedOptions { cursor: None, prefix: Bytes::new(), slice: Slice::WHOLE, awaits_expiry: false }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct ChangeBatch {
+    pub changes: Vec<Change>,
+    /// The cursor's shards that have moved, for a consumer that stores each by itself.
+    pub moved: HashMap<u32, Bytes>,
+    /// At 0, the feed has given every change that was acknowledged before it was opened.
+    pub shards_behind: u32,
+}
+
+/// All that a cluster holds, and then each change. `docs/using/changes.md` says what it promises.
+pub struct Changes {
+    feed: Feed,
+    source: Source,
+    may_relay: bool,
+    relays: usize,
+    ticks: Interval,
+    /// Since the last batch, and since any node was last heard.
+    idle_ticks: u32,
+    unheard_ticks: u32,
+    last_error: Error,
+    shards_behind: u32,
+}
+
+/// What outlasts a source.
+struct Feed {
+    routes: Arc<Routes>,
+    options: Options,
+    wanted: FeedOptions,
+    cursor: FeedCursor,
+    /// Stands for each shard that the cursor lacks.
+    unknown: Bytes,
+    refusal: Result<(), Error>,
+}
+
+enum Source {
+    Leaders(Leaders),
+    Relay(Call<ChangesReply>),
+}
+
+impl Changes {
+    pub(crate) fn new(routes: Arc<Routes>, options: Options, mut wanted: FeedOptions) -> Changes {
+        let mut cursor = wanted.cursor.take().unwrap_or_default();
+        let refusal = cursor.check(routes.cluster(), &wanted.prefix);
+        let unknown = Bytes::from_static(if cursor.shards.is_empty() { &[] } else { &[0] });
+        if refusal.is_ok() {
+            cursor.shards.retain(|&shard, _| shard < routes.shard_count() && wanted.slice.has(shard as usize));
+            (cursor.cluster_id, cursor.prefix) = (routes.cluster().0, wanted.prefix.clone());
+        }
+        let feed = Feed { routes, options, wanted, cursor, unknown, refusal };
+        let mut ticks = interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        Changes {
+            source: Source::Leaders(Leaders::new(&feed, false)),
+            feed,
+            may_relay: true,
+            relays: 0,
+            ticks,
+            idle_ticks: 0,
+            unheard_ticks: 0,
+            last_error: NO_LEADER,
+            shards_behind: u32::MAX,
+        }
+    }
+
+    /// For a node that forwards. It asks only leaders, and passes on nothing that has waited here for long.
+    #[doc(hidden)]
+    pub fn for_forwarding(self) -> Changes {
+        Changes { source: Source::Leaders(Leaders::new(&self.feed, true)), may_relay: false, ..self }
+    }
+
+    /// Covers every batch that has been returned.
+    pub fn cursor(&self) -> &FeedCursor {
+        &self.feed.cursor
+    }
+
+    /// A batch, if only an empty one, comes about every second. It fails if the feed is refused, or no node
+    /// has answered for the client's timeout. Call it again to carry on. Dropping the future loses nothing.
+    pub async fn next(&mut self) -> Result<ChangeBatch, Error> {
+        std::future::poll_fn(|context| self.poll_next(context)).await
+    }
+
+    pub fn poll_next(&mut self, context: &mut Context) -> Poll<Result<ChangeBatch, Error>> {
+        self.feed.refusal.clone()?;
+        loop {
+            if self.ticks.poll_tick(context).is_ready() {
+                self.tick()?;
+                continue;
+            }
+            let polled = match self.poll_source(context) {
+                Poll::Pending if self.idle_ticks >= HEARTBEAT_TICKS => Poll::Ready(Ok(self.heartbeat())),
+                polled => polled,
+            };
+            match ready!(polled) {
+                Ok(batch) if self.is_news(&batch) => return Poll::Ready(Ok(self.pass(batch))),
+                Ok(_) => {}
+                Err(error) if error.is_retryable() => self.last_error = error,
+                Err(error) => return Poll::Ready(Err(error)),
+            }
+        }
+    }
+
+    fn poll_source(&mut self, context: &mut Context) -> Poll<Result<ChangeBatch, Error>> {
+        let batch = match &mut self.source {
+            Source::Leaders(leaders) => ready!(leaders.poll(&mut self.feed, context))?,
+            Source::Relay(call) => match ready!(call.poll(context)) {
+                Ok(ChangesReply { changes, cursor, shards_behind }) => {
+                    let changes = changes.into_iter().filter_map(|it| it.into_change()).collect();
+                    ChangeBatch { changes, moved: cursor.unwrap_or_default().shards, shards_behind }
+                }
+                Err(error) => {
+                    self.source = Source::Leaders(Leaders::new(&self.feed, false));
+                    return Poll::Ready(Err(error));
+                }
+            },
+        };
+        self.unheard_ticks = 0;
+        Poll::Ready(Ok(batch))
+    }
+
+    fn heartbeat(&self) -> ChangeBatch {
+        let shards_behind = match &self.source {
+            Source::Leaders(leaders) => leaders.shards_behind(),
+            Source::Relay(_) => self.shards_behind,
+        };
+        ChangeBatch { shards_behind, ..ChangeBatch::default() }
+    }
+
+    fn is_news(&self, batch: &ChangeBatch) -> bool {
+        !batch.moved.is_empty()
+            || (batch.shards_behind == 0 && self.shards_behind > 0)
+            || self.idle_ticks >= HEARTBEAT_TICKS
+    }
+
+    fn pass(&mut self, batch: ChangeBatch) -> ChangeBatch {
+        // Each would otherwise keep the whole message that it came in.
+        let copies = batch.moved.iter().map(|(&shard, bytes)| (shard, Bytes::copy_from_slice(bytes)));
+        self.feed.cursor.shards.extend(copies);
+        (self.idle_ticks, self.shards_behind) = (0, batch.shards_behind);
+        batch
+    }
+
+    fn tick(&mut self) -> Result<(), Error> {
+        self.idle_ticks += 1;
+        self.unheard_ticks += 1;
+        match &mut self.source {
+            Source::Leaders(leaders) if self.may_relay && leaders.are_out_of_reach() => self.relay(),
+            Source::Leaders(leaders) => leaders.tick(&self.feed),
+            Source::Relay(call) => call.tick(),
+        }
+        if TICK * self.unheard_ticks > self.feed.options.timeout.max(call::SILENCE) {
+            self.unheard_ticks = 0;
+            return Err(self.last_error.clone());
+        }
+        Ok(())
+    }
+
+    /// Through each of the user's addresses in turn.
+    fn relay(&mut self) {
+        let Feed { routes, wanted, cursor, .. } = &self.feed;
+        let mut nodes = Vec::from_iter(routes.seeds());
+        nodes.extend(routes.nodes().map(|it| it.0).take(usize::from(nodes.is_empty())));
+        let request = ChangesRequest {
+            cursor: Some(cursor.with_shards(self.feed.shards().map(|it| self.feed.position(it)).collect())),
+            prefix: wanted.prefix.clone(),
+            slice: wanted.slice.index() as u32,
+            slices: wanted.slice.count() as u32,
+            awaits_expiry: wanted.awaits_expiry,
+        };
+        let node = nodes[self.relays % nodes.len()];
+        let call = Call::open(&self.feed, node, request, |mut stub, it| async move { stub.changes(it).await });
+        (self.source, self.relays) = (Source::Relay(call), self.relays + 1);
+    }
+}
+
+impl Feed {
+    fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        self.wanted.slice.of((0..self.routes.shard_count()).map(ShardId))
+    }
+
+    fn position(&self, ShardId(shard): ShardId) -> (u32, Bytes) {
+        (shard, self.cursor.shards.get(&shard).unwrap_or(&self.unknown).clone())
+    }
+}

@@ -1,0 +1,192 @@
+//! What waits for a consumer from one shard: changes and pages, in the order of their moments.
+//!
+//! A page keeps its place while it is read. So the consumer is given each change before or after
+//! a page just as the shard made it, and is never taken back to an earlier state.
+
+use std::collections::VecDeque;
+
+use flotilla_shard::feed::{Page, Position};
+use flotilla_types::Moment;
+use flotilla_types::feed::{Change, Kind};
+
+use crate::Map;
+
+/// Only a page is allowed to overfill a delivery, and only so far.
+const LARGEST_DELIVERY_BYTES: usize = 6 << 20;
+
+#[derive(Default)]
+pub(super) struct Queue {
+    /// Each with when it came.
+    entries: VecDeque<(Moment, Entry)>,
+    has_edits: bool,
+    /// It has one at most, read or not.
+    has_page: bool,
+}
+
+enum Entry {
+    Change(Change, u64),
+    /// Every change up to this counter has come before.
+    Progress(u64),
+    /// With the serial of its ask.
+    Unread(u64),
+    /// With the bytes that it is counted as.
+    Page(Box<Page>, usize),
+}
+
+/// What all of a stream's queues hold.
+#[derive(Default)]
+pub(super) struct Held {
+    pub change_bytes: usize,
+    pub page_bytes: usize,
+}
+
+/// The changes of one delivery.
+#[derive(Default)]
+pub(super) struct Batch {
+    pub changes: Vec<Change>,
+    pub bytes: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Taken {
+    pub has_moved: bool,
+    pub ends_a_page: bool,
+}
+
+impl Queue {
+    /// When the first entry came, if that can be taken.
+    pub fn ready_since(&self) -> Option<Moment> {
+        self.entries.front().filter(|it| !matches!(it.1, Entry::Unread(_))).map(|it| it.0)
+    }
+
+    pub fn waiting_since(&self) -> Option<Moment> {
+        self.entries.front().map(|it| it.0)
+    }
+
+    pub fn has_page(&self) -> bool {
+        self.has_page
+    }
+
+    #[inline]
+    pub fn push_change(&mut self, change: Change, counter: u64, now: Moment, held: &mut Held) {
+        self.has_edits |= matches!(change.kind, Kind::Erased | Kind::Replaced);
+        held.change_bytes += change.bytes();
+        self.push(Entry::Change(change, counter), now);
+    }
+
+    pub fn push_progress(&mut self, counter: u64, now: Moment) {
+        match self.entries.back_mut() {
+            Some((_, Entry::Change(_, last) | Entry::Progress(last))) => *last = counter,
+            _ => self.push(Entry::Progress(counter), now),
+        }
+    }
+
+    pub fn push_unread(&mut self, serial: u64, now: Moment) {
+        self.has_page = true;
+        self.push(Entry::Unread(serial), now);
+    }
+
+    /// With many shards, most queues never have a second entry.
+    #[inline]
+    fn push(&mut self, entry: Entry, now: Moment) {
+        self.entries.reserve_exact(usize::from(self.entries.is_empty()));
+        self.entries.push_back((now, entry));
+    }
+
+    /// Puts a page in its place, or with `None` gives that place up. False if it has none.
+    pub fn fill(&mut self, serial: u64, page: Option<Page>, held: &mut Held) -> bool {
+        let is_its = |it: &(_, Entry)| matches!(it.1, Entry::Unread(unread) if unread == serial);
+        let Some(at) = self.entries.iter().position(is_its) else { return false };
+        self.has_page = page.is_some();
+        let Some(page) = page else { return self.entries.remove(at).is_some() };
+        let bytes = size_of::<Page>() + page.changes.iter().map(Change::bytes).sum::<usize>();
+        held.page_bytes += bytes;
+        self.entries[at].1 = Entry::Page(page.into(), bytes);
+        true
+    }
+
+    pub fn clear(&mut self, held: &mut Held) {
+        for (_, entry) in std::mem::take(self).entries {
+            match entry {
+                Entry::Change(change, _) => held.change_bytes -= change.bytes(),
+                Entry::Page(_, bytes) => held.page_bytes -= bytes,
+                Entry::Progress(_) | Entry::Unread(_) => {}
+            }
+        }
+    }
+
+    /// Moves entries to `batch` until that has `most_bytes`, and `position` past them.
+    #[inline]
+    pub fn take(
+        &mut self,
+        position: &mut Position,
+        batch: &mut Batch,
+        most_bytes: usize,
+        held: &mut Held,
+    ) -> Taken {
+        let (mut taken, edits) = (Taken::default(), self.has_edits.then(|| self.edits()));
+        let push = |batch: &mut Batch, mut change: Change| {
+            edits.iter().for_each(|edits| edit(&mut change, edits));
+            batch.bytes += change.bytes();
+            batch.changes.push(change);
+        };
+        while batch.bytes < most_bytes && self.ready_since().is_some() {
+            match self.entries.pop_front().expect("it is ready") {
+                (_, Entry::Change(change, counter)) => {
+                    held.change_bytes -= change.bytes();
+                    if position.wants(&change) {
+                        push(batch, change);
+                    }
+                    position.raise(counter);
+                    taken.has_moved = true;
+                }
+                (_, Entry::Progress(counter)) => taken.has_moved |= position.raise(counter),
+                (since, Entry::Page(mut page, bytes)) => {
+                    let mut changes = std::mem::take(&mut page.changes).into_iter();
+                    batch.changes.reserve(changes.len());
+                    while batch.bytes < LARGEST_DELIVERY_BYTES
+                        && let Some(change) = changes.next()
+                    {
+                        push(batch, change);
+                    }
+                    taken.has_moved = true;
+                    if changes.len() > 0 {
+                        page.changes = changes.collect();
+                        self.entries.push_front((since, Entry::Page(page, bytes)));
+                        break;
+                    }
+                    held.page_bytes -= bytes;
+                    (*position, taken.ends_a_page, self.has_page) = (page.position, true, false);
+                }
+                (_, Entry::Unread(_)) => unreachable!("it is not ready"),
+            }
+        }
+        if self.entries.is_empty() {
+            *self = Queue::default();
+        }
+        taken
+    }
+
+    /// The last edit of each position. No two logs of a shard share a position.
+    fn edits(&self) -> Map<u64, Change> {
+        let edits = self.entries.iter().filter_map(|(_, entry)| match entry {
+            Entry::Change(it @ Change { kind: Kind::Erased | Kind::Replaced, .. }, _) => {
+                Some((it.version, it.clone()))
+            }
+            _ => None,
+        });
+        edits.collect()
+    }
+}
+
+/// Bytes that were erased or replaced while they waited are not sent.
+fn edit(change: &mut Change, edits: &Map<u64, Change>) {
+    if matches!(change.kind, Kind::Record(_) | Kind::Replaced)
+        && let Some(edit) = edits.get(&change.version)
+    {
+        change.value = edit.value.clone();
+        if edit.kind == Kind::Erased {
+            change.kind = Kind::Erased;
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! Which feeds are told of the changes of each shard that a worker leads.
+//!
+//! Invariant: a tap exists only while this node leads its shard. It is set at the moment of a page,
+//! between two commands, so no change falls between the two.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use flotilla_shard::feed::Copier;
+use flotilla_shard::{Change, ChangeLists, Shard, View};
+use flotilla_types::{Error, ShardId};
+use smallvec::SmallVec;
+
+use super::{Ask, Notice};
+use crate::Map;
+use crate::subscribe::{self, StreamId};
+
+#[derive(Default)]
+pub struct Taps {
+    shards: Map<ShardId, SmallVec<[StreamId; 2]>>,
+    feeds: Map<StreamId, Feed>,
+    copier: Copier,
+}
+
+#[derive(Default)]
+struct Feed {
+    prefix: Bytes,
+    notices: Vec<(ShardId, Notice)>,
+}
+
+/// A leader that a majority has just confirmed.
+#[derive(Clone, Copy)]
+pub struct Confirmed<'a> {
+    pub state: &'a Shard,
+    pub applied: u64,
+    pub view: &'a Arc<dyn View>,
+}
+
+impl Taps {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.shards.is_empty()
+    }
+
+    pub fn open(&mut self, stream: StreamId) {
+        self.feeds.entry(stream).or_default();
+    }
+
+    pub fn close(&mut self, stream: StreamId) {
+        if self.feeds.remove(&stream).is_some() {
+            self.shards.retain(|_, streams| {
+                streams.retain(|it| *it != stream);
+                !streams.is_empty()
+            });
+        }
+    }
+
+    pub fn on_confirmed(
+        &mut self,
+        stream: StreamId,
+        shard: ShardId,
+        Ask { serial, page }: Ask,
+        Confirmed { state, applied, view }: Confirmed,
+        lists: &Arc<ChangeLists>,
+    ) {
+        let Some(feed) = self.feeds.get_mut(&stream) else { return };
+        let walk = page.map(|page| {
+            feed.prefix.clone_from(&page.prefix);
+            let walk = state.walk(*page, lists, view)?;
+            let streams = self.shards.entry(shard).or_default();
+            streams.extend((!streams.contains(&stream)).then_some(stream));
+            Ok(Box::new(walk))
+        });
+        let notice = match walk.transpose() {
+            Ok(walk) => Notice::Confirmed { serial, standing: state.standing(), applied, walk },
+            Err(error) => Notice::Failed { serial, error },
+        };
+        feed.notices.push((shard, notice));
+    }
+
+    pub fn on_failed(&mut self, stream: StreamId, shard: ShardId, ask: Ask, error: Error) {
+        if let Some(feed) = self.feeds.get_mut(&stream) {
+            feed.notices.push((shard, Notice::Failed { serial: ask.serial, error }));
+        }
+    }
+
+    /// All feeds share one copy of its bytes.
+    #[inline]
+    pub fn on_change(&mut self, shard: ShardId, change: &Change) {
+        let mut copy = None;
+        for stream in self.shards.get(&shard).into_iter().flatten() {
+            let feed = self.feeds.get_mut(stream).expect("a tap's feed is open");
+            if change.partition.starts_with(&feed.prefix)
+                && let Some(copy) = copy.get_or_insert_with(|| self.copier.change(change))
+            {
+                feed.notices.push((shard, Notice::Changed(copy.clone(), change.version)));
+            }
+        }
+    }
+
+    pub fn end_shard(&mut self, shard: ShardId, error: &Error) {
+        for stream in self.shards.remove(&shard).into_iter().flatten() {
+            let feed = self.feeds.get_mut(&stream).expect("a tap's feed is open");
+            feed.notices.push((shard, Notice::Ended(error.clone())));
+        }
+    }
+
+    pub fn collect(&mut self, news: &mut Vec<(StreamId, Vec<subscribe::Notice>)>) {
+        for (&stream, feed) in self.feeds.iter_mut().filter(|(_, it)| !it.notices.is_empty()) {
+            let room = Vec::with_capacity(feed.notices.len().min(256));
+            let notices = std::mem::replace(&mut feed.notices, room);
+            news.push((stream, vec![subscribe::Notice::Feed(notices)]));
+        }
+    }
+}

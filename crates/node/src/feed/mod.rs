@@ -1,0 +1,20 @@
+//! The change feed's two gRPC methods. What to deliver is decided in [`flotilla_multiraft::feed`].
+
+mod driver;
+mod forwarding;
+mod led;
+pub mod metrics;
+
+use flotilla_placement::ClusterMap;
+use flotilla_proto::v1::FeedCursor;
+use flotilla_security::{Pass, Role};
+use flotilla_types::Error;
+
+/// About the size of a reply to a consumer that is behind.
+const PAGE_BYTES: usize = 512 << 10;
+
+/// Rights are given by prefix, so one to the prefix itself is one to every name that begins with it.
+fn admit(pass: Option<&Pass>, cursor: &FeedCursor, prefix: &[u8], map: &ClusterMap) -> Result<(), Error> {
+    cursor.check(map.cluster(), prefix)?;
+    pass.map_or(Ok(()), |pass| pass.check(Role::Read, prefix))
+}

@@ -1,0 +1,205 @@
+//! A walk among the logs.
+//!
+//! They are stored newest first. One scan takes each short log's new records and turns them round. A log
+//! that is long or has been edited is read as a client reads it.
+
+use std::ops::Range;
+
+use flotilla_types::feed::Kind;
+use flotilla_types::{LogPage, Record, RecordKind, ShardTime};
+
+use super::Walk;
+use super::position::{Place, Point};
+use super::walker::{Flow, SEEK_BYTES, Search, Stop, Walker};
+use crate::batch::through;
+use crate::keys::{self, Key, Parts, Space};
+use crate::log::Log;
+use crate::max_ages::Expiry;
+use crate::values::LogState;
+use crate::{Access, EngineError, pack, read};
+
+/// About what a short record takes of a page.
+const RECORD_BYTES: usize = 256;
+
+/// The log that a scan is in.
+#[derive(Default)]
+struct Current {
+    /// What the keys of its packs begin with.
+    prefix: Key,
+    state: LogState,
+    expired_before: ShardTime,
+    /// The page's changes, bytes and bytes read, before it.
+    before: (usize, usize, usize),
+    /// Its older packs are of no interest.
+    is_done: bool,
+}
+
+impl Walker<'_> {
+    pub(super) fn logs(&mut self, search: Search, places: Range<&Place>) -> Stop {
+        let mut packs = places.start.key(self.walk.slot)..places.end.key(self.walk.slot);
+        if let (Search::Changes { since, removals }, from @ 1..) = (search, places.start.position) {
+            if let Some(stop) = self.long_log(&packs.start, from.max(since + 1), removals)? {
+                return Ok(Some(stop));
+            }
+            packs.start = keys::starting_with(packs.start).end;
+        }
+        let mut log = Current { is_done: true, ..Current::default() };
+        let is_first = |prefix: &[u8]| *prefix == *packs.start;
+        let stop = self.scan(packs.clone(), |this, parts, key, pack| {
+            let prefix = keys::without_position(key);
+            if *log.prefix != *prefix {
+                this.finish(&mut log);
+                if this.is_full() && !is_first(prefix) {
+                    return Ok(Flow::Stop(Place::of(prefix, parts.partition.token)));
+                }
+                let (state, expired_before) = this.sieve.log_of(key, &*this.walk.view)?;
+                let before = (this.changes.len(), this.bytes, this.read_bytes);
+                log = Current {
+                    prefix: prefix.into(),
+                    state,
+                    expired_before,
+                    before,
+                    is_done: false,
+                };
+            }
+            let stop = match search {
+                _ if log.is_done && this.read_bytes > log.before.2 + SEEK_BYTES => {
+                    return Ok(Flow::Seek(keys::starting_with(prefix.into()).end));
+                }
+                _ if log.is_done => None,
+                Search::Changes { since, removals } => {
+                    this.new_records(&mut log, parts, key, pack, since, removals)?
+                }
+                Search::Expired { since } => {
+                    this.expired_records(&mut log, parts, key, pack, since).map(|()| None)?
+                }
+            };
+            Ok(stop.map_or(Flow::Next, Flow::Stop))
+        })?;
+        self.finish(&mut log);
+        Ok(stop)
+    }
+
+    fn finish(&mut self, log: &mut Current) {
+        if !std::mem::replace(&mut log.is_done, true) {
+            self.changes[log.before.0..].reverse();
+            log.before.2 = self.read_bytes;
+        }
+    }
+
+    #[inline]
+    fn new_records(
+        &mut self,
+        log: &mut Current,
+        parts: Parts,
+        key: &[u8],
+        pack: &[u8],
+        since: u64,
+        removals: bool,
+    ) -> Stop {
+        let (newest, start) = (keys::position_of(key)?, log.state.mark.max(since + 1));
+        if newest >= start && (log.state.last_erased > 0 || self.is_overfull()) {
+            self.changes.truncate(log.before.0);
+            (self.bytes, log.is_done) = (log.before.1, true);
+            return self.long_log(&log.prefix, start, removals);
+        }
+        for record in pack::records(newest, pack) {
+            let record = record?;
+            if record.position < start || record.times.shard < log.expired_before {
+                self.finish(log);
+                break;
+            }
+            record.check(&log.prefix)?;
+            self.push(parts, Kind::Record(record.times.wall), record.position, record.value);
+        }
+        Ok(None)
+    }
+
+    /// Reads at least one record. `prefix` may have come from a consumer.
+    fn long_log(&mut self, prefix: &[u8], start: u64, removals: bool) -> Stop {
+        let (log, mut from) = (Space::Items.twin(prefix), start);
+        let parts = Parts::of(&log)?;
+        if !parts.partition.name.starts_with(&self.walk.request.prefix) {
+            return Ok(None);
+        }
+        loop {
+            let room = self.walk.request.page_bytes.saturating_sub(self.bytes);
+            let LogPage { records, more, .. } = self.read(&log, from, room / RECORD_BYTES + 2)?;
+            for Record { position, time, kind, value } in records {
+                if self.is_full() && from > start {
+                    let before = Place::of(prefix, parts.partition.token);
+                    return Ok(Some(before.within_log(position)));
+                }
+                (from, self.read_bytes) = (position + 1, self.read_bytes + RECORD_BYTES);
+                match kind {
+                    RecordKind::Data => self.push_owned(parts, Kind::Record(time), position, value),
+                    RecordKind::Erasure(target) if removals => {
+                        self.push(parts, Kind::Erased, target, &[])
+                    }
+                    RecordKind::Replacement(target) if removals && target < start => {
+                        self.read_bytes += SEEK_BYTES;
+                        let present = self.read(&log, target, 1)?.records.pop();
+                        if let Some(Record { position, kind: RecordKind::Data, value, .. }) =
+                            present
+                            && position == target
+                        {
+                            self.push_owned(parts, Kind::Replaced, target, value);
+                        }
+                    }
+                    _ => {}
+                }
+            }
+            if !more {
+                return Ok(None);
+            }
+        }
+    }
+
+    fn read(&self, log: &Key, from: u64, limit: usize) -> Result<LogPage, EngineError> {
+        let Walk { view, header, expiry, .. } = self.walk;
+        let access = Access { expected_bytes: limit * RECORD_BYTES / 2, ..Access::default() };
+        through(&**view, access, |view| {
+            read::log_page(view, header, expiry, log, from, limit as u32)
+        })
+    }
+
+    /// The newest expired record is always kept, without its value. So it can be found at any later time.
+    fn expired_records(
+        &mut self,
+        log: &mut Current,
+        parts: Parts,
+        key: &[u8],
+        pack: &[u8],
+        since: Point,
+    ) -> Result<(), EngineError> {
+        let (Walk { view, expiry, .. }, key_of_state) = (self.walk, keys::log_of(key));
+        let generation = expiry.max_ages.as_ref().map_or(0, |it| it.generation);
+        let has_same_age = generation == since.generation && log.state.version < since.counter;
+        let then = Expiry { now: since.time, max_ages: expiry.max_ages.clone() };
+        let known_before = if has_same_age {
+            then.expired_before(&key_of_state, &log.state)
+        } else {
+            ShardTime(0)
+        };
+        let (mut newest, mut records) = (None, pack::records(keys::position_of(key)?, pack));
+        log.is_done = log.expired_before <= known_before;
+        while !log.is_done
+            && let Some(record) = records.next().transpose()?
+        {
+            log.is_done = record.times.shard < log.expired_before;
+            newest = log.is_done.then(|| record.into());
+        }
+        if !log.is_done && self.read_bytes > log.before.2 + 4 * SEEK_BYTES {
+            let whole = Log { view: &**view, key: &key_of_state };
+            newest = whole.last(1..whole.after_expired(log.state.mark, log.expired_before)?)?;
+            (log.is_done, self.read_bytes) = (true, self.read_bytes + 4 * SEEK_BYTES);
+        }
+        if let Some(newest) = newest
+            && newest.position >= log.state.mark
+            && newest.times.shard >= known_before
+        {
+            self.push(parts, Kind::Trimmed, newest.position + 1, &[]);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,159 @@
+//! The change feed's side of a shard: where a consumer stands, and the pages that bring it up to date.
+//!
+//! A *walk* goes through the marks, then the keys, then the logs, each in order of token. Every page is
+//! read from a moment of its own, so nothing is held between two pages. A *sweep* is a walk that looks only
+//! for what has expired. `docs/internals/changes.md` says why nothing is missed.
+
+mod changed;
+mod copier;
+mod items;
+mod logs;
+mod position;
+mod walker;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use flotilla_types::feed::{Change, Kind};
+use flotilla_types::{Epoch, Error, ShardTime};
+
+use self::changed::Recent;
+pub use self::copier::Copier;
+pub use self::position::Position;
+use self::position::{Part, Point};
+use self::walker::{Search, Walker};
+use crate::header::Header;
+use crate::keys::Space;
+use crate::lifetimes::Lifetimes;
+use crate::max_ages::Expiry;
+use crate::{ChangeLists, EngineError, Shard, Slot, View};
+
+/// A consumer's wish for its next page.
+#[derive(Clone, Debug)]
+pub struct PageRequest {
+    pub position: Position,
+    /// Of the partitions that it wants, and may know of.
+    pub prefix: Bytes,
+    /// Roughly. A page always has room for one more value.
+    pub page_bytes: usize,
+}
+
+/// A page that is yet to be read. Whenever it runs, it answers as of the call to [`Shard::walk`].
+#[derive(Debug)]
+pub struct Walk {
+    slot: Slot,
+    header: Header,
+    expiry: Expiry,
+    view: Arc<dyn View>,
+    recent: Option<Recent>,
+    request: PageRequest,
+    begins_with_reset: bool,
+}
+
+#[derive(Debug)]
+pub struct Page {
+    pub changes: Vec<Change>,
+    /// The consumer's, once it has these and every change that was reported before their moment.
+    pub position: Position,
+    pub read_bytes: usize,
+}
+
+/// What a consumer's [`Position`] is compared with.
+#[derive(Clone, Copy, Debug)]
+pub struct Standing {
+    pub counter: u64,
+    time: ShardTime,
+    /// By then, every key that has had a TTL has expired.
+    ttls_end: ShardTime,
+    has_ages: bool,
+}
+
+impl Shard {
+    pub fn standing(&self) -> Standing {
+        Standing::of(&self.header, &self.expiry())
+    }
+
+    /// Never waits for the disk, and does a bounded amount of work.
+    pub fn walk(
+        &self,
+        mut request: PageRequest,
+        lists: &Arc<ChangeLists>,
+        view: &Arc<dyn View>,
+    ) -> Result<Walk, Error> {
+        self.check_serving()?;
+        let position = &mut request.position;
+        // This may be one of the nodes that a recovery gave up on.
+        if position.counters().any(|it| Epoch::of(it) > self.epoch()) {
+            return Err(Error::NoQuorum);
+        }
+        let is_ours =
+            position.swept.is_some() && position.counters().all(|it| self.header.came_from(it));
+        let begins_with_reset = !is_ours && !position.has_nothing();
+        if !is_ours {
+            *position = Position::beginning(self.point());
+        }
+        if let Some(sweep) = &mut position.sweep {
+            sweep.began.get_or_insert(self.point());
+        }
+        position.through = self.counter();
+        let everything = Space::Marks.range().start..Space::Records.range().end;
+        let may_skip = position.rest.iter().any(|it| (1..self.counter()).contains(&it.through));
+        Ok(Walk {
+            slot: self.slot,
+            header: self.header.clone(),
+            expiry: self.expiry(),
+            view: self.overlay(&[everything], view),
+            recent: may_skip.then(|| self.recent(lists, view)).flatten(),
+            request,
+            begins_with_reset,
+        })
+    }
+
+    /// A restore gives a blank shard the backup's time, which may be earlier than its own.
+    fn point(&self) -> Point {
+        let time = if self.header.is_blank() { ShardTime(0) } else { self.header.time };
+        Point { counter: self.header.counter, time, generation: self.rules().generation }
+    }
+}
+
+impl Standing {
+    fn of(header: &Header, expiry: &Expiry) -> Standing {
+        Standing {
+            counter: if header.is_blank() { 0 } else { header.counter },
+            time: header.time,
+            ttls_end: header.lifetimes.as_ref().map_or(ShardTime(0), |it| it.ttls_end()),
+            has_ages: header.own_ages() != Lifetimes::NONE
+                || expiry.max_ages.as_ref().is_some_and(|it| it.has_any()),
+        }
+    }
+
+    fn may_have_lost_keys(self, since: ShardTime) -> bool {
+        since < self.time.min(self.ttls_end)
+    }
+}
+
+impl Walk {
+    /// May wait for the disk.
+    pub fn run(self) -> Result<Page, EngineError> {
+        let (mut walker, mut position) = (Walker::new(&self), self.request.position.clone());
+        if self.begins_with_reset {
+            walker.changes.push(Kind::Reset(self.header.tokens).into());
+        }
+        while let [Part { from, through }, later @ ..] = &mut position.rest[..] {
+            let search = Search::Changes { since: *through, removals: !position.lacks_the_rest };
+            if let Some(stop) = walker.walk(search, from, later.first().map(|it| &it.from))? {
+                *from = stop;
+                break;
+            }
+            position.rest.remove(0);
+        }
+        position.rest.shrink_to_fit();
+        if let (Some(sweep), Some(since)) = (&mut position.sweep, position.swept) {
+            match walker.walk(Search::Expired { since }, &sweep.from, None)? {
+                Some(stop) => sweep.from = stop,
+                None => (position.swept, position.sweep) = (sweep.began, None),
+            }
+        }
+        Ok(Page { changes: walker.changes, position, read_bytes: walker.read_bytes })
+    }
+}
