@@ -28,6 +28,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     for message in PRINTED_AS_JSON {
         builder = builder.type_attribute(message, "#[derive(serde::Serialize)]");
     }
+    builder = builder.boxed(".flotilla.v1.Change.scope");
     builder.bytes(".").include_file("packages.rs").compile_fds(descriptors)?;
     Ok(())
 }

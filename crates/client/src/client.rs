@@ -16,7 +16,8 @@ use crate::follow::Hub;
 use crate::link::Attachment;
 use crate::options::LONGEST_TIMEOUT;
 use crate::{
-    Completion, ConnectError, Follower, Options, Pipeline, Routes, Subscriber, Subscriptions,
+    Changes, Completion, ConnectError, FeedOptions, Follower, Options, Pipeline, Routes,
+    Subscriber, Subscriptions,
 };
 
 /// When it is full, callers wait.
@@ -29,11 +30,10 @@ const COMMAND_QUEUE: usize = 1024;
 /// leaves its outcome unknown.
 #[derive(Clone, Debug)]
 pub struct Client {
-    cluster: ClusterId,
-    timeout: Duration,
+    options: Arc<Options>,
     commands: mpsc::Sender<Command>,
     /// As they were at the start.
-    tokens: TokenMap,
+    routes: Arc<Routes>,
     runtime: Handle,
     /// Started by the first subscriber.
     hub: Arc<OnceLock<Hub>>,
@@ -58,22 +58,24 @@ impl Client {
     /// Starts from routes that are already known. Use it within a Tokio runtime.
     pub fn new(routes: Routes, options: Options) -> Client {
         let options = Options { timeout: options.timeout.min(LONGEST_TIMEOUT), ..options };
-        let (cluster, timeout) = (routes.cluster(), options.timeout);
-        let tokens = routes.tokens().clone();
         let (commands, queue) = mpsc::channel(COMMAND_QUEUE);
-        tokio::spawn(serve(Pipeline::new(routes, options), queue));
+        tokio::spawn(serve(Pipeline::new(routes.clone(), options.clone()), queue));
         Client {
-            cluster,
-            timeout,
+            options: options.into(),
             commands,
-            tokens,
+            routes: routes.into(),
             runtime: Handle::current(),
             hub: Arc::default(),
         }
     }
 
     pub fn cluster(&self) -> ClusterId {
-        self.cluster
+        self.routes.cluster()
+    }
+
+    /// All that the cluster holds, and then each change. Use it within a Tokio runtime.
+    pub fn changes(&self, wanted: FeedOptions) -> Changes {
+        Changes::new(self.routes.clone(), Options::clone(&self.options), wanted)
     }
 
     pub async fn get(
@@ -286,7 +288,7 @@ impl Client {
     }
 
     pub(crate) fn first_tokens(&self) -> TokenMap {
-        self.tokens.clone()
+        self.routes.tokens().clone()
     }
 
     /// Applies a batch, all or nothing, and at most once for its id.
@@ -298,7 +300,7 @@ impl Client {
     }
 
     pub(crate) fn timeout(&self) -> Duration {
-        self.timeout
+        self.options.timeout
     }
 
     pub(crate) async fn attach(&self, partition: Bytes) -> Option<(Attachment, TokenMap)> {

@@ -24,6 +24,7 @@
 //! for routing and retrying, which the Go and Python clients share.
 
 mod calls;
+mod changes;
 mod client;
 mod connection;
 mod encode;
@@ -41,13 +42,15 @@ mod subscriptions;
 mod unary;
 mod window;
 
+pub use changes::{ChangeBatch, Changes, FeedOptions};
 pub use client::Client;
+pub use flotilla_proto::v1::FeedCursor;
 pub use flotilla_proto::{Request, Response};
 pub use flotilla_security::{Dialer, SetupError, Token};
 pub use flotilla_types::{
     Answer, Condition, Cursor, Effect, Error, Event, Guard, Item, LogPage, LogRange, Mutation,
-    NamePage, Query, Record, RecordKind, RequestId, ScanPage, Start, Subscription, Target,
-    WallTime, Write, Written,
+    NamePage, Query, Record, RecordKind, RequestId, ScanPage, Slice, Start, Subscription, Target,
+    WallTime, Write, Written, feed,
 };
 pub use follow::{Followed, Follower, Subscriber};
 pub use options::Options;

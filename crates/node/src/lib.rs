@@ -14,6 +14,7 @@
 mod api;
 mod config;
 mod driver;
+mod feed;
 mod lifecycle;
 mod os;
 mod purge;

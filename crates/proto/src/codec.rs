@@ -80,6 +80,9 @@ fn parts<U: 'static>(message: &[u8]) -> usize {
             + batch.parts()
             + batch_if.parts()
             + listing.any_of.len()
+    } else if is_among(&[TypeId::of::<v1::ChangesRequest>(), TypeId::of::<v1::LedChangesRequest>()])
+    {
+        outline::<Feed>(message).cursor.shards.len()
     } else {
         0
     }
@@ -96,6 +99,20 @@ fn outline<M: Message + Default>(message: &[u8]) -> M {
 struct Listing {
     #[prost(message, repeated, tag = 3)]
     any_of: Vec<()>,
+}
+
+/// `v1::ChangesRequest` or `v1::LedChangesRequest`.
+#[derive(Message)]
+struct Feed {
+    #[prost(message, required, tag = 1)]
+    cursor: FeedCursor,
+}
+
+/// `v1::FeedCursor`.
+#[derive(Message)]
+struct FeedCursor {
+    #[prost(message, repeated, tag = 3)]
+    shards: Vec<()>,
 }
 
 /// `v1::BatchRequest` or `v1::BatchIfRequest`.

@@ -25,7 +25,12 @@ impl From<Change> for v1::Change {
             Kind::KeysDropped => (Wire::KeysDropped, 0, None),
             Kind::KeysKept(kept) => {
                 let Kept { tokens, start: start_key, end, versions } = *kept;
-                let scope = ChangeScope { start_key, end_key: end.unwrap_or_default(), versions, ..of(tokens) };
+                let scope = ChangeScope {
+                    start_key,
+                    end_key: end.unwrap_or_default(),
+                    versions,
+                    ..of(tokens)
+                };
                 (Wire::KeysKept, 0, Some(scope.into()))
             }
             Kind::Record(time) => (Wire::Record, time.0, None),
@@ -35,7 +40,16 @@ impl From<Change> for v1::Change {
             Kind::PartitionDropped => (Wire::PartitionDropped, 0, None),
             Kind::Reset(tokens) => (Wire::Reset, 0, Some(of(tokens).into())),
         };
-        v1::Change { kind: kind.into(), partition, token: token.0, name, version, value, time_ms, scope }
+        v1::Change {
+            kind: kind.into(),
+            partition,
+            token: token.0,
+            name,
+            version,
+            value,
+            time_ms,
+            scope,
+        }
     }
 }
 
@@ -44,7 +58,10 @@ impl v1::Change {
     #[inline]
     pub fn into_change(self) -> Option<Change> {
         let v1::Change { kind, partition, token, name, version, value, time_ms, scope } = self;
-        let tokens = |it: &ChangeScope| TokenRange { first: Token(it.first_token), last: Token(it.last_token) };
+        let tokens = |it: &ChangeScope| TokenRange {
+            first: Token(it.first_token),
+            last: Token(it.last_token),
+        };
         let kind = match Wire::try_from(kind).ok()? {
             Wire::Unspecified => return None,
             Wire::Put => Kind::Put,
@@ -76,7 +93,8 @@ impl FeedCursor {
     /// Refuses one that would skip changes of `cluster`'s partitions with `prefix`.
     pub fn check(&self, cluster: ClusterId, prefix: &[u8]) -> Result<(), Error> {
         check_name("prefix", prefix)?;
-        let (theirs, [was, is]) = (ClusterId(self.cluster_id), [&*self.prefix, prefix].map(<[u8]>::escape_ascii));
+        let (theirs, [was, is]) =
+            (ClusterId(self.cluster_id), [&*self.prefix, prefix].map(<[u8]>::escape_ascii));
         if self.shards.is_empty() {
             Ok(())
         } else if theirs != cluster {
@@ -95,7 +113,11 @@ impl FeedCursor {
     }
 
     pub fn from_bytes(bytes: impl Into<Bytes>) -> Result<FeedCursor, Error> {
-        let invalid = |_| Error::Invalid("the cursor is not one that a feed returned".into());
-        FeedCursor::decode(bytes.into()).map_err(invalid)
+        let bytes: Bytes = bytes.into();
+        // Many a short text is a message of unknown fields.
+        let cursor = FeedCursor::decode(bytes.clone())
+            .ok()
+            .filter(|it| bytes.is_empty() || it.cluster_id != 0);
+        cursor.ok_or_else(|| Error::Invalid("the cursor is not one that a feed returned".into()))
     }
 }

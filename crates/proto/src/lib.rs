@@ -5,6 +5,7 @@
 
 mod codec;
 mod error;
+mod feed;
 pub mod latency;
 mod max_age;
 pub mod metadata;

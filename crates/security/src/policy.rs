@@ -25,6 +25,7 @@ impl Need {
             | ("grpc.reflection.v1alpha.ServerReflection", _)
             | ("flotilla.v1.Store", "Get" | "Scan" | "Read" | "Follow" | "Stream" | "Routes")
             | ("flotilla.v1.Subscriptions", "Subscribe")
+            | ("flotilla.v1.Feed", "Changes" | "LedChanges")
             | ("flotilla.v1.Admin", "Status" | "Locate" | "MaxAges") => Role::Read,
             (
                 "flotilla.v1.Store",

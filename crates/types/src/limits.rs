@@ -40,7 +40,7 @@ pub(crate) fn check(what: &str, size: usize, limit: usize) -> Result<(), Error> 
     Ok(())
 }
 
-pub(crate) fn check_name(what: &str, name: &[u8]) -> Result<(), Error> {
+pub fn check_name(what: &str, name: &[u8]) -> Result<(), Error> {
     if name.len() > NAME_BYTES {
         return check(&format!("the length of the {what}"), name.len(), NAME_BYTES);
     }

@@ -11,6 +11,24 @@ pub struct Slice {
 impl Slice {
     pub const WHOLE: Slice = Slice { index: 0, count: 1 };
 
+    /// `None` unless `index` is below `count`.
+    pub fn new(index: usize, count: usize) -> Option<Slice> {
+        (index < count).then_some(Slice { index, count })
+    }
+
+    pub fn index(self) -> usize {
+        self.index
+    }
+
+    pub fn count(self) -> usize {
+        self.count
+    }
+
+    /// Whether the item with this number is in it.
+    pub fn has(self, item: usize) -> bool {
+        item % self.count == self.index
+    }
+
     /// The slices of one count take turns, so that each item is in exactly one.
     pub fn of<T>(self, items: impl IntoIterator<Item = T>) -> impl Iterator<Item = T> {
         items.into_iter().skip(self.index).step_by(self.count)

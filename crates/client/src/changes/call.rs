@@ -43,9 +43,15 @@ impl<Reply: Send + 'static> Call<Reply> {
             let unreachable = || Status::unavailable("");
             let channel = dialer.connect(endpoint.ok_or_else(unreachable)?).await;
             let stub = FeedClient::new(channel.map_err(|_| unreachable())?);
-            method(stub.max_decoding_message_size(MAX_MESSAGE_BYTES), request).await.map(Response::into_inner)
+            method(stub.max_decoding_message_size(MAX_MESSAGE_BYTES), request)
+                .await
+                .map(Response::into_inner)
         };
-        Call { replies: stream::once(call).try_flatten().boxed(), received, silence: Duration::ZERO }
+        Call {
+            replies: stream::once(call).try_flatten().boxed(),
+            received,
+            silence: Duration::ZERO,
+        }
     }
 
     /// Only while a reply is awaited.
@@ -62,9 +68,9 @@ impl<Reply: Send + 'static> Call<Reply> {
                 Ok(reply)
             }
             // A feed has no outcome that could be unknown.
-            Poll::Ready(Some(Err(status))) => {
-                Err(error_from_status(&status).filter(|it| !it.is_outcome_unknown()).unwrap_or(NO_LEADER))
-            }
+            Poll::Ready(Some(Err(status))) => Err(error_from_status(&status)
+                .filter(|it| !it.is_outcome_unknown())
+                .unwrap_or(NO_LEADER)),
             Poll::Pending if self.silence < SILENCE => return Poll::Pending,
             Poll::Ready(None) | Poll::Pending => Err(NO_LEADER),
         })

@@ -102,7 +102,11 @@ impl Leaders {
     }
 
     /// Returns each reply, even an empty one, and why each call has failed. It carries on after either.
-    pub fn poll(&mut self, feed: &mut Feed, context: &mut Context) -> Poll<Result<ChangeBatch, Error>> {
+    pub fn poll(
+        &mut self,
+        feed: &mut Feed,
+        context: &mut Context,
+    ) -> Poll<Result<ChangeBatch, Error>> {
         if let Some(Poll::Ready(routes)) = self.refresh.as_mut().map(|it| it.poll_unpin(context)) {
             self.refresh = None;
             routes.into_iter().for_each(|it| _ = Arc::make_mut(&mut feed.routes).update(it));
@@ -111,7 +115,8 @@ impl Leaders {
         self.give_credits(now);
         for _ in 0..self.calls.len() {
             let mut led = self.calls.pop_front().expect("each is put back");
-            led.is_stale |= self.is_forwarding && led.credits > 0 && now > led.polled_at + LONGEST_WAIT;
+            led.is_stale |=
+                self.is_forwarding && led.credits > 0 && now > led.polled_at + LONGEST_WAIT;
             led.polled_at = now;
             match led.call.poll(context) {
                 Poll::Pending => self.calls.push_back(led),
@@ -119,7 +124,10 @@ impl Leaders {
                     let batch = self.on_reply(&mut led, reply, feed);
                     self.calls.push_back(led);
                     self.give_credits(now);
-                    return Poll::Ready(Ok(ChangeBatch { shards_behind: self.shards_behind(), ..batch }));
+                    return Poll::Ready(Ok(ChangeBatch {
+                        shards_behind: self.shards_behind(),
+                        ..batch
+                    }));
                 }
                 Poll::Ready(Err(error)) => {
                     self.failing.entry(led.node).or_insert(self.ticks);
@@ -166,7 +174,8 @@ impl Leaders {
     /// It goes to the leader that `node` named, or else to the replica after `node`.
     fn lose(&mut self, shard: ShardId, node: NodeId, hint: Option<NodeId>, feed: &Feed) {
         let failing_since = hint.and_then(|it| self.failing.get(&it));
-        self.has_unreachable_leader |= failing_since.is_some_and(|it| self.ticks > it + OUT_OF_REACH_TICKS);
+        self.has_unreachable_leader |=
+            failing_since.is_some_and(|it| self.ticks > it + OUT_OF_REACH_TICKS);
         let replicas = feed.routes.replicas(shard);
         let after = replicas.iter().position(|&it| it == node).map_or(0, |at| at + 1);
         let hint = hint.filter(|&it| feed.routes.is_advertised(it));
@@ -189,7 +198,9 @@ impl Led {
         let queue = UnboundedReceiverStream::new(queue);
         Led {
             node,
-            call: Call::open(feed, node, queue, |mut stub, it| async move { stub.led_changes(it).await }),
+            call: Call::open(feed, node, queue, |mut stub, it| async move {
+                stub.led_changes(it).await
+            }),
             requests,
             shards: HashSet::default(),
             shards_live: 0,
@@ -203,7 +214,11 @@ impl Led {
     fn add(&mut self, feed: &Feed, shards: &[ShardId]) {
         self.shards.extend(shards);
         let add = feed.cursor.with_shards(shards.iter().map(|&it| feed.position(it)).collect());
-        self.send(LedChangesRequest { add: Some(add), awaits_expiry: feed.wanted.awaits_expiry, credits: 0 });
+        self.send(LedChangesRequest {
+            add: Some(add),
+            awaits_expiry: feed.wanted.awaits_expiry,
+            credits: 0,
+        });
     }
 
     /// If the call has ended, its replies say why.

@@ -41,7 +41,12 @@ pub struct FeedOptions {
 
 impl Default for FeedOptions {
     fn default() -> FeedOptions {
-        FeedOptions { cursor: None, prefix: Bytes::new(), slice: Slice::WHOLE, awaits_expiry: false }
+        FeedOptions {
+            cursor: None,
+            prefix: Bytes::new(),
+            slice: Slice::WHOLE,
+            awaits_expiry: false,
+        }
     }
 }
 
@@ -90,7 +95,9 @@ impl Changes {
         let refusal = cursor.check(routes.cluster(), &wanted.prefix);
         let unknown = Bytes::from_static(if cursor.shards.is_empty() { &[] } else { &[0] });
         if refusal.is_ok() {
-            cursor.shards.retain(|&shard, _| shard < routes.shard_count() && wanted.slice.has(shard as usize));
+            cursor.shards.retain(|&shard, _| {
+                shard < routes.shard_count() && wanted.slice.has(shard as usize)
+            });
             (cursor.cluster_id, cursor.prefix) = (routes.cluster().0, wanted.prefix.clone());
         }
         let feed = Feed { routes, options, wanted, cursor, unknown, refusal };
@@ -112,7 +119,11 @@ impl Changes {
     /// For a node that forwards. It asks only leaders, and passes on nothing that has waited here for long.
     #[doc(hidden)]
     pub fn for_forwarding(self) -> Changes {
-        Changes { source: Source::Leaders(Leaders::new(&self.feed, true)), may_relay: false, ..self }
+        Changes {
+            source: Source::Leaders(Leaders::new(&self.feed, true)),
+            may_relay: false,
+            ..self
+        }
     }
 
     /// Covers every batch that has been returned.
@@ -134,7 +145,9 @@ impl Changes {
                 continue;
             }
             let polled = match self.poll_source(context) {
-                Poll::Pending if self.idle_ticks >= HEARTBEAT_TICKS => Poll::Ready(Ok(self.heartbeat())),
+                Poll::Pending if self.idle_ticks >= HEARTBEAT_TICKS => {
+                    Poll::Ready(Ok(self.heartbeat()))
+                }
                 polled => polled,
             };
             match ready!(polled) {
@@ -180,7 +193,8 @@ impl Changes {
 
     fn pass(&mut self, batch: ChangeBatch) -> ChangeBatch {
         // Each would otherwise keep the whole message that it came in.
-        let copies = batch.moved.iter().map(|(&shard, bytes)| (shard, Bytes::copy_from_slice(bytes)));
+        let copies =
+            batch.moved.iter().map(|(&shard, bytes)| (shard, Bytes::copy_from_slice(bytes)));
         self.feed.cursor.shards.extend(copies);
         (self.idle_ticks, self.shards_behind) = (0, batch.shards_behind);
         batch
@@ -188,9 +202,15 @@ impl Changes {
 
     fn tick(&mut self) -> Result<(), Error> {
         self.idle_ticks += 1;
+        // There may be more slices than shards.
+        if self.feed.shards().next().is_none() {
+            return Ok(());
+        }
         self.unheard_ticks += 1;
         match &mut self.source {
-            Source::Leaders(leaders) if self.may_relay && leaders.are_out_of_reach() => self.relay(),
+            Source::Leaders(leaders) if self.may_relay && leaders.are_out_of_reach() => {
+                self.relay()
+            }
             Source::Leaders(leaders) => leaders.tick(&self.feed),
             Source::Relay(call) => call.tick(),
         }
@@ -207,14 +227,22 @@ impl Changes {
         let mut nodes = Vec::from_iter(routes.seeds());
         nodes.extend(routes.nodes().map(|it| it.0).take(usize::from(nodes.is_empty())));
         let request = ChangesRequest {
-            cursor: Some(cursor.with_shards(self.feed.shards().map(|it| self.feed.position(it)).collect())),
+            cursor: Some(
+                cursor.with_shards(self.feed.shards().map(|it| self.feed.position(it)).collect()),
+            ),
             prefix: wanted.prefix.clone(),
             slice: wanted.slice.index() as u32,
             slices: wanted.slice.count() as u32,
             awaits_expiry: wanted.awaits_expiry,
         };
         let node = nodes[self.relays % nodes.len()];
-        let call = Call::open(&self.feed, node, request, |mut stub, it| async move { stub.changes(it).await });
+        let call =
+            Call::open(
+                &self.feed,
+                node,
+                request,
+                |mut stub, it| async move { stub.changes(it).await },
+            );
         (self.source, self.relays) = (Source::Relay(call), self.relays + 1);
     }
 }

@@ -51,8 +51,8 @@ pub struct Delivery {
     pub positions: Vec<(ShardId, Bytes)>,
     pub ended: Vec<(ShardId, Error)>,
     pub live_shards: usize,
-    /// The longest that any of the changes waited here.
-    pub waited: Duration,
+    /// Every shard is live, and nothing more is waiting.
+    pub is_last: bool,
 }
 
 /// Names a walk that is being run.
@@ -288,8 +288,6 @@ impl Session {
             && let Some(shard) = self.next_ready(now)
         {
             let fed = self.shards.get_mut(&shard).expect("it is ready");
-            let since = fed.queue.ready_since().expect("so is its queue");
-            delivery.waited = delivery.waited.max(now.max(since) - since);
             let was_sweeping = fed.position.is_sweeping();
             let taken = fed.queue.take(&mut fed.position, &mut batch, most_bytes, &mut self.held);
             if taken.has_moved {
@@ -311,7 +309,8 @@ impl Session {
             // One that has been added again since is carried after all.
             self.ended.retain(|(shard, _)| !self.shards.contains_key(shard));
             let (changes, ended) = (batch.changes, std::mem::take(&mut self.ended));
-            Delivery { changes, ended, live_shards: self.live_shards, ..delivery }
+            let is_last = self.ready.is_empty() && self.live_shards == self.shards.len();
+            Delivery { changes, ended, live_shards: self.live_shards, is_last, ..delivery }
         })
     }
 

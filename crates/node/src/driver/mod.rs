@@ -41,7 +41,7 @@ pub use self::mailbox::{Mailbox, to_wire};
 use self::pools::Pools;
 use self::station::Station;
 pub use self::submission::{Call, Calls, Submission, confine};
-pub use self::subscribers::{Subscriber, Wishes};
+pub use self::subscribers::{Listener, Subscriber, Wishes, new_stream_id};
 pub use self::upkeep::Upkeep;
 use crate::lifecycle::failure;
 use crate::telemetry::loop_meter::MOST_LOOPS;

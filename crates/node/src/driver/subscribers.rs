@@ -1,6 +1,7 @@
-//! A worker's record of the streams that have subscriptions, and what it shares with each.
+//! A worker's record of the streams that have subscriptions or are feeds, and what it shares with each.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::Waker;
 
 use flotilla_multiraft::admission::{Load, Permit};
@@ -18,14 +19,38 @@ pub struct Subscriber {
     pub waker: Option<Waker>,
 }
 
+pub trait Listener: Send + Sync {
+    /// Never waits for a client: a session discards what it has no room for. Returns whom to wake.
+    fn hear(&self, notices: Vec<Notice>, now: Moment, wish: &dyn Fn(Vec<Wish>)) -> Option<Waker>;
+}
+
+impl Listener for Mutex<Subscriber> {
+    fn hear(&self, notices: Vec<Notice>, now: Moment, wish: &dyn Fn(Vec<Wish>)) -> Option<Waker> {
+        let Subscriber { session, buffers, waker } = &mut *self.lock();
+        session.on_notices(notices, buffers.room().bytes, now);
+        buffers.resize(Load::bytes(session.backlog_bytes()));
+        let wishes = Vec::from_iter(session.cancellations());
+        // Under the lock, so that they come before whatever the stream wishes next.
+        if !wishes.is_empty() {
+            wish(wishes);
+        }
+        waker.take()
+    }
+}
+
+pub fn new_stream_id() -> StreamId {
+    static NEXT: AtomicU64 = AtomicU64::new(0);
+    StreamId(NEXT.fetch_add(1, Relaxed))
+}
+
 pub struct Wishes {
     pub stream: StreamId,
-    pub subscriber: Arc<Mutex<Subscriber>>,
+    pub subscriber: Arc<dyn Listener>,
     pub wishes: Vec<Wish>,
 }
 
 #[derive(Default)]
-pub struct Subscribers(HashMap<StreamId, Arc<Mutex<Subscriber>>>);
+pub struct Subscribers(HashMap<StreamId, Arc<dyn Listener>>);
 
 impl Subscribers {
     /// Returns how many subscriptions they concern.
@@ -44,7 +69,6 @@ impl Subscribers {
         count
     }
 
-    /// Never waits for a client: a session discards what it has no room for.
     pub fn deliver(
         &mut self,
         news: impl Iterator<Item = (StreamId, Vec<Notice>)>,
@@ -54,15 +78,8 @@ impl Subscribers {
         let mut to_wake = Vec::new();
         for (stream, notices) in news {
             let Some(subscriber) = self.0.get(&stream) else { continue };
-            let Subscriber { session, buffers, waker } = &mut *subscriber.lock();
-            session.on_notices(notices, buffers.room().bytes, now);
-            buffers.resize(Load::bytes(session.backlog_bytes()));
-            let wishes = Vec::from_iter(session.cancellations());
-            // Under the lock, so that they come before whatever the stream wishes next.
-            if !wishes.is_empty() {
-                pass_on(Wishes { stream, subscriber: subscriber.clone(), wishes });
-            }
-            to_wake.extend(waker.take());
+            let wish = |wishes| pass_on(Wishes { stream, subscriber: subscriber.clone(), wishes });
+            to_wake.extend(subscriber.hear(notices, now, &wish));
         }
         to_wake.into_iter().for_each(Waker::wake);
     }

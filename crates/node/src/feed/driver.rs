@@ -23,12 +23,13 @@ use crate::lifecycle::failure;
 use crate::os::clock;
 
 /// All feeds' walks take turns here, and stand back from clients' calls.
-static WALKS: LazyLock<Pool<(Arc<Shared>, Reading, Box<Walk>)>> = LazyLock::new(|| {
+static WALKS: LazyLock<Pool<Queued>> = LazyLock::new(|| {
     let settings = pool::Settings { name: "feed", max_threads: 4, batch: 1, niceness: 5 };
-    Pool::new(settings, || {
-        Box::new(|walks| walks.into_iter().for_each(|(shared, reading, walk)| Shared::read(shared, reading, *walk)))
-    })
+    let read = |(shared, reading, walk): Queued| shared.read(reading, *walk);
+    Pool::new(settings, move || Box::new(move |walks| walks.into_iter().for_each(read)))
 });
+
+type Queued = (Arc<Shared>, Reading, Box<Walk>);
 
 pub struct Driver {
     shared: Arc<Shared>,
@@ -61,7 +62,8 @@ struct Task {
 impl Driver {
     pub fn new(front: Arc<Front>, context: &Context, settings: Settings) -> Driver {
         front.metrics.feeds.feeds.inc();
-        let (session, buffers) = (Session::new(settings, clock::moment()), context.buffers.permit());
+        let (session, buffers) =
+            (Session::new(settings, clock::moment()), context.buffers.permit());
         let state = Mutex::new(State { session, buffers, waker: None });
         let shared = Arc::new(Shared { front, state, has_work: Notify::new() });
         let (account, stream) = (context.account.clone(), new_stream_id());
@@ -95,12 +97,16 @@ impl Shared {
         outcome
     }
 
-    fn read(self: Arc<Self>, reading: Reading, walk: Walk) {
+    fn read(&self, reading: Reading, walk: Walk) {
         let page = walk.run().map_err(|error| {
             self.front.host.input(failure::survive_read(reading.shard, error));
             Error::NotLeader { leader: None }
         });
-        self.front.metrics.feeds.read_bytes.inc_by(page.as_ref().map_or(0, |it| it.read_bytes as u64));
+        self.front
+            .metrics
+            .feeds
+            .read_bytes
+            .inc_by(page.as_ref().map_or(0, |it| it.read_bytes as u64));
         let now = clock::moment();
         let waker = self.change(now, |state| {
             state.session.on_page(reading, page, now);

@@ -33,7 +33,7 @@ impl Front {
         admit(context.pass.as_deref(), &cursor, &prefix, map)?;
         let shards = (map.shard_count() as usize).div_ceil(slice.count());
         // Each leader may have one reply on its way.
-        let bytes = shards * SHARD_BYTES + shards.min(map.nodes().count()) * PAGE_BYTES;
+        let bytes = shards * SHARD_BYTES + shards.min(map.nodes().len()) * PAGE_BYTES;
         let permit = self.connections.acquire(Class::subscription(bytes), context.pass.as_ref());
         let held = (permit.map_err(refuse)?, self.own_client.get(membership).await?);
         let wanted = FeedOptions { cursor: Some(cursor), prefix, slice, awaits_expiry };

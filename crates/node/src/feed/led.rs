@@ -41,9 +41,14 @@ pub struct Led {
 }
 
 impl Front {
-    pub(crate) fn led_changes(self: &Arc<Self>, context: Context, requests: Messages) -> Result<Led, Error> {
+    pub(crate) fn led_changes(
+        self: &Arc<Self>,
+        context: Context,
+        requests: Messages,
+    ) -> Result<Led, Error> {
         self.host.check_running()?;
-        let permit = self.connections.acquire(Class::subscription(PAGE_BYTES), context.pass.as_ref());
+        let permit =
+            self.connections.acquire(Class::subscription(PAGE_BYTES), context.pass.as_ref());
         Ok(Led {
             front: self.clone(),
             context,
@@ -59,18 +64,25 @@ impl Front {
 impl Stream for Led {
     type Item = Result<v1::LedChangesReply, Status>;
 
-    fn poll_next(mut self: Pin<&mut Self>, context: &mut task::Context) -> Poll<Option<Self::Item>> {
+    fn poll_next(
+        mut self: Pin<&mut Self>,
+        context: &mut task::Context,
+    ) -> Poll<Option<Self::Item>> {
         while let Some(requests) = &mut self.requests
             && let Poll::Ready(message) = requests.poll_next(context)?
         {
             match message {
-                Some(it) => self.on_request(flotilla_proto::decode(it)?).map_err(status_from_error)?,
+                Some(it) => {
+                    self.on_request(flotilla_proto::decode(it)?).map_err(status_from_error)?
+                }
                 None => self.requests = None,
             }
         }
         ready!(self.linger.as_mut().poll(context));
         let driver = self.driver.as_ref().filter(|_| self.credits > 0);
-        let Some(delivery) = driver.and_then(|it| it.take(context.waker())) else { return Poll::Pending };
+        let Some(delivery) = driver.and_then(|it| it.take(context.waker())) else {
+            return Poll::Pending;
+        };
         let Delivery { changes, positions, ended, live_shards, is_last } = delivery;
         if is_last {
             self.linger.as_mut().reset(Instant::now() + LINGER);

@@ -14,7 +14,12 @@ use flotilla_types::Error;
 const PAGE_BYTES: usize = 512 << 10;
 
 /// Rights are given by prefix, so one to the prefix itself is one to every name that begins with it.
-fn admit(pass: Option<&Pass>, cursor: &FeedCursor, prefix: &[u8], map: &ClusterMap) -> Result<(), Error> {
+fn admit(
+    pass: Option<&Pass>,
+    cursor: &FeedCursor,
+    prefix: &[u8],
+    map: &ClusterMap,
+) -> Result<(), Error> {
     cursor.check(map.cluster(), prefix)?;
     pass.map_or(Ok(()), |pass| pass.check(Role::Read, prefix))
 }

@@ -28,6 +28,8 @@ use crate::server::limits::unary_writes;
 const STREAM: &str = "/flotilla.v1.Store/Stream";
 const FOLLOW: &str = "/flotilla.v1.Store/Follow";
 const SUBSCRIBE: &str = "/flotilla.v1.Subscriptions/Subscribe";
+const CHANGES: &str = "/flotilla.v1.Feed/Changes";
+const LED_CHANGES: &str = "/flotilla.v1.Feed/LedChanges";
 
 pub struct Connection {
     pub routes: TowerToHyperService<Routes>,
@@ -95,11 +97,16 @@ impl Connection {
         let admitted = self.admit(&mut request, user.as_ref());
         let pass = admitted.as_ref().ok().and_then(|(pass, _)| pass.clone());
         let path = request.uri().path();
-        let shares =
-            if matches!(path, FOLLOW | SUBSCRIBE) { &self.follow_buffers } else { &self.buffers };
+        let shares = if matches!(path, FOLLOW | SUBSCRIBE | CHANGES | LED_CHANGES) {
+            &self.follow_buffers
+        } else {
+            &self.buffers
+        };
         let buffers = shares.of(user.as_ref().or(pass.as_ref()));
-        let (sheddable, is_stream) =
-            (Sheddable::of(path, pass.as_deref()), matches!(path, STREAM | SUBSCRIBE));
+        let (sheddable, is_stream) = (
+            Sheddable::of(path, pass.as_deref()),
+            matches!(path, STREAM | SUBSCRIBE | LED_CHANGES),
+        );
         let most_bytes = grpc_rules::most_bytes(path);
         let admitted = is_grpc.map_err(Refusal::Http).and(admitted.map_err(Refusal::Grpc));
         let admitted = admitted.map(|(_, permit)| (self.account_of(user.as_ref()), permit));

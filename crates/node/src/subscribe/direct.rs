@@ -2,7 +2,6 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{self, Poll};
 
 use bytes::Bytes;
@@ -14,14 +13,12 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, Sleep, sleep};
 
 use crate::api::{Context, Front};
-use crate::driver::{Call, Mailbox, Subscriber, Wishes};
+use crate::driver::{Call, Mailbox, Subscriber, Wishes, new_stream_id};
 use crate::os::clock;
 use crate::server::limits::refusals::refuse;
 
 /// The session has given a read up by then.
 const READ_PATIENCE: std::time::Duration = std::time::Duration::from_secs(4);
-
-static NEXT_STREAM: AtomicU64 = AtomicU64::new(0);
 
 pub struct Direct {
     front: Arc<Front>,
@@ -42,7 +39,7 @@ impl Direct {
         Ok(Direct {
             front,
             account: context.account.clone(),
-            stream: StreamId(NEXT_STREAM.fetch_add(1, Relaxed)),
+            stream: new_stream_id(),
             subscriber: Arc::new(Mutex::new(Subscriber { session, buffers, waker: None })),
             answers: Arc::new(Mailbox::for_call(&context.buffers)),
             timer: Box::pin(sleep(READ_PATIENCE)),

@@ -31,7 +31,10 @@ impl OwnClient {
         OwnClient { dialer, client: Mutex::default() }
     }
 
-    async fn get(&self, Membership { node, map, .. }: &Membership) -> Result<Arc<Client>, Error> {
+    pub async fn get(
+        &self,
+        Membership { node, map, .. }: &Membership,
+    ) -> Result<Arc<Client>, Error> {
         let mut shared = self.client.lock().await;
         if let Some(client) = shared.upgrade() {
             return Ok(client);

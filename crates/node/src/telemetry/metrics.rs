@@ -23,6 +23,7 @@ use tokio::runtime::Handle;
 
 use super::loop_meter::{LoopMeter, MOST_LOOPS};
 use crate::driver::{HostHandle, Status};
+use crate::feed::metrics::FeedMetrics;
 use crate::os::{clock, process};
 use crate::server::limits::connections::ConnectionBudget;
 use crate::server::limits::refusals::Refusals;
@@ -39,6 +40,7 @@ pub struct Metrics {
     pub log_written_bytes: Counter,
     pub frames_dropped: Counter,
     pub subscriptions: SubscriptionMetrics,
+    pub feeds: FeedMetrics,
     pub forwarded: Counter,
     pub lookups: PoolMetrics,
     pub fetches: PoolMetrics,
@@ -69,6 +71,7 @@ impl Default for Metrics {
             log_written_bytes: Counter::default(),
             frames_dropped: Counter::default(),
             subscriptions: SubscriptionMetrics::default(),
+            feeds: FeedMetrics::default(),
             forwarded: Counter::default(),
             lookups: PoolMetrics::default(),
             fetches: PoolMetrics::default(),
@@ -133,6 +136,11 @@ impl Exporter {
         out.add("flotilla_subscription_reads", "Pages that subscriptions read to catch up", &own.subscriptions.reads)?;
         out.counter("flotilla_deliveries", "Records and changes of keys sent to subscribers by this node as leader", self.host.latencies.deliveries.counts().iter().sum())?;
         out.add("flotilla_delivery_lag_seconds", "The same, by how long the oldest in its message had waited", &self.host.latencies.deliveries)?;
+        out.add("flotilla_feeds", "Change feeds that this node serves as a leader", &own.feeds.feeds)?;
+        out.add("flotilla_feed_shards_behind", "Their shards here that are catching up", &own.feeds.shards_behind)?;
+        out.add("flotilla_feed_fell_behind", "Times that a shard's changes were thrown away because a consumer was too slow", &own.feeds.fell_behind)?;
+        out.add("flotilla_feed_changes", "Changes sent to feeds", &own.feeds.changes)?;
+        out.add("flotilla_feed_read_bytes", "What feeds read of the store, to catch up and to find what has expired", &own.feeds.read_bytes)?;
         out.add("flotilla_forwarded", "Calls passed on to another node", &own.forwarded)?;
         out.add("flotilla_log_bytes", "Size of the shared log on disk", &own.log_bytes)?;
         out.add("flotilla_disk_free_bytes", "Free space on the data directory's disk", &own.disk_free_bytes)?;

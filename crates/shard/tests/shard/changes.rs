@@ -63,7 +63,7 @@ fn a_retry_or_a_failed_guard_reports_no_change() {
 }
 
 /// Checkpoints as a host does, and keeps the list.
-fn checkpoint(replica: &mut Replica<MemEngine>, lists: &mut ChangeLists) {
+pub fn checkpoint(replica: &mut Replica<MemEngine>, lists: &mut ChangeLists) {
     let shards = replica.shard.freeze().into_iter().collect();
     let checkpoint = Checkpoint { shards, ..Checkpoint::default() };
     let list = checkpoint.list.clone();

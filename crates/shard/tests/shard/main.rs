@@ -10,6 +10,7 @@ mod dates;
 mod differential;
 mod dropped_keys;
 mod erased_records;
+mod feed;
 mod fetches;
 mod fingerprints;
 mod formats;

@@ -41,10 +41,17 @@ pub struct Args {
 impl Args {
     pub async fn run(self) -> anyhow::Result<()> {
         let cursor = self.cursor.as_deref().map(load).transpose()?.flatten();
-        let (prefix, slice) = (self.prefix.clone().unwrap_or_default(), self.slice.unwrap_or(Slice::WHOLE));
+        let (prefix, slice) =
+            (self.prefix.clone().unwrap_or_default(), self.slice.unwrap_or(Slice::WHOLE));
         let client = self.options.connect().await?;
-        let mut feed = client.changes(FeedOptions { cursor, prefix, slice, awaits_expiry: self.once });
+        let mut feed =
+            client.changes(FeedOptions { cursor, prefix, slice, awaits_expiry: self.once });
         let mut printed = Printed { cursor: feed.cursor().clone(), is_saved: true };
+        if printed.cursor.shards.is_empty() {
+            // After a crash from here on, the reader may have anything, so each shard must begin with a reset.
+            let cursor = printed.cursor.with_shards([(0, Bytes::from_static(&[0]))].into());
+            self.save(&mut Printed { cursor, is_saved: false })?;
+        }
         let (mut interrupt, mut terminate) =
             (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         let outcome = tokio::select! {
@@ -77,7 +84,8 @@ impl Args {
             std::thread::spawn(move || done.send(print(&changes, is_json)));
             written.await??;
             printed.is_saved &= batch.moved.is_empty();
-            let moved = batch.moved.keys().map(|&shard| (shard, feed.cursor().shards[&shard].clone()));
+            let moved =
+                batch.moved.keys().map(|&shard| (shard, feed.cursor().shards[&shard].clone()));
             printed.cursor.shards.extend(moved);
             if self.once && batch.shards_behind == 0 {
                 return Ok(());

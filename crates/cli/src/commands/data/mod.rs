@@ -1,6 +1,7 @@
 //! The commands that read and write data.
 
 mod batch;
+mod changes;
 mod follow;
 mod import;
 mod input;
@@ -41,6 +42,8 @@ pub enum Command {
     Follow(follow::Follow),
     /// Print a key, or the keys with a prefix, and then their changes
     Watch(watch::Watch),
+    /// Print all that the cluster holds, and then every change
+    Changes(changes::Args),
     /// Drop a log's records before a position
     Trim(writes::Trim),
     /// Remove one record's bytes
@@ -70,6 +73,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         Command::Read(read) => read.run().await,
         Command::Follow(follow) => follow.run().await,
         Command::Watch(watch) => watch.run().await,
+        Command::Changes(changes) => changes.run().await,
         Command::Trim(trim) => trim.run().await,
         Command::Erase(erase) => erase.run().await,
         Command::Replace(replace) => replace.run().await,

@@ -59,9 +59,13 @@ pub fn print_record_after(columns: &[&[u8]], record: &Record, edits: bool) -> an
 }
 
 pub fn print_line(columns: &[&[u8]]) -> anyhow::Result<()> {
+    Ok(io::stdout().write_all(&line_of(columns))?)
+}
+
+pub fn line_of(columns: &[&[u8]]) -> Vec<u8> {
     let mut line = Vec::from_iter(columns.iter().map(|it| terminal::for_stdout(it))).join(&b'\t');
     line.push(b'\n');
-    Ok(io::stdout().write_all(&line)?)
+    line
 }
 
 pub fn note_trim(mark: u64) {

@@ -60,6 +60,14 @@ pub fn services(front: Arc<Front>) -> Routes {
             "/flotilla.v1.Subscriptions/Subscribe",
             any(async |front, call| respond(subscribing::subscribe(front, call).await)),
         )
+        .route(
+            "/flotilla.v1.Feed/Changes",
+            any(async |front, call| respond(subscribing::changes(front, call).await)),
+        )
+        .route(
+            "/flotilla.v1.Feed/LedChanges",
+            any(async |front, call| respond(subscribing::led_changes(front, call))),
+        )
         .route("/flotilla.v1.Store/Stream", any(async |front, call| respond(stream(front, call))))
         .with_state(front.clone());
     let store = StoreServer::new(StoreService(front)).max_decoding_message_size(MAX_MESSAGE_BYTES);

@@ -1,9 +1,10 @@
-//! What `Follow` and `Subscribe` share: how such a call begins, and how it is ended from outside.
+//! What `Follow`, `Subscribe` and the feed share: how such a call begins, and how it is ended from outside.
 
 use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::body::Body;
 use axum::extract::{Request as Call, State};
 use bytes::Bytes;
 use flotilla_proto::{error_from_status, status_from_error};
@@ -23,9 +24,7 @@ pub async fn follow(State(front): State<Arc<Front>>, call: Call) -> Result<Repli
     let (context, membership) = front.context(&call).map_err(status_from_error)?;
     // A node that relays a follow gives only the time that it will wait for the beginning.
     let deadline = deadline_of(&call).filter(|_| !call.metadata().contains_key(RELAYED_FOR));
-    let wanted = Messages::new(call.into_inner()).next().await?;
-    let wanted = wanted.ok_or_else(|| Status::internal("the request has no message"))?;
-    let replies = front.follow(&context, &membership, flotilla_proto::decode(wanted)?).await;
+    let replies = front.follow(&context, &membership, only_message(call).await?).await;
     serve(front, replies, deadline)
 }
 
@@ -38,6 +37,30 @@ pub async fn subscribe(
     let deadline = deadline_of(&call);
     let replies = front.subscribe(&context, &membership, Messages::new(call.into_inner())).await;
     serve(front, replies, deadline)
+}
+
+pub async fn changes(
+    State(front): State<Arc<Front>>,
+    call: Call,
+) -> Result<Replies<Bytes>, Status> {
+    let call = Request::from_http(call);
+    let (context, membership) = front.context(&call).map_err(status_from_error)?;
+    let deadline = deadline_of(&call);
+    let replies = front.changes(&context, &membership, only_message(call).await?).await;
+    serve(front, replies, deadline)
+}
+
+pub fn led_changes(State(front): State<Arc<Front>>, call: Call) -> Result<Replies<Bytes>, Status> {
+    let call = Request::from_http(call);
+    let (context, _) = front.context(&call).map_err(status_from_error)?;
+    let deadline = deadline_of(&call);
+    let replies = front.led_changes(context, Messages::new(call.into_inner()));
+    serve(front, replies, deadline)
+}
+
+async fn only_message<M: Message + Default + 'static>(call: Request<Body>) -> Result<M, Status> {
+    let message = Messages::new(call.into_inner()).next().await?;
+    flotilla_proto::decode(message.ok_or_else(|| Status::internal("the request has no message"))?)
 }
 
 fn deadline_of<T>(call: &Request<T>) -> Option<Instant> {

@@ -3,7 +3,7 @@
 //! Each kind of work has its own threads, so a slow kind cannot hold up a quick one. Results go
 //! back through the host's inbox, and any error but a shard's unreadable state stops the node.
 
-mod pool;
+pub mod pool;
 mod readers;
 
 use std::sync::Arc;

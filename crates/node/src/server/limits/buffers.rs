@@ -120,6 +120,7 @@ impl Sheddable {
         match path.strip_prefix("/flotilla.v1.Store/") {
             Some("Get" | "Scan" | "Read" | "Follow") => Sheddable::Yes,
             _ if path == "/flotilla.v1.Subscriptions/Subscribe" => Sheddable::Yes,
+            _ if path.starts_with("/flotilla.v1.Feed/") => Sheddable::Yes,
             _ if pass.is_some_and(|pass| !pass.covers_data(Role::Write)) => Sheddable::Yes,
             _ => Sheddable::No,
         }

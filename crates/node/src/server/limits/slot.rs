@@ -109,10 +109,14 @@ impl ConnectionSlot {
 
     /// For a call whose credentials have been checked.
     pub fn admit(&self, path: &str, pass: Option<&Arc<Pass>>) -> Result<Permit, Error> {
-        let is_for_data =
-            ["/flotilla.v1.Store/", "/flotilla.v1.Subscriptions/", "/flotilla.v1.Backup/"]
-                .iter()
-                .any(|service| path.starts_with(service));
+        let is_for_data = [
+            "/flotilla.v1.Store/",
+            "/flotilla.v1.Subscriptions/",
+            "/flotilla.v1.Feed/",
+            "/flotilla.v1.Backup/",
+        ]
+        .iter()
+        .any(|service| path.starts_with(service));
         let is_follow = path == "/flotilla.v1.Store/Follow";
         let permit = match self.establish(Class::CONNECTION, pass) {
             Err(limit) if is_for_data => Err(limit),

@@ -1,6 +1,7 @@
 //! Holds a shard to the reference under random checkpoints, restarts, snapshots and retries, and
-//! its digest to that of a twin that never touches an engine.
+//! its digest to that of a twin that never touches an engine. Consumers of its feed must have exact copies.
 
+pub mod consumer;
 mod steps;
 mod subject;
 
@@ -11,6 +12,7 @@ use flotilla_shard::{Command, Engine, MemEngine, Shard, Slot, SlotRange, Stamp};
 use flotilla_types::*;
 use proptest::prelude::*;
 
+use self::consumer::Consumer;
 use self::steps::{Batch, Disturbance, ELSEWHERE, Step, cached_history, history};
 use self::subject::Subject;
 use crate::batches::Cold;
@@ -71,6 +73,10 @@ impl<'a> World<'a> {
     }
 
     fn run(mut self, steps: Vec<Step>) {
+        let (seeds, feeds) = (3 * steps.len() as u64.., [("", 1), ("a", 600), ("", 1 << 20)]);
+        let consumers =
+            seeds.zip(feeds).map(|(seed, (prefix, bytes))| Consumer::new(seed, prefix, bytes));
+        self.subject.consumers = consumers.collect();
         for step in steps.into_iter().chain([Step::Disturb(Disturbance::RunLookups)]) {
             match step {
                 Step::Write { batch, skew_ms, times } => {
@@ -131,7 +137,10 @@ impl<'a> World<'a> {
                     assert_eq!(self.subject.digest(), twin, "digests differ after {disturbance:?}");
                 }
             }
+            self.subject
+                .for_each_consumer(|it, source| it.step(source, || self.reference.data.mirror()));
         }
+        self.subject.for_each_consumer(|it, source| it.check(source, self.reference.data.mirror()));
     }
 
     fn read(&mut self, query: Query) {

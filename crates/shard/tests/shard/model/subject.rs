@@ -8,6 +8,7 @@ use bytes::Bytes;
 use flotilla_shard::*;
 use flotilla_types::{Answer, Error, Query, ShardTime, TokenRange};
 
+use super::consumer::{Consumer, Source};
 use super::steps::Disturbance;
 use crate::batches::run_together;
 use crate::increments::Chain;
@@ -24,6 +25,8 @@ pub struct Subject<'a> {
     snapshot: Option<(SnapshotReader, usize)>,
     lookups: Vec<(Result<Read, Error>, Answer)>,
     backups: Chain,
+    lists: Arc<ChangeLists>,
+    pub consumers: Vec<Consumer>,
     pub checkpoint_during_fetch: bool,
 }
 
@@ -45,6 +48,8 @@ impl<'a> Subject<'a> {
             snapshot: None,
             lookups: Vec::new(),
             backups: Chain::default(),
+            lists: Arc::default(),
+            consumers: Vec::new(),
             checkpoint_during_fetch: false,
         }
     }
@@ -85,6 +90,10 @@ impl<'a> Subject<'a> {
     ) {
         assert_eq!(finish(read(&self.shard, &self.view)).unwrap(), answer, "{asked:?}");
         self.lookups.push((read(&self.shard, &self.view), answer));
+    }
+
+    pub fn for_each_consumer(&mut self, act: impl Fn(&mut Consumer, Source)) {
+        self.consumers.iter_mut().for_each(|it| act(it, (&self.shard, &self.lists, &self.view)));
     }
 
     pub fn chores_due(&self) -> Option<ShardTime> {
@@ -139,6 +148,7 @@ impl<'a> Subject<'a> {
         for _ in 0..2 {
             let copy = Bytes::copy_from_slice;
             let mut note = |change: &Change| {
+                self.consumers.iter_mut().for_each(|it| it.hear(change));
                 if let ChangeKind::Appended(new) = change.kind {
                     appends.push((copy(change.partition), copy(change.name), new.to_record()));
                 }
@@ -168,7 +178,9 @@ impl<'a> Subject<'a> {
                 Stage::Frozen(Checkpoint { shards, records, ..Checkpoint::default() })
             }
             Stage::Frozen(checkpoint) => {
+                let list = checkpoint.list.clone();
                 self.view = self.engine.commit(checkpoint).unwrap();
+                self.lists = self.lists.with(list.get().unwrap().clone(), 600).into();
                 Stage::Committed
             }
             Stage::Unheard(view) => {
@@ -231,6 +243,8 @@ impl<'a> Subject<'a> {
     }
 
     fn replay_from(&mut self, applied: usize) {
+        self.consumers.iter_mut().for_each(Consumer::stop_listening);
+        self.lists = Arc::default();
         // A checkpoint in the middle of a replay would claim the whole log.
         self.checkpoint_during_fetch = false;
         for index in applied..self.log.len() {

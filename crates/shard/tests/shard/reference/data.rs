@@ -52,6 +52,23 @@ impl Data {
         self.log(partition, log).records.into_iter().map(|(_, record)| record).collect()
     }
 
+    /// What a consumer of the feed should have.
+    pub fn mirror(&self) -> feed::Mirror {
+        let mut partitions = BTreeMap::<_, feed::Mirrored>::new();
+        let of = |partition: &Bytes| (Token::of(partition), partition.clone());
+        for ((partition, key), (item, _)) in &self.items {
+            let keys = &mut partitions.entry(of(partition)).or_default().keys;
+            keys.insert(key.clone(), (item.version, item.value.clone()));
+        }
+        for ((partition, name), log) in &self.logs {
+            for (_, it) in log.records.iter().filter(|it| it.1.kind == RecordKind::Data) {
+                let records = &mut partitions.entry(of(partition)).or_default().records;
+                records.insert((name.clone(), it.position), (it.time, it.value.clone()));
+            }
+        }
+        feed::Mirror { partitions }
+    }
+
     pub fn read(&self, query: &Query) -> Answer {
         match query {
             Query::Get { partition, key } => Answer::Item(self.item(partition, key).cloned()),

@@ -1,0 +1,259 @@
+//! The change feed, as the command, the Rust client and a plain stub see it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_client::feed::{Change, Mirror, Mirrored};
+use flotilla_client::{Changes, Client, FeedCursor, FeedOptions, LogRange};
+use flotilla_proto::v1::feed_client::FeedClient;
+use flotilla_proto::{MAX_MESSAGE_BYTES, v1};
+use flotilla_types::Token;
+use futures::{StreamExt, stream};
+use rustix::process::Signal;
+use serde_json::Value;
+use tokio::time::{sleep, timeout};
+use tonic::{Code, Status, Streaming};
+
+use crate::greedy::endpoint;
+use crate::harness::{Cluster, PATIENCE, eventually};
+
+const ROOMS: usize = 40;
+
+fn room(number: usize) -> Bytes {
+    format!("room-{}", number % ROOMS).into()
+}
+
+/// What reads say of the rooms.
+async fn truth(client: &Client) -> Mirror {
+    let mut mirror = Mirror::default();
+    for room in (0..ROOMS).map(room) {
+        let (mut mirrored, mut from) = (Mirrored::default(), Some(0));
+        let items = client.scan_prefix(room.clone(), "").await.unwrap();
+        mirrored.keys.extend(items.into_iter().map(|it| (it.key, (it.version, it.value))));
+        while let Some(position) = from {
+            let page = client.read(room.clone(), "log", LogRange::From(position), 0).await.unwrap();
+            from = page.records.last().map(|it| it.position + 1);
+            let records = page.records.into_iter();
+            mirrored
+                .records
+                .extend(records.map(|it| (("log".into(), it.position), (it.time, it.value))));
+        }
+        if mirrored != Mirrored::default() {
+            mirror.partitions.insert((Token::of(&room), room), mirrored);
+        }
+    }
+    mirror
+}
+
+/// Makes changes of every kind.
+async fn churn(client: &Client, round: usize) {
+    let rooms = stream::iter(0..ROOMS).for_each_concurrent(None, async |number| {
+        let (room, text) = (|| room(number), format!("round {round}"));
+        let position = client.append(room(), "log", text.clone()).await.unwrap();
+        client.put(room(), format!("key-{round}"), text).await.unwrap();
+        match (number + round * 3) % 10 {
+            0 => client.erase(room(), "log", position).await.map(drop),
+            1 => client.replace(room(), "log", position, "new").await.map(drop),
+            2 => client.trim(room(), "log", position).await.map(drop),
+            3 => client.delete(room(), "key-0").await.map(drop),
+            4 => client.drop_keys(room(), "key-").await.map(drop),
+            5 => client.drop_log(room(), "log").await.map(drop),
+            6 => client.drop_partition(room()).await.map(drop),
+            7 => {
+                client.put_with_ttl(room(), "lease", "", Duration::from_millis(300)).await.map(drop)
+            }
+            _ => Ok(()),
+        }
+        .unwrap();
+    });
+    rooms.await;
+}
+
+/// A call as a generated stub has it. Its window is small, so that little is on its way when it stops reading.
+struct Plain {
+    replies: Streaming<v1::ChangesReply>,
+}
+
+impl Plain {
+    async fn open(
+        cluster: &Cluster,
+        node: usize,
+        request: v1::ChangesRequest,
+    ) -> Result<Plain, Status> {
+        let channel =
+            endpoint(cluster, node).initial_stream_window_size(1 << 16).connect().await.unwrap();
+        let mut stub = FeedClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
+        Ok(Plain { replies: stub.changes(request).await?.into_inner() })
+    }
+}
+
+trait Feed {
+    /// With the number of shards that are behind.
+    async fn batch(&mut self) -> (Vec<Change>, u32);
+
+    async fn apply_until(&mut self, mirror: &mut Mirror, is_done: impl Fn(&Mirror) -> bool) {
+        let all = async {
+            loop {
+                let (changes, shards_behind) = self.batch().await;
+                changes.into_iter().for_each(|it| mirror.apply(it));
+                if shards_behind == 0 && is_done(mirror) {
+                    return;
+                }
+            }
+        };
+        timeout(PATIENCE, all).await.expect("the copy never became exact");
+    }
+}
+
+impl Feed for Plain {
+    async fn batch(&mut self) -> (Vec<Change>, u32) {
+        let reply = self.replies.message().await.unwrap().unwrap();
+        (
+            reply.changes.into_iter().map(|it| it.into_change().unwrap()).collect(),
+            reply.shards_behind,
+        )
+    }
+}
+
+impl Feed for Changes {
+    async fn batch(&mut self) -> (Vec<Change>, u32) {
+        self.next().await.map(|it| (it.changes, it.shards_behind)).unwrap()
+    }
+}
+
+#[tokio::test]
+async fn feeds_end_with_exact_copies_though_one_node_is_killed_and_another_paused() {
+    let mut cluster = Cluster::start().await;
+    let client = cluster.client().await;
+    churn(&client, 0).await;
+    let mut direct = client.changes(FeedOptions::default());
+    let mut plain = Plain::open(&cluster, 2, Default::default()).await.unwrap();
+    let [mut of_direct, mut of_plain, mut of_slices] = [(); 3].map(|()| Mirror::default());
+    let mut cursors = Vec::new();
+    for round in 1..=3 {
+        match round {
+            2 => cluster.kill([0]),
+            3 => {
+                cluster.restart(0);
+                cluster.await_whole().await;
+                cluster.signal(1, Signal::STOP);
+            }
+            _ => {}
+        }
+        churn(&client, round).await;
+        let has_no_lease =
+            |it: Mirror| it.partitions.values().all(|it| !it.keys.contains_key(&b"lease"[..]));
+        eventually("the leases expire", async || has_no_lease(truth(&client).await)).await;
+        let truth = truth(&client).await;
+        direct.apply_until(&mut of_direct, |it| *it == truth).await;
+        plain.apply_until(&mut of_plain, |it| *it == truth).await;
+
+        // Another number of consumers each time, from the joined cursors of those before.
+        let joined = FeedCursor::from_bytes(std::mem::take(&mut cursors)).unwrap();
+        for slice in (0..round).map(|index| format!("{index}/{round}").parse().unwrap()) {
+            let wanted = FeedOptions {
+                cursor: Some(joined.clone()),
+                slice,
+                awaits_expiry: true,
+                ..Default::default()
+            };
+            let mut feed = client.changes(wanted);
+            feed.apply_until(&mut of_slices, |_| true).await;
+            cursors.extend(feed.cursor().to_bytes());
+        }
+        assert_eq!(of_slices, truth, "it was called caught up too soon");
+    }
+    drop((direct, plain));
+    eventually("the feeds are let go", async || cluster.metric(0, "flotilla_feeds").await == 0)
+        .await;
+}
+
+#[tokio::test]
+async fn a_consumer_that_stops_reading_falls_behind_and_is_then_sent_nothing_that_was_erased() {
+    let cluster = Cluster::start().await;
+    let (client, mut mirror) = (cluster.client().await, Mirror::default());
+    let mut plain = Plain::open(&cluster, 0, Default::default()).await.unwrap();
+    plain.apply_until(&mut mirror, |_| true).await;
+    let leader = cluster.leader_of("room-0").await;
+    eventually("a leader throws changes away", async || {
+        for _ in 0..20 {
+            client.append(room(0), "log", vec![7; 200_000]).await.unwrap();
+        }
+        cluster.metric(leader, "flotilla_feed_fell_behind_total").await > 0
+    })
+    .await;
+    // Most of these wait at their leaders. The first of each of the other two waits at the node that forwards.
+    let mut secrets = Vec::new();
+    for room in (0..ROOMS).map(room) {
+        secrets.push((client.append(room.clone(), "log", "secret").await.unwrap(), room));
+    }
+    for (position, room) in secrets {
+        match position % 2 {
+            0 => client.erase(room, "log", position).await.unwrap(),
+            _ => client.replace(room, "log", position, "public").await.unwrap(),
+        };
+    }
+    sleep(Duration::from_secs(1)).await;
+
+    let truth = truth(&client).await;
+    while mirror != truth {
+        for change in timeout(PATIENCE, plain.batch()).await.unwrap().0 {
+            assert_ne!(change.value, "secret");
+            mirror.apply(change);
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_command_goes_on_from_its_cursor_and_refuses_one_that_would_skip() {
+    let (cluster, folder) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    let file = folder.path().join("cursor");
+    let changes = async |flags: &str| {
+        cluster.run(&format!("changes --once --cursor {} {flags}", file.display())).await
+    };
+    for line in ["put chat/a topic fish", "append chat/a log hello", "put mail/a topic post"] {
+        cluster.run(line).await.text();
+    }
+    let first = changes("--prefix chat/").await.text();
+    assert_eq!(first.trim_end(), "put\tchat/a\ttopic\t1\tfish\nrecord\tchat/a\tlog\t2\thello");
+    assert_eq!(changes("--prefix chat/").await.text(), "");
+
+    for line in ["delete chat/a topic", "replace chat/a log 2 bye"] {
+        cluster.run(line).await.text();
+    }
+    let second = changes("--prefix chat/ --json").await.text();
+    let [kept, replaced] =
+        &Vec::from_iter(second.lines().map(|it| it.parse::<Value>().unwrap()))[..]
+    else {
+        panic!("{second}")
+    };
+    assert_eq!(
+        (&kept["kind"], &kept["versions"]),
+        (&"keys_kept".into(), &Value::Array(Vec::new()))
+    );
+    let fields =
+        ["kind", "partition", "name", "position", "value"].map(|it| replaced[it].to_string());
+    assert_eq!(fields.join(" "), r#""replaced" "chat/a" "log" 2 "bye""#);
+
+    changes("").await.fails(2, "the cursor is for the prefix \"chat/\"");
+    let saved = FeedCursor::from_bytes(std::fs::read(&file).unwrap()).unwrap();
+    let foreign = FeedCursor { cluster_id: saved.cluster_id ^ 1, ..saved.clone() };
+    let garbled = saved.with_shards([(0, "nonsense".into())].into());
+    for (cursor, slice) in [(foreign, 0), (garbled, 0), (saved, 1)] {
+        let request = v1::ChangesRequest {
+            cursor: Some(cursor),
+            prefix: "chat/".into(),
+            slice,
+            ..Default::default()
+        };
+        let refusal = async {
+            let mut plain = Plain::open(&cluster, 0, request).await?;
+            while plain.replies.message().await?.is_some_and(|it| it.shards_behind > 0) {}
+            Ok::<_, Status>(())
+        };
+        assert_eq!(refusal.await.unwrap_err().code(), Code::InvalidArgument);
+    }
+    std::fs::write(&file, "my notes\n").unwrap();
+    changes("").await.fails(2, "not one that a feed returned");
+    assert_eq!(std::fs::read(&file).unwrap(), b"my notes\n");
+}

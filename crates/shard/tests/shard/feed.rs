@@ -1,0 +1,213 @@
+//! Walks that the model's few names do not reach.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_shard::feed::{Page, PageRequest, Position};
+use flotilla_shard::*;
+use flotilla_types::feed::{Kind, Mirror};
+use flotilla_types::*;
+use rand::prelude::*;
+
+use crate::changes::checkpoint;
+use crate::model::consumer::Consumer;
+use crate::reference::Reference;
+use crate::replica::{LOG, Replica, append, put};
+
+fn write_to(
+    replica: &mut Replica<MemEngine>,
+    partition: impl ToString,
+    mutation: Mutation,
+) -> Write {
+    let write = replica.new_write(replica.wall(), mutation);
+    let write = Write { partition: partition.to_string().into(), ..write };
+    replica.send(&write).unwrap();
+    write
+}
+
+/// From a stored cursor, to the end of a walk and of any sweep. Leaves the cursor there.
+fn pages(
+    replica: &Replica<MemEngine>,
+    lists: &ChangeLists,
+    cursor: &mut Vec<u8>,
+    prefix: &'static str,
+) -> Vec<Page> {
+    let (mut position, mut pages) = (Position::decode(cursor).unwrap(), Vec::new());
+    position.rewind();
+    let mut owes_sweep = position.may_lack_expiry(replica.shard.standing(), false);
+    while !position.is_whole() || position.is_sweeping() {
+        let request = PageRequest { position, prefix: prefix.into(), page_bytes: 4 << 10 };
+        let page = replica
+            .shard
+            .walk(request, &lists.clone().into(), &replica.view)
+            .unwrap()
+            .run()
+            .unwrap();
+        position = page.position.clone();
+        pages.push(page);
+        if position.is_whole() && std::mem::take(&mut owes_sweep) {
+            position.begin_sweep();
+        }
+    }
+    cursor.clear();
+    position.encode(cursor);
+    pages
+}
+
+fn kinds(pages: Vec<Page>) -> Vec<(Kind, u64)> {
+    pages.into_iter().flat_map(|it| it.changes).map(|it| (it.kind, it.version)).collect()
+}
+
+#[test]
+fn large_partitions_that_share_a_token_are_copied_exactly() {
+    let mut names = HashMap::new();
+    let mut rooms = (0..).map(|number| format!("room-{number}"));
+    let twins = rooms
+        .find_map(|name| Some([names.insert(Token::of(name.as_bytes()), name.clone())?, name]))
+        .unwrap();
+    for seed in 0..20 {
+        let (mut replica, mut reference) = (Replica::in_memory(), Reference::default());
+        let (mut dice, mut consumer) = (StdRng::seed_from_u64(seed), Consumer::new(seed, "", 500));
+        let lists = Arc::default();
+        for _ in 0..50 {
+            consumer.stop_listening();
+            for _ in 0..10 {
+                let key = dice.random_range(0..40).to_string();
+                let mutation = match dice.random_range(0..20) {
+                    0 => Mutation::DropKeys { prefix: key.into() },
+                    1..6 => Mutation::Delete { key: key.into() },
+                    _ => put(key, dice.random_range(0..100)),
+                };
+                let write = write_to(&mut replica, twins.choose(&mut dice).unwrap(), mutation);
+                reference.data.run(&write).unwrap();
+            }
+            (0..20).for_each(|_| {
+                consumer.step((&replica.shard, &lists, &replica.view), || reference.data.mirror())
+            });
+        }
+        consumer.check((&replica.shard, &lists, &replica.view), reference.data.mirror());
+    }
+}
+
+#[test]
+fn a_feed_that_is_a_little_behind_reads_only_the_rooms_that_changed() {
+    let (mut replica, mut lists, mut cursor) =
+        (Replica::in_memory(), ChangeLists::default(), Vec::new());
+    (0..5000).for_each(|room| _ = write_to(&mut replica, room, put("key", 1000)));
+    checkpoint(&mut replica, &mut lists);
+    pages(&replica, &lists, &mut cursor, "");
+    write_to(&mut replica, 7, put("key", 1));
+    checkpoint(&mut replica, &mut lists);
+    write_to(&mut replica, 7, put("other", 1));
+
+    let narrow = pages(&replica, &lists, &mut cursor, "");
+    assert!(narrow.iter().map(|it| it.read_bytes).sum::<usize>() < 50_000);
+    assert_eq!(kinds(narrow), [(Kind::Put, 5001), (Kind::Put, 5002)]);
+}
+
+#[test]
+fn a_feed_of_one_prefix_learns_neither_the_names_nor_the_tokens_of_other_partitions() {
+    let (mut replica, mut lists, mut cursor) =
+        (Replica::in_memory(), ChangeLists::default(), Vec::new());
+    write_to(&mut replica, "mine", put("key", 1));
+    pages(&replica, &lists, &mut cursor, "mine");
+    let others = Vec::from_iter((0..200).map(|room| format!("secret-{room}")));
+    for room in &others {
+        for mutation in
+            [put("key", 20_000), append(20_000), Mutation::Delete { key: "gone".into() }]
+        {
+            write_to(&mut replica, room, mutation);
+        }
+    }
+    checkpoint(&mut replica, &mut lists);
+    let pages = pages(&replica, &lists, &mut cursor, "mine");
+    assert!(pages.len() > 100, "a page passed over too much");
+    let told = format!("{pages:?}");
+    assert!(
+        !told.contains("secret")
+            && !told.contains(format!("{:?}", b"secret").trim_matches(['[', ']']))
+    );
+    assert!(others.iter().all(|room| !told.contains(&Token::of(room.as_bytes()).0.to_string())));
+}
+
+#[test]
+fn the_expiry_of_a_long_log_is_announced_once_without_reading_it_all() {
+    let (mut replica, lists, mut cursor) =
+        (Replica::in_memory(), ChangeLists::default(), Vec::new());
+    replica.write(Mutation::SetMaxAge { log: LOG, max_age: Some(Duration::from_secs(60)) });
+    let expiring = replica.write(append(10));
+    replica.wait(Duration::from_secs(40));
+    (0..1000).for_each(|_| _ = replica.write(append(2000)));
+    pages(&replica, &lists, &mut cursor, "");
+    replica.wait(Duration::from_secs(30));
+    replica.checkpoint();
+    let sweep = pages(&replica, &lists, &mut cursor, "");
+    assert!(sweep.iter().map(|it| it.read_bytes).sum::<usize>() < 300_000);
+    assert_eq!(kinds(sweep), [(Kind::Trimmed, expiring + 1)]);
+    replica.wait(Duration::from_secs(5));
+    replica.propose(Command::tick()).unwrap();
+    assert_eq!(kinds(pages(&replica, &lists, &mut cursor, "")), []);
+}
+
+#[test]
+fn a_cursor_from_another_history_gets_a_reset_and_one_from_a_later_epoch_gets_nothing() {
+    let history = |random: Option<u64>, key| {
+        let mut replica = Replica::in_memory();
+        replica.write(put("shared", 1));
+        if let Some(random) = random {
+            replica.propose(Command::start_epoch(EpochStart::drawn(Epoch(1), random))).unwrap();
+        }
+        replica.write(put(key, 1));
+        replica
+    };
+    let (old, one, other) = (
+        history(None, "lost"),
+        history(Some(1 << 41), "one"),
+        history(Some((1 << 41) + 9), "other"),
+    );
+    let (lists, mut cursor, mut mirror) = (ChangeLists::default(), Vec::new(), Mirror::default());
+    for (replica, key) in [(&old, "lost"), (&one, "one"), (&other, "other"), (&one, "one")] {
+        let pages = pages(replica, &lists, &mut cursor, "");
+        pages.into_iter().flat_map(|it| it.changes).for_each(|it| mirror.apply(it));
+        assert_eq!(
+            Vec::from_iter(mirror.partitions.values().flat_map(|it| it.keys.keys())),
+            [key, "shared"]
+        );
+    }
+    let request = PageRequest {
+        position: Position::decode(&cursor).unwrap(),
+        prefix: Bytes::new(),
+        page_bytes: 1,
+    };
+    assert_eq!(old.shard.walk(request, &lists.into(), &old.view).err(), Some(Error::NoQuorum));
+}
+
+#[test]
+fn an_altered_cursor_neither_stops_a_node_nor_reaches_beyond_its_prefix() {
+    let (mut replica, lists, mut dice) =
+        (Replica::in_memory(), ChangeLists::default(), StdRng::seed_from_u64(1));
+    for (room, number) in
+        ["mine", "secret"].into_iter().flat_map(|room| (0..8).map(move |it| (room, it)))
+    {
+        write_to(&mut replica, room, append(1500));
+        write_to(&mut replica, room, put(number, 1500));
+    }
+    for page in pages(&replica, &lists, &mut Vec::new(), "") {
+        for changes in (0..3).cycle().take(1500) {
+            let mut cursor = Vec::new();
+            page.position.encode(&mut cursor);
+            (0..changes).for_each(|_| {
+                *cursor.choose_mut(&mut dice).unwrap() =
+                    dice.random::<u8>() >> dice.random_range(0..8)
+            });
+            if Position::decode(&cursor).is_ok() {
+                let mut changes = pages(&replica, &lists, &mut cursor, "mine")
+                    .into_iter()
+                    .flat_map(|it| it.changes);
+                assert!(changes.all(|it| it.partition != "secret"));
+            }
+        }
+    }
+}
