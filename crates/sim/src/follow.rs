@@ -121,6 +121,7 @@ impl Sim {
     }
 
     pub(crate) fn on_news(&mut self, node: NodeId, stream: StreamId, notices: Vec<Notice>) {
+        let notices = self.on_feeds_news(node, stream, notices);
         let now = self.host_clocks(node).moment;
         let Some((follower, connection)) = self.connection_of(stream) else { return };
         connection.session.on_notices(

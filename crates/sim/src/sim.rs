@@ -14,6 +14,7 @@ use crate::coverage::{Coverage, Rare};
 use crate::dice::{Dice, Seed, ms};
 use crate::driver::ProcessEvent;
 use crate::faults::Fault;
+use crate::feed::Consumer;
 use crate::follow::Follower;
 use crate::machine::{Machine, Machines};
 use crate::network::{Network, Route};
@@ -37,6 +38,7 @@ pub(crate) enum Event {
     ConfirmMoves,
     Client(ClientEvent),
     Follow(usize),
+    Feed,
 }
 
 pub struct Sim {
@@ -52,6 +54,7 @@ pub struct Sim {
     pub(crate) clients: Clients,
     pub(crate) workload: Workload,
     pub(crate) followers: Vec<Follower>,
+    pub(crate) consumer: Consumer,
     /// Those injected and not yet healed.
     pub(crate) faults: Vec<Fault>,
     pub(crate) most_free_bytes: u64,
@@ -96,6 +99,7 @@ impl Sim {
             clients: Clients::default(),
             workload: Workload::new(&shape, &mut dice),
             followers: Vec::new(),
+            consumer: Consumer::default(),
             faults: Vec::new(),
             most_free_bytes: u64::MAX,
             disturbed_at: Moment(0),
@@ -170,6 +174,7 @@ impl Sim {
             Event::ConfirmMoves => self.confirm_moves(),
             Event::Client(event) => self.on_client_event(event),
             Event::Follow(follower) => self.wake_follower(follower),
+            Event::Feed => self.wake_consumer(),
         }
     }
 

@@ -235,7 +235,7 @@ async fn the_command_goes_on_from_its_cursor_and_refuses_one_that_would_skip() {
         ["kind", "partition", "name", "position", "value"].map(|it| replaced[it].to_string());
     assert_eq!(fields.join(" "), r#""replaced" "chat/a" "log" 2 "bye""#);
 
-    changes("").await.fails(2, "the cursor is for the prefix \"chat/\"");
+    changes("--json").await.fails(1, "the cursor is for the prefix \"chat/\"");
     let saved = FeedCursor::from_bytes(std::fs::read(&file).unwrap()).unwrap();
     let foreign = FeedCursor { cluster_id: saved.cluster_id ^ 1, ..saved.clone() };
     let garbled = saved.with_shards([(0, "nonsense".into())].into());
@@ -254,6 +254,6 @@ async fn the_command_goes_on_from_its_cursor_and_refuses_one_that_would_skip() {
         assert_eq!(refusal.await.unwrap_err().code(), Code::InvalidArgument);
     }
     std::fs::write(&file, "my notes\n").unwrap();
-    changes("").await.fails(2, "not one that a feed returned");
+    changes("--json").await.fails(1, "not one that a feed returned");
     assert_eq!(std::fs::read(&file).unwrap(), b"my notes\n");
 }

@@ -69,6 +69,8 @@ pub struct Session {
     rounds: Vec<Vec<ShardId>>,
     ticks: usize,
     ticked_at: Moment,
+    /// The last that was asked before this process was last found to have been paused.
+    stale_serial: u64,
     /// These three may name shards that no longer want their turn.
     ready: VecDeque<ShardId>,
     to_walk: VecDeque<ShardId>,
@@ -99,6 +101,7 @@ struct Fed {
     tapped: u64,
     asked: Option<Asked>,
     confirmed_at: Moment,
+    confirmed_serial: u64,
     /// The counter and the applied index that it was last confirmed at.
     confirmed: (u64, u64),
     is_ready: bool,
@@ -126,6 +129,7 @@ impl Session {
             rounds: vec![Vec::new(); ROUND_TICKS as usize],
             ticks: 0,
             ticked_at: now,
+            stale_serial: 0,
             ready: VecDeque::new(),
             to_walk: VecDeque::new(),
             to_sweep: VecDeque::new(),
@@ -236,6 +240,7 @@ impl Session {
         wishes: &mut Vec<Wish>,
         walks: &mut Vec<(Reading, Box<Walk>)>,
     ) {
+        self.notice_pause(now);
         let ticks = (now.max(self.ticked_at) - self.ticked_at).as_millis() / TICK.as_millis();
         self.ticked_at = self.ticked_at + TICK * ticks as u32;
         (0..ticks.min(ROUND_TICKS.into())).for_each(|_| self.tick(now));
@@ -281,6 +286,7 @@ impl Session {
 
     /// Call it only when the consumer can take a message.
     pub fn take(&mut self, now: Moment) -> Option<Delivery> {
+        self.notice_pause(now);
         let (mut delivery, mut batch, mut encoded) =
             (Delivery::default(), Batch::default(), Vec::new());
         let most_bytes = self.settings.page_bytes;
@@ -314,6 +320,13 @@ impl Session {
         })
     }
 
+    /// What a node hears as it wakes may have been said long ago, before another leader was elected.
+    fn notice_pause(&mut self, now: Moment) {
+        if now > self.ticked_at + LONGEST_WAIT {
+            self.stale_serial = self.last_serial;
+        }
+    }
+
     /// Another leader may have erased what has waited long, so this one must first be confirmed. The others
     /// wait behind it for a while, or a slow consumer would only ever get the shards that answer soonest.
     fn next_ready(&mut self, now: Moment) -> Option<ShardId> {
@@ -323,11 +336,15 @@ impl Session {
                 self.ready.pop_front();
                 continue;
             };
-            let is_in_doubt = fed.is_in_doubt(now);
+            let is_in_doubt = fed.is_in_doubt(now, self.stale_serial);
             if is_in_doubt && fed.asked.is_none() {
                 let next = Vec::from_iter(self.ready.iter().take(MOST_URGENT_PROBES).copied());
                 for shard in next {
-                    if self.shards.get(&shard).is_some_and(|it| it.is_in_doubt(now)) {
+                    if self
+                        .shards
+                        .get(&shard)
+                        .is_some_and(|it| it.is_in_doubt(now, self.stale_serial))
+                    {
                         self.probe(shard, now);
                     }
                 }
@@ -353,7 +370,7 @@ impl Session {
     ) {
         let fed = self.shards.get_mut(&shard).expect("it has asked");
         let before = std::mem::replace(&mut fed.confirmed, (standing.counter, applied));
-        fed.confirmed_at = now;
+        (fed.confirmed_at, fed.confirmed_serial) = (now, serial);
         fed.owes_sweep |=
             applied != before.1 && fed.position.may_lack_expiry(standing, fed.tapped > 0);
         if let Some(walk) = walk {
@@ -373,7 +390,7 @@ impl Session {
 
     /// An overloaded shard may well answer the next ask.
     fn on_failed(&mut self, shard: ShardId, asked: Asked, error: Error, now: Moment) {
-        let is_stuck = self.shards[&shard].is_in_doubt(now);
+        let is_stuck = self.shards[&shard].is_in_doubt(now, self.stale_serial);
         if !matches!(error, Error::Overloaded(_)) || is_stuck {
             return self.end(shard, error);
         }
@@ -511,7 +528,10 @@ impl Fed {
     }
 
     #[inline]
-    fn is_in_doubt(&self, now: Moment) -> bool {
-        self.queue.ready_since().is_some_and(|it| now > it.max(self.confirmed_at) + LONGEST_WAIT)
+    fn is_in_doubt(&self, now: Moment, stale_serial: u64) -> bool {
+        self.queue.ready_since().is_some_and(|since| {
+            now > since.max(self.confirmed_at) + LONGEST_WAIT
+                || self.confirmed_serial <= stale_serial
+        })
     }
 }

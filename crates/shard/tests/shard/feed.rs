@@ -39,12 +39,10 @@ fn pages(
     let mut owes_sweep = position.may_lack_expiry(replica.shard.standing(), false);
     while !position.is_whole() || position.is_sweeping() {
         let request = PageRequest { position, prefix: prefix.into(), page_bytes: 4 << 10 };
-        let page = replica
-            .shard
-            .walk(request, &lists.clone().into(), &replica.view)
-            .unwrap()
-            .run()
-            .unwrap();
+        let page = match replica.shard.walk(request, &lists.clone().into(), &replica.view) {
+            Err(Error::NoQuorum) => return pages,
+            walk => walk.unwrap().run().unwrap(),
+        };
         position = page.position.clone();
         pages.push(page);
         if position.is_whole() && std::mem::take(&mut owes_sweep) {

@@ -79,6 +79,11 @@ impl History {
         self.acknowledgers.clear();
     }
 
+    /// Of the nodes that have acknowledged a write to `shard`, the one that did so in the latest term.
+    pub fn last_acknowledger(&self, shard: ShardId) -> Option<NodeId> {
+        self.acknowledgers.range((shard, 0)..=(shard, u64::MAX)).next_back().map(|it| *it.1)
+    }
+
     pub fn add_write(&mut self, write: Write) -> WriteNo {
         self.writes.push(WriteRecord { write, attempts: Vec::new(), outcome: None });
         WriteNo(self.writes.len() - 1)

@@ -5,6 +5,7 @@ mod deliveries;
 mod doctored;
 mod durability;
 mod edits;
+mod feed;
 mod group_model;
 mod history;
 mod invariants;
@@ -17,6 +18,7 @@ mod verdict;
 mod wal_model;
 
 pub(crate) use durability::Pledges;
+pub(crate) use feed::FeedRecord;
 pub use history::WriteNo;
 pub(crate) use history::{Followed, History, ReadRecord, Stream, Tick, is_decision};
 pub(crate) use invariants::Groups;

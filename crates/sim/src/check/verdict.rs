@@ -31,6 +31,7 @@ impl Sim {
         self.shape.client_loss = 0.0;
         self.learn_outcomes();
         self.wait_until_settled();
+        self.finish_feed();
         self.expect_secret_purged();
         // Before the probe, since new requests could free one that is stuck, and again for its own.
         self.expect_rest();

@@ -13,6 +13,7 @@ mod disks;
 mod edits;
 mod failover;
 mod fast_path;
+mod feed;
 mod known_stalls;
 mod late_resumptions;
 mod log_only;
