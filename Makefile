@@ -64,6 +64,7 @@ test-clients: build target/venv/installed
 	cd clients/python && ../../$(stage) ../../target/venv/bin/mypy --cache-dir ../../target/mypy flotilla
 	$(stage) target/venv/bin/python -B -m unittest discover clients/python/tests
 	$(stage) target/venv/bin/python -B -m unittest discover examples/chat
+	$(stage) target/venv/bin/python -B -m unittest discover examples/search
 
 # Checks the comparison's own code. It starts no store.
 test-benchmarks:
@@ -100,7 +101,7 @@ target/js/installed: examples/chat/package.json examples/chat/package-lock.json
 stubs:
 	go -C clients/go generate ./...
 	go -C faults generate ./...
-	protoc -I proto --python_out=clients/python --pyi_out=clients/python flotilla/v1/store.proto flotilla/v1/subscribe.proto
+	protoc -I proto --python_out=clients/python --pyi_out=clients/python flotilla/v1/store.proto flotilla/v1/subscribe.proto flotilla/v1/feed.proto
 
 # Regenerates the fixtures of the current formats, after a change to one: see docs/internals/formats.md.
 fixtures: build

@@ -12,6 +12,7 @@ from .call import (
     APPEND, BATCH, BATCH_IF, GET, LIST_LOGS, LIST_PARTITIONS, PUT, READ, READ_LOG, REVERSE_SCAN,
     SCAN, Method,
 )
+from .changes import ChangeBatch, feed
 from .errors import CLOSED, Error
 from .follow import Hub
 from .ids import new_id_bytes
@@ -20,6 +21,7 @@ from .queries import Get, Query, ReadLog
 from .results import Effect, Event, Item, Page, Record, Trimmed, Watched, to_page
 from .routes import discover
 from .rpc import Dialer, File
+from .v1 import feed_pb2
 from .v1 import store_pb2 as pb
 from .v1 import subscribe_pb2 as wire
 
@@ -366,6 +368,21 @@ class AsyncClient:
                     yield event
                 if not batch:
                     yield None
+
+    def changes(
+        self, cursor: bytes = b"", *, prefix: Data = b"", slice: int = 0, slices: int = 1,
+        awaits_expiry: bool = False,
+    ) -> AsyncGenerator[ChangeBatch, None]:
+        """All that the partitions with `prefix` hold, and then each change. It raises as `follow` does.
+
+        A batch, if only an empty one, comes about every second. With no `cursor`, begin with an
+        empty copy. This consumer is number `slice`, from 0, of the `slices` that share the shards.
+        With `awaits_expiry`, a shard is behind until what had expired has been announced too.
+        """
+        request = feed_pb2.ChangesRequest(
+            prefix=to_bytes(prefix), slice=slice, slices=slices, awaits_expiry=awaits_expiry
+        )
+        return feed(self._pipeline, request, cursor)
 
     async def _batches(
         self, partition: Data, log: Data, start: int, heartbeats: bool, edits: bool

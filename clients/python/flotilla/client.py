@@ -10,6 +10,7 @@ from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 
 from .async_client import AsyncClient
 from .batch import Data
+from .changes import ChangeBatch
 from .errors import CLOSED, Error
 from .results import Item, Record, Trimmed, Watched
 from .rpc import File
@@ -208,3 +209,12 @@ class Client:
             yield from batch
             if not batch:
                 yield None
+
+    def changes(
+        self, cursor: bytes = b"", *, prefix: Data = b"", slice: int = 0, slices: int = 1,
+        awaits_expiry: bool = False,
+    ) -> Generator[ChangeBatch, None, None]:
+        """See `AsyncClient.changes`."""
+        return self._runner.iterate(self._runner.client.changes(
+            cursor, prefix=prefix, slice=slice, slices=slices, awaits_expiry=awaits_expiry
+        ))
