@@ -34,7 +34,8 @@ struct LastReport {
 impl NodeLimits {
     pub fn new(first_limit: QueueLimit) -> NodeLimits {
         let (waits, ledgers, finished, elapsed, busiest_share) = Default::default();
-        NodeLimits { limits: [first_limit; 3], waits, ledgers, finished, elapsed, busiest_share }
+        let limits = [first_limit.allowing_for_round_trips(), first_limit, first_limit];
+        NodeLimits { limits, waits, ledgers, finished, elapsed, busiest_share }
     }
 
     /// Returns its number.
