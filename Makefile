@@ -8,7 +8,7 @@ DURATION := 1h
 STAGE_LIMIT := 30m
 stage = scripts/within.sh $(STAGE_LIMIT)
 
-.PHONY: drills build release test lint sim planted test-clients test-benchmarks check-peers check-kafka check-floor check-compare stubs fixtures test-faults known-stalls long-checks faults client-faults drivers faults-tool bench fuzz demo audit tools
+.PHONY: drills build release test lint sim planted test-clients test-gateway conformance-scripts test-benchmarks check-peers check-kafka check-floor check-compare stubs fixtures test-faults known-stalls long-checks faults client-faults drivers faults-tool bench fuzz demo audit tools
 
 # Leaves the binary at target/release/flotilla.
 build: tools
@@ -34,15 +34,17 @@ test: tools
 	 else echo "Not running the alert rules' tests, which need Prometheus's promtool."; fi
 	$(stage) $(MAKE) build drivers faults-tool
 	$(MAKE) test-clients
+	$(MAKE) test-gateway
 	$(MAKE) test-benchmarks
 	$(MAKE) test-faults
 
-# Lints all Python and the chat's JavaScript, type-checks what is not a test, and follows the documents' links.
-lint: target/venv/installed target/js/installed
+# Lints all Python and the chat's and the gateway's JavaScript, type-checks what is not a test, and follows the documents' links.
+lint: target/venv/installed target/js/installed conformance-scripts
 	target/venv/bin/ruff check --no-cache --quiet .
 	target/venv/bin/mypy
-	NODE_PATH=target/js/node_modules target/js/node_modules/.bin/eslint --config examples/chat/eslint.config.cjs examples/chat
+	NODE_PATH=target/js/node_modules target/js/node_modules/.bin/eslint --config examples/chat/eslint.config.cjs examples/chat crates/gateway/conformance
 	target/js/node_modules/.bin/tsc --project examples/chat
+	target/js/node_modules/.bin/tsc --project target/conformance/scripts
 	target/venv/bin/python -B scripts/check_links.py
 
 # Runs the simulator over many seeds, on every core: see docs/internals/simulator.md.
@@ -66,6 +68,15 @@ test-clients: build target/venv/installed
 	$(stage) target/venv/bin/python -B -m unittest discover examples/chat
 	$(stage) target/venv/bin/python -B -m unittest discover examples/search
 
+# The Durable Streams protocol's own suite and client, against real gateways.
+test-gateway: export FLOTILLA_BIN := $(CURDIR)/target/release/flotilla
+test-gateway: build conformance-scripts
+	$(stage) target/conformance/node_modules/.bin/vitest run --root target/conformance/scripts
+
+# They are run from a copy, since Node looks for packages only above a script.
+conformance-scripts: target/conformance/installed
+	rsync --archive --delete crates/gateway/conformance/ target/conformance/scripts
+
 # Checks the comparison's own code. It starts no store.
 test-benchmarks:
 	@scripts/install-tools.sh rivals
@@ -74,6 +85,7 @@ test-benchmarks:
 check-peers:
 	! gofmt -l benchmarks | grep .
 	go -C benchmarks/peers vet .
+	go -C benchmarks/gateway vet .
 
 check-kafka:
 	benchmarks/peers/kafka/build.sh
@@ -92,9 +104,11 @@ target/venv/installed: clients/python/pyproject.toml
 	touch $@
 
 target/js/installed: examples/chat/package.json examples/chat/package-lock.json
+target/conformance/installed: crates/gateway/conformance/package.json crates/gateway/conformance/package-lock.json
+target/js/installed target/conformance/installed:
 	@scripts/install-tools.sh javascript
-	mkdir -p target/js && cp $^ target/js
-	cd target/js && npm ci --loglevel error --ignore-scripts --no-audit --no-fund
+	mkdir -p $(@D) && cp $^ $(@D)
+	cd $(@D) && npm ci --loglevel error --ignore-scripts --no-audit --no-fund
 	touch $@
 
 # Regenerates the committed Go and Python stubs, after a change under proto/. Needs protoc.

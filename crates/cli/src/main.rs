@@ -26,6 +26,8 @@ enum Command {
     Node(commands::node::Args),
     /// Run a whole cluster on this machine
     Local(commands::local::Args),
+    /// Serve a cluster over HTTP, to curl, browsers and Durable Streams clients
+    Gateway(commands::gateway::Args),
     /// Found a cluster on running nodes
     Init(commands::init::Args),
     /// Show the nodes, and the health of the shards
@@ -86,6 +88,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Restore(args) => block_on(commands::backup::restore(args)),
         Command::Inspect(args) => commands::inspect::run(args),
         Command::Bench(args) => block_on(commands::bench::run(args)),
+        Command::Gateway(args) => commands::gateway::run(args),
         Command::Node(args) => commands::node::run(args),
         Command::Completions { shell } => {
             let mut script = Vec::new();

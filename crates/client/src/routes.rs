@@ -29,6 +29,14 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 pub struct ConnectError {
     addrs: String,
     cause: String,
+    is_unauthenticated: bool,
+}
+
+impl ConnectError {
+    /// Whether a node refused the credentials, and none accepted them.
+    pub fn is_unauthenticated(&self) -> bool {
+        self.is_unauthenticated
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -62,7 +70,7 @@ impl Routes {
             (0..addrs.len()).map(|index| attempt(index, STAGGER * index as u32)).collect();
         let mut second_try = Some(Instant::now() + SECOND_TRY_AFTER);
         let deadline = Instant::now() + options.timeout.min(LONGEST_TIMEOUT);
-        let mut cause = None;
+        let (mut cause, mut is_unauthenticated) = (None, false);
         loop {
             tokio::select! {
                 Some((index, result)) = attempts.next() => match result {
@@ -72,6 +80,7 @@ impl Routes {
                     }
                     Err(why) => {
                         cause = Some(why.message().into());
+                        is_unauthenticated |= why.code() == Code::Unauthenticated;
                         if !matches!(why.code(), Code::Unauthenticated | Code::Unimplemented) {
                             attempts.push(attempt(index, RETRY_PAUSE));
                         } else if attempts.is_empty() {
@@ -90,7 +99,7 @@ impl Routes {
         let first = addrs.first().map_or("", AsRef::as_ref);
         let cause = cause.unwrap_or_else(|| why_silent(first));
         let addrs = addrs.iter().map(AsRef::as_ref).collect::<Vec<_>>().join(",");
-        Err(ConnectError { addrs, cause })
+        Err(ConnectError { addrs, cause, is_unauthenticated })
     }
 
     pub fn cluster(&self) -> ClusterId {

@@ -4,6 +4,7 @@ pub mod backup;
 pub mod bench;
 pub mod cert;
 pub mod data;
+pub mod gateway;
 pub mod init;
 pub mod inspect;
 pub mod local;

@@ -1,0 +1,76 @@
+//! Keys and batches.
+
+use flotilla_types::RequestId;
+use serde_json::json;
+
+use super::Gateway;
+use crate::harness::Cluster;
+
+#[tokio::test]
+async fn a_gateways_keys_and_batches_are_guarded_and_a_mistake_in_one_writes_nothing() {
+    let cluster = Cluster::start().await;
+    let gateway = Gateway::start(&cluster, "").await;
+    let send = async |line: &str, body: &str| gateway.send(line, &[], body).await;
+
+    let put = "PUT key/room%2F1/topic";
+    let first = send(&format!("{put}?if_absent"), r#"{"value": "boats"}"#).await.is(200).json();
+    let second = send(&format!("{put}?if_absent"), r#"{"value": "x"}"#).await.is(409).json();
+    assert_eq!(
+        (&second["version"], &second["outcome"]),
+        (&first["version"], &json!("not_applied"))
+    );
+    send(&format!("{put}?ifAbsent"), r#"{"value": "x"}"#).await.fails(400, "not a parameter");
+    send(put, r#"{"value": "x", "if_absent": true}"#).await.fails(400, "no field `if_absent`");
+    send(put, "x").await.fails(400, "the body must be");
+    let bad_step = r#"[{"op": "delete", "key": "topic"}, {"op": "drop-partition", "log": "a"}]"#;
+    send("POST batch/room%2F1", bad_step).await.fails(400, "step 1: it has no field `log`");
+    assert_eq!(cluster.run("get room/1 topic").await.text(), "boats\n");
+
+    let steps = json!([
+        {"op": "if-version", "key": "topic", "version": first["version"]},
+        {"op": "increment", "key": "m/count", "delta": 2},
+        {"op": "put", "key_base64": "bS//", "value": {"a": 1}},
+        {"op": "append", "log": "messages", "value": "hello"},
+    ]);
+    let batch = format!("POST batch/room%2F1?request_id={}", RequestId::generate());
+    for _retry in 0..2 {
+        assert_eq!(
+            send(&batch, &steps.to_string()).await.is(200).json()["effects"][0]["counter"],
+            2
+        );
+    }
+    assert_eq!(gateway.get("stream/room%2F1/messages").await.is(200).body, "hello");
+    assert_eq!(gateway.get("key/room%2F1/m%2F%FF").await.is(200).json()["value"], r#"{"a":1}"#);
+    let page = gateway.get("keys/room%2F1?prefix=m/&limit=1").await.is(200).json();
+    assert_eq!(page["items"][0]["key"], "m/count");
+    assert!(page["next"].is_string());
+    let rest = gateway.get("keys/room%2F1?prefix=m/&start=m/d").await.is(200).json();
+    assert_eq!((&rest["items"][0]["key_base64"], &rest["next"]), (&json!("bS//"), &json!(null)));
+
+    send("DELETE key/room%2F1/topic?if_version=999", "").await.is(409);
+    send("DELETE key/room%2F1/topic", "").await.is(200);
+    gateway.get("key/room%2F1/topic").await.is(404);
+    gateway.get("key/room/1/topic").await.fails(404, "as %2F");
+}
+
+#[tokio::test]
+async fn a_gateways_write_without_a_majority_names_an_id_under_which_a_retry_takes_effect_once() {
+    let mut cluster = Cluster::start().await;
+    let hasty = Gateway::start(&cluster, "--timeout 3s").await;
+    let step = r#"[{"op": "increment", "key": "count", "delta": 1}]"#;
+    let leader = cluster.leader_of("room").await;
+    let others = Vec::from_iter(cluster.nodes().filter(|&node| node != leader));
+    cluster.kill(others.clone());
+    let failed = hasty.send("POST batch/room", &[], step).await;
+    others.into_iter().for_each(|node| cluster.restart(node));
+    cluster.await_whole().await;
+
+    let other = Gateway::start(&cluster, "").await;
+    match (failed.status, failed.json()["outcome"].as_str().unwrap()) {
+        (503, "not_applied") => drop(other.get("key/room/count").await.is(404)),
+        outcome => assert_eq!(outcome, (504, "unknown")),
+    }
+    let retry =
+        format!("POST batch/room?request_id={}", failed.json()["request_id"].as_str().unwrap());
+    assert_eq!(other.send(&retry, &[], step).await.is(200).json()["effects"][0]["counter"], 1);
+}

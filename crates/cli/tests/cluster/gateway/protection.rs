@@ -1,0 +1,113 @@
+//! Who may call a gateway, and how much they can make it hold.
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use super::{Gateway, TEXT, data_of, events_until};
+use crate::harness::{Cluster, PATIENCE, eventually, run};
+
+#[tokio::test]
+async fn a_gateway_refuses_to_start_open_to_strangers() {
+    run("gateway --listen 0.0.0.0:0").await.fails(2, "beyond loopback");
+    run("gateway --listen 0.0.0.0:0 --tls-ca ca.crt").await.fails(2, "beyond loopback");
+    run("gateway --listen 0.0.0.0:0 --https-cert a --https-key b")
+        .await
+        .fails(2, "beyond loopback");
+    run("gateway --allow-origin *").await.fails(2, "any page that you visit");
+}
+
+#[tokio::test]
+async fn a_gateways_callers_have_just_their_tokens_rights_until_those_are_revoked() {
+    let mut cluster = Cluster::stopped(3, "");
+    cluster.secure().await;
+    let bearer = async |line| format!("authorization: Bearer {}", cluster.cert(line).await.trim());
+    let reader = &*bearer("token reader --role read --prefix chat").await;
+    let writer = &*bearer("token writer --role write --prefix chat").await;
+    let certs = cluster.certs().display().to_string();
+    cluster.cert(&format!("node --host 127.0.0.1 --out {certs}/site")).await;
+    cluster.restart_all();
+    cluster.run("init --shards 8 --nodes 3").await.text();
+    let https = format!("--https-cert {certs}/site/node.crt --https-key {certs}/site/node.key");
+    let gateway = Gateway::start(&cluster, &format!("--tls-ca {certs}/ca.crt {https}")).await;
+
+    gateway.send("PUT stream/chat", &[TEXT, writer], "a").await.is(201);
+    gateway.send("PUT stream/bank", &[TEXT, writer], "a").await.is(403);
+    gateway.send("POST stream/chat", &[TEXT, reader], "x").await.is(403);
+    gateway.send("PUT key/chat/k", &[reader], r#"{"value": 1}"#).await.is(403);
+    let mut events = gateway.open("GET stream/chat?offset=-1&live=sse", &[reader], "").await;
+    assert_eq!(events.version(), reqwest::Version::HTTP_2);
+    assert_eq!(data_of(&events_until(&mut events, "upToDate").await), "a");
+    for line in ["GET stream/chat?offset=-1&live=sse", "GET keys/chat", "POST batch/chat"] {
+        gateway.send(line, &[], "").await.is(401);
+        gateway.send(line, &["authorization: Bearer flt_wrong"], "").await.is(401);
+    }
+
+    cluster.cert("revoke reader").await;
+    assert_eq!(data_of(&events.text().await.unwrap()), "");
+    let is_refused = async || gateway.send("GET stream/chat", &[reader], "").await.status == 401;
+    eventually("the token is refused", is_refused).await;
+    gateway.send("POST stream/chat", &[TEXT, writer], "b").await.is(204);
+}
+
+#[tokio::test]
+async fn a_gateway_serves_no_uninvited_page_and_makes_no_page_or_header_of_stored_text() {
+    let cluster = Cluster::start().await;
+    let gateway = Gateway::start(&cluster, "--allow-origin https://chat.example/").await;
+    let (invited, stranger) = ("origin: https://chat.example", "origin: https://other.example");
+    let html = "content-type: text/html";
+    let made = gateway.send("PUT stream/room", &[html, invited], "<script>").await.is(201);
+    assert_eq!(made.headers["access-control-allow-origin"], "https://chat.example");
+    gateway.send("POST stream/room", &[html, stranger], "x").await.fails(403, "--allow-origin");
+    let preflight = gateway.send("OPTIONS stream/room", &[stranger], "").await;
+    assert!(!preflight.headers.contains_key("access-control-allow-origin"));
+    gateway.send("GET stream/room", &["host: other.example"], "").await.fails(403, "localhost");
+
+    let page = gateway.get("stream/room").await.is(200);
+    assert_eq!(page.body, "<script>");
+    assert_eq!(page.headers["content-disposition"], "attachment");
+    assert_eq!(page.headers["content-security-policy"], "sandbox; default-src 'none'");
+    let forged = r#"{"id":1,"content_type":"text/plain\r\nset-cookie: a=b","closed":false}"#;
+    cluster.client().await.put("room", "flotilla/stream/6:stream/config", forged).await.unwrap();
+    gateway.get("stream/room").await.fails(409, "something other than a gateway");
+}
+
+#[tokio::test]
+async fn a_gateway_refuses_bodies_beyond_its_memory_and_hangs_up_on_a_silent_connection() {
+    let cluster = Cluster::start().await;
+    let gateway = Gateway::start(&cluster, "--memory 32MiB").await;
+    let connect = async || TcpStream::connect(&gateway.url["http://".len()..]).await.unwrap();
+    let (mut silent, largest) = (connect().await, "x".repeat(3 << 20));
+    gateway.send("PUT stream/room", &[TEXT], "").await.is(201);
+    gateway.send("POST stream/room", &[TEXT], &format!("{largest}x")).await.is(413);
+
+    let mut uploads = Vec::new();
+    for _ in 0..40 {
+        let head = format!("host: localhost\r\n{TEXT}\r\ncontent-length: {}", largest.len());
+        let all_but_a_byte =
+            format!("POST /v1/stream/room HTTP/1.1\r\n{head}\r\n\r\n{}", &largest[1..]);
+        uploads.push(connect().await);
+        uploads.last_mut().unwrap().write_all(all_but_a_byte.as_bytes()).await.unwrap();
+    }
+    let status = async || gateway.send("POST stream/room", &[TEXT], &largest).await.status;
+    eventually("the unfinished bodies fill the memory", async || status().await == 429).await;
+    drop(uploads);
+    eventually("the memory is free again", async || status().await == 204).await;
+    assert_eq!(timeout(PATIENCE, silent.read(&mut [0])).await.unwrap().unwrap(), 0);
+}
+
+#[tokio::test]
+async fn an_event_stream_that_is_not_read_holds_up_nobody_and_later_gets_every_record_once() {
+    let cluster = Cluster::start().await;
+    let gateway = Gateway::start(&cluster, "--memory 32MiB").await;
+    gateway.send("PUT stream/room", &[TEXT], "").await.is(201);
+    let follow = async || gateway.open("GET stream/room?offset=-1&live=sse", &[], "").await;
+    let (slow, quick) = (follow().await, tokio::spawn(follow().await.text()));
+    let bodies = Vec::from_iter(('a'..='t').map(|letter| letter.to_string().repeat(2 << 20)));
+    for body in &bodies {
+        gateway.send("POST stream/room", &[TEXT], body).await.is(204);
+    }
+    gateway.send("POST stream/room", &["stream-closed: true"], "").await.is(204);
+    assert!(data_of(&quick.await.unwrap().unwrap()) == bodies.concat());
+    assert!(data_of(&slow.text().await.unwrap()) == bodies.concat());
+}

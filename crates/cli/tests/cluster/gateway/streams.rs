@@ -1,0 +1,131 @@
+//! Streams that several gateways, and other clients, share.
+
+use futures::future::join_all;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::json;
+
+use super::{Gateway, JSON, Reply, TEXT, data_of, events_until};
+use crate::harness::Cluster;
+
+async fn produce(gateway: &Gateway, epoch: u64, seq: u64, body: &str) -> Reply {
+    let numbers = [format!("producer-epoch: {epoch}"), format!("producer-seq: {seq}")];
+    gateway
+        .send("POST stream/room", &[TEXT, "producer-id: p", &numbers[0], &numbers[1]], body)
+        .await
+}
+
+#[tokio::test]
+async fn what_one_gateway_remembers_of_a_stream_never_overrules_what_another_has_done() {
+    let cluster = Cluster::start().await;
+    let (one, other) = (Gateway::start(&cluster, "").await, Gateway::start(&cluster, "").await);
+    one.send("PUT stream/room", &[TEXT], "").await.is(201);
+    for seq in 0..10 {
+        let body = seq.to_string();
+        let replies = join_all([&one, &other].map(|it| produce(it, 0, seq, &body))).await;
+        let mut statuses = Vec::from_iter(replies.iter().map(|reply| reply.status));
+        statuses.sort();
+        assert_eq!(statuses, [200, 204]);
+    }
+    produce(&other, 1, 0, "a").await.is(200);
+    produce(&one, 0, 10, "zombie").await.is(403);
+    assert_eq!(one.get("stream/room").await.body, "0123456789a");
+
+    // What would have been a duplicate in the old stream is new data in this one.
+    other.send("DELETE stream/room", &[], "").await.is(204);
+    other.send("PUT stream/room", &[TEXT], "").await.is(201);
+    produce(&one, 1, 0, "b").await.is(200);
+    other.send("POST stream/room", &["stream-closed: true"], "").await.is(204);
+    one.send("POST stream/room", &[TEXT], "late").await.fails(409, "closed");
+    assert_eq!(other.get("stream/room").await.body, "b");
+
+    one.send("DELETE stream/room", &[], "").await.is(204);
+    assert_eq!(other.get("keys/room").await.json()["items"], json!([]));
+}
+
+#[tokio::test]
+async fn a_gateway_refuses_an_offset_of_another_cluster_stream_or_history_or_below_a_trim() {
+    let (cluster, elsewhere) = tokio::join!(Cluster::start(), Cluster::start());
+    let (gateway, foreign) =
+        (Gateway::start(&cluster, "").await, Gateway::start(&elsewhere, "").await);
+    let is_gone = async |offset: &str, why: &str| {
+        for live in ["", "&live=long-poll", "&live=sse"] {
+            gateway.get(&format!("stream/room/log?offset={offset}{live}")).await.fails(410, why);
+        }
+    };
+    elsewhere.run("append room log x").await.text();
+    cluster.run("append room log a").await.text();
+    let first = gateway.get("stream/room/log").await.offset();
+    is_gone(&foreign.get("stream/room/log").await.offset(), "another cluster").await;
+    is_gone(&format!("{}ffff", &first[..first.len() - 4]), "another history").await;
+
+    cluster.run("append room log b").await.text();
+    let last = cluster.run("append room log c --json").await.json()["position"].clone();
+    cluster.run(&format!("trim room log --before {last}")).await.text();
+    is_gone(&first, "trimmed").await;
+    let rest = gateway.get("stream/room/log?offset=-1").await.is(200);
+    assert_eq!(rest.body, "c");
+
+    gateway.send("DELETE stream/room/log", &[], "").await.is(204);
+    let fresh = gateway.send("PUT stream/room/log", &[TEXT], "").await.is(201).offset();
+    gateway.send("POST stream/room/log", &[TEXT], "new").await.is(204);
+    is_gone(&rest.offset(), "deleted").await;
+    assert_eq!(gateway.get(&format!("stream/room/log?offset={fresh}")).await.is(200).body, "new");
+}
+
+#[tokio::test]
+async fn a_gateway_serves_and_follows_a_log_that_other_clients_write_and_edit() {
+    let cluster = Cluster::start().await;
+    let (gateway, client) = (Gateway::start(&cluster, "").await, cluster.client().await);
+    let secret = client.append("room", "log", r#""secret""#).await.unwrap();
+    gateway
+        .send("PUT stream/room/log", &[JSON, "stream-ttl: 0"], "")
+        .await
+        .fails(409, "has records");
+    gateway.send("PUT stream/room/log", &[JSON], "").await.is(201);
+
+    let follow = "GET stream/room/log?offset=-1&live=sse";
+    let mut events = gateway.open(follow, &[], "").await;
+    assert_eq!(data_of(&events_until(&mut events, "upToDate").await), r#"["secret"]"#);
+    client.append("room", "log", "1,2").await.unwrap();
+    assert_eq!(data_of(&events_until(&mut events, "upToDate").await), r#"["1,2"]"#);
+
+    let before = gateway.get("stream/room/log").await;
+    client.erase("room", "log", secret).await.unwrap();
+    client.append("room", "log", "3").await.unwrap();
+    assert_eq!(data_of(&events_until(&mut events, "upToDate").await), "[3]");
+    assert_eq!(gateway.get("stream/room/log").await.body, r#"["1,2",3]"#);
+    let mut resumed =
+        gateway.open(follow, &[&format!("last-event-id: {}", before.offset())], "").await;
+    assert_eq!(data_of(&events_until(&mut resumed, "upToDate").await), "[3]");
+
+    // The record is in the same batch as the drop, and belongs to no stream that these readers opened.
+    cluster.run("batch room drop-partition append log 4").await.text();
+    assert_eq!(data_of(&events_until(&mut events, "upToDate").await), "");
+}
+
+#[tokio::test]
+async fn a_live_reader_keeps_a_stream_with_a_ttl_and_an_expired_one_leaves_nothing_once_asked_for()
+{
+    let cluster = Cluster::start().await;
+    let gateway = Gateway::start(&cluster, "").await;
+    gateway.send("PUT stream/read", &[TEXT, "stream-ttl: 4"], "a").await.is(201);
+    let _reader = gateway.open("GET stream/read?offset=now&live=sse", &[], "").await;
+    gateway.send("PUT stream/idle", &[TEXT, "stream-ttl: 6"], "a").await.is(201);
+    let has_expired = async || gateway.send("HEAD stream/idle", &[], "").await.status == 404;
+    crate::harness::eventually("the idle stream has expired", has_expired).await;
+    gateway.send("HEAD stream/read", &[], "").await.is(200);
+    assert_eq!(cluster.run("list --json").await.json()["partitions"], json!(["read"]));
+}
+
+#[tokio::test]
+async fn a_gateway_that_is_told_to_stop_ends_its_event_streams_cleanly() {
+    let cluster = Cluster::start().await;
+    let mut gateway = Gateway::start(&cluster, "").await;
+    gateway.send("PUT stream/room", &[TEXT], "a").await.is(201);
+    let events = gateway.open("GET stream/room?offset=-1&live=sse", &[], "").await;
+    let pid = Pid::from_raw(gateway.process.id().unwrap() as i32).unwrap();
+    kill_process(pid, Signal::TERM).unwrap();
+    let all = events.text().await.unwrap();
+    assert!(data_of(&all) == "a" && !all.contains("streamClosed"), "{all}");
+    assert!(gateway.process.wait().await.unwrap().success());
+}

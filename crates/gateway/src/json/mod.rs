@@ -1,0 +1,35 @@
+//! Keys and batches, with the fields that the commands' `--json` has.
+
+pub mod batch;
+pub mod keys;
+
+use axum::response::Response;
+use flotilla_types::{Guard, Mutation, RequestId, Write, Written};
+use serde_json::Value;
+
+use crate::failure::Failure;
+use crate::http::call::Call;
+use crate::http::target::{Params, names};
+
+/// What a mutation and its effect take, beside their names and values.
+pub const MUTATION_BYTES: usize = 128;
+
+/// Applies a batch to the URL's partition, and replies with what `describe` makes of its effects.
+async fn write(
+    mut call: Call,
+    guards: Vec<Guard>,
+    mutations: Vec<Mutation>,
+    describe: fn(&Written) -> Value,
+) -> Result<Response, Failure> {
+    call.caller.hold(MUTATION_BYTES * (guards.len() + mutations.len()))?;
+    let id = Params(&call.uri).parsed("request_id")?.unwrap_or_else(RequestId::generate);
+    let write = Write { id, partition: names(&call.uri).0, guards, mutations: mutations.into() };
+    let with_id = |error| Failure::from(error).with_field("request_id", id.to_string());
+    let written = call.caller.session.client.write(write).await.map_err(with_id)?;
+    let mut reply = describe(&written);
+    reply["shard"] = written.shard.0.into();
+    reply["term"] = written.term.into();
+    reply["leader"] = written.leader.0.into();
+    // It is applied, so a reply that does not fit must not say otherwise.
+    call.caller.json(&reply).map_err(|_| with_id(flotilla_types::Error::Interrupted))
+}

@@ -1,0 +1,136 @@
+//! Logs, by the Durable Streams protocol: <https://github.com/durable-streams/durable-streams>.
+//!
+//! A stream's data is an ordinary log. The rest is in keys of the same partition, so one batch changes both.
+//!
+//! ```text
+//! flotilla/stream/LENGTH:LOG/config        its type, its lifetime and whether it is closed, as JSON
+//!                           /alive         has the stream's TTL, if it has one
+//!                           /seq           the last Stream-Seq
+//!                           /producer/ID   [epoch, last sequence number]
+//! ```
+//!
+//! A log that has records and no `config` is an open stream of bytes.
+
+pub mod append;
+pub mod content;
+pub mod events;
+pub mod lifecycle;
+mod live;
+pub mod offset;
+pub mod read;
+pub mod requests;
+pub mod state;
+mod turns;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use flotilla_types::{Error, Guard, Item, Mutation, RequestId, Write, Written};
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+
+use crate::budget::Budget;
+use crate::failure::Failure;
+use crate::http::call::Call;
+use crate::http::target::names;
+use crate::sessions::Session;
+
+const DEFAULT_LOG: &str = "stream";
+/// It leaves room in a key for a producer's id.
+const LOG_NAME_BYTES: usize = 512;
+
+/// What one session's requests share.
+pub struct Streams {
+    /// What streams' keys held at some time, by partition and key. A hint is only ever a guess at a guard.
+    hints: Cache<(Bytes, Bytes), Item, HintBytes>,
+    tails: live::Tails,
+    /// For the records that tails keep. Those only save reads, so they must not crowd out requests.
+    recent: Arc<Budget>,
+    producers: turns::Turns,
+}
+
+impl Streams {
+    /// `budget` is the session's, of `bytes`.
+    pub fn new(budget: &Arc<Budget>, bytes: usize) -> Streams {
+        let (hint_bytes, recent) = (bytes / 16, budget.share(bytes / 8));
+        let hints = Cache::with_weighter(hint_bytes / 512, hint_bytes as u64, HintBytes);
+        Streams { hints, recent, tails: Default::default(), producers: Default::default() }
+    }
+}
+
+#[derive(Clone)]
+struct HintBytes;
+
+impl Weighter<(Bytes, Bytes), Item> for HintBytes {
+    fn weight(&self, (partition, key): &(Bytes, Bytes), item: &Item) -> u64 {
+        (256 + partition.len() + key.len() + item.value.len()) as u64
+    }
+}
+
+#[derive(Clone)]
+struct Stream {
+    session: Arc<Session>,
+    partition: Bytes,
+    log: Bytes,
+}
+
+impl Stream {
+    fn of(call: &Call) -> Result<Stream, Failure> {
+        let (partition, log) = names(&call.uri);
+        let log = log.unwrap_or(DEFAULT_LOG.into());
+        if log.len() > LOG_NAME_BYTES {
+            return Err(Failure::invalid(format!("a log's name may have {LOG_NAME_BYTES} bytes")));
+        }
+        Ok(Stream { session: call.caller.session.clone(), partition, log })
+    }
+
+    /// With the length in it, no stream's prefix begins another's.
+    fn key(&self, name: &str) -> Bytes {
+        let start = format!("flotilla/stream/{}:", self.log.len());
+        [start.as_bytes(), &self.log, b"/", name.as_bytes()].concat().into()
+    }
+
+    fn hint(&self, key: &Bytes) -> Option<Item> {
+        self.session.streams.hints.get(&(self.partition.clone(), key.clone()))
+    }
+
+    fn remember(&self, key: &Bytes, value: &[u8], version: u64) -> Item {
+        // A copy, since a slice would keep the whole message that it came in.
+        let item = Item::new(key.clone(), Bytes::copy_from_slice(value), version);
+        self.session.streams.hints.insert((self.partition.clone(), key.clone()), item.clone());
+        item
+    }
+
+    async fn fetch(&self, key: &Bytes) -> Result<Option<Item>, Error> {
+        let item = self.session.client.get(self.partition.clone(), key.clone()).await?;
+        if item.is_none() {
+            self.session.streams.hints.remove(&(self.partition.clone(), key.clone()));
+        }
+        Ok(item.map(|item| self.remember(key, &item.value, item.version)))
+    }
+
+    /// `None` if a guard has failed, so that the caller must look again.
+    async fn write(
+        &self,
+        guards: Vec<Guard>,
+        mutations: Vec<Mutation>,
+    ) -> Result<Option<Written>, Error> {
+        let (id, partition) = (RequestId::generate(), self.partition.clone());
+        let write = Write { id, partition, guards, mutations: mutations.into() };
+        match self.session.client.write(write).await {
+            Err(Error::GuardFailed { .. }) => Ok(None),
+            outcome => outcome.map(Some),
+        }
+    }
+
+    fn appends(&self, records: &[Bytes]) -> impl Iterator<Item = Mutation> {
+        records.iter().map(|it| Mutation::Append { log: self.log.clone(), record: it.clone() })
+    }
+}
+
+/// How often a request looks again after others have changed the stream, before it is refused.
+const ATTEMPTS: usize = 32;
+
+fn contended() -> Failure {
+    Failure::busy("other requests keep changing the stream")
+}

@@ -1,0 +1,137 @@
+//! Reads a stream: at once, or by a long poll. [`events`](super::events) has the third way.
+
+use axum::body::Body;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use flotilla_types::{Error, RecordKind};
+use jiff::Timestamp;
+use tokio::time::Instant;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::live::Listener;
+use super::offset::Offset;
+use super::requests::{CLOSED, CURSOR, Mode, NEXT_OFFSET, Read, Start, UP_TO_DATE};
+use super::state::{Seen, State, tail_of};
+use super::{Stream, events};
+use crate::budget::Charge;
+use crate::failure::Failure;
+use crate::http::WithHeader;
+use crate::http::call::Call;
+
+/// Cursors count intervals of this many seconds, from 2024-10-09.
+const CURSOR_INTERVAL_S: u64 = 20;
+const CURSOR_EPOCH_S: i64 = 1_728_432_000;
+
+/// Some of a stream's data, and where that leaves its reader.
+pub(super) struct Page {
+    pub records: Vec<Bytes>,
+    pub place: Place,
+    pub _charge: Option<Charge>,
+}
+
+#[derive(Clone)]
+pub(super) struct Place {
+    pub state: State,
+    pub next: Offset,
+    pub is_up_to_date: bool,
+}
+
+impl Place {
+    pub fn is_the_end(&self) -> bool {
+        self.is_up_to_date && self.state.is_closed
+    }
+}
+
+pub async fn get(call: Call) -> Result<Response, Failure> {
+    let (stream, request) = (Stream::of(&call)?, Read::parse(&call.uri, &call.headers)?);
+    let mut page = Box::pin(stream.read(request.start)).await?;
+    if request.mode == Mode::Events {
+        return events::respond(call.caller, Listener::new(stream), page, request.cursor);
+    }
+    let is_poll = request.mode == Mode::LongPoll;
+    let has_nothing = |page: &Page| is_poll && page.records.is_empty() && page.place.is_up_to_date;
+    let patience = page.place.state.patience(call.caller.gateway.settings.long_poll);
+    let (mut listener, deadline) = (Listener::new(stream), Instant::now() + patience);
+    while has_nothing(&page)
+        && !page.place.is_the_end()
+        && let Some(next) = listener.next(&page.place, deadline).await?
+    {
+        page = next;
+    }
+    let response = match has_nothing(&page) {
+        true => StatusCode::NO_CONTENT.into_response(),
+        false => with_data(&call, request.start, &page)?,
+    };
+    Ok((response.with(NEXT_OFFSET, page.place.next))
+        .with_flag(UP_TO_DATE, page.place.is_up_to_date)
+        .with_flag(CLOSED, page.place.is_the_end())
+        .with_some(CURSOR, is_poll.then(|| cursor_after(request.cursor))))
+}
+
+fn with_data(call: &Call, start: Start, page: &Page) -> Result<Response, Failure> {
+    let Place { state, next, is_up_to_date } = &page.place;
+    let body = state.format().join(&page.records);
+    // Records can be erased or replaced, so the offsets alone do not stand for the bytes.
+    let ending = u8::from(*is_up_to_date) + u8::from(page.place.is_the_end());
+    let tag = (start != Start::Now).then(|| format!("\"{next}:{:x}:{ending}\"", xxh3_64(&body)));
+    let known = call.headers.get(header::IF_NONE_MATCH).and_then(|it| it.to_str().ok());
+    if known.zip(tag.as_ref()).is_some_and(|(known, tag)| known.contains(tag)) {
+        return Ok(StatusCode::NOT_MODIFIED.into_response().with_some(header::ETAG, tag));
+    }
+    let is_inert = matches!(state.content_type.essence_str(), "text/plain" | "application/json");
+    Ok((Body::from(call.caller.piece(body)?).into_response())
+        .with(header::CONTENT_TYPE, &state.content_type)
+        .with_some(header::CONTENT_DISPOSITION, (!is_inert).then_some("attachment"))
+        .with_some(header::ETAG, tag))
+}
+
+/// A cursor only makes each poll's URL differ from the last, for the sake of caches.
+pub(super) fn cursor_after(last: Option<u64>) -> u64 {
+    let now = (Timestamp::now().as_second() - CURSOR_EPOCH_S).max(0) as u64 / CURSOR_INTERVAL_S;
+    let jump = || rand::random_range(1..=3600 / CURSOR_INTERVAL_S);
+    last.filter(|&last| last >= now).map_or(now, |last| last.saturating_add(jump()))
+}
+
+impl Stream {
+    /// A linearizable read, which also renews the stream's TTL if the caller may write.
+    pub(super) async fn read(&self, start: Start) -> Result<Page, Failure> {
+        let gone =
+            |why| Failure::new(StatusCode::GONE, format!("{why}; read again from the offset -1"));
+        let through = match start {
+            Start::After(offset) if offset.cluster != self.session.client.cluster() => {
+                return Err(gone("the offset is from another cluster"));
+            }
+            Start::After(offset) => Some(offset.through),
+            Start::Beginning => Some(0),
+            Start::Now => None,
+        };
+        let Seen { state, mut page, charge, .. } = self.find(through.map(|it| it + 1), &[]).await?;
+        match start {
+            Start::After(offset) if offset.stream != state.id => {
+                return Err(gone("the offset is from another stream, or one that was deleted"));
+            }
+            Start::After(_) if page.trimmed_before.is_some() => {
+                return Err(gone("the log has been trimmed beyond the offset"));
+            }
+            Start::After(_) if page.end > Some(0) && page.end < through => {
+                return Err(gone("the offset is beyond the end, so it is from another history"));
+            }
+            Start::Now => (page.records, page.more) = (Vec::new(), false),
+            _ => {}
+        }
+        let (guards, renewal) = self.touch(&state);
+        if !renewal.is_empty() {
+            match self.write(guards, renewal).await {
+                Ok(_) | Err(Error::Denied | Error::DiskFull) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        let last = page.records.last().map(|record| record.position);
+        let reached = if page.more { last } else { Some(tail_of(&page)) };
+        let next = self.offset(&state, reached.max(through).unwrap_or(0));
+        let place = Place { is_up_to_date: Some(next.through) >= page.end, state, next };
+        let data = page.records.into_iter().filter(|record| record.kind == RecordKind::Data);
+        Ok(Page { records: data.map(|it| it.value).collect(), place, _charge: Some(charge) })
+    }
+}

@@ -1,0 +1,211 @@
+//! A stream's `config` key, and reading it together with the log.
+
+use std::time::Duration;
+
+use axum::http::{HeaderValue, StatusCode};
+use bytes::Bytes;
+use flotilla_types::{Condition, Error, Guard, Item, LogPage, LogRange, Mutation};
+use mime::Mime;
+use serde::{Deserialize, Serialize};
+
+use super::content::Format;
+use super::offset::Offset;
+use super::requests::{Lifetime, Producer};
+use super::{ATTEMPTS, Stream, contended};
+use crate::budget::Charge;
+use crate::failure::Failure;
+
+/// Of a `config` that a gateway could have written.
+const CONFIG_BYTES: usize = 2 << 10;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct State {
+    /// Drawn at random. It is 0 for a log that had records before it had a `config`.
+    pub id: u64,
+    pub content_type: Mime,
+    pub lifetime: Lifetime,
+    pub is_closed: bool,
+    pub closed_by: Option<Producer>,
+    /// Of the key, if there is one.
+    pub version: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Stored {
+    id: u64,
+    content_type: String,
+    ttl_s: Option<u64>,
+    expires_at: Option<String>,
+    closed: bool,
+    closed_by: Option<Producer>,
+}
+
+impl State {
+    pub const BARE_LOG: State = State {
+        id: 0,
+        content_type: mime::APPLICATION_OCTET_STREAM,
+        lifetime: Lifetime::Unlimited,
+        is_closed: false,
+        closed_by: None,
+        version: None,
+    };
+
+    pub fn encode(&self) -> Bytes {
+        let (ttl_s, expires_at) = match self.lifetime {
+            Lifetime::Unlimited => (None, None),
+            Lifetime::Idle(seconds) => (Some(seconds), None),
+            Lifetime::Until(time) => (None, Some(time.to_string())),
+        };
+        let (id, content_type) = (self.id, self.content_type.to_string());
+        let (closed, closed_by) = (self.is_closed, self.closed_by.clone());
+        let stored = Stored { id, content_type, ttl_s, expires_at, closed, closed_by };
+        serde_json::to_vec(&stored).expect("it is plain data").into()
+    }
+
+    /// Any writer can put anything there, so the content type is checked again before it is a header.
+    pub fn decode(item: &Item) -> Result<State, Failure> {
+        let decode = || {
+            let value = Some(&item.value).filter(|it| it.len() <= CONFIG_BYTES)?;
+            let stored: Stored = serde_json::from_slice(value).ok()?;
+            HeaderValue::from_str(&stored.content_type).ok()?;
+            Some(State {
+                id: stored.id,
+                content_type: stored.content_type.parse().ok()?,
+                lifetime: match (stored.ttl_s, stored.expires_at) {
+                    (Some(seconds), _) => Lifetime::Idle(seconds),
+                    (None, Some(time)) => Lifetime::Until(time.parse().ok()?),
+                    (None, None) => Lifetime::Unlimited,
+                },
+                is_closed: stored.closed,
+                closed_by: stored.closed_by,
+                version: Some(item.version),
+            })
+        };
+        decode().ok_or_else(|| overwritten(item))
+    }
+
+    pub fn format(&self) -> Format {
+        Format::of(&self.content_type)
+    }
+}
+
+pub fn overwritten(item: &Item) -> Failure {
+    let key = String::from_utf8_lossy(&item.key);
+    Failure::conflict(format!(
+        "something other than a gateway has written the key {key}; delete it"
+    ))
+}
+
+/// Holds if the key is as it was found.
+pub fn unchanged(key: Bytes, version: Option<u64>) -> Guard {
+    Guard { key, condition: version.map_or(Condition::Absent, Condition::Version) }
+}
+
+/// The position that a reader who has everything has come to.
+pub fn tail_of(page: &LogPage) -> u64 {
+    page.end.max(page.trimmed_before.map(|mark| mark - 1)).unwrap_or(0)
+}
+
+/// What was read while the stream was in one state.
+pub(super) struct Seen {
+    pub state: State,
+    pub has_expired: bool,
+    pub page: LogPage,
+    pub charge: Charge,
+    /// One for each key that was asked for.
+    pub items: Vec<Option<Item>>,
+}
+
+impl Seen {
+    pub fn exists(&self) -> bool {
+        !self.has_expired && (self.state.version.is_some() || self.page.end > Some(0))
+    }
+}
+
+impl Stream {
+    pub(super) fn offset(&self, state: &State, through: u64) -> Offset {
+        Offset { cluster: self.session.client.cluster(), stream: state.id, through }
+    }
+
+    /// A page from the position `from` on, or without one just the last record.
+    pub(super) async fn read_log(&self, from: Option<u64>) -> Result<LogPage, Error> {
+        let (range, limit) = from.map_or((LogRange::LATEST, 1), |from| (LogRange::From(from), 0));
+        let (partition, log) = (self.partition.clone(), self.log.clone());
+        self.session.client.read_log(partition, log, range, limit, true).await
+    }
+
+    /// Reads `keys` in order, and then the log. Versions are never reused, so a `config` that is afterwards
+    /// at the version that it had at some time before has not changed in between.
+    pub(super) async fn look(&self, from: Option<u64>, keys: &[Bytes]) -> Result<Seen, Failure> {
+        let key = self.key("config");
+        let mut config = match self.hint(&key) {
+            None => self.fetch(&key).await?,
+            hint => hint,
+        };
+        for _ in 0..ATTEMPTS {
+            let state = config.as_ref().map_or(Ok(State::BARE_LOG), State::decode);
+            let mut items = Vec::new();
+            for key in keys {
+                items.push(self.fetch(key).await?);
+            }
+            let page = self.read_log(from).await?;
+            let bytes = page.records.iter().map(|it| size_of_val(it) + it.value.len()).sum();
+            let charge = self.session.budget.charge(bytes)?;
+            let has_expired = state.as_ref().is_ok_and(|it| it.lifetime != Lifetime::Unlimited)
+                && self.fetch(&self.key("alive")).await?.is_none();
+            let before = std::mem::replace(&mut config, self.fetch(&key).await?);
+            if before == config {
+                return Ok(Seen { state: state?, has_expired, page, charge, items });
+            }
+        }
+        Err(contended())
+    }
+
+    /// As [`look`](Self::look), for a stream that must exist.
+    pub(super) async fn find(&self, from: Option<u64>, keys: &[Bytes]) -> Result<Seen, Failure> {
+        let seen = self.look(from, keys).await?;
+        if seen.has_expired {
+            // If this caller may not, or cannot, then a later one will.
+            self.remove(&seen.state).await.ok();
+        }
+        let missing =
+            || Failure::new(StatusCode::NOT_FOUND, "there is no such stream; PUT makes one");
+        Some(seen).filter(Seen::exists).ok_or_else(missing)
+    }
+
+    /// Returns whether it was still in that state.
+    pub(super) async fn remove(&self, state: &State) -> Result<bool, Error> {
+        let guards = vec![unchanged(self.key("config"), state.version)];
+        let (log, prefix) = (self.log.clone(), self.key(""));
+        let drops = vec![Mutation::DropLog { log }, Mutation::DropKeys { prefix }];
+        Ok(self.write(guards, drops).await?.is_some())
+    }
+
+    /// The start of a batch that applies only while the stream is alive and in `state`, and renews its TTL.
+    pub(super) fn touch(&self, state: &State) -> (Vec<Guard>, Vec<Mutation>) {
+        let mut guards = vec![unchanged(self.key("config"), state.version)];
+        if state.lifetime != Lifetime::Unlimited {
+            guards.push(Guard { key: self.key("alive"), condition: Condition::Exists });
+        }
+        let Lifetime::Idle(seconds) = state.lifetime else { return (guards, Vec::new()) };
+        (guards, Vec::from_iter(self.keep_alive(Duration::from_secs(seconds))))
+    }
+
+    pub(super) fn keep_alive(&self, ttl: Duration) -> Option<Mutation> {
+        let (key, value) = (self.key("alive"), Bytes::new());
+        (!ttl.is_zero()).then_some(Mutation::PutWithTtl { key, value, ttl })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_streams_config_keeps_its_bytes() {
+        let stored = r#"{"id":7,"content_type":"text/plain","ttl_s":60,"expires_at":null,"closed":true,"closed_by":{"id":"p","epoch":1,"seq":2}}"#;
+        let state = State::decode(&Item::new(Bytes::new(), stored.into(), 1)).unwrap();
+        assert_eq!((state.id, state.lifetime, state.is_closed), (7, Lifetime::Idle(60), true));
+        assert_eq!(state.encode(), stored);
+    }
+}
