@@ -29,7 +29,9 @@ async function talk(gateway, faults, send) {
   const read = async (live) => {
     /** @type {{writer: string, number: number}[]} */
     const messages = [];
-    for await (const message of (await stream({ url, offset: "-1", live })).jsonStream()) messages.push(message);
+    /** @type {import("@durable-streams/client").StreamResponse<typeof messages[0]>} */
+    const reply = await stream({ url, offset: "-1", live });
+    for await (const message of reply.jsonStream()) messages.push(message);
     return messages;
   };
   /** @param {string} writer */

@@ -74,7 +74,8 @@ impl Appending<'_> {
         let stream = self.stream;
         if let Some(Ok(state)) = stream.hint(&stream.key("config")).as_ref().map(State::decode) {
             let items = Vec::from_iter(self.keys.iter().map(|key| stream.hint(key)));
-            if self.judge(&state, &items).is_ok()
+            if !state.is_past_its_time()
+                && self.judge(&state, &items).is_ok()
                 && let Some(response) = self.write(state, &items).await?
             {
                 return Ok(response);

@@ -24,7 +24,9 @@ pub async fn put(mut call: Call) -> Result<Response, Failure> {
     for _ in 0..ATTEMPTS {
         let seen = stream.look(None, &[]).await?;
         if seen.has_expired {
-            stream.remove(&seen.state).await?;
+            if !stream.remove(&seen).await? {
+                return Err(Failure::busy("the stream is just expiring"));
+            }
         } else if seen.state.version.is_some() {
             let State { content_type, lifetime, is_closed, .. } = &seen.state;
             if (content_type.essence_str(), *lifetime, *is_closed)
@@ -51,7 +53,7 @@ pub async fn head(call: Call) -> Result<Response, Failure> {
 pub async fn delete(call: Call) -> Result<StatusCode, Failure> {
     let stream = Stream::of(&call)?;
     for _ in 0..ATTEMPTS {
-        if stream.remove(&stream.find(None, &[]).await?.state).await? {
+        if stream.remove(&stream.find(None, &[]).await?).await? {
             return Ok(StatusCode::NO_CONTENT);
         }
     }
@@ -79,7 +81,7 @@ impl Stream {
         }
         let value = state.encode();
         let mut mutations = vec![Mutation::Put { key: key.clone(), value: value.clone() }];
-        // The shard keeps the time, so that all gateways agree on when it is over.
+        // The shard keeps the time, so that no gateway's clock can drop the stream early.
         mutations.extend(match lifetime {
             Lifetime::Unlimited => None,
             Lifetime::Idle(seconds) => self.keep_alive(std::time::Duration::from_secs(seconds)),

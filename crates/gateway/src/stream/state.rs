@@ -84,6 +84,11 @@ impl State {
         decode().ok_or_else(|| overwritten(item))
     }
 
+    /// By this machine's clock, since a key's TTL can run out late. That hides a stream, but never drops it.
+    pub fn is_past_its_time(&self) -> bool {
+        matches!(self.lifetime, Lifetime::Until(time) if time <= jiff::Timestamp::now())
+    }
+
     pub fn format(&self) -> Format {
         Format::of(&self.content_type)
     }
@@ -151,8 +156,12 @@ impl Stream {
             let page = self.read_log(from).await?;
             let bytes = page.records.iter().map(|it| size_of_val(it) + it.value.len()).sum();
             let charge = self.session.budget.charge(bytes)?;
-            let has_expired = state.as_ref().is_ok_and(|it| it.lifetime != Lifetime::Unlimited)
-                && self.fetch(&self.key("alive")).await?.is_none();
+            let has_expired = match &state {
+                Ok(state) if state.lifetime != Lifetime::Unlimited => {
+                    state.is_past_its_time() || self.fetch(&self.key("alive")).await?.is_none()
+                }
+                _ => false,
+            };
             let before = std::mem::replace(&mut config, self.fetch(&key).await?);
             if before == config {
                 return Ok(Seen { state: state?, has_expired, page, charge, items });
@@ -166,16 +175,17 @@ impl Stream {
         let seen = self.look(from, keys).await?;
         if seen.has_expired {
             // If this caller may not, or cannot, then a later one will.
-            self.remove(&seen.state).await.ok();
+            self.remove(&seen).await.ok();
         }
         let missing =
             || Failure::new(StatusCode::NOT_FOUND, "there is no such stream; PUT makes one");
         Some(seen).filter(Seen::exists).ok_or_else(missing)
     }
 
-    /// Returns whether it was still in that state.
-    pub(super) async fn remove(&self, state: &State) -> Result<bool, Error> {
-        let guards = vec![unchanged(self.key("config"), state.version)];
+    /// Returns whether it was still as it was seen, and if it had expired, whether its shard agrees.
+    pub(super) async fn remove(&self, seen: &Seen) -> Result<bool, Error> {
+        let mut guards = vec![unchanged(self.key("config"), seen.state.version)];
+        guards.extend(seen.has_expired.then(|| unchanged(self.key("alive"), None)));
         let (log, prefix) = (self.log.clone(), self.key(""));
         let drops = vec![Mutation::DropLog { log }, Mutation::DropKeys { prefix }];
         Ok(self.write(guards, drops).await?.is_some())

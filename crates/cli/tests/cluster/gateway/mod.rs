@@ -9,7 +9,7 @@ use std::process::Stdio;
 use reqwest::header::HeaderMap;
 use serde_json::Value;
 use tokio::io::{AsyncBufReadExt, BufReader};
-use tokio::process::Child;
+use tokio::process::{Child, Command};
 
 use crate::harness::{Cluster, PATIENCE, flotilla};
 
@@ -31,9 +31,16 @@ struct Reply {
 
 impl Gateway {
     async fn start(cluster: &Cluster, flags: &str) -> Gateway {
+        Gateway::spawn(cluster, Gateway::command(cluster, flags)).await
+    }
+
+    fn command(cluster: &Cluster, flags: &str) -> Command {
         let line =
             format!("gateway --listen 127.0.0.1:0 --addr {} {flags}", cluster.addrs().join(","));
-        let mut command = flotilla(line.trim_end());
+        flotilla(line.trim_end())
+    }
+
+    async fn spawn(cluster: &Cluster, mut command: Command) -> Gateway {
         let mut process = command.stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
         let said = BufReader::new(process.stdout.take().unwrap()).lines().next_line().await;
         #[expect(deprecated, reason = "ring has no post-quantum key exchange")]

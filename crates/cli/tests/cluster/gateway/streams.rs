@@ -5,7 +5,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
 use super::{Gateway, JSON, Reply, TEXT, data_of, events_until};
-use crate::harness::Cluster;
+use crate::harness::{Cluster, eventually, faketime};
 
 async fn produce(gateway: &Gateway, epoch: u64, seq: u64, body: &str) -> Reply {
     let numbers = [format!("producer-epoch: {epoch}"), format!("producer-seq: {seq}")];
@@ -112,9 +112,28 @@ async fn a_live_reader_keeps_a_stream_with_a_ttl_and_an_expired_one_leaves_nothi
     let _reader = gateway.open("GET stream/read?offset=now&live=sse", &[], "").await;
     gateway.send("PUT stream/idle", &[TEXT, "stream-ttl: 6"], "a").await.is(201);
     let has_expired = async || gateway.send("HEAD stream/idle", &[], "").await.status == 404;
-    crate::harness::eventually("the idle stream has expired", has_expired).await;
+    eventually("the idle stream has expired", has_expired).await;
     gateway.send("HEAD stream/read", &[], "").await.is(200);
     assert_eq!(cluster.run("list --json").await.json()["partitions"], json!(["read"]));
+}
+
+#[tokio::test]
+async fn a_gateway_whose_clock_is_past_a_streams_expiry_hides_it_but_cannot_drop_it_early() {
+    let (cluster, clock) = (Cluster::start().await, tempfile::NamedTempFile::new().unwrap());
+    faketime::set_offset(clock.path(), 50);
+    let mut command = Gateway::command(&cluster, "");
+    command.envs(faketime::environment(clock.path()));
+    let (right, ahead) =
+        (Gateway::start(&cluster, "").await, Gateway::spawn(&cluster, command).await);
+    let soon = jiff::Timestamp::now() + std::time::Duration::from_secs(45);
+    right
+        .send("PUT stream/room", &[TEXT, &format!("stream-expires-at: {soon}")], "a")
+        .await
+        .is(201);
+    ahead.get("stream/room").await.is(404);
+    ahead.send("POST stream/room", &[TEXT], "b").await.is(404);
+    ahead.send("PUT stream/room", &[TEXT], "c").await.is(429);
+    assert_eq!(right.get("stream/room").await.is(200).body, "a");
 }
 
 #[tokio::test]

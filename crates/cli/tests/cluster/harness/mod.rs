@@ -2,7 +2,7 @@
 
 mod browser;
 mod cluster;
-mod faketime;
+pub mod faketime;
 pub mod http2;
 mod load;
 mod s3;
