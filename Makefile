@@ -7,36 +7,53 @@ DURATION := 1h
 # Each stage of `make test` fails after this long, so that a hang cannot hold the suite. A small machine may need more.
 STAGE_LIMIT := 30m
 stage = scripts/within.sh $(STAGE_LIMIT)
+# Runs stages side by side. Each one's output is printed whole, when it ends.
+together = $(stage) $(MAKE) --jobs --keep-going --output-sync=target --no-print-directory
 
+# Cargo runs one command at a time in a directory. So `make test` gives the binary, whose features differ from the
+# tests', a directory of its own, and likewise clippy.
+FLOTILLA_BUILD_DIR ?= target
+deliver = $(if $(filter target,$(FLOTILLA_BUILD_DIR)),,install -D $(FLOTILLA_BUILD_DIR)/release/$1 target/release/$1)
+
+.PHONY: compile compile-tests lint-rust install-s3 install-browser test-go test-python test-chat
 .PHONY: drills build release test lint sim planted test-clients test-gateway conformance-scripts test-benchmarks check-peers check-kafka check-floor check-compare stubs fixtures test-faults known-stalls long-checks faults client-faults drivers faults-tool bench fuzz demo audit tools
 
 # Leaves the binary at target/release/flotilla.
-build: tools
-	cargo build $(CARGO_FLAGS) --package flotilla
+build: compile
+	@$(call deliver,flotilla)
+
+compile: tools
+	cargo build $(CARGO_FLAGS) --target-dir $(FLOTILLA_BUILD_DIR) --package flotilla
 
 # A faster binary, optimised by a profile of real clusters, at target/pgo/flotilla. It needs four cores and Python.
 release: tools
 	@scripts/install-tools.sh release
 	scripts/build-release.sh
 
+# Nothing runs beside the Rust tests or the fault runs, which time what they see. Only one apt-get can run at once.
+test: export FLOTILLA_BUILD_DIR := target/binary
 test: tools
-	@$(stage) scripts/install-tools.sh browser
-	@$(stage) scripts/install-tools.sh s3
+	@for purpose in browser clients javascript rivals faults; do $(stage) scripts/install-tools.sh $$purpose || exit; done
 	$(stage) cargo fmt --all --check
 	$(stage) faults/planted/check.sh
 	$(stage) scripts/known-issues.sh
-	$(stage) $(MAKE) lint
-	$(stage) cargo clippy $(CARGO_FLAGS) --workspace --all-targets -- --deny warnings
-	$(stage) cargo check $(CARGO_FLAGS) --manifest-path fuzz/Cargo.toml --target-dir target --all-targets
-	$(stage) cargo test $(CARGO_FLAGS) --workspace --no-run
+	$(together) compile-tests compile lint-rust lint install-s3 faults-tool check-peers check-kafka
 	$(stage) cargo test $(CARGO_FLAGS) --workspace --no-fail-fast
 	@if command -v promtool >/dev/null; then $(stage) promtool test rules deploy/alerts.test.yml; \
 	 else echo "Not running the alert rules' tests, which need Prometheus's promtool."; fi
-	$(stage) $(MAKE) build drivers faults-tool
-	$(MAKE) test-clients
-	$(MAKE) test-gateway
-	$(MAKE) test-benchmarks
+	$(stage) $(MAKE) build drivers
+	$(together) test-clients test-gateway check-floor check-compare
 	$(MAKE) test-faults
+
+compile-tests: tools
+	cargo test $(CARGO_FLAGS) --workspace --no-run
+
+lint-rust: tools
+	cargo clippy $(CARGO_FLAGS) --target-dir target/lint --workspace --all-targets -- --deny warnings
+	cargo check $(CARGO_FLAGS) --target-dir target/lint --manifest-path fuzz/Cargo.toml --all-targets
+
+install-s3 install-browser: install-%: tools
+	@scripts/install-tools.sh $*
 
 # Lints all Python and the chat's and the gateway's JavaScript, type-checks what is not a test, and follows the documents' links.
 lint: target/venv/installed target/js/installed conformance-scripts
@@ -57,19 +74,25 @@ planted: tools target/venv/installed
 	faults/planted/run.sh
 
 # The Go and Python clients and the example, against real nodes.
-test-clients: export FLOTILLA_BIN := $(CURDIR)/target/release/flotilla
-test-clients: build target/venv/installed
-	@scripts/install-tools.sh browser
+test-clients: test-go test-python test-chat
+test-go test-python test-chat: install-browser
+test-go test-python test-chat test-gateway: export FLOTILLA_BIN := $(CURDIR)/target/release/flotilla
+
+test-go: build
+	@scripts/install-tools.sh clients
 	! gofmt -l clients/go | grep .
 	$(stage) go -C clients/go vet ./...
 	$(stage) go -C clients/go test -count 1 ./...
+
+test-python: build target/venv/installed
 	cd clients/python && ../../$(stage) ../../target/venv/bin/mypy --cache-dir ../../target/mypy flotilla
 	$(stage) target/venv/bin/python -B -m unittest discover clients/python/tests
+
+test-chat: build target/venv/installed
 	$(stage) target/venv/bin/python -B -m unittest discover examples/chat
 	$(stage) target/venv/bin/python -B -m unittest discover examples/search
 
 # The Durable Streams protocol's own suite and client, against real gateways.
-test-gateway: export FLOTILLA_BIN := $(CURDIR)/target/release/flotilla
 test-gateway: build conformance-scripts
 	$(stage) target/conformance/node_modules/.bin/vitest run --root target/conformance/scripts
 
@@ -164,7 +187,8 @@ CLIENTS := -command-line command=target/release/flotilla \
   -driver 'asyncio=target/venv/bin/python -B clients/python/tests/driver.py asyncio'
 
 drivers: tools target/venv/installed
-	cargo build $(CARGO_FLAGS) --package flotilla --package flotilla-client --example driver
+	cargo build $(CARGO_FLAGS) --target-dir $(FLOTILLA_BUILD_DIR) --package flotilla --package flotilla-client --example driver
+	@$(call deliver,examples/driver)
 	go -C clients/go build -o ../../target/release/go-driver ./internal/driver
 
 # Times failover, restarts, catch-up and overload: see docs/operating/resilience.md.
