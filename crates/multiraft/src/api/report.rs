@@ -44,6 +44,8 @@ counters! {
     exceptions,
     /// Times that the ordinary path has run a replica.
     visits,
+    /// Times that the search for neighbours has had to read one.
+    memberships_read,
     /// Bytes that this node proposed as a leader.
     proposed_bytes,
     /// The time from proposal to reply, summed over `writes`.

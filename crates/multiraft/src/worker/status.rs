@@ -7,7 +7,7 @@ use flotilla_types::{MaxAgeRules, NodeId, ShardId};
 
 use super::Worker;
 use super::env::Env;
-use crate::{Outlook, Pledge, Report};
+use crate::{Map, Outlook, Pledge, Report};
 
 impl Worker {
     pub const REPORT_PARTS: usize = 16;
@@ -36,17 +36,19 @@ impl Worker {
         lists.max_by_key(|list| list.version).cloned()
     }
 
-    /// The nodes that have any of its shards, or are meant to. It walks every replica, so not under the lock.
-    pub(super) fn find_neighbours(&self, env: &Env) -> BTreeSet<NodeId> {
-        let mut nodes = BTreeSet::new();
-        for (shard, replica) in self.replicas.iter() {
-            nodes.extend(replica.member_nodes());
-            nodes.extend(env.target(shard));
+    /// The nodes that have any of its shards, or are meant to. It walks the map, so not under the lock.
+    pub(super) fn find_neighbours(&mut self, env: &Env) -> BTreeSet<NodeId> {
+        let mut nodes = Map::default();
+        let mut add = |more: &[NodeId]| nodes.extend(more.iter().map(|&node| (node, ())));
+        self.replicas.member_nodes().for_each(&mut add);
+        let shards = env.map.into_iter().flat_map(|map| map.shards());
+        for shard in shards.filter(|&shard| self.replicas.stripes().contains(shard)) {
+            let target = env.target(shard);
+            if target.contains(&env.me.node) || self.replicas.holds(shard) {
+                add(target);
+            }
         }
-        let planned = env.map.into_iter().flat_map(|map| map.shards_on(env.me.node));
-        let own = planned.filter(|&shard| self.replicas.stripes().contains(shard));
-        own.for_each(|shard| nodes.extend(env.target(shard)));
-        nodes
+        nodes.into_keys().collect()
     }
 
     pub fn pledge(&self, shard: ShardId) -> Option<Pledge> {

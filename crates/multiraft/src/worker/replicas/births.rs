@@ -38,6 +38,7 @@ impl Replicas {
     pub fn seat(&mut self, shard: ShardId, replica: Replica, unsaved: bool) {
         let seat = Seat::new(replica, unsaved, &mut self.out.counters);
         self.seats.insert(shard, seat);
+        self.member_nodes.outdate(shard);
         self.visits.push((shard, NO_EVENT));
         self.changes.note(shard, unsaved);
     }
@@ -108,6 +109,7 @@ impl Replicas {
 
     fn unseat(&mut self, shard: ShardId, env: &Env) -> Option<Replica> {
         let seat = self.seats.remove(shard)?;
+        self.member_nodes.outdate(shard);
         let mut replica = seat.vacate(&mut self.out.counters);
         replica.close(env, &mut self.out);
         self.out.membership_changed = true;

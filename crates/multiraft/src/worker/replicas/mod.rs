@@ -6,6 +6,7 @@
 mod agenda;
 mod births;
 mod fast_path;
+mod member_nodes;
 mod prefetch;
 mod saving;
 mod seat;
@@ -19,6 +20,7 @@ use flotilla_types::{BatchNo, Error, Moment, NodeId, ShardId};
 use self::agenda::Agenda;
 pub use self::births::{Birth, Tombstone};
 use self::fast_path::Ready;
+use self::member_nodes::MemberNodes;
 pub use self::prefetch::{for_each_prefetched, for_each_prefetched_with};
 use self::saving::Changes;
 use self::table::Table;
@@ -38,6 +40,7 @@ pub struct Replicas {
     /// The place in `seats` that the review under way has reached.
     reviewed_until: Option<usize>,
     tombstones: Map<ShardId, Tombstone>,
+    member_nodes: MemberNodes,
     births: Vec<Birth>,
     ready: Ready,
     sections: Vec<(NodeId, Bytes)>,
@@ -219,9 +222,14 @@ impl Replicas {
         };
         let (before, replica) = (seat.replica.progress(), &mut seat.replica);
         out.counters.visits += 1;
+        let have_others_changed = std::mem::take(&mut out.membership_changed);
         replica.begin_visit(env, out);
         events.for_each(|event| replica.handle(event, env, out));
         replica.advance(env, out);
+        if out.membership_changed {
+            self.member_nodes.outdate(shard);
+        }
+        out.membership_changed |= have_others_changed;
         let wake_at = replica.wake_at(env);
         self.agenda.note(shard, seat, before, wake_at, &mut self.changes, env);
         if std::mem::take(&mut out.has_replayed) {
