@@ -1,7 +1,8 @@
 //! Reviews: every replica looks at its surroundings again, a few in each turn.
 //!
-//! After a failure clients wait for that, so it goes as fast as turns allow. When a node returns they do
+//! If clients may be waiting for that, it goes as fast as turns allow. When a node returns they are
 //! not, and its visits, with the messages that those set off, would only be in the way. So it is spread out.
+//! When just one node fails they wait only for the shards that it led. Those go first, and the rest is spread out too.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,6 +35,10 @@ pub struct Reviews {
     /// Replicas wait for the next, or for this one, to carry on applying.
     pub is_urgent: bool,
     is_slow: bool,
+    /// It follows the loss of a peer, and nothing on this node has called for it.
+    is_only_for_loss: bool,
+    /// The peers that were up as it began.
+    peers_up: Vec<NodeId>,
     began_at: Moment,
 }
 
@@ -121,42 +126,59 @@ impl Supervisor {
                 && heartbeat.capacity > Capacity::NONE
                 && self.config.is_prompt(heartbeat.wait)
         };
-        let am_behind = self.vitals.lacks_leaders || self.vitals.health.catching_up;
+        // After a loss, replicas that lack a leader are electing one, and have missed nothing.
+        let is_for_loss = self.reviews.is_only_for_loss;
+        let is_behind = |it: &Heartbeat| it.lacks_leaders && !is_for_loss || it.health.catching_up;
+        let am_behind = is_behind(&self.own_heartbeat());
         let may_have_missed = |node: &NodeId| {
             self.reviews.current.resync.contains(node)
                 || self.sessions.get(node).is_some_and(|it| it.link.resync_due() < Moment::NEVER)
         };
         let mut behind = usize::from(am_behind);
         for node in &self.neighbours {
+            if is_for_loss && self.peers.up(*node).is_none() {
+                behind += 1;
+                continue;
+            }
             let peer = self
                 .peers
                 .up(*node)
                 .filter(|it| it.progress == Progress::Prompt && is_well(&it.heartbeat));
             let Some(peer) = peer else { return false };
-            let is_behind = peer.heartbeat.lacks_leaders || peer.heartbeat.health.catching_up;
-            behind += usize::from(is_behind || (!am_behind && may_have_missed(node)));
+            behind +=
+                usize::from(is_behind(&peer.heartbeat) || (!am_behind && may_have_missed(node)));
         }
         behind <= 1
             && self.neighbours.len() >= 2
             && self.peers.any_has_load()
             && is_well(&self.own_heartbeat())
-            && !self.reviews.is_urgent
+            && !(self.reviews.is_urgent || is_for_loss && self.needs_review)
     }
 
-    /// Whatever happens during one review waits for the next, unless that one is slow and has barely begun.
+    /// Whatever happens during one review waits for the next, unless that one is slow and has barely begun,
+    /// or the peer whose loss it follows may be back.
     fn begin_review_if_due(&mut self) {
         let (now, is_restart) = (self.vitals.now.moment, self.is_reviewing());
-        if is_restart && !(self.reviews.is_slow && now < self.reviews.began_at + RESTART_WITHIN) {
+        let may_restart = || {
+            now < self.reviews.began_at + RESTART_WITHIN
+                || self.reviews.is_only_for_loss && self.peers.has_changed()
+        };
+        if is_restart && !(self.reviews.is_slow && may_restart()) {
             return;
         }
         self.reviews.is_urgent &= self.needs_review;
         let sessions = self.sessions.iter_mut();
         let mut resync: Vec<_> =
             sessions.filter_map(|(&peer, it)| it.link.take_resync(now).then_some(peer)).collect();
-        let has_changed = self.peers.take_changed() | std::mem::take(&mut self.needs_review);
-        if !has_changed && resync.is_empty() {
+        let has_own_cause = std::mem::take(&mut self.needs_review) || !resync.is_empty();
+        if !self.peers.take_changed() && !has_own_cause {
             return;
         }
+        let is_up = |node: &NodeId| self.peers.up(*node).is_some();
+        let follows_loss = !self.reviews.peers_up.iter().all(is_up);
+        self.reviews.peers_up = self.sessions.keys().copied().filter(is_up).collect();
+        self.reviews.is_only_for_loss =
+            !has_own_cause && if is_restart { self.reviews.is_only_for_loss } else { follows_loss };
         // Its leaders are about to step down, and their reads would go on waiting, and fill the node.
         let is_cut_off = self.vitals.meter.links_stalled;
         let answers =
@@ -169,7 +191,7 @@ impl Supervisor {
         } else {
             self.reviews.began_at = now;
         }
-        self.reviews.current = Arc::new(Review { resync, unanswering });
+        self.reviews.current = Arc::new(Review { resync, unanswering, follows_loss });
         for desk in self.desks.iter_mut() {
             desk.mail.push(Mail::Review(self.reviews.current.clone()));
             desk.review = ReviewPace::Posted;

@@ -71,7 +71,7 @@ impl Worker {
             }
             Mail::Review(review) => {
                 review.unanswering.iter().for_each(|&peer| sender.abandon_reads(peer, replicas));
-                replicas.begin_review();
+                replicas.begin_review(&review);
                 self.review = review;
             }
             Mail::Event(shard, event) => replicas.push(shard, *event),

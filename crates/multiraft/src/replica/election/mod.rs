@@ -116,6 +116,11 @@ impl Replica {
         self.track_leadership(env, out);
     }
 
+    #[inline]
+    pub fn has_live_leader(&self, env: &Env) -> bool {
+        self.consensus.leader().is_some_and(|it| it == self.id || env.peers.up(it.node).is_some())
+    }
+
     /// A copy of what a candidate has asked, since that or its answer may have been lost.
     fn vote_request(&self) -> Option<Body> {
         let is_handed = self.role.election()?.handed_term == self.consensus.term();

@@ -39,6 +39,8 @@ pub struct Replicas {
     seats: Table,
     /// The place in `seats` that the review under way has reached.
     reviewed_until: Option<usize>,
+    /// The same for the search for replicas that have lost their leader.
+    searched_until: Option<usize>,
     tombstones: Map<ShardId, Tombstone>,
     member_nodes: MemberNodes,
     births: Vec<Birth>,
@@ -110,6 +112,7 @@ impl Replicas {
             && self.sections.is_empty()
             && self.after_messages.is_empty()
             && self.births.is_empty()
+            && self.searched_until.is_none()
             && self.out.list_queue.is_empty()
             && !self.changes.has_work();
         if is_idle { self.agenda.wake_at() } else { Moment(0) }
@@ -128,13 +131,27 @@ impl Replicas {
         }
         self.decode_sections(env.me.node);
         self.fire_timers(env.now);
+        self.find_leaderless(env);
         self.make_visits(env);
         self.continue_review(review, review_stride, env);
         self.continue_lists(env);
     }
 
-    pub fn begin_review(&mut self) {
+    pub fn begin_review(&mut self, review: &Review) {
         self.reviewed_until = Some(0);
+        if review.follows_loss {
+            self.searched_until = Some(0);
+        }
+    }
+
+    /// Clients wait for these, so they go ahead of the review.
+    fn find_leaderless(&mut self, env: &Env) {
+        let Some(place) = self.searched_until else { return };
+        let mut rest =
+            self.seats.from(place).filter(|(_, seat)| !seat.replica.has_live_leader(env));
+        let share = rest.by_ref().take(env.config.review_stride);
+        self.visits.extend(share.map(|(_, seat)| (seat.replica.shard(), NO_EVENT)));
+        self.searched_until = rest.next().map(|(place, _)| place);
     }
 
     pub fn is_reviewing(&self) -> bool {
