@@ -47,7 +47,7 @@ def watch(cluster: Cluster, until: float, asks_status: bool = False) -> list[Sam
     """Takes a sample each second."""
     samples = []
     while (now := time.time()) < until:
-        metrics = [node.metrics() if node.process.poll() is None else {} for node in cluster.nodes]
+        metrics: list[dict[str, float]] = [it.metrics() if it.process.poll() is None else {} for it in cluster.nodes]
         samples.append(Sample(now, metrics, cluster.status() if asks_status else None))
         time.sleep(max(0, min(now + 1, until) - time.time()))
     return samples
