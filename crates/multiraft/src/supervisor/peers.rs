@@ -173,6 +173,10 @@ impl Peers {
         self.up(node).is_some_and(|peer| peer.is_quiet)
     }
 
+    pub fn silence(&self, node: NodeId, awake: Moment) -> Duration {
+        self.up(node).map_or(Duration::ZERO, |peer| awake - peer.alive_at)
+    }
+
     pub fn lag(&self, node: NodeId) -> Duration {
         self.up(node).map_or(Duration::ZERO, |peer| peer.lag)
     }

@@ -121,6 +121,12 @@ impl Replica {
         self.consensus.leader().is_some_and(|it| it == self.id || env.peers.up(it.node).is_some())
     }
 
+    /// By then clients have left that node, and would only come straight back if they were sent there.
+    pub(super) fn is_leader_overdue(&self, env: &Env) -> bool {
+        let silence = |it: ReplicaId| env.peers.silence(it.node, env.heartbeat.awake);
+        self.consensus.leader().is_some_and(|it| silence(it) >= env.config.suspect_after / 2)
+    }
+
     /// A copy of what a candidate has asked, since that or its answer may have been lost.
     fn vote_request(&self) -> Option<Body> {
         let is_handed = self.role.election()?.handed_term == self.consensus.term();

@@ -1,7 +1,7 @@
 //! Clients' requests, from their arrival until a write is in the leader's log.
 //!
-//! A replica with no leader parks requests for a moment, so that clients resume the instant that
-//! an election ends, without polling.
+//! A replica with no leader, or with one that has fallen silent, parks requests for a moment, so that
+//! clients resume the instant that an election ends, without polling.
 
 use std::collections::VecDeque;
 use std::task::Poll;
@@ -115,12 +115,20 @@ impl Replica {
         }
     }
 
+    /// When to look at parked requests again. No visit follows if an overdue leader is heard after all.
+    pub(in crate::replica) fn parked_until(&self, env: &Env) -> Moment {
+        match self.consensus.leader().filter(|_| !self.waiting.is_empty()) {
+            Some(_) => self.waiting.parked_until().min(env.now + env.config.suspect_after / 2),
+            None => self.waiting.parked_until(),
+        }
+    }
+
     /// On a replica that does not lead.
     pub(in crate::replica) fn turn_waiting_away(&mut self, env: &Env, out: &mut Outbox) {
         if self.waiting.queue.is_empty() {
             return;
         }
-        if let Some(leader) = self.consensus.leader() {
+        if let Some(leader) = self.consensus.leader().filter(|_| !self.is_leader_overdue(env)) {
             self.waiting.fail_all(Error::NotLeader { leader: Some(leader.node) }, out);
         } else if let Some(error) = self.unconfirmed(env) {
             self.waiting.fail_all(error, out);
