@@ -139,6 +139,8 @@ pub struct Report {
     pub stale_max_ages: Vec<ShardId>,
     /// Of those, the ones that are in use, with their requests a second.
     pub loads: Vec<(ShardId, u64)>,
+    /// The shards that it has only just given to these nodes. They too may be `under_replicated`.
+    pub handed_over: Vec<(ShardId, NodeId)>,
     /// The replicas that may lack something that was committed when the last purge began.
     pub not_caught_up: Vec<ShardId>,
     pub condition: Condition,

@@ -8,6 +8,7 @@ use std::time::Duration;
 use flotilla_types::Moment;
 use smallvec::SmallVec;
 
+use crate::Report;
 use crate::format::message::Body;
 use crate::replica::Replica;
 use crate::replica::raft::membership::{Member, MemberRole, ReplicaId};
@@ -29,6 +30,9 @@ const APPLY_PATIENCE: Duration = Duration::from_millis(250);
 /// more and can still serve leaves them to its leaders' ticks, which are spread over a second.
 const MOST_AT_ONCE: u64 = 1000;
 
+/// Longer than a transfer takes, together with the time between two nodes' answers to one survey.
+const HANDOVER_REPORTED_FOR: Duration = Duration::from_secs(2);
+
 pub struct Transfer {
     to: ReplicaId,
     reason: Reason,
@@ -36,6 +40,13 @@ pub struct Transfer {
     map_version: u64,
     pub told: bool,
     pub abandon_at: Moment,
+}
+
+/// What a leader that was serving remembers of the last transfer that it set off.
+pub struct Handover {
+    to: ReplicaId,
+    at: Moment,
+    was_under_replicated: bool,
 }
 
 /// Whether `member` is on another node, which has been up for a while.
@@ -236,8 +247,20 @@ impl Replica {
             })
     }
 
+    /// No two nodes report at the same instant, so neither may have led the shard when it was asked.
+    pub(in crate::replica) fn report_handover(&self, env: &Env, report: &mut Report) {
+        if let Some(&Handover { to, at, was_under_replicated }) = self.handover.as_deref()
+            && env.now < at + HANDOVER_REPORTED_FOR
+            && self.consensus.leader().is_none_or(|it| it == to)
+            && env.peers.up(to.node).is_some()
+        {
+            report.handed_over.push((self.shard, to.node));
+            report.under_replicated.extend(was_under_replicated.then_some(self.shard));
+        }
+    }
+
     pub(in crate::replica) fn continue_transfer(
-        &self,
+        &mut self,
         lead: &mut Leadership,
         env: &Env,
         out: &mut Outbox,
@@ -263,6 +286,8 @@ impl Replica {
             let successor = self.membership.get(to).and_then(|it| env.heartbeat_of(it));
             let wait = successor.map_or(Duration::ZERO, |it| it.wait.min(TRANSFER_TIME));
             transfer.abandon_at = transfer.abandon_at.max(env.now + TRANSFER_TIME + 2 * wait);
+            let (at, was_under_replicated) = (env.now, self.is_under_replicated(lead, env));
+            self.handover = self.serves().then(|| Handover { to, at, was_under_replicated }.into());
         }
     }
 }
