@@ -30,6 +30,7 @@ mod regressions;
 mod requests;
 mod resources;
 mod retry_storms;
+mod returns;
 mod seeds;
 mod slow_disks;
 mod slow_nodes;

@@ -1,0 +1,141 @@
+//! What a node's failure and its return may cost the others.
+
+use std::time::Duration;
+
+use flotilla_multiraft::Counters;
+use flotilla_sim::{Change, Fault, Seed, Shape, Sim, ms, secs};
+use flotilla_types::{NodeId, ShardId};
+
+use crate::disks::bounce;
+use crate::{ROOM, append, cast, tell};
+
+fn counters(sim: &Sim, node: NodeId) -> Counters {
+    sim.host(node).unwrap().counters()
+}
+
+/// Has each of `nodes` serve so many reads a second, of a shard that stays there.
+fn read_for(sim: &mut Sim, nodes: [NodeId; 2], rate: u64, span: Duration) {
+    let own = |node| sim.map().shards().find(|&it| sim.map().replicas(it)[0] == node).unwrap();
+    let reads = nodes.map(|node| (node, sim.whole_log(own(node))));
+    for _ in 0..span.as_millis() / 10 {
+        for (node, query) in &reads {
+            (0..rate / 100).for_each(|_| sim.ask(*node, query.clone()));
+        }
+        sim.run_for(ms(10));
+    }
+}
+
+#[test]
+fn a_write_that_reaches_the_successor_of_an_overdue_leader_waits_there_for_the_election() {
+    tell(Shape::plain(3, 1), |sim| {
+        let [leader, successor, _] = cast(sim, ROOM);
+        sim.inject(Fault::Pause(leader));
+        sim.run_for(ms(550));
+        let write = sim.new_append(ROOM, "sent once");
+        sim.send_to(successor, write);
+        sim.run_for(ms(450));
+        assert!(sim.is_acknowledged(write));
+    });
+}
+
+#[test]
+fn a_request_that_waits_for_an_overdue_leader_is_redirected_soon_after_that_is_heard() {
+    tell(Shape::plain(3, 1), |sim| {
+        let [leader, follower, _] = cast(sim, ROOM);
+        append(sim, ROOM, "heard just now");
+        let pause = sim.inject(Fault::Pause(leader));
+        sim.run_for(ms(550));
+        let refused = counters(sim, follower).refused;
+        sim.ask(follower, sim.whole_log(ROOM));
+        sim.run_for(ms(20));
+        assert_eq!(counters(sim, follower).refused, refused);
+        sim.heal(&pause);
+        sim.expect_no_election(|sim| sim.run_for(ms(400)));
+        assert_eq!(counters(sim, follower).refused, refused + 1);
+    });
+}
+
+#[test]
+fn the_shards_of_a_dead_node_elect_leaders_before_the_others_are_reviewed() {
+    let mut shape = Shape::plain(3, 3000).with_checkpoints_of(4 << 20);
+    shape.config.review_stride = 64;
+    let sim = &mut Sim::new(Seed(0), shape);
+    let [dead, a, b] = cast(sim, ROOM);
+    read_for(sim, [a, b], 100, secs(1));
+    let visits = |sim: &Sim| counters(sim, a).visits + counters(sim, b).visits;
+    let (before, began) = (visits(sim), sim.now());
+    sim.inject(Fault::Kill(dead));
+    while counters(sim, a).leaders + counters(sim, b).leaders <= 3000 {
+        read_for(sim, [a, b], 100, ms(10));
+        assert!(sim.now() - began <= ms(100));
+    }
+    // An election takes eight on the two nodes, and the whole review would be four more for each.
+    let each = (visits(sim) - before) as f64 / 1000.0;
+    assert!(each < 10.0, "{each} visits for each election");
+}
+
+#[test]
+fn a_refill_has_each_membership_read_only_as_often_as_it_changes() {
+    let sim = &mut Sim::new(Seed(0), Shape::plain(3, 200));
+    let [emptied, survivor, _] = cast(sim, ROOM);
+    let before = counters(sim, survivor).memberships_read;
+    sim.inject(Fault::SlowCatchUp(emptied, ms(200)));
+    bounce(sim, Fault::Wipe(emptied));
+    sim.wait_until_settled();
+    let each = (counters(sim, survivor).memberships_read - before).div_ceil(201);
+    assert!((1..=4).contains(&each), "each was read {each} times");
+}
+
+#[test]
+fn busy_nodes_hand_back_idle_shards_no_faster_than_their_budgets_allow() {
+    let sim = &mut Sim::new(Seed(0), Shape::plain(3, 9000).with_checkpoints_of(16 << 20));
+    let [returner, a, b] = cast(sim, ROOM);
+    let absence = sim.inject(Fault::Kill(returner));
+    sim.run_for(secs(3));
+    sim.heal(&absence);
+    let mut leaders = vec![0];
+    while leaders[leaders.len() - 1] < 3000 {
+        read_for(sim, [a, b], 6000, ms(250));
+        leaders.push(counters(sim, returner).leaders);
+        assert!(leaders.len() < 60, "{leaders:?}");
+    }
+    // Each may give 1,000 a second, and start with a heartbeat's worth.
+    assert!(leaders.windows(5).all(|it| it[4] - it[0] <= 2250), "{leaders:?}");
+}
+
+fn drain_the_leader(sim: &mut Sim) -> [NodeId; 3] {
+    assert!(sim.change(Change::Drain(sim.leader(ROOM).unwrap())));
+    cast(sim, ROOM)
+}
+
+fn is_accounted_for(sim: &Sim, node: NodeId, shard: ShardId) -> bool {
+    let report = sim.host(node).unwrap().report();
+    report.led.contains(&shard) || report.handed_over.iter().any(|it| it.0 == shard)
+}
+
+#[test]
+fn a_shard_that_is_handed_over_is_in_some_report_though_its_successor_is_asked_a_second_earlier() {
+    tell(Shape::plain(3, 1), |sim| {
+        let [leader, successor, _] = drain_the_leader(sim);
+        let ask_both = |_| {
+            sim.run_for(ms(1));
+            [successor, leader].map(|node| is_accounted_for(sim, node, ROOM))
+        };
+        let answers = Vec::from_iter((0..4000).map(ask_both));
+        assert_eq!([answers[0], answers[3999]], [[false, true], [true, false]]);
+        for gap in [0, 1000] {
+            assert!(answers.windows(gap + 1).all(|it| it[0][0] || it[gap][1]));
+        }
+    });
+}
+
+#[test]
+fn a_handover_is_not_reported_once_the_successor_is_down() {
+    tell(Shape::plain(3, 1), |sim| {
+        let [leader, successor, third] = drain_the_leader(sim);
+        assert!(sim.run_until(ms(1), secs(3), |sim| sim.leader(ROOM) == Some(successor)));
+        [successor, third].into_iter().for_each(|node| _ = sim.inject(Fault::Kill(node)));
+        sim.run_for(ms(50));
+        assert!(!is_accounted_for(sim, leader, ROOM));
+    });
+}
