@@ -1,6 +1,6 @@
 # Encoding each multi-append once
 
-This design is in the model, `crates/multiraft/tests/model`. The host does not use it yet.
+This design is in the model, `crates/multiraft/tests/model`. The host has its first two rules, in the simpler form that [the manual](../../docs/internals/replication.md#one-encoding) gives.
 
 ## The problem
 

@@ -10,13 +10,14 @@ use flotilla_types::codec::{Decoder, Malformed};
 use flotilla_types::{Incarnation, NodeId, ShardId};
 use flotilla_witness::LiveFrame;
 
+use crate::format::batch::for_each_record;
 use crate::format::frame::{LiveHeader, SNAPSHOT_BEGIN, Settled, SnapshotHeader};
 use crate::format::message::{Ballot, Body, Message};
 use crate::format::multi_append::{
     ACKNOWLEDGED, APPENDS, Address, Append, CATCH_UP_ACKNOWLEDGED, CONFIRMED, ListReply, Number,
-    READS, decode_list,
+    READS, decode_appends, decode_reads,
 };
-use crate::format::record::{Record, Vote, for_each_record};
+use crate::format::record::{Record, Vote};
 use crate::format::run::{EntryKind, Run};
 use crate::format::{is_workers, sections};
 use crate::replica::raft::membership::{MemberRole, Membership};
@@ -160,13 +161,13 @@ impl Frames {
         };
         for (tag, section) in sections(split_header(channel, payload)?.1)? {
             if tag == APPENDS {
-                let (number, appends) = decode_list(section, Append::decode)?;
+                let (number, appends) = decode_appends(section)?;
                 let acknowledge =
                     |it: &Append| answer(it.address, Claim::Acknowledges(it.last_index().0));
                 let answers = appends.iter().map(acknowledge).collect();
                 self.received.insert((peer, reply, number), answers);
             } else if tag == READS {
-                let (number, reads) = decode_list(section, Address::decode)?;
+                let (number, reads) = decode_reads(section)?;
                 let confirm =
                     |it: &Address| answer(*it, Claim::Confirms { had: replica(it.shard) });
                 self.received
@@ -205,7 +206,7 @@ impl Frames {
                     });
                 }
                 APPENDS => {
-                    let (number, appends) = decode_list(section, Append::decode)?;
+                    let (number, appends) = decode_appends(section)?;
                     for append in appends {
                         let message = append.to_message(NodeId(0), NodeId(0), &payload);
                         let offer = Sent::of(append.address.shard, &message);

@@ -12,8 +12,9 @@ use std::collections::VecDeque;
 use flotilla_types::{BatchNo, ShardId};
 use flotilla_wal::{ReadError, Reader, footprint};
 
+use crate::format::batch::for_each_record;
 use crate::format::frame::Urgency;
-use crate::format::record::{Record, for_each_record};
+use crate::format::record::Record;
 use crate::format::run::{Run, RunBuilder};
 use crate::replica::raft::membership::ReplicaId;
 use crate::replica::raft::numbers::LogIndex;

@@ -8,7 +8,7 @@ use super::frame::{LiveHeader, SNAPSHOT_BEGIN, SNAPSHOT_CHUNK, SNAPSHOT_END, Sna
 use super::message::{Body, Message};
 use super::multi_append::{
     ACKNOWLEDGED, APPENDS, Address, Append, CATCH_UP_ACKNOWLEDGED, CONFIRMED, ListReply, READS,
-    decode_list,
+    decode_appends, decode_reads,
 };
 use super::{is_workers, sections};
 use crate::Channel;
@@ -47,7 +47,7 @@ pub fn describe_frame(channel: Channel, payload: &[u8]) -> Result<Vec<String>, M
             SNAPSHOT_END => lines.push("the end of the snapshot".into()),
             APPENDS => describe_appends(section, &mut lines)?,
             READS => {
-                let (number, reads) = decode_list(section, Address::decode)?;
+                let (number, reads) = decode_reads(section)?;
                 lines.extend(reads.iter().map(|&it| format!("list {number}: {}: Read", to(it))));
             }
             ACKNOWLEDGED => lines.push(describe_reply("acknowledges", section)?),
@@ -65,7 +65,7 @@ fn to(Address { shard, leader_serial, follower_serial, term }: Address) -> Strin
 }
 
 fn describe_appends(section: &[u8], lines: &mut Vec<String>) -> Result<(), Malformed> {
-    let (number, appends) = decode_list(section, Append::decode)?;
+    let (number, appends) = decode_appends(section)?;
     for Append { address, previous, commit, marked, entries, .. } in appends {
         let (count, mark) = (entries.len(), if marked { ", marked" } else { "" });
         let append = format!("Append {count} after {previous:?}, commit {commit}{mark}");

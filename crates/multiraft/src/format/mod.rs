@@ -4,6 +4,7 @@
 //! number of the worker that wrote the section, which holds its ordinary messages or its records.
 //! The link's handshake versions frames, and the data directory versions the rest.
 
+pub mod batch;
 pub mod describe;
 pub mod division;
 pub mod frame;

@@ -1,14 +1,18 @@
-//! Multi-appends, and the replies to them. Each is one section of a frame.
+//! Lists of appends and of reads, and the replies to them. Each is one section of a frame.
 //!
 //! ```text
-//! appends   number, append*
-//! reads     number, address*
-//! reply     number, count, the position of each exception, in order
+//! appends    number, the receiving node, append*
+//! reads      number, address*
+//! reply      number, count, the position of each exception, in order
 //!
-//! number    turn, then one byte: the sending worker in its high half, and the receiving one
-//! address   shard, sender's serial, receiver's serial, term
-//! append    address, previous (term, index), commit, commit - replicated, marked: u8, entries
+//! number     turn, then one byte: the sending worker in its high half, and the receiving one
+//! address    shard, sender's serial, receiver's serial, term
+//! append     shard, sender's serial, term, count, recipient*, previous (term, index), commit, commit - replicated, entries
+//! recipient  node, serial << 1 | marked
 //! ```
+//!
+//! An append names all its recipients and depends on no other append. So the same bytes serve every
+//! link and every [WAL](super::record), and may be cut or joined between any two appends.
 
 use bytes::Bytes;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
@@ -67,7 +71,28 @@ pub struct Address {
     pub term: Term,
 }
 
-/// One shard's AppendEntries. It has at least one entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Recipient {
+    pub id: ReplicaId,
+    /// As in [`Append`].
+    pub marked: bool,
+}
+
+/// One shard's AppendEntries, to any number of followers. It has at least one entry.
+#[derive(Clone, Copy)]
+pub struct SharedAppend<'a> {
+    pub shard: ShardId,
+    pub leader_serial: u32,
+    pub term: Term,
+    /// In the order of their nodes, and at most one on each.
+    pub recipients: &'a [Recipient],
+    pub previous: EntryId,
+    pub commit: LogIndex,
+    pub replicated: LogIndex,
+    pub entries: Run<&'a [u8]>,
+}
+
+/// A [`SharedAppend`], as one of its recipients reads it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Append<'a> {
     pub address: Address,
@@ -114,6 +139,33 @@ impl Address {
     }
 }
 
+impl<'a> SharedAppend<'a> {
+    #[inline]
+    pub fn to(&self, Recipient { id, marked }: Recipient) -> Append<'a> {
+        let SharedAppend {
+            shard, leader_serial, term, previous, commit, replicated, entries, ..
+        } = *self;
+        let address = Address { shard, leader_serial, follower_serial: id.serial, term };
+        Append { address, previous, commit, replicated, marked, entries }
+    }
+
+    #[inline]
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        out.varint(self.shard.0.into());
+        out.varint(self.leader_serial.into());
+        self.term.encode(out);
+        out.varint(self.recipients.len() as u64);
+        for Recipient { id, marked } in self.recipients {
+            out.varint(id.node.0.into());
+            out.varint(u64::from(id.serial) << 1 | u64::from(*marked));
+        }
+        self.previous.encode(out);
+        self.commit.encode(out);
+        out.varint(self.commit.distance_from(self.replicated).unwrap_or(0));
+        self.entries.encode(out);
+    }
+}
+
 impl<'a> Append<'a> {
     pub fn last_index(&self) -> LogIndex {
         self.previous.index + self.entries.len() as u64
@@ -130,22 +182,41 @@ impl<'a> Append<'a> {
         }
     }
 
-    #[inline]
-    pub fn encode(&self, out: &mut Vec<u8>) {
-        self.address.encode(out);
-        self.previous.encode(out);
-        self.commit.encode(out);
-        out.varint(self.commit.distance_from(self.replicated).unwrap_or(0));
-        out.push(self.marked.into());
-        self.entries.encode(out);
+    /// For its one recipient, which is on `node`.
+    pub fn encode(&self, node: NodeId, out: &mut Vec<u8>) {
+        let Append { address, previous, commit, replicated, marked, entries } = *self;
+        let Address { shard, leader_serial, term, .. } = address;
+        let recipients = &[Recipient { id: address.follower(node), marked }];
+        SharedAppend {
+            shard,
+            leader_serial,
+            term,
+            recipients,
+            previous,
+            commit,
+            replicated,
+            entries,
+        }
+        .encode(out);
     }
 
-    #[inline]
-    pub fn decode(input: &mut Decoder<'a>) -> Result<Append<'a>, Malformed> {
-        let (address, previous) = (Address::decode(input)?, EntryId::decode(input)?);
-        let commit = LogIndex::decode(input)?;
+    /// As the recipient on `node` reads it. With no node, as if the leader had sent it to itself.
+    #[inline(always)]
+    pub fn decode(input: &mut Decoder<'a>, node: Option<NodeId>) -> Result<Append<'a>, Malformed> {
+        let (shard, leader_serial) = (ShardId(input.varint32()?), input.varint32()?);
+        let term = Term::decode(input)?;
+        let mut recipient = node.is_none().then_some(u64::from(leader_serial) << 1);
+        for _ in 0..input.varint()? {
+            let (named, fields) = (NodeId(input.varint32()?), input.varint()?);
+            recipient = if Some(named) == node { Some(fields) } else { recipient };
+        }
+        let (follower_serial, marked) = recipient
+            .and_then(|fields| Some((u32::try_from(fields >> 1).ok()?, fields & 1 == 1)))
+            .ok_or(Malformed("an append names no replica on this node"))?;
+        let address = Address { shard, leader_serial, follower_serial, term };
+        let (previous, commit) = (EntryId::decode(input)?, LogIndex::decode(input)?);
         let replicated = LogIndex(commit.0.saturating_sub(input.varint()?));
-        let (marked, entries) = (input.byte()? != 0, Run::decode(input)?);
+        let entries = Run::decode(input)?;
         check_terms(previous, entries, address.term)?;
         if entries.len() == 0 || (marked && previous.term != address.term) {
             return Err(Malformed("an append is empty, or marked and of an earlier term"));
@@ -154,29 +225,29 @@ impl<'a> Append<'a> {
     }
 }
 
-/// Reads a section of appends or of reads, or refuses the whole.
-#[inline]
-pub fn decode_list<'a, T>(
-    section: &'a [u8],
-    decode: impl Fn(&mut Decoder<'a>) -> Result<T, Malformed>,
-) -> Result<(Number, Vec<T>), Malformed> {
-    let mut items = Vec::new();
-    decode_each(section, decode, |item| items.push(item)).map(|number| (number, items))
+/// Begins a list of appends for `node`.
+pub fn begin_appends(number: Number, node: NodeId, out: &mut Vec<u8>) {
+    number.encode(out);
+    out.varint(node.0.into());
 }
 
-/// If it fails, the caller must forget the items that it was given.
-#[inline]
-pub fn decode_each<'a, T>(
-    section: &'a [u8],
-    decode: impl Fn(&mut Decoder<'a>) -> Result<T, Malformed>,
-    mut take: impl FnMut(T),
-) -> Result<Number, Malformed> {
+/// The number of a list of appends, the node that it is for, and the appends.
+pub fn open_appends(section: &[u8]) -> Result<(Number, NodeId, Decoder<'_>), Malformed> {
+    let mut input = Decoder(section);
+    Ok((Number::decode(&mut input)?, NodeId(input.varint32()?), input))
+}
+
+pub fn decode_appends(section: &[u8]) -> Result<(Number, Vec<Append<'_>>), Malformed> {
+    let (number, node, mut input) = open_appends(section)?;
+    let next = || (!input.is_empty()).then(|| Append::decode(&mut input, Some(node)));
+    Ok((number, std::iter::from_fn(next).collect::<Result<_, _>>()?))
+}
+
+pub fn decode_reads(section: &[u8]) -> Result<(Number, Vec<Address>), Malformed> {
     let mut input = Decoder(section);
     let number = Number::decode(&mut input)?;
-    while !input.is_empty() {
-        take(decode(&mut input)?);
-    }
-    Ok(number)
+    let next = || (!input.is_empty()).then(|| Address::decode(&mut input));
+    Ok((number, std::iter::from_fn(next).collect::<Result<_, _>>()?))
 }
 
 impl ListReply {
@@ -206,23 +277,32 @@ mod tests {
     #[test]
     fn appends_and_replies_round_trip_and_keep_their_bytes() {
         let run = Run::from_iter([Entry { term: Term(3), kind: EntryKind::Command, data: b"hi" }]);
-        let append = Append {
-            address: Address {
-                shard: ShardId(7),
-                leader_serial: 1,
-                follower_serial: 2,
-                term: Term(3),
-            },
+        let recipients = [(4, 2, true), (200, 5, false)].map(|(node, serial, marked)| Recipient {
+            id: ReplicaId { node: NodeId(node), serial },
+            marked,
+        });
+        let append = SharedAppend {
+            shard: ShardId(7),
+            leader_serial: 1,
+            term: Term(3),
+            recipients: &recipients,
             previous: EntryId { term: Term(3), index: LogIndex(300) },
             commit: LogIndex(299),
             replicated: LogIndex(298),
-            marked: true,
             entries: run.as_slice(),
         };
-        let (number, mut list) = (Number { turn: 9, sender: 1, receiver: 2 }, Vec::new());
-        number.encode(&mut list);
-        append.encode(&mut list);
-        assert_eq!(decode_list(&list, Append::decode), Ok((number, vec![append])));
+        let number = Number { turn: 9, sender: 1, receiver: 2 };
+        let list_for = |node| {
+            let mut list = Vec::new();
+            begin_appends(number, node, &mut list);
+            append.encode(&mut list);
+            list
+        };
+        for to in recipients {
+            assert_eq!(decode_appends(&list_for(to.id.node)), Ok((number, vec![append.to(to)])));
+        }
+        assert!(decode_appends(&list_for(NodeId(5))).is_err());
+        let list = list_for(NodeId(4));
 
         let (reply, mut section) = (ListReply { number, exceptions: vec![0, 200] }, vec![]);
         reply.put_section(&mut section, ACKNOWLEDGED);

@@ -15,20 +15,50 @@ pub struct Parts {
     pub open: Vec<u8>,
 }
 
+/// Nothing here takes a time that grows with the length of what it is given.
 impl Parts {
-    /// Empties `body` into a section, in a time that does not grow with its length.
-    pub fn take_section(&mut self, tag: u8, body: &mut Vec<u8>) {
+    pub fn push(&mut self, part: Bytes) {
+        if part.len() < LEAST_PART_BYTES {
+            return self.open.extend_from_slice(&part);
+        }
+        if !self.open.is_empty() {
+            self.closed.push(std::mem::take(&mut self.open).into());
+        }
+        self.closed.push(part);
+    }
+
+    /// Empties `other` onto the end.
+    pub fn append(&mut self, other: &mut Parts) {
+        other.closed.drain(..).for_each(|part| self.push(part));
+        self.take(&mut other.open);
+    }
+
+    fn take(&mut self, bytes: &mut Vec<u8>) {
+        if bytes.len() < LEAST_PART_BYTES {
+            self.open.append(bytes)
+        } else {
+            self.push(share(bytes))
+        }
+    }
+
+    /// Exactly `length` bytes must follow.
+    pub fn begin_section(&mut self, tag: u8, length: usize) {
         if self.open.is_empty() {
             self.open.reserve(LEAST_PART_BYTES / 2);
         }
         self.open.push(tag);
-        self.open.varint(body.len() as u64);
-        if body.len() < LEAST_PART_BYTES {
-            return self.open.append(body);
-        }
-        let next = Vec::with_capacity((body.len() * 3 / 2).min(MOST_KEPT_BYTES));
-        let parts = [std::mem::take(&mut self.open), std::mem::replace(body, next)];
-        self.closed.extend(parts.map(Bytes::from));
+        self.open.varint(length as u64);
+    }
+
+    /// Empties `body` into a section.
+    pub fn take_section(&mut self, tag: u8, body: &mut Vec<u8>) {
+        self.begin_section(tag, body.len());
+        self.take(body);
+    }
+
+    pub fn clear(&mut self) {
+        self.closed.clear();
+        recycle(&mut self.open);
     }
 
     pub fn len(&self) -> usize {
@@ -42,6 +72,12 @@ impl Parts {
     pub fn finish(self) -> impl Iterator<Item = Bytes> {
         self.closed.into_iter().chain((!self.open.is_empty()).then(|| self.open.into()))
     }
+}
+
+/// Takes what is in a buffer, and leaves it room for about as much.
+pub fn share(buffer: &mut Vec<u8>) -> Bytes {
+    let next = Vec::with_capacity((buffer.len() * 3 / 2).min(MOST_KEPT_BYTES));
+    std::mem::replace(buffer, next).into()
 }
 
 /// Empties a buffer for the next turn.

@@ -32,9 +32,10 @@ use flotilla_shard::Slot;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{BatchNo, Incarnation, NodeId, ShardId, TokenRange};
 
+use super::batch::for_each_record;
 use super::log_only::{Doubt, LogOnly, decode_doubts, encode_doubts};
 use super::run::Run;
-use super::{counter, history, is_workers, sections};
+use super::{counter, history};
 use crate::Horizon;
 use crate::StopReason;
 use crate::replica::raft::entries::{Entries, EntryId};
@@ -124,7 +125,7 @@ pub enum Record<'a> {
         first: LogIndex,
         commit: LogIndex,
         entries: Run<&'a [u8]>,
-        /// The term of the entry before `first`, if that is not the term of `first`. Older logs lack it.
+        /// The term of the entry before `first`. It may be left out if it is the term of `first`. Older logs lack it.
         term_before: Option<Term>,
     },
     Removed,
@@ -420,23 +421,6 @@ pub fn decode_lenders(bytes: &[u8]) -> Result<Lenders, Malformed> {
         lenders.insert(ShardId(input.varint32()?), LogIndex::decode(input)?);
     }
     Ok(lenders)
-}
-
-/// Calls `visit` with each record of a batch, its shard and its replica's serial, except a bare commit index.
-pub fn for_each_record<'a>(
-    batch: &'a [u8],
-    mut visit: impl FnMut(ShardId, u32, Record<'a>),
-) -> Result<(), Malformed> {
-    for (_, section) in sections(batch)?.into_iter().filter(|&(tag, _)| is_workers(tag)) {
-        let mut input = Decoder(section);
-        while !input.is_empty() {
-            let (shard, serial, record) = Record::decode(&mut input)?;
-            if !record.is_only_a_commit() {
-                visit(shard, serial, record);
-            }
-        }
-    }
-    Ok(())
 }
 
 /// One line of text for each record in a batch of the shared log.

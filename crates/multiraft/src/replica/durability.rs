@@ -45,6 +45,18 @@ impl Durability {
         Durability { vote, vote_batch: batch, last_batch: batch, unsynced: SmallVec::new() }
     }
 
+    /// The entries from `first` to `last` are in `batch`.
+    #[inline]
+    fn note_entries(&mut self, first: LogIndex, last: EntryId, batch: BatchNo) {
+        self.last_batch = batch;
+        // An earlier sync says nothing about entries that have just been replaced.
+        let is_superseded = |it: &(BatchNo, EntryId)| it.0 == batch || it.1.index >= first;
+        while self.unsynced.last().is_some_and(is_superseded) {
+            self.unsynced.pop();
+        }
+        self.unsynced.push((batch, last));
+    }
+
     /// The last entry that has become durable since the last call.
     #[inline]
     pub fn take_synced(&mut self, synced: BatchNo) -> Option<EntryId> {
@@ -215,7 +227,7 @@ impl Replica {
     }
 
     pub fn records<'a>(&self, out: &'a mut Outbox) -> RecordWriter<'a> {
-        RecordWriter { out: &mut out.records, shard: self.shard, serial: self.id.serial }
+        RecordWriter { out: &mut out.records.ordinary, shard: self.shard, serial: self.id.serial }
     }
 
     #[inline]
@@ -271,9 +283,7 @@ impl Replica {
 
     /// Whether the disk has this very vote and log, counting changes made during this visit.
     pub(super) fn is_all_durable(&self, env: &Env) -> bool {
-        self.has_synced_all(env)
-            && self.disk.vote == self.consensus.vote()
-            && self.consensus.unrecorded_bytes() == 0
+        self.has_synced_all(env) && self.is_all_recorded()
     }
 
     fn image(&self) -> ImageRef<'_> {
@@ -316,14 +326,22 @@ impl Replica {
             // membership never forgets that the change before it committed.
             let entries = self.consensus.entries().from(first);
             self.records(out).entries(first, self.consensus.commit(), entries);
-            self.disk.last_batch = batch;
-            // An earlier sync says nothing about entries that have just been replaced.
-            let is_superseded = |it: &(BatchNo, EntryId)| it.0 == batch || it.1.index >= first;
-            while self.disk.unsynced.last().is_some_and(is_superseded) {
-                self.disk.unsynced.pop();
-            }
-            self.disk.unsynced.push((batch, self.consensus.last()));
+            self.disk.note_entries(first, self.consensus.last(), batch);
         }
+    }
+
+    /// Whether [`Self::record_changes`] would find nothing to do.
+    #[inline]
+    pub(super) fn is_all_recorded(&self) -> bool {
+        self.disk.vote == self.consensus.vote() && self.consensus.unrecorded_bytes() == 0
+    }
+
+    /// In place of that, for new entries whose append the worker will log as it is.
+    #[inline]
+    pub(super) fn note_append_logged(&mut self, env: &Env, out: &mut Outbox) {
+        out.records.appended_bytes += self.consensus.unrecorded_bytes();
+        let first = self.consensus.take_new_entries(env.log).expect("an append has entries");
+        self.disk.note_entries(first, self.consensus.last(), env.log.current);
     }
 
     pub(super) fn send_messages(&mut self, env: &Env, out: &mut Outbox) {

@@ -299,7 +299,7 @@ fn a_turn_takes_few_long_lists_of_ages_and_the_wait_of_the_rest_ages_nothing() {
     let [.., idle, busy] = &mut leaders;
     let (ticket, operation) = (Ticket { caller: 0, tag: 0 }, Operation::Write(Command::tick()));
     let write = Request { ticket, shard: ShardId(0), deadline: Moment::NEVER, operation };
-    let outcome = busy.propose_fast(write, &at(50), &mut Outbox::default(), |_, _| {});
+    let outcome = busy.propose_fast([write].into_iter(), &at(50), &mut Outbox::default(), |_| {});
     assert!(matches!(outcome, Outcome::Ordinary(_)), "the fast path would count the wait");
     assert_eq!([50, 70].map(|seconds| tick(busy, &at(seconds))), [5000; 2]);
 

@@ -12,8 +12,9 @@ use flotilla_wal::{ReadError, Reader};
 
 use crate::StopReason;
 use crate::catch_up::{CatchUpRead, CatchUpReadDone};
+use crate::format::batch::for_each_record;
 use crate::format::log_only::decode_segment;
-use crate::format::record::{Record, for_each_record};
+use crate::format::record::Record;
 use crate::format::run::{Run, RunBuilder};
 use crate::replica::Digested;
 use crate::replica::raft::entries::EntryId;

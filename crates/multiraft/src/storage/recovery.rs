@@ -11,12 +11,13 @@ use flotilla_types::codec::{Decoder, Malformed};
 use flotilla_types::{BatchNo, Now, ShardId};
 use flotilla_witness::{BootId, Gate, LogEnd, Suspicion, Testimony};
 
+use crate::format::batch::{holds_records, read_section};
 use crate::format::division::Stripes;
 use crate::format::record::{
     CHECKPOINTED, LENDERS_KEY, Record, Saved, SavedNode, TESTIMONY, TESTIMONY_KEY, decode_lenders,
 };
 use crate::format::run::Run;
-use crate::format::{is_workers, sections};
+use crate::format::sections;
 use crate::replica::raft::entries::{Entries, EntryId, LogSpan};
 use crate::replica::raft::membership::ReplicaId;
 use crate::replica::{EarlierLog, Replica};
@@ -60,8 +61,8 @@ pub struct Recovery {
     states: Map<Slot, Shard>,
     /// By worker.
     replays: Vec<Replay>,
-    /// Of records. There may have been any number of workers when they were written.
-    sections: Vec<(BatchNo, Bytes)>,
+    /// Of records, each with its tag. There may have been any number of workers when they were written.
+    sections: Vec<(BatchNo, u8, Bytes)>,
     replayed_bytes: usize,
     error: Option<Malformed>,
 }
@@ -178,7 +179,9 @@ impl Recovery {
             match tag {
                 TESTIMONY => self.testimony.merge(section)?,
                 CHECKPOINTED => self.needed_checkpoint = Decoder(section).varint()?,
-                _ if is_workers(tag) => self.sections.push((number, payload.slice_ref(section))),
+                _ if holds_records(tag) => {
+                    self.sections.push((number, tag, payload.slice_ref(section)))
+                }
                 _ => return Err(Malformed("unknown kind of section")),
             }
         }
@@ -260,21 +263,20 @@ impl Replay {
 
     fn replay(
         &mut self,
-        sections: &[(BatchNo, Bytes)],
+        sections: &[(BatchNo, u8, Bytes)],
         from: BatchNo,
     ) -> Result<(), RecoveryError> {
         let saved_as_of: Map<_, _> = self.shards.iter().map(|(&id, it)| (id, it.0.as_of)).collect();
-        for &(batch, ref section) in sections {
-            let mut input = Decoder(section);
-            while !input.is_empty() {
-                let (shard, serial, record) = Record::decode(&mut input)?;
+        for &(batch, tag, ref section) in sections {
+            read_section(tag, section, |shard, serial, record| {
                 if self.stripes.contains(shard)
                     && saved_as_of.get(&shard).is_none_or(|&as_of| batch > as_of)
                 {
                     let log = LogSpan { oldest: BatchNo(0), checkpoint: from, current: batch };
                     self.replay_record(shard, serial, record, log)?;
                 }
-            }
+                Ok::<(), RecoveryError>(())
+            })?;
         }
         Ok(())
     }

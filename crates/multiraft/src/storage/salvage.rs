@@ -19,6 +19,7 @@ use flotilla_types::{BatchNo, Incarnation, ShardId};
 use flotilla_wal::DIRECTORY as WAL;
 use flotilla_witness::{Testimony, set_aside};
 
+use crate::format::batch::read_section;
 use crate::format::log_only::earlier_segments;
 use crate::format::record::{
     CHECKPOINTED, Record, Saved, SavedNode, TESTIMONY, TESTIMONY_KEY, Vote,
@@ -134,12 +135,10 @@ impl Salvage {
                 TESTIMONY => self.testimony.merge(section)?,
                 // These numbers only grow, so this one settles what a missing batch left open.
                 CHECKPOINTED => self.is_engine_behind = input.varint()? > self.node.number,
-                _ => {
-                    while !input.is_empty() {
-                        let (shard, serial, record) = Record::decode(&mut input)?;
-                        self.replay_record(number, shard, serial, record);
-                    }
-                }
+                _ => read_section(tag, section, |shard, serial, record| {
+                    self.replay_record(number, shard, serial, record);
+                    Ok::<(), Malformed>(())
+                })?,
             }
         }
         Ok(())

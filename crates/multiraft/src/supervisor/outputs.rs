@@ -51,8 +51,14 @@ impl Supervisor {
         let (sessions, desk) = (&mut self.sessions, &self.desks[worker.number()]);
         let overdue = worker.sender.close_lists(|peer, channel, tag, list| {
             match (known_session(sessions, desk, peer), channel) {
-                (Some(it), Channel::Live) => it.link.outgoing.take_section(tag, list),
-                (Some(it), Channel::Bulk) => put_section(&mut it.feed.stream.outgoing, tag, list),
+                (Some(it), Channel::Live) => {
+                    it.link.outgoing.begin_section(tag, list.len());
+                    it.link.outgoing.append(list);
+                }
+                (Some(it), Channel::Bulk) => {
+                    assert_eq!(list.len(), list.open.len(), "a catch-up shares no bytes");
+                    put_section(&mut it.feed.stream.outgoing, tag, &list.open);
+                }
                 (None, _) => {}
             }
         });
@@ -151,7 +157,8 @@ impl Supervisor {
         }
         for worker in workers.iter_mut().filter(|it| !it.replicas.out.records.is_empty()) {
             self.desks[worker.number()].on_batch(name, self.syncs.issued.next());
-            batch.take_section(worker.number() as u8, &mut worker.replicas.out.records);
+            let number = worker.number();
+            worker.replicas.out.records.move_to(&mut batch, number);
         }
         let bytes = batch.len();
         self.checkpointer.on_batch(bytes);

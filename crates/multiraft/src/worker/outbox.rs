@@ -8,6 +8,7 @@ use flotilla_types::{Error, Moment, NodeId, ShardId};
 
 use crate::api::report::Counters;
 use crate::catch_up::Notice;
+use crate::format::batch::Records;
 use crate::format::message::{Message, ReplicaStatus};
 use crate::format::run::Run;
 use crate::replica::pool::Pool;
@@ -22,7 +23,7 @@ const ENTRY_LINES: usize = 4;
 #[derive(Default)]
 pub struct Outbox {
     /// For this turn's batch of the shared log.
-    pub records: Vec<u8>,
+    pub records: Records,
     /// Encoded messages, by peer and then by [`Route`].
     pub messages: Map<NodeId, [Vec<u8>; 2]>,
     /// The peers that `messages` holds anything for.

@@ -4,9 +4,10 @@
 //! ordinary path. The numbered rules are those of `docs/internals/replication.md`.
 
 use flotilla_types::{Moment, NodeId};
+use smallvec::SmallVec;
 
 use crate::format::message::{Body, Message};
-use crate::format::multi_append::{Address, Append};
+use crate::format::multi_append::{Address, Append, Recipient, SharedAppend};
 use crate::format::run::Run;
 use crate::replica::raft::Standing;
 use crate::replica::raft::entries::EntryId;
@@ -33,6 +34,15 @@ pub struct Sent {
     pub last_index: LogIndex,
     /// What the follower will know to be committed, once it has acknowledged.
     pub commit: LogIndex,
+}
+
+impl Sent {
+    #[inline]
+    pub fn of(append: &Append) -> Sent {
+        let last_index = append.last_index();
+        let commit = if append.marked { last_index } else { append.commit.min(last_index) };
+        Sent { address: append.address, last_index, commit }
+    }
 }
 
 /// What becomes possible on the fast path after a sync or a reply.
@@ -74,51 +84,98 @@ impl Replica {
         }
     }
 
-    /// Appends a client's write to the leader's log, and calls `send` for each follower that is to
-    /// get it at once.
+    /// Takes at least one of `writes`, and makes one append of as many as it can. `send` must log
+    /// that, and send it to its recipients.
     #[inline]
     pub fn propose_fast(
         &mut self,
-        request: Request,
+        writes: impl Iterator<Item = Request>,
         env: &Env,
         out: &mut Outbox,
-        mut send: impl FnMut(NodeId, &Append),
+        send: impl FnOnce(&SharedAppend),
     ) -> Outcome {
-        let has_room = self.role.leader().is_some_and(|lead| {
-            self.has_room_for_write(lead, env)
-                && self.may_read_for(lead, &request)
-                && !self.must_vet(&request, env)
-                && lead.queued_since.is_none()
-        });
-        let voters = self.fast_path_voters().filter(|_| has_room);
-        let Some(voters) = voters.filter(|_| self.waiting.is_empty()) else {
-            return Outcome::Ordinary(Event::Request(request).into());
+        let is_clear = self.waiting.is_empty() && self.is_all_recorded();
+        let voters = self.fast_path_voters().filter(|_| is_clear);
+        let (conditions, previous) = (self.conditions(env), self.consensus.last());
+        let (mut outcome, mut stamp) = (Outcome::Done, None);
+        for request in writes {
+            if self.take_retry(&request, env, out) {
+                continue;
+            }
+            if voters.is_none() || !self.may_propose_at_once(&request, env) {
+                outcome = Outcome::Ordinary(Event::Request(request).into());
+                break;
+            }
+            let admitted = self.as_leader(|this, lead| {
+                lead.count_request(this.shard, env);
+                let index = this.consensus.entries().last().next();
+                this.admit_write(lead, request, index, conditions, env, out)
+            });
+            let Some(command) = admitted.flatten() else { continue };
+            out.counters.fast_writes += 1;
+            let next = self.next_stamp(stamp, &command, conditions.wall, env);
+            self.consensus.append_command(&command.stamp(next), &mut out.spare_entries);
+            stamp = Some(next);
+            // A follower logs a whole append at once, and that must fit a small log too.
+            if self.consensus.unrecorded_bytes() >= env.config.chunk_bytes() {
+                break;
+            }
+        }
+        let Some(voters) = voters.filter(|_| self.consensus.last() != previous) else {
+            return outcome;
         };
-        let (wall, previous) = (self.wall_bounds(env), self.consensus.last());
-        let admitted = self.as_leader(|this, lead| {
-            lead.count_request(this.shard, env);
-            this.admit_write(lead, request, previous.index.next(), wall, env, out)
-        });
-        let Some(command) = admitted.flatten() else { return Outcome::Done };
-        out.counters.fast_writes += 1;
-        let stamped = self.stamp(command, wall, env);
-        self.consensus.append_command(&stamped, &mut out.spare_entries);
-        self.record_changes(env, out);
+        self.note_append_logged(env, out);
+        match (self.send_entries_after(previous, voters, env, send), outcome) {
+            (sent, Outcome::Done) => sent,
+            (_, brings_a_visit) => brings_a_visit,
+        }
+    }
 
-        let mut outcome = Outcome::Done;
+    #[inline]
+    fn may_propose_at_once(&self, request: &Request, env: &Env) -> bool {
+        self.role.leader().is_some_and(|lead| {
+            self.has_room_for_write(lead, env)
+                && self.may_read_for(lead, request)
+                && !self.must_vet(request, env)
+                && lead.queued_since.is_none()
+        })
+    }
+
+    #[inline]
+    fn send_entries_after(
+        &mut self,
+        previous: EntryId,
+        voters: [ReplicaId; 2],
+        env: &Env,
+        send: impl FnOnce(&SharedAppend),
+    ) -> Outcome {
+        let (mut outcome, mut recipients) = (Outcome::Done, SmallVec::<[Recipient; 4]>::new());
         for place in 0..self.consensus.followers().len() {
             let follower = self.consensus.followers()[place];
             // Rule 2.
             let has_all_before = follower.streaming && follower.next == previous.index.next();
-            if has_all_before && self.may_send_entries(follower.id, env) {
-                let entries = self.consensus.entries().from(previous.index.next());
+            if has_all_before
+                && self.may_send_entries(follower.id, env)
+                && let Err(place) =
+                    recipients.binary_search_by_key(&follower.id.node, |it| it.id.node)
+            {
                 let marked = voters.contains(&follower.id);
-                send(follower.id.node, &self.append(follower.id, previous, entries, marked));
+                recipients.insert(place, Recipient { id: follower.id, marked });
                 self.consensus.mark_sent(follower.id);
             } else if follower.streaming || !follower.paused {
                 outcome = Outcome::Visit;
             }
         }
+        send(&SharedAppend {
+            shard: self.shard,
+            leader_serial: self.id.serial,
+            term: self.consensus.term(),
+            recipients: &recipients,
+            previous,
+            commit: self.consensus.commit(),
+            replicated: self.replicated,
+            entries: self.consensus.entries().from(previous.index.next()),
+        });
         outcome
     }
 
@@ -134,7 +191,7 @@ impl Replica {
         Append { address: self.address(to), previous, commit, replicated, marked, entries }
     }
 
-    /// The follower's check. Returns whether `append` was logged, and may be acknowledged by number.
+    /// The follower's check. If it passes, the caller must log `append`, and may acknowledge it by number.
     #[inline]
     pub fn accept(
         &mut self,
@@ -146,6 +203,7 @@ impl Replica {
     ) -> bool {
         let is_routine = self.follows(sender, append.address)
             && self.consensus.last() == append.previous
+            && self.is_all_recorded()
             && self.stopped.as_ref().is_none_or(|it| it.stores_entries())
             && !self.is_over_its_share(env)
             && (channel == Channel::Bulk || self.has_room_for_entries(env, out))
@@ -158,7 +216,7 @@ impl Replica {
                 append.commit,
                 &mut out.spare_entries,
             );
-            self.record_changes(env, out);
+            self.note_append_logged(env, out);
         }
         is_routine
     }

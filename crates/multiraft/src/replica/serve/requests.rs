@@ -42,6 +42,13 @@ pub struct Proposal {
     pub deadline: Moment,
 }
 
+/// What the members' clocks and disks mean for the writes that a shard takes in one turn.
+#[derive(Clone, Copy)]
+pub struct Conditions {
+    pub wall: WallBounds,
+    is_short: bool,
+}
+
 /// Requests that wait for a leader to be known, or for room in its backlog.
 #[derive(Default)]
 pub struct Waiting {
@@ -156,7 +163,7 @@ impl Replica {
         if self.waiting.is_empty() || !self.has_room_for_write(lead, env) {
             return;
         }
-        let wall = self.wall_bounds(env);
+        let conditions = self.conditions(env);
         let mut backlog = self.consensus.entries().unapplied_bytes();
         let mut index = self.consensus.last().index;
         let mut commands = SmallVec::<[Command; 2]>::new();
@@ -181,7 +188,9 @@ impl Replica {
                 out.fail(request.ticket, error);
                 continue;
             }
-            if let Some(command) = self.admit_write(lead, request, index.next(), wall, env, out) {
+            if let Some(command) =
+                self.admit_write(lead, request, index.next(), conditions, env, out)
+            {
                 index = index.next();
                 backlog += command.len();
                 commands.push(command);
@@ -191,7 +200,7 @@ impl Replica {
             self.waiting = Waiting::default();
         }
         if !commands.is_empty() {
-            self.propose_commands(lead, commands, wall, env);
+            self.propose_commands(lead, commands, conditions.wall, env);
         }
     }
 
@@ -247,6 +256,13 @@ impl Replica {
         }
     }
 
+    #[inline]
+    pub(in crate::replica) fn conditions(&self, env: &Env) -> Conditions {
+        // The directory is small, and it takes a write there to add the nodes that bring more room.
+        let is_short = self.shard != ShardId::DIRECTORY && !self.has_disk_room(env);
+        Conditions { wall: self.wall_bounds(env), is_short }
+    }
+
     /// Refuses a write, or returns its command, which the caller must append at `index`.
     #[inline]
     pub(in crate::replica) fn admit_write(
@@ -254,15 +270,13 @@ impl Replica {
         lead: &mut Leadership,
         request: Request,
         index: LogIndex,
-        wall: WallBounds,
+        Conditions { wall, is_short }: Conditions,
         env: &Env,
         out: &mut Outbox,
     ) -> Option<Command> {
         let Request { ticket, deadline, operation: Operation::Write(command), .. } = request else {
             unreachable!("only writes are proposed");
         };
-        // The directory is small, and it takes a write there to add the nodes that bring more room.
-        let is_short = self.shard != ShardId::DIRECTORY && !self.has_disk_room(env);
         let is_rationed = is_short && self.has_spent_half_of_reserve(env);
         // The mark of a maximum age is never garbage.
         let needs_room = !command.only_frees_space() || (is_rationed && command.sets_max_age());

@@ -45,7 +45,12 @@ impl LastWrites {
 impl Replica {
     /// Returns whether `request` is a retry that has been answered, or will be with its first attempt.
     #[inline]
-    pub fn take_retry(&mut self, request: &Request, env: &Env, out: &mut Outbox) -> bool {
+    pub(in crate::replica) fn take_retry(
+        &mut self,
+        request: &Request,
+        env: &Env,
+        out: &mut Outbox,
+    ) -> bool {
         let Operation::Write(command) = &request.operation else { return false };
         let Some(id) = command.id() else { return false };
         let was_seen = out.last_writes.insert(id, command.fingerprint());

@@ -1,11 +1,14 @@
 //! The follower's check of each item in a turn's lists, from all its leaders together.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use flotilla_types::codec::{Decoder, Malformed};
 use flotilla_types::{NodeId, ShardId};
 
 use crate::Channel;
-use crate::format::multi_append::{Address, Append, Number, READS, decode_each};
+use crate::format::division::Stripes;
+use crate::format::multi_append::{Address, Append, Number, READS, open_appends};
 use crate::replica::raft::entries::EntryId;
 use crate::replica::{Event, Need, Outcome, Step};
 use crate::worker::env::Env;
@@ -40,19 +43,18 @@ struct Place {
 
 /// Returns a verdict for each list, or `None` if it is malformed and is to be ignored.
 pub fn check(lists: &[List], replicas: &mut Replicas, env: &Env) -> Vec<Option<Verdict>> {
-    let (mut check, stripes) = (Check::default(), replicas.stripes());
-    // This worker would say that there is no replica of such a shard, though another may have one.
-    let owned = |shard| stripes.contains(shard).then_some(()).ok_or(Malformed("a stray shard"));
+    let mut check = Check::default();
     for (List { tag, section, .. }, list) in lists.iter().zip(0..) {
-        let is_sound = match *tag {
-            READS => add_list(&mut check.reads, list, section, |input| {
-                Address::decode(input).and_then(|it| owned(it.shard).map(|()| it))
-            }),
-            _ => add_list(&mut check.appends, list, section, |input| {
-                Append::decode(input).and_then(|it| owned(it.address.shard).map(|()| it))
-            }),
+        let (reads, appends) = (check.reads.len(), check.appends.len());
+        let outcome = match *tag {
+            READS => check.add_reads(list, section, replicas.stripes()),
+            _ => check.add_appends(list, section, replicas.stripes(), env.me.node),
         };
-        check.verdicts.push(is_sound.then(Verdict::default));
+        if outcome.is_err() {
+            check.reads.truncate(reads);
+            check.appends.truncate(appends);
+        }
+        check.verdicts.push(outcome.is_ok().then(Verdict::default));
     }
     check.append(lists, replicas, env);
     check.confirm(lists, replicas);
@@ -61,7 +63,8 @@ pub fn check(lists: &[List], replicas: &mut Replicas, env: &Env) -> Vec<Option<V
 
 #[derive(Default)]
 struct Check<'a> {
-    appends: Vec<(Place, Append<'a>)>,
+    /// Each with where it lies in its section.
+    appends: Vec<(Place, Append<'a>, Range<usize>)>,
     reads: Vec<(Place, Address)>,
     verdicts: Vec<Option<Verdict>>,
 }
@@ -73,7 +76,43 @@ impl Place {
     }
 }
 
-impl Check<'_> {
+impl<'a> Check<'a> {
+    fn add_reads(&mut self, list: u32, section: &[u8], own: Stripes) -> Result<(), Malformed> {
+        let (mut input, mut position) = (Decoder(section), 0);
+        Number::decode(&mut input)?;
+        self.reads.reserve((section.len() / 4).min(LIKELY_ITEMS));
+        while !input.is_empty() {
+            let address = Address::decode(&mut input)?;
+            check_owner(address.shard, own)?;
+            self.reads.push((Place { list, position }, address));
+            position += 1;
+        }
+        Ok(())
+    }
+
+    fn add_appends(
+        &mut self,
+        list: u32,
+        section: &'a [u8],
+        own: Stripes,
+        me: NodeId,
+    ) -> Result<(), Malformed> {
+        let ((.., mut input), mut position) = (open_appends(section)?, 0);
+        self.appends.reserve((section.len() / 64).min(LIKELY_ITEMS));
+        while !input.is_empty() {
+            let start = section.len() - input.0.len();
+            let append = Append::decode(&mut input, Some(me))?;
+            check_owner(append.address.shard, own)?;
+            self.appends.push((
+                Place { list, position },
+                append,
+                start..section.len() - input.0.len(),
+            ));
+            position += 1;
+        }
+        Ok(())
+    }
+
     /// Needs no sync: any vote that a replica has cast is for a term that it still knows.
     fn confirm(&mut self, lists: &[List], replicas: &mut Replicas) {
         let need = |(_, it): &(Place, Address)| (it.shard, Need::Term);
@@ -85,47 +124,53 @@ impl Check<'_> {
         });
     }
 
+    /// Logs each stretch of accepted appends as it came. So the WAL never holds one that was refused.
     fn append(&mut self, lists: &[List], replicas: &mut Replicas, env: &Env) {
         for list in self.appends.chunk_by(|a, b| a.0.list == b.0.list) {
             list[0].0.verdict(&mut self.verdicts).entries.reserve_exact(list.len());
         }
-        let need = |(_, it): &(Place, Append)| (it.address.shard, Need::Log);
-        for_each_prefetched(replicas, &mut self.appends, need, |replicas, (place, append)| {
-            let List { peer, channel, ref section, .. } = lists[place.list as usize];
-            let (Address { shard, term, .. }, mut is_accepted) = (append.address, false);
-            replicas.fast(shard, env, |replica, out| {
-                is_accepted = replica.accept(peer, &append, channel, env, out);
-                Outcome::Done
-            });
-            let last = EntryId { term, index: append.last_index() };
-            if !is_accepted {
-                place.verdict(&mut self.verdicts).exceptions.push(place.position);
-                replicas.out.counters.exceptions += 1;
-                let message = append.to_message(peer, env.me.node, section);
-                replicas.push_after_messages(shard, Event::Message(message, channel));
-            } else if append.marked && channel == Channel::Live {
-                place.verdict(&mut self.verdicts).entries.push((shard, last));
-            } else {
-                replicas.push_step(shard, Step::Advance);
-            }
-        });
+        let mut accepted: Vec<(u32, Range<usize>)> = Vec::new();
+        let need = |(_, it, _): &(Place, Append, _)| (it.address.shard, Need::Log);
+        for_each_prefetched(
+            replicas,
+            &mut self.appends,
+            need,
+            |replicas, (place, append, bytes)| {
+                let List { peer, channel, ref section, .. } = lists[place.list as usize];
+                let (Address { shard, term, .. }, mut is_accepted) = (append.address, false);
+                replicas.fast(shard, env, |replica, out| {
+                    is_accepted = replica.accept(peer, &append, channel, env, out);
+                    Outcome::Done
+                });
+                match accepted.last_mut() {
+                    _ if !is_accepted => {}
+                    Some((list, stretch)) if (*list, stretch.end) == (place.list, bytes.start) => {
+                        stretch.end = bytes.end
+                    }
+                    _ => accepted.push((place.list, bytes)),
+                }
+                let last = EntryId { term, index: append.last_index() };
+                if !is_accepted {
+                    place.verdict(&mut self.verdicts).exceptions.push(place.position);
+                    replicas.out.counters.exceptions += 1;
+                    let message = append.to_message(peer, env.me.node, section);
+                    replicas.push_after_messages(shard, Event::Message(message, channel));
+                } else if append.marked && channel == Channel::Live {
+                    place.verdict(&mut self.verdicts).entries.push((shard, last));
+                } else {
+                    replicas.push_step(shard, Step::Advance);
+                }
+            },
+        );
+        for (list, stretch) in accepted {
+            let appends = lists[list as usize].section.slice(stretch);
+            replicas.out.records.add_accepted(env.me.node, appends);
+        }
     }
 }
 
-/// Adds all of a list's items or none, and returns whether it was all.
+/// This worker would say that there is no replica of a stray shard, though another may have one.
 #[inline]
-fn add_list<'a, T>(
-    items: &mut Vec<(Place, T)>,
-    list: u32,
-    section: &'a [u8],
-    decode: impl Fn(&mut Decoder<'a>) -> Result<T, Malformed>,
-) -> bool {
-    let first = items.len();
-    items.reserve((section.len() / 4).min(LIKELY_ITEMS));
-    let add = |item| items.push((Place { list, position: (items.len() - first) as u32 }, item));
-    let is_sound = decode_each(section, decode, add).is_ok();
-    if !is_sound {
-        items.truncate(first);
-    }
-    is_sound
+fn check_owner(shard: ShardId, own: Stripes) -> Result<(), Malformed> {
+    own.contains(shard).then_some(()).ok_or(Malformed("a stray shard"))
 }

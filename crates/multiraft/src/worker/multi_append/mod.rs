@@ -5,6 +5,7 @@
 //! means to a replica is in `replica/replication/fast_path.rs`.
 
 mod check;
+mod drafts;
 mod outstanding;
 mod receiver;
 mod sender;

@@ -3,20 +3,20 @@
 use std::collections::VecDeque;
 
 use crate::format::multi_append::{ListReply, Number};
-use crate::format::parts::recycle;
+use crate::format::parts::Parts;
 
 pub struct Outstanding<T> {
     /// Every list's items, oldest first, and then those of the open list.
     items: VecDeque<T>,
     lengths: VecDeque<(Number, usize)>,
     open_length: usize,
-    open_bytes: Vec<u8>,
+    open_bytes: Parts,
 }
 
 impl<T> Default for Outstanding<T> {
     fn default() -> Self {
         let (items, lengths) = Default::default();
-        Outstanding { items, lengths, open_length: 0, open_bytes: Vec::new() }
+        Outstanding { items, lengths, open_length: 0, open_bytes: Parts::default() }
     }
 }
 
@@ -29,26 +29,32 @@ impl<T> Outstanding<T> {
         self.lengths.front().map(|&(number, _)| number)
     }
 
-    /// Adds `item` to the open list, which has this `number`. The caller must encode it into what is returned.
+    /// Adds `items` to the open list, whose first bytes `begin` writes. The caller must add theirs to what is returned.
     #[inline]
-    pub fn push(&mut self, number: Number, item: T) -> &mut Vec<u8> {
+    pub fn extend(
+        &mut self,
+        items: impl IntoIterator<Item = T>,
+        begin: impl FnOnce(&mut Vec<u8>),
+    ) -> &mut Parts {
         if self.open_length == 0 {
-            number.encode(&mut self.open_bytes);
+            begin(&mut self.open_bytes.open);
         }
-        self.items.push_back(item);
-        self.open_length += 1;
+        for item in items {
+            self.items.push_back(item);
+            self.open_length += 1;
+        }
         &mut self.open_bytes
     }
 
     /// Ends the open list, if it has anything, and lets `send` take its bytes.
-    pub fn close(&mut self, number: Number, send: impl FnOnce(&mut Vec<u8>)) {
+    pub fn close(&mut self, number: Number, send: impl FnOnce(&mut Parts)) {
         if self.open_length == 0 {
             return;
         }
         assert!(self.lengths.back().is_none_or(|&(last, _)| last < number), "numbers rise");
         self.lengths.push_back((number, std::mem::take(&mut self.open_length)));
         send(&mut self.open_bytes);
-        recycle(&mut self.open_bytes);
+        self.open_bytes.clear();
     }
 
     /// Calls `resolve` with each item of the list that `reply` names, and whether it succeeded.
@@ -83,7 +89,7 @@ mod tests {
         let numbered = |turn| Number { turn, ..Number::default() };
         let mut outstanding = Outstanding::default();
         for (number, items) in [(1, "ab"), (3, "cde"), (4, "f")] {
-            items.chars().for_each(|item| outstanding.push(numbered(number), item).push(0));
+            outstanding.extend(items.chars(), |_| {});
             outstanding.close(numbered(number), |_| {});
         }
         let mut reply = |number, exceptions: &[u32]| {

@@ -8,27 +8,33 @@ use flotilla_types::codec::Malformed;
 use flotilla_types::{BatchNo, Moment, NodeId, ShardId};
 use slab::Slab;
 
+use super::drafts::{Destination, Drafts};
 use super::outstanding::Outstanding;
 use crate::catch_up::Scanned;
 use crate::format::division::Stripes;
 use crate::format::multi_append::{
-    ACKNOWLEDGED, APPENDS, Address, Append, CATCH_UP_ACKNOWLEDGED, CONFIRMED, ListReply, Number,
-    READS,
+    ACKNOWLEDGED, APPENDS, Address, CATCH_UP_ACKNOWLEDGED, CONFIRMED, ListReply, Number, READS,
+    begin_appends,
 };
+use crate::format::parts::Parts;
 use crate::replica::raft::numbers::Term;
-use crate::replica::{Event, Need, Outcome, Replica, Sent, Step};
+use crate::replica::{Event, Need, Sent, Step};
 use crate::worker::env::Env;
-use crate::worker::replicas::{Replicas, for_each_prefetched, for_each_prefetched_with};
-use crate::{Channel, Map, Operation, Request, WorkerCount};
+use crate::worker::replicas::{Replicas, for_each_prefetched};
+use crate::{Channel, Map, Operation, Request};
 
 /// How long a follower is told to keep entries for a slower one.
 const SETTLE_PATIENCE: Duration = Duration::from_millis(50);
 /// Of appends that one peer has not answered. Beyond it they are forgotten, and a resync asks again.
 const MAX_OUTSTANDING: usize = 1 << 19;
+/// How many writes ahead a command's bytes are fetched.
+const COMMANDS_AHEAD: usize = 4;
 
 pub struct Sender {
     /// They wait here for the timer. Admission bounds them.
-    requests: Vec<Request>,
+    queued_writes: Vec<Request>,
+    queued_reads: Vec<Request>,
+    drafts: Drafts,
     scanned: Vec<(NodeId, Vec<Scanned>)>,
     links: Links,
     reads: Slab<PendingRead>,
@@ -51,8 +57,7 @@ struct Links {
 
 /// What one session awaits replies to.
 struct PeerLists {
-    workers: WorkerCount,
-    /// For each of those that shares shards with this one, in order.
+    /// For each of the peer's workers that shares shards with this one, in order.
     lists: Vec<Lists>,
     is_addressed: bool,
 }
@@ -75,19 +80,25 @@ struct PendingRead {
 }
 
 impl Links {
-    /// The lists for the worker that has `shard` on `peer`, which has been heard in this session.
+    /// The lists for the worker that has `shard` on `peer`.
     #[inline]
     fn open(&mut self, peer: NodeId, shard: ShardId, env: &Env) -> (Number, &mut Lists) {
+        self.open_for((peer, env.peers.workers_of(peer).owner(shard) as u8), env)
+    }
+
+    /// The peer must have been heard in this session.
+    #[inline]
+    fn open_for(&mut self, (peer, worker): Destination, env: &Env) -> (Number, &mut Lists) {
         let link = self.by_peer.entry(peer).or_insert_with(|| {
             let workers = env.peers.workers_of(peer);
             let lists = |receiver| Lists { receiver: receiver as u8, ..Lists::default() };
             let lists = workers.owners_of(self.stripes).map(lists).collect();
-            PeerLists { workers, lists, is_addressed: false }
+            PeerLists { lists, is_addressed: false }
         });
         if !std::mem::replace(&mut link.is_addressed, true) {
             self.addressed.push(peer);
         }
-        let place = link.workers.owner(shard) - usize::from(link.lists[0].receiver);
+        let place = usize::from(worker - link.lists[0].receiver);
         let lists = &mut link.lists[place];
         (Number { turn: self.turn, sender: self.worker, receiver: lists.receiver }, lists)
     }
@@ -101,7 +112,9 @@ impl Sender {
     pub fn new(worker: usize, stripes: Stripes) -> Sender {
         let (by_peer, addressed) = Default::default();
         Sender {
-            requests: Vec::new(),
+            queued_writes: Vec::new(),
+            queued_reads: Vec::new(),
+            drafts: Drafts::default(),
             scanned: Vec::new(),
             links: Links { worker: worker as u8, stripes, turn: 0, by_peer, addressed },
             reads: Slab::new(),
@@ -113,7 +126,10 @@ impl Sender {
 
     #[inline]
     pub fn queue(&mut self, request: Request) {
-        self.requests.push(request);
+        match request.operation {
+            Operation::Write(_) => self.queued_writes.push(request),
+            Operation::Read(_) => self.queued_reads.push(request),
+        }
     }
 
     /// For what a scan has found for `peer`.
@@ -122,12 +138,13 @@ impl Sender {
     }
 
     pub fn has_requests(&self) -> bool {
-        !self.requests.is_empty()
+        !self.queued_writes.is_empty() || !self.queued_reads.is_empty()
     }
 
     /// Roughly the requests that have arrived and are not yet answered.
     pub fn in_flight(&self) -> usize {
-        self.requests.len() + self.reads.len() + self.awaited_appends / 2
+        let queued = self.queued_writes.len() + self.queued_reads.len();
+        queued + self.reads.len() + self.awaited_appends / 2
     }
 
     pub fn settled(&self) -> u64 {
@@ -206,7 +223,9 @@ impl Sender {
                     replica.and_then(|it| it.repack(to, first, entries.as_slice(), is_near_head))
                 {
                     let (number, lists) = self.links.open(peer, shard, env);
-                    append.encode(lists.catch_up.push(number, sent(&append)));
+                    let begin = |out: &mut Vec<u8>| begin_appends(number, peer, out);
+                    append
+                        .encode(peer, &mut lists.catch_up.extend([Sent::of(&append)], begin).open);
                 }
             });
         }
@@ -214,44 +233,63 @@ impl Sender {
 
     /// Appends each write to its shard's log, and lists it and each read. What the fast path cannot take gets a visit.
     pub fn send_requests(&mut self, replicas: &mut Replicas, env: &Env) {
-        let (mut requests, awaited) = (std::mem::take(&mut self.requests), self.awaited_appends);
-        let need = |request: &Request| match request.operation {
-            Operation::Write(_) => (request.shard, Need::Log),
-            _ => (request.shard, Need::Members),
-        };
-        let command = |_: &Replica, request: &Request, _| {
-            if let Operation::Write(command) = &request.operation {
-                command.prefetch();
+        self.propose_writes(replicas, env);
+        self.send_multi_appends(replicas, env);
+        let mut reads = std::mem::take(&mut self.queued_reads);
+        let need = |request: &Request| (request.shard, Need::Members);
+        for_each_prefetched(replicas, &mut reads, need, |replicas, request| {
+            self.send_read(request, replicas, env)
+        });
+        reads.shrink_to(4096);
+        self.queued_reads = reads;
+    }
+
+    /// A shard takes all its writes at once, in the order in which they came.
+    fn propose_writes(&mut self, replicas: &mut Replicas, env: &Env) {
+        let Sender { queued_writes, drafts, .. } = self;
+        queued_writes.sort_by_cached_key(|request| request.shard);
+        let by_shard = queued_writes.chunk_by(|a, b| a.shard == b.shard);
+        let mut counts = Vec::with_capacity(queued_writes.len());
+        counts.extend(by_shard.map(|writes| (writes[0].shard, writes.len())));
+        let mut all = queued_writes.drain(..);
+        let mut next = move |_| {
+            if let Some(Request { operation: Operation::Write(later), .. }) =
+                all.as_slice().get(COMMANDS_AHEAD)
+            {
+                later.prefetch();
             }
+            all.next().expect("they were counted")
         };
-        for_each_prefetched_with(replicas, &mut requests, need, command, |replicas, request| {
-            match request.operation {
-                Operation::Write(_) => self.send_write(request, replicas, env),
-                _ => self.send_read(request, replicas, env),
+        let need = |&(shard, _): &(ShardId, usize)| (shard, Need::Log);
+        for_each_prefetched(replicas, &mut counts, need, move |replicas, (shard, count)| {
+            let mut writes = (0..count).map(&mut next);
+            if !replicas.holds(shard) {
+                return writes.for_each(|request| replicas.push(shard, Event::Request(request)));
             }
+            while writes.len() > 0 {
+                replicas.fast(shard, env, |replica, out| {
+                    replica.propose_fast(&mut writes, env, out, |it| drafts.add(it, env.peers))
+                });
+            }
+        });
+        queued_writes.shrink_to(4096);
+    }
+
+    /// The same bytes go to this node's WAL and into the list for each follower's worker.
+    fn send_multi_appends(&mut self, replicas: &mut Replicas, env: &Env) {
+        let awaited = self.awaited_appends;
+        self.drafts.finish(|bytes, draft| {
+            for (destination, sent) in draft.destinations() {
+                let (number, lists) = self.links.open_for(destination, env);
+                let sent = sent.inspect(|_| self.awaited_appends += 1);
+                let begin = |out: &mut Vec<u8>| begin_appends(number, destination.0, out);
+                lists.appends.extend(sent, begin).push(bytes.clone());
+            }
+            replicas.out.records.add_proposed(bytes);
         });
         if self.awaited_appends > awaited {
             self.unsettled.push_back((self.links.turn, env.log.current, env.now));
         }
-        requests.shrink_to(4096);
-        self.requests = requests;
-    }
-
-    #[inline]
-    fn send_write(&mut self, request: Request, replicas: &mut Replicas, env: &Env) {
-        let shard = request.shard;
-        if !replicas.holds(shard) {
-            return replicas.push(shard, Event::Request(request));
-        }
-        let send = |peer, append: &Append| {
-            let (number, lists) = self.links.open(peer, shard, env);
-            append.encode(lists.appends.push(number, sent(append)));
-            self.awaited_appends += 1;
-        };
-        replicas.fast(shard, env, |replica, out| match replica.take_retry(&request, env, out) {
-            true => Outcome::Done,
-            false => replica.propose_fast(request, env, out, send),
-        });
     }
 
     #[inline]
@@ -261,7 +299,7 @@ impl Sender {
         let (key, mut awaited) = (self.reads.vacant_key(), 0);
         for &(peer, address) in voters.iter().flatten().filter(|it| env.peers.up(it.0).is_some()) {
             let (number, lists) = self.links.open(peer, shard, env);
-            address.encode(lists.reads.push(number, key));
+            address.encode(&mut lists.reads.extend([key], |out| number.encode(out)).open);
             awaited += 1;
         }
         match voters.filter(|_| awaited > 0) {
@@ -276,7 +314,7 @@ impl Sender {
     /// with their replies that some were given up on.
     pub fn close_lists(
         &mut self,
-        mut send: impl FnMut(NodeId, Channel, u8, &mut Vec<u8>),
+        mut send: impl FnMut(NodeId, Channel, u8, &mut Parts),
     ) -> Vec<NodeId> {
         let (sender, turn, mut overdue) = (self.links.worker, self.links.turn, Vec::new());
         for peer in self.links.addressed.drain(..) {
@@ -295,13 +333,6 @@ impl Sender {
         }
         overdue
     }
-}
-
-#[inline]
-fn sent(append: &Append) -> Sent {
-    let last_index = append.last_index();
-    let commit = if append.marked { last_index } else { append.commit.min(last_index) };
-    Sent { address: append.address, last_index, commit }
 }
 
 /// A read runs on its first confirmation. With none, it goes to the ordinary ReadIndex.
@@ -329,6 +360,7 @@ fn resolve_read(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::format::multi_append::Append;
     use crate::format::run::{Entry, EntryKind, Run};
     use crate::format::sections;
     use crate::replica::raft::entries::EntryId;
@@ -343,9 +375,9 @@ mod tests {
         let (mut sender, number) = (Sender::new(0, replicas.stripes()), Number::default());
         let sent = Sent { address: ADDRESS, last_index: LogIndex(5), commit: LogIndex(4) };
         let mut lists = vec![Lists::default()];
-        lists[0].catch_up.push(number, sent);
+        lists[0].catch_up.extend([sent], |_| {});
         lists[0].catch_up.close(number, |_| {});
-        let link = PeerLists { workers: WorkerCount::default(), lists, is_addressed: false };
+        let link = PeerLists { lists, is_addressed: false };
         sender.links.by_peer.insert(peer, link);
         for (tag, has_step) in [(ACKNOWLEDGED, false), (CATCH_UP_ACKNOWLEDGED, true)] {
             let mut frame = Vec::new();
@@ -369,7 +401,7 @@ mod tests {
                 marked,
                 entries: entries.as_slice(),
             };
-            assert_eq!(sent(&append).commit, LogIndex(expected));
+            assert_eq!(Sent::of(&append).commit, LogIndex(expected));
         }
     }
 }
