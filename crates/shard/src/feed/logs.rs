@@ -124,7 +124,12 @@ impl Walker<'_> {
         }
         loop {
             let room = self.walk.request.page_bytes.saturating_sub(self.bytes);
-            let LogPage { records, more, .. } = self.read(&log, from, room / RECORD_BYTES + 2)?;
+            let LogPage { records, more, trimmed_before, .. } =
+                self.read(&log, from, room / RECORD_BYTES + 2)?;
+            // The marker of an edit may be among what has expired.
+            if let Some(mark) = trimmed_before.filter(|_| removals) {
+                self.push(parts, Kind::Trimmed, mark, &[]);
+            }
             for Record { position, time, kind, value } in records {
                 if self.is_full() && from > start {
                     let before = Place::of(prefix, parts.partition.token);

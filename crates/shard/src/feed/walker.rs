@@ -6,8 +6,8 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use flotilla_types::TokenRange;
 use flotilla_types::feed::{Change, Kind};
+use flotilla_types::{ShardTime, TokenRange};
 
 use super::changed::Changed;
 use super::position::{Place, Point};
@@ -62,7 +62,7 @@ impl<'a> Walker<'a> {
     }
 
     pub fn walk(&mut self, search: Search, from: &Place, to: Option<&Place>) -> Stop {
-        let Walk { slot, header, expiry, recent, .. } = self.walk;
+        let Walk { slot, header, expiry, recent, request, .. } = self.walk;
         let standing = Standing::of(header, expiry);
         let changed = match (search, recent) {
             (Search::Changes { since, .. }, _) if since >= standing.counter => {
@@ -76,7 +76,12 @@ impl<'a> Walker<'a> {
                 (Search::Changes { removals: false, .. }, Space::Marks) => continue,
                 (Search::Changes { since, removals: true }, Space::Items) => {
                     let has_deletes = changed.as_ref().is_none_or(|it| it.has_deletes);
-                    Search::Changes { since, removals: has_deletes || header.last_drop > since }
+                    // A key that was overwritten may have expired too, and have left no trace of either.
+                    let swept = request.position.swept.map_or(ShardTime(0), |it| it.time);
+                    let removals = has_deletes
+                        || header.last_drop > since
+                        || standing.may_have_lost_keys(swept);
+                    Search::Changes { since, removals }
                 }
                 (Search::Changes { .. }, _) => search,
                 (Search::Expired { since }, Space::Items)

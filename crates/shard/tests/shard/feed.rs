@@ -150,6 +150,31 @@ fn the_expiry_of_a_long_log_is_announced_once_without_reading_it_all() {
 }
 
 #[test]
+fn a_walk_removes_what_was_overwritten_or_erased_even_if_that_write_has_since_expired() {
+    let (mut replica, lists, mut cursor) =
+        (Replica::in_memory(), ChangeLists::default(), Vec::new());
+    let (ttl, mut mirror) = (Duration::from_secs(5), Mirror::default());
+    replica.write(Mutation::SetMaxAge { log: LOG, max_age: Some(ttl) });
+    replica.write(put("lease", 1));
+    let position = replica.write(append(1));
+    pages(&replica, &lists, &mut cursor, "")
+        .remove(0)
+        .changes
+        .into_iter()
+        .for_each(|it| mirror.apply(it));
+    replica.write(Mutation::PutWithTtl { key: "lease".into(), value: Bytes::new(), ttl });
+    replica.write(Mutation::Erase { log: LOG, position });
+    replica.wait(2 * ttl);
+
+    let mut position = Position::decode(&cursor).unwrap();
+    position.rewind();
+    let request = PageRequest { position, prefix: Bytes::new(), page_bytes: 1 << 20 };
+    let page = replica.shard.walk(request, &lists.into(), &replica.view).unwrap().run().unwrap();
+    page.changes.into_iter().for_each(|it| mirror.apply(it));
+    assert_eq!(mirror, Mirror::default());
+}
+
+#[test]
 fn a_cursor_from_another_history_gets_a_reset_and_one_from_a_later_epoch_gets_nothing() {
     let history = |random: Option<u64>, key| {
         let mut replica = Replica::in_memory();
