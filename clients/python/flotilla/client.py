@@ -215,6 +215,6 @@ class Client:
         awaits_expiry: bool = False,
     ) -> Generator[ChangeBatch, None, None]:
         """See `AsyncClient.changes`."""
-        return self._runner.iterate(self._runner.client.changes(
+        yield from self._runner.iterate(self._runner.client.changes(
             cursor, prefix=prefix, slice=slice, slices=slices, awaits_expiry=awaits_expiry
         ))

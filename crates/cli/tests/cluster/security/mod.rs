@@ -1,5 +1,6 @@
 //! A secured cluster. Its nodes log at `debug`, so that a leak would show.
 
+mod changes;
 mod listings;
 mod open_calls;
 mod refusals;
