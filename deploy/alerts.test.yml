@@ -4,6 +4,7 @@ tests:
   - name: a failover raises no alarm, and a dead node raises one, not one for each neighbour
     interval: 1m
     input_series:
+      - &serving { series: 'flotilla_replicas{job="flotilla", instance="a"}', values: 400x3360 }
       - { series: 'up{job="flotilla", instance="a"}', values: 1x30 }
       - { series: 'up{job="flotilla", instance="b"}', values: 1x4 0x25 }
       - { series: 'flotilla_peers{job="flotilla", instance="a"}', values: 2x30 }
@@ -18,6 +19,7 @@ tests:
   - name: a partition that leaves shards without a leader raises both alarms
     interval: 1m
     input_series:
+      - *serving
       - { series: 'up{job="flotilla", instance="a"}', values: 1x10 }
       - { series: 'flotilla_peers{job="flotilla", instance="a"}', values: 2x10 }
       - { series: 'flotilla_peers_up{job="flotilla", instance="a"}', values: 2x4 0x5 }
@@ -32,6 +34,7 @@ tests:
   - name: a rebooted node that waits for an absent one names it, and the way out
     interval: 1m
     input_series:
+      - *serving
       - { series: 'flotilla_awaiting_peer{job="flotilla", instance="a", peer="3"}', values: 64x5 }
     alert_rule_test:
       - alertname: FlotillaWaitsForAbsentNode
@@ -46,6 +49,7 @@ tests:
   - name: a rebooted node beside an emptied one names it, and the way out
     interval: 1m
     input_series:
+      - *serving
       - { series: 'flotilla_awaiting_emptied_peer{job="flotilla", instance="a", peer="3"}', values: 64x5 }
     alert_rule_test:
       - alertname: FlotillaWaitsForEmptiedNode
@@ -60,6 +64,7 @@ tests:
   - name: a clock that leaves its neighbours raises an alarm, as does one that goes wrong with them
     interval: 1m
     input_series:
+      - *serving
       - { series: 'flotilla_clock_seconds{job="flotilla", instance="right"}', values: 1+60x10 }
       - { series: 'flotilla_clock_skew_seconds{job="flotilla", instance="right"}', values: 0.1x4 90 0.1x4 }
       - { series: 'flotilla_clock_seconds{job="flotilla", instance="alone"}', values: -8+60x10 }
@@ -76,6 +81,7 @@ tests:
   - name: rules that await confirmation raise one alarm, until no node has them
     interval: 1m
     input_series:
+      - *serving
       - { series: 'flotilla_max_ages_unconfirmed{job="flotilla", instance="a"}', values: 0 1x4 0x4 }
       - { series: 'flotilla_max_ages_unconfirmed{job="flotilla", instance="b"}', values: 0 1x4 0x4 }
     promql_expr_test:
@@ -89,6 +95,7 @@ tests:
   - name: a backup is stale after 26 hours, unless there has never been one
     interval: 1m
     input_series:
+      - *serving
       - { series: 'flotilla_last_backup_timestamp_seconds{job="flotilla", instance="a"}', values: 0x1679 100800x1680 }
       - { series: 'flotilla_last_backup_timestamp_seconds{job="flotilla", instance="behind"}', values: 0x3360 }
     promql_expr_test:
@@ -102,6 +109,7 @@ tests:
   - name: one altered entry raises an alarm, and an old one does not
     interval: 1m
     input_series:
+      - *serving
       - { series: 'flotilla_altered_appends_total{job="flotilla", instance="now"}', values: 0x4 1x5 }
       - { series: 'flotilla_altered_appends_total{job="flotilla", instance="long-ago"}', values: 3x10 }
     promql_expr_test:
@@ -112,6 +120,7 @@ tests:
   - name: a node that holds removed data too long raises an alarm, until it has purged
     interval: 1m
     input_series:
+      - *serving
       - { series: 'flotilla_purge_overdue_seconds{job="flotilla", instance="late"}', values: 0+60x4 0x4 }
       - { series: 'flotilla_purge_overdue_seconds{job="flotilla", instance="prompt"}', values: 0x9 }
     promql_expr_test:
@@ -125,9 +134,35 @@ tests:
   - name: a node that keeps refusing raises an alarm that names the limit
     interval: 30s
     input_series:
+      - *serving
       - { series: 'flotilla_refusals_total{job="flotilla", instance="a", limit="storage"}', values: 0+100x20 }
       - { series: 'flotilla_refusals_total{job="flotilla", instance="a", limit="requests"}', values: 0x4 900x15 }
     promql_expr_test:
       - expr: max by (alertname, limit) (max_over_time(ALERTS{alertstate="firing"}[10m]))
         eval_time: 10m
         exp_samples: [{ labels: '{alertname="FlotillaOverloaded", limit="storage"}', value: 1 }]
+
+  - name: a total outage is critical, whether the nodes are down, empty or no longer listed
+    interval: 1m
+    input_series:
+      - { series: 'flotilla_replicas{job="flotilla", instance="a"}', values: 400x4 stale _x4 0x4 400x4 }
+      - { series: 'flotilla_replicas{job="flotilla", instance="b"}', values: 400 stale }
+    alert_rule_test:
+      - { eval_time: 4m, alertname: FlotillaClusterDown, exp_alerts: [] }
+      - eval_time: 7m
+        alertname: FlotillaClusterDown
+        exp_alerts: &down
+          - { exp_labels: { severity: critical }, exp_annotations: { summary: No node that holds data answers. } }
+      - { eval_time: 14m, alertname: FlotillaClusterDown, exp_alerts: *down }
+      - { eval_time: 16m, alertname: FlotillaClusterDown, exp_alerts: [] }
+
+  - name: a certificate with under two weeks left is critical, and a node that has none raises nothing
+    interval: 1m
+    input_series:
+      - { series: 'flotilla_certificate_expiry_timestamp_seconds{job="flotilla", instance="soon"}', values: 1123200x1 }
+      - { series: 'flotilla_certificate_expiry_timestamp_seconds{job="flotilla", instance="later"}', values: 1296000x1 }
+      - { series: 'flotilla_certificate_expiry_timestamp_seconds{job="flotilla", instance="plain"}', values: 0x1 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 0m
+        exp_samples: [{ labels: '{alertname="FlotillaCertificateExpiring", instance="soon"}', value: 1 }]

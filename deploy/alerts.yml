@@ -3,6 +3,15 @@
 groups:
   - name: flotilla
     rules:
+      # Every other rule needs a live member of the cluster to report something. This one also fires if no node is
+      # listed for scraping, or if all of them run but none has a replica.
+      - alert: FlotillaClusterDown
+        expr: absent(flotilla_replicas{job="flotilla"} > 0)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "No node that holds data answers."
+
       - alert: FlotillaShardsLeaderless
         expr: max(flotilla_leaderless{job="flotilla"}) > 0
         for: 30s
@@ -145,6 +154,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "No backup has been completed for {{ $value | humanizeDuration }}."
+
+      - alert: FlotillaCertificateExpiring
+        expr: (flotilla_certificate_expiry_timestamp_seconds{job="flotilla"} > 0) - time() < 14 * 86400
+        labels: { severity: critical }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }}, or its authority's, expires in {{ $value | humanizeDuration }}."
 
       - alert: FlotillaWritesSlow
         expr: histogram_quantile(0.99, rate(flotilla_write_seconds_bucket{job="flotilla"}[1m])) > 0.1

@@ -9,6 +9,11 @@ pub mod terminal;
 
 pub use options::ClientOptions;
 
+pub const BUILD: flotilla_types::Build =
+    flotilla_types::Build { release: env!("CARGO_PKG_VERSION"), commit: env!("COMMIT") };
+/// What `--version` prints.
+pub const VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), " (", env!("COMMIT"), ")");
+
 /// Runs a command on this thread. Commands that need more threads start their own.
 pub fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)

@@ -1,8 +1,10 @@
 //! The `flotilla` binary: a node, and the tools that talk to one.
 
 use std::io::{self, Write};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anyhow::Context;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use flotilla::{block_on, commands, examples, exit};
 use flotilla_proto::v1::change_nodes_request::Action;
@@ -12,7 +14,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A replicated log and key-value store.
 #[derive(Parser)]
-#[command(version, after_help = exit::HELP)]
+#[command(version = flotilla::VERSION, after_help = exit::HELP)]
 struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -40,6 +42,8 @@ enum Command {
     Resume(commands::retire::Args),
     /// Move every replica off nodes, and remove them for good
     Decommission(commands::retire::Args),
+    /// Show each node's build and formats, or finalize an upgrade
+    Upgrade(commands::upgrade::Args),
     /// Take the bytes of what has been removed out of every node's files now
     Purge(commands::purge::Args),
     /// Let rebooted nodes count while a peer is absent; loses writes if one was rolled back
@@ -59,6 +63,8 @@ enum Command {
     Bench(commands::bench::Args),
     /// Print a script that completes these commands in a shell
     Completions { shell: clap_complete::Shell },
+    /// Write a manual page for each command into a directory
+    Man { directory: PathBuf },
 }
 
 fn cli() -> clap::Command {
@@ -79,6 +85,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Locate(args) => block_on(commands::status::locate(args)),
         Command::Drain(args) => block_on(commands::retire::run(Action::Drain, args)),
         Command::Resume(args) => block_on(commands::retire::run(Action::Resume, args)),
+        Command::Upgrade(args) => block_on(commands::upgrade::run(args)),
         Command::Purge(args) => block_on(commands::purge::run(args)),
         Command::Vouch(args) => block_on(commands::vouch::run(args)),
         Command::Recover(args) => block_on(commands::recover::run(args)),
@@ -95,6 +102,9 @@ fn run(command: Command) -> anyhow::Result<()> {
             clap_complete::generate(shell, &mut cli(), "flotilla", &mut script);
             Ok(io::stdout().write_all(&script)?)
         }
+        Command::Man { directory } => std::fs::create_dir_all(&directory)
+            .and_then(|()| clap_mangen::generate_to(cli(), &directory))
+            .with_context(|| format!("cannot write into {}", directory.display())),
     }
 }
 

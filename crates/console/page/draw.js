@@ -17,6 +17,17 @@ function fill(element, { share, ...attributes }, children) {
   return element;
 }
 
+// Opens the panel for a node, a shard or a partition.
+export const addressOf = (subject) => `#${new URLSearchParams(subject)}`;
+export const link = (subject, ...children) => html("a", { href: addressOf(subject) }, ...children);
+
+// A user's text, with whatever could hide in it or turn its neighbours round written out.
+export function userText(text) {
+  const escape = (character) => `\\u{${character.codePointAt(0).toString(16)}}`;
+  const plain = text.replace(/[\p{Cc}\p{Zl}\p{Zp}\p{Bidi_Control}]/gu, escape) || '""';
+  return html("bdi", { title: plain }, plain);
+}
+
 export function show(id, ...children) {
   document.getElementById(id).replaceChildren(...present(children));
 }

@@ -1,7 +1,12 @@
 // Polls the node for the cluster's state, and draws all of the page from it each time.
 
+import { ask } from "./ask.js";
 import { chart } from "./chart.js";
-import { bytes, clock, cores, counted, exact, html, millis, rough, show } from "./draw.js";
+import { addressOf, bytes, clock, cores, counted, exact, html, link, millis, rough, show } from "./draw.js";
+import { build, condition, limitsOf, spoken } from "./node.js";
+import { refreshPanel } from "./panel.js";
+import { refreshPartitions } from "./partitions.js";
+import { leaderless, refusals } from "./refusals.js";
 
 // With more nodes than this, each is a shaded tile instead of a card.
 const MOST_CARDS = 24;
@@ -34,22 +39,19 @@ async function poll() {
     if (!document.hidden) await refresh();
   } catch (error) {
     document.body.className = "stale";
-    const isSilent = error instanceof TypeError || error.name === "TimeoutError";
-    announce("bad", isSilent ? "This node is not answering. Any other serves the same console." : error.message);
+    announce("bad", error.message);
   }
   setTimeout(poll, state?.interval_ms ?? 1000);
 }
 
 async function refresh() {
-  // By way of the origin, because a request may not inherit a password from the page's address.
-  const address = new URL("console/state.json", location.origin + location.pathname);
-  const response = await fetch(address, { signal: AbortSignal.timeout(15000) });
-  if (!response.ok) throw new Error((await response.text()) || response.statusText);
-  state = await response.json();
+  state = await ask("state.json");
   const withFigures = (node) => ({ ...node, rates: state.rates[node.id], memory: state.resident_bytes[node.id] });
   nodes = new Map(state.status.nodes.map((node) => [node.id, withFigures(node)]));
   document.body.className = "";
-  for (const draw of [drawHeader, drawCharts, drawNodes, drawShards, drawCatchUp, drawEvents]) draw();
+  for (const draw of [drawHeader, drawCharts, drawNodes, drawShards, drawRefusals, drawCatchUp, drawEvents]) draw();
+  refreshPartitions();
+  refreshPanel(state, nodes);
 }
 
 function announce(tone, text) {
@@ -77,7 +79,9 @@ function drawHeader() {
   announce(leaderless ? "bad" : troubles.length ? "warn" : "good", remarks.join(" · "));
   const { purged_through_ms } = state.status;
   const purged = purged_through_ms ? ` · purged up to ${new Date(purged_through_ms).toLocaleString()}` : "";
-  show("cluster", `cluster ${cluster} · ${counted(shards, "shard")}${purged} · seen from node ${state.surveyor}`);
+  const builds = [...new Set(state.status.nodes.filter((node) => node.up).map(build))];
+  const release = builds.length > 2 ? `${builds.length} builds` : builds.join(" and ");
+  show("cluster", `cluster ${cluster} · ${release} · ${counted(shards, "shard")}${purged} · seen from node ${state.surveyor}`);
 }
 
 // Which nodes wait to be confirmed by an absent or emptied one, and the way out.
@@ -130,25 +134,6 @@ function drawNodes() {
 
 const countUp = (members) => `${members.filter((node) => node.up).length} of ${members.length} up`;
 
-const limitsOf = (node) => Object.keys(node.rates?.refusals_per_s ?? {});
-const spoken = (reason) => reason.replaceAll("_", " ");
-
-function condition(node) {
-  if (!node.up) return ["bad", node.state === "active" ? "down" : `${node.state}, down`];
-  if (node.waits_for_emptied?.length) return ["bad", `unconfirmed: node ${node.waits_for_emptied.join(", ")} was emptied`];
-  if (node.waits_for?.length) return ["bad", `waits for node ${node.waits_for.join(", ")}`];
-  if (node.disk_damaged) return ["warn", "disk damaged"];
-  if (node.stopped_replicas) return ["warn", "replicas stopped"];
-  if (node.disk_stalled) return ["warn", "disk stalled"];
-  if (node.disk_full) return ["warn", "disk full"];
-  if (limitsOf(node).length) return ["warn", `overloaded: ${limitsOf(node).join(", ")}`];
-  if (node.log_only_replicas) return ["warn", `refilling ${node.log_only_replicas} log-only`];
-  if (node.purge_overdue_ms) return ["warn", "purge overdue"];
-  if (node.catch_up) return ["warn", "catching up"];
-  if (node.state === "active" && node.leadership?.limited_by) return ["warn", spoken(node.leadership.limited_by)];
-  return node.state === "active" ? ["good", "up"] : ["third", node.state];
-}
-
 function facts(node) {
   const fact = (value, name) => html("span", {}, html("b", {}, value), ` ${name}`);
   return [
@@ -170,13 +155,15 @@ function title(node) {
   return [html("strong", {}, `Node ${node.id}`), html("small", {}, node.addr), html("em", { class: tone }, word)];
 }
 
+const nodeAttributes = (node) => ({ class: `node ${condition(node)[0]}`, "data-node": node.id, href: addressOf({ node: node.id }) });
+
 function card(node, share) {
-  return html("article", { class: `node ${condition(node)[0]}`, "data-node": node.id },
+  return html("a", nodeAttributes(node),
     html("h4", {}, title(node)), html("i", { class: "bar", share }), html("p", {}, facts(node)));
 }
 
 function tile(node, share) {
-  return html("span", { class: `node ${condition(node)[0]}`, "data-node": node.id, share }, node.id);
+  return html("a", { ...nodeAttributes(node), share }, node.id);
 }
 
 function drawDetail() {
@@ -190,11 +177,11 @@ function list(id, heading, remark, rows, otherwise) {
 }
 
 function drawShards() {
-  const name = ({ shard }) => html("span", { class: "name" }, `Shard ${shard}`);
+  const name = ({ shard }) => html("span", { class: "name" }, link({ shard }, `Shard ${shard}`));
   const chips = ({ leader, replicas }) =>
     html("span", { class: "chips" }, replicas.map((id) => {
       const [tone, word] = id === leader ? ["leader", "leader"] : condition(nodes.get(id) ?? { state: "removed" });
-      return html("i", { class: tone, title: `Node ${id}: ${word}` }, id);
+      return html("i", { class: tone, title: `Node ${id}: ${word}` }, link({ node: id }, id));
     }));
 
   const risks = state.at_risk.map((shard) =>
@@ -209,6 +196,10 @@ function drawShards() {
     html("li", {}, name(shard), chips(shard),
       html("i", { class: "bar", share: load / state.hottest[0][1] }), html("b", {}, rough(load))));
   list("hottest", "Hot shards", "requests/s", hot, "No shard is in use.");
+}
+
+function drawRefusals() {
+  list("refusals", "Refused work", "", [...leaderless(state), ...refusals(state, [...nodes.values()])], "No work is being refused.");
 }
 
 // The most that each node has had left to fetch, against which its progress is drawn.
@@ -242,5 +233,12 @@ measureChoice.addEventListener("change", () => state && drawNodes());
 document.getElementById("racks").addEventListener("pointerover", ({ target }) => {
   pointedAt = Number(target.closest(".node")?.dataset.node ?? pointedAt);
   drawDetail();
+});
+addEventListener("hashchange", () => state && refreshPanel(state, nodes));
+addEventListener("keydown", ({ key }) => key === "Escape" && document.getElementById("close").click());
+document.getElementById("lookup").addEventListener("submit", (event) => {
+  event.preventDefault();
+  const { kind, wanted } = event.target.elements;
+  location.hash = addressOf({ [kind.value]: wanted.value });
 });
 poll();

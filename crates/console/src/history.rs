@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use flotilla_control::{Overview, ShardSummary};
 use flotilla_proto::v1::{ClusterStatus, NodeStatus};
-use flotilla_types::{NodeId, WallTime};
+use flotilla_types::{Limit, NodeId, WallTime};
 use serde::Serialize;
 
 use crate::rates::{Flow, Rates};
@@ -31,6 +31,8 @@ pub struct State<'a> {
     /// By node, for those that answered this survey and the one before.
     rates: BTreeMap<u32, Rates>,
     resident_bytes: BTreeMap<u32, u64>,
+    /// What each means, by name.
+    limits: BTreeMap<&'static str, &'static str>,
     at_risk: &'a [ShardSummary],
     hottest: &'a [(ShardSummary, u64)],
     trend: &'a VecDeque<Point>,
@@ -101,6 +103,7 @@ impl History {
             status: &overview.status,
             rates,
             resident_bytes: memory.collect(),
+            limits: Limit::ALL.map(|it| (it.name(), it.meaning())).into(),
             at_risk: &overview.at_risk,
             hottest: &overview.hottest,
             trend: &self.trend,

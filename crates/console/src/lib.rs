@@ -2,9 +2,10 @@
 //!
 //! The page polls `console/state.json` and draws it. Nothing here runs by itself: a request
 //! starts a survey of the nodes only if the last is out of date, so the console costs nothing when
-//! nobody looks, and the same for any number of viewers.
+//! nobody looks. Viewers share the survey, and make their own [`lookups`].
 
 mod history;
+mod lookups;
 mod rates;
 
 use std::sync::Arc;
@@ -20,18 +21,27 @@ use flotilla_types::WallTime;
 use tokio::sync::Mutex;
 
 use crate::history::History;
+pub use crate::lookups::lookups;
 
-const FILES: [(&str, &str, &str); 6] = [
+const FILES: [(&str, &str, &str); 11] = [
     ("/", "text/html; charset=utf-8", include_str!("../page/index.html")),
     ("/console/style.css", "text/css", include_str!("../page/style.css")),
     ("/console/icon.svg", "image/svg+xml", include_str!("../page/icon.svg")),
     ("/console/main.js", "text/javascript", include_str!("../page/main.js")),
     ("/console/chart.js", "text/javascript", include_str!("../page/chart.js")),
     ("/console/draw.js", "text/javascript", include_str!("../page/draw.js")),
+    ("/console/ask.js", "text/javascript", include_str!("../page/ask.js")),
+    ("/console/node.js", "text/javascript", include_str!("../page/node.js")),
+    ("/console/panel.js", "text/javascript", include_str!("../page/panel.js")),
+    ("/console/partitions.js", "text/javascript", include_str!("../page/partitions.js")),
+    ("/console/refusals.js", "text/javascript", include_str!("../page/refusals.js")),
 ];
 
 /// The page may load nothing from anywhere else, and run no script that is not one of the files.
 const POLICY: &str = "default-src 'self'; frame-ancestors 'none'";
+
+const NO_CLUSTER: (StatusCode, &str) =
+    (StatusCode::SERVICE_UNAVAILABLE, "This node is not yet part of a cluster.");
 
 #[derive(Default)]
 struct Shared {
@@ -49,7 +59,7 @@ where
     let shared = Arc::<Mutex<Shared>>::default();
     let state = async move || match latest(&shared, survey).await {
         Some(json) => Ok(respond("application/json", json)),
-        None => Err((StatusCode::SERVICE_UNAVAILABLE, "This node is not yet part of a cluster.")),
+        None => Err(NO_CLUSTER),
     };
     let router = Router::new().route("/console/state.json", get(state));
     FILES.into_iter().fold(router, |router, (path, kind, text)| {

@@ -80,6 +80,11 @@ impl Admin {
         self.ask(|mut node| async move { node.locate(request.clone()).await }).await
     }
 
+    /// It takes a second or two, for which the nodes sample their requests.
+    pub async fn top(&self, request: &v1::TopRequest) -> Result<v1::TopReply, AdminError> {
+        self.ask(|mut node| async move { node.top(request.clone()).await }).await
+    }
+
     /// Begins a purge, or with the tickets of an earlier reply says how that one stands.
     pub async fn purge(&self, request: &v1::PurgeRequest) -> Result<v1::PurgeReply, AdminError> {
         self.ask(|mut node| async move { node.purge(request.clone()).await }).await
@@ -95,6 +100,16 @@ impl Admin {
             node.change_nodes(request.clone()).await
         };
         Ok(self.ask(change).await.map_err(|error| error.of_change(was_sent))?.map_version)
+    }
+
+    /// Puts the newest format of the nodes in force, and returns it.
+    pub async fn finalize_upgrade(&self) -> Result<u32, AdminError> {
+        let was_sent = &AtomicBool::new(false);
+        let finalize = |mut node: AdminClient<Channel>| async move {
+            was_sent.store(true, Relaxed);
+            node.finalize_upgrade(v1::FinalizeUpgradeRequest {}).await
+        };
+        Ok(self.ask(finalize).await.map_err(|error| error.of_change(was_sent))?.format)
     }
 
     pub async fn max_ages(&self) -> Result<v1::MaxAgesReply, AdminError> {

@@ -17,7 +17,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_placement::{ClusterMap, DEFAULT_NEIGHBOURS, FoundError};
 use flotilla_security::Dialer;
-use flotilla_types::{ClusterId, NodeId};
+use flotilla_types::{ClusterId, FormatVersion, NodeId};
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
 use tonic::Status;
@@ -269,6 +269,11 @@ async fn draw_map(nodes: &Nodes, options: &InitOptions) -> Result<ClusterMap, In
     let mut founders: Vec<_> = nodes.values().filter_map(|node| node.node.clone()).collect();
     founders
         .sort_by_cached_key(|n| (n.addr.parse::<SocketAddr>().ok(), n.addr.len(), n.addr.clone()));
+    let spoken = founders.iter().map(|founder| FormatVersion(founder.newest_format));
+    let format = spoken.fold(FormatVersion::newest(), Ord::min);
+    if format < FormatVersion::OLDEST {
+        return Err(InitError::Refused("some nodes are too old for this command".into()));
+    }
     let (mut incarnations, mut seats) = (BTreeMap::new(), Vec::new());
     for (founder, id) in founders.into_iter().zip(1..) {
         if let Some(twin) = incarnations.insert(founder.incarnation, founder.addr.clone()) {
@@ -279,7 +284,8 @@ async fn draw_map(nodes: &Nodes, options: &InitOptions) -> Result<ClusterMap, In
     let cluster = ClusterId(rand::random());
     let shards = options.shards;
     let neighbours = options.max_neighbours;
-    Ok(blocking(move || flotilla_placement::found(cluster, seats, shards, neighbours)).await?)
+    let map = blocking(move || flotilla_placement::found(cluster, seats, shards, neighbours));
+    Ok(map.await?.with_format(format))
 }
 
 /// Finishes the init that founded `cluster`, if it was the same as this one and left nodes out.

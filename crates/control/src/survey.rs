@@ -10,9 +10,10 @@ use flotilla_placement::{ClusterMap, NodeInfo, NodeState, NodeSurvey};
 use flotilla_proto::metadata::pinned;
 use flotilla_proto::v1;
 use flotilla_security::Dialer;
-use flotilla_types::{Epoch, NodeId, ShardId, WallTime};
+use flotilla_types::{Epoch, FormatVersion, NodeId, ShardId, WallTime};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
+use tonic::Status;
 
 use crate::control::Shared;
 use crate::dial::{Client, FAN_OUT, call};
@@ -24,6 +25,8 @@ const PATIENCE_PER_NODE: Duration = Duration::from_millis(2);
 /// Between the surveys that clients ask a node for, so that it makes at most 250 calls a second.
 const INTERVAL_PER_NODE: Duration = Duration::from_millis(4);
 const SHORTEST_INTERVAL: Duration = Duration::from_millis(50);
+/// A question about one shard dials its nodes, so a node answers at most 100 a second.
+pub(crate) const LOCATE_COST: Duration = Duration::from_millis(10);
 /// When more than one node in this many has failed, it is an outage to wait out, not a death to mend.
 const OUTAGE_ONE_IN: usize = 4;
 
@@ -41,14 +44,18 @@ pub(crate) struct Snapshot {
 
 /// A survey that began after this call, and that other callers may share.
 pub(crate) async fn shared<L>(node: &Shared<L>) -> Arc<Snapshot> {
-    let nodes = present(&node.member().map).count() as u32;
     let (dialer, seat) = (node.settings.dialer.clone(), node.seat.clone());
     let take = async move {
         let map = seat.membership().expect("a member stays a member").map;
         let survey = Survey::take(&dialer, &map).await;
         Snapshot { status: survey.status(&map), map, survey }
     };
-    node.surveys.run((INTERVAL_PER_NODE * nodes).max(SHORTEST_INTERVAL), take).await
+    node.surveys.run(interval(&node.member().map), take).await
+}
+
+/// The least time between two occasions on which a client has this node call all the others.
+pub(crate) fn interval(map: &ClusterMap) -> Duration {
+    (INTERVAL_PER_NODE * present(map).count() as u32).max(SHORTEST_INTERVAL)
 }
 
 #[derive(Default)]
@@ -142,6 +149,7 @@ impl Survey {
         v1::ClusterStatus {
             cluster: map.cluster().to_string(),
             map_version: map.version(),
+            format: map.format().0,
             shards: map.shard_count(),
             leaderless: count(&|shard| !leaders.contains_key(&shard)),
             under_replicated: self.at_risk(map, &leaders).len() as u32,
@@ -177,6 +185,10 @@ impl Survey {
         let Some(report) = self.reports.get(&seat.id) else { return planned };
         v1::NodeStatus {
             up: true,
+            release: report.release.clone(),
+            commit: report.commit.clone(),
+            newest_format: report.newest_format,
+            directory_format: report.directory_format,
             replicas: report.replicas,
             leaders: report.led.iter().filter(|&&shard| shard != ShardId::DIRECTORY.0).count()
                 as u32,
@@ -220,7 +232,11 @@ fn leadership(Report { counters, condition, .. }: &Report) -> v1::Leadership {
 }
 
 /// This node's answer to a survey.
-pub(crate) async fn own_report(local: &impl LocalNode, me: NodeId) -> Option<wire::NodeReport> {
+pub(crate) async fn own_report<L: LocalNode>(
+    node: &Shared<L>,
+    me: NodeId,
+) -> Option<wire::NodeReport> {
+    let local = &node.local;
     let directory = local.shard_reports(vec![ShardId::DIRECTORY]).await?;
     let report = local.report().await?;
     let Report { counters, peers, condition, .. } = &report;
@@ -231,6 +247,10 @@ pub(crate) async fn own_report(local: &impl LocalNode, me: NodeId) -> Option<wir
     };
     Some(wire::NodeReport {
         id: me.0,
+        release: node.settings.build.release.into(),
+        commit: node.settings.build.commit.into(),
+        newest_format: FormatVersion::newest().0,
+        directory_format: node.seat.mark.get().0,
         map_version: report.map_version,
         replicas: (counters.replicas as u32).saturating_sub(directory.len() as u32),
         led: report.led.iter().map(|shard| shard.0).collect(),
@@ -303,19 +323,28 @@ pub(crate) async fn own_shard_reports(
     Some(reports.collect())
 }
 
+/// `None` if `node` has no replica of the shard.
+pub(crate) async fn ask_about(
+    dialer: &Dialer,
+    map: &ClusterMap,
+    node: NodeId,
+    shard: ShardId,
+) -> Result<Option<wire::ShardReport>, Status> {
+    let seat = map.node(node).expect("a map names only its own nodes");
+    let request = pinned(wire::Shards { ids: vec![shard.0] }, map.cluster());
+    let ask = |mut node: Client| async move { node.report_shards(request).await };
+    Ok(call(dialer, &seat.addr, PATIENCE, ask).await?.reports.pop())
+}
+
 /// Asks the nodes that may hold `shard` who leads it. A deposed leader may not know yet, so the
 /// search ends early only when a second node agrees.
 pub(crate) async fn locate(dialer: &Dialer, map: &ClusterMap, shard: ShardId) -> v1::Location {
     let target = map.replicas(shard);
     let holders: BTreeSet<_> = map.possible_holders(shard).collect();
     let mut asks = FuturesUnordered::new();
-    for seat in holders.into_iter().filter_map(|id| map.node(id)) {
-        let request = pinned(wire::Shards { ids: vec![shard.0] }, map.cluster());
-        let ask = |mut node: Client| async move { node.report_shards(request).await };
-        let report = call(dialer, &seat.addr, PATIENCE, ask);
-        asks.push(async move {
-            (seat.id.0, report.await.unwrap_or_default().reports.pop().unwrap_or_default())
-        });
+    for node in holders {
+        let report = ask_about(dialer, map, node, shard);
+        asks.push(async move { (node.0, report.await.ok().flatten().unwrap_or_default()) });
     }
     let mut reports = Vec::new();
     let mut location = v1::Location {

@@ -17,19 +17,22 @@
 //! list(x) = count x...
 //! ```
 //!
+//! The first byte is the cluster's format in force, less two: 3 stands for 5. So the delta that finalizes
+//! an upgrade is the first of its format.
+//!
 //! Format 2 has only the number of an epoch, a map only its latest, no rules that await confirmation,
 //! and no time of a backup.
 
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{
-    ClusterId, EpochStart, Incarnation, MaxAgeRule, MaxAgeRules, NodeId, ShardId, Token, TokenMap,
-    WallTime,
+    ClusterId, EpochStart, FormatVersion, Incarnation, MaxAgeRule, MaxAgeRules, NodeId, ShardId,
+    Token, TokenMap, WallTime,
 };
 
 use crate::{ClusterMap, Delta, NodeInfo, NodeState, REPLICAS, Replicas};
 
-const FORMAT: u8 = 3;
 const OLDEST_FORMAT: u8 = 2;
+const BELOW_FORMAT_IN_FORCE: u32 = 2;
 
 /// In the order of their codes.
 const STATES: [NodeState; 5] = {
@@ -39,7 +42,7 @@ const STATES: [NodeState; 5] = {
 
 impl ClusterMap {
     pub fn encode(&self) -> Vec<u8> {
-        let mut out = vec![FORMAT];
+        let mut out = vec![first_byte(self.format)];
         out.fixed(self.cluster.0);
         out.varint(self.version);
         out.varint(self.moves_version);
@@ -74,6 +77,7 @@ impl ClusterMap {
         let splits: Vec<_> = list(input, token)?;
         let equal_shards = targets.len().saturating_sub(splits.len() + 1) as u32;
         let map = ClusterMap {
+            format: format_of(bytes),
             cluster,
             version,
             moves_version,
@@ -98,7 +102,7 @@ impl ClusterMap {
 
 impl Delta {
     pub fn encode(&self) -> Vec<u8> {
-        let mut out = vec![FORMAT];
+        let mut out = vec![first_byte(self.format)];
         out.varint(self.version);
         put_epoch(&mut out, &self.epoch);
         put_list(&mut out, &self.nodes, put_node);
@@ -116,6 +120,7 @@ impl Delta {
     pub fn decode(bytes: &[u8]) -> Result<Delta, Malformed> {
         let (format, input) = &mut begin(bytes)?;
         let delta = Delta {
+            format: format_of(bytes),
             version: input.varint()?,
             epoch: epoch(input, *format)?,
             nodes: list(input, node)?,
@@ -168,10 +173,20 @@ fn put_node(out: &mut Vec<u8>, node: &NodeInfo) {
     out.push(node.state as u8);
 }
 
+fn first_byte(format: FormatVersion) -> u8 {
+    (format.0 - BELOW_FORMAT_IN_FORCE) as u8
+}
+
+/// The format in force under an encoded map or delta, even one that is too new to decode.
+pub fn format_of(bytes: &[u8]) -> FormatVersion {
+    let first = bytes.first().copied().unwrap_or_default();
+    FormatVersion(u32::from(first) + BELOW_FORMAT_IN_FORCE).max(FormatVersion::OLDEST)
+}
+
 fn begin(bytes: &[u8]) -> Result<(u8, Decoder<'_>), Malformed> {
     let mut input = Decoder(bytes);
     match input.byte()? {
-        format @ OLDEST_FORMAT..=FORMAT => Ok((format, input)),
+        format @ OLDEST_FORMAT.. if format_of(bytes).check().is_ok() => Ok((format, input)),
         _ => Err(Malformed("the map's format is unknown")),
     }
 }

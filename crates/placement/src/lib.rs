@@ -13,6 +13,7 @@ mod plan;
 mod shares;
 mod survey;
 
+pub use format::format_of;
 pub use found::{DEFAULT_NEIGHBOURS, FoundError, MAX_SHARDS, found};
 pub use map::{ClusterMap, Delta, DeltaError, NodeInfo, NodeState, REPLICAS, Replicas, leap_past};
 pub use plan::{Planner, plan};

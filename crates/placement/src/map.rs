@@ -8,8 +8,8 @@ use std::fmt;
 use std::ops::Deref;
 
 use flotilla_types::{
-    ClusterId, Epoch, EpochStart, Error, Incarnation, MaxAgeRule, MaxAgeRules, NodeId, ShardId,
-    Token, TokenMap, TokenRange, WallTime,
+    ClusterId, Epoch, EpochStart, Error, FormatVersion, Incarnation, MaxAgeRule, MaxAgeRules,
+    NodeId, ShardId, Token, TokenMap, TokenRange, WallTime,
 };
 
 /// Replicas of each shard. Only a cluster of fewer nodes has fewer.
@@ -102,6 +102,7 @@ impl fmt::Debug for Replicas {
 /// The nodes of a cluster, and the tokens and the target of every shard.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ClusterMap {
+    pub(crate) format: FormatVersion,
     pub(crate) cluster: ClusterId,
     pub(crate) version: u64,
     pub(crate) moves_version: u64,
@@ -122,6 +123,8 @@ pub struct ClusterMap {
 /// What changes between one version of the map and the next.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Delta {
+    /// It comes into force, if it is later than the map's.
+    pub format: FormatVersion,
     /// The version that it leads to.
     pub version: u64,
     /// The map goes on to this epoch, if it is later than its own.
@@ -150,6 +153,16 @@ pub enum DeltaError {
 }
 
 impl ClusterMap {
+    /// The one in force. Nothing that a later one adds may be stored, sent or proposed.
+    pub fn format(&self) -> FormatVersion {
+        self.format
+    }
+
+    /// For a founding map.
+    pub fn with_format(self, format: FormatVersion) -> ClusterMap {
+        ClusterMap { format, ..self }
+    }
+
     pub fn cluster(&self) -> ClusterId {
         self.cluster
     }
@@ -271,7 +284,7 @@ impl ClusterMap {
 
     /// A delta to the next version that changes nothing yet.
     pub fn next_delta(&self) -> Delta {
-        Delta { version: self.version + 1, ..Delta::default() }
+        Delta { format: self.format, version: self.version + 1, ..Delta::default() }
     }
 
     /// Moves to `version`, for a directory that carries on from this map after losing its majority. No delta
@@ -293,6 +306,7 @@ impl ClusterMap {
     pub fn apply(&mut self, delta: &Delta) -> Result<(), DeltaError> {
         self.check(delta)?;
         self.split(&delta.splits)?;
+        self.format = self.format.max(delta.format);
         self.version = delta.version;
         self.last_backup = delta.backup.unwrap_or(self.last_backup);
         if delta.epoch.epoch() > self.epoch() {

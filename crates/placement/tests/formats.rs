@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use flotilla_placement::{ClusterMap, Delta, NodeInfo, NodeState};
 use flotilla_types::{
-    ClusterId, Epoch, EpochStart, Error, Incarnation, MaxAgeRule, MaxAgeRules, NodeId, ShardId,
-    Token, WallTime,
+    ClusterId, Epoch, EpochStart, Error, FormatVersion, Incarnation, MaxAgeRule, MaxAgeRules,
+    NodeId, ShardId, Token, WallTime,
 };
 
 /// Three nodes, one shard and the directory. Node 3 is leaving, and the shard is moving off it.
@@ -42,6 +42,7 @@ fn a_map_of_format_2_is_read() {
 fn a_delta_of_format_2_is_read() {
     let (addr, rack) = ("d:1".into(), "s".into());
     let delta = Delta {
+        format: FormatVersion(5),
         version: 3,
         epoch: Epoch(6).into(),
         nodes: vec![NodeInfo {

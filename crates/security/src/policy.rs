@@ -26,14 +26,17 @@ impl Need {
             | ("flotilla.v1.Store", "Get" | "Scan" | "Read" | "Follow" | "Stream" | "Routes")
             | ("flotilla.v1.Subscriptions", "Subscribe")
             | ("flotilla.v1.Feed", "Changes" | "LedChanges")
-            | ("flotilla.v1.Admin", "Status" | "Locate" | "MaxAges") => Role::Read,
+            | ("flotilla.v1.Admin", "Status" | "Locate" | "MaxAges" | "Top") => Role::Read,
             (
                 "flotilla.v1.Store",
                 "Put" | "Delete" | "Increment" | "Append" | "Trim" | "SetMaxAge" | "Batch"
                 | "BatchIf",
             )
             | ("flotilla.v1.Admin", "SetMaxAges") => Role::Write,
-            ("flotilla.v1.Admin", "ChangeNodes" | "ConfirmMaxAges" | "Purge")
+            (
+                "flotilla.v1.Admin",
+                "ChangeNodes" | "ConfirmMaxAges" | "Purge" | "FinalizeUpgrade",
+            )
             | ("flotilla.v1.Backup", "Export" | "ExportSince" | "Completed" | "Import") => {
                 Role::Admin
             }

@@ -3,6 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use flotilla_types::Error;
 use parking_lot::{Mutex, RwLock};
@@ -80,6 +81,12 @@ impl Security {
         self.passes.write().update(access);
         *in_use = Some(file);
         Ok(true)
+    }
+
+    /// When other nodes and clients will stop accepting the certificate that is in use.
+    pub fn certificate_expiry(&self) -> Option<SystemTime> {
+        let [ca, node, _] = &*self.tls_files.lock();
+        tls::end_of_chain(ca, node)
     }
 
     /// Dials other nodes as this one.

@@ -64,10 +64,20 @@ fn widen((socket, session): (TcpStream, impl Into<Session>)) -> (TcpStream, Sess
 /// When the first of the certificates that the other end has shown expires.
 pub fn expiry(stream: &Stream) -> Option<SystemTime> {
     let Either::Right(tls) = stream else { return None };
-    let chain = tls.get_ref().1.peer_certificates()?.iter();
-    let parsed = chain.filter_map(|certificate| X509Certificate::from_der(certificate).ok());
-    let last_second = parsed.map(|(_, certificate)| certificate.validity().not_after).min()?;
-    Some(SystemTime::from(last_second.to_datetime()) + Duration::from_secs(1))
+    ends(tls.get_ref().1.peer_certificates()?).min()
+}
+
+/// When the first of a node's certificates expires, or the last of the authorities that it trusts. While
+/// an authority is being replaced, the old one's end does not matter.
+pub fn end_of_chain(ca: &File, node: &File) -> Option<SystemTime> {
+    let last_authority = ends(&certificates(ca).ok()?).max();
+    ends(&certificates(node).ok()?).chain(last_authority).min()
+}
+
+fn ends(certificates: &[CertificateDer]) -> impl Iterator<Item = SystemTime> {
+    let parsed = certificates.iter().filter_map(|it| X509Certificate::from_der(it).ok());
+    let last_seconds = parsed.map(|(_, certificate)| certificate.validity().not_after);
+    last_seconds.map(|it| SystemTime::from(it.to_datetime()) + Duration::from_secs(1))
 }
 
 /// What the other end of a connection has proved.

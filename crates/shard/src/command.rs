@@ -211,6 +211,11 @@ impl Command {
         self.id_and_rest().map(|(id, _)| id)
     }
 
+    /// `None` if it has no [id](Command::id).
+    pub fn partition(&self) -> Option<&[u8]> {
+        self.id_and_rest()?.1.blob().ok()
+    }
+
     /// As a shard that has these `ids` would remember it.
     pub(crate) fn scoped_id(&self, ids: &IdExpiry) -> Option<ScopedId> {
         let (id, mut rest) = self.id_and_rest()?;

@@ -16,6 +16,7 @@ mod subscription;
 mod time;
 mod token_map;
 mod tokens;
+mod versions;
 mod write;
 
 pub use epoch_start::EpochStart;
@@ -32,4 +33,5 @@ pub use subscription::{Cursor, Event, Start, Subscription, Target};
 pub use time::{Moment, Now, ShardTime, WallTime};
 pub use token_map::TokenMap;
 pub use tokens::{Token, TokenRange};
+pub use versions::{Build, FormatVersion, TooNew};
 pub use write::{Condition, Effect, Effects, Guard, Mutation, Write, Written};

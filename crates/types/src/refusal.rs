@@ -19,7 +19,7 @@ macro_rules! limits {
                 [$($name),*][self as usize]
             }
 
-            fn meaning(self) -> &'static str {
+            pub fn meaning(self) -> &'static str {
                 [$($meaning),*][self as usize]
             }
         }

@@ -13,4 +13,5 @@ pub mod purge;
 pub mod recover;
 pub mod retire;
 pub mod status;
+pub mod upgrade;
 pub mod vouch;

@@ -61,6 +61,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let config = config.map(load).transpose()?.unwrap_or_default();
     let rack = rack.unwrap_or_default();
     flotilla_node::run(Options {
+        build: crate::BUILD,
         data_dir,
         listen,
         advertise,

@@ -69,6 +69,7 @@ fn summary(status: &ClusterStatus) -> String {
     if status.max_ages_unconfirmed {
         text += &format!("\n{}", flotilla_control::UNCONFIRMED);
     }
+    text += &format!("\n{}", super::upgrade::summary(status));
     text + "\n" + &super::purge::summary(status) + &super::vouch::advice(status)
 }
 
@@ -85,6 +86,7 @@ fn table(status: &ClusterStatus) -> Table {
         "NEIGHBOURS",
         "NOTES",
     ]);
+    let build = super::upgrade::note(status);
     for node in &status.nodes {
         let state = match (node.state.as_str(), node.up) {
             ("active", true) => "up".into(),
@@ -100,13 +102,13 @@ fn table(status: &ClusterStatus) -> Table {
             node.replicas.to_string(),
             node.leaders.to_string(),
             node.neighbours.to_string(),
-            notes(node),
+            notes(node, build(node)),
         ]);
     }
     table
 }
 
-fn notes(node: &NodeStatus) -> String {
+fn notes(node: &NodeStatus, build: Option<String>) -> String {
     let notes = [
         node.disk_full.then(|| "disk nearly full".into()),
         node.disk_stalled.then(|| "disk stalled".into()),
@@ -127,6 +129,7 @@ fn notes(node: &NodeStatus) -> String {
             .then(|| format!("{} replicas in quarantine", node.quarantined_replicas)),
         node.catch_up.as_ref().map(catch_up),
         super::purge::note(node),
+        build,
     ];
     notes.into_iter().flatten().collect::<Vec<String>>().join("; ")
 }

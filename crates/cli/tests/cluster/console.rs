@@ -77,7 +77,9 @@ async fn three_hundred_nodes_fit_on_one_screen() {
     let survey = move || std::future::ready(Some(large_cluster(surveys.fetch_add(1, Relaxed))));
     let socket = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}/", socket.local_addr().unwrap());
-    tokio::spawn(axum::serve(socket, flotilla_console::router(survey)).into_future());
+    let router = flotilla_console::router(survey);
+    let router = router.route("/console/top.json", axum::routing::get(async || "[]"));
+    tokio::spawn(axum::serve(socket, router).into_future());
 
     let mut page = Browser::open(&url).await;
     page.await_text("#latency .figures b", " ms").await;
@@ -96,6 +98,7 @@ async fn three_hundred_nodes_fit_on_one_screen() {
         .dispatchEvent(new Event('pointerover', { bubbles: true }))";
     page.evaluate(point).await;
     page.await_text("#detail", "<b>7</b>:7400").await;
+    page.await_text("#refusals", "too many reads wait for the disk: node 77").await;
     page.assert_no_complaints();
     page.close().await;
 }
@@ -127,7 +130,9 @@ fn large_cluster(survey: u64) -> Overview {
             |first| (0..20).map(move |it| if it >= first { requests >> (it - first) } else { 0 });
         let (writes, reads) = (counts(8).collect(), counts(4).collect());
         let uptime_micros = survey * 3_000_000;
-        (NodeId(id), Activity { uptime_micros, writes, reads, ..Default::default() })
+        let refusals =
+            (id == 77).then(|| ("cold_reads".into(), 900 * survey)).into_iter().collect();
+        (NodeId(id), Activity { uptime_micros, writes, reads, refusals, ..Default::default() })
     };
     let shard = |n: u32, first| ShardSummary {
         shard: 39_000 - 4_111 * n,

@@ -31,16 +31,18 @@ async fn an_operators_files_that_end_in_new_outlast_new_maps_incarnations_and_lo
     let mut cluster = Cluster::start().await;
     let root = cluster.data_dir(0);
     let names = ["identity.new", "membership.new", "seat.new", "wal.new/draft"];
-    for is_wiped in [false, true] {
+    for harm in ["true", "echo damaged > node-0/identity", "rm -r node-0"] {
+        cluster.drain(0).await;
         cluster.stop(0).await;
-        if is_wiped {
-            cluster.wipe(0);
-        } else {
-            fs::write(root.join("identity"), "damaged").unwrap();
-        }
+        cluster.shell(harm).await;
         fs::create_dir_all(root.join("wal.new")).unwrap();
         names.iter().for_each(|name| fs::write(root.join(name), "not ours").unwrap());
         cluster.restart(0);
+        cluster.run("resume 1").await.text();
+        eventually("the node has stored a new map", async || {
+            cluster.status().await.nodes[0].leaders > 0
+        })
+        .await;
         cluster.await_whole().await;
         for name in names {
             assert_eq!(fs::read(root.join(name)).ok(), Some("not ours".into()), "{name}");

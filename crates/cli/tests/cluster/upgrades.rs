@@ -103,7 +103,7 @@ async fn a_backup_of_format_4_is_restored() {
 }
 
 /// Every file and directory, with when it last changed and what it holds.
-fn survey(path: &Path) -> BTreeMap<PathBuf, (SystemTime, Vec<u8>)> {
+pub fn survey(path: &Path) -> BTreeMap<PathBuf, (SystemTime, Vec<u8>)> {
     let modified = path.metadata().unwrap().modified().unwrap();
     let itself = (path.into(), (modified, fs::read(path).unwrap_or_default()));
     let entries = fs::read_dir(path).into_iter().flatten();

@@ -1,7 +1,6 @@
 //! The public administration service.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use flotilla_proto::{status_from_error, v1};
 use flotilla_security::{Pass, Role};
@@ -12,10 +11,8 @@ use tonic::{Request, Response, Status};
 use super::Reply;
 use crate::max_ages::HistoryLimit;
 use crate::wire::change::Kind;
-use crate::{Control, LocalNode, controller, max_ages, survey};
+use crate::{Control, LocalNode, controller, max_ages, survey, upgrade};
 
-/// Each call dials a shard's nodes, so a node answers at most 100 a second.
-const LOCATE_COST: Duration = Duration::from_millis(10);
 /// Enough to remove every rule, and set as many others.
 const MAX_AGES_REQUEST_BYTES: usize = 4 * limits::MAX_AGE_RULE_BYTES;
 
@@ -29,7 +26,7 @@ impl<L: LocalNode> v1::admin_server::Admin for Control<L> {
     async fn locate(&self, request: Request<v1::LocateRequest>) -> Reply<v1::Location> {
         let map = self.admit(&request)?.map;
         let shard = map.tokens().shard_of(&request.into_inner().partition);
-        self.0.locate_limiter.acquire(LOCATE_COST).await;
+        self.0.locate_limiter.acquire(survey::LOCATE_COST).await;
         Ok(Response::new(survey::locate(&self.0.settings.dialer, &map, shard).await))
     }
 
@@ -43,6 +40,21 @@ impl<L: LocalNode> v1::admin_server::Admin for Control<L> {
             reply = crate::purge::ask_all(dialer, &map, reply.tickets, true).await;
         }
         Ok(Response::new(reply))
+    }
+
+    async fn top(&self, request: Request<v1::TopRequest>) -> Reply<v1::TopReply> {
+        self.admit(&request)?;
+        let pass = request.extensions().get::<Arc<Pass>>().cloned();
+        let reply = self.busiest(request.into_inner(), pass.as_deref()).await;
+        reply.map(Response::new).ok_or_else(|| Status::unavailable("the node has been removed"))
+    }
+
+    async fn finalize_upgrade(
+        &self,
+        request: Request<v1::FinalizeUpgradeRequest>,
+    ) -> Reply<v1::FinalizeUpgradeReply> {
+        self.admit(&request)?;
+        Ok(Response::new(v1::FinalizeUpgradeReply { format: upgrade::finalize(&self.0).await?.0 }))
     }
 
     async fn change_nodes(

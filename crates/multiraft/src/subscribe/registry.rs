@@ -130,6 +130,11 @@ impl Registry {
         request(&mut self.probes, probe)
     }
 
+    pub fn partition_of(&self, stream: StreamId, id: u64) -> Option<&[u8]> {
+        let number = self.table.find(id, &self.streams.by_id.get(&stream)?.ids)?;
+        Some(self.table.row(number).partition())
+    }
+
     pub fn cancel(&mut self, stream: StreamId, id: u64) {
         let ids = self.streams.by_id.get(&stream).map(|it| &it.ids);
         if let Some(number) = ids.and_then(|ids| self.table.find(id, ids)) {

@@ -23,6 +23,11 @@ impl Worker {
         }
     }
 
+    /// Of a subscription that is live on this worker.
+    pub fn subscribed_partition(&self, stream: StreamId, id: u64) -> Option<&[u8]> {
+        self.replicas.out.subscriptions.partition_of(stream, id)
+    }
+
     /// A stream gets one batch, in which notices keep their order.
     pub(super) fn collect_news(&mut self, out: &mut Output) {
         let (made, before) = (&mut self.replicas.out, out.news.len());

@@ -33,18 +33,19 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 const METRICS_INTERVAL: Duration = Duration::from_millis(25);
 
 pub fn router(
-    mut registry: Registry,
+    registry: Registry,
     front: Arc<Front>,
     host: Arc<HostHandle>,
     control: Control<Local>,
 ) -> Router {
-    crate::telemetry::last_backup::register(&mut registry, control.membership());
     let (registry, pages) = (Arc::new(registry), Arc::default());
+    let lookups = flotilla_console::lookups(control.clone());
     let survey = move || {
         let control = control.clone();
         async move { control.overview().await }
     };
     flotilla_console::router(survey)
+        .merge(lookups)
         .route("/metrics", get(move || metrics(registry, pages)))
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(move || readiness(front)))

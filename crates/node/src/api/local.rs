@@ -12,6 +12,7 @@ use flotilla_multiraft::{
 };
 use flotilla_placement::ClusterMap;
 use flotilla_proto::internal::v1::{Activity, DiskUsage};
+use flotilla_proto::v1::PartitionLoad;
 use flotilla_shard::{Command, Engine};
 use flotilla_types::{Answer, Error, MaxAgeRules, NodeId, Query, ShardId, Write, Written};
 
@@ -147,6 +148,10 @@ impl LocalNode for Local {
             data_bytes: engine.get().map_or(0, |engine| engine.stats().disk_bytes),
             free_bytes: disk.free_bytes().ok()?.saturating_sub(*reserve_bytes),
         })
+    }
+
+    async fn sample_partitions(&self, window: Duration) -> Vec<PartitionLoad> {
+        self.0.sampler.sample(window).await
     }
 
     fn activity(&self) -> Activity {

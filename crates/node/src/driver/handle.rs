@@ -29,6 +29,7 @@ use super::subscribers::Wishes;
 use crate::os::clock;
 use crate::os::runtime::Pause;
 use crate::telemetry::latency::Latencies;
+use crate::telemetry::sampler::Sampler;
 use crate::transport::Established;
 
 /// No socket has this token, since node ids start at 1.
@@ -90,6 +91,7 @@ pub struct HostHandle {
     alone_since: Mutex<Option<Instant>>,
     is_cut_off: AtomicBool,
     pub latencies: Latencies,
+    pub sampler: Sampler,
     /// Calls that never reached the host, because their time was up or their caller had left.
     pub dropped: AtomicU64,
     pub(super) front_pause: Arc<Pause>,
@@ -112,6 +114,7 @@ impl HostHandle {
             status: Mutex::default(),
             alone_since: Mutex::default(),
             is_cut_off: AtomicBool::new(false),
+            sampler: Sampler::default(),
             latencies: Latencies::default(),
             dropped: AtomicU64::new(0),
             front_pause,

@@ -56,7 +56,10 @@ impl Station {
         while cost < TURN_COST / sharers
             && let Some((submission, submitted)) = inbox.take_submission()
         {
-            cost += callers.enter(submission, submitted, now, |it| worker.request(now, it));
+            cost += callers.enter(submission, submitted, now, |request| {
+                driver.handle.sampler.on_request(&request);
+                worker.request(now, request)
+            });
         }
     }
 
@@ -65,6 +68,7 @@ impl Station {
         let (Station { worker, out, callers, .. }, handle) = (self, &*driver.handle);
         let has_news = !out.news.is_empty();
         if has_news {
+            handle.sampler.on_news(&out.news, worker);
             callers.subscribers.deliver(out.news.drain(..), clock::moment(), |it| handle.wish(it));
         }
         out.replies.drain(..).for_each(|(ticket, reply)| callers.reply(ticket, reply));

@@ -195,8 +195,12 @@ impl Node {
     /// From this call on, the listener accepts links.
     fn connector(&self, us: Member, runtime: Handle) -> Arc<Connector> {
         let (membership, host) = (self.membership.clone(), self.host.clone());
+        let maps = membership.clone();
         let connector = Connector {
             us,
+            format: Box::new(move || {
+                maps.borrow().as_ref().map(|it| it.map.format()).unwrap_or_default()
+            }),
             dialer: self.dialer.clone(),
             runtime,
             seat_of: Box::new(move |peer| membership.borrow().as_ref()?.map.node(peer).cloned()),

@@ -21,6 +21,7 @@ use flotilla_multiraft::admission::{Admission, LEAST_REQUEST_LIMIT, Load};
 use flotilla_multiraft::{Input, Supervisor};
 use flotilla_security::{Dialer, Security};
 use flotilla_shard::{Engine, RowCache};
+use flotilla_types::Build;
 use mio::Poll;
 use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
@@ -47,6 +48,7 @@ use crate::server::limits::connections::ConnectionBudget;
 use crate::server::limits::handshakes::Handshakes;
 use crate::server::listener::Listener;
 use crate::telemetry::metrics::{Exporter, Metrics};
+use crate::telemetry::standing::Standing;
 use crate::transport::Connector;
 
 /// The longest that a retiring node waits for others to take over its shards.
@@ -57,6 +59,7 @@ const REDIRECT: Duration = Duration::from_millis(250);
 const DRAIN: Duration = Duration::from_secs(1);
 
 pub struct Options {
+    pub build: Build,
     pub data_dir: PathBuf,
     pub listen: String,
     /// The same as `listen`, unless given.
@@ -73,6 +76,7 @@ pub struct Options {
 
 /// What exists both before and after the host has recovered.
 struct Node {
+    build: Build,
     config: Config,
     data_dir: DataDir,
     /// Makes every outgoing connection.
@@ -119,7 +123,7 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
     let addresses = Addresses::resolve(&options)?;
     let dialer = security.as_deref().map(Security::dialer).unwrap_or_default();
     let dialer = dialer.bound_to(addresses.source());
-    let Options { data_dir: path, join, rack, new_rack, config, .. } = options;
+    let Options { build, data_dir: path, join, rack, new_rack, config, .. } = options;
     let memory_stamp = MemoryStamp::claim(&addresses.advertise, &path, config.stamp_dir());
     let place = memory_stamp.as_ref().ok().map(|it| it.place.clone());
     let safeguards = config.safeguards(&addresses.advertise, place).map_err(Failure::Stamp)?;
@@ -134,6 +138,7 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
     let host = Arc::new(HostHandle::new(poll.registry(), pause, workers, loops)?);
     let advertise = addresses.advertise.clone();
     let settings = Settings {
+        build,
         advertise,
         join,
         rack,
@@ -157,7 +162,7 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
         purges: purges.clone(),
     };
     let control =
-        Control::open(settings, data_dir.incarnation, disk, Local(host.clone(), storage))?;
+        Control::open(settings, data_dir.custody.clone(), disk, Local(host.clone(), storage))?;
     let node = Arc::new(Node {
         admission: Arc::new(Admission::new(Load {
             requests: LEAST_REQUEST_LIMIT,
@@ -172,6 +177,7 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
         scheduler: Arc::default(),
         rows: Arc::default(),
         log: OnceLock::new(),
+        build,
         config,
         data_dir,
         dialer,
@@ -185,7 +191,8 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
     control.confirm_seat().await?;
     tokio::spawn(node.clone().host_when_member(control.clone(), poll, stamps));
     tokio::spawn(async move { failure::stop(control.run().await) });
-    tracing::info!(address = %addresses.listen, incarnation = %node.data_dir.incarnation, "listening");
+    let (Build { release, commit }, incarnation) = (build, node.data_dir.incarnation);
+    tracing::info!(address = %addresses.listen, %incarnation, release, commit, "listening");
 
     tokio::select! {
         _ = terminate.recv() => {}
@@ -228,12 +235,13 @@ impl Node {
         };
         tokio::spawn(listener.run(doors.main));
         if let Some(door) = doors.http {
-            let router = http::router(
-                self.exporter().into_registry(),
-                front.clone(),
-                self.host.clone(),
-                control.clone(),
-            );
+            let mut registry = self.exporter().into_registry();
+            registry.register_collector(Box::new(Standing {
+                build: self.build,
+                membership: self.membership.clone(),
+                security: security.clone(),
+            }));
+            let router = http::router(registry, front.clone(), self.host.clone(), control.clone());
             let router =
                 if doors.may_expose { router } else { http::for_loopback_names_only(router) };
             let (handshakes, connections) = (self.handshakes.clone(), self.connections.clone());

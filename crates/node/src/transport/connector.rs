@@ -8,7 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 use flotilla_multiraft::Channel;
 use flotilla_placement::{NodeInfo, NodeState};
 use flotilla_security::{Dialer, Stream, names};
-use flotilla_types::NodeId;
+use flotilla_types::{FormatVersion, NodeId};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::net::TcpStream;
@@ -16,7 +16,7 @@ use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::handshake::{self, Greeting, HandshakeError, Member};
+use super::handshake::{self, Formats, Greeting, HandshakeError, Member};
 use crate::server::limits::handshakes::Handshakes;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
@@ -61,6 +61,8 @@ pub type Dial = AbortOnDropHandle<()>;
 
 pub struct Connector {
     pub us: Member,
+    /// The one in force, by the newest map.
+    pub format: Box<dyn Fn() -> FormatVersion + Send + Sync>,
     pub dialer: Dialer,
     pub runtime: Handle,
     /// Looks a node up in the newest map.
@@ -71,13 +73,21 @@ pub struct Connector {
 }
 
 impl Connector {
+    pub(super) fn formats(&self) -> Formats {
+        Formats { oldest: (self.format)(), newest: FormatVersion::newest() }
+    }
+
+    fn greeting(&self, to: NodeId, channel: Channel, session: u64) -> Greeting {
+        Greeting { formats: self.formats(), from: self.us, to, channel, session }
+    }
+
     /// On a secured node, the other end must have shown a node's certificate.
     pub async fn accept(&self, mut stream: Stream) -> Result<(), HandshakeError> {
         // A node that our map does not show yet is welcome: its own map is newer.
         let is_removed =
             |node| (self.seat_of)(node).is_some_and(|seat| seat.state == NodeState::Removed);
         let began = Instant::now();
-        let answer = handshake::answer(&mut stream, self.us, PATIENCE, is_removed);
+        let answer = handshake::answer(&mut stream, self.us, self.formats(), PATIENCE, is_removed);
         let answered = timeout(LONGEST_PATIENCE, answer).await;
         let theirs = answered.map_err(io::Error::from)??;
         (self.deliver)(Established::new(stream, theirs, false, began)?);
@@ -86,7 +96,7 @@ impl Connector {
 
     pub(super) fn dial(self: &Arc<Self>, to: NodeId, channel: Channel, session: u64) -> Dial {
         let connector = self.clone();
-        let ours = Greeting { from: self.us, to, channel, session };
+        let ours = self.greeting(to, channel, session);
         Dial::new(self.runtime.spawn(async move {
             let established = tokio::select! {
                 it = connector.keep_trying(ours) => it,
@@ -98,7 +108,7 @@ impl Connector {
 
     /// Whether dialling our own address reaches another process that claims our seat.
     pub async fn finds_a_double(&self) -> bool {
-        let ours = Greeting { from: self.us, to: self.us.node, channel: Channel::Live, session: 0 };
+        let ours = self.greeting(self.us.node, Channel::Live, 0);
         let tried = self.try_once(ours, PATIENCE, LONGEST_PAUSE).await;
         tried.is_ok_and(|found| found.theirs.from.process != self.us.process)
     }
@@ -145,6 +155,7 @@ impl Connector {
         let opened = timeout(patience, self.dialer.open_link(socket)).await;
         let mut stream = opened.map_err(io::Error::from)??;
         let began = Instant::now();
+        let ours = Greeting { formats: self.formats(), ..ours };
         let offered = timeout(patience, handshake::offer(&mut stream, ours)).await;
         let theirs = offered.map_err(io::Error::from)??;
         Ok(Established::new(stream, theirs, true, began)?)

@@ -5,27 +5,30 @@
 //! confirmation, a node waking from a pause would adopt connections that were given up long ago.
 //!
 //! ```text
-//! | "FLOTILLA" | version: 2 | channel: 1 | cluster: 8 | from: 4 | incarnation: 8 | process: 8 | to: 4 |
-//! | session: 8 | CRC-32: 4 |
+//! | "FLOTILLA" | oldest: 2 | newest: 2 | channel: 1 | cluster: 8 | from: 4 | incarnation: 8 | process: 8 |
+//! | to: 4 | session: 8 | CRC-32: 4 |
 //! ```
 //!
-//! Integers are little-endian. Every version starts with the same two fields. Between secured
-//! nodes, all of this and the frames that follow are inside TLS.
+//! Integers are little-endian. Each side names the formats that it speaks, from the one in force to its
+//! binary's newest, and the link has the newest that both do. Before format 5 only the first two fields were
+//! these, and no later one may change any. Between secured nodes, all of this and the frames are inside TLS.
 
 use std::io;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut};
 use flotilla_multiraft::Channel;
-use flotilla_types::{ClusterId, Incarnation, NodeId};
+use flotilla_types::{ClusterId, FormatVersion, Incarnation, NodeId};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 
 /// Neither HTTP/2 nor TLS starts with its first byte, so one port can serve them all.
 pub const MAGIC: &[u8; 8] = b"FLOTILLA";
-const VERSION: u16 = 5;
+const FIRST_WITH_A_RANGE: FormatVersion = FormatVersion(5);
 const PREFIX_BYTES: usize = MAGIC.len() + 2;
-const GREETING_BYTES: usize = PREFIX_BYTES + 45;
+/// A listener that has no format in common with the dialler sends only so much.
+const RANGE_BYTES: usize = PREFIX_BYTES + 2;
+const GREETING_BYTES: usize = RANGE_BYTES + 45;
 const CONFIRMED: u8 = 1;
 
 /// Who a node says that it is.
@@ -39,7 +42,27 @@ pub struct Member {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Formats {
+    pub oldest: FormatVersion,
+    pub newest: FormatVersion,
+}
+
+impl Formats {
+    /// The newest that both speak.
+    pub fn agree(self, theirs: Formats) -> Result<FormatVersion, HandshakeError> {
+        if theirs.oldest > self.newest {
+            return Err(HandshakeError::Newer { theirs: theirs.oldest, ours: self.newest });
+        }
+        if theirs.newest < self.oldest {
+            return Err(HandshakeError::Older { theirs: theirs.newest, ours: self.oldest });
+        }
+        Ok(self.newest.min(theirs.newest))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Greeting {
+    pub formats: Formats,
     pub from: Member,
     pub to: NodeId,
     pub channel: Channel,
@@ -51,8 +74,10 @@ pub struct Greeting {
 pub enum HandshakeError {
     #[error("the other side does not speak Flotilla's link protocol")]
     Garbage,
-    #[error("the other node speaks version {0} of the link protocol, and this one {VERSION}")]
-    Version(u16),
+    #[error("the other node needs format {theirs}, and this binary speaks only up to {ours}")]
+    Newer { theirs: FormatVersion, ours: FormatVersion },
+    #[error("the other node's binary speaks only up to format {theirs}, and {ours} is in force")]
+    Older { theirs: FormatVersion, ours: FormatVersion },
     #[error("the other node belongs to cluster {0}; check its address and data directory")]
     Cluster(ClusterId),
     #[error("node {found} is at the address of node {expected}; check --advertise and --data-dir")]
@@ -69,7 +94,7 @@ pub async fn offer(
     ours: Greeting,
 ) -> Result<Greeting, HandshakeError> {
     send(stream, &ours.encode()).await?;
-    let theirs = Greeting::read(stream).await?;
+    let theirs = Greeting::read(stream, ours.formats).await?;
     check(ours.from.cluster, &theirs, ours.to, theirs.from.node)?;
     send(stream, &[CONFIRMED]).await?;
     Ok(theirs)
@@ -79,13 +104,15 @@ pub async fn offer(
 pub async fn answer(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     us: Member,
+    formats: Formats,
     patience: Duration,
     is_removed: impl FnOnce(NodeId) -> bool,
 ) -> Result<Greeting, HandshakeError> {
-    let theirs = match timeout(patience, Greeting::read(stream)).await.map_err(io::Error::from)? {
+    let greeting = timeout(patience, Greeting::read(stream, formats)).await;
+    let theirs = match greeting.map_err(io::Error::from)? {
         Ok(theirs) => theirs,
-        Err(error @ HandshakeError::Version(_)) => {
-            send(stream, &prefix()).await?;
+        Err(error @ (HandshakeError::Newer { .. } | HandshakeError::Older { .. })) => {
+            send(stream, &range(formats)).await?;
             return Err(error);
         }
         Err(error) => return Err(error),
@@ -93,7 +120,7 @@ pub async fn answer(
     if theirs.from.cluster == us.cluster && is_removed(theirs.from.node) {
         return Err(HandshakeError::Removed(theirs.from.node));
     }
-    send(stream, &Greeting { from: us, to: theirs.from.node, ..theirs }.encode()).await?;
+    send(stream, &Greeting { formats, from: us, to: theirs.from.node, ..theirs }.encode()).await?;
     check(us.cluster, &theirs, theirs.to, us.node)?;
     if theirs.from.node == us.node || stream.read_u8().await? != CONFIRMED {
         return Err(HandshakeError::Garbage);
@@ -122,13 +149,13 @@ fn check(
     Ok(())
 }
 
-fn prefix() -> Vec<u8> {
-    [&MAGIC[..], &VERSION.to_le_bytes()].concat()
+fn range(Formats { oldest, newest }: Formats) -> Vec<u8> {
+    [&MAGIC[..], &(oldest.0 as u16).to_le_bytes(), &(newest.0 as u16).to_le_bytes()].concat()
 }
 
 impl Greeting {
     fn encode(&self) -> Vec<u8> {
-        let mut bytes = prefix();
+        let mut bytes = range(self.formats);
         bytes.put_u8(u8::from(self.channel == Channel::Bulk));
         bytes.put_u64_le(self.from.cluster.0);
         bytes.put_u32_le(self.from.node.0);
@@ -140,20 +167,29 @@ impl Greeting {
         bytes
     }
 
-    async fn read(stream: &mut (impl AsyncRead + Unpin)) -> Result<Greeting, HandshakeError> {
+    async fn read(
+        stream: &mut (impl AsyncRead + Unpin),
+        ours: Formats,
+    ) -> Result<Greeting, HandshakeError> {
         let mut bytes = [0; GREETING_BYTES];
         stream.read_exact(&mut bytes[..PREFIX_BYTES]).await?;
-        let version = bytes.strip_prefix(MAGIC).ok_or(HandshakeError::Garbage)?.get_u16_le();
-        if version != VERSION {
-            return Err(HandshakeError::Version(version));
+        let oldest = bytes.strip_prefix(MAGIC).ok_or(HandshakeError::Garbage)?.get_u16_le();
+        let oldest = FormatVersion(oldest.into());
+        if oldest < FIRST_WITH_A_RANGE {
+            return Err(HandshakeError::Older { theirs: oldest, ours: ours.oldest });
         }
-        stream.read_exact(&mut bytes[PREFIX_BYTES..]).await?;
+        stream.read_exact(&mut bytes[PREFIX_BYTES..RANGE_BYTES]).await?;
+        let newest = FormatVersion((&bytes[PREFIX_BYTES..]).get_u16_le().into());
+        let formats = Formats { oldest, newest };
+        ours.agree(formats)?;
+        stream.read_exact(&mut bytes[RANGE_BYTES..]).await?;
         let (body, mut checksum) = bytes.split_at(GREETING_BYTES - 4);
         if checksum.get_u32_le() != crc32fast::hash(body) {
             return Err(HandshakeError::Garbage);
         }
-        let mut fields = &body[PREFIX_BYTES..];
+        let mut fields = &body[RANGE_BYTES..];
         Ok(Greeting {
+            formats,
             channel: if fields.get_u8() == 0 { Channel::Live } else { Channel::Bulk },
             from: Member {
                 cluster: ClusterId(fields.get_u64_le()),
@@ -177,16 +213,24 @@ mod tests {
         Member { cluster: ClusterId(7), node: NodeId(1), incarnation: Incarnation(11), process: 1 };
     const TWO: Member =
         Member { cluster: ClusterId(7), node: NodeId(2), incarnation: Incarnation(22), process: 2 };
+    const FIVE: Formats = formats(5, 5);
     const HELLO: Greeting =
-        Greeting { from: ONE, to: TWO.node, channel: Channel::Bulk, session: 9 };
+        Greeting { formats: FIVE, from: ONE, to: TWO.node, channel: Channel::Bulk, session: 9 };
+
+    const fn formats(oldest: u32, newest: u32) -> Formats {
+        Formats { oldest: FormatVersion(oldest), newest: FormatVersion(newest) }
+    }
 
     async fn one_dials(listener: Member) -> (Outcome, Outcome) {
         let (mut near, mut far) = tokio::io::duplex(256);
-        tokio::join!(offer(&mut near, HELLO), answer(&mut far, listener, Duration::MAX, |_| false))
+        tokio::join!(
+            offer(&mut near, HELLO),
+            answer(&mut far, listener, FIVE, Duration::MAX, |_| false)
+        )
     }
 
     async fn two_hears(bytes: &[u8]) -> Outcome {
-        answer(&mut tokio::io::join(bytes, Vec::new()), TWO, Duration::MAX, |node| {
+        answer(&mut tokio::io::join(bytes, Vec::new()), TWO, FIVE, Duration::MAX, |node| {
             node == NodeId(3)
         })
         .await
@@ -229,7 +273,32 @@ mod tests {
 
     #[tokio::test]
     async fn another_version_is_named() {
-        assert!(matches!(two_hears(b"FLOTILLA\x09\0").await, Err(HandshakeError::Version(9))));
+        for (greeting, complaint) in [
+            (&b"FLOTILLA\x09\0\x0a\0"[..], "needs format 9, and this binary speaks only up to 5"),
+            (b"FLOTILLA\x04\0", "speaks only up to format 4, and 5 is in force"),
+        ] {
+            assert!(two_hears(greeting).await.unwrap_err().to_string().contains(complaint));
+        }
+    }
+
+    #[tokio::test]
+    async fn both_sides_agree_on_the_newest_format_that_they_share_or_know_which_is_behind() {
+        let meet = async |ours: Formats, theirs: Formats| {
+            let (mut near, mut far) = tokio::io::duplex(256);
+            let (dialler, listener) = tokio::join!(
+                offer(&mut near, Greeting { formats: ours, ..HELLO }),
+                answer(&mut far, TWO, theirs, Duration::MAX, |_| false)
+            );
+            [(ours, dialler), (theirs, listener)].map(|(own, heard)| own.agree(heard?.formats))
+        };
+        for (ours, theirs, agreed) in
+            [(formats(5, 6), FIVE, 5), (FIVE, formats(5, 6), 5), (formats(5, 6), formats(6, 7), 6)]
+        {
+            assert_eq!(meet(ours, theirs).await.map(|it| it.unwrap().0), [agreed; 2]);
+        }
+        use HandshakeError::{Newer, Older};
+        assert!(matches!(meet(FIVE, formats(6, 6)).await, [Err(Newer { .. }), Err(Older { .. })]));
+        assert!(matches!(meet(formats(6, 6), FIVE).await, [Err(Older { .. }), Err(Newer { .. })]));
     }
 
     #[tokio::test]

@@ -170,8 +170,10 @@ impl Links {
                 session.last_wanted = now;
             }
         }
-        let silence = self.limits.silence;
+        let (silence, formats) = (self.limits.silence, self.connector.formats());
         self.for_each_session(|_, session, _| {
+            // A later format may have come into force since the handshake.
+            formats.agree(session.formats).map_err(io::Error::other)?;
             if now - session.last_wanted > LINGER {
                 return Err(io::Error::other("no longer a neighbour"));
             }

@@ -15,6 +15,7 @@ use mio::{Registry, Token};
 
 use super::connection::{Connection, Outbox};
 use super::connector::{Connector, Dial, Established, PATIENCE};
+use super::handshake::Formats;
 
 /// A connection with nothing else to say sends an empty frame this often.
 const KEEP_ALIVE: Duration = Duration::from_millis(500);
@@ -41,6 +42,8 @@ pub struct Session {
     peer: NodeId,
     id: u64,
     pub process: u64,
+    /// Those that the peer speaks.
+    pub formats: Formats,
     pub we_dialled: bool,
     round_trip: Duration,
     /// The earliest of its connections'.
@@ -73,6 +76,7 @@ impl Session {
             peer,
             id: live.theirs.session,
             process: live.theirs.from.process,
+            formats: live.theirs.formats,
             we_dialled: live.we_dialled,
             // A handshake that took longer may only have met a pause. The kernel knows if it did not.
             round_trip: live.round_trip.min(PATIENCE),

@@ -55,6 +55,7 @@ impl Side {
                 incarnation: Incarnation(node.into()),
                 process: 0,
             },
+            format: Box::new(Default::default),
             dialer: security.as_deref().map_or_else(Dialer::default, Security::dialer),
             runtime: runtime.handle().clone(),
             seat_of: Box::new(move |id| {
@@ -276,6 +277,15 @@ fn nodes_get_a_link_though_a_round_trip_outlasts_the_usual_patience() {
     for side in &sides {
         side.established.recv_timeout(Duration::from_secs(40)).expect("no link");
     }
+}
+
+#[test]
+fn a_session_ends_once_its_peer_cannot_speak_the_format_in_force() {
+    let mut pair = Pair::linked();
+    let links = &mut pair.sides[0].links;
+    links.sessions.get_mut(&NodeId(2)).unwrap().formats.newest.0 -= 1;
+    links.tend(pair.now);
+    assert!(matches!(links.receive(pair.now).next(), Some(Input::LinkDown { .. })));
 }
 
 /// The host takes turns without reading its links while it holds frames for a sync.

@@ -13,6 +13,7 @@ mod reads;
 mod removal;
 mod show;
 mod times;
+mod top;
 mod watch;
 mod writes;
 
@@ -54,6 +55,8 @@ pub enum Command {
     Drop(removal::Drop),
     /// List partitions, or one partition's logs
     List(list::List),
+    /// Show the busiest partitions
+    Top(top::Top),
     /// Load records with their original times, and keys, from JSON lines
     Import(import::Import),
     /// Have records trimmed once they reach an age, in one log or in many
@@ -79,6 +82,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         Command::Replace(replace) => replace.run().await,
         Command::Drop(drop) => drop.run().await,
         Command::List(list) => list.run().await,
+        Command::Top(top) => top.run().await,
         Command::Import(import) => import.run().await,
         Command::MaxAge(max_age) => max_age.run().await,
         Command::Batch(batch) => batch.run().await,

@@ -1,6 +1,6 @@
 //! Node processes that a test can kill and restart.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, OpenOptions};
 use std::net::Ipv4Addr;
 use std::path::PathBuf;
@@ -35,6 +35,8 @@ pub struct Cluster {
     join: Option<String>,
     /// Added to these nodes' command lines.
     flags: BTreeMap<usize, String>,
+    /// The nodes that run the next release.
+    successors: BTreeSet<usize>,
     secured: bool,
     has_fake_clocks: bool,
     env: Vec<(&'static str, &'static str)>,
@@ -44,6 +46,15 @@ fn fresh_host() -> Ipv4Addr {
     static HOSTS: AtomicU32 = AtomicU32::new(1);
     let unique = (std::process::id() % 60_000 + 256) << 8 | HOSTS.fetch_add(1, Ordering::Relaxed);
     Ipv4Addr::from_bits(127 << 24 | unique)
+}
+
+/// The binary in `FLOTILLA_SUCCESSOR`, or else this one playing its own successor.
+fn successor() -> Command {
+    let built = std::env::var_os("FLOTILLA_SUCCESSOR");
+    let rehearsal = built.is_none().then_some(("FLOTILLA_REHEARSE_UPGRADE", "1"));
+    let mut command = Command::new(built.unwrap_or(BINARY.into()));
+    command.envs(rehearsal);
+    command
 }
 
 impl Cluster {
@@ -74,6 +85,7 @@ impl Cluster {
             seeds: 3,
             join: None,
             flags: BTreeMap::new(),
+            successors: BTreeSet::new(),
             secured: false,
             has_fake_clocks: false,
             env: Vec::new(),
@@ -119,6 +131,12 @@ impl Cluster {
     /// Takes effect as nodes restart.
     pub fn set_env(&mut self, name: &'static str, value: &'static str) {
         self.env.push((name, value));
+    }
+
+    /// Takes effect as the node restarts.
+    pub fn set_successor(&mut self, node: usize, is_successor: bool) {
+        self.successors.remove(&node);
+        self.successors.extend(is_successor.then_some(node));
     }
 
     /// Takes effect as the node restarts. `flags` is split at spaces.
@@ -212,7 +230,8 @@ impl Cluster {
         let join =
             self.nodes().take(self.seeds).map(|seed| self.addr(seed)).collect::<Vec<_>>().join(",");
         let join = self.join.clone().unwrap_or(join);
-        let mut command = Command::new(BINARY);
+        let mut command =
+            if self.successors.contains(&node) { successor() } else { Command::new(BINARY) };
         command
             .env("CACHE_DIRECTORY", self.data_dir(node).with_extension("cache"))
             .env("RUNTIME_DIRECTORY", self.runtime_dir(node))
@@ -362,6 +381,13 @@ impl Cluster {
             command.envs(names.into_iter().zip(self.admin_files()));
         }
         super::finish(command).await
+    }
+
+    /// Runs a client command of the next release, on a cluster that is not secured.
+    pub async fn run_successor(&self, line: &str) -> Outcome {
+        let mut command = successor();
+        command.args(format!("{line} --addr {} --timeout {PATIENCE:?}", self.addr(0)).split(' '));
+        super::finish(command.into()).await
     }
 
     pub fn admin(&self) -> Admin {

@@ -5,6 +5,7 @@ mod listings;
 mod open_calls;
 mod refusals;
 mod upkeep;
+mod watching;
 
 use std::path::Path;
 

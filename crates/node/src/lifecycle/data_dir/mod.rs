@@ -24,7 +24,7 @@ use flotilla_disk::{Disk, RealDisk};
 use flotilla_multiraft::SalvageError;
 use flotilla_placement::ClusterMap;
 use flotilla_shard::EngineError;
-use flotilla_types::{BatchNo, Incarnation, ShardId};
+use flotilla_types::{BatchNo, Incarnation, ShardId, TooNew};
 use flotilla_witness::set_aside::{self, Cleared};
 use flotilla_witness::{Custody, CustodyError, LogEnd, Safeguards, StampFiles, Suspicion};
 use parking_lot::Mutex;
@@ -68,6 +68,8 @@ pub enum DataDirError {
          move it away, or give the node a directory of its own"
     )]
     Foreign(PathBuf),
+    #[error("it has {0}. It was left untouched: run the version of Flotilla that wrote it")]
+    TooNew(TooNew),
     #[error(transparent)]
     Custody(#[from] CustodyError),
     #[error("cannot take over the files of its last incarnation: {0}")]
@@ -97,7 +99,7 @@ pub struct DataDir {
     pub absent: Option<&'static str>,
     /// How `membership` is damaged, if it is.
     pub unplaced: Option<String>,
-    custody: Mutex<Custody>,
+    pub custody: Arc<Mutex<Custody>>,
     _lock: File,
 }
 
@@ -136,7 +138,7 @@ impl DataDir {
             Err(ControlError::Damaged(damage)) => Some(damage),
             _ => None,
         };
-        let custody = Mutex::new(custody);
+        let custody = Arc::new(Mutex::new(custody));
         Ok((
             DataDir {
                 disk,
@@ -199,6 +201,10 @@ impl DataDir {
 /// Another version's files would look damaged or empty to this one, which would then replace them.
 fn check_format(disk: &RealDisk) -> Result<(), DataDirError> {
     flotilla_witness::check_format(disk)?;
+    // In case `identity` is damaged.
+    if let Err(ControlError::TooNew(error)) = stored_map(disk) {
+        return Err(DataDirError::TooNew(error));
+    }
     let names = match disk.list(ENGINE) {
         Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
         listed => listed?,
