@@ -2,6 +2,7 @@
 FROM rust:1.95-bookworm AS build
 WORKDIR /src
 COPY . .
+ARG FLOTILLA_COMMIT
 # The caches spare later builds from compiling the dependencies again.
 RUN --mount=type=cache,target=/usr/local/cargo/registry --mount=type=cache,target=/src/target \
     cargo build --release --locked --package flotilla && cp target/release/flotilla /flotilla

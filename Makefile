@@ -16,7 +16,7 @@ FLOTILLA_BUILD_DIR ?= target
 deliver = $(if $(filter target,$(FLOTILLA_BUILD_DIR)),,install -D $(FLOTILLA_BUILD_DIR)/release/$1 target/release/$1)
 
 .PHONY: compile compile-tests lint-rust install-s3 install-browser test-go test-python test-chat
-.PHONY: drills build release test lint sim planted test-clients test-gateway conformance-scripts test-benchmarks check-peers check-kafka check-floor check-compare stubs fixtures test-faults known-stalls long-checks faults client-faults drivers faults-tool bench fuzz demo audit tools
+.PHONY: drills build release check-release test lint sim planted test-clients test-gateway conformance-scripts test-benchmarks check-peers check-kafka check-floor check-compare stubs fixtures test-faults known-stalls long-checks faults client-faults drivers faults-tool bench fuzz demo audit tools
 
 # Leaves the binary at target/release/flotilla.
 build: compile
@@ -25,10 +25,17 @@ build: compile
 compile: tools
 	cargo build $(CARGO_FLAGS) --target-dir $(FLOTILLA_BUILD_DIR) --package flotilla
 
-# A faster binary, optimised by a profile of real clusters, at target/pgo/flotilla. It needs four cores and Python.
+# A faster binary, optimised by a profile of real clusters, and its packages, in target/dist. It needs four cores and Python.
 release: tools
 	@scripts/install-tools.sh release
 	scripts/build-release.sh
+	scripts/package.sh target/pgo/flotilla
+
+# Installs each thing that `make release` has left, outside the checkout, and runs the main job with it. It needs root.
+check-release:
+	@scripts/install-tools.sh clients
+	@scripts/install-tools.sh containers
+	scripts/check-release.sh
 
 # Nothing runs beside the Rust tests or the fault runs, which time what they see. Only one apt-get can run at once.
 test: export FLOTILLA_BUILD_DIR := target/binary

@@ -102,6 +102,9 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Edits and markers](decisions/edits-and-markers.md) | A replacement lives in its mark, the shard hides edits from old calls, and each new meaning is a new call or kind | Bytes in markers, or folded into packs: on paper |
 | [Importing](decisions/importing.md) | A guarded progress key in each partition, and a log's stored end found without a fetch of its own | A fetch for each batch `8c9b2cc4^`; a checkpoint file: on paper |
 | [Silent follows](decisions/silent-follows.md) | A node refuses before HTTP/2 would queue, and a follower that is not served tells its caller | A pool of connections in each client: on paper |
+| [Rolling upgrades](decisions/rolling-upgrades.md) | One format is in force, and the operator raises it once every directory is marked | A version for each link, or one that rises by itself: on paper |
+| [What a release is](decisions/packages.md) | A package that restarts nothing, and a Go module under a reserved name | Static builds: on paper |
+| [Naming the hot room](decisions/hot-partitions.md) | Nodes sample for a second, when somebody asks | Counters or sketches that are always on: on paper |
 | [The console](decisions/console.md) | A node surveys the cluster only while somebody watches | Gossip, or pushing figures: on paper |
 | [The simulator](decisions/simulator.md) | Versions and a ledger give the order of writes, so the check needs no search | A general checker: on paper |
 | [Encoding once](decisions/encoding-once.md) | Modelled, and not yet built: one encoding for every follower and log, entries that stay in it, and large values in pieces | Progress implied by numbers, appends that name no follower, and pieces in the log: on paper |

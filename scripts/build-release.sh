@@ -17,6 +17,11 @@ if [[ -n ${RUSTFLAGS+set}${CARGO_ENCODED_RUSTFLAGS+set} ]]; then
   exit 1
 fi
 
+if [[ -e .git && -z ${FLOTILLA_COMMIT:-} ]]; then
+  FLOTILLA_COMMIT=$(git describe --always --dirty --abbrev=12 --exclude '*')
+  export FLOTILLA_COMMIT
+fi
+
 # These flags join those in .cargo/config.toml. Naming the target keeps them from build scripts.
 build() {
   cargo build --release --locked --package flotilla --target "$host" --target-dir "$work" \

@@ -3,7 +3,8 @@
 # With the argument `faults`, it sees to what the fault runs need as well, with `browser` to what
 # the tests of the console and of clocks need, with `clients` to Go and Python, with `javascript` to npm,
 # with `rivals` to what the comparison needs,
-# with `s3` to the server that backups are tested against, and with `release` to what a profile-guided build needs.
+# with `s3` to the server that backups are tested against, with `release` to what a profile-guided build and its
+# packages need, and with `containers` to what their check needs.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -57,7 +58,16 @@ have_rust || have rustup || have curl || packages+=(curl ca-certificates)
 [[ ${1:-} != browser ]] || have_faketime || packages+=(libfaketime)
 [[ ${1:-} != clients ]] || python3 -c 'import ensurepip' 2>/dev/null || packages+=(python3-venv)
 [[ $purpose != javascript ]] || have npm || packages+=(npm)
-[[ $purpose != release ]] || have python3 || packages+=(python3)
+if [[ $purpose == release ]]; then
+  python3 -c 'import ensurepip' 2>/dev/null || packages+=(python3-venv)
+  have dpkg-shlibdeps || packages+=(dpkg-dev)
+fi
+if [[ $purpose == containers ]]; then
+  have mmdebstrap || packages+=(mmdebstrap)
+  have systemd-nspawn || packages+=(systemd-container)
+  have jq || packages+=(jq)
+  have man || packages+=(man-db)
+fi
 ! needs_go || have go || packages+=(golang-go)
 if [[ $purpose == rivals ]]; then
   have python3 || packages+=(python3)
