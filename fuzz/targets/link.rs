@@ -19,18 +19,20 @@ use bytes::Bytes;
 use flotilla_fuzz::cluster::{Cluster, STEPS};
 use flotilla_fuzz::sow;
 use flotilla_multiraft::{Channel, describe_frame};
-use flotilla_types::{ClusterId, Incarnation, NodeId};
+use flotilla_types::{ClusterId, FormatVersion, Incarnation, NodeId};
 use futures::executor::block_on;
-use handshake::{Greeting, Member};
+use handshake::{Formats, Greeting, Member};
 
 const REPAIR_CHECKSUMS: u8 = 1;
-const GREETING_BYTES: usize = 55;
+const GREETING_BYTES: usize = 57;
 const HEADER_BYTES: usize = 13;
 
 const ONE: Member =
     Member { cluster: ClusterId(7), node: NodeId(1), incarnation: Incarnation(1), process: 1 };
 const TWO: Member = Member { node: NodeId(2), ..ONE };
-const HELLO: Greeting = Greeting { from: ONE, to: TWO.node, channel: Channel::Live, session: 9 };
+const FORMATS: Formats = Formats { oldest: FormatVersion(5), newest: FormatVersion(6) };
+const HELLO: Greeting =
+    Greeting { formats: FORMATS, from: ONE, to: TWO.node, channel: Channel::Live, session: 9 };
 
 fn seeds() -> Vec<Vec<u8>> {
     let mut opening = vec![REPAIR_CHECKSUMS, 20];
@@ -83,7 +85,7 @@ libfuzzer_sys::fuzz_target!(init: sow("link", seeds()), |input: &[u8]| {
     // The listener sets a timer, which never fires here.
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
     let (mut dialled, patience) = (connection(), Duration::from_secs(60));
-    let answered = handshake::answer(&mut dialled, TWO, patience, |node| node.0 == 3);
+    let answered = handshake::answer(&mut dialled, TWO, FORMATS, patience, |node| node.0 == 3);
     if let Ok(theirs) = runtime.block_on(answered) {
         assert_eq!((theirs.from.cluster, theirs.to), (TWO.cluster, TWO.node));
     }
