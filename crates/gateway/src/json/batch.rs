@@ -71,7 +71,10 @@ fn step(text: &RawValue) -> Result<Step, String> {
             Write(Replace { log: it.bytes("log")?, position, record: it.bytes("value")? })
         }
         "trim" => Write(Trim { log: it.bytes("log")?, before: it.take("position")? }),
-        "max-age" => Write(SetMaxAge { log: it.bytes("log")?, max_age: Some(it.duration("age")?) }),
+        "max-age" => {
+            let max_age = Some(it.duration("age")?).filter(|age| !age.is_zero());
+            Write(SetMaxAge { log: it.bytes("log")?, max_age })
+        }
         "drop-log" => Write(DropLog { log: it.bytes("log")? }),
         "drop-prefix" => Write(DropKeys { prefix: it.bytes("prefix")? }),
         "drop-partition" => Write(DropPartition),
@@ -108,8 +111,7 @@ impl<'a> Fields<'a> {
     }
 
     fn duration(&mut self, name: &str) -> Result<Duration, String> {
-        let duration = parse_duration(&self.take::<String>(name)?)?;
-        if duration.is_zero() { Err(format!("`{name}` must be above 0")) } else { Ok(duration) }
+        parse_duration(&self.take::<String>(name)?).map_err(|why| format!("`{name}`: {why}"))
     }
 
     /// A field that is left over may be a misspelt one, or a limit that the step does not have.

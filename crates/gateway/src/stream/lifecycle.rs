@@ -47,7 +47,9 @@ pub async fn put(mut call: Call) -> Result<Response, Failure> {
 pub async fn head(call: Call) -> Result<Response, Failure> {
     let stream = Stream::of(&call)?;
     let seen = stream.find(None, &[]).await?;
-    Ok(stream.describe(StatusCode::OK, &seen.state, tail_of(&seen.page)))
+    // An empty body would be announced as the length of a `GET`'s.
+    let unsized_body = Body::from_stream(futures::stream::empty::<std::io::Result<Bytes>>());
+    Ok(stream.describe(StatusCode::OK, &seen.state, tail_of(&seen.page)).map(|_| unsized_body))
 }
 
 pub async fn delete(call: Call) -> Result<StatusCode, Failure> {

@@ -73,6 +73,32 @@ async fn a_gateway_refuses_an_offset_of_another_cluster_stream_or_history_or_bel
 }
 
 #[tokio::test]
+async fn a_gateway_refuses_an_offset_from_another_recovery_of_the_same_copies() {
+    let mut cluster = Cluster::start().await;
+    cluster.run("append room log shared").await.text();
+    let shared = Gateway::start(&cluster, "").await.get("stream/room/log").await.offset();
+    cluster.kill(cluster.nodes());
+    cluster.shell("for n in 0 1 2; do cp -a node-$n copy-$n; done").await;
+    let mut abandoned = None;
+    for text in ["first", "second"] {
+        cluster.shell("for n in 0 1 2; do rm -r node-$n; cp -a copy-$n node-$n; done").await;
+        cluster.restart_all();
+        cluster.await_whole().await;
+        cluster.run("recover --accept-data-loss").await.text();
+        cluster.run(&format!("append room log {text}")).await.text();
+        let gateway = Gateway::start(&cluster, "").await;
+        let after =
+            async |offset: &str| gateway.get(&format!("stream/room/log?offset={offset}")).await;
+        let rest = after(&shared).await.is(200);
+        assert_eq!(rest.body, text);
+        if let Some(offset) = abandoned.replace(rest.offset()) {
+            after(&offset).await.fails(410, "not from this shard's history");
+        }
+        cluster.kill(cluster.nodes());
+    }
+}
+
+#[tokio::test]
 async fn a_gateway_serves_and_follows_a_log_that_other_clients_write_and_edit() {
     let cluster = Cluster::start().await;
     let (gateway, client) = (Gateway::start(&cluster, "").await, cluster.client().await);
@@ -113,7 +139,8 @@ async fn a_live_reader_keeps_a_stream_with_a_ttl_and_an_expired_one_leaves_nothi
     gateway.send("PUT stream/idle", &[TEXT, "stream-ttl: 6"], "a").await.is(201);
     let has_expired = async || gateway.send("HEAD stream/idle", &[], "").await.status == 404;
     eventually("the idle stream has expired", has_expired).await;
-    gateway.send("HEAD stream/read", &[], "").await.is(200);
+    let head = gateway.send("HEAD stream/read", &[], "").await.is(200);
+    assert!(!head.headers.contains_key("content-length"));
     assert_eq!(cluster.run("list --json").await.json()["partitions"], json!(["read"]));
 }
 
