@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use flotilla_proto::MAX_MESSAGE_BYTES;
-use flotilla_proto::v1::{Reply, RoutesReply, StreamReply};
+use flotilla_proto::v1::RoutesReply;
+use flotilla_proto::{MAX_MESSAGE_BYTES, Outcome, Replies};
 use flotilla_security::{Channel, Dialer, names, root_cause};
 use flotilla_types::NodeId;
 use tokio::sync::{Notify, mpsc};
@@ -44,9 +44,9 @@ pub enum Event {
     /// The node has answered a first ping. No call is sent before that, so a node that is down, or
     /// of another history, never leaves a write in doubt.
     Opened(NodeId, Open),
-    Replies(NodeId, StreamReply),
+    Replies(NodeId, Replies),
     /// The outcome of a call that was not on the stream.
-    Unary(NodeId, Reply),
+    Unary(NodeId, Outcome),
     /// With the cause.
     Closed(NodeId, String),
     /// A refresh has ended.
@@ -118,7 +118,7 @@ impl Connection {
 
         let mut unannounced = Some(Open { id: NEXT_ID.fetch_add(2, Relaxed), stream, channel });
         loop {
-            let reply: StreamReply =
+            let reply: Replies =
                 self.unless_silent(replies.message()).await?.ok_or("it is shutting down")?;
             self.history.admit(reply.epoch)?;
             if let Some(open) = unannounced.take() {

@@ -3,23 +3,20 @@
 //! Prost clones each `Bytes` that it encodes, which for a new one takes an allocation and several
 //! atomic operations. So the commonest calls are written here, with exactly the bytes that it gives.
 
+use flotilla_proto::wire::{Fields, Sink, Tagged};
 use flotilla_proto::{Request, v1};
 use flotilla_types::{LogRange, Mutation, Query};
 use prost::Message;
-use prost::encoding::{
-    WireType, encode_key, encode_varint, encoded_len_varint, key_len, uint32, uint64,
-};
 
 use crate::calls::Tag;
 
 /// Fields of `v1::Call`.
-const TAG: u32 = 1;
-const GET: u32 = 2;
-const PUT: u32 = 4;
-const APPEND: u32 = 7;
-const READ: u32 = 8;
+const GET: u8 = 2;
+const PUT: u8 = 4;
+const APPEND: u8 = 7;
+const READ: u8 = 8;
 /// Of `v1::ReadRequest`.
-const LIMIT: u32 = 5;
+const LIMIT: u8 = 5;
 
 pub fn encode_call(tag: Tag, request: Request) -> Vec<u8> {
     encode_common(tag, &request)
@@ -44,35 +41,26 @@ fn encode_common(tag: Tag, request: &Request) -> Option<Vec<u8>> {
     })
 }
 
-/// `blobs` are the request's fields from 1 on. Those that are empty are left out, as is a `limit` of 0.
-fn encode<const N: usize>(Tag(tag): Tag, kind: u32, blobs: [&[u8]; N], limit: u32) -> Vec<u8> {
-    let blobs = || (1..).zip(blobs).filter(|(_, blob)| !blob.is_empty());
-    let mut length = blobs().map(|(field, blob)| delimited_len(field, blob.len())).sum();
-    if limit != 0 {
-        length += uint32::encoded_len(LIMIT, &limit);
-    }
-    let mut call = Vec::with_capacity(uint64::encoded_len(TAG, &tag) + delimited_len(kind, length));
-    uint64::encode(TAG, &tag, &mut call);
-    begin_delimited(kind, length, &mut call);
-    for (field, blob) in blobs() {
-        begin_delimited(field, blob.len(), &mut call);
-        call.extend_from_slice(blob);
-    }
-    if limit != 0 {
-        uint32::encode(LIMIT, &limit, &mut call);
-    }
-    call
+#[inline]
+fn encode<const N: usize>(Tag(tag): Tag, kind: u8, blobs: [&[u8]; N], limit: u32) -> Vec<u8> {
+    let call = Tagged { tag, kind, message: &Common { blobs, limit } };
+    let mut bytes = Vec::with_capacity(call.encoded_bytes());
+    call.put(&mut bytes);
+    bytes
 }
 
-#[inline]
-fn delimited_len(field: u32, length: usize) -> usize {
-    key_len(field) + encoded_len_varint(length as u64) + length
+struct Common<'a, const N: usize> {
+    /// The request's fields from 1 on.
+    blobs: [&'a [u8]; N],
+    limit: u32,
 }
 
-#[inline]
-pub fn begin_delimited(field: u32, length: usize, buffer: &mut Vec<u8>) {
-    encode_key(field, WireType::LengthDelimited, buffer);
-    encode_varint(length as u64, buffer);
+impl<const N: usize> Fields for Common<'_, N> {
+    #[inline]
+    fn put(&self, out: &mut impl Sink) {
+        self.blobs.iter().zip(1..).for_each(|(blob, field)| out.blob(field, blob));
+        out.number(LIMIT, self.limit.into());
+    }
 }
 
 #[cfg(test)]

@@ -4,16 +4,14 @@
 //! four, and copying it costs less than sharing it would.
 
 use bytes::{Buf, BufMut};
-use flotilla_proto::v1::StreamReply;
-use prost::Message;
+use flotilla_proto::Replies;
+use flotilla_proto::wire::Sink;
 use prost::encoding::uint32;
 use tonic::Status;
 use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
 
-use crate::encode::begin_delimited;
-
 const TIMEOUT_MS_FIELD: u32 = 1;
-const CALLS_FIELD: u32 = 2;
+const CALLS_FIELD: u8 = 2;
 
 /// An empty one is a ping.
 #[derive(Default)]
@@ -31,8 +29,7 @@ impl StreamRequest {
 
     /// `call` is a `v1::Call`.
     pub fn push(&mut self, call: &[u8]) {
-        begin_delimited(CALLS_FIELD, call.len(), &mut self.calls);
-        self.calls.extend_from_slice(call);
+        self.calls.optional_blob(CALLS_FIELD, Some(call));
         self.count += 1;
     }
 
@@ -52,7 +49,7 @@ pub struct StreamCodec;
 
 impl Codec for StreamCodec {
     type Encode = StreamRequest;
-    type Decode = StreamReply;
+    type Decode = Replies;
     type Encoder = StreamCodec;
     type Decoder = StreamCodec;
 
@@ -76,19 +73,20 @@ impl Encoder for StreamCodec {
 }
 
 impl Decoder for StreamCodec {
-    type Item = StreamReply;
+    type Item = Replies;
     type Error = Status;
 
     /// Stepping through a `Bytes` costs less than through tonic's buffer. Neither copies a value.
-    fn decode(&mut self, buffer: &mut DecodeBuf) -> Result<Option<StreamReply>, Status> {
+    fn decode(&mut self, buffer: &mut DecodeBuf) -> Result<Option<Replies>, Status> {
         let message = buffer.copy_to_bytes(buffer.remaining());
-        StreamReply::decode(message).map(Some).map_err(|error| Status::internal(error.to_string()))
+        Replies::decode(message).map(Some).map_err(|error| Status::internal(error.to_string()))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use flotilla_proto::v1::{self, call};
+    use prost::Message;
 
     use super::*;
 

@@ -153,7 +153,7 @@ impl Connection {
                 Some(Error::NotLeader { .. }) => Error::NoQuorum.into(),
                 error => error.unwrap_or(Error::Interrupted).into(),
             });
-            let _ = events.send(Event::Unary(node, v1::Reply::new(tag.0, result))).await;
+            let _ = events.send(Event::Unary(node, v1::Reply::new(tag.0, result).into())).await;
         }))
     }
 }

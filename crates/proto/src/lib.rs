@@ -11,9 +11,11 @@ mod max_age;
 pub mod metadata;
 mod plain;
 mod reply;
+mod reply_bytes;
 mod request;
 mod subscribe;
 mod unary;
+pub mod wire;
 
 #[allow(clippy::all, rustdoc::all)]
 mod generated {
@@ -26,6 +28,7 @@ pub use flotilla_types::prefix_end;
 pub use generated::flotilla::*;
 pub use plain::{EncodedCall, PlainBuilder, PlainMessage};
 pub use reply::Response;
+pub use reply_bytes::{Outcome, Replies};
 pub use request::{Request, Reversed};
 pub use unary::call_unary;
 

@@ -7,13 +7,13 @@
 //! and the `requests` fuzzer check it.
 
 use bytes::Bytes;
-use prost::encoding::decode_varint;
 
-use self::Value::{Blob, Varint};
 use crate::v1;
 use crate::v1::call::Request;
 use crate::v1::mutation::Kind;
 use crate::v1::read_request::Range;
+use crate::wire::Value::{Blob, Varint};
+use crate::wire::field;
 
 const MESSAGE_BYTES: usize = 64 << 10;
 const CALLS_PER_MESSAGE: usize = 1024;
@@ -143,26 +143,6 @@ impl PlainBuilder {
 
     pub fn finish(self) -> PlainMessage {
         PlainMessage { bytes: self.bytes.into(), timeout_ms: 0, call_count: self.call_count }
-    }
-}
-
-enum Value<'a> {
-    Varint(u64),
-    Blob(&'a [u8]),
-}
-
-/// The next field and its number, which must be below 16, as all of ours are.
-#[inline(always)]
-fn field<'a>(input: &mut &'a [u8]) -> Option<(u8, Value<'a>)> {
-    let key = *input.split_off_first()?;
-    let number = match **input {
-        [short @ ..0x80, ..] => input.split_off_first().map(|_| short.into())?,
-        _ => decode_varint(input).ok()?,
-    };
-    match key & 0b1000_0111 {
-        0 => Some((key >> 3, Varint(number))),
-        2 => Some((key >> 3, Blob(input.split_off(..usize::try_from(number).ok()?)?))),
-        _ => None,
     }
 }
 

@@ -79,6 +79,7 @@ impl From<Written> for v1::WriteReply {
 }
 
 impl From<v1::WriteReply> for Written {
+    #[inline]
     fn from(reply: v1::WriteReply) -> Written {
         let effects = if reply.effects.is_empty() {
             [Effect { version: reply.version, counter: reply.counter }].into()
@@ -103,6 +104,7 @@ impl From<Option<Item>> for v1::GetReply {
 }
 
 impl From<v1::GetReply> for Option<Item> {
+    #[inline]
     fn from(v1::GetReply { found, value, version }: v1::GetReply) -> Option<Item> {
         found.then(|| Item::new(Bytes::new(), value, version))
     }
@@ -144,6 +146,7 @@ impl From<LogPage> for v1::ReadReply {
 }
 
 impl From<v1::ReadReply> for LogPage {
+    #[inline]
     fn from(reply: v1::ReadReply) -> LogPage {
         LogPage {
             records: reply.records.into_iter().map(Into::into).collect(),
@@ -166,19 +169,25 @@ impl From<v1::ListReply> for NamePage {
     }
 }
 
+#[inline]
+pub(crate) fn kind_and_target(kind: RecordKind) -> (Kind, u64) {
+    match kind {
+        RecordKind::Data => (Kind::Data, 0),
+        RecordKind::Erased => (Kind::Erased, 0),
+        RecordKind::Erasure(target) => (Kind::Erasure, target),
+        RecordKind::Replacement(target) => (Kind::Replacement, target),
+    }
+}
+
 impl From<Record> for v1::Record {
     fn from(Record { position, time, kind, value }: Record) -> v1::Record {
-        let (kind, target) = match kind {
-            RecordKind::Data => (Kind::Data, 0),
-            RecordKind::Erased => (Kind::Erased, 0),
-            RecordKind::Erasure(target) => (Kind::Erasure, target),
-            RecordKind::Replacement(target) => (Kind::Replacement, target),
-        };
+        let (kind, target) = kind_and_target(kind);
         v1::Record { position, value, time_ms: time.0, kind: kind.into(), target }
     }
 }
 
 impl From<v1::Record> for Record {
+    #[inline]
     fn from(v1::Record { position, value, time_ms, kind, target }: v1::Record) -> Record {
         let kind = match Kind::try_from(kind) {
             Ok(Kind::Data) => RecordKind::Data,

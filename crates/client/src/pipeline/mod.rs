@@ -17,8 +17,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use flotilla_proto::v1::{self, StreamReply};
-use flotilla_proto::{Request, Response};
+use flotilla_proto::{Outcome, Replies, Request, Response, v1};
 use flotilla_types::{Error, Limit, NodeId, RequestId, ShardId, Token};
 use foldhash::HashMap;
 use tokio::sync::mpsc;
@@ -254,7 +253,7 @@ impl<T> Pipeline<T> {
     fn on_event(&mut self, event: Event, now: Instant) {
         match event {
             Event::Opened(node, open) => self.nodes.on_opened(node, open, now),
-            Event::Replies(node, StreamReply { replies, routes_version, .. }) => {
+            Event::Replies(node, Replies { outcomes: replies, routes_version, .. }) => {
                 self.nodes.on_replies(node, replies.len(), routes_version, now);
                 self.on_replies(node, replies, now);
             }
@@ -279,23 +278,21 @@ impl<T> Pipeline<T> {
         removed.into_iter().for_each(|node| self.evacuate(node, now));
     }
 
-    fn on_replies(&mut self, node: NodeId, replies: Vec<v1::Reply>, now: Instant) {
-        replies.iter().for_each(|reply| self.calls.prefetch(Tag(reply.tag)));
-        let failed = |reply: &v1::Reply| matches!(reply.result, Some(v1::reply::Result::Error(_)));
-        if let Some(success) = replies.iter().rfind(|reply| !failed(reply))
+    fn on_replies(&mut self, node: NodeId, replies: Vec<Outcome>, now: Instant) {
+        replies.iter().for_each(|&(tag, _)| self.calls.prefetch(Tag(tag)));
+        if let Some(&(success, _)) = replies.iter().rfind(|(_, result)| result.is_ok())
             && let Some(link) = self.nodes.link(node)
         {
-            link.on_served(Tag(success.tag), now);
+            link.on_served(Tag(success), now);
         }
         self.update_allowance(node, &replies, now);
         replies.into_iter().for_each(|reply| self.on_reply(node, reply, now));
     }
 
-    fn update_allowance(&mut self, node: NodeId, replies: &[v1::Reply], now: Instant) {
+    fn update_allowance(&mut self, node: NodeId, replies: &[Outcome], now: Instant) {
         let Some(link) = self.nodes.link(node) else { return };
-        for v1::Reply { tag, result } in replies {
-            if matches!(result, Some(v1::reply::Result::Error(it)) if it.limit() == v1::error::Limit::Requests)
-            {
+        for (tag, result) in replies {
+            if matches!(result, Err(Error::Overloaded(Limit::Requests))) {
                 link.allowance.on_refusal(now);
             } else if self.calls.get(Tag(*tag)).is_some_and(|call| call.is_write) {
                 link.allowance.on_answer();
@@ -303,12 +300,12 @@ impl<T> Pipeline<T> {
         }
     }
 
-    fn on_reply(&mut self, node: NodeId, reply: v1::Reply, now: Instant) {
-        let tag = Tag(reply.tag);
+    fn on_reply(&mut self, node: NodeId, (tag, result): Outcome, now: Instant) {
+        let tag = Tag(tag);
         let Some(call) = self.calls.get(tag) else { return };
         let (shard, doubts) = (call.shard, call.doubts);
         call.unanswered_on = 0;
-        match reply.result.map_or(Err(Error::Interrupted), Response::try_from) {
+        match result {
             // A success is good even from an attempt that we had given up on.
             Ok(response) => {
                 self.budget.on_success();
