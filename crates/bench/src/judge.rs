@@ -103,8 +103,11 @@ impl Judge {
     }
 
     /// The table is far larger than the cache, so a caller names many places before it uses one.
-    pub fn prefetch(&self, place: Place) {
-        prefetch(&self.cells[place.cell(CELL_BITS)]);
+    /// A prefetch waits for the page tables, and only those that come back to back share that wait.
+    pub fn prefetch(&self, places: impl Iterator<Item = Place>) {
+        let mut cells = Vec::with_capacity(places.size_hint().1.unwrap_or(0));
+        cells.extend(places.map(|place| place.cell(CELL_BITS)));
+        cells.into_iter().for_each(|cell| prefetch(&self.cells[cell]));
     }
 
     pub fn newest(&self, place: Place) -> Option<Ack> {

@@ -1,6 +1,5 @@
 //! Dividing shards and rooms among load generators and their threads, and drawing rooms.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 
 use flotilla_client::Routes;
@@ -14,8 +13,8 @@ use crate::workload::RoomSpec;
 
 /// Rooms whose weights differ by less than about one part in this many are drawn as equals.
 const BAND_FINENESS: f64 = 128.0;
-/// So that a room has been fetched from the long list by the time that it is wanted.
-const DRAWN_AHEAD: usize = 16;
+/// Rooms are fetched from the long list together, so that their waits for memory overlap.
+const DRAWN_AT_ONCE: usize = 64;
 
 /// The thread that owns each shard, or `None` for a shard of another slice. With `spread`, every
 /// thread gets shards of every node.
@@ -98,7 +97,7 @@ impl Rooms {
     pub fn popularity(&self) -> Option<Popularity<'_>> {
         let weights = self.bands.iter().map(|&(_, weight)| weight).collect();
         let band = WeightedAliasIndex::new(weights).ok()?;
-        Some(Popularity { rooms: self, band, drawn: VecDeque::new() })
+        Some(Popularity { rooms: self, band, drawn: Vec::new() })
     }
 
     fn end_band(&mut self, weight_of_each: f64) {
@@ -114,8 +113,8 @@ impl Rooms {
 pub struct Popularity<'a> {
     rooms: &'a Rooms,
     band: WeightedAliasIndex<f64>,
-    /// The next indexes into `ranks`.
-    drawn: VecDeque<usize>,
+    /// The next ranks.
+    drawn: Vec<u32>,
 }
 
 impl Popularity<'_> {
@@ -127,13 +126,14 @@ impl Popularity<'_> {
     /// A rank.
     pub fn draw(&mut self, rng: &mut impl Rng) -> u32 {
         let Rooms { bands, ranks, .. } = self.rooms;
-        while self.drawn.len() < DRAWN_AHEAD {
-            let (band, _) = &bands[rng.sample(&self.band)];
-            let index = rng.random_range(band.clone());
-            prefetch(&ranks[index]);
-            self.drawn.push_back(index);
+        if self.drawn.is_empty() {
+            let indexes: [usize; DRAWN_AT_ONCE] = std::array::from_fn(|_| {
+                let (band, _) = &bands[rng.sample(&self.band)];
+                rng.random_range(band.clone())
+            });
+            self.drawn.extend(indexes.iter().map(|&index| ranks[index]));
         }
-        ranks[self.drawn.pop_front().expect("just refilled")]
+        self.drawn.pop().expect("just refilled")
     }
 }
 

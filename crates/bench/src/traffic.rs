@@ -21,7 +21,7 @@ use crate::workload::{ReadOp, RoomSpec, Size, Workload, WriteOp, shares};
 /// How many snapshots of the shards' positions span the greatest age that is trimmed.
 const SNAPSHOTS: u32 = 30;
 /// So that what the judge knows of a place is in the cache when a read of it is made.
-const DRAWN_AHEAD: usize = 16;
+const DRAWN_AT_ONCE: usize = 64;
 
 /// What a request is for, and so how its reply is checked.
 pub enum Purpose {
@@ -94,8 +94,13 @@ impl<'a> Traffic<'a> {
     }
 
     pub fn next(&mut self, judge: &mut Judge, now: Duration, wall: WallTime) -> (Request, Purpose) {
-        while self.drawn.len() < DRAWN_AHEAD {
-            self.draw(judge);
+        if self.drawn.is_empty() {
+            (0..DRAWN_AT_ONCE).for_each(|_| self.draw());
+            judge.prefetch(self.drawn.iter().filter_map(|&(op, room, key)| match op {
+                Op::Read(ReadOp::Get {}) => Some(Place { room, slot: Slot::Key(key) }),
+                Op::Read(ReadOp::Latest { .. }) => Some(Place { room, slot: Slot::Log }),
+                _ => None,
+            }));
         }
         let (op, room, key) = self.drawn.pop_front().expect("just refilled");
         match op {
@@ -120,7 +125,7 @@ impl<'a> Traffic<'a> {
         }
     }
 
-    fn draw(&mut self, judge: &Judge) {
+    fn draw(&mut self) {
         let popularity = self.popularity.as_mut().expect("a thread without rooms has no arrivals");
         let op = self.ops[self.rng.sample(&self.op_index)];
         let rank = match op {
@@ -130,11 +135,6 @@ impl<'a> Traffic<'a> {
             _ => popularity.draw(&mut self.rng),
         };
         let (room, key) = (self.spec.room(rank), self.spec.key(rank, &mut self.rng));
-        match op {
-            Op::Read(ReadOp::Get {}) => judge.prefetch(Place { room, slot: Slot::Key(key) }),
-            Op::Read(ReadOp::Latest { .. }) => judge.prefetch(Place { room, slot: Slot::Log }),
-            _ => {}
-        }
         self.drawn.push_back((op, room, key));
     }
 

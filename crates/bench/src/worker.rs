@@ -28,8 +28,8 @@ use crate::value::{Place, Slot, Stamp};
 const ROUND_PAUSE: Duration = Duration::from_micros(250);
 /// A thread that has fallen behind still turns to its sockets after this many.
 const ROUND_REQUESTS: usize = 2048;
-/// How many completions ahead the judge's memory is fetched.
-const LOOK_AHEAD: usize = 16;
+/// The judge's memory is fetched for so many completions together.
+const FETCHED_AT_ONCE: usize = 64;
 /// How often to look whether the last replies are in.
 const DRAIN_PAUSE: Duration = Duration::from_millis(5);
 /// A node lets only so many new connections wait for their first call.
@@ -219,13 +219,15 @@ impl<'a> Worker<'a> {
         let (mut writes, mut errors) = (0, 0);
         self.stats.on_attempts(self.callers.take_attempts(), now);
         let mut completions = completions.drain(..);
-        completions.as_slice().iter().take(LOOK_AHEAD).for_each(|it| self.prefetch(&it.token));
-        while let Some(Completion { token: Ticket { planned, purpose }, result }) =
-            completions.next()
-        {
-            if let Some(later) = completions.as_slice().get(LOOK_AHEAD - 1) {
-                self.prefetch(&later.token);
+        for number in 0.. {
+            if number % FETCHED_AT_ONCE == 0 {
+                self.prefetch(completions.as_slice());
             }
+            let Some(Completion { token: Ticket { planned, purpose }, result }) =
+                completions.next()
+            else {
+                break;
+            };
             let (shard, verdict) = match (result, &purpose) {
                 (Ok(Response::Answer(answer)), _) => {
                     (None, self.on_answer(&purpose, &answer, planned, now))
@@ -251,10 +253,12 @@ impl<'a> Worker<'a> {
         progress.errors.fetch_add(errors, Ordering::Relaxed);
     }
 
-    fn prefetch(&self, ticket: &Ticket) {
-        if let Purpose::Write(Change::Value(place, _)) = ticket.purpose {
-            self.judge.prefetch(place);
-        }
+    fn prefetch(&self, completions: &[Completion<Ticket>]) {
+        let next = completions.iter().take(FETCHED_AT_ONCE);
+        self.judge.prefetch(next.filter_map(|it| match it.token.purpose {
+            Purpose::Write(Change::Value(place, _)) => Some(place),
+            _ => None,
+        }));
     }
 
     fn on_answer(
