@@ -3,7 +3,6 @@
 use std::ops::Range;
 
 use flotilla_client::Routes;
-use flotilla_types::prefetch::prefetch;
 use flotilla_types::{NodeId, ShardId, Slice, TokenMap};
 use rand::{Rng, RngExt};
 use rand_distr::weighted::WeightedAliasIndex;
@@ -33,13 +32,18 @@ fn owners_by_leader(
     nodes.sort_unstable();
     nodes.dedup();
     let ours: Vec<NodeId> = slice.of(nodes).collect();
-    // One thread for each node makes fewer, larger messages, if the nodes can be shared fairly.
-    let by_node = !spread && (ours.len().is_multiple_of(threads) || ours.len() >= 4 * threads);
+    // A thread with few nodes makes fewer, larger messages. Each has whole nodes if that is fair.
+    let by_node = ours.len().is_multiple_of(threads) || ours.len() >= 4 * threads;
     let mut shards_so_far = vec![0; ours.len()];
     let owner = |leader| {
         let node = ours.binary_search(leader).ok()?;
         shards_so_far[node] += 1;
-        Some(if by_node { node } else { node + shards_so_far[node] } % threads)
+        Some(match (spread, by_node) {
+            (true, _) => (node + shards_so_far[node]) % threads,
+            (false, true) => node % threads,
+            // The nodes lie end to end, and are cut into equal lengths.
+            (false, false) => (node * threads + shards_so_far[node] % threads) / ours.len(),
+        })
     };
     leaders.iter().map(owner).collect()
 }

@@ -25,7 +25,9 @@ use crate::traffic::{Change, Purpose, Traffic};
 use crate::value::{Place, Slot, Stamp};
 
 /// The least time between two rounds of sending, so that a high rate is not one wake-up a request.
-const ROUND_PAUSE: Duration = Duration::from_micros(250);
+/// It grows from the first to the second with a thread's rate. The wait counts in every latency.
+const ROUND_PAUSES: [Duration; 2] = [Duration::from_micros(250), Duration::from_millis(1)];
+const REQUESTS_PER_S_AT_LONGEST_PAUSE: f64 = 100_000.0;
 /// A thread that has fallen behind still turns to its sockets after this many.
 const ROUND_REQUESTS: usize = 2048;
 /// The judge's memory is fetched for so many completions together.
@@ -56,6 +58,7 @@ struct Ticket {
 pub struct Worker<'a> {
     plan: &'a Plan,
     schedule: Peekable<Schedule>,
+    round_pause: Duration,
     traffic: Traffic<'a>,
     probes: Probes<'a>,
     callers: Callers<Ticket>,
@@ -86,6 +89,9 @@ impl<'a> Worker<'a> {
         let mut worker = Worker {
             plan,
             schedule: schedule.peekable(),
+            round_pause: ROUND_PAUSES[1]
+                .mul_f64((rate / REQUESTS_PER_S_AT_LONGEST_PAUSE).min(1.0))
+                .max(ROUND_PAUSES[0]),
             traffic: Traffic::new(
                 workload,
                 rooms.popularity(),
@@ -203,7 +209,7 @@ impl<'a> Worker<'a> {
         if let Some(next) =
             self.schedule.peek().copied().into_iter().chain(self.probes.next_visit()).min()
         {
-            return Some(next.max(now + ROUND_PAUSE));
+            return Some(next.max(now + self.round_pause));
         }
         let end = self.plan.settings.warmup + self.plan.settings.duration;
         let following = self.followers.awaited() > 0 && now < end + timeout;

@@ -19,7 +19,7 @@ const DEFAULT_DURATION: Duration = Duration::from_secs(20);
 const LONGEST_RUN: Duration = Duration::from_secs(24 * 60 * 60);
 const FIRST_RATE: f64 = 10_000.0;
 /// A fraction of what a thread can do, so that the generator adds little to the latency.
-const REQUESTS_PER_THREAD: f64 = 100_000.0;
+const REQUESTS_PER_THREAD: f64 = 250_000.0;
 const MOST_DEFAULT_THREADS: usize = 8;
 
 #[derive(clap::Args)]
