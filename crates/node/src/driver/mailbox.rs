@@ -25,6 +25,8 @@ const MAILBOX_BYTES: usize = 8 << 20;
 const COLLECTION_BYTES: usize = 1 << 20;
 /// The longest reply that a loop encodes.
 const SHORT_REPLY_BYTES: usize = 8 << 10;
+/// A guess, to size a buffer.
+const USUAL_REPLY_BYTES: usize = 128;
 
 /// A loop never waits for a client to collect: once its mailbox is full, answers
 /// become `Overloaded`. The outcome of a write is always kept.
@@ -114,7 +116,10 @@ impl Mailbox {
             !matches!(reply, Reply::Failed(_))
                 && size_of_reply(reply) <= left.min(SHORT_REPLY_BYTES)
         }) {
-            encoded.push(&to_wire(tag, reply));
+            if encoded.count() == 0 {
+                encoded.reserve(USUAL_REPLY_BYTES * (1 + replies.size_hint().0));
+            }
+            encoded.push(tag, reply);
         }
         encoded
     }
@@ -132,7 +137,7 @@ impl Mailbox {
     pub fn poll_encoded(&self, context: &mut Context) -> Poll<(EncodedReplies, EncodedReplies)> {
         let Collection { mut encoded, refusals, rest } = ready!(self.poll_take(context));
         encoded.reserve(rest.iter().map(|(_, reply)| size_of_reply(reply)).sum());
-        rest.into_iter().for_each(|(tag, reply)| encoded.push(&to_wire(tag, reply)));
+        rest.into_iter().for_each(|(tag, reply)| encoded.push(tag, reply));
         Poll::Ready((encoded, refusals))
     }
 
@@ -163,12 +168,12 @@ impl Waiting {
             && self.encoded.is_some()
             && self.refusals.byte_count() < COLLECTION_BYTES / 4
         {
-            self.refusals.push(&to_wire(tag, reply));
+            self.refusals.push(tag, reply);
         } else if let Some(encoded) = &mut self.encoded
             && bytes <= SHORT_REPLY_BYTES
             && encoded.byte_count() < COLLECTION_BYTES / 2
         {
-            encoded.push(&to_wire(tag, reply));
+            encoded.push(tag, reply);
         } else {
             self.reply_bytes += bytes;
             self.replies.push_back((tag, reply));

@@ -1,15 +1,17 @@
 //! A `StreamReply` that is encoded one reply at a time, in the buffer that HTTP/2 will send.
 
 use bytes::Bytes;
-use flotilla_proto::v1;
+use flotilla_multiraft::Reply;
+use flotilla_proto::wire::Sink;
+use flotilla_proto::{Response, v1};
 use flotilla_types::Error;
 use prost::Message;
-use prost::encoding::{encode_varint, uint64};
+use prost::encoding::uint64;
 
 use crate::server::limits::buffers::PREFIX_BYTES;
 
-/// The key of `StreamReply::replies`: field 1, with a length.
-const REPLIES_KEY: u8 = 1 << 3 | 2;
+/// Of `StreamReply`.
+const REPLIES_FIELD: u8 = 1;
 /// Enough for the few replies that a small client gets in a turn.
 const FIRST_CAPACITY: usize = 256;
 
@@ -33,17 +35,24 @@ impl EncodedReplies {
         self.buffer().reserve_exact(bytes);
     }
 
-    pub fn push(&mut self, reply: &v1::Reply) {
-        let buffer = self.buffer();
-        buffer.push(REPLIES_KEY);
-        reply.encode_length_delimited(buffer).expect("a vector grows");
+    pub fn push(&mut self, tag: u64, reply: Reply) {
+        let response = match reply {
+            Reply::Written(written) => Response::Written(written),
+            Reply::Answer(answer) => Response::Answer(answer),
+            Reply::Failed(error) => return self.push_all([tag].into_iter(), error),
+        };
+        self.buffer().message(REPLIES_FIELD, &response.tagged(tag));
         self.count += 1;
     }
 
     pub fn append(&mut self, other: EncodedReplies) {
-        if other.count > 0 {
-            self.buffer().extend_from_slice(&other.bytes[PREFIX_BYTES..]);
-            self.count += other.count;
+        match (self.count, other.count) {
+            (_, 0) => {}
+            (0, _) => *self = other,
+            _ => {
+                self.bytes.extend_from_slice(&other.bytes[PREFIX_BYTES..]);
+                self.count += other.count;
+            }
         }
     }
 
@@ -52,9 +61,9 @@ impl EncodedReplies {
         let result = v1::Reply::new(0, error).encode_to_vec();
         for tag in tags {
             let buffer = self.buffer();
-            buffer.push(REPLIES_KEY);
-            encode_varint((uint64::encoded_len(1, &tag) + result.len()) as u64, buffer);
-            uint64::encode(1, &tag, buffer);
+            let tag_bytes = if tag == 0 { 0 } else { uint64::encoded_len(1, &tag) };
+            buffer.begin(REPLIES_FIELD, tag_bytes + result.len());
+            buffer.number(1, tag);
             buffer.extend_from_slice(&result);
             self.count += 1;
         }
@@ -93,14 +102,15 @@ mod tests {
     #[test]
     fn replies_encoded_one_at_a_time_are_what_prost_makes_of_the_whole_message() {
         for count in [0, 1, 300] {
-            let reply = |tag| v1::Reply::new(tag, Error::Invalid("x".repeat(tag as usize)));
+            let error = |tag| Error::Invalid("x".repeat(tag as usize));
+            let reply = |tag| v1::Reply::new(tag, error(tag));
             let whole = v1::StreamReply {
                 replies: (0..count).map(reply).collect(),
                 routes_version: 7,
                 epoch: 2,
             };
             let mut encoded = EncodedReplies::default();
-            whole.replies.iter().for_each(|reply| encoded.push(reply));
+            (0..count).for_each(|tag| encoded.push(tag, Reply::Failed(error(tag))));
             let length = (whole.encoded_len() as u32).to_be_bytes();
             assert_eq!(encoded.finish(7, 2), [&[0], &length[..], &whole.encode_to_vec()].concat());
         }

@@ -252,7 +252,7 @@ impl Exchange {
         for call in message.calls {
             match admit(call) {
                 Ok(call) => calls.push(call),
-                Err((tag, error)) => self.refusals.waiting.push(&v1::Reply::new(tag, error)),
+                Err((tag, error)) => self.refusals.waiting.push_all([tag].into_iter(), error),
             }
         }
         // First, so that each shard gets its calls in the order of the stream.
