@@ -55,7 +55,7 @@ fn apply(replicas: &mut [Replica; 2], sent: &[Write], now: WallTime, tag: u64) -
 
 libfuzzer_sys::fuzz_target!(init: sow("requests", seeds()), |input: &[u8]| {
     let decoded = v1::StreamRequest::decode(input);
-    if let Some(plain) = PlainMessage::check(input) {
+    if let Some(plain) = PlainMessage::check(&input.to_vec().into()) {
         let calls: Vec<_> = plain.calls().collect();
         assert_eq!(calls.len(), plain.call_count());
         assert_eq!(decoded, Ok(v1::StreamRequest { timeout_ms: plain.timeout_ms(), calls }));

@@ -1,4 +1,5 @@
-//! Parses a `StreamRequest` in place, one call at a time, if it is *plain*.
+//! Parses a `StreamRequest` in place, if it is *plain*. What is found of each call is kept beside its
+//! bytes, so that the thread which runs it need not parse it again.
 //!
 //! A plain message is short and well formed, has no field that we do not know, and has few fields
 //! in each call. So it is quick to parse, whoever wrote it. Any other is left to prost.
@@ -7,45 +8,91 @@
 //! and the `requests` fuzzer check it.
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 
 use crate::v1;
 use crate::v1::call::Request;
 use crate::v1::mutation::Kind;
 use crate::v1::read_request::Range;
 use crate::wire::Value::{Blob, Varint};
-use crate::wire::field;
+use crate::wire::{field, parse};
 
-const MESSAGE_BYTES: usize = 64 << 10;
-const CALLS_PER_MESSAGE: usize = 1024;
+/// A busy client ends a message with the call that takes it past 64 KiB.
+const MESSAGE_BYTES: usize = 192 << 10;
+const CALLS_PER_MESSAGE: usize = 2048;
 /// At all depths. It allows a batch of about eight operations.
 const FIELDS_PER_CALL: usize = 32;
+
+/// Fields of `Call`.
+const GET: u8 = 2;
+const SCAN: u8 = 3;
+const PUT: u8 = 4;
+const DELETE: u8 = 5;
+const INCREMENT: u8 = 6;
+const APPEND: u8 = 7;
+const READ: u8 = 8;
+const TRIM: u8 = 9;
+const BATCH: u8 = 11;
 
 /// A `StreamRequest` that is known to be plain, still as its bytes.
 pub struct PlainMessage {
     bytes: Bytes,
     timeout_ms: u32,
-    call_count: usize,
+    calls: SmallVec<[Outline; 2]>,
+}
+
+/// One call's fields.
+#[derive(Clone, Copy, Default)]
+struct Outline {
+    tag: u64,
+    kind: u8,
+    /// Within the message.
+    request: Span,
+    /// Its fields from 1 on, within `request`. A batch has only its partition here.
+    blobs: [Span; 4],
+    /// A request has at most one number besides its limit. The field is 0 if it has none.
+    number: u64,
+    number_field: u8,
+    limit: u32,
+}
+
+/// A field that is present never starts at 0, since it follows its key.
+#[derive(Clone, Copy, Default)]
+struct Span {
+    start: u32,
+    length: u32,
+}
+
+impl Span {
+    /// Of `part`, which is what precedes `rest` in `whole`.
+    #[inline]
+    fn before(rest: &[u8], part: &[u8], whole: &[u8]) -> Span {
+        Span { start: (whole.len() - rest.len() - part.len()) as u32, length: part.len() as u32 }
+    }
+
+    #[inline]
+    fn of(self, whole: &[u8]) -> &[u8] {
+        &whole[self.start as usize..][..self.length as usize]
+    }
 }
 
 impl PlainMessage {
-    /// Copies `message` if it is plain, so that it pins none of the buffer that it arrived in.
-    pub fn check(message: &[u8]) -> Option<PlainMessage> {
+    /// It pins the buffer that `message` arrived in, so [copy](PlainBuilder) the calls that are to wait.
+    pub fn check(message: &Bytes) -> Option<PlainMessage> {
         if message.len() > MESSAGE_BYTES {
             return None;
         }
-        let (mut input, mut timeout_ms, mut call_count) = (message, None, 0);
+        let (mut input, mut timeout_ms, mut calls) = (&message[..], None, SmallVec::new());
         while !input.is_empty() {
             match field(&mut input)? {
                 (1, Varint(ms)) if timeout_ms.is_none() => timeout_ms = Some(ms as u32),
-                (2, Blob(call)) if call_count < CALLS_PER_MESSAGE => {
-                    parse_call(call, |_| Bytes::new())?;
-                    call_count += 1;
+                (2, Blob(call)) if calls.len() < CALLS_PER_MESSAGE => {
+                    calls.push(Outline::of(call, Span::before(input, call, message).start)?);
                 }
                 _ => return None,
             }
         }
-        let (bytes, timeout_ms) = (Bytes::copy_from_slice(message), timeout_ms.unwrap_or(0));
-        Some(PlainMessage { bytes, timeout_ms, call_count })
+        Some(PlainMessage { bytes: message.clone(), timeout_ms: timeout_ms.unwrap_or(0), calls })
     }
 
     pub fn timeout_ms(&self) -> u32 {
@@ -53,77 +100,47 @@ impl PlainMessage {
     }
 
     pub fn call_count(&self) -> usize {
-        self.call_count
+        self.calls.len()
     }
 
+    /// Of its requests.
     pub fn byte_count(&self) -> usize {
-        self.bytes.len()
+        self.calls.iter().map(|call| call.request.length as usize).sum()
+    }
+
+    /// Of its last call.
+    fn end(&self) -> usize {
+        self.calls.last().map_or(0, |call| (call.request.start + call.request.length) as usize)
     }
 
     /// Keeps only the first `count` calls, and returns the tags of the others.
-    pub fn split_off(&mut self, count: usize) -> impl Iterator<Item = u64> + use<> {
-        let (mut input, mut tags, mut calls) = (&self.bytes[..], Vec::new(), 0);
-        let mut kept_bytes = 0;
-        while let Some(next) = field(&mut input) {
-            let (2, Blob(mut call)) = next else { continue };
-            calls += 1;
-            if calls <= count {
-                kept_bytes = self.bytes.len() - input.len();
-                continue;
-            }
-            let fields = std::iter::from_fn(|| field(&mut call));
-            tags.push(fields.fold(0, |tag, it| if let (1, Varint(tag)) = it { tag } else { tag }));
-        }
-        // A copy, since it is no longer charged for the rest.
-        self.bytes = Bytes::copy_from_slice(&self.bytes[..kept_bytes]);
-        self.call_count -= tags.len();
-        tags.into_iter()
+    pub fn split_off(&mut self, count: usize) -> impl Iterator<Item = u64> {
+        self.calls.drain(count..).map(|call| call.tag)
     }
 
     /// Their names and values are slices of the message.
+    #[inline]
     pub fn calls(&self) -> impl Iterator<Item = v1::Call> {
-        let mut input = &self.bytes[..];
-        std::iter::from_fn(move || field(&mut input)).filter_map(|field| {
-            let (2, Blob(call)) = field else { return None };
-            Some(parse_call(call, |part| self.bytes.slice_ref(part)).expect("it was checked"))
-        })
+        self.calls.iter().map(|it| v1::Call { tag: it.tag, request: Some(it.fill_in(&self.bytes)) })
     }
 
     pub fn encoded_calls(&self) -> impl Iterator<Item = EncodedCall<'_>> {
-        let mut input = &self.bytes[..];
-        std::iter::from_fn(move || {
-            loop {
-                let before = input;
-                if let (2, Blob(call)) = field(&mut input)? {
-                    return Some(EncodedCall {
-                        field: &before[..before.len() - input.len()],
-                        call,
-                    });
-                }
-            }
-        })
+        self.calls.iter().map(|it| EncodedCall { outline: it, request: it.request.of(&self.bytes) })
     }
 }
 
 /// One call of a plain message.
 #[derive(Clone, Copy)]
 pub struct EncodedCall<'a> {
-    /// With its key and length.
-    field: &'a [u8],
-    call: &'a [u8],
+    outline: &'a Outline,
+    request: &'a [u8],
 }
 
 impl<'a> EncodedCall<'a> {
     /// It is field 1 of every request that can be plain.
     #[inline]
     pub fn partition(self) -> &'a [u8] {
-        let last_blob = |mut input: &'a [u8], is_wanted: fn(u8) -> bool| {
-            std::iter::from_fn(|| field(&mut input)).fold(&[][..], |last, field| match field {
-                (number, Blob(blob)) if is_wanted(number) => blob,
-                _ => last,
-            })
-        };
-        last_blob(last_blob(self.call, |_| true), |number| number == 1)
+        self.outline.blobs[0].of(self.request)
     }
 }
 
@@ -131,116 +148,145 @@ impl<'a> EncodedCall<'a> {
 #[derive(Default)]
 pub struct PlainBuilder {
     bytes: Vec<u8>,
-    call_count: usize,
+    calls: SmallVec<[Outline; 2]>,
 }
 
 impl PlainBuilder {
+    /// Makes room for a little over its share of `message`, among so many.
+    pub fn expect_share_of(&mut self, message: &PlainMessage, sharers: usize) {
+        if message.call_count() > 2 * sharers {
+            let share = |all: usize| all.min(all / sharers * 5 / 4);
+            self.bytes.reserve(share(message.end()));
+            self.calls.reserve(share(message.call_count()));
+        }
+    }
+
     #[inline]
-    pub fn push(&mut self, call: EncodedCall) {
-        self.bytes.extend_from_slice(call.field);
-        self.call_count += 1;
+    pub fn push(&mut self, EncodedCall { outline, request }: EncodedCall) {
+        let start = self.bytes.len() as u32;
+        self.calls.push(Outline { request: Span { start, ..outline.request }, ..*outline });
+        self.bytes.extend_from_slice(request);
     }
 
     pub fn finish(self) -> PlainMessage {
-        PlainMessage { bytes: self.bytes.into(), timeout_ms: 0, call_count: self.call_count }
+        PlainMessage { bytes: self.bytes.into(), timeout_ms: 0, calls: self.calls }
     }
 }
 
-/// `keep` makes each name and value. Checking and parsing differ only in that, so they agree.
-fn parse_call(call: &[u8], keep: impl Fn(&[u8]) -> Bytes) -> Option<v1::Call> {
-    let mut fields_left = FIELDS_PER_CALL;
-
-    /// Builds a message from its fields. As in prost, the last of a repeated scalar counts.
-    macro_rules! parse {
-        ($bytes:ident as $it:ident: $type:ty { $($field:pat => $set:expr,)* }) => {{
-            let (mut $it, mut input) = (<$type>::default(), $bytes);
-            while !input.is_empty() {
-                fields_left = fields_left.checked_sub(1)?;
-                match field(&mut input)? {
-                    $($field => $set,)*
-                    _ => return None,
-                }
+impl Outline {
+    /// `call` lies at `start` in its message.
+    #[inline]
+    fn of(call: &[u8], start: u32) -> Option<Outline> {
+        let (mut it, mut input) = (Outline::default(), call);
+        let mut next = field(&mut input)?;
+        if let (1, Varint(tag)) = next {
+            (it.tag, next) = (tag, field(&mut input)?);
+        }
+        // Setting a log's age is rare.
+        let ((kind @ (GET..=TRIM | BATCH), Blob(request)), []) = (next, input) else { return None };
+        (it.kind, it.request) = (kind, Span::before(input, request, call));
+        it.request.start += start;
+        if kind == BATCH {
+            parse_batch(request, |_| Bytes::new())?;
+        }
+        input = request;
+        for _ in 0..FIELDS_PER_CALL {
+            if input.is_empty() {
+                return Some(it);
             }
-            $it
-        }};
+            // As in prost, the last of a repeated scalar counts.
+            match (kind, field(&mut input)?) {
+                (_, (number @ 1..=2, Blob(blob)))
+                | (DELETE | INCREMENT | TRIM, (number @ 3, Blob(blob)))
+                | (SCAN | PUT | APPEND, (number @ 3..=4, Blob(blob))) => {
+                    it.blobs[usize::from(number) - 1] = Span::before(input, blob, request);
+                }
+                (PUT, (field @ 5, Varint(number)))
+                | (DELETE | INCREMENT | TRIM, (field @ 4, Varint(number)))
+                | (READ, (field @ 3..=4, Varint(number))) => {
+                    (it.number_field, it.number) = (field, number);
+                }
+                (SCAN | READ, (5, Varint(limit))) => it.limit = limit as u32,
+                (BATCH, _) => {}
+                _ => return None,
+            }
+        }
+        None
     }
 
-    // Prost would merge a second request into the first.
-    let (tag, request) = parse!(call as it: (u64, Option<(u8, &[u8])>) {
-        (1, Varint(tag)) => it.0 = tag,
-        (kind, Blob(body)) => it.1.replace((kind, body)).is_none().then_some(())?,
-    });
-    let (kind, body) = request?;
-    let request = match kind {
-        2 => Request::Get(parse!(body as it: v1::GetRequest {
-            (1, Blob(partition)) => it.partition = keep(partition),
-            (2, Blob(key)) => it.key = keep(key),
-        })),
-        3 => Request::Scan(parse!(body as it: v1::ScanRequest {
-            (1, Blob(partition)) => it.partition = keep(partition),
-            (2, Blob(prefix)) => it.prefix = keep(prefix),
-            (3, Blob(start)) => it.start = keep(start),
-            (4, Blob(end)) => it.end = Some(keep(end)),
-            (5, Varint(limit)) => it.limit = limit as u32,
-        })),
-        4 => Request::Put(parse!(body as it: v1::PutRequest {
-            (1, Blob(partition)) => it.partition = keep(partition),
-            (2, Blob(id)) => it.request_id = keep(id),
-            (3, Blob(key)) => it.key = keep(key),
-            (4, Blob(value)) => it.value = keep(value),
-            (5, Varint(version)) => it.if_version = Some(version),
-        })),
-        5 => Request::Delete(parse!(body as it: v1::DeleteRequest {
-            (1, Blob(partition)) => it.partition = keep(partition),
-            (2, Blob(id)) => it.request_id = keep(id),
-            (3, Blob(key)) => it.key = keep(key),
-            (4, Varint(version)) => it.if_version = Some(version),
-        })),
-        6 => Request::Increment(parse!(body as it: v1::IncrementRequest {
-            (1, Blob(partition)) => it.partition = keep(partition),
-            (2, Blob(id)) => it.request_id = keep(id),
-            (3, Blob(key)) => it.key = keep(key),
-            (4, Varint(delta)) => it.delta = unzigzag(delta),
-        })),
-        7 => Request::Append(parse!(body as it: v1::AppendRequest {
-            (1, Blob(partition)) => it.partition = keep(partition),
-            (2, Blob(id)) => it.request_id = keep(id),
-            (3, Blob(log)) => it.log = keep(log),
-            (4, Blob(record)) => it.record = keep(record),
-        })),
-        8 => Request::Read(parse!(body as it: v1::ReadRequest {
-            (1, Blob(partition)) => it.partition = keep(partition),
-            (2, Blob(log)) => it.log = keep(log),
-            (3, Varint(from)) => it.range = Some(Range::From(from)),
-            (4, Varint(before)) => it.range = Some(Range::Before(before)),
-            (5, Varint(limit)) => it.limit = limit as u32,
-        })),
-        9 => Request::Trim(parse!(body as it: v1::TrimRequest {
-            (1, Blob(partition)) => it.partition = keep(partition),
-            (2, Blob(id)) => it.request_id = keep(id),
-            (3, Blob(log)) => it.log = keep(log),
-            (4, Varint(before)) => it.before = before,
-        })),
-        11 => Request::Batch(parse!(body as it: v1::BatchRequest {
-            (1, Blob(partition)) => it.partition = keep(partition),
-            (2, Blob(id)) => it.request_id = keep(id),
-            (3, Blob(body)) => it.guards.push(parse!(body as guard: v1::Guard {
-                (1, Blob(key)) => guard.key = keep(key),
-                (2, Varint(version)) => guard.version = version,
+    #[inline]
+    fn fill_in(&self, message: &Bytes) -> Request {
+        let (request, limit) = (self.request.of(message), self.limit);
+        let blob = |field: usize| message.slice_ref(self.blobs[field - 1].of(request));
+        let number = (self.number_field != 0).then_some(self.number);
+        let (partition, second) = (blob(1), blob(2));
+        macro_rules! write_of {
+            ($type:ident { $($fields:tt)* }) => {
+                v1::$type { partition, request_id: second, $($fields)* }
+            };
+        }
+        match self.kind {
+            GET => Request::Get(v1::GetRequest { partition, key: second }),
+            SCAN => {
+                let (prefix, start, end) = (second, blob(3), self.blobs[3].start > 0);
+                Request::Scan(v1::ScanRequest {
+                    partition,
+                    prefix,
+                    start,
+                    end: end.then(|| blob(4)),
+                    limit,
+                })
+            }
+            READ => {
+                let range =
+                    number.map(if self.number_field == 3 { Range::From } else { Range::Before });
+                Request::Read(v1::ReadRequest { partition, log: second, range, limit })
+            }
+            PUT => Request::Put(write_of!(PutRequest {
+                key: blob(3),
+                value: blob(4),
+                if_version: number
             })),
-            (4, Blob(body)) => it.mutations.push(parse!(body as change: v1::Mutation {
-                (1, Blob(name)) => change.name = keep(name),
-                (2, Blob(value)) => change.kind = Some(Kind::Put(keep(value))),
-                (3, Varint(delete)) => change.kind = Some(Kind::Delete(delete != 0)),
-                (4, Varint(delta)) => change.kind = Some(Kind::Increment(unzigzag(delta))),
-                (5, Blob(record)) => change.kind = Some(Kind::Append(keep(record))),
-                (6, Varint(before)) => change.kind = Some(Kind::TrimBefore(before)),
-            })),
-        })),
-        // Setting a log's age is rare.
-        _ => return None,
+            DELETE => {
+                Request::Delete(write_of!(DeleteRequest { key: blob(3), if_version: number }))
+            }
+            INCREMENT => {
+                let delta = unzigzag(self.number);
+                Request::Increment(write_of!(IncrementRequest { key: blob(3), delta }))
+            }
+            APPEND => Request::Append(write_of!(AppendRequest { log: blob(3), record: blob(4) })),
+            TRIM => Request::Trim(write_of!(TrimRequest { log: blob(3), before: self.number })),
+            _ => Request::Batch(
+                parse_batch(request, |part| message.slice_ref(part)).expect("it was checked"),
+            ),
+        }
+    }
+}
+
+/// A batch has too many fields for an outline, so it is parsed twice. `keep` makes each name and value.
+/// Checking and parsing differ only in that, so they agree.
+fn parse_batch(body: &[u8], keep: impl Fn(&[u8]) -> Bytes) -> Option<v1::BatchRequest> {
+    let mut fields_left = FIELDS_PER_CALL;
+    let mut next = |input: &mut _| {
+        fields_left = fields_left.checked_sub(1)?;
+        field(input)
     };
-    Some(v1::Call { tag, request: Some(request) })
+    Some(parse!(next(body) as it: v1::BatchRequest {
+        (1, Blob(partition)) => it.partition = keep(partition),
+        (2, Blob(id)) => it.request_id = keep(id),
+        (3, Blob(body)) => it.guards.push(parse!(next(body) as guard: v1::Guard {
+            (1, Blob(key)) => guard.key = keep(key),
+            (2, Varint(version)) => guard.version = version,
+        })),
+        (4, Blob(body)) => it.mutations.push(parse!(next(body) as change: v1::Mutation {
+            (1, Blob(name)) => change.name = keep(name),
+            (2, Blob(value)) => change.kind = Some(Kind::Put(keep(value))),
+            (3, Varint(delete)) => change.kind = Some(Kind::Delete(delete != 0)),
+            (4, Varint(delta)) => change.kind = Some(Kind::Increment(unzigzag(delta))),
+            (5, Blob(record)) => change.kind = Some(Kind::Append(keep(record))),
+            (6, Varint(before)) => change.kind = Some(Kind::TrimBefore(before)),
+        })),
+    }))
 }
 
 fn unzigzag(number: u64) -> i64 {
@@ -271,7 +317,7 @@ mod tests {
 
     /// Returns whether it is plain.
     fn compare(message: &[u8]) -> bool {
-        let Some(mut plain) = PlainMessage::check(message) else { return false };
+        let Some(mut plain) = PlainMessage::check(&message.to_vec().into()) else { return false };
         let calls: Vec<_> = plain.calls().collect();
         assert_eq!(calls.len(), plain.call_count());
         let mut copy = PlainBuilder::default();

@@ -8,7 +8,7 @@ use prost::{DecodeError, Message};
 
 use crate::reply::kind_and_target;
 use crate::wire::Value::{Blob, Varint};
-use crate::wire::{Fields, Sink, Tagged, field};
+use crate::wire::{Fields, Sink, Tagged, field, parse};
 use crate::{Response, v1};
 
 /// Fields of `Reply`.
@@ -122,20 +122,6 @@ impl From<v1::StreamReply> for Replies {
     }
 }
 
-/// Fills `$it` from the fields of `$bytes`, or returns `None` at any that is not listed.
-macro_rules! parse {
-    ($bytes:ident as $it:ident: $type:ty { $($field:pat => $set:expr,)* }) => {{
-        let (mut $it, mut input) = (<$type>::default(), &$bytes[..]);
-        while !input.is_empty() {
-            match field(&mut input)? {
-                $($field => $set,)*
-                _ => return None,
-            }
-        }
-        $it
-    }};
-}
-
 impl Replies {
     /// Its values are slices of `message`.
     pub fn decode(message: Bytes) -> Result<Replies, DecodeError> {
@@ -146,7 +132,7 @@ impl Replies {
     fn parse(message: &Bytes) -> Option<Replies> {
         let mut uncounted = &message[..];
         let mut outcomes = Vec::with_capacity(std::iter::from_fn(|| field(&mut uncounted)).count());
-        let rest = parse!(message as it: Replies {
+        let rest = parse!(field(message) as it: Replies {
             (1, Blob(reply)) => outcomes.push(match parse_common(reply, message) {
                 Some(outcome) => outcome,
                 None => v1::Reply::decode(message.slice_ref(reply)).ok()?.into(),
@@ -167,13 +153,13 @@ fn parse_common(mut reply: &[u8], message: &Bytes) -> Option<Outcome> {
         return None;
     };
     let response = match kind {
-        WRITE => Response::Written(Written::from(parse!(body as it: v1::WriteReply {
+        WRITE => Response::Written(Written::from(parse!(field(body) as it: v1::WriteReply {
             (1, Varint(version)) => it.version = version,
             (4, Varint(shard)) => it.shard = shard as u32,
             (5, Varint(term)) => it.term = term,
             (6, Varint(leader)) => it.leader = leader as u32,
         }))),
-        GET => Response::Answer(Answer::Item(From::from(parse!(body as it: v1::GetReply {
+        GET => Response::Answer(Answer::Item(From::from(parse!(field(body) as it: v1::GetReply {
             (1, Varint(found)) => it.found = found != 0,
             (2, Blob(value)) => it.value = message.slice_ref(value),
             (3, Varint(version)) => it.version = version,
@@ -187,8 +173,8 @@ fn parse_common(mut reply: &[u8], message: &Bytes) -> Option<Outcome> {
 fn parse_page(body: &[u8], message: &Bytes) -> Option<LogPage> {
     let mut uncounted = body;
     let mut records = Vec::with_capacity(std::iter::from_fn(|| field(&mut uncounted)).count());
-    let rest = parse!(body as it: v1::ReadReply {
-        (1, Blob(body)) => records.push(Record::from(parse!(body as record: v1::Record {
+    let rest = parse!(field(body) as it: v1::ReadReply {
+        (1, Blob(body)) => records.push(Record::from(parse!(field(body) as record: v1::Record {
             (1, Varint(position)) => record.position = position,
             (2, Blob(value)) => record.value = message.slice_ref(value),
             (3, Varint(time)) => record.time_ms = time,

@@ -40,6 +40,22 @@ fn varint(input: &mut &[u8]) -> Option<u64> {
     input.split_off_first().filter(|&&last| last < 2).map(|&last| number | u64::from(last) << 63)
 }
 
+/// Builds a message from the fields that `$next` finds in `$bytes`, or returns `None` at one that is
+/// not listed. As in prost, the last of a repeated scalar counts.
+macro_rules! parse {
+    ($next:ident($bytes:ident) as $it:ident: $type:ty { $($field:pat => $set:expr,)* }) => {{
+        let (mut $it, mut input) = (<$type>::default(), &$bytes[..]);
+        while !input.is_empty() {
+            match $next(&mut input)? {
+                $($field => $set,)*
+                _ => return None,
+            }
+        }
+        $it
+    }};
+}
+pub(crate) use parse;
+
 /// Takes fields that are numbered below 16.
 pub trait Sink {
     fn varint(&mut self, number: u64);

@@ -19,6 +19,9 @@ const MOST_BYTES: usize = 64 << 10;
 /// Calls that are gathered get the earliest of their deadlines, which costs none this part of its timeout.
 const MOST_LOST_ONE_IN: u32 = 64;
 
+/// About what a command adds to its request. Without it, each worker would have to ask for more room.
+const STAMP_BYTES: usize = 24;
+
 pub struct Gathering {
     parts: Vec<PlainBuilder>,
     admitted: Admitted,
@@ -31,7 +34,7 @@ pub struct Gathering {
 
 pub fn cost_of(message: &PlainMessage) -> Load {
     let requests = message.call_count();
-    Load { requests, bytes: message.byte_count() + requests * OVERHEAD_BYTES }
+    Load { requests, bytes: message.byte_count() + requests * (OVERHEAD_BYTES + STAMP_BYTES) }
 }
 
 impl Gathering {
@@ -53,6 +56,7 @@ impl Gathering {
     }
 
     pub fn add(&mut self, message: &PlainMessage, admitted: Admitted, deadline: Moment) {
+        self.parts.iter_mut().for_each(|part| part.expect_share_of(message, self.workers.get()));
         for call in message.encoded_calls() {
             let owner = match self.workers.get() {
                 1 => 0,
@@ -94,7 +98,7 @@ mod tests {
         let get = |tag: u64| v1::GetRequest { partition: tag.to_string().into(), key: "k".into() };
         let call = |tag| v1::Call { tag, request: Some(v1::call::Request::Get(get(tag))) };
         let message = v1::StreamRequest { timeout_ms: 9, calls: tags.map(call).collect() };
-        PlainMessage::check(&message.encode_to_vec()).unwrap()
+        PlainMessage::check(&message.encode_to_vec().into()).unwrap()
     }
 
     #[test]
