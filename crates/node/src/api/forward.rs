@@ -64,7 +64,7 @@ impl Front {
         context: &Context,
         Membership { node: us, map, .. }: &Membership,
         shard: ShardId,
-        here: impl Fn() -> Here,
+        mut here: impl FnMut() -> Here,
         there: impl Fn(Hop) -> There,
     ) -> Result<T, Error>
     where
@@ -83,7 +83,8 @@ impl Front {
         loop {
             let attempt = match search.node {
                 node if node == *us => here().await,
-                node => self.forward(via, node, map, context, &there).await,
+                // Boxed, so that a call which is served here does not carry it.
+                node => Box::pin(self.forward(via, node, map, context, &there)).await,
             };
             let error = match attempt {
                 Ok(reply) => return Ok(reply),

@@ -20,6 +20,7 @@ use flotilla_security::{Dialer, Pass};
 use flotilla_types::{Error, Moment};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
+use tonic::metadata::MetadataMap;
 
 use self::forward::{Forwarder, Sharing};
 pub use self::grpc::services;
@@ -64,6 +65,20 @@ pub struct Context {
     pub fingerprint: Option<u32>,
     /// `None` on a node that is not secured. On one that is, no call gets here without a pass.
     pub pass: Option<Arc<Pass>>,
+}
+
+/// The part of a [`Context`] that the call's connection gives it.
+#[derive(Clone)]
+pub struct Origin {
+    pub account: Arc<Account>,
+    pub buffers: Buffers,
+    pub pass: Option<Arc<Pass>>,
+}
+
+impl Origin {
+    fn of<T>(request: &tonic::Request<T>) -> Origin {
+        request.extensions().get().cloned().expect("each routed call is given one")
+    }
 }
 
 impl Front {
@@ -119,37 +134,45 @@ impl Front {
         self.with_membership(|it| (it.map.version(), it.map.epoch().0.into())).unwrap_or((0, 0))
     }
 
+    fn context<T>(&self, request: &tonic::Request<T>) -> Result<(Context, Membership), Error> {
+        self.context_of(request.metadata(), Origin::of(request))
+    }
+
     /// Every call comes through here first, except the batched stream. That outlasts epochs, so each of
     /// its messages says which this node is in.
-    fn context<T>(&self, request: &tonic::Request<T>) -> Result<(Context, Membership), Error> {
-        let (context, membership) = self.context_in_any_epoch(request)?;
-        metadata::check_epoch(request.metadata(), membership.map.epoch())?;
+    pub fn context_of(
+        &self,
+        headers: &MetadataMap,
+        origin: Origin,
+    ) -> Result<(Context, Membership), Error> {
+        let (context, membership) = self.context_in_any_epoch(headers, origin)?;
+        metadata::check_epoch(headers, membership.map.epoch())?;
         Ok((context, membership))
     }
 
-    fn context_in_any_epoch<T>(
+    fn context_in_any_epoch(
         &self,
-        request: &tonic::Request<T>,
+        headers: &MetadataMap,
+        Origin { account, buffers, pass }: Origin,
     ) -> Result<(Context, Membership), Error> {
-        let (headers, membership) = (request.metadata(), self.membership()?);
+        let membership = self.membership()?;
         metadata::check_pin(headers, membership.map.cluster())?;
-        let timeout = timeout_of(request);
         // Giving up a little early leaves time to tell the caller whether its write was applied.
-        let timeout = timeout.map_or(DEFAULT_TIMEOUT, |timeout| timeout - timeout / 16);
+        let timeout = timeout_of(headers).map_or(DEFAULT_TIMEOUT, |timeout| timeout - timeout / 16);
         let context = Context {
-            account: request.extensions().get().cloned().expect("each connection has an account"),
-            buffers: request.extensions().get().cloned().expect("and buffers"),
+            account,
+            buffers,
             deadline: clock::moment() + timeout,
             may_forward: !headers.contains_key(metadata::NO_FORWARD),
             fingerprint: headers.get(FINGERPRINT).and_then(|it| it.to_str().ok()?.parse().ok()),
-            pass: request.extensions().get().cloned(),
+            pass,
         };
         Ok((context, membership))
     }
 }
 
-fn timeout_of<T>(request: &tonic::Request<T>) -> Option<Duration> {
-    parse_timeout(request.metadata().get("grpc-timeout")?.to_str().ok()?)
+fn timeout_of(headers: &MetadataMap) -> Option<Duration> {
+    parse_timeout(headers.get("grpc-timeout")?.to_str().ok()?)
 }
 
 /// gRPC's format: up to eight digits and a letter for the unit.

@@ -222,6 +222,7 @@ impl Node {
         let clients = TaskTracker::new();
         let listener = Listener {
             threads,
+            front: front.clone(),
             routes: control.add_services(api::services(front.clone())).prepare(),
             admission: self.admission.clone(),
             buffers: Arc::new(BufferBudget::new(self.config.buffer_bytes())),

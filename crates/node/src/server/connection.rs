@@ -8,17 +8,22 @@ use flotilla_multiraft::admission::{Account, Admission, Permit};
 use flotilla_proto::{metadata, status_from_error};
 use flotilla_security::{Need, Pass, Role, Stream};
 use flotilla_types::Error;
+use futures::FutureExt;
 use hyper::service::Service;
 use hyper::{Request, Response, StatusCode};
 use hyper_util::service::TowerToHyperService;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::body::Body;
+use tonic::metadata::MetadataMap;
 use tonic::service::Routes;
 use tonic::transport::server::TcpConnectInfo;
 
+use crate::api::grpc::framing::Messages;
+use crate::api::grpc::methods::{self, Method};
+use crate::api::{Front, Origin};
 use crate::server::auth::{Caller, RELAYED_FOR, Revocable};
 use crate::server::grpc_rules;
-use crate::server::limits::buffers::{ConnectionBuffers, Leaving, Sheddable};
+use crate::server::limits::buffers::{Arriving, ConnectionBuffers, Leaving, Sheddable};
 use crate::server::limits::by_pass::ByPass;
 use crate::server::limits::read_limit::ReadLimited;
 use crate::server::limits::screen::Screened;
@@ -32,6 +37,7 @@ const CHANGES: &str = "/flotilla.v1.Feed/Changes";
 const LED_CHANGES: &str = "/flotilla.v1.Feed/LedChanges";
 
 pub struct Connection {
+    pub front: Arc<Front>,
     pub routes: TowerToHyperService<Routes>,
     pub slot: Arc<ConnectionSlot>,
     pub admission: Arc<Admission>,
@@ -121,26 +127,39 @@ impl Connection {
                     return buffers.send(response, sheddable, None);
                 }
             };
-            let response =
+            let _counted =
                 match unary_writes::admit(&request, &account, this.is_forwarded(&request)).await {
-                    Ok(_counted) => {
-                        request.extensions_mut().insert(account);
-                        request.extensions_mut().insert(buffers.clone());
-                        request.extensions_mut().insert(this.addresses.clone());
-                        let guard = |body| Revocable {
-                            body: buffers.receive(body, is_stream, most_bytes),
-                            pass: pass.clone(),
-                        };
-                        let Ok(response) = this.routes.call(request.map(guard)).await;
-                        response
-                    }
+                    Ok(counted) => counted,
                     Err(no_room) => {
                         drop(request);
-                        no_room.respond().await
+                        let response = no_room.respond().await.map(|body| Revocable { body, pass });
+                        return buffers.send(response, sheddable, Some(permit));
                     }
                 };
+            let origin = Origin { account, buffers: buffers.clone(), pass: pass.clone() };
+            let guard = |body| Revocable {
+                body: buffers.receive(body, is_stream, most_bytes),
+                pass: pass.clone(),
+            };
+            let response = this.dispatch(request.map(guard), origin).await;
             buffers.send(response.map(|body| Revocable { body, pass }), sheddable, Some(permit))
         }
+    }
+
+    fn dispatch(
+        &self,
+        mut request: Request<Revocable<Arriving<Incoming>>>,
+        origin: Origin,
+    ) -> impl Future<Output = Response<Body>> {
+        let Some(method) = Method::at(request.uri().path()) else {
+            request.extensions_mut().insert(origin);
+            request.extensions_mut().insert(self.addresses.clone());
+            return self.routes.call(request).map(|Ok(response)| response).left_future();
+        };
+        let (head, body) = request.into_parts();
+        let context = self.front.context_of(&MetadataMap::from_headers(head.headers), origin);
+        let body = Messages::new(axum::body::Body::new(body));
+        self.front.answer(method, context, body).map(methods::respond).right_future()
     }
 
     fn account_of(&self, user: Option<&Arc<Pass>>) -> Arc<Account> {

@@ -20,6 +20,7 @@ use tokio_util::task::TaskTracker;
 use tonic::service::Routes;
 use tonic::transport::server::Connected;
 
+use crate::api::Front;
 use crate::os::process;
 use crate::server::auth::{self, Caller};
 use crate::server::connection::Connection;
@@ -84,6 +85,7 @@ pub fn bind(address: SocketAddr) -> io::Result<Door> {
 pub struct Listener {
     /// Each connection is served by one of them.
     pub threads: Vec<Handle>,
+    pub front: Arc<Front>,
     pub routes: Routes,
     pub admission: Arc<Admission>,
     pub buffers: Arc<BufferBudget>,
@@ -153,6 +155,7 @@ impl Listener {
         match timeout(OPENING, self.sort(stream, &slot.handshake)).await?? {
             Arrival::Client(stream, caller) => {
                 let client = Connection {
+                    front: self.front.clone(),
                     routes: TowerToHyperService::new(self.routes.clone()),
                     slot: slot.clone(),
                     admission: self.admission.clone(),

@@ -1,4 +1,4 @@
-//! gRPC's framing, for the two methods whose calls last: `Stream` and `Follow`.
+//! gRPC's framing, for the methods that carry data.
 //!
 //! Tonic gives each call a buffer in each direction, which stays as large as the largest message
 //! that it has carried. Here each message has memory of its own, so a quiet call holds none.
@@ -14,6 +14,7 @@ use axum::body::{Body, BodyDataStream};
 use axum::response::Response;
 use bytes::{BufMut, Bytes};
 use flotilla_proto::MAX_MESSAGE_BYTES;
+use flotilla_proto::wire::Fields;
 use futures::{Stream, StreamExt};
 use http_body_util::StreamBody;
 use hyper::HeaderMap;
@@ -45,6 +46,14 @@ impl Messages {
 
     pub async fn next(&mut self) -> Result<Option<Bytes>, Status> {
         std::future::poll_fn(|context| self.poll_next(context)).await
+    }
+
+    /// The first, once the request has ended.
+    pub async fn only(mut self) -> Result<Bytes, Status> {
+        let first =
+            self.next().await?.ok_or_else(|| Status::internal("the request has no message"))?;
+        while self.next().await?.is_some() {}
+        Ok(first)
     }
 
     pub fn poll_next(&mut self, context: &mut Context) -> Poll<Result<Option<Bytes>, Status>> {
@@ -105,11 +114,18 @@ pub fn respond(
 }
 
 pub fn encode(message: &impl Message) -> Bytes {
-    let length = message.encoded_len();
+    frame(message.encoded_len(), |bytes| message.encode_raw(bytes))
+}
+
+pub fn encode_fields(message: &impl Fields) -> Bytes {
+    frame(message.encoded_bytes(), |bytes| message.put(bytes))
+}
+
+fn frame(length: usize, write: impl FnOnce(&mut Vec<u8>)) -> Bytes {
     let mut bytes = Vec::with_capacity(PREFIX_BYTES + length);
     bytes.put_u8(0);
     bytes.put_u32(length as u32);
-    message.encode_raw(&mut bytes);
+    write(&mut bytes);
     bytes.into()
 }
 

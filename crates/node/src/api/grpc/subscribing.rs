@@ -65,7 +65,9 @@ async fn only_message<M: Message + Default + 'static>(call: Request<Body>) -> Re
 
 fn deadline_of<T>(call: &Request<T>) -> Option<Instant> {
     const LONGEST: Duration = Duration::from_secs(365 * 86_400);
-    timeout_of(call).filter(|&timeout| timeout < LONGEST).map(|timeout| Instant::now() + timeout)
+    timeout_of(call.metadata())
+        .filter(|&timeout| timeout < LONGEST)
+        .map(|timeout| Instant::now() + timeout)
 }
 
 /// Sends `replies` until the deadline, or until the node closes and its clients must look elsewhere.

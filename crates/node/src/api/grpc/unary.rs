@@ -4,7 +4,6 @@ use flotilla_control::Membership;
 use flotilla_multiraft::admission::{Account, OVERHEAD_BYTES, Permit};
 use flotilla_multiraft::{Operation, Reply};
 use flotilla_proto::{Request, Response, call_unary};
-use flotilla_shard::Command;
 use flotilla_types::{Error, NodeId};
 use tonic::Status;
 
@@ -23,20 +22,24 @@ impl Front {
         // Before any forwarding, since the leader then sees only this node's certificate.
         let request = confine(context.pass.as_deref(), request)?;
         let tokens = membership.map.tokens();
-        // A write may wait here for seconds, and is encoded again for each attempt.
-        let fingerprint = match &request {
-            Request::Write(write) => {
-                context.fingerprint.or_else(|| Some(Command::write(write).fingerprint().into()))
-            }
-            Request::Read(_) => None,
+        let first = Call::new(0, request.clone(), tokens);
+        // A write may wait here for seconds, and is encoded again for each later attempt.
+        let fingerprint = match &first.operation {
+            Operation::Write(command) => context.fingerprint.or(Some(command.fingerprint().into())),
+            Operation::Read(_) => None,
         };
-        let here = || async {
-            let call = Call::new(0, request.clone(), tokens);
-            check_unaltered(&call, fingerprint)?;
-            self.call_host(context, call).await
+        let shard = first.shard;
+        // Without a replica here it may never be wanted, and nothing counts its memory.
+        let is_here = membership.map.possible_holders(shard).any(|it| it == membership.node);
+        let mut first = is_here.then_some(first);
+        let here = || {
+            let call = first.take().unwrap_or_else(|| Call::new(0, request.clone(), tokens));
+            async move {
+                check_unaltered(&call, fingerprint)?;
+                self.call_host(context, call).await
+            }
         };
         let there = |hop| self.call_peer(hop, &context.account, request.clone(), fingerprint);
-        let shard = tokens.shard_at(request.token());
         match self.at_leader(&self.forwarder, context, membership, shard, here, there).await {
             Err(Error::Interrupted) if matches!(request, Request::Read(_)) => {
                 Err(Error::DeadlinePassed)
