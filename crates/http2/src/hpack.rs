@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 
 use crate::frame::{Code, Violation};
 use crate::huffman;
@@ -32,17 +33,17 @@ const STATIC_TABLE: [(&str, &str); 61] = [
     ("via", ""), ("www-authenticate", ""),
 ];
 
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Field {
-    pub name: Bytes,
-    pub value: Bytes,
+/// Most names, values and blocks need no allocation.
+pub type Text = SmallVec<[u8; 128]>;
+
+struct Field {
+    name: Bytes,
+    value: Box<[u8]>,
 }
 
-impl Field {
-    /// As both the table and the limit on a list of headers count it.
-    pub fn size(&self) -> usize {
-        self.name.len() + self.value.len() + 32
-    }
+/// Of a field, as both the table and the limit on a list of headers count it.
+pub fn size(name: &[u8], value: &[u8]) -> usize {
+    name.len() + value.len() + 32
 }
 
 pub struct Decoder {
@@ -60,52 +61,73 @@ impl Default for Decoder {
 
 impl Decoder {
     /// Every block must come here, even of a call that is refused, since it may change the table.
-    pub fn decode(&mut self, block: &[u8], deliver: impl FnMut(Field)) -> Result<(), Violation> {
+    pub fn decode(
+        &mut self,
+        block: &[u8],
+        deliver: impl FnMut(&[u8], &[u8]),
+    ) -> Result<(), Violation> {
         self.try_decode(block, deliver)
             .ok_or(Violation(Code::Compression, "headers cannot be decoded"))
     }
 
-    fn try_decode(&mut self, mut block: &[u8], mut deliver: impl FnMut(Field)) -> Option<()> {
+    fn try_decode(
+        &mut self,
+        mut block: &[u8],
+        mut deliver: impl FnMut(&[u8], &[u8]),
+    ) -> Option<()> {
         let input = &mut block;
         while let Some(0x20..0x40) = input.first() {
             self.limit_bytes = integer(input, 5).filter(|&bytes| bytes <= TABLE_BYTES)?;
             self.evict();
         }
-        while let Some(first) = input.first() {
-            deliver(match first {
-                0x80.. => self.get(integer(input, 7)?)?,
-                0x40.. => self.literal(input, 6).inspect(|field| self.insert(field.clone()))?,
+        let (mut name_text, mut value_text) = (Text::new(), Text::new());
+        while let Some(&first) = input.first() {
+            let (is_kept, index) = match first {
+                0x80.. => {
+                    let (name, value) = self.get(integer(input, 7)?)?;
+                    deliver(name, value);
+                    continue;
+                }
+                0x40.. => (true, integer(input, 6)?),
                 0x20.. => return None,
-                _ => self.literal(input, 4)?,
-            });
+                _ => (false, integer(input, 4)?),
+            };
+            let name = if index == 0 { string(input, &mut name_text)? } else { self.get(index)?.0 };
+            let value = string(input, &mut value_text)?;
+            deliver(name, value);
+            if is_kept {
+                // One byte can stand for a long name, so that is shared and not copied.
+                let name = self
+                    .entry(index)
+                    .map_or_else(|| Bytes::copy_from_slice(name), |it| it.name.clone());
+                self.insert(Field { name, value: value.into() });
+            }
         }
         Some(())
     }
 
-    fn literal(&self, input: &mut &[u8], prefix_bits: u32) -> Option<Field> {
-        let name = match integer(input, prefix_bits)? {
-            0 => string(input)?,
-            index => self.get(index)?.name,
-        };
-        Some(Field { name, value: string(input)? })
-    }
-
-    fn get(&self, index: usize) -> Option<Field> {
+    #[inline]
+    fn get(&self, index: usize) -> Option<(&[u8], &[u8])> {
         match STATIC_TABLE.get(index.checked_sub(1)?) {
-            Some(&(name, value)) => Some(Field { name: name.into(), value: value.into() }),
-            None => self.table.get(index - 1 - STATIC_TABLE.len()).cloned(),
+            Some((name, value)) => Some((name.as_bytes(), value.as_bytes())),
+            None => self.entry(index).map(|field| (&field.name[..], &field.value[..])),
         }
     }
 
+    #[inline]
+    fn entry(&self, index: usize) -> Option<&Field> {
+        self.table.get(index.checked_sub(1 + STATIC_TABLE.len())?)
+    }
+
     fn insert(&mut self, field: Field) {
-        self.bytes += field.size();
+        self.bytes += size(&field.name, &field.value);
         self.table.push_front(field);
         self.evict();
     }
 
     fn evict(&mut self) {
         while let Some(oldest) = self.table.pop_back_if(|_| self.bytes > self.limit_bytes) {
-            self.bytes -= oldest.size();
+            self.bytes -= size(&oldest.name, &oldest.value);
         }
     }
 }
@@ -126,20 +148,20 @@ fn integer(input: &mut &[u8], prefix_bits: u32) -> Option<usize> {
     None
 }
 
-fn string(input: &mut &[u8]) -> Option<Bytes> {
+/// `text` holds it if it has to be decoded.
+fn string<'a, 'b: 'a>(input: &mut &'b [u8], text: &'a mut Text) -> Option<&'a [u8]> {
     let is_huffman = *input.first()? >= 0x80;
     let length = integer(input, 7)?;
     let bytes = input.split_off(..length)?;
     if !is_huffman {
-        return Some(Bytes::copy_from_slice(bytes));
+        return Some(bytes);
     }
-    let mut text = huffman::decode(bytes)?;
-    // Long codes would leave it several times the room that the limits count.
-    text.shrink_to(2 * text.len());
-    Some(text.into())
+    text.clear();
+    huffman::decode(bytes, |byte| text.push(byte))?;
+    Some(text)
 }
 
-pub fn encode(name: &[u8], value: &[u8], block: &mut Vec<u8>) {
+pub fn encode(name: &[u8], value: &[u8], block: &mut Text) {
     block.push(0);
     for text in [name, value] {
         block.push(text.len().min(0x7f) as u8);
@@ -158,7 +180,7 @@ mod tests {
 
     fn decode(decoder: &mut Decoder, block: &[u8]) -> Option<String> {
         let mut text = Vec::new();
-        let add = |field: Field| text.extend([&field.name[..], b"=", &field.value, b" "].concat());
+        let add = |name: &[u8], value: &[u8]| text.extend([name, b"=", value, b" "].concat());
         decoder.decode(block, add).ok()?;
         String::from_utf8(text).ok()
     }
@@ -177,7 +199,7 @@ mod tests {
     #[test]
     fn what_we_write_can_be_read() {
         for length in [0, 126, 127, 128, 254, 255, 256, 20_000] {
-            let (value, mut block) = ("x".repeat(length), vec![EMPTY_TABLE]);
+            let (value, mut block) = ("x".repeat(length), Text::from_slice(&[EMPTY_TABLE]));
             encode(b"name", value.as_bytes(), &mut block);
             assert_eq!(decode(&mut Decoder::default(), &block), Some(format!("name={value} ")));
         }
@@ -186,18 +208,20 @@ mod tests {
     #[test]
     fn a_huffman_code_is_padded_with_fewer_than_eight_ones() {
         // The code of `a` is 00011.
-        assert_eq!(string(&mut &b"\x81\x1f"[..]).unwrap(), "a");
+        assert_eq!(string(&mut &b"\x81\x1f"[..], &mut Text::new()).unwrap(), b"a");
         for code in [&b"\x81\x18"[..], b"\x81\x1b", b"\x82\x1f\xff", b"\x84\xff\xff\xff\xff"] {
-            assert_eq!(string(&mut &code[..]), None);
+            assert_eq!(string(&mut &code[..], &mut Text::new()), None);
         }
     }
 
     #[test]
     fn the_table_keeps_to_its_size_whatever_is_put_in_it() {
-        let (decoder, mut entry) = (&mut Decoder::default(), Vec::new());
+        let (decoder, mut entry) = (&mut Decoder::default(), Text::new());
         encode(b"name", &[b'x'; TABLE_BYTES], &mut entry);
         entry[0] = 0x40;
-        for (block, fields) in [(b"\x40\0\0".repeat(1000), 128), (vec![0x20], 0), (entry, 0)] {
+        for (block, fields) in
+            [(b"\x40\0\0".repeat(1000), 128), (vec![0x20], 0), (entry.to_vec(), 0)]
+        {
             decode(decoder, &[b"\x3f\xe1\x1f", &block[..]].concat()).unwrap();
             assert_eq!((decoder.table.len(), decoder.bytes), (fields, 32 * fields));
         }

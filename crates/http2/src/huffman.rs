@@ -34,8 +34,8 @@ fn search(sorted: &[Code], bits: u32) -> Code {
     sorted[sorted.partition_point(|code| code.bits <= bits) - 1]
 }
 
-pub fn decode(mut input: &[u8]) -> Option<Vec<u8>> {
-    let (codes, mut text) = (&*CODES, Vec::with_capacity(input.len() * 8 / 5));
+pub fn decode(mut input: &[u8], mut deliver: impl FnMut(u8)) -> Option<()> {
+    let codes = &*CODES;
     // The highest `count` bits of `window` are unread, and the rest are ones, as padding is.
     let (mut window, mut count) = (u64::MAX, 0u8);
     loop {
@@ -46,7 +46,7 @@ pub fn decode(mut input: &[u8]) -> Option<Vec<u8>> {
             count += 8;
         }
         if count < 8 && window == u64::MAX {
-            return Some(text);
+            return Some(());
         }
         let code = match codes.by_first_byte[(window >> 56) as usize] {
             short @ Code { length: ..=8, .. } => short,
@@ -54,13 +54,16 @@ pub fn decode(mut input: &[u8]) -> Option<Vec<u8>> {
         };
         count = count.checked_sub(code.length)?;
         window = !(!window << code.length);
-        text.push(code.byte?);
+        deliver(code.byte?);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    fn decode(code: &[u8]) -> Option<Vec<u8>> {
+        let mut text = Vec::new();
+        super::decode(code, |byte| text.push(byte)).map(|()| text)
+    }
 
     fn encoded(text: &[u8]) -> Vec<u8> {
         let mut code = Vec::new();

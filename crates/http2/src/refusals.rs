@@ -17,7 +17,7 @@ pub struct Refusal(Vec<u8>);
 
 impl Refusal {
     pub fn new(status: StatusCode, headers: &HeaderMap) -> Refusal {
-        Refusal(head::encode(Some(status), headers))
+        Refusal(head::encode(Some(status), headers).into_vec())
     }
 }
 
