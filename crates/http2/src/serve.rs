@@ -22,6 +22,10 @@ const READ_BYTES: usize = 64 << 10;
 /// After this many reads or writes, the thread's other connections get their turn.
 const ROUNDS_PER_POLL: usize = 8;
 const CALLS_PER_ROUND: usize = 128;
+/// A connection whose calls are being refused rests for this part of their delay whenever it has run
+/// dry. Callers who retry at once would otherwise have it spend a core on small reads and writes.
+const RESTS_PER_DELAY: u32 = 5;
+const LONGEST_REST: Duration = Duration::from_millis(10);
 const TICK: Duration = Duration::from_secs(20);
 /// A client is pinged at this tick since it was last heard, and hung up on at the next.
 const PING_AT_TICK: u32 = 4;
@@ -54,6 +58,7 @@ pub async fn serve(
         slot,
         tick: pin!(sleep(TICK)),
         refusals_due: None,
+        rest: None,
         closing: Some(pin!(closing)),
     };
     std::future::poll_fn(|context| connection.poll(context)).await
@@ -78,6 +83,8 @@ struct Connection<'a, T, S: Service, C> {
     /// For all the refusals that are held.
     refusals_due: Option<Pin<Box<Sleep>>>,
     closing: Option<Pin<&'a mut C>>,
+    /// Until it ends, nothing is read, run or written.
+    rest: Option<Pin<Box<Sleep>>>,
 }
 
 impl<T, S, C> Connection<'_, T, S, C>
@@ -87,6 +94,11 @@ where
     C: Future<Output = ()>,
 {
     fn poll(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        if let Some(rest) = &mut self.rest {
+            ready!(rest.as_mut().poll(context));
+            self.rest = None;
+        }
+        let mut rest = None;
         for _ in 0..ROUNDS_PER_POLL {
             let was_behind = !self.session.takes_frames();
             let read = if was_behind { Poll::Pending } else { self.poll_read(context)? };
@@ -95,6 +107,7 @@ where
             }
             if let Some(delay) = self.session.refusals.delay.take() {
                 self.release_refusals_by(Instant::now() + delay);
+                rest = Some(LONGEST_REST.min(delay / RESTS_PER_DELAY));
             }
             if self.session.collect_woken() {
                 self.tend()?;
@@ -115,6 +128,10 @@ where
 
             let can_read = (read.is_ready() || was_behind) && self.session.takes_frames();
             let can_run = self.session.has_calls_to_run() && !self.session.out.is_full();
+            if let Some(rest) = rest.filter(|_| !can_read && !can_run) {
+                self.rest = Some(Box::pin(sleep(rest)));
+                break;
+            }
             if !can_read && !can_run && self.session.agenda.prepare_to_sleep(context.waker()) {
                 return Poll::Pending;
             }
