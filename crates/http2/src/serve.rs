@@ -26,6 +26,10 @@ const CALLS_PER_ROUND: usize = 128;
 /// dry. Callers who retry at once would otherwise have it spend a core on small reads and writes.
 const RESTS_PER_DELAY: u32 = 5;
 const LONGEST_REST: Duration = Duration::from_millis(10);
+/// A connection that has begun so many calls at once is looked at again this soon. How late that is shows
+/// how long its socket had to wait for the thread, which cannot be told of a connection that slept.
+const BUSY_CALLS: u32 = 8;
+const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(5);
 const TICK: Duration = Duration::from_secs(20);
 /// A client is pinged at this tick since it was last heard, and hung up on at the next.
 const PING_AT_TICK: u32 = 4;
@@ -58,7 +62,8 @@ pub async fn serve(
         slot,
         tick: pin!(sleep(TICK)),
         refusals_due: None,
-        rest: None,
+        due_back: None,
+        is_resting: false,
         closing: Some(pin!(closing)),
     };
     std::future::poll_fn(|context| connection.poll(context)).await
@@ -75,7 +80,7 @@ struct Connection<'a, T, S: Service, C> {
     silent_ticks: u32,
     /// The first read since anything was written.
     unanswered_since: Option<Instant>,
-    /// The first read since one found nothing.
+    /// The first read since one found nothing, or when that was due.
     reading_since: Option<Instant>,
     /// Wakes for the three below, so that a call pays for polling none of them.
     slot: Arc<Slot>,
@@ -83,8 +88,10 @@ struct Connection<'a, T, S: Service, C> {
     /// For all the refusals that are held.
     refusals_due: Option<Pin<Box<Sleep>>>,
     closing: Option<Pin<&'a mut C>>,
-    /// Until it ends, nothing is read, run or written.
-    rest: Option<Pin<Box<Sleep>>>,
+    /// Only for a busy connection.
+    due_back: Option<Pin<Box<Sleep>>>,
+    /// Whether nothing is read, run or written until then.
+    is_resting: bool,
 }
 
 impl<T, S, C> Connection<'_, T, S, C>
@@ -94,11 +101,14 @@ where
     C: Future<Output = ()>,
 {
     fn poll(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
-        if let Some(rest) = &mut self.rest {
-            ready!(rest.as_mut().poll(context));
-            self.rest = None;
+        if let Some(timer) = &mut self.due_back {
+            if self.is_resting {
+                ready!(timer.as_mut().poll(context));
+            }
+            self.reading_since.get_or_insert(timer.deadline().min(Instant::now()));
+            self.due_back = None;
         }
-        let mut rest = None;
+        let (mut rest, calls_before) = (None, self.session.calls_begun());
         for _ in 0..ROUNDS_PER_POLL {
             let was_behind = !self.session.takes_frames();
             let read = if was_behind { Poll::Pending } else { self.poll_read(context)? };
@@ -128,11 +138,22 @@ where
 
             let can_read = (read.is_ready() || was_behind) && self.session.takes_frames();
             let can_run = self.session.has_calls_to_run() && !self.session.out.is_full();
-            if let Some(rest) = rest.filter(|_| !can_read && !can_run) {
-                self.rest = Some(Box::pin(sleep(rest)));
-                break;
+            if can_read || can_run {
+                continue;
             }
-            if !can_read && !can_run && self.session.agenda.prepare_to_sleep(context.waker()) {
+            if rest.is_some() || self.session.agenda.prepare_to_sleep(context.waker()) {
+                let is_busy = self.session.calls_begun() - calls_before >= BUSY_CALLS;
+                self.is_resting = rest.is_some();
+                if let Some(pause) = rest.or(is_busy.then_some(LOOK_AGAIN_AFTER))
+                    && self
+                        .due_back
+                        .insert(Box::pin(sleep(pause)))
+                        .as_mut()
+                        .poll(context)
+                        .is_ready()
+                {
+                    break;
+                }
                 return Poll::Pending;
             }
         }

@@ -57,8 +57,7 @@ impl<S: Service> Service for Screened<'_, S> {
         let is_refused = is_direct
             && unary_writes::is_write(call.header(":path")?)
             && (unary_writes::is_stale(call.behind_for, timeout)
-                || self.account.room_for_writes(timeout) <= call.new_calls)
-            && !self.may_examine();
+                || self.account.room_for_writes(timeout) <= call.new_calls && !self.may_examine());
         is_refused.then(|| unary_writes::refuse_unread(self.account, timeout))
     }
 

@@ -84,7 +84,7 @@ pub fn timeout<'a>(
 }
 
 pub fn is_stale(behind_for: Duration, timeout: Duration) -> bool {
-    behind_for > NOT_BEHIND.max(timeout / 2)
+    behind_for > NOT_BEHIND.max(timeout / 4)
 }
 
 /// The answer, and how long to hold it back.
