@@ -188,6 +188,17 @@ impl Account {
         bound.saturating_sub(self.requests.used().requests).div_ceil(HELD_PER_FREE + 1)
     }
 
+    /// The requests that a write now has ahead of it.
+    pub fn queue_length(&self) -> usize {
+        self.node.queue_length()
+    }
+
+    /// A unary write that its leader has answered. It counts as queue, so it must set the pace too. Or a
+    /// node that leads nothing would keep the pace of its worst moment, for as long as that refuses any.
+    pub fn record_forwarded_wait(&self, ahead: usize, wait: Duration) {
+        self.node.limits.lock().expect("nothing panics under it").record_wait(ahead, wait);
+    }
+
     pub fn on_refused_writes(&self) {
         self.node.wait_limit.on_refusal();
     }

@@ -22,6 +22,7 @@ pub struct NodeLimits {
     finished: [usize; 3],
     elapsed: Duration,
     busiest_share: f64,
+    forwarded: Samples,
 }
 
 #[derive(Default)]
@@ -33,9 +34,9 @@ struct LastReport {
 
 impl NodeLimits {
     pub fn new(first_limit: QueueLimit) -> NodeLimits {
-        let (waits, ledgers, finished, elapsed, busiest_share) = Default::default();
+        let (waits, ledgers, finished, elapsed, busiest_share, forwarded) = Default::default();
         let limits = [first_limit.allowing_for_round_trips(), first_limit, first_limit];
-        NodeLimits { limits, waits, ledgers, finished, elapsed, busiest_share }
+        NodeLimits { limits, waits, ledgers, finished, elapsed, busiest_share, forwarded }
     }
 
     /// Returns its number.
@@ -46,6 +47,11 @@ impl NodeLimits {
 
     pub fn ledgers(&self) -> usize {
         self.ledgers.len()
+    }
+
+    /// Of a write that no ledger here has seen.
+    pub fn record_wait(&mut self, ahead: usize, wait: Duration) {
+        self.forwarded.record(ahead, wait);
     }
 
     /// An interval ends when every ledger has reported, or when one has had to wait a whole interval for that.
@@ -75,6 +81,7 @@ impl NodeLimits {
         let (elapsed, share) =
             (std::mem::take(&mut self.elapsed), std::mem::take(&mut self.busiest_share));
         self.ledgers.iter_mut().for_each(|it| it.is_new = false);
+        self.waits.add(std::mem::take(&mut self.forwarded));
         self.waits.adapt(&node.wait_limit, node.queue_length(), share, elapsed);
         let stuck = self.ledgers.iter().map(|it| it.stuck).sum();
         let budgets = [(&node.requests, stuck), (&node.reads[0], 0), (&node.reads[1], 0)];
@@ -91,6 +98,23 @@ impl NodeLimits {
 mod tests {
     use super::*;
     use crate::admission::Load;
+
+    #[test]
+    fn a_node_that_lost_its_leaders_in_an_overload_goes_by_the_writes_that_it_forwards() {
+        let node = std::sync::Arc::new(Admission::new(Load { requests: 4096, bytes: 1 << 30 }));
+        let (account, ms) = (node.open_account(), Duration::from_millis);
+        let ledger = node.limits.lock().unwrap().add_ledger();
+        let end_interval = |tally| {
+            account.on_refused_writes();
+            node.limits.lock().unwrap().report(ledger, tally, 0, 1.0, ms(100), &node);
+            account.room_for_writes(ms(100))
+        };
+        let mut overloaded = Tally::default();
+        overloaded.waits.record(50, ms(2000));
+        assert!(end_interval(overloaded) < 10);
+        account.record_forwarded_wait(8, ms(2));
+        assert!(end_interval(Tally::default()) > 50);
+    }
 
     #[test]
     fn the_limit_follows_what_all_workers_finish_together_even_if_one_never_reports() {

@@ -1,5 +1,7 @@
 //! Calls that come one at a time, from clients that need not know where the leaders are.
 
+use std::time::Instant;
+
 use flotilla_control::Membership;
 use flotilla_multiraft::admission::{Account, OVERHEAD_BYTES, Permit};
 use flotilla_multiraft::{Operation, Reply};
@@ -75,7 +77,11 @@ impl Front {
         if let Some(fingerprint) = fingerprint {
             request.metadata_mut().insert(FINGERPRINT, fingerprint.into());
         }
+        let (ahead, began) = (account.queue_length(), Instant::now());
         let result = call_unary(&mut hop.client, request).await?;
+        if fingerprint.is_some() {
+            account.record_forwarded_wait(ahead, began.elapsed());
+        }
         result.try_into().map_err(flotilla_proto::status_from_error)
     }
 }
