@@ -1,4 +1,4 @@
-//! HPACK (RFC 7541): all of it for reading, and only literals for writing.
+//! HPACK (RFC 7541): all of it for reading, and literals for writing, which a run of equal blocks can repeat.
 
 use std::collections::VecDeque;
 
@@ -9,7 +9,7 @@ use crate::frame::{Code, Violation};
 use crate::huffman;
 
 /// The protocol's default, which we never change.
-const TABLE_BYTES: usize = 4096;
+pub const TABLE_BYTES: usize = 4096;
 /// Begins each block that we write: our table is empty, whatever size the client allows it.
 pub const EMPTY_TABLE: u8 = 0x20;
 
@@ -162,7 +162,22 @@ fn string<'a, 'b: 'a>(input: &mut &'b [u8], text: &'a mut Text) -> Option<&'a [u
 }
 
 pub fn encode(name: &[u8], value: &[u8], block: &mut Text) {
-    block.push(0);
+    encode_literal(0, name, value, block);
+}
+
+/// A block that leaves just these fields in the table, and one that may follow it to say the same again.
+pub fn encode_repeatable(fields: &[(&[u8], &[u8])]) -> [Text; 2] {
+    const WHOLE_TABLE: &[u8] = b"\x3f\xe1\x1f";
+    let bytes: usize = fields.iter().map(|(name, value)| size(name, value)).sum();
+    assert!(bytes <= TABLE_BYTES && STATIC_TABLE.len() + fields.len() < 0x7f, "they do not fit");
+    let mut first = Text::from_slice(&[EMPTY_TABLE]);
+    first.extend_from_slice(WHOLE_TABLE);
+    fields.iter().for_each(|(name, value)| encode_literal(0x40, name, value, &mut first));
+    [first, (1..=fields.len()).rev().map(|age| 0x80 | (STATIC_TABLE.len() + age) as u8).collect()]
+}
+
+fn encode_literal(kind: u8, name: &[u8], value: &[u8], block: &mut Text) {
+    block.push(kind);
     for text in [name, value] {
         block.push(text.len().min(0x7f) as u8);
         let mut rest = text.len().checked_sub(0x7f);

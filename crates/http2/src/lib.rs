@@ -14,8 +14,8 @@
 //! calls that [`Limits`] allows, a few thousand refusals, one piece of each answer, and what one write
 //! left unsent. So is the work that it does before the thread's other tasks get their turn.
 //!
-//! It pushes nothing, ignores priorities and a request's trailers, and does not compress the headers
-//! that it sends.
+//! It pushes nothing, ignores priorities and a request's trailers, and of the headers that it sends
+//! compresses only runs of refusals.
 
 mod agenda;
 mod call;

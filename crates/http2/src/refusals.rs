@@ -8,16 +8,25 @@ use http::{HeaderMap, StatusCode};
 
 use crate::frame::{Code, Output};
 use crate::head;
+use crate::hpack::{self, Text};
 
-/// With this many, all are answered at once, and no more frames are read until some have gone.
+/// With this many, they are answered at once, and no more frames are read until some have gone.
 const MOST_HELD: usize = 4096;
 
 /// A response of headers alone, encoded once.
-pub struct Refusal(Vec<u8>);
+pub struct Refusal {
+    literal: Text,
+    first: Text,
+    /// A few bytes, for when it directly follows itself.
+    again: Text,
+}
 
 impl Refusal {
     pub fn new(status: StatusCode, headers: &HeaderMap) -> Refusal {
-        Refusal(head::encode(Some(status), headers).into_vec())
+        let mut fields = vec![(&b":status"[..], status.as_str().as_bytes())];
+        fields.extend(headers.iter().map(|(name, value)| (name.as_ref(), value.as_bytes())));
+        let [first, again] = hpack::encode_repeatable(&fields);
+        Refusal { literal: head::encode(Some(status), headers), first, again }
     }
 }
 
@@ -42,6 +51,8 @@ pub struct Refusals {
     due: usize,
     /// The shortest that has been asked for since the timer was last set.
     pub delay: Option<Duration>,
+    /// The client's table of headers may not hold a refusal.
+    pub has_small_table: bool,
 }
 
 impl Refusals {
@@ -50,7 +61,8 @@ impl Refusals {
         self.held.push_back(Refused { stream, request, answer });
         self.delay = Some(self.delay.map_or(delay, |earlier| earlier.min(delay)));
         if self.is_full() {
-            self.release();
+            // The newest has yet to send its request, and would need a reset too.
+            self.due = self.held.len() - 1;
         }
     }
 
@@ -79,10 +91,24 @@ impl Refusals {
 
     /// Answers those that are due, as far as the output has room.
     pub fn send(&mut self, out: &mut Output) {
+        let mut in_table = None;
         while let Some(refused) = self.held.pop_front_if(|_| self.due > 0 && !out.is_full()) {
             self.due -= 1;
             if refused.request != Progress::Cancelled {
-                out.headers(refused.stream, &refused.answer.0, true);
+                let Refusal { literal, first, again } = refused.answer;
+                let own = std::ptr::from_ref(refused.answer);
+                let is_repeat = in_table.replace(own) == Some(own);
+                out.headers(
+                    refused.stream,
+                    if self.has_small_table {
+                        literal
+                    } else if is_repeat {
+                        again
+                    } else {
+                        first
+                    },
+                    true,
+                );
             }
             if refused.request == Progress::Sending {
                 out.reset(refused.stream, Code::NoError);

@@ -30,6 +30,7 @@ async fn answer(request: Request<Incoming>) -> Response<BoxBody<Bytes, Reset>> {
         "/echo" => body.boxed(),
         "/elsewhere" => whole(tokio::spawn(body.collect()).await.unwrap().unwrap().to_bytes()),
         "/long" => whole(vec![7; LONG_BYTES].into()),
+        "/behind" => whole(body.behind_for().as_millis().to_string().into()),
         "/never" => std::future::pending().await,
         _ => Empty::new().map_err(|never| match never {}).boxed(),
     });
@@ -449,4 +450,42 @@ async fn a_client_cannot_keep_a_closing_connection_for_ever() {
     sleep(Duration::from_secs(1)).await;
     client.write_all(&[OPENING, &frame(6, 1, 0, b"farewell")].concat()).await.unwrap();
     timeout(Duration::from_secs(101), server).await.expect("it is stuck").unwrap().unwrap_err();
+}
+
+#[tokio::test(start_paused = true)]
+async fn runs_of_refusals_and_the_answers_between_them_are_understood_with_any_table_of_headers() {
+    for table_bytes in [0, 100, 4096, 65_536] {
+        let (socket, _server) = start(1 << 20);
+        let handshake =
+            h2::client::Builder::new().header_table_size(table_bytes).handshake::<_, Bytes>(socket);
+        let (mut client, connection) = handshake.await.unwrap();
+        tokio::spawn(connection);
+        for (path, status) in [("/busy", 429), ("/busy", 429), ("/empty", 200), ("/busy", 429)] {
+            let calls = (0..20).map(|_| client.send_request(request(path), true).unwrap().0);
+            for response in promptly(join_all(calls)).await {
+                assert_eq!(response.unwrap().status(), status);
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_connection_is_behind_for_as_long_as_its_thread_was_away_and_a_quiet_one_is_not() {
+    for (is_thread_away, behind_ms) in [(true, "295"), (false, "0")] {
+        let (socket, server) = tokio::io::duplex(1 << 20);
+        let mut server = Box::pin(serve(server, LIMITS, Answers, std::future::pending()));
+        let (client, connection) = h2::client::handshake(socket).await.unwrap();
+        tokio::spawn(connection);
+        let burst = join_all((0..20).map(|_| call(&client, "/empty", Vec::new())));
+        tokio::select! { _ = &mut server => panic!(), _ = burst => {} }
+        let pause = sleep(Duration::from_millis(300));
+        tokio::select! { _ = &mut server, if !is_thread_away => panic!(), () = pause => {} }
+        let caller = client.clone();
+        let answer = tokio::spawn(async move { call(&caller, "/behind", Vec::new()).await });
+        for _ in 0..10 {
+            tokio::task::yield_now().await;
+        }
+        let answer = tokio::select! { _ = &mut server => panic!(), it = answer => it.unwrap() };
+        assert_eq!(String::from_utf8(answer).unwrap(), behind_ms);
+    }
 }
