@@ -27,7 +27,7 @@ use crate::stats::Stats;
 use crate::value::{LOG, ROOM_PREFIX};
 use crate::worker::{Outcome, Progress, Worker};
 use crate::workload::WriteOp;
-use crate::{Workload, preload, probes};
+use crate::{Workload, pacer, preload, probes};
 
 /// By default, probes are spaced so as to add no more than this many writes a second.
 const PROBES_PER_S: f64 = 2000.0;
@@ -216,9 +216,7 @@ impl Bench {
                 let start = *started.borrow();
                 worker.run(start, &progress).await
             };
-            threads.spawn_blocking(|| {
-                tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(work)
-            });
+            threads.spawn_blocking(|| pacer::run(work)?);
         }
         for _ in &self.0.rooms {
             tokio::select! {

@@ -14,7 +14,7 @@ use crate::counters;
 use crate::expiry::Expiry;
 use crate::followers::{Delivery, Followers};
 use crate::judge::{Ack, Judge, WRONG_KIND, Wrong};
-use crate::pacer::Pacer;
+use crate::pacer::{self, Pacer};
 use crate::probes::Probes;
 use crate::rooms::Rooms;
 use crate::run::Plan;
@@ -25,7 +25,8 @@ use crate::traffic::{Change, Purpose, Traffic};
 use crate::value::{Place, Slot, Stamp};
 
 /// The least time between two rounds of sending, so that a high rate is not one wake-up a request.
-/// It grows from the first to the second with a thread's rate. The wait counts in every latency.
+/// It grows from the first to the second with a thread's rate, and such a thread also reads its replies only
+/// once in a round. Both waits count in every latency.
 const ROUND_PAUSES: [Duration; 2] = [Duration::from_micros(250), Duration::from_millis(1)];
 const REQUESTS_PER_S_AT_LONGEST_PAUSE: f64 = 100_000.0;
 /// A thread that has fallen behind still turns to its sockets after this many.
@@ -150,21 +151,23 @@ impl<'a> Worker<'a> {
         let (mut completions, mut deliveries) = (Vec::new(), Vec::new());
         loop {
             tokio::select! {
-                // Driving comes first, since that is what sends the last round's requests.
-                biased;
-                () = self.callers.drive(&mut completions) => {
-                    self.on_completions(&mut completions, start.elapsed(), progress);
-                }
-                () = self.followers.receive(&mut deliveries) => {
-                    let now = start.elapsed();
-                    deliveries.drain(..).for_each(|delivery| self.on_delivery(delivery, now));
-                }
-                expired = pacer.expired() => {
-                    expired?;
-                    let Some(next_round) = self.round(start.elapsed()) else { break };
-                    pacer.set(next_round.saturating_sub(start.elapsed()))?;
-                }
-            }
+                            // Driving comes first, since that is what sends the last round's requests.
+                            biased;
+                            () = self.callers.drive(&mut completions) => {
+                                self.on_completions(&mut completions, start.elapsed(), progress);
+                            }
+                            () = self.followers.receive(&mut deliveries) => {
+                                let now = start.elapsed();
+                                deliveries.drain(..).for_each(|delivery| self.on_delivery(delivery, now));
+                            }
+                            expired = pacer.expired() => {
+                                expired?;
+                                let now = start.elapsed();
+            let Some(next_round) = self.round(now) else { break };
+                                pacer.set(next_round.saturating_sub(start.elapsed()))?;
+            if self.round_pause > ROUND_PAUSES[0] { pacer::stay_deaf(start + now + self.round_pause); }
+                            }
+                        }
         }
         self.stats.records_undelivered = self.followers.awaited() as u64;
         self.stats.records_skipped = self.followers.skipped() as u64;
