@@ -584,3 +584,12 @@ async fn a_follower_that_is_not_served_says_so_however_often_its_wait_is_cancell
         (Step::Fail(Error::Overloaded(Limit::Requests)), Error::Overloaded(Limit::Requests));
     join_all([refused, (Step::Ignore, Error::DeadlinePassed)].map(run)).await;
 }
+
+#[tokio::test]
+async fn a_write_to_a_shard_that_waits_for_a_node_says_so_though_later_refusals_are_late() {
+    use flotilla_types::{AwaitedPeer, NodeId};
+    let cluster = Cluster::start();
+    let waits = Error::Unconfirmed { node: NodeId(1), peer: AwaitedPeer::Absent(NodeId(3)) };
+    cluster.state().script.extend([Step::Fail(waits.clone()), Step::Ignore]);
+    assert_eq!(append(&cluster.client(HASTY).await).await, Err(waits));
+}
