@@ -101,12 +101,11 @@ where
     C: Future<Output = ()>,
 {
     fn poll(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
-        if let Some(timer) = &mut self.due_back {
-            if self.is_resting {
-                ready!(timer.as_mut().poll(context));
-            }
-            self.reading_since.get_or_insert(timer.deadline().min(Instant::now()));
-            self.due_back = None;
+        if let Some(timer) = self.due_back.as_mut().filter(|_| self.is_resting) {
+            ready!(timer.as_mut().poll(context));
+        }
+        if let Some(timer) = self.due_back.take_if(|it| it.deadline() <= Instant::now()) {
+            self.reading_since.get_or_insert(timer.deadline());
         }
         let (mut rest, calls_before) = (None, self.session.calls_begun());
         for _ in 0..ROUNDS_PER_POLL {
