@@ -26,6 +26,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type TopRequest_Order int32
+
+const (
+	// The sum of the three.
+	TopRequest_TOTAL      TopRequest_Order = 0
+	TopRequest_WRITES     TopRequest_Order = 1
+	TopRequest_READS      TopRequest_Order = 2
+	TopRequest_DELIVERIES TopRequest_Order = 3
+)
+
+// Enum value maps for TopRequest_Order.
+var (
+	TopRequest_Order_name = map[int32]string{
+		0: "TOTAL",
+		1: "WRITES",
+		2: "READS",
+		3: "DELIVERIES",
+	}
+	TopRequest_Order_value = map[string]int32{
+		"TOTAL":      0,
+		"WRITES":     1,
+		"READS":      2,
+		"DELIVERIES": 3,
+	}
+)
+
+func (x TopRequest_Order) Enum() *TopRequest_Order {
+	p := new(TopRequest_Order)
+	*p = x
+	return p
+}
+
+func (x TopRequest_Order) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (TopRequest_Order) Descriptor() protoreflect.EnumDescriptor {
+	return file_flotilla_v1_admin_proto_enumTypes[0].Descriptor()
+}
+
+func (TopRequest_Order) Type() protoreflect.EnumType {
+	return &file_flotilla_v1_admin_proto_enumTypes[0]
+}
+
+func (x TopRequest_Order) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use TopRequest_Order.Descriptor instead.
+func (TopRequest_Order) EnumDescriptor() ([]byte, []int) {
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{5, 0}
+}
+
 type ChangeNodesRequest_Action int32
 
 const (
@@ -65,11 +118,11 @@ func (x ChangeNodesRequest_Action) String() string {
 }
 
 func (ChangeNodesRequest_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_flotilla_v1_admin_proto_enumTypes[0].Descriptor()
+	return file_flotilla_v1_admin_proto_enumTypes[1].Descriptor()
 }
 
 func (ChangeNodesRequest_Action) Type() protoreflect.EnumType {
-	return &file_flotilla_v1_admin_proto_enumTypes[0]
+	return &file_flotilla_v1_admin_proto_enumTypes[1]
 }
 
 func (x ChangeNodesRequest_Action) Number() protoreflect.EnumNumber {
@@ -78,7 +131,7 @@ func (x ChangeNodesRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeNodesRequest_Action.Descriptor instead.
 func (ChangeNodesRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{9, 0}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type StatusRequest struct {
@@ -143,8 +196,10 @@ type ClusterStatus struct {
 	MaxAgesUnconfirmed bool `protobuf:"varint,70,opt,name=max_ages_unconfirmed,json=maxAgesUnconfirmed,proto3" json:"max_ages_unconfirmed,omitempty"`
 	// The least of the nodes' `purged_through_ms`. Unset if any is, as while a node does not answer.
 	PurgedThroughMs *uint64 `protobuf:"varint,80,opt,name=purged_through_ms,json=purgedThroughMs,proto3,oneof" json:"purged_through_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The one in force: nodes store and send nothing that a later one adds.
+	Format        uint32 `protobuf:"varint,90,opt,name=format,proto3" json:"format,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -261,6 +316,13 @@ func (x *ClusterStatus) GetPurgedThroughMs() uint64 {
 	return 0
 }
 
+func (x *ClusterStatus) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -314,9 +376,16 @@ type NodeStatus struct {
 	// For how long past `erase_within` it may have held some such bytes.
 	PurgeOverdueMs uint64 `protobuf:"varint,81,opt,name=purge_overdue_ms,json=purgeOverdueMs,proto3" json:"purge_overdue_ms,omitempty"`
 	// Why it cannot finish a purge, in words. Empty if nothing is in the way.
-	PurgeHoldup   string `protobuf:"bytes,82,opt,name=purge_holdup,json=purgeHoldup,proto3" json:"purge_holdup,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PurgeHoldup string `protobuf:"bytes,82,opt,name=purge_holdup,json=purgeHoldup,proto3" json:"purge_holdup,omitempty"`
+	// Of its binary.
+	Release string `protobuf:"bytes,90,opt,name=release,proto3" json:"release,omitempty"`
+	Commit  string `protobuf:"bytes,91,opt,name=commit,proto3" json:"commit,omitempty"`
+	// The newest that its binary speaks.
+	NewestFormat uint32 `protobuf:"varint,92,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
+	// What a binary must speak to open its data directory.
+	DirectoryFormat uint32 `protobuf:"varint,93,opt,name=directory_format,json=directoryFormat,proto3" json:"directory_format,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -566,6 +635,317 @@ func (x *NodeStatus) GetPurgeHoldup() string {
 	return ""
 }
 
+func (x *NodeStatus) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetCommit() string {
+	if x != nil {
+		return x.Commit
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetNewestFormat() uint32 {
+	if x != nil {
+		return x.NewestFormat
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetDirectoryFormat() uint32 {
+	if x != nil {
+		return x.DirectoryFormat
+	}
+	return 0
+}
+
+type FinalizeUpgradeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalizeUpgradeRequest) Reset() {
+	*x = FinalizeUpgradeRequest{}
+	mi := &file_flotilla_v1_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeUpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeUpgradeRequest) ProtoMessage() {}
+
+func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
+func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{3}
+}
+
+type FinalizeUpgradeReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The one that is now in force.
+	Format        uint32 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalizeUpgradeReply) Reset() {
+	*x = FinalizeUpgradeReply{}
+	mi := &file_flotilla_v1_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeUpgradeReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeUpgradeReply) ProtoMessage() {}
+
+func (x *FinalizeUpgradeReply) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeUpgradeReply.ProtoReflect.Descriptor instead.
+func (*FinalizeUpgradeReply) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FinalizeUpgradeReply) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+type TopRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Order TopRequest_Order       `protobuf:"varint,1,opt,name=order,proto3,enum=flotilla.v1.TopRequest_Order" json:"order,omitempty"`
+	// Of partitions. Empty for all of them.
+	Prefix []byte `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// 0 means 10. At most 100 are listed.
+	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TopRequest) Reset() {
+	*x = TopRequest{}
+	mi := &file_flotilla_v1_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TopRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TopRequest) ProtoMessage() {}
+
+func (x *TopRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TopRequest.ProtoReflect.Descriptor instead.
+func (*TopRequest) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TopRequest) GetOrder() TopRequest_Order {
+	if x != nil {
+		return x.Order
+	}
+	return TopRequest_TOTAL
+}
+
+func (x *TopRequest) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *TopRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type TopReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The busiest first.
+	Partitions []*PartitionLoad `protobuf:"bytes,1,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	// The partitions that these lead are missing.
+	SilentNodes   []uint32 `protobuf:"varint,2,rep,packed,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TopReply) Reset() {
+	*x = TopReply{}
+	mi := &file_flotilla_v1_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TopReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TopReply) ProtoMessage() {}
+
+func (x *TopReply) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TopReply.ProtoReflect.Descriptor instead.
+func (*TopReply) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *TopReply) GetPartitions() []*PartitionLoad {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
+func (x *TopReply) GetSilentNodes() []uint32 {
+	if x != nil {
+		return x.SilentNodes
+	}
+	return nil
+}
+
+// Estimates, from a sample.
+type PartitionLoad struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Partition  []byte                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Shard      uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Leader     uint32                 `protobuf:"varint,3,opt,name=leader,proto3" json:"leader,omitempty"`
+	WritesPerS uint64                 `protobuf:"varint,4,opt,name=writes_per_s,json=writesPerS,proto3" json:"writes_per_s,omitempty"`
+	ReadsPerS  uint64                 `protobuf:"varint,5,opt,name=reads_per_s,json=readsPerS,proto3" json:"reads_per_s,omitempty"`
+	// New records and changes, once for each subscription that gets them.
+	DeliveriesPerS uint64 `protobuf:"varint,6,opt,name=deliveries_per_s,json=deliveriesPerS,proto3" json:"deliveries_per_s,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *PartitionLoad) Reset() {
+	*x = PartitionLoad{}
+	mi := &file_flotilla_v1_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartitionLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartitionLoad) ProtoMessage() {}
+
+func (x *PartitionLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartitionLoad.ProtoReflect.Descriptor instead.
+func (*PartitionLoad) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PartitionLoad) GetPartition() []byte {
+	if x != nil {
+		return x.Partition
+	}
+	return nil
+}
+
+func (x *PartitionLoad) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *PartitionLoad) GetLeader() uint32 {
+	if x != nil {
+		return x.Leader
+	}
+	return 0
+}
+
+func (x *PartitionLoad) GetWritesPerS() uint64 {
+	if x != nil {
+		return x.WritesPerS
+	}
+	return 0
+}
+
+func (x *PartitionLoad) GetReadsPerS() uint64 {
+	if x != nil {
+		return x.ReadsPerS
+	}
+	return 0
+}
+
+func (x *PartitionLoad) GetDeliveriesPerS() uint64 {
+	if x != nil {
+		return x.DeliveriesPerS
+	}
+	return 0
+}
+
 type PurgeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Those of the last reply, or none for a new purge.
@@ -576,7 +956,7 @@ type PurgeRequest struct {
 
 func (x *PurgeRequest) Reset() {
 	*x = PurgeRequest{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[3]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +968,7 @@ func (x *PurgeRequest) String() string {
 func (*PurgeRequest) ProtoMessage() {}
 
 func (x *PurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[3]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +981,7 @@ func (x *PurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeRequest.ProtoReflect.Descriptor instead.
 func (*PurgeRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PurgeRequest) GetTickets() map[uint32]uint64 {
@@ -624,7 +1004,7 @@ type PurgeReply struct {
 
 func (x *PurgeReply) Reset() {
 	*x = PurgeReply{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[4]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +1016,7 @@ func (x *PurgeReply) String() string {
 func (*PurgeReply) ProtoMessage() {}
 
 func (x *PurgeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[4]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +1029,7 @@ func (x *PurgeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeReply.ProtoReflect.Descriptor instead.
 func (*PurgeReply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PurgeReply) GetTickets() map[uint32]uint64 {
@@ -686,7 +1066,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[5]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +1078,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[5]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +1091,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Leadership) GetCapacitySixteenths() uint32 {
@@ -749,7 +1129,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[6]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +1141,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[6]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +1154,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CatchUp) GetShardsLeft() uint64 {
@@ -814,7 +1194,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[7]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +1206,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[7]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +1219,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LocateRequest) GetPartition() []byte {
@@ -865,7 +1245,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[8]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +1257,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[8]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +1270,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Location) GetShard() uint32 {
@@ -939,7 +1319,7 @@ type ChangeNodesRequest struct {
 
 func (x *ChangeNodesRequest) Reset() {
 	*x = ChangeNodesRequest{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[9]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1331,7 @@ func (x *ChangeNodesRequest) String() string {
 func (*ChangeNodesRequest) ProtoMessage() {}
 
 func (x *ChangeNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[9]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1344,7 @@ func (x *ChangeNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodesRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodesRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ChangeNodesRequest) GetAction() ChangeNodesRequest_Action {
@@ -991,7 +1371,7 @@ type ChangeNodesReply struct {
 
 func (x *ChangeNodesReply) Reset() {
 	*x = ChangeNodesReply{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[10]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1383,7 @@ func (x *ChangeNodesReply) String() string {
 func (*ChangeNodesReply) ProtoMessage() {}
 
 func (x *ChangeNodesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[10]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1396,7 @@ func (x *ChangeNodesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodesReply.ProtoReflect.Descriptor instead.
 func (*ChangeNodesReply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ChangeNodesReply) GetMapVersion() uint64 {
@@ -1042,7 +1422,7 @@ type MaxAgeRule struct {
 
 func (x *MaxAgeRule) Reset() {
 	*x = MaxAgeRule{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[11]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1434,7 @@ func (x *MaxAgeRule) String() string {
 func (*MaxAgeRule) ProtoMessage() {}
 
 func (x *MaxAgeRule) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[11]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1447,7 @@ func (x *MaxAgeRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaxAgeRule.ProtoReflect.Descriptor instead.
 func (*MaxAgeRule) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MaxAgeRule) GetPrefix() []byte {
@@ -1105,7 +1485,7 @@ type SetMaxAgesRequest struct {
 
 func (x *SetMaxAgesRequest) Reset() {
 	*x = SetMaxAgesRequest{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[12]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1497,7 @@ func (x *SetMaxAgesRequest) String() string {
 func (*SetMaxAgesRequest) ProtoMessage() {}
 
 func (x *SetMaxAgesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[12]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1510,7 @@ func (x *SetMaxAgesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaxAgesRequest.ProtoReflect.Descriptor instead.
 func (*SetMaxAgesRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetMaxAgesRequest) GetRules() []*MaxAgeRule {
@@ -1157,7 +1537,7 @@ type SetMaxAgesReply struct {
 
 func (x *SetMaxAgesReply) Reset() {
 	*x = SetMaxAgesReply{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[13]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1549,7 @@ func (x *SetMaxAgesReply) String() string {
 func (*SetMaxAgesReply) ProtoMessage() {}
 
 func (x *SetMaxAgesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[13]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1562,7 @@ func (x *SetMaxAgesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaxAgesReply.ProtoReflect.Descriptor instead.
 func (*SetMaxAgesReply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetMaxAgesReply) GetMapVersion() uint64 {
@@ -1200,7 +1580,7 @@ type MaxAgesRequest struct {
 
 func (x *MaxAgesRequest) Reset() {
 	*x = MaxAgesRequest{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[14]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1592,7 @@ func (x *MaxAgesRequest) String() string {
 func (*MaxAgesRequest) ProtoMessage() {}
 
 func (x *MaxAgesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[14]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1605,7 @@ func (x *MaxAgesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaxAgesRequest.ProtoReflect.Descriptor instead.
 func (*MaxAgesRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 type MaxAgesReply struct {
@@ -1247,7 +1627,7 @@ type MaxAgesReply struct {
 
 func (x *MaxAgesReply) Reset() {
 	*x = MaxAgesReply{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[15]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1639,7 @@ func (x *MaxAgesReply) String() string {
 func (*MaxAgesReply) ProtoMessage() {}
 
 func (x *MaxAgesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[15]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1652,7 @@ func (x *MaxAgesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaxAgesReply.ProtoReflect.Descriptor instead.
 func (*MaxAgesReply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MaxAgesReply) GetVersion() uint64 {
@@ -1322,7 +1702,7 @@ var File_flotilla_v1_admin_proto protoreflect.FileDescriptor
 const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x17flotilla/v1/admin.proto\x12\vflotilla.v1\"\x0f\n" +
-	"\rStatusRequest\"\xe8\x03\n" +
+	"\rStatusRequest\"\x80\x04\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -1339,9 +1719,10 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	" \x01(\rR\bunplaced\x12\x18\n" +
 	"\acrowded\x18\v \x01(\rR\acrowded\x120\n" +
 	"\x14max_ages_unconfirmed\x18F \x01(\bR\x12maxAgesUnconfirmed\x12/\n" +
-	"\x11purged_through_ms\x18P \x01(\x04H\x01R\x0fpurgedThroughMs\x88\x01\x01B\x13\n" +
+	"\x11purged_through_ms\x18P \x01(\x04H\x01R\x0fpurgedThroughMs\x88\x01\x01\x12\x16\n" +
+	"\x06format\x18Z \x01(\rR\x06formatB\x13\n" +
 	"\x11_directory_leaderB\x14\n" +
-	"\x12_purged_through_ms\"\xc1\b\n" +
+	"\x12_purged_through_ms\"\xc3\t\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -1383,8 +1764,40 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\x11waits_for_emptied\x18J \x03(\rR\x0fwaitsForEmptied\x12/\n" +
 	"\x11purged_through_ms\x18P \x01(\x04H\x00R\x0fpurgedThroughMs\x88\x01\x01\x12(\n" +
 	"\x10purge_overdue_ms\x18Q \x01(\x04R\x0epurgeOverdueMs\x12!\n" +
-	"\fpurge_holdup\x18R \x01(\tR\vpurgeHoldupB\x14\n" +
-	"\x12_purged_through_ms\"\x8c\x01\n" +
+	"\fpurge_holdup\x18R \x01(\tR\vpurgeHoldup\x12\x18\n" +
+	"\arelease\x18Z \x01(\tR\arelease\x12\x16\n" +
+	"\x06commit\x18[ \x01(\tR\x06commit\x12#\n" +
+	"\rnewest_format\x18\\ \x01(\rR\fnewestFormat\x12)\n" +
+	"\x10directory_format\x18] \x01(\rR\x0fdirectoryFormatB\x14\n" +
+	"\x12_purged_through_ms\"\x18\n" +
+	"\x16FinalizeUpgradeRequest\".\n" +
+	"\x14FinalizeUpgradeReply\x12\x16\n" +
+	"\x06format\x18\x01 \x01(\rR\x06format\"\xaa\x01\n" +
+	"\n" +
+	"TopRequest\x123\n" +
+	"\x05order\x18\x01 \x01(\x0e2\x1d.flotilla.v1.TopRequest.OrderR\x05order\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"9\n" +
+	"\x05Order\x12\t\n" +
+	"\x05TOTAL\x10\x00\x12\n" +
+	"\n" +
+	"\x06WRITES\x10\x01\x12\t\n" +
+	"\x05READS\x10\x02\x12\x0e\n" +
+	"\n" +
+	"DELIVERIES\x10\x03\"i\n" +
+	"\bTopReply\x12:\n" +
+	"\n" +
+	"partitions\x18\x01 \x03(\v2\x1a.flotilla.v1.PartitionLoadR\n" +
+	"partitions\x12!\n" +
+	"\fsilent_nodes\x18\x02 \x03(\rR\vsilentNodes\"\xc7\x01\n" +
+	"\rPartitionLoad\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\fR\tpartition\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06leader\x18\x03 \x01(\rR\x06leader\x12 \n" +
+	"\fwrites_per_s\x18\x04 \x01(\x04R\n" +
+	"writesPerS\x12\x1e\n" +
+	"\vreads_per_s\x18\x05 \x01(\x04R\treadsPerS\x12(\n" +
+	"\x10deliveries_per_s\x18\x06 \x01(\x04R\x0edeliveriesPerS\"\x8c\x01\n" +
 	"\fPurgeRequest\x12@\n" +
 	"\atickets\x18\x01 \x03(\v2&.flotilla.v1.PurgeRequest.TicketsEntryR\atickets\x1a:\n" +
 	"\fTicketsEntry\x12\x10\n" +
@@ -1464,7 +1877,7 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\vmap_version\x18\x04 \x01(\x04R\n" +
 	"mapVersion\x12 \n" +
 	"\vunconfirmed\x18\x05 \x01(\bR\vunconfirmed\x123\n" +
-	"\bproposed\x18\x06 \x03(\v2\x17.flotilla.v1.MaxAgeRuleR\bproposed2\xf1\x03\n" +
+	"\bproposed\x18\x06 \x03(\v2\x17.flotilla.v1.MaxAgeRuleR\bproposed2\x83\x05\n" +
 	"\x05Admin\x12@\n" +
 	"\x06Status\x12\x1a.flotilla.v1.StatusRequest\x1a\x1a.flotilla.v1.ClusterStatus\x12;\n" +
 	"\x06Locate\x12\x1a.flotilla.v1.LocateRequest\x1a\x15.flotilla.v1.Location\x12M\n" +
@@ -1473,7 +1886,9 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"SetMaxAges\x12\x1e.flotilla.v1.SetMaxAgesRequest\x1a\x1c.flotilla.v1.SetMaxAgesReply\x12N\n" +
 	"\x0eConfirmMaxAges\x12\x1e.flotilla.v1.SetMaxAgesRequest\x1a\x1c.flotilla.v1.SetMaxAgesReply\x12A\n" +
 	"\aMaxAges\x12\x1b.flotilla.v1.MaxAgesRequest\x1a\x19.flotilla.v1.MaxAgesReply\x12;\n" +
-	"\x05Purge\x12\x19.flotilla.v1.PurgeRequest\x1a\x17.flotilla.v1.PurgeReplyb\x06proto3"
+	"\x05Purge\x12\x19.flotilla.v1.PurgeRequest\x1a\x17.flotilla.v1.PurgeReply\x125\n" +
+	"\x03Top\x12\x17.flotilla.v1.TopRequest\x1a\x15.flotilla.v1.TopReply\x12Y\n" +
+	"\x0fFinalizeUpgrade\x12#.flotilla.v1.FinalizeUpgradeRequest\x1a!.flotilla.v1.FinalizeUpgradeReplyb\x06proto3"
 
 var (
 	file_flotilla_v1_admin_proto_rawDescOnce sync.Once
@@ -1487,62 +1902,74 @@ func file_flotilla_v1_admin_proto_rawDescGZIP() []byte {
 	return file_flotilla_v1_admin_proto_rawDescData
 }
 
-var file_flotilla_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_flotilla_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_flotilla_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_flotilla_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_flotilla_v1_admin_proto_goTypes = []any{
-	(ChangeNodesRequest_Action)(0), // 0: flotilla.v1.ChangeNodesRequest.Action
-	(*StatusRequest)(nil),          // 1: flotilla.v1.StatusRequest
-	(*ClusterStatus)(nil),          // 2: flotilla.v1.ClusterStatus
-	(*NodeStatus)(nil),             // 3: flotilla.v1.NodeStatus
-	(*PurgeRequest)(nil),           // 4: flotilla.v1.PurgeRequest
-	(*PurgeReply)(nil),             // 5: flotilla.v1.PurgeReply
-	(*Leadership)(nil),             // 6: flotilla.v1.Leadership
-	(*CatchUp)(nil),                // 7: flotilla.v1.CatchUp
-	(*LocateRequest)(nil),          // 8: flotilla.v1.LocateRequest
-	(*Location)(nil),               // 9: flotilla.v1.Location
-	(*ChangeNodesRequest)(nil),     // 10: flotilla.v1.ChangeNodesRequest
-	(*ChangeNodesReply)(nil),       // 11: flotilla.v1.ChangeNodesReply
-	(*MaxAgeRule)(nil),             // 12: flotilla.v1.MaxAgeRule
-	(*SetMaxAgesRequest)(nil),      // 13: flotilla.v1.SetMaxAgesRequest
-	(*SetMaxAgesReply)(nil),        // 14: flotilla.v1.SetMaxAgesReply
-	(*MaxAgesRequest)(nil),         // 15: flotilla.v1.MaxAgesRequest
-	(*MaxAgesReply)(nil),           // 16: flotilla.v1.MaxAgesReply
-	nil,                            // 17: flotilla.v1.PurgeRequest.TicketsEntry
-	nil,                            // 18: flotilla.v1.PurgeReply.TicketsEntry
-	nil,                            // 19: flotilla.v1.PurgeReply.WaitingForEntry
-	nil,                            // 20: flotilla.v1.Leadership.ChangesEntry
+	(TopRequest_Order)(0),          // 0: flotilla.v1.TopRequest.Order
+	(ChangeNodesRequest_Action)(0), // 1: flotilla.v1.ChangeNodesRequest.Action
+	(*StatusRequest)(nil),          // 2: flotilla.v1.StatusRequest
+	(*ClusterStatus)(nil),          // 3: flotilla.v1.ClusterStatus
+	(*NodeStatus)(nil),             // 4: flotilla.v1.NodeStatus
+	(*FinalizeUpgradeRequest)(nil), // 5: flotilla.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeReply)(nil),   // 6: flotilla.v1.FinalizeUpgradeReply
+	(*TopRequest)(nil),             // 7: flotilla.v1.TopRequest
+	(*TopReply)(nil),               // 8: flotilla.v1.TopReply
+	(*PartitionLoad)(nil),          // 9: flotilla.v1.PartitionLoad
+	(*PurgeRequest)(nil),           // 10: flotilla.v1.PurgeRequest
+	(*PurgeReply)(nil),             // 11: flotilla.v1.PurgeReply
+	(*Leadership)(nil),             // 12: flotilla.v1.Leadership
+	(*CatchUp)(nil),                // 13: flotilla.v1.CatchUp
+	(*LocateRequest)(nil),          // 14: flotilla.v1.LocateRequest
+	(*Location)(nil),               // 15: flotilla.v1.Location
+	(*ChangeNodesRequest)(nil),     // 16: flotilla.v1.ChangeNodesRequest
+	(*ChangeNodesReply)(nil),       // 17: flotilla.v1.ChangeNodesReply
+	(*MaxAgeRule)(nil),             // 18: flotilla.v1.MaxAgeRule
+	(*SetMaxAgesRequest)(nil),      // 19: flotilla.v1.SetMaxAgesRequest
+	(*SetMaxAgesReply)(nil),        // 20: flotilla.v1.SetMaxAgesReply
+	(*MaxAgesRequest)(nil),         // 21: flotilla.v1.MaxAgesRequest
+	(*MaxAgesReply)(nil),           // 22: flotilla.v1.MaxAgesReply
+	nil,                            // 23: flotilla.v1.PurgeRequest.TicketsEntry
+	nil,                            // 24: flotilla.v1.PurgeReply.TicketsEntry
+	nil,                            // 25: flotilla.v1.PurgeReply.WaitingForEntry
+	nil,                            // 26: flotilla.v1.Leadership.ChangesEntry
 }
 var file_flotilla_v1_admin_proto_depIdxs = []int32{
-	3,  // 0: flotilla.v1.ClusterStatus.nodes:type_name -> flotilla.v1.NodeStatus
-	7,  // 1: flotilla.v1.NodeStatus.catch_up:type_name -> flotilla.v1.CatchUp
-	6,  // 2: flotilla.v1.NodeStatus.leadership:type_name -> flotilla.v1.Leadership
-	17, // 3: flotilla.v1.PurgeRequest.tickets:type_name -> flotilla.v1.PurgeRequest.TicketsEntry
-	18, // 4: flotilla.v1.PurgeReply.tickets:type_name -> flotilla.v1.PurgeReply.TicketsEntry
-	19, // 5: flotilla.v1.PurgeReply.waiting_for:type_name -> flotilla.v1.PurgeReply.WaitingForEntry
-	20, // 6: flotilla.v1.Leadership.changes:type_name -> flotilla.v1.Leadership.ChangesEntry
-	0,  // 7: flotilla.v1.ChangeNodesRequest.action:type_name -> flotilla.v1.ChangeNodesRequest.Action
-	12, // 8: flotilla.v1.SetMaxAgesRequest.rules:type_name -> flotilla.v1.MaxAgeRule
-	12, // 9: flotilla.v1.MaxAgesReply.rules:type_name -> flotilla.v1.MaxAgeRule
-	12, // 10: flotilla.v1.MaxAgesReply.proposed:type_name -> flotilla.v1.MaxAgeRule
-	1,  // 11: flotilla.v1.Admin.Status:input_type -> flotilla.v1.StatusRequest
-	8,  // 12: flotilla.v1.Admin.Locate:input_type -> flotilla.v1.LocateRequest
-	10, // 13: flotilla.v1.Admin.ChangeNodes:input_type -> flotilla.v1.ChangeNodesRequest
-	13, // 14: flotilla.v1.Admin.SetMaxAges:input_type -> flotilla.v1.SetMaxAgesRequest
-	13, // 15: flotilla.v1.Admin.ConfirmMaxAges:input_type -> flotilla.v1.SetMaxAgesRequest
-	15, // 16: flotilla.v1.Admin.MaxAges:input_type -> flotilla.v1.MaxAgesRequest
-	4,  // 17: flotilla.v1.Admin.Purge:input_type -> flotilla.v1.PurgeRequest
-	2,  // 18: flotilla.v1.Admin.Status:output_type -> flotilla.v1.ClusterStatus
-	9,  // 19: flotilla.v1.Admin.Locate:output_type -> flotilla.v1.Location
-	11, // 20: flotilla.v1.Admin.ChangeNodes:output_type -> flotilla.v1.ChangeNodesReply
-	14, // 21: flotilla.v1.Admin.SetMaxAges:output_type -> flotilla.v1.SetMaxAgesReply
-	14, // 22: flotilla.v1.Admin.ConfirmMaxAges:output_type -> flotilla.v1.SetMaxAgesReply
-	16, // 23: flotilla.v1.Admin.MaxAges:output_type -> flotilla.v1.MaxAgesReply
-	5,  // 24: flotilla.v1.Admin.Purge:output_type -> flotilla.v1.PurgeReply
-	18, // [18:25] is the sub-list for method output_type
-	11, // [11:18] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	4,  // 0: flotilla.v1.ClusterStatus.nodes:type_name -> flotilla.v1.NodeStatus
+	13, // 1: flotilla.v1.NodeStatus.catch_up:type_name -> flotilla.v1.CatchUp
+	12, // 2: flotilla.v1.NodeStatus.leadership:type_name -> flotilla.v1.Leadership
+	0,  // 3: flotilla.v1.TopRequest.order:type_name -> flotilla.v1.TopRequest.Order
+	9,  // 4: flotilla.v1.TopReply.partitions:type_name -> flotilla.v1.PartitionLoad
+	23, // 5: flotilla.v1.PurgeRequest.tickets:type_name -> flotilla.v1.PurgeRequest.TicketsEntry
+	24, // 6: flotilla.v1.PurgeReply.tickets:type_name -> flotilla.v1.PurgeReply.TicketsEntry
+	25, // 7: flotilla.v1.PurgeReply.waiting_for:type_name -> flotilla.v1.PurgeReply.WaitingForEntry
+	26, // 8: flotilla.v1.Leadership.changes:type_name -> flotilla.v1.Leadership.ChangesEntry
+	1,  // 9: flotilla.v1.ChangeNodesRequest.action:type_name -> flotilla.v1.ChangeNodesRequest.Action
+	18, // 10: flotilla.v1.SetMaxAgesRequest.rules:type_name -> flotilla.v1.MaxAgeRule
+	18, // 11: flotilla.v1.MaxAgesReply.rules:type_name -> flotilla.v1.MaxAgeRule
+	18, // 12: flotilla.v1.MaxAgesReply.proposed:type_name -> flotilla.v1.MaxAgeRule
+	2,  // 13: flotilla.v1.Admin.Status:input_type -> flotilla.v1.StatusRequest
+	14, // 14: flotilla.v1.Admin.Locate:input_type -> flotilla.v1.LocateRequest
+	16, // 15: flotilla.v1.Admin.ChangeNodes:input_type -> flotilla.v1.ChangeNodesRequest
+	19, // 16: flotilla.v1.Admin.SetMaxAges:input_type -> flotilla.v1.SetMaxAgesRequest
+	19, // 17: flotilla.v1.Admin.ConfirmMaxAges:input_type -> flotilla.v1.SetMaxAgesRequest
+	21, // 18: flotilla.v1.Admin.MaxAges:input_type -> flotilla.v1.MaxAgesRequest
+	10, // 19: flotilla.v1.Admin.Purge:input_type -> flotilla.v1.PurgeRequest
+	7,  // 20: flotilla.v1.Admin.Top:input_type -> flotilla.v1.TopRequest
+	5,  // 21: flotilla.v1.Admin.FinalizeUpgrade:input_type -> flotilla.v1.FinalizeUpgradeRequest
+	3,  // 22: flotilla.v1.Admin.Status:output_type -> flotilla.v1.ClusterStatus
+	15, // 23: flotilla.v1.Admin.Locate:output_type -> flotilla.v1.Location
+	17, // 24: flotilla.v1.Admin.ChangeNodes:output_type -> flotilla.v1.ChangeNodesReply
+	20, // 25: flotilla.v1.Admin.SetMaxAges:output_type -> flotilla.v1.SetMaxAgesReply
+	20, // 26: flotilla.v1.Admin.ConfirmMaxAges:output_type -> flotilla.v1.SetMaxAgesReply
+	22, // 27: flotilla.v1.Admin.MaxAges:output_type -> flotilla.v1.MaxAgesReply
+	11, // 28: flotilla.v1.Admin.Purge:output_type -> flotilla.v1.PurgeReply
+	8,  // 29: flotilla.v1.Admin.Top:output_type -> flotilla.v1.TopReply
+	6,  // 30: flotilla.v1.Admin.FinalizeUpgrade:output_type -> flotilla.v1.FinalizeUpgradeReply
+	22, // [22:31] is the sub-list for method output_type
+	13, // [13:22] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_flotilla_v1_admin_proto_init() }
@@ -1552,18 +1979,18 @@ func file_flotilla_v1_admin_proto_init() {
 	}
 	file_flotilla_v1_admin_proto_msgTypes[1].OneofWrappers = []any{}
 	file_flotilla_v1_admin_proto_msgTypes[2].OneofWrappers = []any{}
-	file_flotilla_v1_admin_proto_msgTypes[5].OneofWrappers = []any{}
-	file_flotilla_v1_admin_proto_msgTypes[6].OneofWrappers = []any{}
-	file_flotilla_v1_admin_proto_msgTypes[8].OneofWrappers = []any{}
+	file_flotilla_v1_admin_proto_msgTypes[10].OneofWrappers = []any{}
 	file_flotilla_v1_admin_proto_msgTypes[11].OneofWrappers = []any{}
-	file_flotilla_v1_admin_proto_msgTypes[12].OneofWrappers = []any{}
+	file_flotilla_v1_admin_proto_msgTypes[13].OneofWrappers = []any{}
+	file_flotilla_v1_admin_proto_msgTypes[16].OneofWrappers = []any{}
+	file_flotilla_v1_admin_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_flotilla_v1_admin_proto_rawDesc), len(file_flotilla_v1_admin_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   20,
+			NumEnums:      2,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,13 +24,15 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_Status_FullMethodName         = "/flotilla.v1.Admin/Status"
-	Admin_Locate_FullMethodName         = "/flotilla.v1.Admin/Locate"
-	Admin_ChangeNodes_FullMethodName    = "/flotilla.v1.Admin/ChangeNodes"
-	Admin_SetMaxAges_FullMethodName     = "/flotilla.v1.Admin/SetMaxAges"
-	Admin_ConfirmMaxAges_FullMethodName = "/flotilla.v1.Admin/ConfirmMaxAges"
-	Admin_MaxAges_FullMethodName        = "/flotilla.v1.Admin/MaxAges"
-	Admin_Purge_FullMethodName          = "/flotilla.v1.Admin/Purge"
+	Admin_Status_FullMethodName          = "/flotilla.v1.Admin/Status"
+	Admin_Locate_FullMethodName          = "/flotilla.v1.Admin/Locate"
+	Admin_ChangeNodes_FullMethodName     = "/flotilla.v1.Admin/ChangeNodes"
+	Admin_SetMaxAges_FullMethodName      = "/flotilla.v1.Admin/SetMaxAges"
+	Admin_ConfirmMaxAges_FullMethodName  = "/flotilla.v1.Admin/ConfirmMaxAges"
+	Admin_MaxAges_FullMethodName         = "/flotilla.v1.Admin/MaxAges"
+	Admin_Purge_FullMethodName           = "/flotilla.v1.Admin/Purge"
+	Admin_Top_FullMethodName             = "/flotilla.v1.Admin/Top"
+	Admin_FinalizeUpgrade_FullMethodName = "/flotilla.v1.Admin/FinalizeUpgrade"
 )
 
 // AdminClient is the client API for Admin service.
@@ -54,6 +56,12 @@ type AdminClient interface {
 	// Has every node take the bytes of all that has been removed so far out of its files, and returns at
 	// once. To learn when they have, call it again with the reply's tickets. It needs the admin role.
 	Purge(ctx context.Context, in *PurgeRequest, opts ...grpc.CallOption) (*PurgeReply, error)
+	// The busiest of the partitions that the caller may read. The nodes sample their requests for a second,
+	// so allow it four. Works while the directory is down.
+	Top(ctx context.Context, in *TopRequest, opts ...grpc.CallOption) (*TopReply, error)
+	// Puts in force the newest format that the nodes speak, after which no earlier binary can be used. It is
+	// refused unless every node is up and speaks it. It needs the admin role, and is safe to repeat.
+	FinalizeUpgrade(ctx context.Context, in *FinalizeUpgradeRequest, opts ...grpc.CallOption) (*FinalizeUpgradeReply, error)
 }
 
 type adminClient struct {
@@ -134,6 +142,26 @@ func (c *adminClient) Purge(ctx context.Context, in *PurgeRequest, opts ...grpc.
 	return out, nil
 }
 
+func (c *adminClient) Top(ctx context.Context, in *TopRequest, opts ...grpc.CallOption) (*TopReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TopReply)
+	err := c.cc.Invoke(ctx, Admin_Top_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) FinalizeUpgrade(ctx context.Context, in *FinalizeUpgradeRequest, opts ...grpc.CallOption) (*FinalizeUpgradeReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FinalizeUpgradeReply)
+	err := c.cc.Invoke(ctx, Admin_FinalizeUpgrade_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -155,6 +183,12 @@ type AdminServer interface {
 	// Has every node take the bytes of all that has been removed so far out of its files, and returns at
 	// once. To learn when they have, call it again with the reply's tickets. It needs the admin role.
 	Purge(context.Context, *PurgeRequest) (*PurgeReply, error)
+	// The busiest of the partitions that the caller may read. The nodes sample their requests for a second,
+	// so allow it four. Works while the directory is down.
+	Top(context.Context, *TopRequest) (*TopReply, error)
+	// Puts in force the newest format that the nodes speak, after which no earlier binary can be used. It is
+	// refused unless every node is up and speaks it. It needs the admin role, and is safe to repeat.
+	FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*FinalizeUpgradeReply, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -185,6 +219,12 @@ func (UnimplementedAdminServer) MaxAges(context.Context, *MaxAgesRequest) (*MaxA
 }
 func (UnimplementedAdminServer) Purge(context.Context, *PurgeRequest) (*PurgeReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Purge not implemented")
+}
+func (UnimplementedAdminServer) Top(context.Context, *TopRequest) (*TopReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Top not implemented")
+}
+func (UnimplementedAdminServer) FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*FinalizeUpgradeReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method FinalizeUpgrade not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -333,6 +373,42 @@ func _Admin_Purge_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_Top_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TopRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Top(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Top_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Top(ctx, req.(*TopRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_FinalizeUpgrade_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FinalizeUpgradeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).FinalizeUpgrade(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_FinalizeUpgrade_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).FinalizeUpgrade(ctx, req.(*FinalizeUpgradeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -367,6 +443,14 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Purge",
 			Handler:    _Admin_Purge_Handler,
+		},
+		{
+			MethodName: "Top",
+			Handler:    _Admin_Top_Handler,
+		},
+		{
+			MethodName: "FinalizeUpgrade",
+			Handler:    _Admin_FinalizeUpgrade_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

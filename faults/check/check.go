@@ -34,6 +34,8 @@ const (
 	TimesAreTrue     Promise = "times"
 	Expires          Promise = "expires"
 	ListIsWhole      Promise = "list"
+	ProducerOrder    Promise = "producer-order"
+	FeedIsExact      Promise = "feed"
 	OneLeader        Promise = "one-leader"
 	PositionsRise    Promise = "positions-rise"
 	Resumes          Promise = "resumes"
@@ -97,6 +99,9 @@ func All(record *history.Record, options Options) *Verdict {
 		return &Verdict{Violations: found}
 	}
 	rooms, servedFor := splitIntoRooms(record), timeServed(record)
+	for _, feed := range record.Feeds {
+		dealChanges(feed, rooms, &found)
+	}
 	verdict := checkRooms(rooms, options.SearchTime, func(r *room, found *findings) {
 		r.checkSightings(found)
 		r.checkReusedIDs(shared, found)
@@ -108,11 +113,13 @@ func All(record *history.Record, options Options) *Verdict {
 		r.checkExpiry(servedFor, found)
 		r.checkFollows(found)
 		r.checkSubscriptions(found)
+		r.checkFeeds(found)
 	})
 	verdict.Stalls = findStalls(record)
 
 	checkRetries(record, shared, &found)
 	checkListings(record, rooms, &found)
+	checkStreams(record, &found)
 	checkLeaders(record, &found)
 	checkPositions(record, &found)
 	checkResumption(record, verdict.Stalls, options.MaxStall, &found)

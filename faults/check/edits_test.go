@@ -149,6 +149,9 @@ var doctoredEdits = []struct {
 
 	{Linearizable, "a read from too late a time", func(s *editStory) { s.since.SinceMs-- }},
 	{Linearizable, "a read from too early a time", func(s *editStory) { s.since.SinceMs++ }},
+	{Linearizable, "a read from a time that omits a record under a wrong clock", func(s *editStory) {
+		s.WrongClocks, reply(s.since).Items, reply(s.since).TimesMs = []history.Span{{To: history.Never}}, nil, nil
+	}},
 	{Linearizable, "a record in order that is refused", func(s *editStory) { s.backdated.Mutations[0].TimeMs = 500 }},
 	{TimesAreTrue, "a time that changes", func(s *editStory) { reply(s.since).TimesMs[0]++ }},
 	{TimesAreTrue, "a time that falls", func(s *editStory) { reply(s.edits).TimesMs[4] -= 2 }},

@@ -44,7 +44,7 @@ func (r *room) steps() []porcupine.Operation {
 		seenAs[s.Value] = s.Version
 	}
 	var steps []porcupine.Operation
-	timesMs := r.orderedTimes()
+	timesMs := r.times()
 	for _, op := range r.operations {
 		s := &step{Operation: op, answer: op.Answer(), versions: make([]uint64, len(op.Mutations)), timesMs: timesMs}
 		if s.answer == nil && (!op.IsWrite() || !mayHaveRun(op)) {

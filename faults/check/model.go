@@ -36,7 +36,7 @@ type step struct {
 	answer *history.Attempt // Nil if the outcome stayed unknown.
 	// The version of each mutation: from the answer, or else from a read, or else 0.
 	versions []uint64
-	// The times of the records that anyone saw, by position. Nil if a wrong clock may have put them out of order.
+	// The times of the records that anyone saw, by position.
 	timesMs map[uint64]uint64
 }
 

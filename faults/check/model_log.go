@@ -63,18 +63,9 @@ func (l logState) explainsRead(step *step) bool {
 	if request.SinceMs == 0 {
 		return l.explains(&request, page)
 	}
-	// It is a read from the page's first position, if that is where the time falls.
-	request.Position = ^uint64(0)
-	if len(page.Items) > 0 {
-		request.Position = page.Items[0].Version
-	}
-	for _, record := range l.records {
-		timeMs, known := step.timesMs[record.Version]
-		if known && shows(&request, record) && record.Version <= request.Position &&
-			(timeMs >= request.SinceMs) != (record.Version == request.Position) {
-			return false
-		}
-	}
+	// It reads all that is dated then or later. A record whose time nobody saw is in no page, and may be older.
+	l.records = slices.DeleteFunc(slices.Clone(l.records), func(record history.Item) bool { return step.timesMs[record.Version] < request.SinceMs })
+	request.Position = l.mark
 	return l.explains(&request, page)
 }
 

@@ -10,9 +10,11 @@ import (
 // A room is one partition's share of the record, indexed for the checks.
 type room struct {
 	name          string
+	token         uint32
 	operations    []*history.Operation
 	follows       []*history.Follow
 	subscriptions []*history.Subscription
+	changes       map[*history.Feed][]*history.Change
 	record        *history.Record
 
 	authors   map[string]author // By the value written.
@@ -50,7 +52,10 @@ func splitIntoRooms(record *history.Record) map[string]*room {
 	rooms := map[string]*room{}
 	named := func(name string) *room {
 		if rooms[name] == nil {
-			rooms[name] = &room{name: name, record: record, authors: map[string]author{}, edits: map[uint64][]author{}}
+			rooms[name] = &room{
+				name: name, token: history.TokenOf(name), record: record,
+				authors: map[string]author{}, edits: map[uint64][]author{}, changes: map[*history.Feed][]*history.Change{},
+			}
 		}
 		return rooms[name]
 	}

@@ -25,12 +25,16 @@ func clocksWereRight(record *history.Record, during history.Span) bool {
 
 // orderedTimes returns the time of each position, unless a wrong clock may have dated one.
 func (r *room) orderedTimes() map[uint64]uint64 {
-	timesMs := map[uint64]uint64{}
 	for _, op := range r.operations {
 		if op.IsWrite() && mayHaveRun(op) && !clocksWereRight(r.record, history.Span{From: op.Earliest(), To: author{op: op}.acknowledged()}) {
 			return nil
 		}
 	}
+	return r.times()
+}
+
+func (r *room) times() map[uint64]uint64 {
+	timesMs := map[uint64]uint64{}
 	for _, s := range r.sightings {
 		if s.timeMs != 0 {
 			timesMs[s.Version] = s.timeMs

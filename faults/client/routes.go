@@ -6,9 +6,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"flotilla/faults/api"
+	"flotilla/faults/history"
 )
 
 type routes struct {
@@ -64,7 +63,7 @@ func (c *Client) Shards() uint32 { return c.routes.Load().ShardCount }
 
 // ShardOf finds a room's shard as the protocol says.
 func (c *Client) ShardOf(room string) uint32 {
-	return shardAt(c.routes.Load().RoutesReply, xxh3.HashString(room)>>32)
+	return shardAt(c.routes.Load().RoutesReply, uint64(history.TokenOf(room)))
 }
 
 // shardAt returns the shard whose first token is the highest that is not above token.

@@ -16,6 +16,9 @@ import (
 // Bulky ends the label of a value that is about 1 KiB on average, rather than 200 bytes.
 const Bulky = "+"
 
+// Large ends the label of a value of any size up to the limit, less enough that four fit in a batch.
+const Large = "!"
+
 // Size is the length on the wire of the value that a record holds as label.
 func Size(label string) int {
 	if isCounter(label) {
@@ -35,6 +38,9 @@ func noiseFor(label string) (noise *rand.Rand, words int) {
 	}
 	if noise.IntN(500) == 0 {
 		words = noise.IntN(8 << 10)
+	}
+	if strings.HasSuffix(label, Large) {
+		words = noise.IntN((1<<20 - 1<<10) / 8)
 	}
 	return noise, words
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"flotilla/faults/disk"
 	"flotilla/faults/history"
@@ -129,6 +130,13 @@ func (c *Cluster) Prepare(args ...string) *exec.Cmd {
 	return exec.Command(c.options.Binary, c.argv(Addrs(c.Members), args)[1:]...)
 }
 
+// PrepareLasting is Prepare for a command that outlasts changes of membership. Any goroutine may call it.
+func (c *Cluster) PrepareLasting(args ...string) *exec.Cmd {
+	command := exec.Command(c.options.Binary, c.argv(Addrs(c.machines), args)[1:]...)
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	return command
+}
+
 func (c *Cluster) argv(addrs, args []string) []string {
 	return slices.Concat([]string{c.options.Binary}, args, []string{"--addr", strings.Join(addrs, ",")})
 }
@@ -137,6 +145,13 @@ func (c *Cluster) argv(addrs, args []string) []string {
 func (c *Cluster) FoundAnother() (*Cluster, error) {
 	dir := filepath.Join(c.options.Dir, ScratchDir, fmt.Sprint("another-", rand.Uint32()))
 	return Start(Options{Binary: c.options.Binary, Dir: dir, Nodes: 1, Shards: c.options.Shards, Config: c.options.Config}, history.NewRecorder(0))
+}
+
+// FoundTwin is FoundAnother with three nodes like this cluster's, any two of which resume after a power cut.
+func (c *Cluster) FoundTwin() (*Cluster, error) {
+	options := c.options
+	options.Dir, options.Nodes, options.StampDirs = filepath.Join(options.Dir, fmt.Sprint("twin-", rand.Uint32())), 3, true
+	return Start(options, c.recorder)
 }
 
 // Close kills every node, and removes their disks.

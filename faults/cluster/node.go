@@ -26,6 +26,7 @@ type Node struct {
 	Join           []string
 	Settings       string       // Added to the cluster's configuration from the next start.
 	Advertise      string       // If set, the address that it claims from the next start.
+	IsSuccessor    bool         // From the next start, the binary claims the next format.
 	Disk           *disk.Volume // Nil unless the cluster is rigged.
 
 	cluster    *Cluster
@@ -80,6 +81,9 @@ func (n *Node) Start() error {
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.Env = append(os.Environ(), "RUST_BACKTRACE=1", "CACHE_DIRECTORY="+n.cacheDir(), "RUNTIME_DIRECTORY="+n.memoryDir())
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	if n.IsSuccessor {
+		cmd.Env = append(cmd.Env, "FLOTILLA_REHEARSE_UPGRADE=1")
+	}
 	if options.Rigged {
 		cmd.Env = append(cmd.Env, n.clockEnvironment()...)
 	}

@@ -18,6 +18,8 @@ type Record struct {
 	Follows       []*Follow
 	Subscriptions []*Subscription
 	Listings      []Listing
+	Streams       []*Stream
+	Feeds         []*Feed
 	WrongClocks   []Span      // When some node's wall clock was not the recorder's.
 	Conditions    []Condition // Empty if the faults came from outside.
 	Placements    []Placement
@@ -74,12 +76,14 @@ type line struct {
 	Probe        *Operation    `json:",omitempty"`
 	Follow       *Follow       `json:",omitempty"`
 	Subscription *Subscription `json:",omitempty"`
+	Stream       *Stream       `json:",omitempty"`
+	Feed         *Feed         `json:",omitempty"`
 }
 
 // Save writes the record as gzipped JSON lines, so that zgrep can pick out one room.
 func (r *Record) Save(path string) error {
 	run := *r
-	run.Operations, run.Probes, run.Follows, run.Subscriptions = nil, nil, nil, nil
+	run.Operations, run.Probes, run.Follows, run.Subscriptions, run.Streams, run.Feeds = nil, nil, nil, nil, nil, nil
 	lines := []line{{Run: &run}}
 	for _, op := range r.Operations {
 		lines = append(lines, line{Operation: op})
@@ -92,6 +96,12 @@ func (r *Record) Save(path string) error {
 	}
 	for _, subscription := range r.Subscriptions {
 		lines = append(lines, line{Subscription: subscription})
+	}
+	for _, stream := range r.Streams {
+		lines = append(lines, line{Stream: stream})
+	}
+	for _, feed := range r.Feeds {
+		lines = append(lines, line{Feed: feed})
 	}
 
 	file, err := os.Create(path)
@@ -135,6 +145,10 @@ func Load(path string) (*Record, error) {
 			record.Follows = append(record.Follows, next.Follow)
 		case next.Subscription != nil:
 			record.Subscriptions = append(record.Subscriptions, next.Subscription)
+		case next.Stream != nil:
+			record.Streams = append(record.Streams, next.Stream)
+		case next.Feed != nil:
+			record.Feeds = append(record.Feeds, next.Feed)
 		}
 	}
 }

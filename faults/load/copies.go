@@ -1,6 +1,7 @@
 package load
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"time"
@@ -30,8 +31,13 @@ func (l *Load) AuditCopy(addrs []string, taken history.Span, patience time.Durat
 	var reads []*history.Operation
 	other.Edit(func(record *history.Record) { reads = record.Operations })
 	for _, op := range reads {
-		op.Attempts[0].Sent, op.Attempts[0].Received = taken.From, taken.To
+		page := &op.Attempts[0]
+		page.Sent, page.Received, page.Node, page.Streamed, page.AmongMany = taken.From, taken.To, "a copy", false, false
+		// The same answer again would prove nothing, and make the search far longer.
+		if whole, _ := json.Marshal(op); !l.copied[string(whole)] {
+			l.copied[string(whole)] = true
+			l.Edit(func(record *history.Record) { record.Operations = append(record.Operations, op) })
+		}
 	}
-	l.Edit(func(record *history.Record) { record.Operations = append(record.Operations, reads...) })
 	return nil
 }

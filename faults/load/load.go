@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"os/exec"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,7 +24,13 @@ type Options struct {
 	Rate          int           // Operations a second, at most.
 	ProbeInterval time.Duration // For each shard.
 	Bulky         bool          // Larger values, so that the nodes have much to merge.
+	Large         bool          // One more room, a slow one, has values of up to 1 MiB.
 	Basic         bool          // Only what a node of format version 4 offers.
+	Gateways      []string      // If there are any, streams are written and read through them.
+	// Consumers keep copies by the change feed. One is the command, with its cursor in the file.
+	Feeds      bool
+	Command    func(args ...string) *exec.Cmd
+	CursorFile string
 	// Probes keep a shard busy. With this, at least seven in eight get none, and so are mostly idle when a fault strikes.
 	LetShardsIdle bool
 }
@@ -43,32 +50,46 @@ type Load struct {
 	ids     sharedIDs
 	mu      sync.Mutex
 	retired []string
+
+	consumers []*consumer
+	copied    map[string]bool // The reads of copies that are in the record.
 }
 
 // Start loads the cluster until Stop.
 func Start(c *client.Client, options Options) *Load {
-	l := &Load{Client: c, options: options, served: make([]atomic.Int64, c.Shards())}
+	l := &Load{Client: c, options: options, served: make([]atomic.Int64, c.Shards()), copied: map[string]bool{}}
 	l.prefix = fmt.Sprintf("%08x", rand.Uint32())
 	l.roomsRun, l.stopRooms = context.WithCancel(context.Background())
 	l.retriesWait, l.releaseRetries = context.WithCancel(context.Background())
 	l.retriesRun, l.abandonRetries = context.WithCancel(context.Background())
 	l.startProbes()
 	for range options.Rooms {
-		l.rooms.Go(func() {
-			for l.roomsRun.Err() == nil {
-				name := fmt.Sprintf("%s-room-%d", l.prefix, l.opened.Add(1))
-				if !options.Basic && rand.IntN(2) == 0 {
-					name += editedSuffix
-				}
-				l.runRoom(name)
-			}
-		})
+		l.rooms.Go(func() { l.runRooms("") })
+	}
+	if options.Large {
+		l.rooms.Go(func() { l.runRooms(largeInfix) })
+	}
+	for i := 0; i < busyStreams && len(options.Gateways) > 0; i++ {
+		l.rooms.Go(l.runStreams)
+	}
+	if options.Feeds {
+		l.startConsumers()
 	}
 	l.rooms.Go(l.auditAtRandom)
 	if !options.Basic {
 		l.rooms.Go(l.listAtRandom)
 	}
 	return l
+}
+
+func (l *Load) runRooms(infix string) {
+	for l.roomsRun.Err() == nil {
+		name := fmt.Sprintf("%s-room-%d%s", l.prefix, l.opened.Add(1), infix)
+		if !l.options.Basic && rand.IntN(2) == 0 {
+			name += editedSuffix
+		}
+		l.runRoom(name)
+	}
 }
 
 // Stop ends the workload, sends the retries that are still held back, and reads every room back.
@@ -79,7 +100,9 @@ func (l *Load) Stop(patience time.Duration) {
 	l.releaseRetries()
 	defer time.AfterFunc(patience, l.abandonRetries).Stop()
 	l.retries.Wait()
+	l.finishCopies(patience)
 	l.auditAll(patience)
+	l.auditStreams(patience)
 	l.stopProbes()
 	l.probes.Wait()
 }
@@ -157,19 +180,31 @@ func readsOfLogs(room string) (requests []history.Request) {
 
 func (l *Load) readAll(requests []history.Request, patience time.Duration) bool {
 	for _, request := range requests {
-		deadline := time.Now().Add(patience)
 		for {
-			op := l.Begin(clientsPerRoom, request)
-			if l.Attempt(op, l.anyWay(op), time.Second).Outcome == history.Done {
-				break
-			}
-			if time.Now().After(deadline) {
+			page := l.readPage(request, patience)
+			if page.Outcome != history.Done {
 				return false
 			}
-			time.Sleep(50 * time.Millisecond)
+			if !page.More || len(page.Items) == 0 {
+				break
+			}
+			if request.ReadsLog() {
+				request.Position = max(request.Position, page.Items[len(page.Items)-1].Version) + 1
+			} else {
+				request.Start = page.Next
+			}
 		}
 	}
 	return true
+}
+
+func (l *Load) readPage(request history.Request, patience time.Duration) history.Attempt {
+	for deadline := time.Now().Add(patience); ; time.Sleep(50 * time.Millisecond) {
+		op := l.Begin(clientsPerRoom, request)
+		if page := l.Attempt(op, l.anyWay(op), time.Second); page.Outcome == history.Done || time.Now().After(deadline) {
+			return page
+		}
+	}
 }
 
 // sleep reports whether it slept the whole time.

@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 
+	"flotilla/faults/client"
 	"flotilla/faults/history"
 )
 
@@ -109,5 +110,9 @@ func (r *room) nextGuard(key string) history.Guard {
 
 // newLabel differs between rooms too, so that a value which strays into another room shows.
 func (r *room) newLabel() string {
-	return fmt.Sprintf("v%d.%04x%s", r.labels.Add(1), rand.IntN(1<<16), r.labelEnd)
+	number, end := r.labels.Add(1), r.labelEnd
+	if r.isLarge() && number%3 == 0 {
+		end = client.Large
+	}
+	return fmt.Sprintf("v%d.%04x%s", number, rand.IntN(1<<16), end)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,10 @@ const (
 	unknownsPerRoom      = 5
 	followerPatience     = 7 * time.Second
 	reuseSoon, reuseLate = 50 * time.Millisecond, 20 * time.Second
+
+	largeInfix = "-large"
+	// A room with large values is so many times slower, and retires so many times sooner.
+	largeSlowdown = 6
 )
 
 // A room is one partition while it is busy, and what its clients have seen of it.
@@ -37,12 +42,17 @@ type room struct {
 	editing  map[history.Item]bool // The markers, less their positions, of edits that have no answer yet.
 }
 
-func (l *Load) runRoom(name string) {
+func (l *Load) newRoom(name string) *room {
 	r := &room{name: name, ids: &l.ids, versions: map[string][]uint64{}, records: map[string][]uint64{}}
 	r.ends, r.timesMs, r.editing = map[string][]uint64{}, map[string][]uint64{}, map[history.Item]bool{}
 	if l.options.Bulky {
 		r.labelEnd = client.Bulky
 	}
+	return r
+}
+
+func (l *Load) runRoom(name string) {
+	r := l.newRoom(name)
 	busy, retire := context.WithCancel(l.roomsRun)
 	defer retire()
 	l.rooms.Go(func() { l.follow(busy, r) })
@@ -52,7 +62,7 @@ func (l *Load) runRoom(name string) {
 	// A reader that never gives up on the first leader is the one to be lied to once that is deposed.
 	loyal := client.Target{Node: l.Leader(l.ShardOf(name)), Streamed: rand.IntN(2) == 0}
 	l.rooms.Go(func() {
-		for l.think(busy) {
+		for l.think(busy, r) {
 			if l.Attempt(l.Begin(0, r.nextRead()), loyal, anyTimeout()).Outcome != history.Done {
 				sleep(busy, 50*time.Millisecond)
 			}
@@ -62,7 +72,7 @@ func (l *Load) runRoom(name string) {
 	var clients sync.WaitGroup
 	for id := 1; id < clientsPerRoom; id++ {
 		clients.Go(func() {
-			for l.think(busy) && r.operations.Add(1) <= operationsPerRoom && r.unknowns.Load() < unknownsPerRoom {
+			for l.think(busy, r) && r.operations.Add(r.weight()) <= operationsPerRoom && r.unknowns.Load() < unknownsPerRoom {
 				l.perform(r, l.Begin(id, r.nextRequest()))
 			}
 		})
@@ -74,9 +84,19 @@ func (l *Load) runRoom(name string) {
 	l.Retire(name)
 }
 
-func (l *Load) think(ctx context.Context) bool {
+func (r *room) isLarge() bool { return strings.Contains(r.name, largeInfix) }
+
+// weight is how many operations each one in the room counts for.
+func (r *room) weight() int64 {
+	if r.isLarge() {
+		return largeSlowdown
+	}
+	return 1
+}
+
+func (l *Load) think(ctx context.Context, r *room) bool {
 	mean := time.Duration(l.options.Rooms*clientsPerRoom) * time.Second / time.Duration(l.options.Rate)
-	return sleep(ctx, time.Duration(rand.ExpFloat64()*float64(mean)))
+	return sleep(ctx, time.Duration(rand.ExpFloat64()*float64(mean)*float64(r.weight())))
 }
 
 func anyTimeout() time.Duration {

@@ -15,8 +15,19 @@ import (
 func backUpInSteps(t *turn) {
 	chain := filepath.Join(t.Dir, "chain")
 	defer os.RemoveAll(chain)
-	var last history.Span
-	for step := range 3 + t.dice.IntN(4) {
+	last := t.backUpThroughFaults(chain, 3+t.dice.IntN(4))
+
+	restored, err := t.Cluster.FoundAnother()
+	defer restored.Close()
+	t.must(err)
+	_, err = restored.Command("restore", chain, "--timeout", "60s")
+	t.must(err)
+	t.must(t.Load.AuditCopy(cluster.Addrs(restored.Members), last, patience))
+}
+
+// backUpThroughFaults returns when the last step was taken.
+func (t *turn) backUpThroughFaults(chain string, steps int) (last history.Span) {
+	for step := range steps {
 		args := []string{"backup", chain, "--incremental", "--timeout", "60s"}
 		crashing, crashed := t.newTurn(t.name, oneOf(t, t.Cluster.Members...)), make(chan error, 1)
 		crash := oneOf(t, kill, pause, terminate)
@@ -32,13 +43,7 @@ func backUpInSteps(t *turn) {
 		t.must(err)
 		t.mention("step %d of the backup is done", step)
 	}
-
-	restored, err := t.Cluster.FoundAnother()
-	defer restored.Close()
-	t.must(err)
-	_, err = restored.Command("restore", chain, "--timeout", "60s")
-	t.must(err)
-	t.must(t.Load.AuditCopy(cluster.Addrs(restored.Members), last, patience))
+	return last
 }
 
 // interrupt returns nil if the command succeeded first.

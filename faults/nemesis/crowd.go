@@ -2,6 +2,9 @@ package nemesis
 
 import (
 	"fmt"
+	"time"
+
+	"google.golang.org/grpc/metadata"
 
 	"flotilla/faults/client"
 	"flotilla/faults/history"
@@ -18,7 +21,15 @@ func crowd(t *turn) {
 	t.awaitAnswer(t.victim)
 	mob := client.NewCrowd(t.victim.Addr, patience)
 	t.note(history.Harm{}, "filling %v with followers", t.victim)
-	expect("followers of", client.Fill(mob.Follow))
+	began, followers := time.Now(), 0
+	expect("followers of", client.Fill(func() (metadata.MD, error) {
+		trailers, err := mob.Follow()
+		if err == nil {
+			followers++
+		}
+		return trailers, err
+	}))
+	t.mention("%d followers were let in, one after another, in %v", followers, time.Since(began))
 	t.hold()
 
 	t.note(doubtful(t.victim), "filling %v with connections and calls", t.victim)

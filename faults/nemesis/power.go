@@ -77,6 +77,11 @@ func (t *turn) powerCycle(nodes ...*cluster.Node) {
 
 // losePower leaves it to the caller to note the harm.
 func (t *turn) losePower(nodes ...*cluster.Node) {
+	t.pullPlugs(nodes, t.rebooted)
+}
+
+// pullPlugs works on the nodes of any cluster, and reports each one when it is dead.
+func (t *turn) pullPlugs(nodes []*cluster.Node, died func(*cluster.Node)) {
 	var disks []*disk.Volume
 	for _, node := range nodes {
 		disks = append(disks, node.Disks()...)
@@ -97,7 +102,7 @@ func (t *turn) losePower(nodes ...*cluster.Node) {
 	for _, node := range nodes {
 		node.Kill()
 		t.must(node.LoseMemory())
-		t.rebooted(node)
+		died(node)
 	}
 	for i, volume := range disks {
 		t.must(volume.Boot(images[i]))

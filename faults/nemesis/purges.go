@@ -75,6 +75,45 @@ func purge(t *turn) {
 	t.readMarkers()
 }
 
+// purgeThenCopy has the victim alone purge, and then fall so far behind that it is sent shards by nodes that have not.
+// If those bring a secret back, it must have withdrawn its claim, also when it crashes just then.
+func purgeThenCopy(t *turn) {
+	members, others := t.Cluster.Members, t.others()
+	secrets, remove := t.storeSecrets()
+	t.plantMarkers()
+	remove()
+	removed := time.Now()
+
+	t.kill(others...)
+	_, err := t.Cluster.CommandAt([]string{t.victim.Addr}, "purge", "--timeout", "1s")
+	t.mention("asked %v alone to purge (error: %v)", t.victim, err)
+	t.start(others...)
+	t.await("the victim's purge", func() string {
+		if !slices.Contains(t.purgedSince(removed), t.victim.Addr) {
+			return fmt.Sprint("its status is ", t.statusOf(t.victim))
+		}
+		return ""
+	})
+	t.checkPurgeClaims(secrets, removed, false)
+
+	t.note(doubtful(members...), "%v falls behind", t.victim)
+	t.victim.Kill()
+	t.writeBallast(t.victim, members)
+	t.writeBallast(t.victim, members)
+	for _, life := range []time.Duration{t.between(0, 2*time.Second), t.between(0, 2*time.Second), 5 * time.Second, 3 * time.Second} {
+		t.victim.Kill()
+		t.must(t.victim.Start())
+		for end := time.Now().Add(life); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+			t.checkPurgeClaims(secrets, removed, false)
+		}
+	}
+	t.mention("%v holds %d copies of secrets again", t.victim, strings.Count(t.filesWith(secrets, t.victim), "\n"))
+	_, err = t.Cluster.Command("purge", "--wait", "--timeout", "60s")
+	t.must(err)
+	t.checkPurgeClaims(secrets, removed, true)
+	t.readMarkers()
+}
+
 // storeSecrets puts each beside a marker that must stay.
 func (t *turn) storeSecrets() (secrets []string, remove func()) {
 	run := func(command string) string {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -77,6 +78,8 @@ func summarize(w io.Writer, record *history.Record, verdict *check.Verdict, most
 		fmt.Fprintf(w, "  %d deliveries to %d subscribers, which caught up %d times; %d listings\n",
 			events[history.Delivered], len(record.Subscriptions), events[history.CaughtUp], len(record.Listings))
 	}
+	summarizeFeeds(w, record.Feeds)
+	summarizeStreams(w, record.Streams)
 	fmt.Fprintf(w, "  attempts: %d done, %d rejected, %d not applied, %d unknown\n",
 		outcomes[history.Done], outcomes[history.Rejected], outcomes[history.NotApplied], outcomes[history.Unknown])
 	if len(verdict.Stalls) > 0 {
@@ -96,5 +99,35 @@ func summarize(w io.Writer, record *history.Record, verdict *check.Verdict, most
 	}
 	if n := len(verdict.Undecided); n > 0 {
 		fmt.Fprintf(w, "  UNDECIDED: %d rooms, such as %v\n", n, verdict.Undecided[:min(n, most)])
+	}
+}
+
+func summarizeStreams(w io.Writer, streams []*history.Stream) {
+	statuses, reads := map[int]int{}, map[string]int{}
+	for _, stream := range streams {
+		for _, read := range stream.Reads {
+			reads[cmp.Or(read.Live, "catch-up")]++
+		}
+		for _, post := range stream.Posts {
+			for _, attempt := range post.Attempts {
+				statuses[attempt.Status]++
+			}
+		}
+	}
+	if len(streams) > 0 {
+		fmt.Fprintf(w, "  %d streams; posts by status: %v; reads: %v\n", len(streams), statuses, reads)
+	}
+}
+
+func summarizeFeeds(w io.Writer, feeds []*history.Feed) {
+	kinds, sum := map[history.ChangeKind]int{}, 0
+	for _, feed := range feeds {
+		sum += len(feed.Changes)
+		for _, change := range feed.Changes {
+			kinds[change.Kind]++
+		}
+	}
+	if len(feeds) > 0 {
+		fmt.Fprintf(w, "  %d changes to %d consumers: %v\n", sum, len(feeds), kinds)
 	}
 }

@@ -117,6 +117,9 @@ func (r *round) record(ctx context.Context, duration time.Duration) (faults int,
 	}
 	workload := r.load
 	workload.LetShardsIdle = r.shape.Shards >= manyShards
+	gateways, stopGateways := nodes.RunGateways(r.gateways)
+	defer stopGateways()
+	workload.Gateways, workload.Command, workload.CursorFile = gateways, nodes.PrepareLasting, filepath.Join(r.shape.Dir, "feed.cursor")
 	attacker := &nemesis.Nemesis{
 		Cluster: nodes, Network: r.network, Load: load.Start(connected, workload), Faults: r.faults,
 		Dice: r.dice, Log: log, Dir: filepath.Join(r.shape.Dir, cluster.ScratchDir), EraseWithin: r.eraseWithin,

@@ -30,6 +30,7 @@ type campaign struct {
 	duration, round time.Duration
 	eraseWithin     time.Duration
 	nodes, shards   int
+	gateways        int
 	keep, keepGoing bool
 	healsLate       bool
 	stampDirs       bool
@@ -77,6 +78,7 @@ func parseCampaign(args []string) (*campaign, error) {
 	flags.DurationVar(&c.round, "round", 3*time.Minute, "how long to attack one cluster")
 	flags.IntVar(&c.nodes, "nodes", 0, "at least 3; 0 lets each round's seed choose")
 	flags.IntVar(&c.shards, "shards", 0, "0 lets each round's seed choose")
+	flags.IntVar(&c.gateways, "gateways", 0, "how many HTTP gateways to run, with producers and readers of streams")
 	flags.StringVar(&c.memory, "memory", "256 MiB", "of each node")
 	flags.BoolVar(&c.stampDirs, "stamp-dir", false, "give each node a stamp_dir, on a disk of its own")
 	flags.DurationVar(&c.eraseWithin, "erase-within", 0, "the nodes' erase_within, so that faults meet purges; 0 leaves the default")
@@ -85,6 +87,8 @@ func parseCampaign(args []string) (*campaign, error) {
 	flags.IntVar(&c.load.Rooms, "rooms", 24, "busy at once")
 	flags.IntVar(&c.load.Rate, "rate", 12000, "operations a second, if each took no time")
 	flags.BoolVar(&c.load.Bulky, "bulky", false, "write larger values to a larger log, so that faults meet long merges")
+	flags.BoolVar(&c.load.Large, "large", false, "add a room whose values are of up to 1 MiB")
+	flags.BoolVar(&c.load.Feeds, "feeds", false, "add consumers of the change feed")
 	flags.BoolVar(&c.load.Basic, "basic", false, "demand only what a node of format version 4 offers")
 	loops := flags.String("loops", "0,1,2,3,4", "each start of a node draws its number of loops from these; 0 lets the node choose")
 	only := flags.String("only", "", "faults to use, with commas, among: "+faultNames(nemesis.Catalogue))

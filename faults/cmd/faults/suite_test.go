@@ -11,7 +11,10 @@ import (
 )
 
 // excused gives the reason for each fault or scenario that `make test` leaves out, under "run NAME" or "clients NAME".
-var excused = map[string]string{}
+var excused = map[string]string{
+	"run restore-and-power-loss": "it founds three more clusters on slow disks, which takes minutes",
+	"run upgrade":                "it waits for the cluster to be whole a dozen times, which takes minutes",
+}
 
 func TestEveryFaultAndScenarioIsInARunOrExcused(t *testing.T) {
 	runs, err := readRuns("../../runs.txt")
