@@ -175,7 +175,8 @@ impl Sim {
         }
         let (now, mut wishes, mut begun) = (self.host_clocks(node).moment, Vec::new(), Vec::new());
         let Connection { session, walks, .. } = self.consumer.streams.get_mut(&node)?;
-        session.start(now, self.dice.chance(0.98), &mut wishes, &mut begun);
+        let room_bytes = if self.dice.chance(0.98) { usize::MAX } else { 0 };
+        session.start(now, room_bytes, &mut wishes, &mut begun);
         for (reading, walk) in begun {
             let longest = if self.dice.chance(0.05) { ms(500) } else { ms(0) };
             walks.push((true_now + longest * self.dice.index(3) as u32 / 2, reading, walk));

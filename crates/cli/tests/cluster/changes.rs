@@ -11,10 +11,12 @@ use flotilla_types::Token;
 use futures::{StreamExt, stream};
 use rustix::process::Signal;
 use serde_json::Value;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 use tonic::{Code, Status, Streaming};
 
-use crate::greedy::endpoint;
+use crate::greedy::{MEMORY, endpoint};
 use crate::harness::{Cluster, PATIENCE, eventually};
 
 const ROOMS: usize = 40;
@@ -174,15 +176,9 @@ async fn a_consumer_that_stops_reading_falls_behind_and_is_then_sent_nothing_tha
     let (client, mut mirror) = (cluster.client().await, Mirror::default());
     let mut plain = Plain::open(&cluster, 0, Default::default()).await.unwrap();
     plain.apply_until(&mut mirror, |_| true).await;
-    let leader = cluster.leader_of("room-0").await;
-    eventually("a leader throws changes away", async || {
-        for _ in 0..20 {
-            client.append(room(0), "log", vec![7; 200_000]).await.unwrap();
-        }
-        cluster.metric(leader, "flotilla_feed_fell_behind_total").await > 0
-    })
-    .await;
-    // Most of these wait at their leaders. The first of each of the other two waits at the node that forwards.
+    // This fills the connection. Each leader's next reply waits at the node that forwards, and the rest at the leader.
+    client.append(room(0), "log", vec![7; 1 << 20]).await.unwrap();
+    sleep(Duration::from_millis(300)).await;
     let mut secrets = Vec::new();
     for room in (0..ROOMS).map(room) {
         secrets.push((client.append(room.clone(), "log", "secret").await.unwrap(), room));
@@ -193,6 +189,14 @@ async fn a_consumer_that_stops_reading_falls_behind_and_is_then_sent_nothing_tha
             _ => client.replace(room, "log", position, "public").await.unwrap(),
         };
     }
+    let leader = cluster.leader_of("room-0").await;
+    eventually("a leader throws changes away", async || {
+        for _ in 0..20 {
+            client.append(room(0), "log", vec![7; 200_000]).await.unwrap();
+        }
+        cluster.metric(leader, "flotilla_feed_fell_behind_total").await > 0
+    })
+    .await;
     sleep(Duration::from_secs(1)).await;
 
     let truth = truth(&client).await;
@@ -256,4 +260,66 @@ async fn the_command_goes_on_from_its_cursor_and_refuses_one_that_would_skip() {
     std::fs::write(&file, "my notes\n").unwrap();
     changes("--json").await.fails(1, "not one that a feed returned");
     assert_eq!(std::fs::read(&file).unwrap(), b"my notes\n");
+}
+
+#[tokio::test]
+async fn as_many_feeds_as_a_node_takes_hold_back_no_writer_though_none_is_read() {
+    let cluster = Cluster::with_config(MEMORY).await;
+    let client = cluster.client().await;
+    let fill = async || {
+        for room in (0..ROOMS).map(room) {
+            client.append(room, "log", vec![7; 1 << 20]).await.unwrap();
+        }
+    };
+    fill().await;
+    let opened = (0..300).map(|number| Plain::open(&cluster, number % 3, Default::default()));
+    let unread = Vec::from_iter(futures::future::join_all(opened).await.into_iter().flatten());
+    assert!((30..300).contains(&unread.len()), "{} were taken", unread.len());
+    fill().await;
+    for node in cluster.nodes() {
+        assert!(cluster.peak_memory_bytes(node) < 512 << 20, "{}", cluster.peak_memory_bytes(node));
+    }
+}
+
+/// Leads to the first node, and spoils each address that it advertises.
+async fn balancer(cluster: &Cluster) -> String {
+    let (listener, addrs) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), cluster.addrs());
+    let own = listener.local_addr().unwrap().to_string();
+    let relay = async |client: TcpStream, addrs: Vec<String>| {
+        let ((mut requests, mut to_client), (mut replies, mut to_node)) =
+            (client.into_split(), TcpStream::connect(&addrs[0]).await?.into_split());
+        tokio::spawn(async move { tokio::io::copy(&mut requests, &mut to_node).await });
+        let mut bytes = Vec::with_capacity(1 << 16);
+        while replies.read_buf(&mut bytes).await? > 0 {
+            for at in 0..bytes.len() {
+                if addrs.iter().any(|addr| bytes[at..].starts_with(addr.as_bytes())) {
+                    bytes[at] = b' ';
+                }
+            }
+            to_client.write_all(&bytes).await?;
+            bytes.clear();
+        }
+        std::io::Result::Ok(())
+    };
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            tokio::spawn(relay(client, addrs.clone()));
+        }
+    });
+    own
+}
+
+#[tokio::test]
+async fn a_feed_that_can_reach_only_a_balancer_goes_through_it() {
+    let cluster = Cluster::start().await;
+    let client = cluster.client().await;
+    for room in (0..ROOMS).map(room) {
+        client.append(room, "log", "hello").await.unwrap();
+    }
+    let (addr, truth) = (balancer(&cluster).await, truth(&client).await);
+    let outside = Client::connect(&[addr], Default::default()).await.unwrap();
+    outside
+        .changes(FeedOptions::default())
+        .apply_until(&mut Mirror::default(), |it| *it == truth)
+        .await;
 }

@@ -12,6 +12,8 @@
 mod queue;
 mod session;
 pub(crate) mod taps;
+#[cfg(test)]
+mod tests;
 
 use flotilla_shard::feed::{PageRequest, Standing, Walk};
 use flotilla_types::Error;

@@ -20,7 +20,10 @@ use crate::subscribe::{LONGEST_WAIT, Wish};
 const MOST_CHANGE_BYTES: usize = 16 << 20;
 /// Pages that are being read or wait for the consumer, counted by their size.
 const MOST_PAGES: usize = 6;
-/// Pages that have been asked for and are not being read yet. Most shards' are small.
+/// A feed takes no more than this fraction of its room for changes, and as much for pages. Calls need the rest.
+const SHARE: usize = 4;
+/// Pages that have been asked for in one tick, or wait to be read. Most shards' are small. An earlier ask
+/// does not count, since it may be waiting for an election.
 const MOST_ASKED_PAGES: usize = 64;
 const MOST_URGENT_PROBES: usize = 1024;
 const HEARTBEAT: Duration = Duration::from_secs(1);
@@ -76,6 +79,9 @@ pub struct Session {
     to_walk: VecDeque<ShardId>,
     to_sweep: VecDeque<ShardId>,
     asked_pages: usize,
+    /// As far as the node has room, and the consumer is reading.
+    most_pages: usize,
+    taken_at: Moment,
     /// Each holds a view of the engine, so none waits for long.
     unread: VecDeque<(Moment, Reading, Box<Walk>)>,
     reading: usize,
@@ -115,7 +121,8 @@ struct Fed {
 struct Asked {
     serial: u64,
     at: Moment,
-    is_for_page: bool,
+    /// If it is for a page: the tick in which it was made.
+    page_tick: Option<usize>,
 }
 
 impl Session {
@@ -134,6 +141,8 @@ impl Session {
             to_walk: VecDeque::new(),
             to_sweep: VecDeque::new(),
             asked_pages: 0,
+            most_pages: 1,
+            taken_at: now,
             unread: VecDeque::new(),
             reading: 0,
             wishes: Vec::new(),
@@ -179,8 +188,8 @@ impl Session {
 
     /// `room_bytes` is how much more the node lets it hold. Never waits.
     pub fn on_notices(&mut self, notices: Vec<(ShardId, Notice)>, room_bytes: usize, now: Moment) {
-        let most_bytes = self.held.change_bytes.saturating_add(room_bytes);
-        let most_bytes = most_bytes.clamp(self.settings.page_bytes, MOST_CHANGE_BYTES);
+        let most_bytes = self.held.change_bytes.saturating_add(room_bytes) / SHARE;
+        let most_bytes = most_bytes.clamp(self.settings.page_bytes / 16, MOST_CHANGE_BYTES);
         for (shard, notice) in notices {
             let Some(fed) = self.shards.get_mut(&shard) else { continue };
             let mut answers = |serial| fed.asked.take_if(|it| it.serial == serial);
@@ -195,13 +204,13 @@ impl Session {
                 }
                 Notice::Confirmed { serial, standing, applied, walk } => {
                     if let Some(asked) = answers(serial) {
-                        self.asked_pages -= usize::from(asked.is_for_page);
+                        self.asked_pages -= usize::from(asked.page_tick == Some(self.ticks));
                         self.on_confirmed(Reading { shard, serial }, standing, applied, walk, now);
                     }
                 }
                 Notice::Failed { serial, error } => {
                     if let Some(asked) = answers(serial) {
-                        self.asked_pages -= usize::from(asked.is_for_page);
+                        self.asked_pages -= usize::from(asked.page_tick == Some(self.ticks));
                         self.on_failed(shard, asked, error, now);
                     }
                 }
@@ -232,11 +241,11 @@ impl Session {
         }
     }
 
-    /// Begins what is due, whether or not the consumer is reading. Unless the node `has_room`, it asks for no page.
+    /// Begins what is due, whether or not the consumer is reading. `room_bytes` is as above, or 0 under overload.
     pub fn start(
         &mut self,
         now: Moment,
-        has_room: bool,
+        room_bytes: usize,
         wishes: &mut Vec<Wish>,
         walks: &mut Vec<(Reading, Box<Walk>)>,
     ) {
@@ -244,6 +253,9 @@ impl Session {
         let ticks = (now.max(self.ticked_at) - self.ticked_at).as_millis() / TICK.as_millis();
         self.ticked_at = self.ticked_at + TICK * ticks as u32;
         (0..ticks.min(ROUND_TICKS.into())).for_each(|_| self.tick(now));
+        let pages =
+            self.held.page_bytes.saturating_add(room_bytes) / SHARE / self.settings.page_bytes;
+        self.most_pages = if now < self.taken_at + HEARTBEAT { pages.min(MOST_PAGES) } else { 0 };
         while let Some((since, reading, walk)) = self.unread.pop_front() {
             if self.can_read() {
                 self.reading += 1;
@@ -255,16 +267,13 @@ impl Session {
                 break;
             }
         }
-        if !has_room {
-            self.paused_until = now + TICK;
-        }
-        while self.can_ask(now)
-            && let Some(shard) = self.to_walk.pop_front()
+        while self.can_sweep(now)
+            && let Some(shard) = self.to_sweep.pop_front()
         {
             self.ask_for_page(shard, now);
         }
-        while self.can_sweep(now)
-            && let Some(shard) = self.to_sweep.pop_front()
+        while self.can_ask(now)
+            && let Some(shard) = self.to_walk.pop_front()
         {
             self.ask_for_page(shard, now);
         }
@@ -286,6 +295,7 @@ impl Session {
 
     /// Call it only when the consumer can take a message.
     pub fn take(&mut self, now: Moment) -> Option<Delivery> {
+        self.taken_at = now;
         self.notice_pause(now);
         let (mut delivery, mut batch, mut encoded) =
             (Delivery::default(), Batch::default(), Vec::new());
@@ -395,7 +405,7 @@ impl Session {
             return self.end(shard, error);
         }
         self.paused_until = now + TICK;
-        self.to_walk.extend(asked.is_for_page.then_some(shard));
+        self.to_walk.extend(asked.page_tick.map(|_| shard));
     }
 
     /// A shard finishes its walk before others begin theirs, so that few positions are long.
@@ -418,7 +428,7 @@ impl Session {
     }
 
     fn tick(&mut self, now: Moment) {
-        self.ticks += 1;
+        (self.ticks, self.asked_pages) = (self.ticks + 1, 0);
         let round = self.ticks % self.rounds.len();
         for at in 0..self.rounds[round].len() {
             let shard = self.rounds[round][at];
@@ -446,13 +456,13 @@ impl Session {
     }
 
     fn can_read(&self) -> bool {
-        self.reading + self.held.page_bytes / self.settings.page_bytes < MOST_PAGES
+        self.reading + self.held.page_bytes / self.settings.page_bytes < self.most_pages
     }
 
     fn can_ask(&self, now: Moment) -> bool {
         now >= self.paused_until
             && self.asked_pages + self.unread.len() < MOST_ASKED_PAGES
-            && self.held.page_bytes < MOST_PAGES * self.settings.page_bytes
+            && self.held.page_bytes < self.most_pages * self.settings.page_bytes
     }
 
     /// One page at a time, which is paid for afterwards.
@@ -464,7 +474,7 @@ impl Session {
     /// It takes the place of any probe that is under way.
     fn ask_for_page(&mut self, shard: ShardId, now: Moment) {
         let wants_one = |it: &&mut Fed| {
-            it.is_paging && !it.asked.is_some_and(|it| it.is_for_page) && !it.queue.has_page()
+            it.is_paging && it.asked.is_none_or(|it| it.page_tick.is_none()) && !it.queue.has_page()
         };
         let Some(fed) = self.shards.get_mut(&shard).filter(wants_one) else { return };
         if fed.position.is_whole() && !fed.position.is_sweeping() {
@@ -486,7 +496,8 @@ impl Session {
     fn ask(&mut self, shard: ShardId, page: Option<Box<PageRequest>>, now: Moment) {
         self.last_serial += 1;
         let (fed, serial) = (self.shards.get_mut(&shard).expect("it is here"), self.last_serial);
-        fed.asked = Some(Asked { serial, at: now, is_for_page: page.is_some() });
+        fed.asked =
+            Some(Asked { serial, at: now, page_tick: page.is_some().then_some(self.ticks) });
         self.wishes.push(Wish::Feed(shard, Ask { serial, page }));
     }
 
@@ -515,7 +526,8 @@ impl Session {
     fn remove(&mut self, shard: ShardId) {
         let Some(mut fed) = self.shards.remove(&shard) else { return };
         fed.queue.clear(&mut self.held);
-        self.asked_pages -= usize::from(fed.asked.is_some_and(|it| it.is_for_page));
+        self.asked_pages -=
+            usize::from(fed.asked.is_some_and(|it| it.page_tick == Some(self.ticks)));
         self.live_shards -= usize::from(fed.is_live);
     }
 }

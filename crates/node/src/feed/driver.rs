@@ -142,9 +142,9 @@ impl Task {
         let takes_calls = self.account.check(Load::one(OVERHEAD_BYTES)).is_ok();
         let mut state = self.shared.state.lock();
         let State { session, buffers, waker } = &mut *state;
-        let has_room = session.backlog_bytes() == 0 || buffers.room().bytes >= super::PAGE_BYTES;
+        let room_bytes = if takes_calls { buffers.room().bytes } else { 0 };
         let is_tick = now >= session.wake_at();
-        session.start(now, takes_calls && has_room, &mut wishes, &mut walks);
+        session.start(now, room_bytes, &mut wishes, &mut walks);
         buffers.resize(Load::bytes(session.backlog_bytes()));
         self.shared.front.metrics.feeds.fell_behind.inc_by(session.take_fell_behind());
         let ((shards, live), wake_at) = (session.shards(), session.wake_at());

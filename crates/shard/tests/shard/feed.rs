@@ -208,6 +208,19 @@ fn a_cursor_from_another_history_gets_a_reset_and_one_from_a_later_epoch_gets_no
 }
 
 #[test]
+fn a_stored_cursor_of_the_first_format_goes_on_in_the_middle_of_its_log() {
+    let mut replica = Replica::in_memory();
+    (0..3).for_each(|_| _ = replica.write(append(10)));
+    replica.write(put("key", 10));
+    let mut cursor = vec![1, 3, 0, 0, 0, 0, 6];
+    codec::Encode::varint(&mut cursor, Token::of(b"room").0.into());
+    cursor.extend(b"\x0a\x04room\x01\x03log\x03");
+    let changes = kinds(pages(&replica, &ChangeLists::default(), &mut cursor, ""));
+    assert!(matches!(changes[..], [(Kind::Put, 4), (Kind::Record(_), 3)]), "{changes:?}");
+    assert_eq!(cursor, [1, 4, 1, 0, 0]);
+}
+
+#[test]
 fn an_altered_cursor_neither_stops_a_node_nor_reaches_beyond_its_prefix() {
     let (mut replica, lists, mut dice) =
         (Replica::in_memory(), ChangeLists::default(), StdRng::seed_from_u64(1));
