@@ -6,6 +6,7 @@ use bytes::Bytes;
 use flotilla_client::feed::{Change, Mirror, Mirrored};
 use flotilla_client::{Changes, Client, FeedCursor, FeedOptions, LogRange};
 use flotilla_proto::v1::feed_client::FeedClient;
+use flotilla_proto::v1::store_client::StoreClient;
 use flotilla_proto::{MAX_MESSAGE_BYTES, v1};
 use flotilla_types::Token;
 use futures::{StreamExt, stream};
@@ -266,16 +267,20 @@ async fn the_command_goes_on_from_its_cursor_and_refuses_one_that_would_skip() {
 async fn as_many_feeds_as_a_node_takes_hold_back_no_writer_though_none_is_read() {
     let cluster = Cluster::with_config(MEMORY).await;
     let client = cluster.client().await;
-    let fill = async || {
-        for room in (0..ROOMS).map(room) {
-            client.append(room, "log", vec![7; 1 << 20]).await.unwrap();
-        }
-    };
-    fill().await;
+    for room in (0..ROOMS).map(room) {
+        client.append(room, "log", vec![7; 1 << 20]).await.unwrap();
+    }
     let opened = (0..300).map(|number| Plain::open(&cluster, number % 3, Default::default()));
     let unread = Vec::from_iter(futures::future::join_all(opened).await.into_iter().flatten());
     assert!((30..300).contains(&unread.len()), "{} were taken", unread.len());
-    fill().await;
+    // A plain stub does not retry, so any refusal shows.
+    let channel = endpoint(&cluster, cluster.leader_of("room-0").await).connect().await.unwrap();
+    for _ in 0..20 {
+        let (partition, record) = (room(0), vec![7; 1 << 20].into());
+        let append = v1::AppendRequest { partition, record, ..Default::default() };
+        StoreClient::new(channel.clone()).append(append).await.unwrap();
+        sleep(Duration::from_millis(100)).await;
+    }
     for node in cluster.nodes() {
         assert!(cluster.peak_memory_bytes(node) < 512 << 20, "{}", cluster.peak_memory_bytes(node));
     }

@@ -163,9 +163,9 @@ impl Session {
         (self.shards.len(), self.live_shards)
     }
 
-    /// Of what waits for the consumer.
+    /// Of what waits for the consumer, or is being read for it.
     pub fn backlog_bytes(&self) -> usize {
-        self.held.change_bytes + self.held.page_bytes
+        self.held.change_bytes + self.held.page_bytes + self.reading * 2 * self.settings.page_bytes
     }
 
     /// How often a shard has fallen behind since this was last asked.
@@ -189,13 +189,15 @@ impl Session {
     /// `room_bytes` is how much more the node lets it hold. Never waits.
     pub fn on_notices(&mut self, notices: Vec<(ShardId, Notice)>, room_bytes: usize, now: Moment) {
         let most_bytes = self.held.change_bytes.saturating_add(room_bytes) / SHARE;
-        let most_bytes = most_bytes.clamp(self.settings.page_bytes / 16, MOST_CHANGE_BYTES);
+        let most_bytes = most_bytes.clamp(self.settings.page_bytes / 64, MOST_CHANGE_BYTES);
         for (shard, notice) in notices {
             let Some(fed) = self.shards.get_mut(&shard) else { continue };
             let mut answers = |serial| fed.asked.take_if(|it| it.serial == serial);
             match notice {
                 Notice::Changed(..) if fed.tapped == 0 => {}
-                Notice::Changed(..) if self.held.change_bytes >= most_bytes => {
+                Notice::Changed(change, _)
+                    if self.held.change_bytes + change.bytes() > most_bytes =>
+                {
                     self.fall_behind(shard)
                 }
                 Notice::Changed(change, counter) => {

@@ -16,6 +16,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::room_in;
 use crate::api::{Context, Front};
 use crate::driver::pools::pool::{self, Pool};
 use crate::driver::{Listener, Wishes, new_stream_id};
@@ -121,7 +122,7 @@ impl Listener for Shared {
         self.change(now, |state| {
             for notice in notices {
                 let Notice::Feed(notices) = notice else { unreachable!("it has no subscription") };
-                state.session.on_notices(notices, state.buffers.room().bytes, now);
+                state.session.on_notices(notices, room_in(&state.buffers), now);
             }
             state.waker.take()
         })
@@ -142,7 +143,7 @@ impl Task {
         let takes_calls = self.account.check(Load::one(OVERHEAD_BYTES)).is_ok();
         let mut state = self.shared.state.lock();
         let State { session, buffers, waker } = &mut *state;
-        let room_bytes = if takes_calls { buffers.room().bytes } else { 0 };
+        let room_bytes = if takes_calls { room_in(buffers) } else { 0 };
         let is_tick = now >= session.wake_at();
         session.start(now, room_bytes, &mut wishes, &mut walks);
         buffers.resize(Load::bytes(session.backlog_bytes()));

@@ -6,12 +6,13 @@ use std::task::{Poll, ready};
 use flotilla_client::{ChangeBatch, FeedOptions};
 use flotilla_control::Membership;
 use flotilla_proto::{status_from_error, v1};
-use flotilla_types::{Error, Slice};
+use flotilla_types::{Error, Limit, Slice};
 use futures::{Stream, stream};
 use tonic::Status;
 
-use super::{PAGE_BYTES, admit};
+use super::{PAGE_BYTES, admit, room_in};
 use crate::api::{Context, Front};
+use crate::server::limits::buffers::FREE_BYTES;
 use crate::server::limits::connections::Class;
 use crate::server::limits::refusals::refuse;
 
@@ -38,10 +39,16 @@ impl Front {
         let held = (permit.map_err(refuse)?, self.own_client.get(membership).await?);
         let wanted = FeedOptions { cursor: Some(cursor), prefix, slice, awaits_expiry };
         let mut feed = held.1.changes(wanted).for_forwarding();
+        let buffers = context.buffers.permit();
         Ok(stream::poll_fn(move |task| {
             let _held = &held;
             let batch = ready!(feed.poll_next(task)).map_err(status_from_error)?;
             let ChangeBatch { changes, moved, shards_behind } = batch;
+            if changes.iter().map(|it| it.bytes()).sum::<usize>()
+                > room_in(&buffers).max(FREE_BYTES)
+            {
+                return Poll::Ready(Some(Err(status_from_error(refuse(Limit::Buffers)))));
+            }
             let cursor = Some(feed.cursor().with_shards(moved));
             let changes = changes.into_iter().map(Into::into).collect();
             Poll::Ready(Some(Ok(v1::ChangesReply { changes, cursor, shards_behind })))

@@ -5,13 +5,19 @@ mod forwarding;
 mod led;
 pub mod metrics;
 
+use flotilla_multiraft::admission::Permit;
 use flotilla_placement::ClusterMap;
 use flotilla_proto::v1::FeedCursor;
 use flotilla_security::{Pass, Role};
-use flotilla_types::Error;
+use flotilla_types::{Error, limits};
 
 /// About the size of a reply to a consumer that is behind.
 const PAGE_BYTES: usize = 512 << 10;
+
+/// What a feed may add to `buffers`. A consumer can keep that for long, so it leaves room for the largest write.
+fn room_in(buffers: &Permit) -> usize {
+    buffers.room().bytes.saturating_sub(limits::BATCH_BYTES)
+}
 
 /// Rights are given by prefix, so one to the prefix itself is one to every name that begins with it.
 fn admit(

@@ -3,7 +3,7 @@
 use flotilla_sim::{Detail, FEEDING_SEEDS, Seed, Shape, ms, run_seed, secs};
 use flotilla_types::Mutation;
 
-use crate::{ROOM, tell};
+use crate::tell;
 
 /// One of the rooms whose edits are judged.
 const EDITED: &str = "edited-0";
