@@ -1,0 +1,48 @@
+# The change feed
+
+**The problem.** Nothing could feed a search index. A feed must give a consumer an exact copy from a cursor of any age, and hold back no writer and no garbage. The WAL cannot serve it: that has commands without
+outcomes, and is gone in minutes. The state can, but three things leave no trace there: a deleted key, the time of a trim, and expiry. [The manual](../../docs/internals/changes.md) has the design that was built.
+Each rival below was weighed on paper.
+
+## Going live
+
+| Option | Why it lost, or won |
+|---|---|
+| Poll each shard for what is new | At 40,000 shards that is about one confirmed read for each write, which doubles `chat`'s reads |
+| Hold a snapshot, as an incremental backup does, and queue changes behind it | It keeps garbage at the consumer's pace, and sends bytes that were erased meanwhile. Its records come newest first, and it cannot resume on another replica. Only its test for "the same history" is shared |
+| Walk in pages, and repeat until a walk is short | Never ends for a busy shard, and each round reads the whole shard if the change lists do not reach back |
+| **Listen from the first page, and put pages and changes in one queue** | One walk is always enough, and nothing is held between pages |
+
+We first thought that every change ahead of the walk had to be dropped. Only records do. Any other change is true at its moment, and harmless early.
+
+## Keys that have gone
+
+| Option | Why it lost, or won |
+|---|---|
+| Keep tombstones | They would be garbage kept for consumers, or cursors would expire |
+| "Forget this range", and then send its keys again | **Wrong.** A consumer crashes after the forgetting, and resumes at a leader whose change lists call the range quiet. The keys are lost for good |
+| Send every key between a begin and an end, and let the consumer sweep | Right, but each resumption sends all values again, and the consumer keeps state across batches and crashes |
+| **List the versions that are left** | A few bytes for an unchanged key, one SQL statement for the consumer, and true by itself |
+
+The price is that consumers must keep each key's token and version. With 10 million rooms, thousands of pairs share a token. So a page that ends inside a token ends at a key's name, across all its partitions.
+
+## Expiry
+
+Leaving ages to the consumer cannot be exact, since they run on each shard's own time. Tracking each key and log in the leader's memory has no bound. So a leader sweeps, at 2 MiB/s for each feed.
+That is seconds for a small store and two hours for 13 GB. This is the feed's weak point: an index of expiry times in the engine would end it, at a cost to every write.
+
+## One search for leaders
+
+Go and Python call any node, which runs the Rust client. Each is about 200 lines, where their subscriptions took 400 to 700. It costs a decoding and an encoding on that node.
+The node may hold a reply for a consumer that has stopped, while its bytes are erased. Hanging up on the leaders would have let a slow consumer hear only the nearest. With one credit at a time, it can
+throw one reply away and ask again.
+
+## What the checks found
+
+| Found by | What |
+|---|---|
+| The independent check, once in 230,000 changes | A key was overwritten with a short TTL while the consumer was away. The walk passed over it as expired, and called the consumer caught up with the older value. Our own checks compared copies only after a sweep |
+| A test with 116 unread feeds on nodes of 512 MiB | Forty writes of 1 MiB took 35 s. The test passed, since the client retried, and only its length gave that away. Each feed was allowed one change and one reply of any size. It now writes with a stub that does not retry |
+| Planted bugs | Two of twelve escaped at first. In one story the paused leader learnt of its successor before the consumer read. In the other test a heartbeat had spent the credit before the secret was written |
+
+Of 6,000 simulator seeds with a consumer, 5,999 pass. Seed 4000016004701 stalls as `damage-beside-dead`. Ten had failed at first for a fault in the check, which took a replacement for the record itself.
