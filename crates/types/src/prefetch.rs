@@ -3,7 +3,7 @@
 //! With tens of thousands of shards, each one's state has left the cache before its next write.
 //! Fetching many shards' state at once costs little more than fetching one's.
 
-const CACHE_LINE: usize = 64;
+pub const CACHE_LINE: usize = 64;
 
 /// What to fetch. Each step reads only what the one before it has fetched, to learn the addresses.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -26,6 +26,12 @@ pub fn prefetch_start<T: ?Sized>(value: &T, length: usize) {
     let start = std::ptr::from_ref(value).cast::<u8>();
     (0..length).step_by(CACHE_LINE).for_each(|offset| line(start.wrapping_add(offset)));
     line(start.wrapping_add(length.saturating_sub(1)));
+}
+
+/// The same for the one line that has the byte at `offset`.
+#[inline(always)]
+pub fn prefetch_at<T>(value: &T, offset: usize) {
+    line(std::ptr::from_ref(value).cast::<u8>().wrapping_add(offset));
 }
 
 /// Starts loading the end of `items`, and this many `lines` of the space where the next will go.

@@ -6,7 +6,6 @@
 //!    Its copy counts toward a majority only once synced.
 
 use flotilla_shard::Shard;
-use flotilla_types::prefetch::{Reach, prefetch};
 use flotilla_types::{BatchNo, Error, ShardId};
 use smallvec::SmallVec;
 
@@ -228,14 +227,6 @@ impl Replica {
 
     pub fn records<'a>(&self, out: &'a mut Outbox) -> RecordWriter<'a> {
         RecordWriter { out: &mut out.records.ordinary, shard: self.shard, serial: self.id.serial }
-    }
-
-    #[inline]
-    pub fn prefetch_for_save(&self, reach: Reach) {
-        self.state.prefetch_for_freeze(reach);
-        if reach == Reach::Near {
-            prefetch(self.consensus.entries().marks());
-        }
     }
 
     /// This replica's record for a checkpoint. All that it has logged is in batches up to `as_of`.

@@ -1,9 +1,8 @@
 //! What one worker's replicas produce in a turn.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 
 use flotilla_shard::{Lookup, Slot};
-use flotilla_types::prefetch::prefetch_end;
 use flotilla_types::{Error, Moment, NodeId, ShardId};
 
 use crate::api::report::Counters;
@@ -11,14 +10,11 @@ use crate::catch_up::Notice;
 use crate::format::batch::Records;
 use crate::format::message::{Message, ReplicaStatus};
 use crate::format::run::Run;
+use crate::replica::LastWrites;
 use crate::replica::pool::Pool;
 use crate::replica::raft::membership::ReplicaId;
-use crate::replica::{LastWrites, Proposal};
 use crate::subscribe::registry::Registry;
 use crate::{Job, MalformedCommand, Map, Reply, Ticket};
-
-/// Cache lines that a typical entry takes.
-const ENTRY_LINES: usize = 4;
 
 #[derive(Default)]
 pub struct Outbox {
@@ -66,8 +62,7 @@ pub struct Outbox {
     /// A leader has waited for its reads for too long.
     pub is_held_up: bool,
     pub counters: Counters,
-    pub spare_entries: Pool<Vec<u8>>,
-    pub spare_proposals: Pool<VecDeque<Proposal>>,
+    pub spare_entries: Pool,
     pub last_writes: LastWrites,
 }
 
@@ -96,12 +91,6 @@ impl Outbox {
             self.addressed.push(message.to.node);
         }
         message.encode(shard, lent, &mut routes[route as usize]);
-    }
-
-    /// Gets ready for the next append.
-    #[inline]
-    pub fn prefetch_for_append(&self) {
-        self.spare_entries.peek().inspect(|spare| prefetch_end(spare, ENTRY_LINES));
     }
 
     /// A read is asked for in a few bytes, and may be answered in a megabyte. Once a worker has copied

@@ -14,7 +14,7 @@
 use std::ops::Range;
 
 use flotilla_types::BatchNo;
-use flotilla_types::prefetch::prefetch;
+use flotilla_types::prefetch::{prefetch, prefetch_end};
 use smallvec::{SmallVec, smallvec};
 
 use crate::format::run::{Entry, Run};
@@ -59,6 +59,7 @@ pub struct LogSpan {
 }
 
 #[derive(Debug)]
+#[repr(C)]
 pub struct Entries {
     /// Encoded entries, of which the first few may have been evicted.
     bytes: Vec<u8>,
@@ -67,16 +68,18 @@ pub struct Entries {
     first_held: LogIndex,
     first_cached: LogIndex,
     applied: LogIndex,
-    /// The first entry known, then the first of each later term, but for the last of these.
-    earlier_terms: Vec<EntryId>,
-    /// Kept apart because it is nearly always the one that is needed.
+    /// The first entry known of the latest term. It is nearly always the one that is needed.
     last_term: EntryId,
     marks: Vec<Mark>,
     /// Spares each write a look at `marks`.
     last_marked: BatchNo,
+    /// The first entry known, then the first of each later term, but for `last_term`.
+    earlier_terms: Vec<EntryId>,
 }
 
 impl Entries {
+    pub const HOT_BYTES: usize = std::mem::offset_of!(Entries, earlier_terms);
+
     /// An empty log after `applied`.
     pub fn new(applied: EntryId) -> Entries {
         Entries {
@@ -213,7 +216,7 @@ impl Entries {
     }
 
     #[inline]
-    pub fn borrow_from(&mut self, spare: &mut Pool<Vec<u8>>) {
+    pub fn borrow_from(&mut self, spare: &mut Pool) {
         if self.bytes.capacity() == 0 {
             self.bytes = spare.take();
         }
@@ -250,11 +253,29 @@ impl Entries {
     }
 
     /// Notes that the entries from `first` on go into the current batch.
+    #[inline]
     pub fn mark(&mut self, first: LogIndex, log: LogSpan) {
-        if self.last_marked >= log.checkpoint && !self.marks.is_empty() {
-            return;
+        if self.lacks_mark(log) {
+            self.add_mark(first, log);
         }
-        self.marks.retain(|mark| mark.batch >= log.oldest);
+    }
+
+    #[inline]
+    fn lacks_mark(&self, log: LogSpan) -> bool {
+        self.last_marked < log.checkpoint || self.marks.is_empty()
+    }
+
+    #[inline]
+    pub fn prefetch_for_mark(&self, log: LogSpan) {
+        if self.lacks_mark(log) {
+            self.marks.first().into_iter().for_each(prefetch);
+            prefetch_end(&self.marks, 0);
+        }
+    }
+
+    fn add_mark(&mut self, first: LogIndex, log: LogSpan) {
+        let recycled = self.marks.iter().take_while(|mark| mark.batch < log.oldest).count();
+        self.marks.drain(..recycled);
         if self.marks.len() == MAX_MARKS {
             // The first stays: it is where an absent follower stopped, and the log is kept for it.
             self.marks.remove(1);
@@ -286,7 +307,7 @@ impl Entries {
         replicated: LogIndex,
         durable: LogIndex,
         window_bytes: usize,
-        spare: &mut Pool<Vec<u8>>,
+        spare: &mut Pool,
     ) {
         while self.first_cached <= self.applied.min(durable)
             && (self.first_cached <= replicated || self.applied_bytes() > window_bytes)

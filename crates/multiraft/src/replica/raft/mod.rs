@@ -35,7 +35,6 @@ pub struct Consensus {
     vote: Vote,
     standing: Standing,
     leader: Option<ReplicaId>,
-    entries: Entries,
     commit: LogIndex,
     /// This node's disk holds the log up to here.
     durable: LogIndex,
@@ -43,6 +42,7 @@ pub struct Consensus {
     first_new: Option<LogIndex>,
     /// On a leader, no later entry changes the membership.
     last_membership: LogIndex,
+    entries: Entries,
     /// The changes of membership up to here have been made, even if they are not applied.
     obeyed: LogIndex,
     /// One for each other member. Only a leader's mean anything.
@@ -74,7 +74,8 @@ pub struct Progress {
 }
 
 impl Consensus {
-    pub const TERM_BYTES: usize = std::mem::offset_of!(Consensus, entries);
+    pub const TERM_BYTES: usize = std::mem::offset_of!(Consensus, commit);
+    pub const LOG_BYTES: usize = std::mem::offset_of!(Consensus, entries) + Entries::HOT_BYTES;
 
     pub fn new(
         id: ReplicaId,
@@ -186,7 +187,7 @@ impl Consensus {
     }
 
     #[inline]
-    pub fn evict(&mut self, replicated: LogIndex, window_bytes: usize, spare: &mut Pool<Vec<u8>>) {
+    pub fn evict(&mut self, replicated: LogIndex, window_bytes: usize, spare: &mut Pool) {
         self.entries.evict(replicated, self.durable, window_bytes, spare);
     }
 

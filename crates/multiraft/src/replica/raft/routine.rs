@@ -29,7 +29,7 @@ impl Consensus {
 
     /// Appends to the leader's log, and sends nothing.
     #[inline]
-    pub fn append_command(&mut self, data: &[u8], spare: &mut Pool<Vec<u8>>) {
+    pub fn append_command(&mut self, data: &[u8], spare: &mut Pool) {
         assert_eq!(self.standing, Standing::Leader);
         self.entries.borrow_from(spare);
         self.note_new_entries(self.entries.last().next());
@@ -50,7 +50,7 @@ impl Consensus {
         previous: EntryId,
         entries: Run<&[u8]>,
         leader_commit: LogIndex,
-        spare: &mut Pool<Vec<u8>>,
+        spare: &mut Pool,
     ) {
         assert_eq!(previous, self.last(), "only `raft` may cut or overlap a log");
         self.entries.borrow_from(spare);

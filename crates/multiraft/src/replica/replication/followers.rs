@@ -12,6 +12,7 @@ use crate::replica::raft::membership::ReplicaId;
 use crate::replica::raft::numbers::LogIndex;
 
 #[derive(Default)]
+#[repr(C)]
 pub struct Followers {
     lags: Vec<(ReplicaId, Lag)>,
     stopped: Vec<(ReplicaId, StoppedFollower)>,
@@ -127,6 +128,8 @@ impl Lag {
 }
 
 impl Followers {
+    pub const HOT_BYTES: usize = std::mem::offset_of!(Followers, stopped);
+
     pub fn lags(&self) -> impl ExactSizeIterator<Item = (ReplicaId, Lag)> {
         self.lags.iter().copied()
     }

@@ -3,7 +3,6 @@
 //! A leader has one slow timer, the *tick*. It runs about once a second while anything is
 //! unfinished, less often while all is routine, and stops when the group is quiet.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use flotilla_types::{Epoch, Error, Moment, ShardId};
@@ -15,9 +14,9 @@ use crate::replica::Replica;
 use crate::replica::election::transfer::Transfer;
 use crate::replica::raft::membership::ReplicaId;
 use crate::replica::raft::numbers::{LogIndex, Term};
+use crate::replica::serve::proposals::Proposals;
 use crate::replica::serve::read_budget::ReadBudget;
 use crate::replica::serve::read_index::{ClientRead, ReadIndex};
-use crate::replica::serve::requests::Proposal;
 use crate::supervisor::balance::Reason;
 use crate::worker::env::Env;
 use crate::worker::outbox::Outbox;
@@ -29,20 +28,26 @@ pub(in crate::replica) const TICK_GRID: Duration = Duration::from_millis(125);
 /// A shard with this many requests since its last tick may be hot enough to move.
 const MANY_REQUESTS: u64 = 256;
 
+/// The fast path uses what comes before `since`, and to ask about a read only the first line.
+#[repr(C, align(64))]
 pub struct Leadership {
+    pub transfer: Option<Transfer>,
     pub term: Term,
+    tick_at: Moment,
+    /// Since the last tick.
+    pub requests: u64,
+    pub proposed: bool,
+    pub proposals: Proposals,
+    /// While maximum ages are queued or inherited: until when the wait has been taken off the shard's time, on `Env::unpaused`.
+    pub queued_since: Option<Moment>,
+    pub reads: ReadIndex,
+    pub followers: Followers,
+    pub read_budget: ReadBudget,
     pub since: Moment,
     /// By a transfer, and not an election.
     pub was_handed: bool,
-    pub proposals: VecDeque<Proposal>,
-    /// The last proposal that outlasted its deadline.
-    pub overdue_index: LogIndex,
-    pub read_budget: ReadBudget,
-    pub reads: ReadIndex,
-    /// The last visit may have had to leave some unanswered.
+    /// The last visit may have had to leave some reads unanswered.
     pub has_ready_reads: bool,
-    pub followers: Followers,
-    pub transfer: Option<Transfer>,
     /// A transfer that failed is not tried again before this.
     pub next_transfer_at: Moment,
     /// Whom that transfer was to.
@@ -60,28 +65,24 @@ pub struct Leadership {
     pub max_ages_index: LogIndex,
     /// When it will propose the map's, if it is waiting to.
     pub max_ages_at: Option<Moment>,
-    /// While that list is queued or inherited: until when the wait has been taken off the shard's time, on `Env::unpaused`.
-    pub queued_since: Option<Moment>,
-    /// Since the last tick.
-    pub requests: u64,
-    pub proposed: bool,
     /// Requests a second, between the last two ticks.
     load: u64,
     ticked_at: Moment,
-    tick_at: Moment,
     ask_if_removed_at: Option<Moment>,
     /// The commit index at a tick, and when that was. It stays until that much is applied.
     pub to_apply: (LogIndex, Moment),
 }
 
 impl Leadership {
+    /// What most writes need.
+    pub const HOT_BYTES: usize = std::mem::offset_of!(Leadership, followers) + Followers::HOT_BYTES;
+
     pub fn new(term: Term, was_handed: bool, now: Moment) -> Leadership {
         Leadership {
             term,
             since: now,
             was_handed,
-            proposals: VecDeque::new(),
-            overdue_index: LogIndex::ZERO,
+            proposals: Proposals::default(),
             read_budget: ReadBudget::default(),
             reads: ReadIndex::default(),
             has_ready_reads: false,
@@ -146,7 +147,7 @@ impl Replica {
             self.await_ballot(env);
         }
         // These are in our log, and the next leader may or may not commit them.
-        lead.proposals.into_iter().for_each(|it| out.fail(it.ticket, Error::Interrupted));
+        lead.proposals.unanswered().iter().for_each(|it| out.fail(it.ticket, Error::Interrupted));
         out.subscriptions.end_shard(self.shard, Error::NotLeader { leader: None });
         for id in lead.followers.needs() {
             out.needs

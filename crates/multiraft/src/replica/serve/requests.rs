@@ -3,7 +3,6 @@
 //! A replica with no leader, or with one that has fallen silent, parks requests for a moment, so that
 //! clients resume the instant that an election ends, without polling.
 
-use std::collections::VecDeque;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -11,7 +10,9 @@ use flotilla_shard::{Command, FAR_AHEAD};
 use flotilla_types::{Error, Limit, Moment, ShardId, limits};
 use smallvec::SmallVec;
 
+use super::proposals::Proposal;
 use super::read_index::ClientRead;
+use super::waiting::PARK_TIME;
 use crate::replica::Replica;
 use crate::replica::raft::Standing;
 use crate::replica::raft::membership::Member;
@@ -22,78 +23,19 @@ use crate::supervisor::balance::Reason;
 use crate::worker::env::Env;
 use crate::worker::outbox::Outbox;
 use crate::worker::ration::Ration;
-use crate::{Job, Operation, Request, Ticket};
+use crate::{Job, Operation, Request};
 
-const PARK_TIME: Duration = Duration::from_secs(1);
 /// A write that has waited this long for reads, its own or other writes', is refused. So none waits much
 /// longer behind it.
 const READ_PATIENCE: Duration = Duration::from_secs(1);
-/// Beyond either of these, one shard's further requests are refused as overloaded.
-const MAX_WAITING: usize = 4096;
-const MAX_WAITING_BYTES: usize = 8 << 20;
 /// Bounds the work that one hot shard can put into a turn, which every other shard waits for.
 pub const MAX_UNAPPLIED: u64 = 1024;
-
-/// A write in the leader's log whose client awaits the outcome.
-pub struct Proposal {
-    pub index: LogIndex,
-    pub ticket: Ticket,
-    pub proposed_at: Moment,
-    pub deadline: Moment,
-}
 
 /// What the members' clocks and disks mean for the writes that a shard takes in one turn.
 #[derive(Clone, Copy)]
 pub struct Conditions {
     pub wall: WallBounds,
     is_short: bool,
-}
-
-/// Requests that wait for a leader to be known, or for room in its backlog.
-#[derive(Default)]
-pub struct Waiting {
-    queue: VecDeque<(Request, Moment)>,
-    bytes: usize,
-}
-
-fn command_bytes(request: &Request) -> usize {
-    if let Operation::Write(command) = &request.operation { command.len() } else { 0 }
-}
-
-impl Waiting {
-    pub fn is_empty(&self) -> bool {
-        self.queue.is_empty()
-    }
-
-    pub fn push(&mut self, request: Request, now: Moment, out: &mut Outbox) {
-        if self.queue.len() >= MAX_WAITING || self.bytes >= MAX_WAITING_BYTES {
-            return out.fail(request.ticket, Error::Overloaded(Limit::Shard));
-        }
-        self.bytes += command_bytes(&request);
-        self.queue.push_back((request, now));
-    }
-
-    fn pop_if(&mut self, take: impl FnOnce(&Request, Moment) -> bool) -> Option<Request> {
-        let (request, _) = self.queue.pop_front_if(|(request, since)| take(request, *since))?;
-        self.bytes -= command_bytes(&request);
-        Some(request)
-    }
-
-    pub fn take_all(&mut self) -> impl Iterator<Item = Request> + use<> {
-        std::mem::take(self).queue.into_iter().map(|(request, _)| request)
-    }
-
-    pub fn fail_all(&mut self, error: Error, out: &mut Outbox) {
-        self.take_all().for_each(|request| out.fail(request.ticket, error.clone()));
-    }
-
-    pub fn restart_clock(&mut self, now: Moment) {
-        self.queue.iter_mut().for_each(|(_, since)| *since = now);
-    }
-
-    pub fn parked_until(&self) -> Moment {
-        self.queue.front().map_or(Moment::NEVER, |&(_, since)| since + PARK_TIME)
-    }
 }
 
 impl Replica {
@@ -132,7 +74,7 @@ impl Replica {
 
     /// On a replica that does not lead.
     pub(in crate::replica) fn turn_waiting_away(&mut self, env: &Env, out: &mut Outbox) {
-        if self.waiting.queue.is_empty() {
+        if self.waiting.is_empty() {
             return;
         }
         if let Some(leader) = self.consensus.leader().filter(|_| !self.is_leader_overdue(env)) {
@@ -170,7 +112,7 @@ impl Replica {
         let last_allowed = self.consensus.entries().applied() + MAX_UNAPPLIED;
         while backlog < env.config.max_unapplied_bytes()
             && index < last_allowed
-            && let Some((next, since)) = self.waiting.queue.front()
+            && let Some((next, since)) = self.waiting.front()
         {
             let is_overdue = *since + READ_PATIENCE <= env.now;
             let verdict = match (self.may_read_for(lead, next), self.must_vet(next, env)) {
@@ -196,9 +138,6 @@ impl Replica {
                 commands.push(command);
             }
         }
-        if self.waiting.is_empty() {
-            self.waiting = Waiting::default();
-        }
         if !commands.is_empty() {
             self.propose_commands(lead, commands, conditions.wall, env);
         }
@@ -209,7 +148,7 @@ impl Replica {
     pub(in crate::replica) fn has_room_for_write(&self, lead: &Leadership, env: &Env) -> bool {
         let entries = self.consensus.entries();
         // Admission has let go of an overdue write, so nothing else would bound them over all shards.
-        lead.overdue_index <= self.consensus.commit()
+        lead.proposals.overdue_index() <= self.consensus.commit()
             && entries.unapplied_bytes() < env.config.max_unapplied_bytes()
             && entries.last() < entries.applied() + MAX_UNAPPLIED
     }
@@ -240,7 +179,7 @@ impl Replica {
         env: &Env,
         out: &mut Outbox,
     ) -> Poll<Result<(), Error>> {
-        let next = self.waiting.queue.front().filter(|_| !self.fetching);
+        let next = self.waiting.front().filter(|_| !self.fetching);
         let Some((Request { operation: Operation::Write(command), .. }, _)) = next else {
             return Poll::Pending;
         };
@@ -302,10 +241,7 @@ impl Replica {
             let applied = self.consensus.entries().applied();
             lead.read_budget.charge(self.state.most_read_mib(&command), index, applied);
             out.counters.proposed_bytes += command.len() as u64;
-            if lead.proposals.capacity() == 0 {
-                lead.proposals = out.spare_proposals.take();
-            }
-            lead.proposals.push_back(Proposal { index, ticket, proposed_at: env.now, deadline });
+            lead.proposals.push(Proposal { index, ticket, proposed_at: env.now, deadline });
             lead.proposed = true;
             return Some(command);
         };
@@ -344,23 +280,11 @@ impl Replica {
         env: &Env,
         out: &mut Outbox,
     ) -> bool {
-        for (request, since) in std::mem::take(&mut self.waiting).queue {
-            if request.deadline <= env.now {
-                out.fail(request.ticket, Error::DeadlinePassed);
-            } else {
-                self.waiting.push(request, since, out);
-            }
-        }
-        lead.proposals.retain(|proposal| {
-            let is_late = proposal.deadline <= env.now;
-            if is_late {
-                out.fail(proposal.ticket, Error::Interrupted);
-                lead.overdue_index = lead.overdue_index.max(proposal.index);
-            }
-            !is_late
-        });
-        lead.proposals.shrink_to(16);
+        self.waiting.expire(env.now, out);
+        lead.proposals.expire(env.now, |ticket| out.fail(ticket, Error::Interrupted));
         lead.reads.expire(env.now, |ticket| out.fail(ticket, Error::DeadlinePassed));
-        !lead.reads.is_empty() || !self.waiting.is_empty() || !lead.proposals.is_empty()
+        !lead.reads.is_empty()
+            || !self.waiting.is_empty()
+            || !lead.proposals.unanswered().is_empty()
     }
 }

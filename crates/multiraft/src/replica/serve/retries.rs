@@ -10,9 +10,11 @@
 use std::time::Duration;
 
 use flotilla_shard::{Command, Fingerprint};
+use flotilla_types::prefetch::prefetch;
 use flotilla_types::{RequestId, Written};
 
-use super::requests::{MAX_UNAPPLIED, Proposal};
+use super::proposals::Proposal;
+use super::requests::MAX_UNAPPLIED;
 use crate::format::run::EntryKind;
 use crate::replica::Replica;
 use crate::replica::raft::numbers::LogIndex;
@@ -37,8 +39,17 @@ impl LastWrites {
     /// Returns whether it seems to have been there already.
     #[inline]
     fn insert(&mut self, id: RequestId, fingerprint: Fingerprint) -> bool {
-        let place = usize::from(u16::from_be_bytes([id.0[14], id.0[15]])) % LAST_WRITES;
-        self.0[place].replace(fingerprint) == Some(fingerprint)
+        self.0[LastWrites::place(id)].replace(fingerprint) == Some(fingerprint)
+    }
+
+    #[inline]
+    pub fn prefetch(&self, command: &Command) {
+        command.id().into_iter().for_each(|id| prefetch(&self.0[LastWrites::place(id)]));
+    }
+
+    #[inline]
+    fn place(id: RequestId) -> usize {
+        usize::from(u16::from_be_bytes([id.0[14], id.0[15]])) % LAST_WRITES
     }
 }
 
@@ -82,11 +93,11 @@ impl Replica {
             return true;
         }
         // A hot shard has many entries under way, but none of them for long.
-        let is_flowing = lead.proposals.front().is_some_and(|it| env.now < it.proposed_at + FRESH);
+        let is_flowing =
+            lead.proposals.unanswered().first().is_some_and(|it| env.now < it.proposed_at + FRESH);
         let index = (was_seen || !is_flowing).then(|| self.find_unapplied(command)).flatten();
         let Some((index, lead)) = index.zip(self.role.leader_mut()) else { return false };
-        let place = lead.proposals.partition_point(|it| it.index <= index);
-        lead.proposals.insert(place, Proposal { index, ticket, proposed_at: env.now, deadline });
+        lead.proposals.join(Proposal { index, ticket, proposed_at: env.now, deadline });
         lead.count_request(self.shard, env);
         if index > self.consensus.commit() {
             // Its append may have been lost, and no later one now shows that to the followers.

@@ -57,7 +57,7 @@ pub fn check(lists: &[List], replicas: &mut Replicas, env: &Env) -> Vec<Option<V
         check.verdicts.push(outcome.is_ok().then(Verdict::default));
     }
     check.append(lists, replicas, env);
-    check.confirm(lists, replicas);
+    check.confirm(lists, replicas, env);
     check.verdicts
 }
 
@@ -114,9 +114,9 @@ impl<'a> Check<'a> {
     }
 
     /// Needs no sync: any vote that a replica has cast is for a term that it still knows.
-    fn confirm(&mut self, lists: &[List], replicas: &mut Replicas) {
-        let need = |(_, it): &(Place, Address)| (it.shard, Need::Term);
-        for_each_prefetched(replicas, &mut self.reads, need, |replicas, (place, address)| {
+    fn confirm(&mut self, lists: &[List], replicas: &mut Replicas, env: &Env) {
+        let need = |(_, it): &(Place, Address)| (it.shard, Need::Confirm);
+        for_each_prefetched(replicas, env, &mut self.reads, need, |replicas, (place, address)| {
             let peer = lists[place.list as usize].peer;
             if !replicas.replica(address.shard).is_some_and(|it| it.follows(peer, address)) {
                 place.verdict(&mut self.verdicts).exceptions.push(place.position);
@@ -130,9 +130,10 @@ impl<'a> Check<'a> {
             list[0].0.verdict(&mut self.verdicts).entries.reserve_exact(list.len());
         }
         let mut accepted: Vec<(u32, Range<usize>)> = Vec::new();
-        let need = |(_, it, _): &(Place, Append, _)| (it.address.shard, Need::Log);
+        let need = |(_, it, _): &(Place, Append, _)| (it.address.shard, Need::Accept);
         for_each_prefetched(
             replicas,
+            env,
             &mut self.appends,
             need,
             |replicas, (place, append, bytes)| {

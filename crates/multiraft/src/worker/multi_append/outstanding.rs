@@ -57,6 +57,11 @@ impl<T> Outstanding<T> {
         self.open_bytes.clear();
     }
 
+    /// The items that a reply is likely to be for.
+    pub fn oldest_items(&self) -> impl Iterator<Item = &T> {
+        self.items.iter().take(self.lengths.front().map_or(0, |&(_, length)| length))
+    }
+
     /// Calls `resolve` with each item of the list that `reply` names, and whether it succeeded.
     /// Replies come in order, so earlier lists were lost, and their items fail.
     #[inline]

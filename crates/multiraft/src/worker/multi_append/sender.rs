@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use flotilla_types::codec::Malformed;
+use flotilla_types::prefetch::prefetch;
 use flotilla_types::{BatchNo, Moment, NodeId, ShardId};
 use slab::Slab;
 
@@ -177,6 +178,7 @@ impl Sender {
         let lists = self.links.of(peer).find(|it| it.receiver == reply.number.receiver);
         let Some(lists) = lists else { return Ok(()) };
         if tag == CONFIRMED {
+            lists.reads.oldest_items().for_each(|&key| prefetch(&self.reads[key]));
             let resolve =
                 |key, is_confirmed| resolve_read(&mut self.reads, key, is_confirmed, replicas);
             lists.reads.on_reply(&reply, resolve);
@@ -215,8 +217,8 @@ impl Sender {
     /// Turns what scans of the WAL have found into appends for the followers that lack it.
     fn repack(&mut self, replicas: &mut Replicas, env: &Env) {
         for (peer, mut scanned) in self.scanned.drain(..) {
-            let need = |it: &Scanned| (it.shard, Need::Log);
-            for_each_prefetched(replicas, &mut scanned, need, |replicas, found| {
+            let need = |it: &Scanned| (it.shard, Need::Propose);
+            for_each_prefetched(replicas, env, &mut scanned, need, |replicas, found| {
                 let Scanned { shard, to, first, ref entries, is_near_head } = found;
                 let replica = replicas.replica_mut(shard);
                 if let Some(append) =
@@ -236,8 +238,8 @@ impl Sender {
         self.propose_writes(replicas, env);
         self.send_multi_appends(replicas, env);
         let mut reads = std::mem::take(&mut self.queued_reads);
-        let need = |request: &Request| (request.shard, Need::Members);
-        for_each_prefetched(replicas, &mut reads, need, |replicas, request| {
+        let need = |request: &Request| (request.shard, Need::Ask);
+        for_each_prefetched(replicas, env, &mut reads, need, |replicas, request| {
             self.send_read(request, replicas, env)
         });
         reads.shrink_to(4096);
@@ -247,6 +249,11 @@ impl Sender {
     /// A shard takes all its writes at once, in the order in which they came.
     fn propose_writes(&mut self, replicas: &mut Replicas, env: &Env) {
         let Sender { queued_writes, drafts, .. } = self;
+        for request in queued_writes.iter() {
+            if let Operation::Write(command) = &request.operation {
+                replicas.out.last_writes.prefetch(command);
+            }
+        }
         queued_writes.sort_by_cached_key(|request| request.shard);
         let by_shard = queued_writes.chunk_by(|a, b| a.shard == b.shard);
         let mut counts = Vec::with_capacity(queued_writes.len());
@@ -260,8 +267,8 @@ impl Sender {
             }
             all.next().expect("they were counted")
         };
-        let need = |&(shard, _): &(ShardId, usize)| (shard, Need::Log);
-        for_each_prefetched(replicas, &mut counts, need, move |replicas, (shard, count)| {
+        let need = |&(shard, _): &(ShardId, usize)| (shard, Need::Propose);
+        for_each_prefetched(replicas, env, &mut counts, need, move |replicas, (shard, count)| {
             let mut writes = (0..count).map(&mut next);
             if !replicas.holds(shard) {
                 return writes.for_each(|request| replicas.push(shard, Event::Request(request)));

@@ -34,7 +34,7 @@ impl Replicas {
         let outcome = act(&mut seat.replica, &mut self.out);
         self.agenda.note(shard, seat, before, seat.replica.tick_at(), &mut self.changes, env);
         if seat.replica.progress().applied != before.applied || seat.has_evicted() {
-            seat.recount_bytes(&mut self.out.counters);
+            seat.recount_usage(&mut self.out.counters);
         }
         match outcome {
             Outcome::Done => {}
@@ -46,15 +46,18 @@ impl Replicas {
     /// Commits, applies and answers what acknowledgements, syncs and confirmations have made possible.
     pub fn take_steps(&mut self, env: &Env) {
         let Ready { mut steps, mut reads } = std::mem::take(&mut self.ready);
-        let need = |&(shard, _): &(ShardId, Step)| (shard, Need::Apply);
-        for_each_prefetched(self, &mut steps, need, |replicas, (shard, step)| {
+        let need = |(shard, step): &(ShardId, Step)| match step {
+            Step::Committed(_) => (*shard, Need::Apply),
+            _ => (*shard, Need::Answer),
+        };
+        for_each_prefetched(self, env, &mut steps, need, |replicas, (shard, step)| {
             replicas.fast(shard, env, |replica, out| replica.step(step, env, out));
         });
         let need = |(_, request): &(Term, Request)| (request.shard, Need::Read);
         let row = |replica: &Replica, (_, request): &(Term, Request), reach| {
             replica.prefetch_row(&request.operation, env, reach);
         };
-        for_each_prefetched_with(self, &mut reads, need, row, |replicas, (term, request)| {
+        for_each_prefetched_with(self, env, &mut reads, need, row, |replicas, (term, request)| {
             let shard = request.shard;
             if !replicas.holds(shard) {
                 return replicas.push(shard, Event::Request(request));

@@ -21,7 +21,7 @@ use self::agenda::Agenda;
 pub use self::births::{Birth, Tombstone};
 use self::fast_path::Ready;
 use self::member_nodes::MemberNodes;
-pub use self::prefetch::{for_each_prefetched, for_each_prefetched_with};
+pub use self::prefetch::for_each_prefetched;
 use self::saving::Changes;
 use self::table::Table;
 use crate::format::division::Stripes;
@@ -221,8 +221,8 @@ impl Replicas {
         let mut visits = std::mem::take(&mut self.visits);
         visits.sort_unstable();
         let mut by_shard: Vec<_> = visits.chunk_by(|a, b| a.0 == b.0).collect();
-        let need = |visit: &&[(ShardId, u32)]| (visit[0].0, Need::Everything);
-        for_each_prefetched(self, &mut by_shard, need, |replicas, visit| {
+        let need = |visit: &&[(ShardId, u32)]| (visit[0].0, Need::Visit);
+        for_each_prefetched(self, env, &mut by_shard, need, |replicas, visit| {
             replicas.visit(visit, env)
         });
         self.events.clear();

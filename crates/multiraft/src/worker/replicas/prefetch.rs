@@ -1,83 +1,71 @@
 //! Working through a list of things to do to replicas, with their memory fetched just ahead.
 //!
 //! With tens of thousands of replicas, each has left the cache before it is next needed, and
-//! reaching its data takes four dependent misses. So each item passes through four stages, a few
-//! items apart, and the misses of later items overlap with the work on earlier ones.
+//! reaching its data takes four dependent misses. So items are taken in groups, and each of those
+//! stages is done for a whole group at once. A prefetch holds the processor up until its page has
+//! been found, so only those that come close together overlap.
 
 use flotilla_types::ShardId;
-use flotilla_types::prefetch::{Reach, prefetch};
+use flotilla_types::prefetch::Reach;
 
 use super::Replicas;
+use super::table::Table;
 use crate::replica::{Need, Replica};
+use crate::worker::env::Env;
 
-/// Items between one stage and the next.
-const DISTANCE: usize = 3;
+const GROUP: usize = 32;
 
 /// Empties `items`, calling `act` with each.
 #[inline]
 pub fn for_each_prefetched<T>(
     replicas: &mut Replicas,
+    env: &Env,
     items: &mut Vec<T>,
     need: impl Fn(&T) -> (ShardId, Need),
     act: impl FnMut(&mut Replicas, T),
 ) {
-    for_each_prefetched_with(replicas, items, need, |_, _, _| {}, act);
+    for_each_prefetched_with(replicas, env, items, need, |_, _, _| {}, act);
 }
 
 /// The same, and lets `also` fetch what an item needs besides its replica.
 #[inline]
 pub fn for_each_prefetched_with<T>(
     replicas: &mut Replicas,
+    env: &Env,
     items: &mut Vec<T>,
     need: impl Fn(&T) -> (ShardId, Need),
     also: impl Fn(&Replica, &T, Reach),
     mut act: impl FnMut(&mut Replicas, T),
 ) {
-    let count = items.len();
     let mut rest = items.drain(..);
-    // The first few steps have nothing to act on yet.
-    let lead = if count == 0 { 0 } else { 4 * DISTANCE };
-    for step in 0..lead + count {
-        let ahead = |stage| {
-            let place = step.min(lead).wrapping_sub(stage * DISTANCE);
-            rest.as_slice().get(place).map(|item| (item, need(item)))
-        };
-        fetch::<T, 0>(replicas, ahead(0), &also);
-        fetch::<T, 1>(replicas, ahead(1), &also);
-        fetch::<T, 2>(replicas, ahead(2), &also);
-        fetch::<T, 3>(replicas, ahead(3), &also);
-        if step < lead {
-            continue;
-        }
-        let item = rest.next().expect("they were counted");
-        act(replicas, item);
+    while let Some(group) = rest.as_slice().chunks(GROUP).next() {
+        fetch(&replicas.seats, env, group, &need, &also);
+        rest.by_ref().take(GROUP).for_each(|item| act(replicas, item));
     }
 }
 
 #[inline(always)]
-fn fetch<T, const STAGE: usize>(
-    replicas: &mut Replicas,
-    item: Option<(&T, (ShardId, Need))>,
+fn fetch<T>(
+    seats: &Table,
+    env: &Env,
+    group: &[T],
+    need: &impl Fn(&T) -> (ShardId, Need),
     also: &impl Fn(&Replica, &T, Reach),
 ) {
-    let Some((item, (shard, need))) = item.filter(|(_, (_, need))| STAGE < need.stages()) else {
-        return;
-    };
-    let Replicas { seats, out, .. } = replicas;
-    if STAGE == 0 {
-        return seats.prefetch(shard);
-    }
-    let Some(seat) = seats.get(shard) else { return };
-    if STAGE == 1 {
-        if need > Need::Members {
-            prefetch(&seat.wake_at);
+    group.iter().for_each(|item| seats.prefetch(need(item).0));
+    let mut found = [None; GROUP];
+    for (item, seat) in group.iter().zip(&mut found) {
+        *seat = seats.get(need(item).0);
+        if let Some(seat) = seat {
+            seat.prefetch(need(item).1);
         }
-        return seat.replica.prefetch_fields(need);
     }
-    let reach = if STAGE == 2 { Reach::Near } else { Reach::Far };
-    if need == Need::Log {
-        out.prefetch_for_append();
+    for (stage, reach) in [(2, Reach::Near), (3, Reach::Far)] {
+        for (item, seat) in group.iter().zip(&found) {
+            if let Some(seat) = seat.filter(|_| stage < need(item).1.stages()) {
+                seat.replica.prefetch(need(item).1, reach, env);
+                also(&seat.replica, item, reach);
+            }
+        }
     }
-    seat.replica.prefetch(need, reach);
-    also(&seat.replica, item, reach);
 }

@@ -4,9 +4,9 @@
 use flotilla_shard::{Checkpoint, Frozen, Slot, SlotRange, TailSegment};
 use flotilla_types::{BatchNo, ShardId};
 
-use super::{NO_EVENT, Replicas, for_each_prefetched, for_each_prefetched_with};
+use super::{NO_EVENT, Replicas, for_each_prefetched};
 use crate::format::record::Saved;
-use crate::replica::{Need, Replica};
+use crate::replica::Need;
 use crate::supervisor::checkpoint::Stride;
 use crate::worker::env::Env;
 
@@ -105,11 +105,10 @@ impl Replicas {
         let most = stride.of(self.changes.work);
         let mut releases = take(&mut self.changes.to_release, most);
         let mut saves = take(&mut self.changes.to_save, most - releases.len());
-        let need = |&shard: &ShardId| (shard, Need::Buffers);
-        for_each_prefetched(self, &mut releases, need, |this, shard| this.release(shard, env));
-        let need = |&shard: &ShardId| (shard, Need::Read);
-        let also = |replica: &Replica, _: &ShardId, reach| replica.prefetch_for_save(reach);
-        for_each_prefetched_with(self, &mut saves, need, also, |this, shard| this.save(shard, env));
+        let need = |&shard: &ShardId| (shard, Need::Release);
+        for_each_prefetched(self, env, &mut releases, need, |this, shard| this.release(shard, env));
+        let need = |&shard: &ShardId| (shard, Need::Save);
+        for_each_prefetched(self, env, &mut saves, need, |this, shard| this.save(shard, env));
     }
 
     fn release(&mut self, shard: ShardId, env: &Env) {

@@ -1,0 +1,87 @@
+//! Requests that wait for a leader to be known, or for room in its backlog.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use flotilla_types::{Error, Limit, Moment};
+
+use crate::worker::outbox::Outbox;
+use crate::{Operation, Request};
+
+pub const PARK_TIME: Duration = Duration::from_secs(1);
+/// Beyond either of these, one shard's further requests are refused as overloaded.
+const MAX_WAITING: usize = 4096;
+const MAX_WAITING_BYTES: usize = 8 << 20;
+
+/// `None` while it is empty, as it nearly always is.
+#[derive(Default)]
+pub struct Waiting(Option<Box<Queue>>);
+
+#[derive(Default)]
+struct Queue {
+    /// Each with when it began to wait.
+    requests: VecDeque<(Request, Moment)>,
+    bytes: usize,
+}
+
+fn command_bytes(request: &Request) -> usize {
+    if let Operation::Write(command) = &request.operation { command.len() } else { 0 }
+}
+
+impl Waiting {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.0.is_none()
+    }
+
+    pub fn front(&self) -> Option<&(Request, Moment)> {
+        self.0.as_ref()?.requests.front()
+    }
+
+    pub fn push(&mut self, request: Request, now: Moment, out: &mut Outbox) {
+        let queue = self.0.get_or_insert_default();
+        if queue.requests.len() >= MAX_WAITING || queue.bytes >= MAX_WAITING_BYTES {
+            return out.fail(request.ticket, Error::Overloaded(Limit::Shard));
+        }
+        queue.bytes += command_bytes(&request);
+        queue.requests.push_back((request, now));
+    }
+
+    pub fn pop_if(&mut self, take: impl FnOnce(&Request, Moment) -> bool) -> Option<Request> {
+        let queue = self.0.as_mut()?;
+        let (request, _) = queue.requests.pop_front_if(|(request, since)| take(request, *since))?;
+        queue.bytes -= command_bytes(&request);
+        self.0.take_if(|queue| queue.requests.is_empty());
+        Some(request)
+    }
+
+    fn take(&mut self) -> impl Iterator<Item = (Request, Moment)> + use<> {
+        self.0.take().into_iter().flat_map(|queue| queue.requests)
+    }
+
+    pub fn take_all(&mut self) -> impl Iterator<Item = Request> + use<> {
+        self.take().map(|(request, _)| request)
+    }
+
+    pub fn fail_all(&mut self, error: Error, out: &mut Outbox) {
+        self.take_all().for_each(|request| out.fail(request.ticket, error.clone()));
+    }
+
+    pub fn expire(&mut self, now: Moment, out: &mut Outbox) {
+        for (request, since) in self.take() {
+            if request.deadline <= now {
+                out.fail(request.ticket, Error::DeadlinePassed);
+            } else {
+                self.push(request, since, out);
+            }
+        }
+    }
+
+    pub fn restart_clock(&mut self, now: Moment) {
+        self.0.iter_mut().flat_map(|it| &mut it.requests).for_each(|(_, since)| *since = now);
+    }
+
+    pub fn parked_until(&self) -> Moment {
+        self.front().map_or(Moment::NEVER, |&(_, since)| since + PARK_TIME)
+    }
+}
