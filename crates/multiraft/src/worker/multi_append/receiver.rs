@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use flotilla_types::{BatchNo, NodeId, ShardId};
 
 use super::check::{List, Verdict, check};
@@ -39,7 +40,8 @@ struct Accepted {
 
 impl Receiver {
     pub fn receive(&mut self, list: List) {
-        self.inbox.push(list);
+        // A reference count of its own for loose entries, since other threads are using the frame's.
+        self.inbox.push(List { section: Bytes::from_owner(list.section), ..list });
     }
 
     /// Comes after the lists that it covers.
