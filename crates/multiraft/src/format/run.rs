@@ -43,15 +43,8 @@ impl<'a> Entry<'a> {
     #[inline]
     pub fn encode(self, out: &mut Vec<u8>) {
         out.reserve(self.data.len() + 8);
-        self.encode_head(out);
-        out.extend_from_slice(self.data);
-    }
-
-    /// All but its data.
-    #[inline]
-    pub fn encode_head(self, out: &mut Vec<u8>) {
         out.varint(self.term.0 << 2 | self.kind as u64);
-        out.varint(self.data.len() as u64);
+        out.blob(self.data);
     }
 
     #[inline(always)]
@@ -66,18 +59,12 @@ impl<'a> Entry<'a> {
     }
 }
 
-impl<B> Run<B> {
+impl<'a> Run<&'a [u8]> {
     /// `bytes` must be what [`Entry::encode`] made of `count` entries.
-    pub fn of_encoded(count: usize, bytes: B) -> Self {
+    pub fn of_encoded(count: usize, bytes: &'a [u8]) -> Self {
         Run { count, bytes }
     }
 
-    pub fn into_bytes(self) -> B {
-        self.bytes
-    }
-}
-
-impl<'a> Run<&'a [u8]> {
     #[inline]
     pub fn decode(input: &mut Decoder<'a>) -> Result<Self, Malformed> {
         let count = input.varint32()? as usize;
@@ -100,13 +87,6 @@ impl<'a> Run<&'a [u8]> {
     pub fn iter(self) -> impl ExactSizeIterator<Item = Entry<'a>> {
         let mut input = Decoder(self.bytes);
         (0..self.count).map(move |_| Entry::decode(&mut input).expect("a run is well formed"))
-    }
-
-    /// Each entry's term, and how many bytes the run has up to that entry's end.
-    #[inline]
-    pub fn ends(self) -> impl Iterator<Item = (Term, usize)> {
-        let start = self.bytes.as_ptr().addr();
-        self.iter().map(move |entry| (entry.term, entry.data.as_ptr_range().end.addr() - start))
     }
 
     #[inline]

@@ -11,8 +11,8 @@ use crate::format::batch::Records;
 use crate::format::message::{Message, ReplicaStatus};
 use crate::format::run::Run;
 use crate::replica::LastWrites;
+use crate::replica::pool::Pool;
 use crate::replica::raft::membership::ReplicaId;
-use crate::replica::raft::store::Arena;
 use crate::subscribe::registry::Registry;
 use crate::{Job, MalformedCommand, Map, Reply, Ticket};
 
@@ -62,7 +62,7 @@ pub struct Outbox {
     /// A leader has waited for its reads for too long.
     pub is_held_up: bool,
     pub counters: Counters,
-    pub arena: Arena,
+    pub spare_entries: Pool,
     pub last_writes: LastWrites,
 }
 

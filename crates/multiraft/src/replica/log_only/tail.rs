@@ -59,7 +59,7 @@ impl Replica {
             segments.push(TailSegment { replica, first_index: previous.index.next().0, bytes });
             (0..count).for_each(|_| self.consensus.mark_next_applied());
         }
-        self.evict(env);
+        self.evict(env, out);
         segments
     }
 

@@ -17,13 +17,13 @@ use flotilla_types::BatchNo;
 use flotilla_types::prefetch::{prefetch, prefetch_end};
 use smallvec::{SmallVec, smallvec};
 
-use super::store::Store;
 use crate::format::run::{Entry, Run};
+use crate::replica::pool::Pool;
 use crate::replica::raft::numbers::{LogIndex, Term};
 
 /// Enough to span the shared log's default cap, at one mark for each checkpoint.
 pub const MAX_MARKS: usize = 48;
-/// A cache this small is not worth shrinking.
+/// A cache this small goes back to the pool when it empties.
 const SMALL_CACHE_BYTES: usize = 2 << 10;
 
 /// Names an entry in every replica of its group. Ordered as Raft compares logs.
@@ -62,7 +62,7 @@ pub struct LogSpan {
 #[repr(C)]
 pub struct Entries {
     /// Encoded entries, of which the first few may have been evicted.
-    bytes: Store,
+    bytes: Vec<u8>,
     /// Where in `bytes` each entry from `first_held` on begins, and lastly where they all end.
     offsets: SmallVec<[usize; 4]>,
     first_held: LogIndex,
@@ -83,7 +83,7 @@ impl Entries {
     /// An empty log after `applied`.
     pub fn new(applied: EntryId) -> Entries {
         Entries {
-            bytes: Store::default(),
+            bytes: Vec::new(),
             offsets: smallvec![0],
             first_held: applied.index.next(),
             first_cached: applied.index.next(),
@@ -100,7 +100,7 @@ impl Entries {
     }
 
     pub fn flip(&mut self, text: &[u8]) -> bool {
-        flotilla_shard::flip(self.bytes.gather(0), text)
+        flotilla_shard::flip(&mut self.bytes, text)
     }
 
     pub fn first_cached(&self) -> LogIndex {
@@ -216,34 +216,20 @@ impl Entries {
     }
 
     #[inline]
-    pub fn push(&mut self, entry: Entry) {
-        entry.encode(self.bytes.gather(entry.data.len() + 8));
-        self.note_entry(entry.term, self.bytes.len());
-    }
-
-    /// They stay [loose](super::store) if no others are cached.
-    #[inline]
-    pub fn extend(&mut self, run: Run) {
-        let start = self.bytes.len();
-        run.as_slice().ends().for_each(|(term, end)| self.note_entry(term, start + end));
-        match run.into_bytes() {
-            bytes if start == 0 => self.bytes = Store::Loose(bytes),
-            bytes => self.bytes.gather(bytes.len()).extend_from_slice(&bytes),
+    pub fn borrow_from(&mut self, spare: &mut Pool) {
+        if self.bytes.capacity() == 0 {
+            self.bytes = spare.take();
         }
     }
 
     #[inline]
-    pub fn gather(&mut self) {
-        self.bytes.gather(0);
-    }
-
-    #[inline]
-    fn note_entry(&mut self, term: Term, end: usize) {
-        if self.last_term.term != term {
-            let start = EntryId { term, index: self.last().next() };
+    pub fn push(&mut self, entry: Entry) {
+        if self.last_term.term != entry.term {
+            let start = EntryId { term: entry.term, index: self.last().next() };
             self.earlier_terms.push(std::mem::replace(&mut self.last_term, start));
         }
-        self.offsets.push(end);
+        entry.encode(&mut self.bytes);
+        self.offsets.push(self.bytes.len());
     }
 
     /// Makes way for new entries from `first` on, which replace the suffix.
@@ -255,8 +241,7 @@ impl Entries {
             self.last(),
         );
         if first <= self.last() {
-            let kept_bytes = self.offset(first);
-            self.bytes.gather(0).truncate(kept_bytes);
+            self.bytes.truncate(self.offset(first));
             self.offsets.truncate((first - self.first_held) as usize + 1);
             while self.last_term.index >= first {
                 self.last_term =
@@ -317,7 +302,13 @@ impl Entries {
     /// Lets go of applied entries that no follower lacks, and of the oldest beyond `window_bytes`.
     /// Entries after `durable` stay: a scan of the shared log could not find them yet.
     #[inline]
-    pub fn evict(&mut self, replicated: LogIndex, durable: LogIndex, window_bytes: usize) {
+    pub fn evict(
+        &mut self,
+        replicated: LogIndex,
+        durable: LogIndex,
+        window_bytes: usize,
+        spare: &mut Pool,
+    ) {
         while self.first_cached <= self.applied.min(durable)
             && (self.first_cached <= replicated || self.applied_bytes() > window_bytes)
         {
@@ -326,16 +317,19 @@ impl Entries {
         // Moving what is left only once it is the smaller part keeps the cost for each byte fixed.
         let evicted = self.offset(self.first_cached);
         if evicted > 0 && evicted == self.bytes.len() {
-            self.bytes = Store::default();
+            let mut bytes = std::mem::take(&mut self.bytes);
             (self.offsets, self.first_held) = (smallvec![0], self.first_cached);
+            if bytes.capacity() <= SMALL_CACHE_BYTES {
+                bytes.clear();
+                spare.give_back(bytes);
+            }
         } else if evicted > 0 && evicted >= self.bytes.len() / 2 {
-            let bytes = self.bytes.gather(0);
-            bytes.drain(..evicted);
+            self.bytes.drain(..evicted);
             self.offsets.drain(..(self.first_cached - self.first_held) as usize);
             self.offsets.iter_mut().for_each(|offset| *offset -= evicted);
             self.first_held = self.first_cached;
-            if bytes.capacity() > SMALL_CACHE_BYTES.max(8 * bytes.len()) {
-                bytes.shrink_to(2 * bytes.len());
+            if self.bytes.capacity() > SMALL_CACHE_BYTES.max(8 * self.bytes.len()) {
+                self.bytes.shrink_to(2 * self.bytes.len());
                 self.offsets.shrink_to_fit();
             }
         }
@@ -384,7 +378,7 @@ mod tests {
         let mut entries = Entries::new(EntryId { term: Term(1), index: LogIndex(1) });
         write(&mut entries, 2, &[1, 1, 1], 1);
         entries.mark_next_applied();
-        entries.evict(LogIndex::MAX, LogIndex::MAX, 0);
+        entries.evict(LogIndex::MAX, LogIndex::MAX, 0, &mut Pool::default());
         assert_eq!((entries.first_cached(), entries.last()), (LogIndex(3), LogIndex(4)));
     }
 }

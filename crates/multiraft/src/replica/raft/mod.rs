@@ -13,7 +13,6 @@ pub mod numbers;
 mod operations;
 mod routine;
 mod storage;
-pub mod store;
 mod sync;
 #[cfg(test)]
 mod tests;
@@ -28,6 +27,7 @@ use self::membership::{Membership, ReplicaId};
 use self::numbers::{LogIndex, Term};
 use self::storage::Storage;
 use crate::format::record::Vote;
+use crate::replica::pool::Pool;
 
 /// The first three fields say whom it follows, and come first so that they share a cache line.
 #[repr(C)]
@@ -187,13 +187,8 @@ impl Consensus {
     }
 
     #[inline]
-    pub fn evict(&mut self, replicated: LogIndex, window_bytes: usize) {
-        self.entries.evict(replicated, self.durable, window_bytes);
-    }
-
-    #[inline]
-    pub fn gather(&mut self) {
-        self.entries.gather();
+    pub fn evict(&mut self, replicated: LogIndex, window_bytes: usize, spare: &mut Pool) {
+        self.entries.evict(replicated, self.durable, window_bytes, spare);
     }
 
     fn note_new_entries(&mut self, first: LogIndex) {

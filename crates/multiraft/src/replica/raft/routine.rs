@@ -1,8 +1,8 @@
 //! The few cases of Raft that the fast path needs, done on the row with no call to `raft`.
 
-use super::store::Arena;
 use super::{Consensus, Progress, Standing};
 use crate::format::run::{Entry, EntryKind, Run};
+use crate::replica::pool::Pool;
 use crate::replica::raft::entries::EntryId;
 use crate::replica::raft::membership::ReplicaId;
 use crate::replica::raft::numbers::{LogIndex, Term};
@@ -29,11 +29,11 @@ impl Consensus {
 
     /// Appends to the leader's log, and sends nothing.
     #[inline]
-    pub fn append_command(&mut self, data: &[u8], arena: &mut Arena) {
+    pub fn append_command(&mut self, data: &[u8], spare: &mut Pool) {
         assert_eq!(self.standing, Standing::Leader);
+        self.entries.borrow_from(spare);
         self.note_new_entries(self.entries.last().next());
-        let entry = Entry { term: self.term(), kind: EntryKind::Command, data };
-        self.entries.extend(Run::of_encoded(1, arena.encode(entry)));
+        self.entries.push(Entry { term: self.term(), kind: EntryKind::Command, data });
     }
 
     /// The whole log has been sent to `id`.
@@ -45,10 +45,17 @@ impl Consensus {
 
     /// A follower's part in AppendEntries, where nothing conflicts.
     #[inline]
-    pub fn extend(&mut self, previous: EntryId, entries: Run, leader_commit: LogIndex) {
+    pub fn extend(
+        &mut self,
+        previous: EntryId,
+        entries: Run<&[u8]>,
+        leader_commit: LogIndex,
+        spare: &mut Pool,
+    ) {
         assert_eq!(previous, self.last(), "only `raft` may cut or overlap a log");
+        self.entries.borrow_from(spare);
         self.note_new_entries(previous.index.next());
-        self.entries.extend(entries);
+        entries.iter().for_each(|entry| self.entries.push(entry));
         self.commit = self.commit.max(leader_commit.min(self.entries.last()));
     }
 

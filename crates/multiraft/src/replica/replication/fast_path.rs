@@ -3,7 +3,6 @@
 //! Each method does the routine case or nothing, and says in its [`Outcome`] what is left for the
 //! ordinary path. The numbered rules are those of `docs/internals/replication.md`.
 
-use bytes::Bytes;
 use flotilla_types::{Moment, NodeId};
 use smallvec::SmallVec;
 
@@ -115,7 +114,7 @@ impl Replica {
             let Some(command) = admitted.flatten() else { continue };
             out.counters.fast_writes += 1;
             let next = self.next_stamp(stamp, &command, conditions.wall, env);
-            self.consensus.append_command(&command.stamp(next), &mut out.arena);
+            self.consensus.append_command(&command.stamp(next), &mut out.spare_entries);
             stamp = Some(next);
             // A follower logs a whole append at once, and that must fit a small log too.
             if self.consensus.unrecorded_bytes() >= env.config.chunk_bytes() {
@@ -192,13 +191,12 @@ impl Replica {
         Append { address: self.address(to), previous, commit, replicated, marked, entries }
     }
 
-    /// The follower's check. If it passes, the caller must log `append`, which lies in `list`, and may acknowledge it by number.
+    /// The follower's check. If it passes, the caller must log `append`, and may acknowledge it by number.
     #[inline]
     pub fn accept(
         &mut self,
         sender: NodeId,
         append: &Append,
-        list: &Bytes,
         channel: Channel,
         env: &Env,
         out: &mut Outbox,
@@ -212,7 +210,12 @@ impl Replica {
             && append.entries.is_intact();
         if is_routine {
             self.replicated = append.replicated;
-            self.consensus.extend(append.previous, append.entries.share(list), append.commit);
+            self.consensus.extend(
+                append.previous,
+                append.entries,
+                append.commit,
+                &mut out.spare_entries,
+            );
             self.note_append_logged(env, out);
         }
         is_routine
@@ -277,11 +280,7 @@ impl Replica {
             self.replicated = self.replicated_index(lead, env);
         }
         self.apply_commands(env, out);
-        self.evict(env);
-        if voters.is_none() {
-            // A leader's are gathered at its next tick, but a follower may never be visited.
-            self.consensus.gather();
-        }
+        self.evict(env, out);
         if self.is_at_rest(env) { Outcome::Done } else { Outcome::Visit }
     }
 

@@ -140,7 +140,7 @@ impl<'a> Check<'a> {
                 let List { peer, channel, ref section, .. } = lists[place.list as usize];
                 let (Address { shard, term, .. }, mut is_accepted) = (append.address, false);
                 replicas.fast(shard, env, |replica, out| {
-                    is_accepted = replica.accept(peer, &append, section, channel, env, out);
+                    is_accepted = replica.accept(peer, &append, channel, env, out);
                     Outcome::Done
                 });
                 match accepted.last_mut() {

@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
 use flotilla_types::{BatchNo, NodeId, ShardId};
 
 use super::check::{List, Verdict, check};
@@ -40,8 +39,7 @@ struct Accepted {
 
 impl Receiver {
     pub fn receive(&mut self, list: List) {
-        // A reference count of its own for loose entries, since other threads are using the frame's.
-        self.inbox.push(List { section: Bytes::from_owner(list.section), ..list });
+        self.inbox.push(list);
     }
 
     /// Comes after the lists that it covers.
