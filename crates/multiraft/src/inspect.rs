@@ -12,7 +12,7 @@ use flotilla_witness::LiveFrame;
 
 use crate::format::batch::for_each_record;
 use crate::format::frame::{LiveHeader, SNAPSHOT_BEGIN, Settled, SnapshotHeader};
-use crate::format::message::{Ballot, Body, Message};
+use crate::format::message::{Ballot, Body, LogOnlyMessage, Message};
 use crate::format::multi_append::{
     ACKNOWLEDGED, APPENDS, Address, Append, CATCH_UP_ACKNOWLEDGED, CONFIRMED, ListReply, Number,
     READS, decode_appends, decode_reads,
@@ -292,7 +292,7 @@ fn claim(message: &Message) -> Claim {
             let last = ids.last().map(|(entry, index)| EntryId { term: entry.term.0, index });
             Claim::Leads(last.unwrap_or(previous))
         }
-        Body::Rebase { base, .. } => Claim::Leads(entry_id(base)),
+        Body::LogOnly(LogOnlyMessage::Rebase { base, .. }) => Claim::Leads(entry_id(base)),
         Body::Appended { index, .. } => Claim::Acknowledges(index.0),
         _ => Claim::Nothing,
     }

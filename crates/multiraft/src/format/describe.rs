@@ -92,6 +92,11 @@ fn describe_messages(section: &[u8], lines: &mut Vec<String>) -> Result<(), Malf
             Body::Append { previous, commit, entries, .. } => {
                 format!("Append {} after {previous:?}, commit {commit}", entries.as_slice().len())
             }
+            Body::Rejoin(message) => format!("{message:?}"),
+            Body::Scrub(message) => format!("{message:?}"),
+            Body::LogOnly(message) => format!("{message:?}"),
+            Body::Loan(message) => format!("{message:?}"),
+            Body::Survey(message) => format!("{message:?}"),
             other => format!("{other:?}"),
         };
         lines.push(format!("s{shard} #{} to #{} in term {term}: {body}", from.serial, to.serial));

@@ -7,7 +7,7 @@
 use smallvec::SmallVec;
 
 use super::Replica;
-use crate::format::message::Body;
+use crate::format::message::{Body, SurveyMessage};
 use crate::replica::raft::entries::EntryId;
 use crate::replica::raft::membership::{Member, ReplicaId};
 use crate::worker::outbox::Outbox;
@@ -29,14 +29,14 @@ impl Replica {
         }
         for voter in self.others().filter(|it| it.votes() && !self.is_level_with(it, round)) {
             if !self.is_quarantined() {
-                self.tell(voter.id, Body::AskLogEnd { round }, out);
+                self.tell(voter.id, Body::Survey(SurveyMessage::AskLogEnd { round }), out);
             }
         }
     }
 
     pub(super) fn on_ask_log_end(&self, from: ReplicaId, round: u64, out: &mut Outbox) {
         if let Some(last) = self.trusted_end() {
-            self.tell(from, Body::LogEnd { round, last }, out);
+            self.tell(from, Body::Survey(SurveyMessage::LogEnd { round, last }), out);
         }
     }
 

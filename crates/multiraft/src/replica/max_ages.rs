@@ -67,7 +67,7 @@ impl Replica {
         if spread.is_some() {
             // Waits go by the clock, and a node with too little CPU would fall behind them.
             let place = (due, self.shard);
-            if out.list_bytes >= env.config.list_bytes_per_turn()
+            if out.spent.list_bytes >= env.config.list_bytes_per_turn()
                 || out.list_queue.first().is_some_and(|&first| first < place)
             {
                 out.list_queue.insert(place);
@@ -75,7 +75,7 @@ impl Replica {
                 return;
             }
             out.list_queue.remove(&place);
-            out.list_bytes += bytes_of(list);
+            out.spent.list_bytes += bytes_of(list);
         }
         self.propose_commands(lead, [Command::set_max_ages(list)], self.wall_bounds(env), env);
         (lead.max_ages_at, lead.queued_since) = (None, None);

@@ -12,7 +12,7 @@ use super::replication::fast_path::Sent;
 use super::{Event, Outcome, Replica, Step};
 use crate::format::frame::{LiveHeader, SnapshotHeader};
 use crate::format::log_only::LogOnly;
-use crate::format::message::{Ballot, Body, Message};
+use crate::format::message::{Ballot, Body, Message, RejoinMessage};
 use crate::format::multi_append::Address;
 use crate::format::run::{Entry, EntryKind};
 use crate::replica::raft::entries::EntryId;
@@ -213,7 +213,7 @@ fn an_unconfirmed_replica_confirms_no_read() {
 #[test]
 fn an_unconfirmed_replica_asks_its_leader_again_at_each_ping() {
     let ping = Body::Ping { commit: LogIndex::FIRST, replicated: LogIndex::ZERO };
-    assert!(unconfirmed_replica_answers(ping, Body::Enquire { round: 0 }));
+    assert!(unconfirmed_replica_answers(ping, Body::Rejoin(RejoinMessage::Enquire { round: 0 })));
 }
 
 /// The entries past it may have been acknowledged. A damaged replica takes such a snapshot all the same.
@@ -286,7 +286,7 @@ fn a_turn_takes_few_long_lists_of_ages_and_the_wait_of_the_rest_ages_nothing() {
     let at = |seconds| env_at(seconds, &host, &map);
     let mut leaders = [(); 20].map(|()| leader_of(three_voters(), &host.supervisor.env()));
     let mut turn = |leaders: &mut [Replica], seconds| {
-        out.list_bytes = 0;
+        out.spent.list_bytes = 0;
         for leader in &mut *leaders {
             leader.uncounted.resume(&at(0));
             leader.as_leader(|it, lead| it.follow_max_ages(lead, &at(seconds), out));

@@ -92,7 +92,7 @@ impl Supervisor {
     }
 
     fn collect_needs(&mut self, worker: &mut Worker) {
-        for (shard, to, notice) in worker.replicas.out.needs.drain(..) {
+        for (shard, to, notice) in worker.replicas.out.notes.needs.drain(..) {
             match (self.sessions.get_mut(&to.node), notice) {
                 (Some(session), _) => session.feed.update(shard, to, notice),
                 // The feed that it was meant for has ended meanwhile, and failed all that it knew of.
@@ -108,24 +108,24 @@ impl Supervisor {
 
     fn collect_notes(&mut self, worker: &mut Worker, out: &mut Output) {
         let (made, awake) = (&mut worker.replicas.out, self.vitals.awake.now());
-        let fetches = made.jobs.iter().filter(|job| job.kind() == JobKind::Fetch);
+        let fetches = made.notes.jobs.iter().filter(|job| job.kind() == JobKind::Fetch);
         self.vitals.fetches.begin(fetches.count(), awake);
-        out.jobs.append(&mut made.jobs);
-        if std::mem::take(&mut made.has_apply_backlog) {
+        out.jobs.append(&mut made.notes.jobs);
+        if std::mem::take(&mut made.notes.has_apply_backlog) {
             self.vitals.fetches.backlog_until = awake + 2 * self.config.disk_stall_after;
         }
-        if std::mem::take(&mut made.is_held_up) {
+        if std::mem::take(&mut made.notes.is_held_up) {
             self.vitals.note_hold_up(awake);
         }
-        self.vitals.ration.spend(std::mem::take(&mut made.rationed_bytes));
-        self.neighbour_search.is_due |= std::mem::take(&mut made.membership_changed);
-        if std::mem::take(&mut made.dropped_messages) {
+        self.vitals.ration.spend(std::mem::take(&mut made.spent.rationed_bytes));
+        self.neighbour_search.is_due |= std::mem::take(&mut made.notes.membership_changed);
+        if std::mem::take(&mut made.notes.dropped_messages) {
             self.sessions.values_mut().for_each(|session| session.link.resync());
         }
-        for (shard, from, status) in made.statuses.drain(..) {
+        for (shard, from, status) in made.notes.statuses.drain(..) {
             self.stoppable.on_answer(shard, from, status);
         }
-        made.readable_elsewhere.drain(..).for_each(|shard| self.copies.on_readable(shard));
+        made.notes.readable_elsewhere.drain(..).for_each(|shard| self.copies.on_readable(shard));
     }
 
     /// `name` is what the workers' replicas have called it.
@@ -141,7 +141,7 @@ impl Supervisor {
         let is_fence_due = self.gate.needs_batch() && !self.is_log_full();
         let is_needed = has_records || is_fence_due || self.should_test_disk(workers, awake);
         for worker in workers.iter_mut() {
-            if std::mem::take(&mut worker.replicas.out.has_attested) {
+            if std::mem::take(&mut worker.replicas.out.notes.has_attested) {
                 self.gate.save_stamps();
             }
         }

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use flotilla_types::{Moment, ShardId};
 
-use crate::format::message::Body;
+use crate::format::message::{Body, ScrubMessage};
 use crate::replica::Event;
 use crate::supervisor::stoppable::{RoundNo, StoppableCheck};
 use crate::{Map, Worker, WorkerCount, WorkerSet};
@@ -108,7 +108,7 @@ impl OtherCopies {
             }
         }
         for (shard, to) in questions {
-            worker.replicas.push(shard, Event::Tell(to, Body::AskIfReadable));
+            worker.replicas.push(shard, Event::Tell(to, Body::Scrub(ScrubMessage::AskIfReadable)));
         }
         if unread == 0 {
             self.proved.insert(worker.number());

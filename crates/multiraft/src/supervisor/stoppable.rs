@@ -10,7 +10,7 @@ use std::time::Duration;
 use flotilla_types::{Moment, NodeId, ShardId};
 use smallvec::SmallVec;
 
-use crate::format::message::{Body, ReplicaStatus};
+use crate::format::message::{Body, ReplicaStatus, SurveyMessage};
 use crate::replica::Event;
 use crate::replica::raft::entries::EntryId;
 use crate::replica::raft::membership::{Member, Membership, ReplicaId};
@@ -222,8 +222,13 @@ impl Group {
         let in_reach = self.others().filter(|voter| peers.holding(voter).is_some());
         for voter in in_reach.filter(|voter| self.shortfall(voter, peers).is_some()) {
             let membership = Box::new(self.membership.clone());
-            replicas
-                .push(shard, Event::Tell(voter.id, Body::AskStatus { round: round.0, membership }));
+            replicas.push(
+                shard,
+                Event::Tell(
+                    voter.id,
+                    Body::Survey(SurveyMessage::AskStatus { round: round.0, membership }),
+                ),
+            );
         }
     }
 }

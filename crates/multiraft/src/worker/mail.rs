@@ -60,7 +60,7 @@ impl Worker {
             Mail::Reply(peer, tag, section) => {
                 if sender.on_reply(peer, tag, &section, replicas).is_err() {
                     replicas.out.counters.bad_frames += 1;
-                    replicas.out.dropped_messages = true;
+                    replicas.out.notes.dropped_messages = true;
                 }
             }
             Mail::Settled { peer, sender, turn } => receiver.on_settled(peer, sender, turn),

@@ -129,11 +129,11 @@ impl Worker {
     fn collect_answers(&mut self, out: &mut Output) {
         self.collect_news(out);
         let made = &mut self.replicas.out;
-        (made.read_bytes, made.applied_bytes) = (0, 0);
-        self.has_looked_up = !made.lookups.is_empty();
-        out.replies.append(&mut made.replies);
-        out.lookups.append(&mut made.lookups);
-        out.malformed.append(&mut made.malformed);
+        (made.spent.read_bytes, made.spent.applied_bytes) = (0, 0);
+        self.has_looked_up = !made.answers.lookups.is_empty();
+        out.replies.append(&mut made.answers.replies);
+        out.lookups.append(&mut made.answers.lookups);
+        out.malformed.append(&mut made.answers.malformed);
     }
 
     /// Queues a request for a shard that this worker [owns](WorkerCount::owner).

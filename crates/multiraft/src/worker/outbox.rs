@@ -24,22 +24,44 @@ pub struct Outbox {
     pub messages: Map<NodeId, [Vec<u8>; 2]>,
     /// The peers that `messages` holds anything for.
     pub addressed: Vec<NodeId>,
-    pub replies: Vec<(Ticket, Reply)>,
-    pub lookups: Vec<(Ticket, ShardId, Lookup)>,
+    pub answers: Answers,
+    pub spent: Spent,
+    pub notes: Notes,
+    pub to_save: ToSave,
     /// They outlast the turn, and lie here so that applying can reach them.
     pub subscriptions: Registry,
+    /// The leaders that wait to propose long lists of maximum ages in a later turn, by when they were due.
+    pub list_queue: BTreeSet<(Moment, ShardId)>,
+    pub counters: Counters,
+    pub spare_entries: Pool,
+    pub last_writes: LastWrites,
+}
+
+/// What the driver takes as soon as the worker has run.
+#[derive(Default)]
+pub struct Answers {
+    pub replies: Vec<(Ticket, Reply)>,
+    pub lookups: Vec<(Ticket, ShardId, Lookup)>,
+    pub malformed: Vec<MalformedCommand>,
+}
+
+/// How much this turn has done, of the things that one turn may do only so much of.
+#[derive(Default)]
+pub struct Spent {
     /// The stored data that this turn's reads have copied.
     pub read_bytes: usize,
     /// The long lists of maximum ages that this turn has proposed.
     pub list_bytes: usize,
-    /// The leaders that wait to propose theirs in a later turn, by when they were due.
-    pub list_queue: BTreeSet<(Moment, ShardId)>,
     /// What this turn's commands have added to the shards' buffers.
     pub applied_bytes: usize,
     /// What this turn's writes have taken of the [ration](crate::worker::ration).
     pub rationed_bytes: usize,
+}
+
+/// What the supervisor takes at the end of the turn, besides records and messages.
+#[derive(Default)]
+pub struct Notes {
     pub jobs: Vec<Job>,
-    pub malformed: Vec<MalformedCommand>,
     /// What followers now need from catch-up, or `None` when they no longer do.
     pub needs: Vec<(ShardId, ReplicaId, Notice)>,
     /// Other members' answers, for the check of whether this node is stoppable.
@@ -47,12 +69,6 @@ pub struct Outbox {
     /// Shards of which another member has just read all its state.
     pub readable_elsewhere: Vec<ShardId>,
     pub membership_changed: bool,
-    /// The replica being visited has changed what a checkpoint saves, with no record or index to show it.
-    pub has_replayed: bool,
-    /// It can go on only once it has been saved again.
-    pub awaits_checkpoint: bool,
-    /// Slots that it no longer needs once it has been saved again.
-    pub spent_slots: Vec<Slot>,
     /// A replica has ignored messages, so its peers must tell it again where they stand.
     pub dropped_messages: bool,
     /// A replica has answered one that rejoins, whose stamp this turn's batch must therefore hold.
@@ -61,9 +77,17 @@ pub struct Outbox {
     pub has_apply_backlog: bool,
     /// A leader has waited for its reads for too long.
     pub is_held_up: bool,
-    pub counters: Counters,
-    pub spare_entries: Pool,
-    pub last_writes: LastWrites,
+}
+
+/// What the replica being visited asks of the next checkpoint.
+#[derive(Default)]
+pub struct ToSave {
+    /// It has changed what a checkpoint saves, with no record or index to show it.
+    pub has_replayed: bool,
+    /// It can go on only once it has been saved again.
+    pub awaits_checkpoint: bool,
+    /// Slots that it no longer needs once it has been saved again.
+    pub spent_slots: Vec<Slot>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -96,7 +120,7 @@ impl Outbox {
     /// A read is asked for in a few bytes, and may be answered in a megabyte. Once a worker has copied
     /// this much in a turn, each of its replicas answers only one.
     pub fn has_read_enough(&self) -> bool {
-        self.read_bytes >= 4 << 20
+        self.spent.read_bytes >= 4 << 20
     }
 
     pub fn fail(&mut self, ticket: Ticket, error: Error) {
@@ -104,6 +128,6 @@ impl Outbox {
             return self.subscriptions.on_probe_failed(ticket, error);
         }
         self.counters.refused += 1;
-        self.replies.push((ticket, Reply::Failed(error)));
+        self.answers.replies.push((ticket, Reply::Failed(error)));
     }
 }

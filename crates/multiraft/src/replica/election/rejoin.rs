@@ -12,7 +12,7 @@ use flotilla_placement::NodeState;
 use flotilla_types::{AwaitedPeer, Error, Moment, NodeId, ShardId};
 use flotilla_witness::{StrictRejoin, Voters};
 
-use crate::format::message::{Body, Message};
+use crate::format::message::{Body, LogOnlyMessage, Message, RejoinMessage, SurveyMessage};
 use crate::format::run::EntryKind;
 use crate::replica::Replica;
 use crate::replica::raft::entries::EntryId;
@@ -140,10 +140,15 @@ impl Replica {
     /// election, and may vote for no other log than this one, until it has caught up.
     pub(in crate::replica) fn note_asker(&mut self, message: &Message) {
         match message.body {
-            Body::Enquire { .. } => self.asker = Some(message.from.node),
-            Body::Attest { .. } | Body::AskStatus { .. } | Body::Status(_) | Body::NotLeading => {}
-            Body::AskIfComplete | Body::Complete { .. } => {}
-            Body::AskLogEnd { .. } | Body::LogEnd { .. } => {}
+            Body::Rejoin(RejoinMessage::Enquire { .. }) => self.asker = Some(message.from.node),
+            Body::Rejoin(RejoinMessage::Attest { .. })
+            | Body::Survey(SurveyMessage::AskStatus { .. })
+            | Body::Survey(SurveyMessage::Status(_))
+            | Body::NotLeading => {}
+            Body::LogOnly(LogOnlyMessage::AskIfComplete)
+            | Body::LogOnly(LogOnlyMessage::Complete { .. }) => {}
+            Body::Survey(SurveyMessage::AskLogEnd { .. })
+            | Body::Survey(SurveyMessage::LogEnd { .. }) => {}
             _ => _ = self.asker.take_if(|it| *it == message.from.node),
         }
     }
@@ -157,14 +162,16 @@ impl Replica {
     pub(in crate::replica) fn rejoin_allows(&self, message: &Message, out: &mut Outbox) -> bool {
         let Some(rejoin) = self.rejoin.as_deref() else { return true };
         match message.body {
-            Body::Enquire { .. } | Body::Attest { .. } => true,
-            Body::AskStatus { .. } | Body::Status(_) => true,
+            Body::Rejoin(RejoinMessage::Enquire { .. })
+            | Body::Rejoin(RejoinMessage::Attest { .. }) => true,
+            Body::Survey(SurveyMessage::AskStatus { .. })
+            | Body::Survey(SurveyMessage::Status(_)) => true,
             _ if rejoin.rules.is_asking() => {
                 // The group has moved on, perhaps from every voter that we know. A leader that has
                 // reported already may also have removed, since then, a voter that we wait for.
                 let is_ping = matches!(message.body, Body::Ping { .. });
                 if is_ping || !rejoin.membership.get(message.from).is_some_and(Member::votes) {
-                    self.tell(message.from, Body::Enquire { round: 0 }, out);
+                    self.tell(message.from, Body::Rejoin(RejoinMessage::Enquire { round: 0 }), out);
                 }
                 false
             }
@@ -177,7 +184,7 @@ impl Replica {
         let Some(mut rejoin) = self.rejoin.take() else { return };
         if env.suspicion.is_none() {
             // An operator has vouched for the disk, so it has forgotten nothing.
-            out.dropped_messages |= rejoin.rules.is_asking();
+            out.notes.dropped_messages |= rejoin.rules.is_asking();
             return;
         }
         if rejoin.rules.is_asking() {
@@ -190,7 +197,7 @@ impl Replica {
             if may_conclude && let Some(term) = rejoin.rules.conclude(&group) {
                 self.consensus.enter_term_without_vote(Term(term));
                 rejoin.ask_at = Moment::NEVER;
-                out.dropped_messages = true;
+                out.notes.dropped_messages = true;
             } else if env.review.is_some() || rejoin.ask_at <= env.now {
                 self.ask(&mut rejoin, env, out);
             }
@@ -211,7 +218,7 @@ impl Replica {
         let (peers, round) = rejoin.rules.ask(&in_reach);
         rejoin.ask_at = if peers.is_empty() { Moment::NEVER } else { env.now + ASK_AGAIN_AFTER };
         for peer in peers {
-            self.tell(peer, Body::Enquire { round }, out);
+            self.tell(peer, Body::Rejoin(RejoinMessage::Enquire { round }), out);
         }
     }
 
@@ -228,20 +235,24 @@ impl Replica {
         let membership = Box::new(self.committed_membership());
         self.record_changes(env, out);
         self.record_doubts(env, out);
-        let message = self.message(from, Body::Attest { round, last, commit, membership });
+        let message = self
+            .message(from, Body::Rejoin(RejoinMessage::Attest { round, last, commit, membership }));
         out.send(Route::AfterSync, self.shard, &message);
-        out.has_attested = true;
+        out.notes.has_attested = true;
     }
 
     pub(in crate::replica) fn on_attest(&mut self, message: Message, env: &Env, out: &mut Outbox) {
         let Some(rejoin) = self.rejoin.as_mut().filter(|it| it.rules.is_asking()) else { return };
-        let Body::Attest { round, last, commit, membership } = message.body else { return };
+        let Body::Rejoin(RejoinMessage::Attest { round, last, commit, membership }) = message.body
+        else {
+            return;
+        };
         rejoin.rules.on_report(message.from, round, message.term.0, last);
         if commit > rejoin.commit {
             if *membership != rejoin.membership {
                 rejoin.membership = *membership;
                 rejoin.ask_at = env.now;
-                out.membership_changed = true;
+                out.notes.membership_changed = true;
             }
             rejoin.commit = commit;
         }

@@ -14,7 +14,7 @@ use flotilla_types::Moment;
 
 use crate::StopReason;
 use crate::format::log_only::Doubt;
-use crate::format::message::Body;
+use crate::format::message::{Body, LogOnlyMessage};
 use crate::replica::Replica;
 use crate::replica::raft::membership::{Member, MemberRole, Membership, ReplicaId};
 use crate::replica::raft::numbers::LogIndex;
@@ -115,7 +115,12 @@ impl Replica {
         out: &mut Outbox,
     ) {
         if self.log_only().is_none() && self.stop_reason() != Some(StopReason::Damaged) {
-            self.tell_synced(to, Body::Complete { through: self.consensus.commit() }, env, out);
+            self.tell_synced(
+                to,
+                Body::LogOnly(LogOnlyMessage::Complete { through: self.consensus.commit() }),
+                env,
+                out,
+            );
             self.tell_stopped(to, env, out);
         }
     }
@@ -162,7 +167,9 @@ impl Replica {
             let may_ask =
                 |it: &&Doubt| env.peers.up(it.peer.node).is_some() && !self.is_quarantined();
             let asked = doubts.open.iter().filter(may_ask);
-            let count = asked.map(|it| self.tell(it.peer, Body::AskIfComplete, out)).count();
+            let count = asked
+                .map(|it| self.tell(it.peer, Body::LogOnly(LogOnlyMessage::AskIfComplete), out))
+                .count();
             if env.review.is_some() {
                 doubts.pause = FIRST_PAUSE;
             }

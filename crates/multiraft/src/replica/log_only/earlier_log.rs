@@ -131,7 +131,7 @@ impl Replica {
             self.stopped.iter_mut().for_each(|it| it.reading_for.push(self.id));
             let (replica, view) =
                 (SlotRange { slot: tail, tokens: self.state.tokens() }, env.view.clone());
-            out.jobs.push(Job::earlier_log(self.shard, self.id, replica, state.index, view));
+            out.notes.jobs.push(Job::earlier_log(self.shard, self.id, replica, state.index, view));
         }
     }
 

@@ -113,14 +113,15 @@ impl Replica {
     /// Applies some of what has come, and in the end goes on to the tail.
     pub(in crate::replica) fn fill_gap(&mut self, env: &Env, out: &mut Outbox) {
         // As for any other entries, one turn must not overfill the buffers by itself.
-        while self.can_apply_gap(env) && env.config.fits_workers_share(out.applied_bytes) {
+        while self.can_apply_gap(env) && env.config.fits_workers_share(out.spent.applied_bytes) {
             let buffered = self.state.buffered_bytes();
             let entries = self.stopped.as_ref().expect("it is log-only").gap.unapplied[0].clone();
             let rest = entries.skip(self.replay(entries.as_slice(), env, out));
             let read = entries.as_slice().byte_len() - rest.as_slice().byte_len();
-            out.applied_bytes += read.max(self.state.buffered_bytes().saturating_sub(buffered));
-            out.has_replayed = true;
-            out.awaits_checkpoint |= self.has_applied_gap();
+            out.spent.applied_bytes +=
+                read.max(self.state.buffered_bytes().saturating_sub(buffered));
+            out.to_save.has_replayed = true;
+            out.to_save.awaits_checkpoint |= self.has_applied_gap();
             let gap = &mut self.stopped.as_mut().expect("it is log-only").gap;
             if gap.unapplied.pop_front().is_some() {
                 gap.unapplied_bytes -= read;
@@ -130,7 +131,7 @@ impl Replica {
                 }
             }
             // A rescue needs the state on disk.
-            out.awaits_checkpoint |=
+            out.to_save.awaits_checkpoint |=
                 gap.unapplied.is_empty() && std::mem::take(&mut gap.is_recovered);
         }
         self.go_on_with_earlier_log(env, out);
@@ -222,7 +223,7 @@ impl Replica {
         let need = self.need(id, Lag::FromLog(feed.sent), env);
         // A group whose leader is stopped serves nobody until then.
         let least = if self.stopped.is_some() { Urgency::Stalled } else { Urgency::AtRisk };
-        out.needs.push((
+        out.notes.needs.push((
             self.shard,
             id,
             Notice::Stands(Need { urgency: need.urgency.max(least), ..need }),

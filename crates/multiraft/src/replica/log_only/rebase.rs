@@ -12,7 +12,7 @@
 use super::earlier_log::EarlierLog;
 use crate::StopReason;
 use crate::format::log_only::LogOnly;
-use crate::format::message::{Body, Message};
+use crate::format::message::{Body, LogOnlyMessage, Message};
 use crate::format::run::{Entry, EntryKind, Run};
 use crate::replica::Replica;
 use crate::replica::raft::entries::EntryId;
@@ -126,7 +126,7 @@ impl Replica {
         // Rule 3.
         self.doubt(to, base.index);
         let membership = Box::new(self.membership.clone());
-        self.tell_synced(to, Body::Rebase { base, membership }, env, out);
+        self.tell_synced(to, Body::LogOnly(LogOnlyMessage::Rebase { base, membership }), env, out);
         // The first entries go with it, so that one sync of the follower's serves both.
         let waiting = self.consensus.entries().from(base.index.next());
         if (1..=env.config.chunk_bytes()).contains(&waiting.byte_len()) {
@@ -174,7 +174,9 @@ impl Replica {
     }
 
     pub(in crate::replica) fn on_rebase(&mut self, message: Message, env: &Env, out: &mut Outbox) {
-        let Body::Rebase { base, ref membership } = message.body else { return };
+        let Body::LogOnly(LogOnlyMessage::Rebase { base, ref membership }) = message.body else {
+            return;
+        };
         if message.term >= self.consensus.term() && self.may_skip_to(base, message.from, membership)
         {
             self.rebase(message.term, base, membership, env, out);
@@ -220,7 +222,7 @@ impl Replica {
         self.records(out).rebased(base, membership);
         self.stop_as(log_only.rebased(base));
         self.set_earlier_log(kept);
-        out.membership_changed = true;
+        out.notes.membership_changed = true;
         out.counters.rebases += 1;
     }
 

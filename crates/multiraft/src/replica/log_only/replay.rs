@@ -126,7 +126,7 @@ impl Replica {
         if self.replay_at(env).is_none_or(|due| due > env.now) {
             return;
         }
-        out.has_replayed = true;
+        out.to_save.has_replayed = true;
         let stopped = self.stopped.as_mut().expect("it is replaying");
         let replayed = stopped.log_only.expect("it is log-only").state.index;
         if replayed >= self.consensus.entries().applied() {
@@ -202,7 +202,7 @@ impl Replica {
                 match self.state.apply(entry.data, env.view, None) {
                     Applied::Done(_) => {}
                     Applied::Malformed(error) => {
-                        out.malformed.push(MalformedCommand {
+                        out.answers.malformed.push(MalformedCommand {
                             shard: self.shard,
                             index: index.0,
                             error,
@@ -217,7 +217,7 @@ impl Replica {
                             .filter(|it| it.kind == EntryKind::Command);
                         self.state.read_ahead(&mut fetch, later.map(|entry| entry.data));
                         self.fetching = true;
-                        out.jobs.push(Job::fetch(self.shard, self.state.slot(), fetch));
+                        out.notes.jobs.push(Job::fetch(self.shard, self.state.slot(), fetch));
                         return count;
                     }
                 }
@@ -229,9 +229,9 @@ impl Replica {
     }
 
     pub(in crate::replica) fn end_log_only(&mut self, out: &mut Outbox) {
-        out.spent_slots.extend(self.slots().skip(1));
+        out.to_save.spent_slots.extend(self.slots().skip(1));
         self.has_spent_tail |= self.slots().count() == 1;
-        out.has_replayed = true;
+        out.to_save.has_replayed = true;
         self.stopped = None;
     }
 }

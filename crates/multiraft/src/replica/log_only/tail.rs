@@ -132,7 +132,7 @@ impl Replica {
             }
             reading_for.push(to);
             let replica = SlotRange { slot: log_only.tail, tokens: self.state.tokens() };
-            out.jobs.push(Job::tail(
+            out.notes.jobs.push(Job::tail(
                 self.shard,
                 to,
                 replica,
@@ -208,8 +208,8 @@ impl Replica {
         }) = self.stopped.as_deref_mut()
             && log_only.tail != tail
         {
-            out.spent_slots.push(log_only.tail);
-            out.has_replayed = true;
+            out.to_save.spent_slots.push(log_only.tail);
+            out.to_save.has_replayed = true;
             (log_only.base, log_only.tail, *is_tail_damaged) = (base, tail, false);
             earlier.forget_stored();
         }

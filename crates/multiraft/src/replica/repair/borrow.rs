@@ -11,7 +11,7 @@ use std::time::Duration;
 use flotilla_types::{BatchNo, Moment};
 
 use super::rescue::RESCUE_TERMS;
-use crate::format::message::{Body, Message};
+use crate::format::message::{Body, LoanMessage, Message};
 use crate::format::run::{Entry, Run};
 use crate::replica::Replica;
 use crate::replica::raft::entries::EntryId;
@@ -81,7 +81,7 @@ impl Replica {
                 && !env.health.congested;
             loan.ask_at = env.now + if is_ready { ASK_AGAIN_AFTER } else { PAUSE };
             if is_ready {
-                self.tell(loan.lender, Body::Borrow { after: loan.after }, out);
+                self.tell(loan.lender, Body::Loan(LoanMessage::Borrow { after: loan.after }), out);
             }
         }
         self.loan = Some(loan);
@@ -147,7 +147,7 @@ impl Replica {
         let resumed = stopped.lent_to.filter(|it| it.0 == after).map(|it| it.1);
         if let Some(from) = resumed.or(self.consensus.entries().locate(after.next())) {
             stopped.reading_for.push(to);
-            out.jobs.push(Job::logged(self.shard, to, after, from, env.config.chunk_bytes()));
+            out.notes.jobs.push(Job::logged(self.shard, to, after, from, env.config.chunk_bytes()));
         }
     }
 
@@ -190,11 +190,17 @@ impl Replica {
         entries: Run,
         out: &mut Outbox,
     ) {
-        self.tell(to, Body::Lent { previous, commit: self.consensus.commit(), entries }, out);
+        self.tell(
+            to,
+            Body::Loan(LoanMessage::Lent { previous, commit: self.consensus.commit(), entries }),
+            out,
+        );
     }
 
     pub(in crate::replica) fn on_lent(&mut self, message: Message, env: &Env, out: &mut Outbox) {
-        let Body::Lent { previous, commit, entries } = message.body else { return };
+        let Body::Loan(LoanMessage::Lent { previous, commit, entries }) = message.body else {
+            return;
+        };
         let has_no_more = entries.as_slice().len() == 0;
         let is_awaited = |it: &&mut Box<Loan>| {
             it.lender == message.from && !it.is_over && (has_no_more || it.after <= previous.index)

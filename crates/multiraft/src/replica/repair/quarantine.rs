@@ -18,7 +18,7 @@
 
 use flotilla_types::Incarnation;
 
-use crate::format::message::{Body, Message};
+use crate::format::message::{Body, Message, RejoinMessage, ScrubMessage, SurveyMessage};
 use crate::replica::{Replica, answer_absent};
 use crate::supervisor::balance::Reason;
 use crate::worker::env::Env;
@@ -44,13 +44,17 @@ impl Replica {
         if message.body == Body::Removed {
             let awaits_snapshot = env.target(self.shard).contains(&env.me.node);
             self.removed |= message.to == self.id && !awaits_snapshot;
-        } else if let Body::Status(status) = message.body {
-            out.statuses.push((self.shard, message.from, *status));
+        } else if let Body::Survey(SurveyMessage::Status(status)) = message.body {
+            out.notes.statuses.push((self.shard, message.from, *status));
         } else {
             // The rescue never came, or was undone by a restore. So its group must replace it.
             let is_led = matches!(message.body, Body::Append { .. } | Body::Ping { .. });
             if is_led && message.to == self.id && !self.quarantined {
-                self.tell(message.from, Body::Diverged { replica: self.id }, out);
+                self.tell(
+                    message.from,
+                    Body::Scrub(ScrubMessage::Diverged { replica: self.id }),
+                    out,
+                );
             }
             answer_absent(self.shard, &message, out);
         }
@@ -99,10 +103,10 @@ impl Replica {
         let merely_asks = message.to.serial == 0
             || matches!(
                 message.body,
-                Body::Enquire { .. }
-                    | Body::AskStatus { .. }
-                    | Body::AskLogEnd { .. }
-                    | Body::LogEnd { .. }
+                Body::Rejoin(RejoinMessage::Enquire { .. })
+                    | Body::Survey(SurveyMessage::AskStatus { .. })
+                    | Body::Survey(SurveyMessage::AskLogEnd { .. })
+                    | Body::Survey(SurveyMessage::LogEnd { .. })
             );
         let is_whole = self.consensus.leader().is_some()
             && self.stopped.is_none()

@@ -6,7 +6,7 @@
 use crate::StopReason;
 use crate::catch_up::{Need, Notice};
 use crate::format::frame::Urgency;
-use crate::format::message::{Body, Message};
+use crate::format::message::{Body, LogOnlyMessage, Message};
 use crate::replica::Replica;
 use crate::replica::raft::membership::ReplicaId;
 use crate::replica::replication::followers::{Lag, StoppedFollower};
@@ -52,7 +52,7 @@ impl Replica {
         out: &mut Outbox,
     ) {
         if let Some(kind) = lead.followers.end_refill(id) {
-            out.needs.push((self.shard, id, Notice::Ended(kind)));
+            out.notes.needs.push((self.shard, id, Notice::Ended(kind)));
         }
     }
 
@@ -72,10 +72,10 @@ impl Replica {
     fn renew_refill(&self, lead: &Leadership, id: ReplicaId, env: &Env, out: &mut Outbox) {
         let need = self.need(id, Lag::AwaitsSnapshot, env);
         let need = Need { urgency: need.urgency.max(Urgency::AtRisk), ..need };
-        out.needs.push((self.shard, id, Notice::Stands(need)));
+        out.notes.needs.push((self.shard, id, Notice::Stands(need)));
         // Any other is log-only already, and its answer would only bring the next tick forward.
         if lead.followers.stopped(id).is_some_and(|it| it.reason == StopReason::Damaged) {
-            self.tell(id, Body::Refill, out);
+            self.tell(id, Body::LogOnly(LogOnlyMessage::Refill), out);
         }
     }
 

@@ -14,7 +14,7 @@ use flotilla_shard::Slot;
 use flotilla_types::Moment;
 
 use super::scrub::Digested;
-use crate::format::message::Body;
+use crate::format::message::{Body, ScrubMessage};
 use crate::format::run::EntryKind;
 use crate::replica::Replica;
 use crate::replica::log_only::gap::Gap;
@@ -80,7 +80,7 @@ impl Replica {
             None => {
                 reread.due = Moment::NEVER;
                 let reader = Box::new(self.state.snapshot(env.view));
-                out.jobs.push(Job::reread(self.shard, self.state.slot(), reader));
+                out.notes.jobs.push(Job::reread(self.shard, self.state.slot(), reader));
             }
         }
     }
@@ -108,9 +108,14 @@ impl Replica {
         match step {
             // A snapshot has replaced the state that was being read.
             _ if slot != self.state.slot() => return,
-            Some(Digested::Partly(reader)) => out.jobs.push(Job::reread(self.shard, slot, reader)),
+            Some(Digested::Partly(reader)) => {
+                out.notes.jobs.push(Job::reread(self.shard, slot, reader))
+            }
             Some(Digested::Wholly(_)) if self.stopped.is_none() => {
-                return reread.askers.iter().for_each(|&to| self.tell(to, Body::Readable, out));
+                return reread
+                    .askers
+                    .iter()
+                    .for_each(|&to| self.tell(to, Body::Scrub(ScrubMessage::Readable), out));
             }
             Some(Digested::Wholly(_)) if self.run_again(env, out) => return,
             Some(Digested::Wholly(_) | Digested::Withdrawn) => reread.due = env.now + reread.pause,
@@ -153,7 +158,7 @@ impl Replica {
         // Only a replay passes over the changes of membership that it has obeyed. The record of one
         // says that the state is durable.
         if !self.state.is_stored() {
-            (out.has_replayed, out.awaits_checkpoint) = (true, true);
+            (out.to_save.has_replayed, out.to_save.awaits_checkpoint) = (true, true);
             return false;
         }
         self.become_log_only_if_damaged();

@@ -11,7 +11,7 @@ use flotilla_shard::{EngineError, SnapshotReader};
 use flotilla_types::Moment;
 
 use crate::Job;
-use crate::format::message::Body;
+use crate::format::message::{Body, ScrubMessage};
 use crate::replica::Replica;
 use crate::replica::raft::membership::{Member, ReplicaId};
 use crate::replica::raft::numbers::LogIndex;
@@ -71,7 +71,9 @@ impl Replica {
             && self.membership.members.iter().all(|it| self.is_complete(lead, it, env))
         {
             let index = self.consensus.last().index;
-            self.others().for_each(|member| self.tell(member.id, Body::Scrub { index }, out));
+            self.others().for_each(|member| {
+                self.tell(member.id, Body::Scrub(ScrubMessage::Scrub { index }), out)
+            });
             self.on_scrub(self.id, index, env);
         }
     }
@@ -101,7 +103,7 @@ impl Replica {
         if let Some(scrub) = self.scrub.as_mut().filter(|scrub| scrub.wake_at() <= env.now)
             && let Stage::Resting(reader, _) = std::mem::replace(&mut scrub.stage, Stage::Reading)
         {
-            out.jobs.push(Job::digest(self.shard, scrub.index, reader));
+            out.notes.jobs.push(Job::digest(self.shard, scrub.index, reader));
         }
     }
 
@@ -131,7 +133,7 @@ impl Replica {
         if leader == self.id {
             return self.on_digest(leader, index, digest, env, out);
         }
-        self.tell(leader, Body::Digest { index, digest }, out);
+        self.tell(leader, Body::Scrub(ScrubMessage::Digest { index, digest }), out);
         self.end_scrub();
     }
 
@@ -159,7 +161,9 @@ impl Replica {
         if let [replica] = odd[..]
             && digests.len() >= 3
         {
-            self.others().for_each(|member| self.tell(member.id, Body::Diverged { replica }, out));
+            self.others().for_each(|member| {
+                self.tell(member.id, Body::Scrub(ScrubMessage::Diverged { replica }), out)
+            });
             self.on_diverged(replica, env, out);
         }
     }

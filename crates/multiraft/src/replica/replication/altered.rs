@@ -21,7 +21,7 @@ impl Replica {
         if is_altered {
             out.counters.altered_appends += 1;
             self.tell(message.from, Body::Altered, out);
-            out.dropped_messages = true;
+            out.notes.dropped_messages = true;
         }
         is_altered
     }

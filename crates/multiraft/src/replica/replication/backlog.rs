@@ -25,7 +25,7 @@ impl Replica {
     /// For a replica that has just begun to wait for a read.
     #[cold]
     pub(in crate::replica) fn note_backlog(&mut self, env: &Env, out: &mut Outbox) {
-        out.has_apply_backlog |= self.backlog() > MAX_UNAPPLIED;
+        out.notes.has_apply_backlog |= self.backlog() > MAX_UNAPPLIED;
         if let Some(leader) = self.consensus.leader().filter(|_| self.is_backlog_full(env)) {
             self.tell_backlog_full(leader, env, out);
         }

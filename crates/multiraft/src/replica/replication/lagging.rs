@@ -106,7 +106,7 @@ impl Replica {
         if lead.followers.refill(id).is_some() {
             need.urgency = need.urgency.max(Urgency::AtRisk);
         }
-        out.needs.push((self.shard, id, Notice::Stands(need)));
+        out.notes.needs.push((self.shard, id, Notice::Stands(need)));
     }
 
     pub(in crate::replica) fn end_lag(
@@ -117,7 +117,7 @@ impl Replica {
     ) {
         if let Some(lag) = lead.followers.lag(id) {
             lead.followers.end_lag(id);
-            out.needs.push((self.shard, id, Notice::Ended(lag.kind())));
+            out.notes.needs.push((self.shard, id, Notice::Ended(lag.kind())));
             self.consensus.resume(id);
         }
     }

@@ -150,7 +150,8 @@ impl Replica {
         lead.proposals.unanswered().iter().for_each(|it| out.fail(it.ticket, Error::Interrupted));
         out.subscriptions.end_shard(self.shard, Error::NotLeader { leader: None });
         for id in lead.followers.needs() {
-            out.needs
+            out.notes
+                .needs
                 .extend([Kind::Log, Kind::Snapshot].map(|it| (self.shard, id, Notice::Ended(it))));
         }
         self.waiting.restart_clock(env.now);
@@ -193,7 +194,7 @@ impl Replica {
         }
         self.tend_followers(lead, env, out);
         self.serve_reads(lead, env, out);
-        out.is_held_up |= self.fetching && self.is_held_up_by_reads(lead, env);
+        out.notes.is_held_up |= self.fetching && self.is_held_up_by_reads(lead, env);
         if let Some(reason) = self.choose_leader(lead, is_tick, env) {
             return Some(reason);
         }

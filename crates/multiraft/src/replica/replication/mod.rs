@@ -46,7 +46,7 @@ impl Replica {
         // Bulk frames are bounded by our own grants.
         if has_entries && channel == Channel::Live && !self.has_room_for_entries(env, out) {
             // Otherwise the host resyncs when the congestion ends.
-            out.dropped_messages |= !env.health.congested;
+            out.notes.dropped_messages |= !env.health.congested;
             return;
         }
         if self.refuse_if_altered(&message, out) {

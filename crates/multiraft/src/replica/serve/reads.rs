@@ -53,10 +53,10 @@ impl Replica {
             Ok(read) => read,
             Err(error) => return out.fail(ticket, error),
         };
-        out.read_bytes += read.copied_bytes();
+        out.spent.read_bytes += read.copied_bytes();
         match read {
-            Read::Ready(answer) => out.replies.push((ticket, Reply::Answer(answer))),
-            Read::Deferred(lookup) => out.lookups.push((ticket, self.shard, lookup)),
+            Read::Ready(answer) => out.answers.replies.push((ticket, Reply::Answer(answer))),
+            Read::Deferred(lookup) => out.answers.lookups.push((ticket, self.shard, lookup)),
         }
     }
 

@@ -189,7 +189,7 @@ impl Replica {
             Err(_) if is_overdue => Poll::Pending,
             Err(fetch) => {
                 self.fetching = true;
-                out.jobs.push(Job::fetch(self.shard, self.state.slot(), fetch));
+                out.notes.jobs.push(Job::fetch(self.shard, self.state.slot(), fetch));
                 Poll::Pending
             }
         }
@@ -219,7 +219,7 @@ impl Replica {
         let is_rationed = is_short && self.has_spent_half_of_reserve(env);
         // The mark of a maximum age is never garbage.
         let needs_room = !command.only_frees_space() || (is_rationed && command.sets_max_age());
-        let rationed_bytes = out.rationed_bytes + Ration::cost_of(&command);
+        let rationed_bytes = out.spent.rationed_bytes + Ration::cost_of(&command);
         let error = if deadline <= env.now {
             Error::DeadlinePassed
         } else if env.backlogged {
@@ -236,7 +236,7 @@ impl Replica {
             Error::Overloaded(Limit::Storage)
         } else {
             if is_rationed {
-                out.rationed_bytes = rationed_bytes;
+                out.spent.rationed_bytes = rationed_bytes;
             }
             let applied = self.consensus.entries().applied();
             lead.read_budget.charge(self.state.most_read_mib(&command), index, applied);

@@ -88,7 +88,7 @@ impl Replica {
         if let Some(outcome) = self.state.remembered_outcome(command) {
             let (shard, term, leader) = (self.shard, lead.term.0, env.me.node);
             let written = |effects| Reply::Written(Written { effects, shard, term, leader });
-            out.replies.push((ticket, outcome.map_or_else(Reply::Failed, written)));
+            out.answers.replies.push((ticket, outcome.map_or_else(Reply::Failed, written)));
             out.counters.retries_remembered += 1;
             return true;
         }

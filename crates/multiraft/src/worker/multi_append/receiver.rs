@@ -60,7 +60,7 @@ impl Receiver {
             let verdicts = check(&lists, replicas, env);
             for (list, verdict) in lists.drain(..).zip(verdicts) {
                 replicas.out.counters.bad_frames += u64::from(verdict.is_none());
-                replicas.out.dropped_messages |= verdict.is_none();
+                replicas.out.notes.dropped_messages |= verdict.is_none();
                 verdict.into_iter().for_each(|verdict| self.reply(&list, verdict, env));
             }
             self.inbox = lists;

@@ -53,7 +53,7 @@ impl Replicas {
     }
 
     pub(super) fn deliver(&mut self, birth: Birth, env: &Env) {
-        self.out.membership_changed = true;
+        self.out.notes.membership_changed = true;
         match birth {
             Birth::Founding(shard, _, _) if self.has_ever_held(shard) => {}
             Birth::Founding(shard, membership, state) => {
@@ -112,7 +112,7 @@ impl Replicas {
         self.member_nodes.outdate(shard);
         let mut replica = seat.vacate(&mut self.out.counters);
         replica.close(env, &mut self.out);
-        self.out.membership_changed = true;
+        self.out.notes.membership_changed = true;
         replica.slots().for_each(|slot| self.drop_slot(slot));
         Some(replica)
     }

@@ -171,13 +171,13 @@ impl Replicas {
 
     /// So much in a turn, so that long lists of maximum ages go no faster than the node can take them.
     fn continue_lists(&mut self, env: &Env) {
-        while self.out.list_bytes < env.config.list_bytes_per_turn()
+        while self.out.spent.list_bytes < env.config.list_bytes_per_turn()
             && let Some((_, shard)) = self.out.list_queue.pop_first()
         {
             self.visits.push((shard, NO_EVENT));
             self.make_visits(env);
         }
-        self.out.list_bytes = 0;
+        self.out.spent.list_bytes = 0;
     }
 
     fn decode_sections(&mut self, me: NodeId) {
@@ -189,7 +189,7 @@ impl Replicas {
                 let Ok((shard, message)) = Message::decode(&mut input, &section, peer, me) else {
                     // It is as good as lost, and groups retransmit nothing without a resync.
                     self.out.counters.bad_frames += 1;
-                    self.out.dropped_messages = true;
+                    self.out.notes.dropped_messages = true;
                     continue;
                 };
                 let is_news = message.body != Body::NotLeading
@@ -239,20 +239,20 @@ impl Replicas {
         };
         let (before, replica) = (seat.replica.progress(), &mut seat.replica);
         out.counters.visits += 1;
-        let have_others_changed = std::mem::take(&mut out.membership_changed);
+        let have_others_changed = std::mem::take(&mut out.notes.membership_changed);
         replica.begin_visit(env, out);
         events.for_each(|event| replica.handle(event, env, out));
         replica.advance(env, out);
-        if out.membership_changed {
+        if out.notes.membership_changed {
             self.member_nodes.outdate(shard);
         }
-        out.membership_changed |= have_others_changed;
+        out.notes.membership_changed |= have_others_changed;
         let wake_at = replica.wake_at(env);
         self.agenda.note(shard, seat, before, wake_at, &mut self.changes, env);
-        if std::mem::take(&mut out.has_replayed) {
+        if std::mem::take(&mut out.to_save.has_replayed) {
             self.changes.note(shard, !std::mem::replace(&mut seat.unsaved, true));
-            self.changes.is_awaited |= std::mem::take(&mut out.awaits_checkpoint);
-            out.spent_slots.drain(..).for_each(|slot| self.changes.drop_slot(slot));
+            self.changes.is_awaited |= std::mem::take(&mut out.to_save.awaits_checkpoint);
+            out.to_save.spent_slots.drain(..).for_each(|slot| self.changes.drop_slot(slot));
         }
         seat.recount(&mut out.counters);
         if seat.replica.is_removed() {
@@ -295,6 +295,6 @@ mod tests {
         replicas.sections.push((from.node, section.into()));
         replicas.decode_sections(to.node);
         assert!(matches!(&replicas.events[..], [Some(Event::Message(it, _))] if *it == message));
-        assert!(replicas.out.dropped_messages);
+        assert!(replicas.out.notes.dropped_messages);
     }
 }
