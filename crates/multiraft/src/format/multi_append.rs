@@ -277,7 +277,7 @@ mod tests {
     #[test]
     fn appends_and_replies_round_trip_and_keep_their_bytes() {
         let run = Run::from_iter([Entry { term: Term(3), kind: EntryKind::Command, data: b"hi" }]);
-        let recipients = [(4, 2, true), (200, 5, false)].map(|(node, serial, marked)| Recipient {
+        let recipients = [(4, 2, false), (200, 5, true)].map(|(node, serial, marked)| Recipient {
             id: ReplicaId { node: NodeId(node), serial },
             marked,
         });

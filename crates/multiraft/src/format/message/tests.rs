@@ -1,4 +1,3 @@
-
 use super::*;
 use crate::Shortfall;
 use crate::format::run::{Entry, EntryKind};

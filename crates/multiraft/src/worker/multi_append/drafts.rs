@@ -63,3 +63,46 @@ impl Draft {
         self.destinations.iter().copied().zip((0..self.destinations.len()).map(sent_to))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use flotilla_types::ShardId;
+
+    use super::*;
+    use crate::format::run::Run;
+    use crate::replica::raft::membership::ReplicaId;
+    use crate::replica::raft::numbers::Term;
+
+    #[test]
+    fn a_node_is_sent_and_acknowledges_only_the_appends_that_name_it() {
+        let mut drafts = Drafts::default();
+        // Shard 1's replica on node 3 lags.
+        for (shard, nodes) in [(0, &[2, 3][..]), (1, &[2]), (2, &[2, 3])] {
+            let recipient = |&node: &u32| Recipient {
+                id: ReplicaId { node: NodeId(node), serial: 10 * shard + node },
+                marked: true,
+            };
+            let recipients = &Vec::from_iter(nodes.iter().map(recipient));
+            let (previous, commit, replicated) = Default::default();
+            let (shard, term, entries) = (ShardId(shard), Term::FIRST, Run::default());
+            let append = SharedAppend {
+                shard,
+                leader_serial: 1,
+                term,
+                recipients,
+                previous,
+                commit,
+                replicated,
+                entries,
+            };
+            drafts.add(&append, &Peers::default());
+        }
+        let mut lists = Vec::new();
+        drafts.finish(|_, draft| {
+            for ((node, _), sent) in draft.destinations() {
+                lists.push((node.0, Vec::from_iter(sent.map(|it| it.address.follower_serial))));
+            }
+        });
+        assert_eq!(lists, [(2, vec![2, 22]), (3, vec![3, 23]), (2, vec![12])]);
+    }
+}
