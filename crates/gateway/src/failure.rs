@@ -52,7 +52,11 @@ impl From<Error> for Failure {
                 .with_field("guard", guard)
                 .with_field("version", version),
             _ if error.is_recorded() => failure(StatusCode::CONFLICT),
-            Error::Invalid(_) | Error::FutureRequestId => failure(StatusCode::BAD_REQUEST),
+            Error::FutureRequestId => Failure::new(
+                StatusCode::SERVICE_UNAVAILABLE,
+                "not applied: the gateway's clock is ahead of the nodes'",
+            ),
+            Error::Invalid(_) => failure(StatusCode::BAD_REQUEST),
             Error::Unauthenticated => failure(StatusCode::UNAUTHORIZED),
             Error::Denied => failure(StatusCode::FORBIDDEN),
             Error::Overloaded(_) => failure(StatusCode::TOO_MANY_REQUESTS),

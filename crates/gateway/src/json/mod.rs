@@ -4,7 +4,7 @@ pub mod batch;
 pub mod keys;
 
 use axum::response::Response;
-use flotilla_types::{Guard, Mutation, RequestId, Write, Written};
+use flotilla_types::{Error, Guard, Mutation, RequestId, Write, Written};
 use serde_json::Value;
 
 use crate::failure::Failure;
@@ -22,14 +22,21 @@ async fn write(
     describe: fn(&Written) -> Value,
 ) -> Result<Response, Failure> {
     call.caller.hold(MUTATION_BYTES * (guards.len() + mutations.len()))?;
-    let id = Params(&call.uri).parsed("request_id")?.unwrap_or_else(RequestId::generate);
+    let given = Params(&call.uri).parsed("request_id")?;
+    let id = given.unwrap_or_else(RequestId::generate);
     let write = Write { id, partition: names(&call.uri).0, guards, mutations: mutations.into() };
-    let with_id = |error| Failure::from(error).with_field("request_id", id.to_string());
+    let with_id = |error| {
+        let failure = match error {
+            Error::FutureRequestId if given.is_some() => Failure::invalid(error),
+            _ => Failure::from(error),
+        };
+        failure.with_field("request_id", id.to_string())
+    };
     let written = call.caller.session.client.write(write).await.map_err(with_id)?;
     let mut reply = describe(&written);
     reply["shard"] = written.shard.0.into();
     reply["term"] = written.term.into();
     reply["leader"] = written.leader.0.into();
     // It is applied, so a reply that does not fit must not say otherwise.
-    call.caller.json(&reply).map_err(|_| with_id(flotilla_types::Error::Interrupted))
+    call.caller.json(&reply).map_err(|_| with_id(Error::Interrupted))
 }

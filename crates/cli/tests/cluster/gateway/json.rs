@@ -4,7 +4,7 @@ use flotilla_types::RequestId;
 use serde_json::json;
 
 use super::Gateway;
-use crate::harness::Cluster;
+use crate::harness::{Cluster, faketime};
 
 #[tokio::test]
 async fn a_gateways_keys_and_batches_are_guarded_and_a_mistake_in_one_writes_nothing() {
@@ -51,6 +51,20 @@ async fn a_gateways_keys_and_batches_are_guarded_and_a_mistake_in_one_writes_not
     send("DELETE key/room%2F1/topic", "").await.is(200);
     gateway.get("key/room%2F1/topic").await.is(404);
     gateway.get("key/room/1/topic").await.fails(404, "as %2F");
+}
+
+#[tokio::test]
+async fn a_gateway_whose_clock_is_ahead_blames_a_caller_only_for_an_id_that_the_caller_gave() {
+    let (cluster, clock) = (Cluster::start().await, tempfile::NamedTempFile::new().unwrap());
+    faketime::set_offset(clock.path(), 3600);
+    let mut command = Gateway::command(&cluster, "");
+    command.envs(faketime::environment(clock.path()));
+    let gateway = Gateway::spawn(&cluster, command).await;
+    gateway.send("PUT stream/room", &[], "a").await.fails(503, "the gateway's clock");
+    let refused = gateway.send("DELETE key/room/key", &[], "").await.is(503).json();
+    let with_id =
+        format!("DELETE key/room/key?request_id={}", refused["request_id"].as_str().unwrap());
+    gateway.send(&with_id, &[], "").await.fails(400, "from the future");
 }
 
 #[tokio::test]
