@@ -104,7 +104,8 @@ where
         if let Some(timer) = self.due_back.as_mut().filter(|_| self.is_resting) {
             ready!(timer.as_mut().poll(context));
         }
-        if let Some(timer) = self.due_back.take_if(|it| it.deadline() <= Instant::now()) {
+        // Until Tokio has fired the timer, it has not looked at the socket either.
+        if let Some(timer) = self.due_back.take_if(|it| it.is_elapsed()) {
             self.reading_since.get_or_insert(timer.deadline());
         }
         let (mut rest, calls_before) = (None, self.session.calls_begun());
