@@ -16,7 +16,7 @@ FLOTILLA_BUILD_DIR ?= target
 deliver = $(if $(filter target,$(FLOTILLA_BUILD_DIR)),,install -D $(FLOTILLA_BUILD_DIR)/release/$1 target/release/$1)
 
 .PHONY: compile compile-tests lint-rust install-s3 install-browser test-go test-python test-chat
-.PHONY: drills build release check-release test lint sim planted test-clients test-gateway conformance-scripts test-benchmarks check-peers check-kafka check-floor check-compare stubs fixtures test-faults known-stalls long-checks faults client-faults drivers faults-tool bench fuzz demo audit tools
+.PHONY: drills build release check-release test lint sim planted test-clients test-gateway conformance-scripts test-benchmarks check-peers check-kafka check-floor check-compare stubs fixtures test-faults known-stalls long-checks check-upgrade faults client-faults drivers faults-tool bench fuzz demo audit tools
 
 # Leaves the binary at target/release/flotilla.
 build: compile
@@ -180,6 +180,10 @@ long-checks: build faults-tool
 	cargo test $(CARGO_FLAGS) --package flotilla --test cluster -- --ignored --test-threads 1 little_memory:: tired_operator::
 	cargo test $(CARGO_FLAGS) --package flotilla-witness --test rule -- --ignored
 	target/release/faults cuts
+
+# Upgrades to a build with a further format, and back, under load and faults: see docs/internals/formats.md.
+check-upgrade: tools
+	scripts/check-upgrade.sh
 
 # Attacks real clusters under load and checks every promise: see faults/README.md.
 faults: build faults-tool

@@ -22,4 +22,9 @@ for file in faults/planted/*.patch; do
         status=1
     fi
 done
+next=crates/cli/tests/fixtures/next-format.patch
+if ! patch --dry-run --quiet --force --fuzz=0 -p1 <"$next" >/dev/null; then
+    echo "$next no longer applies. Make the same additions to the code as it is now."
+    status=1
+fi
 exit $status

@@ -19,3 +19,12 @@ A node reports only the shards that it leads, since a request that it turns away
 The console's survey is shared among its viewers, and showed no user's data. The first plan was to add each node's busiest rooms to it, and filter them for each viewer.
 But then one tenant's busy rooms push all of another's off the list, and an empty list tells the second about the first. So each viewer's prefixes go to the nodes,
 which filter before they rank. The window is shared, and the calls are not. They are paced like surveys, at 250 a second from each node.
+
+## What it costs
+
+These are shares of a profile of three nodes under `chat` on 400 shards, in a build without LTO on a busy machine. Nothing was timed.
+
+| | Writes/s | Samples in the sampler's functions, its random numbers and its ranking |
+|---|---|---|
+| Nobody asks | 40,000 | 2 of 29,000. The test of the word is inlined, and is not counted |
+| A console asks every second | 60,000 | About 215 of 76,000, or 0.3%. Copying and hashing the names is not counted |

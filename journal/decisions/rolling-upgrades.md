@@ -36,3 +36,12 @@ their other ends get the new map, and it exits at its next fetch of one. Meanwhi
 
 A second build takes minutes, and `make test` has none to spare. With `FLOTILLA_REHEARSE_UPGRADE=1` one binary claims the next format, which tests all of the above
 (`rolling_upgrade::` in the cluster tests). It cannot show that new records are held back, since it has none.
+
+So `make check-upgrade` builds a real successor from a patch of 37 lines, and runs the same tests with it. A Cargo feature would have left test code in the host.
+The cluster went forward, back and forward again through stops, pauses, power cuts and emptied disks, with a scrub every second. No request failed, and no replicas differed.
+With the patch's gates taken out, the test failed at the first new node, on a frame that the old ones could not read.
+
+## A finalizing that did nothing
+
+The first version took the newest format among the nodes that answered, and returned success if that was in force already. So if only the upgraded nodes were down, it exited with 0,
+and a script would have taken the upgrade for done. Our test had left some upgraded nodes up. The independent judge found it. Silence is now checked first.

@@ -1,6 +1,6 @@
 //! A cluster is upgraded one node at a time, and can go back until that is finalized.
 //!
-//! The successor is this binary, rehearsing. `make upgrade-check` runs the same tests against a build whose
+//! The successor is this binary, rehearsing. `make check-upgrade` runs the same tests against a build whose
 //! format really adds a command, a log record and a message.
 
 use std::fs;
@@ -42,6 +42,7 @@ async fn scrubs_agree(cluster: &Cluster) {
         eventually("it scrubs", async || scrubs(node).await >= before[node] + 2).await;
         assert_eq!(cluster.metric(node, "flotilla_scrub_mismatches_total").await, 0);
         assert_eq!(cluster.metric(node, "flotilla_stopped_replicas").await, 0);
+        assert_eq!(cluster.metric(node, "flotilla_bad_frames_total").await, 0);
     }
 }
 
@@ -93,6 +94,7 @@ async fn going_forward_back_and_forward_again_under_load_and_faults_fails_no_req
                 scrubs_agree(&cluster).await;
             }
         }
+        assert!(cluster.nodes().all(|node| !cluster.log_text(node).contains("met a new")));
         assert_eq!(cluster.run("upgrade --json").await.json()["format"], 5);
         assert_eq!(cluster.run("upgrade --finalize --json").await.json()["format"], 6);
         await_format(&cluster, 6).await;
@@ -109,6 +111,11 @@ async fn going_forward_back_and_forward_again_under_load_and_faults_fails_no_req
     Acknowledged(records).verify(&cluster).await;
     for node in cluster.nodes() {
         assert!(!cluster.log_text(node).contains("cannot be trusted"), "node {node} began anew");
+    }
+    if std::env::var_os("FLOTILLA_SUCCESSOR").is_some() {
+        for novelty in ["command", "record", "message"] {
+            assert!(cluster.log_text(1).contains(&format!("met a new {novelty}")), "no {novelty}");
+        }
     }
 }
 
