@@ -29,9 +29,6 @@ pub(crate) async fn finalize<L: LocalNode>(node: &Shared<L>) -> Result<FormatVer
     let Snapshot { map, survey, .. } = &*survey::shared(node).await;
     let newest = survey.reports.values().map(|report| report.newest_format).max();
     let format = newest.ok_or_else(|| Status::unavailable("no node has answered"))?;
-    if format <= map.format().0 {
-        return Ok(map.format());
-    }
     if let Some(nodes) = name_those_without(map.nodes(), survey, |_| true) {
         return Err(Status::failed_precondition(format!(
             "there is no answer from {nodes}. Every node must be up, or be decommissioned"
@@ -41,6 +38,9 @@ pub(crate) async fn finalize<L: LocalNode>(node: &Shared<L>) -> Result<FormatVer
         return Err(Status::failed_precondition(format!(
             "{nodes} cannot speak format {format}. Upgrade every node first"
         )));
+    }
+    if format <= map.format().0 {
+        return Ok(map.format());
     }
     let mut marks = Vec::new();
     for seat in survey::present(map) {

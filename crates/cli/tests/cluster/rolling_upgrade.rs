@@ -150,6 +150,15 @@ async fn a_mixed_cluster_is_founded_at_the_older_format_and_finalized_only_once_
 }
 
 #[tokio::test]
+async fn finalizing_is_refused_while_the_only_upgraded_node_is_down() {
+    let mut cluster = Cluster::stopped(3, "");
+    cluster.set_successor(2, true);
+    cluster.found(3, 1).await;
+    cluster.kill([2]);
+    cluster.run("upgrade --finalize").await.fails(1, "there is no answer from node 3");
+}
+
+#[tokio::test]
 async fn a_binary_that_is_too_old_for_its_directory_or_its_cluster_says_so_and_harms_nothing() {
     let mut cluster = Cluster::stopped(3, "");
     cluster.nodes().for_each(|node| cluster.set_successor(node, true));
