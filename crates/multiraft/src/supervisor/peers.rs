@@ -15,13 +15,15 @@ use flotilla_types::{Incarnation, Moment, NodeId, WallTime};
 use crate::api::report::PeerReport;
 use crate::format::frame::{Heartbeat, LiveHeader};
 use crate::replica::raft::membership::Member;
-use crate::supervisor::balance::Capacity;
+use crate::supervisor::balance::{BUSY_LOAD, Capacity};
 use crate::{Config, Map, WorkerCount};
 
 /// How long it takes to read what piled up during a pause or a partition.
 const BACKLOG_TIME: Duration = Duration::from_millis(60);
 /// On an idle link a heartbeat waits to be read, for the next heartbeat back, and for that to be read.
 const IDLE_ECHO_HEARTBEATS: u32 = 3;
+/// A few of the batching timer's longest periods.
+const BUSY_GAP: Duration = Duration::from_millis(15);
 /// The most that is excused where another leader would be no quicker, and how long that is remembered.
 const LONGEST_EXCUSE: Duration = Duration::from_secs(30);
 /// A link that was slow this shortly before a frame began is taken to be so still.
@@ -72,6 +74,8 @@ pub struct Peer {
     /// How much of that is only its excuse for our large frames.
     echo_excused: Duration,
     heard_at: Moment,
+    /// Between its last several frames.
+    usual_gap: Duration,
     /// The same, or when an excused part of a frame came.
     alive_at: Moment,
     /// The lag as of then, with nothing excused. A lost packet, or a window that has yet to open, stops
@@ -89,6 +93,13 @@ impl Peer {
     /// to moment, so only a part of its wait counts.
     pub fn delay(&self) -> Duration {
         (self.lag * 3 / 2).max(self.heartbeat.wait / 2)
+    }
+
+    /// A third of `suspect_after` allows for the wait for a heartbeat, and for that to be read. A busy peer
+    /// that is heard all the time needs neither, and the calls that pile up make its failover take longer.
+    fn quiet_after(&self, suspect_after: Duration) -> Duration {
+        let is_busy = self.heartbeat.load >= BUSY_LOAD && self.usual_gap < BUSY_GAP;
+        if is_busy && self.lag_when_heard.is_zero() { suspect_after * 2 / 3 } else { suspect_after }
     }
 }
 
@@ -168,9 +179,14 @@ impl Peers {
         self.peers.get(&node).is_some_and(|peer| peer.heard)
     }
 
-    /// Whether it has been silent for `suspect_after`, and is still up only because its link is slow.
+    /// Whether it has been silent for long enough to be replaced as a leader, though it still counts as up.
     pub fn is_quiet(&self, node: NodeId) -> bool {
         self.up(node).is_some_and(|peer| peer.is_quiet)
+    }
+
+    /// Whether it is up, and not quiet.
+    pub fn is_lively(&self, node: NodeId) -> bool {
+        self.up(node).is_some_and(|peer| !peer.is_quiet)
     }
 
     pub fn silence(&self, node: NodeId, awake: Moment) -> Duration {
@@ -217,6 +233,7 @@ impl Peers {
             echoed: awake,
             echo_excused: Duration::ZERO,
             heard_at: awake,
+            usual_gap: RATE_TIME,
             alive_at: awake,
             lag_when_heard: Duration::ZERO,
             large_frames: LargeFrames { seen_at: awake, ..LargeFrames::default() },
@@ -262,6 +279,7 @@ impl Peers {
         if echo > awake_then {
             (peer.heartbeat_after, peer.unechoed) = (then + (echo - awake_then), (now, awake));
         }
+        peer.usual_gap = (peer.usual_gap * 7 + (awake - peer.heard_at)) / 8;
         (peer.heard_at, peer.alive_at) = (awake, awake);
         peer.lag_when_heard = peer.lag + peer.large_frames.excused;
         // The excuse ends as the frames that queued behind them arrive, or else with time.
@@ -332,9 +350,10 @@ impl Peers {
         for peer in self.peers.values_mut().filter(|peer| peer.heard) {
             let allowed = suspect_after + (2 * peer.lag_when_heard).min(longest_gap);
             let silence = awake - peer.alive_at;
-            let is_quiet = silence >= suspect_after;
+            let quiet_after = peer.quiet_after(suspect_after);
+            let is_quiet = silence >= quiet_after;
             self.changed |= std::mem::replace(&mut peer.is_quiet, is_quiet) != is_quiet;
-            let patience = if is_quiet { allowed } else { suspect_after }.saturating_sub(silence);
+            let patience = if is_quiet { allowed } else { quiet_after }.saturating_sub(silence);
             if patience.is_zero() {
                 peer.heard = false;
                 self.changed |= peer.up_since.take().is_some();

@@ -37,8 +37,8 @@ pub struct Reviews {
     is_slow: bool,
     /// It follows the loss of a peer, and nothing on this node has called for it.
     is_only_for_loss: bool,
-    /// The peers that were up as it began.
-    peers_up: Vec<NodeId>,
+    /// The peers that were up and not quiet as it began.
+    lively: Vec<NodeId>,
     began_at: Moment,
 }
 
@@ -136,7 +136,7 @@ impl Supervisor {
         };
         let mut behind = usize::from(am_behind);
         for node in &self.neighbours {
-            if is_for_loss && self.peers.up(*node).is_none() {
+            if is_for_loss && !self.peers.is_lively(*node) {
                 behind += 1;
                 continue;
             }
@@ -174,9 +174,9 @@ impl Supervisor {
         if !self.peers.take_changed() && !has_own_cause {
             return;
         }
-        let is_up = |node: &NodeId| self.peers.up(*node).is_some();
-        let follows_loss = !self.reviews.peers_up.iter().all(is_up);
-        self.reviews.peers_up = self.sessions.keys().copied().filter(is_up).collect();
+        let is_lively = |node: &NodeId| self.peers.is_lively(*node);
+        let follows_loss = !self.reviews.lively.iter().all(is_lively);
+        self.reviews.lively = self.sessions.keys().copied().filter(is_lively).collect();
         self.reviews.is_only_for_loss =
             !has_own_cause && if is_restart { self.reviews.is_only_for_loss } else { follows_loss };
         // Its leaders are about to step down, and their reads would go on waiting, and fill the node.

@@ -7,7 +7,7 @@ use flotilla_sim::{Change, Fault, Seed, Shape, Sim, ms, secs};
 use flotilla_types::{NodeId, ShardId};
 
 use crate::disks::bounce;
-use crate::{ROOM, append, cast, tell};
+use crate::{ROOM, append, cast, each_seed, tell};
 
 fn counters(sim: &Sim, node: NodeId) -> Counters {
     sim.host(node).unwrap().counters()
@@ -72,6 +72,37 @@ fn the_shards_of_a_dead_node_elect_leaders_before_the_others_are_reviewed() {
     // An election takes eight on the two nodes, and the whole review would be four more for each.
     let each = (visits(sim) - before) as f64 / 1000.0;
     assert!(each < 10.0, "{each} visits for each election");
+}
+
+#[test]
+fn a_busy_node_is_replaced_after_a_silence_of_half_a_second_and_no_sooner() {
+    each_seed(Shape::plain(3, 6), |sim| {
+        let [leader, other, _] = cast(sim, ROOM);
+        sim.expect_no_election(|sim| {
+            read_for(sim, [leader, other], 8000, secs(1));
+            let pause = sim.inject(Fault::Pause(leader));
+            sim.run_for(ms(470));
+            sim.heal(&pause);
+            read_for(sim, [leader, other], 8000, secs(1));
+        });
+        sim.inject(Fault::Pause(leader));
+        sim.run_for(ms(550));
+        assert!(sim.leader(ROOM).is_some_and(|it| it != leader));
+    });
+}
+
+#[test]
+fn a_node_with_little_load_is_not_replaced_for_a_silence_of_700_ms() {
+    each_seed(Shape::plain(3, 6), |sim| {
+        let [leader, other, _] = cast(sim, ROOM);
+        read_for(sim, [leader, other], 1000, secs(1));
+        sim.expect_no_election(|sim| {
+            let pause = sim.inject(Fault::Pause(leader));
+            sim.run_for(ms(700));
+            sim.heal(&pause);
+            sim.run_for(secs(2));
+        });
+    });
 }
 
 #[test]

@@ -118,7 +118,7 @@ impl Replica {
 
     #[inline]
     pub fn has_live_leader(&self, env: &Env) -> bool {
-        self.consensus.leader().is_some_and(|it| it == self.id || env.peers.up(it.node).is_some())
+        self.consensus.leader().is_some_and(|it| it == self.id || env.peers.is_lively(it.node))
     }
 
     /// By then clients have left that node, and would only come straight back if they were sent there.
@@ -338,7 +338,8 @@ impl Replica {
             return self.membership.voters().count() as u32 + 2 * u32::from(has_led_in_vain);
         }
         let mine = self.precedence(me, env);
-        let rivals = self.membership.voters().filter(|voter| env.is_up(voter));
+        let rivals =
+            self.membership.voters().filter(|it| env.is_up(it) && !env.peers.is_quiet(it.id.node));
         rivals.filter(|voter| self.precedence(voter, env) < mine).count() as u32
     }
 
