@@ -30,6 +30,8 @@ use crate::worker::outbox::Outbox;
 const STAGGER: Duration = Duration::from_millis(300);
 /// Doubles with each try. A first pre-vote often comes just before the voter notices the failure.
 const FIRST_RETRY: Duration = Duration::from_millis(40);
+/// For each shard that a node leads. When it fails, the answer queues behind those for all the others.
+const RETRY_PER_LEADER: Duration = Duration::from_micros(10);
 const LONGEST_RETRY: Duration = Duration::from_millis(800);
 /// How long a real election may take, and up to as long again, before another begins. It takes
 /// longer while its majority is waiting for a disk or a link.
@@ -291,7 +293,8 @@ impl Replica {
             election.pre_candidate_since = env.now;
         }
         self.consensus.campaign();
-        let pause = (FIRST_RETRY * (1 << election.tries.min(5))).min(LONGEST_RETRY);
+        let first = FIRST_RETRY.max(RETRY_PER_LEADER.mul_f64(env.even_share));
+        let pause = (first * (1 << election.tries.min(5))).min(LONGEST_RETRY);
         election.campaign_at = Some(env.now + pause + self.jitter(pause / 2, env));
         election.tries = election.tries.saturating_add(1);
     }
