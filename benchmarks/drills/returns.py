@@ -16,6 +16,7 @@ LOAD_SHARE = 0.7
 WINDOW_S = 10
 # Of the load. So the first window is of a healthy cluster, and the failure has the second to itself.
 FAILS_AT_S = 12
+SAMPLE_EVERY_S = 3
 TARGET_P99_MS = 25
 TARGET_STALL_MS = 1000
 # What `--verbose` shows of each node: a heading, a metric, its unit, and whether it is a counter.
@@ -44,12 +45,11 @@ class Sample(NamedTuple):
 
 
 def watch(cluster: Cluster, until: float, asks_status: bool = False) -> list[Sample]:
-    """Takes a sample each second."""
     samples = []
     while (now := time.time()) < until:
         metrics: list[dict[str, float]] = [it.metrics() if it.process.poll() is None else {} for it in cluster.nodes]
         samples.append(Sample(now, metrics, cluster.status() if asks_status else None))
-        time.sleep(max(0, min(now + 1, until) - time.time()))
+        time.sleep(max(0, min(now + SAMPLE_EVERY_S, until) - time.time()))
     return samples
 
 
@@ -67,9 +67,9 @@ def show(samples: list[Sample], result: dict[str, Any]) -> None:
                 gains = (new - old.get(name, 0) for old, new in zip(before.metrics, values))
                 values = [max(0, gain) / (sample.at - before.at) for gain in gains]
             cells.append(" ".join(f"{value / unit:.0f}" for value in values))
-        number = max(0, round(before.at - result["started_unix_ms"] / 1000))
-        for second in result["seconds"][number:number + 1]:
-            figures = f"{number:3} {second['write_p50_ms']:.0f} {worse_p99(second):.0f} {second['errors']}"
+        first, end = (max(0, round(it.at - result["started_unix_ms"] / 1000)) for it in (before, sample))
+        for second in result["seconds"][first:end]:
+            figures = f"{second['start_s']:3} {second['write_p50_ms']:.0f} {worse_p99(second):.0f} {second['errors']}"
             detail(" | ".join([figures, *cells]))
 
 
