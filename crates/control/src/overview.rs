@@ -36,8 +36,14 @@ impl<L: LocalNode> Control<L> {
     /// Asks every node, as `flotilla status` does. `None` until this one is part of a cluster.
     pub async fn overview(&self) -> Option<Overview> {
         let node = self.0.in_good_standing()?.node;
-        let Snapshot { map, survey, status } = &*survey::shared(&self.0).await;
-        let leaders = survey.leaders();
+        let snapshot = survey::shared(&self.0).await;
+        Some(crate::blocking(move || Overview::of(node, &snapshot)).await)
+    }
+}
+
+impl Overview {
+    fn of(node: NodeId, Snapshot { map, survey, status }: &Snapshot) -> Overview {
+        let leaders = survey.leaders_and_successors();
         let summarise = |shard: ShardId| ShardSummary {
             shard: shard.0,
             leader: leaders.get(&shard).map(|node| node.0),
@@ -51,7 +57,7 @@ impl<L: LocalNode> Control<L> {
             .map(|load| (ShardId(load.shard), load.requests_per_s))
             .collect();
         let hottest = hottest(&Vec::from_iter(loads)).into_iter();
-        Some(Overview {
+        Overview {
             surveyor: node,
             at_risk: at_risk.into_iter().take(LISTED).map(summarise).collect(),
             hottest: hottest.map(|it| (summarise(ShardId(it.shard)), it.requests_per_s)).collect(),
@@ -60,7 +66,7 @@ impl<L: LocalNode> Control<L> {
                 .collect(),
             status: status.clone(),
             leaders,
-        })
+        }
     }
 }
 

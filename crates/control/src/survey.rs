@@ -17,7 +17,7 @@ use tonic::Status;
 
 use crate::control::Shared;
 use crate::dial::{Client, FAN_OUT, call};
-use crate::{LocalNode, overview, spread, wire};
+use crate::{LocalNode, blocking, overview, spread, wire};
 
 const PATIENCE: Duration = Duration::from_secs(1);
 /// Answers queue behind each other at the node that asks.
@@ -48,7 +48,8 @@ pub(crate) async fn shared<L>(node: &Shared<L>) -> Arc<Snapshot> {
     let take = async move {
         let map = seat.membership().expect("a member stays a member").map;
         let survey = Survey::take(&dialer, &map).await;
-        Snapshot { status: survey.status(&map), map, survey }
+        // With 40,000 shards this takes over 10 ms, and clients' calls share this thread.
+        blocking(move || Snapshot { status: survey.status(&map), map, survey }).await
     };
     node.surveys.run(interval(&node.member().map), take).await
 }
@@ -100,6 +101,17 @@ impl Survey {
             .collect()
     }
 
+    /// The same for showing to an operator. A shard that changed hands between two nodes' answers is in
+    /// neither's list, so it counts as its successor's.
+    pub fn leaders_and_successors(&self) -> BTreeMap<ShardId, NodeId> {
+        let mut leaders = self.leaders();
+        let handed_over = self.reports.values().flat_map(|report| &report.handed_over);
+        for (&shard, &to) in handed_over.filter(|&(_, &to)| self.is_up(NodeId(to))) {
+            leaders.entry(ShardId(shard)).or_insert(NodeId(to));
+        }
+        leaders
+    }
+
     /// The shards that could still hand out a position from before `epoch`. A leader that has the
     /// map begins its epoch before any write, so a shard with no leader is safe if all its nodes have it.
     pub fn not_in_epoch(&self, map: &ClusterMap, epoch: Epoch) -> Vec<ShardId> {
@@ -130,7 +142,7 @@ impl Survey {
     }
 
     pub fn status(&self, map: &ClusterMap) -> v1::ClusterStatus {
-        let leaders = self.leaders();
+        let leaders = self.leaders_and_successors();
         let count = |test: &dyn Fn(ShardId) -> bool| {
             (0..map.shard_count()).filter(|&s| test(ShardId(s))).count() as u32
         };
@@ -254,6 +266,7 @@ pub(crate) async fn own_report<L: LocalNode>(
         map_version: report.map_version,
         replicas: (counters.replicas as u32).saturating_sub(directory.len() as u32),
         led: report.led.iter().map(|shard| shard.0).collect(),
+        handed_over: report.handed_over.iter().map(|(shard, to)| (shard.0, to.0)).collect(),
         epoch: report.epoch.0.into(),
         in_older_epoch: report.in_older_epoch.iter().map(|shard| shard.0).collect(),
         under_replicated: report.under_replicated.iter().map(|shard| shard.0).collect(),
@@ -368,4 +381,22 @@ pub(crate) async fn locate(dialer: &Dialer, map: &ClusterMap, shard: ShardId) ->
         }
     }
     location
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_shard_that_was_just_handed_over_counts_as_led_if_its_successor_is_up() {
+        let giver = wire::NodeReport {
+            led: vec![0],
+            handed_over: [(0, 2), (1, 2), (2, 3)].into(),
+            ..Default::default()
+        };
+        let survey = Survey { reports: [(NodeId(1), giver), (NodeId(2), <_>::default())].into() };
+        let [kept, given] = [(ShardId(0), NodeId(1)), (ShardId(1), NodeId(2))];
+        assert_eq!(survey.leaders_and_successors(), [kept, given].into());
+        assert_eq!(survey.leaders(), [kept].into());
+    }
 }
