@@ -97,9 +97,10 @@ impl Peer {
 
     /// A third of `suspect_after` allows for the wait for a heartbeat, and for that to be read. A busy peer
     /// that is heard all the time needs neither, and the calls that pile up make its failover take longer.
-    fn quiet_after(&self, suspect_after: Duration) -> Duration {
-        let is_busy = self.heartbeat.load >= BUSY_LOAD && self.usual_gap < BUSY_GAP;
-        if is_busy && self.lag_when_heard.is_zero() { suspect_after * 2 / 3 } else { suspect_after }
+    fn is_busy(&self) -> bool {
+        self.heartbeat.load >= BUSY_LOAD
+            && self.lag_when_heard.is_zero()
+            && self.usual_gap < BUSY_GAP
     }
 }
 
@@ -184,9 +185,9 @@ impl Peers {
         self.up(node).is_some_and(|peer| peer.is_quiet)
     }
 
-    /// Whether it is up, and not quiet.
+    /// Whether it is up, unless it was busy and has fallen quiet. A distant peer is often quiet, and soon heard again.
     pub fn is_lively(&self, node: NodeId) -> bool {
-        self.up(node).is_some_and(|peer| !peer.is_quiet)
+        self.up(node).is_some_and(|peer| !(peer.is_quiet && peer.is_busy()))
     }
 
     pub fn silence(&self, node: NodeId, awake: Moment) -> Duration {
@@ -350,7 +351,7 @@ impl Peers {
         for peer in self.peers.values_mut().filter(|peer| peer.heard) {
             let allowed = suspect_after + (2 * peer.lag_when_heard).min(longest_gap);
             let silence = awake - peer.alive_at;
-            let quiet_after = peer.quiet_after(suspect_after);
+            let quiet_after = if peer.is_busy() { suspect_after * 2 / 3 } else { suspect_after };
             let is_quiet = silence >= quiet_after;
             self.changed |= std::mem::replace(&mut peer.is_quiet, is_quiet) != is_quiet;
             let patience = if is_quiet { allowed } else { quiet_after }.saturating_sub(silence);

@@ -37,7 +37,7 @@ pub struct Reviews {
     is_slow: bool,
     /// It follows the loss of a peer, and nothing on this node has called for it.
     is_only_for_loss: bool,
-    /// The peers that were up and not quiet as it began.
+    /// The peers that were lively as it began.
     lively: Vec<NodeId>,
     began_at: Moment,
 }

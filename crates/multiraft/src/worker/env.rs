@@ -109,7 +109,7 @@ pub struct Review {
     pub resync: Vec<NodeId>,
     /// Peers whose confirmations of reads may never come.
     pub unanswering: Vec<NodeId>,
-    /// A peer has gone down or quiet since the last review began.
+    /// A peer has ceased to be lively since the last review began.
     pub follows_loss: bool,
 }
 

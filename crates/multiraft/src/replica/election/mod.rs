@@ -342,7 +342,7 @@ impl Replica {
         }
         let mine = self.precedence(me, env);
         let rivals =
-            self.membership.voters().filter(|it| env.is_up(it) && !env.peers.is_quiet(it.id.node));
+            self.membership.voters().filter(|it| env.is_up(it) && env.peers.is_lively(it.id.node));
         rivals.filter(|voter| self.precedence(voter, env) < mine).count() as u32
     }
 
