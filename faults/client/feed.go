@@ -26,6 +26,7 @@ import (
 const (
 	feedSilence       = 5 * time.Second
 	noteCaughtUpEvery = 10 * time.Second
+	cursorsKept       = 500
 )
 
 // A Consumer keeps one feed's record, and the cursors that it has saved.
@@ -38,8 +39,13 @@ type Consumer struct {
 	cursors []*api.FeedCursor
 }
 
-// Rewind forgets the last few cursors, though not what was applied after them.
-func (k *Consumer) Rewind(cursors int) { k.cursors = k.cursors[:max(0, len(k.cursors)-cursors)] }
+// Rewind forgets the last few cursors, though neither the oldest nor what was applied after them.
+func (k *Consumer) Rewind(cursors int) {
+	k.cursors = k.cursors[:max(min(1, len(k.cursors)), len(k.cursors)-cursors)]
+}
+
+// Forget has it begin again with an empty copy.
+func (k *Consumer) Forget() { k.cursors = nil }
 
 func (k *Consumer) cursor() *api.FeedCursor {
 	if len(k.cursors) == 0 {
@@ -48,14 +54,11 @@ func (k *Consumer) cursor() *api.FeedCursor {
 	return k.cursors[len(k.cursors)-1]
 }
 
-// save keeps older cursors ever more sparsely.
 func (k *Consumer) save(moved *api.FeedCursor) {
 	merged := &api.FeedCursor{}
 	proto.Merge(merged, k.cursor())
 	proto.Merge(merged, moved)
-	if k.cursors = append(k.cursors, merged); len(k.cursors) > 1 && rand.IntN(50) > 0 {
-		k.cursors = append(k.cursors[:len(k.cursors)-2], merged)
-	}
+	k.cursors = append(k.cursors[max(0, len(k.cursors)-cursorsKept):], merged)
 }
 
 func (k *Consumer) open(cursor *api.FeedCursor, opening history.Change) {

@@ -32,6 +32,7 @@ func (l *Load) startConsumers() {
 		{Consumer: of(history.Feed{Name: "crashing", Prefix: rooms, Slices: 2}, crashesOften), stay: 8 * time.Second, away: time.Second},
 		{Consumer: of(history.Feed{Name: "stalling", Slice: 1, Slices: 2}, stallsOften), stay: time.Minute, away: time.Second},
 		{Consumer: of(history.Feed{Name: "occasional", Prefix: rooms + pick("", "1")}, crashesOften), stay: 3 * time.Second, away: 40 * time.Second},
+		{Consumer: of(history.Feed{Name: "flickering", Prefix: rooms, Slice: 1, Slices: 3}, nil), stay: 200 * time.Millisecond, away: 200 * time.Millisecond},
 		{Consumer: of(history.Feed{Name: "command", Prefix: rooms}, nil), byCommand: true, stay: 10 * time.Second, away: 5 * time.Second},
 	}
 	for _, k := range l.consumers {
@@ -48,7 +49,9 @@ func (l *Load) keepConsuming(k *consumer) {
 		stay, leave := context.WithTimeout(l.roomsRun, rand.N(k.stay>>pick(0, 0, 3, 6)))
 		l.consume(stay, k, rand.IntN(5) == 0)
 		leave()
-		k.Rewind(pick(0, 0, 0, 1, rand.IntN(20)))
+		if k.Rewind(pick(0, 0, 0, 1, rand.IntN(512>>rand.IntN(9)))); rand.IntN(30) == 0 {
+			k.Forget()
+		}
 	}
 }
 
