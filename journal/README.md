@@ -22,7 +22,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [The host's cost](decisions/host-cost.md) | The routine case first, and fetching what an append will fill | Followers that apply in batches `34c8862`; a dense row: priced only |
 | | A node rests between turns as its cores fill, and forks all of a big turn | Always at once `8cca101^`; forking only to apply `35d19b1^` |
 | [The cheap gains](decisions/cheap-gains.md) | A guided build, a fixed arena of huge pages, resting by the loop's load, and checkpoints in spare time | Huge pages for the rows, and checkpoints at nice 5: switches, not kept |
-| [The load generator's cost](decisions/generator-cost.md) | Fewer allocations and misses, and the commonest calls encoded by hand | Longer rounds and fewer threads: on paper |
+| [The load generator's cost](decisions/generator-cost.md) | Fewer allocations and misses, and the commonest calls encoded by hand. Busy threads work in rounds of 1 ms | A round every 250 µs on many threads `5f78add4` |
 | [Sustained runs](runs/sustained.md) | None yet: what keeps the sustained rate from its target | |
 | [Staying level](decisions/level.md) | Rows give up only the memory that the rest takes, and share it with cached blocks | Two bytes for one `73d4f71`; a block cache in the engine: on paper |
 | | A busy shard recycles its buffers, and background work yields its core while it is ahead | Freeing them `c86a555^`; `nice` alone `00e7f29^`; sleeping: not kept; rolling checkpoints: on paper |
@@ -57,6 +57,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Leader balance](decisions/leader-balance.md) | Load moves leaders only within 10% of an even count | No such limit `19f797a^` |
 | [Overload](decisions/overload.md) | A node admits what it gets through in 50 ms, and a swamped node's clients refuse too | No allowance for bursts `3209801`; admission alone `6574036^` |
 | [Storms of retries](decisions/retry-storms.md) | A write is taken only if it can be answered in a quarter of its timeout. Retries stay out of the log, and clients send a refusing node less | A limit on the number of requests alone `5a2d934e` |
+| [A storm of unary calls](decisions/unary-storms.md) | A busy connection times its wait for the thread, and writes that waited too long are refused unread | Cheaper refusals alone `5f78add4` |
 | [Budgets](decisions/budgets.md) | A request is charged to what it waits for: the node, a slow copyset or the disk | One limit for all `22cc793`; charging large reads only at the disk `0fe50a3` |
 | | A hot shard has at most 1,024 entries under way | A bound in bytes alone `4055333^` |
 | [Purging](decisions/purging.md) | Each node catches up, and rewrites only the segments with removed data | Rewriting every partition; a marker in every log |
@@ -92,6 +93,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Periods](decisions/periods.md) | A resting node holds its frames for the sync, and so can afford a period of 5 ms | Sending at once, every 3 ms: `d20a4e0` |
 | [HTTP/2](decisions/http2.md) | A server of our own runs a connection and all its calls in one task | hyper: `842fb50` |
 | [The front end](decisions/front-end.md) | The host parses plain messages in place, and front threads work in rounds | Waking for each message, and prost on the front end: `fabd81e` |
+| [Parsing once](decisions/parsing-once.md) | Calls travel with their outlines, replies are written by hand, and unary calls bypass tonic | Three walks of each call, and tonic `5f78add4` |
 | [Open calls](decisions/open-calls.md) | A connection ends with its credentials, and memory for messages is shared out by credential | Resetting single streams, charging bytes as they arrive, a deadline alone: on paper |
 | [Fingerprints](decisions/fingerprints.md) | A request id is remembered with 32 bits of its write's hash, and another write under it is refused | Hashing the request as sent, or comparing before proposing: on paper |
 | [Checksums](decisions/checksums.md) | A command is sealed on its first node, and each value keeps a checksum that comes from that seal | A checksum after each value, or a flat seal: on paper |

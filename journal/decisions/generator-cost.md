@@ -44,10 +44,25 @@ No test covers this, since it needs the old binary. By hand, at 10,000 writes/s 
 - **That the checks were the cost.** Making and proving values took under 2%.
 - **That a prefetch would remove the judge's misses.** In a later profile, at 40,000 writes/s, the prefetch itself took 3.1% and the two uses 2.2%, though the process had huge pages. The cause was not found.
 
-## What is left
+## What was left
 
 - **Each round's fixed cost.** A thread sends every 250 µs, with a timer, a poll, a write and a read. At 40,000 writes/s the kernel, Tokio and HTTP/2 took 31%.
   Longer rounds or fewer threads would cut that, but would add to the measured latency and hand the nodes larger batches. So neither was changed.
 - **Allocations and moves,** 15%. A request allocates its room's name, its value and its encoding, and is moved whole several times.
 - **Replies** are decoded by prost and then converted, 7%.
 - **Many clients and unary calls** were not profiled.
+
+## Longer rounds after all
+
+At 650,000 writes/s the generator took 6.9 of 8 cores, so the fixed cost had to go. `chat` itself is unchanged.
+Each build adds to the row above. They took turns against one cluster of three nodes of eight cores and 40,000 shards, at 400,000 writes/s for 3 s, without LTO.
+
+| | Threads | µs for a write and its read | Write p50, ms |
+|---|---|---|---|
+| Before | 8 | 15.9, 15.3, 15.5 | 7.6, 7.0, 6.9 |
+| Replies decoded straight into our types | 8 | 15.3, 15.4, 14.8 | 7.6, 6.7, 6.9 |
+| Rooms and the judge's cells fetched 64 at once | 8 | 15.3, 15.1, 15.1 | 7.8, 7.1, 6.2 |
+| Rounds of up to 1 ms, a thread for each 250,000 requests/s, and few nodes for each thread | 4 | 6.6, 6.3, 6.1 | 7.1, 6.2, 6.3 |
+
+The first two are within the noise. The longer rounds did not raise the measured latency, though it counts from each request's planned time.
+They do hand the nodes larger messages, so compare two servers only under one generator.

@@ -1,5 +1,7 @@
 # Storms of retries
 
+What it says of unary calls is superseded by [a storm of unary calls](unary-storms.md).
+
 ## The problem
 
 Three nodes share one core, and no node fails. Go callers send batches of an append and 100 increments, give each attempt 200 ms, and retry with
