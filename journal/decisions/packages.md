@@ -12,3 +12,7 @@ There was none. A user built from a checkout, copied a unit by hand, and could n
 | A total outage | `sum(up) == 0`, or no node that reports a replica | The second. The first is silent when discovery lists no target, and when all nodes run on empty disks |
 
 `make check-release` boots a fresh Debian in a container, since unpacking the package would test neither its scripts nor the unit's sandbox.
+
+At `0d5c96e7`, in a fresh clone, `make release` took 55 minutes of CPU, and left an archive of 16 MB and a package of 11 MB. The check passed: `chat` at 2,000 writes/s had no error,
+wrong answer or missed record, on three nodes from the archive and on one secured node under the unit. The wheel and the fetched Go client each wrote and followed 100 messages.
+The completions for zsh and fish are installed, but were not run.
