@@ -13,8 +13,8 @@ use super::{Event, Outcome, Replica, Step};
 use crate::format::frame::{LiveHeader, SnapshotHeader};
 use crate::format::log_only::LogOnly;
 use crate::format::message::{Ballot, Body, Message, RejoinMessage};
-use crate::format::multi_append::Address;
-use crate::format::run::{Entry, EntryKind};
+use crate::format::multi_append::{Address, Append};
+use crate::format::run::{Entry, EntryKind, Run};
 use crate::replica::raft::entries::EntryId;
 use crate::replica::raft::numbers::{LogIndex, Term};
 use crate::supervisor::peers::Peers;
@@ -87,6 +87,37 @@ fn an_outgoing_voter_and_the_leader_are_no_majority_of_a_joint_group() {
     let (host, grown) = (empty_host(), three_voters().with_learner(NodeId(4), Incarnation(0)));
     let joint = grown.entering_joint(Some(grown.members[3].id), Some(grown.members[1].id));
     assert!(!commits(leader_of(joint, &host.supervisor.env()), Term(2), &host.supervisor.env()));
+}
+
+/// The leader may have committed what follows it, on the strength of this follower's acknowledgement.
+#[test]
+fn a_follower_does_not_cut_its_log_to_fit_a_late_append() {
+    let (host, out) = (empty_host(), &mut Outbox::default());
+    let (env, shard, term) = (&host.supervisor.env(), ShardId(0), Term(2));
+    let mut follower = Replica::found(shard, three_voters(), Shard::new(Slot(0)), env, out);
+    let [to, from] = [0, 1].map(|member| follower.membership.members[member].id);
+    let (commit, replicated, start) = (LogIndex::FIRST, LogIndex::ZERO, follower.consensus.last());
+    follower.consensus.step(Message { from, to, term, body: Body::Ping { commit, replicated } });
+    follower.record_changes(env, out);
+
+    let address = Address { shard, leader_serial: from.serial, follower_serial: to.serial, term };
+    let run = Run::from_iter([Entry { term, kind: EntryKind::Command, data: &[] }]);
+    let accept = |previous| {
+        let append = Append {
+            address,
+            previous,
+            commit,
+            replicated,
+            marked: false,
+            entries: run.as_slice(),
+        };
+        follower.accept(from.node, &append, Channel::Bulk, env, out)
+    };
+    assert_eq!(
+        [start, EntryId { term, index: LogIndex(2) }, start].map(accept),
+        [true, true, false]
+    );
+    assert_eq!(follower.consensus.last().index, LogIndex(3));
 }
 
 /// A log that ends in a later term may have replaced the end of ours.
