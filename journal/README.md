@@ -109,7 +109,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Naming the hot room](decisions/hot-partitions.md) | Nodes sample for a second, when somebody asks | Counters or sketches that are always on: on paper |
 | [The console](decisions/console.md) | A node surveys the cluster only while somebody watches | Gossip, or pushing figures: on paper |
 | [The simulator](decisions/simulator.md) | Versions and a ledger give the order of writes, so the check needs no search | A general checker: on paper |
-| [Encoding once](decisions/encoding-once.md) | Modelled, and not yet built: one encoding for every follower and log, entries that stay in it, and large values in pieces | Progress implied by numbers, appends that name no follower, and pieces in the log: on paper |
+| [Encoding once](decisions/encoding-once.md) | One encoding for every follower and log, and one append for a shard's writes of a firing. It helps busy shards, and `chat` little | Loose entries: built, and no gain. Dense rows and skipped positions: on paper. Large values in pieces are only modelled |
 | [The model of multi-appends](decisions/multi-append-model.md) | A model of our own design, under the design study's faults, with a planted bug for each rule | Keeping the study's model, of a design with 44 rules: on paper |
 | [Roles as types](decisions/roles.md) | An enum, whose state is lent to the functions that need it | Splitting the replica in two, or a type for each role: on paper |
 | [Qualifying the engine](runs/engine-qualification.md) | Each fault at every operation, two engines side by side, and the real one in the simulator | Random histories alone, which passed with seven bugs in |

@@ -1,6 +1,7 @@
 # Encoding each multi-append once
 
-This design is in the model, `crates/multiraft/tests/model`. The host has its first two rules, in the simpler form that [the manual](../../docs/internals/replication.md#one-encoding) gives.
+Four rules were modelled. The host has the first two, [in a simpler form](#what-was-built). The third was built and removed, and the fourth is not built.
+The study expected a fifth of the CPU, and [the gain is much smaller](#what-each-part-gained-measured).
 
 ## The problem
 
@@ -8,7 +9,7 @@ A write is encoded for each follower, copied into three replicas' logs, and enco
 The design study put that at 8.3 of 29.5 µs. Its prototype sent the same bytes everywhere, touched a replica only to apply, and saved a fifth of the CPU.
 But it went round the Raft log, and answered wrongly whenever a leader moved. So we modelled the design before building it, under [the same faults and checks](multi-append-model.md).
 
-## The design
+## The design that was modelled
 
 The [seven rules](../../docs/internals/replication.md#why-it-is-safe) stand. These are added.
 
@@ -21,7 +22,7 @@ The [seven rules](../../docs/internals/replication.md#why-it-is-safe) stand. The
 4. **A multi-append with a large value travels in pieces.** Each piece has the number and its place. The follower joins them in memory, and checks, logs and acknowledges only the whole.
    Other shards' multi-appends pass it, and its own shard's wait behind it. Pieces die with the session at both ends.
 
-## Options
+## The model's options
 
 | Question | Chosen | Not chosen, on paper |
 |---|---|---|
@@ -31,7 +32,7 @@ The [seven rules](../../docs/internals/replication.md#why-it-is-safe) stand. The
 | What does a follower log? | The whole, with the skipped positions | A copy without them, which is the second encoding that we want to be rid of |
 | Where are large values cut? | On the link alone | In the log too. Replay, catch-up and `recover` would each meet half a value |
 
-## The run (measured)
+## The model's run (measured)
 
 ```sh
 FLOTILLA_MODEL_RUNS=1000000 cargo test --release -p flotilla-multiraft --test model -- --nocapture --test-threads 1 design
@@ -57,20 +58,77 @@ All 55 earlier bugs are still caught, and so are 14 new ones.
 | 3 | `OrdinaryAppendDoesNotGather` 0, `CheckpointMissesLooseEntries` 13, `EvictionTakesUnappliedEntries` 20, `LooseEntriesDieWithSession` 1 |
 | 4 | `PieceIsAcknowledged` 0, `PieceIgnoresNumber` 13, `PieceIgnoresPlace` 1, `PiecesOutliveSession` 21, `UnsentPiecesOutliveSession` 16, `AppendOvertakesOwnShard` 0 |
 
-## Wrong guesses
+## Wrong guesses in the model
 
 - **We took it for harmless if a catch-up's scan read skipped appends,** since an entry is sent only if the log holds it. 2,000 runs agreed, and the long run did not.
   Nothing was lost, but a shard did not return to the fast path in time. Its leader had refused many appends as a follower and then taken them by the ordinary path, so the scan would find each twice.
 - **The first check of pieces could not fail.** With three pieces, the last left in the same frame as the shard's next append, so nothing overtook it and `AppendOvertakesOwnShard` escaped 200,000 runs. There are now four.
 - **`UnsentPiecesOutliveSession` took 108,396 runs** until it had a story: an old piece's number confirms a deposed leader's new read.
 
-## What the code must settle
+## What was built
 
-The model has one shard, no sizes and no checksums, so it says nothing of these.
+**One encoding** (`9ba306f0`). An append names its recipients by node, and depends on no other append. So its bytes can be cut and joined anywhere between two appends, and two of the model's rules fall away.
 
-- `Outstanding::on_reply` takes a reply as proof that earlier lists were lost. Multi-appends in pieces are answered late, and need a list of their own.
-- A follower that refuses appends for lack of room must not log their bytes. If it accepts none of a multi-append it can log nothing.
-- A skipped append may be one whose checksum failed. Replay, `recover` and `inspect` must not call that damage.
-- One slow shard must not pin whole multi-appends: they are freed at a bound, by gathering.
-- A checkpoint notes where each replica's entries lie in the WAL, and which replicas have changed. Both must come from the row.
-- Proposing still reads the leader's state, to join a retry and to stamp the time. That must move to the row or to the worker.
+| The model | The host | Why |
+|---|---|---|
+| A follower that lags gets the bytes, and passes over them | Appends share a multi-append only if they go to the same workers of the same nodes. A link's list is several multi-appends joined | A returning or congested node would have been sent, and have logged, what it could not use |
+| A follower logs the whole, with the positions to skip | It logs each stretch that it accepted, as a slice of the frame. That is no second encoding, as we had feared | No reader can forget to skip. An append that was refused for want of room takes none, and one whose seal failed is never on disk |
+
+The same commit makes one append of a shard's writes in a firing, and judges the members' clocks and disks once for them. A lone write's record is about eight bytes longer.
+
+**Fetching in groups** (`69bf7eb3`). The fields that the fast path uses lie together, a leader's one proposal needs no buffer, and each stage of prefetching is done for 32 replicas at once.
+
+**Loose entries** (`a1770e78`, removed by the next commit). A replica's cache was a counted slice of the frame until it had to change. Readers could not tell, so nothing had to gather before `raft` or a checkpoint.
+In a profile of the host alone, taking and dropping the references cost about as much as the copy that they saved.
+
+## What each part gained (measured)
+
+Four builds ran side by side on a quiet host, three times, with `benchmarks/compare/side_by_side.py`. Each had three nodes of two cores, a plain build and data in memory. Each column includes those before it.
+Figures are µs of CPU for a write over all three nodes, or the median ratio to that, with ranges.
+
+| Case | Before | One encoding | Fetching in groups | Loose entries |
+|---|---|---|---|---|
+| `chat`, 40,000 shards, 140,000/s, 20 s | 30.0 (29.9-30.2) | 0.99 (0.99-1.01) | 0.99 (0.97-1.00) | 0.99 (0.98-0.99) |
+| `puts`, 12 shards, 300,000/s, 10 s | 15.4 (15.1-22.7) | 0.93 (0.88-0.94) | 0.92 (0.84-0.94) | 0.93 (0.82-0.95) |
+| The host alone: `examples/turns 40000 1 100`, 18 figures each, in µs | 6.7-7.9 | 6.5-7.4 | 6.8-7.5 | 6.7-7.9 |
+
+Every build held `chat` three times. Every build missed the first run of `puts`, which was the machine's first. The old one held one of the other two, and the rest held both.
+
+## Wrong guesses in the code
+
+- **That Raft's share, 8.3 µs, could nearly all go.** The prototype had no deadlines, ticks, marks, retries or clocks to judge. In our profile all of Raft's bookkeeping took 29-32% of the loops, spread over twenty functions.
+  Encoding and copying took about 6%. The rest of the loops is applying (19%), reading (12%), parsing and replies (12%), sockets and ticks.
+- **That fewer cache lines would be cheaper.** A follower's append went from about 14 lines to 7, and its prefetch took 2.9% of the host where it had taken 2.7%. One line cost nearly half as much as seven.
+  So the price seems to be paid for each page. This machine has no counters to confirm that.
+- **That fetching in groups saved 15% of the host.** It did on a machine that a hundred other threads were using: 6.0-7.1 µs against 7.2-8.0, in single runs. On the quiet host it saves nothing. It stays, since it is the shorter code.
+- **That CPU at a fixed rate is the steadiest figure.** It is steady because a node [rests](periods.md) less as soon as it has CPU to spare. In the runs above that kept up, every build used 68-77% of its cores, so a saving there goes into more turns.
+
+## What was not built
+
+**Dense rows, apart from the replicas.** Fetching the replicas themselves takes 3-4% of the loops now, and a row would still have to be fetched. Every fact would have two homes between gatherings,
+and every report would have to know which was current. This was decided from profiles, and not by building it.
+
+**Large values in pieces.** The model has no sizes, so it did not show three things that the host must settle.
+
+- A piece in each frame is no pace at all. Frames leave faster than a narrow link takes them, so the pieces would queue in the socket ahead of small writes, as the whole does.
+  A fixed window would slow large values on a long, wide link. The pace must come from the transport, which knows when its socket has room.
+- A ping that passes the pieces is answered, and `raft` then sends the whole value again by the ordinary path. So that shard's ordinary messages must wait behind its pieces too.
+- Followers replace a leader whose link alone is too narrow for a large write, because its heartbeats are held up. With pieces they would pass, so that rule needs a new signal.
+
+Replies to such lists also come late, and `Outstanding::on_reply` takes a reply as proof that earlier lists were lost.
+
+## The planted bugs
+
+Of the model's 14, the ten of rules 3 and 4 have no code to be planted in, and the other four cannot be written as they are. These eight stand for them, and each was seen to be caught.
+
+| Caught by | Bugs |
+|---|---|
+| One of the first 24 seeds | `exception-is-logged`, `accepted-stretch-is-cut-short`, `multi-append-is-not-logged-by-its-leader`, `replay-skips-accepted-appends`, `scan-misses-appends` |
+| A unit test | `ack-covers-another-recipient`, which escaped 24 seeds; `recipient-takes-anothers-mark`, which escaped 300; `append-goes-to-a-node-that-it-does-not-name` |
+
+The older `check-cuts-tail` escaped 1,000 seeds afterwards, and now has a test of its own.
+
+## Tests that the new lengths disturbed
+
+- Seed 1100045093 now shows `crawling-candidate` on a link of 16 KiB/s, and is marked. Its stall is in an election, with no multi-append in it.
+- The story of crawling checkpoints wrote about what its slow disk could take. The node now became congested one batch sooner, refused nothing after 1.4 s, and led on. With writes twice as large it gives way in ten seeds of ten.
