@@ -73,7 +73,7 @@ async fn each_method_admits_only_the_roles_that_it_is_for() {
     let mut allowed = vec!["Admin/Locate", "Admin/MaxAges", "Admin/Status", "Store/Follow"];
     allowed.extend(["Store/Get", "Store/Read", "Store/Routes", "Store/Scan", "Store/Stream"]);
     allowed.extend(["Store/ListLogs", "Store/ListPartitions", "Store/ReadLog", "Store/ReadMany"]);
-    allowed.push("Store/ReverseScan");
+    allowed.extend(["Store/ReverseScan", "Admin/Top"]);
     allowed.extend(["Subscriptions/Subscribe", "Feed/Changes", "Feed/LedChanges"]);
     allowed.sort_unstable();
     assert_eq!(admitted(secured.token(&secured.reader)).await, allowed);
