@@ -40,7 +40,7 @@ async fn answer(request: Request<Incoming>) -> Response<BoxBody<Bytes, Reset>> {
 
 const REFUSAL_DELAY: Duration = Duration::from_millis(50);
 
-/// Refuses `/busy` by its headers.
+/// Refuses `/busy` and `/gone` by their headers.
 struct Answers;
 
 impl Service for Answers {
@@ -54,7 +54,13 @@ impl Service for Answers {
     fn refuse(&mut self, call: &Glance) -> Option<(&'static Refusal, Duration)> {
         static BUSY: LazyLock<Refusal> =
             LazyLock::new(|| Refusal::new(StatusCode::TOO_MANY_REQUESTS, &Default::default()));
-        (call.header(":path")? == "/busy").then_some((&BUSY, REFUSAL_DELAY))
+        static GONE: LazyLock<Refusal> =
+            LazyLock::new(|| Refusal::new(StatusCode::GONE, &Default::default()));
+        match call.header(":path")? {
+            "/busy" => Some((&BUSY, REFUSAL_DELAY)),
+            "/gone" => Some((&GONE, REFUSAL_DELAY)),
+            _ => None,
+        }
     }
 }
 
@@ -488,4 +494,19 @@ async fn a_busy_connection_is_behind_for_as_long_as_its_thread_was_away_and_a_qu
         let answer = tokio::select! { _ = &mut server => panic!(), it = answer => it.unwrap() };
         assert_eq!(String::from_utf8(answer).unwrap(), behind_ms);
     }
+}
+
+/// The first of the run is cancelled, so it puts nothing in the client's table.
+#[tokio::test(start_paused = true)]
+async fn a_refusal_repeats_only_an_equal_one_that_was_sent() {
+    let (socket, _server) = start(1 << 20);
+    let (mut client, connection) = h2::client::handshake(socket).await.unwrap();
+    tokio::spawn(connection);
+    let (_response, mut cancelled) = client.send_request(request("/busy"), false).unwrap();
+    sleep(REFUSAL_DELAY / 10).await;
+    cancelled.send_reset(h2::Reason::CANCEL);
+    let calls = ["/busy", "/gone", "/gone", "/busy"]
+        .map(|path| client.send_request(request(path), true).unwrap().0);
+    let statuses = promptly(join_all(calls)).await.into_iter().map(|it| it.unwrap().status());
+    assert_eq!(Vec::from_iter(statuses), [429, 410, 410, 429]);
 }

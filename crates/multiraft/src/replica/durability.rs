@@ -298,7 +298,7 @@ impl Replica {
     }
 
     #[inline]
-    pub(super) fn record_changes(&mut self, env: &Env, out: &mut Outbox) {
+    pub(crate) fn record_changes(&mut self, env: &Env, out: &mut Outbox) {
         let batch = env.log.current;
         let vote = self.consensus.vote();
         if vote != self.disk.vote {

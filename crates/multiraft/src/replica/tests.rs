@@ -5,10 +5,12 @@ use std::time::Duration;
 use flotilla_placement::{ClusterMap, DEFAULT_NEIGHBOURS, Delta, NodeInfo, NodeState, found};
 use flotilla_shard::{Command, Engine, MemEngine, RestoreStep, Shard, Slot};
 use flotilla_types::{
-    BatchNo, ClusterId, Epoch, Incarnation, MaxAgeRule, Moment, NodeId, Now, ShardId, WallTime,
+    BatchNo, ClusterId, Epoch, Incarnation, MaxAgeRule, Moment, Mutation, NodeId, Now, RequestId,
+    ShardId, WallTime, Write,
 };
 
 use super::replication::fast_path::Sent;
+use super::serve::requests::MAX_UNAPPLIED;
 use super::{Event, Outcome, Replica, Step};
 use crate::format::frame::{LiveHeader, SnapshotHeader};
 use crate::format::log_only::LogOnly;
@@ -25,7 +27,7 @@ use crate::{
     StopReason, Ticket,
 };
 
-fn empty_host() -> Host {
+pub fn empty_host() -> Host {
     let (me, view) =
         (Identity { node: NodeId(1), incarnation: Incarnation(0) }, MemEngine::default().view());
     let now = Now { moment: Moment(0), wall: WallTime(0) };
@@ -33,7 +35,7 @@ fn empty_host() -> Host {
     recovery.finish(BatchNo(0), now, &OneCore).unwrap()
 }
 
-fn three_voters() -> Membership {
+pub fn three_voters() -> Membership {
     Membership::founding((1..=3).map(|node| (NodeId(node), Incarnation(0))))
 }
 
@@ -330,6 +332,7 @@ fn a_turn_takes_few_long_lists_of_ages_and_the_wait_of_the_rest_ages_nothing() {
     let [.., idle, busy] = &mut leaders;
     let (ticket, operation) = (Ticket { caller: 0, tag: 0 }, Operation::Write(Command::tick()));
     let write = Request { ticket, shard: ShardId(0), deadline: Moment::NEVER, operation };
+    busy.record_changes(&at(50), &mut Outbox::default());
     let outcome = busy.propose_fast([write].into_iter(), &at(50), &mut Outbox::default(), |_| {});
     assert!(matches!(outcome, Outcome::Ordinary(_)), "the fast path would count the wait");
     assert_eq!([50, 70].map(|seconds| tick(busy, &at(seconds))), [5000; 2]);
@@ -449,4 +452,42 @@ fn a_log_only_leader_does_not_keep_asking_a_follower_that_is_absent() {
         out.messages.contains_key(&gone)
     };
     assert_eq!([1, 2, 3].map(is_asked)[1..], [false, false]);
+}
+
+/// Gives a leader so many puts in one firing. Returns the entries in each append, and how many of
+/// the puts are left to the ordinary path. Node 3 is down, so each append calls for a visit too.
+fn propose_puts(count: usize, value_bytes: usize) -> (Vec<usize>, usize) {
+    let (host, peers, out) = (empty_host(), distant(NodeId(2)), &mut Outbox::default());
+    let env = &Env { peers: &peers, ..host.supervisor.env() };
+    let mut leader = leader_of(three_voters(), env);
+    apply_all(&mut leader, env);
+    leader.record_changes(env, out);
+    let put = Mutation::Put { key: "key".into(), value: vec![7; value_bytes].into() };
+    let (id, partition, mutations) = (RequestId::NONE, "room".into(), [put].into());
+    let write = Write { id, partition, guards: Vec::new(), mutations };
+    let mut requests = (0..count).map(|tag| Request {
+        ticket: Ticket { caller: 0, tag: tag as u64 },
+        shard: ShardId(0),
+        deadline: Moment::NEVER,
+        operation: Operation::Write(Command::write(&write)),
+    });
+    let (mut appends, mut ordinary) = (Vec::new(), 0);
+    while requests.len() > 0 {
+        let outcome =
+            leader.propose_fast(&mut requests, env, out, |it| appends.push(it.entries.len()));
+        assert!(!matches!(outcome, Outcome::Done), "node 3 has been sent nothing");
+        ordinary += usize::from(matches!(outcome, Outcome::Ordinary(_)));
+    }
+    (appends, ordinary)
+}
+
+#[test]
+fn writes_that_overflow_a_shards_backlog_within_one_firing_go_to_the_ordinary_path() {
+    let most = MAX_UNAPPLIED as usize;
+    assert_eq!(propose_puts(most + 9, 1), (vec![most], 9));
+}
+
+#[test]
+fn an_append_ends_with_the_write_that_takes_it_past_a_chunk() {
+    assert_eq!(propose_puts(7, Config::default().chunk_bytes() / 3), (vec![3, 3, 1], 0));
 }

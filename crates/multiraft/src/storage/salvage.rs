@@ -229,3 +229,55 @@ impl Salvage {
         Checkpoint { tails, ..checkpoint(node, records) }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use flotilla_shard::{MemEngine, Shard, Slot};
+
+    use super::*;
+    use crate::format::batch::Records;
+    use crate::format::multi_append::{Address, Append};
+    use crate::format::parts::Parts;
+    use crate::format::run::{Entry, EntryKind, Run};
+    use crate::replica::Replica;
+    use crate::replica::raft::entries::EntryId;
+    use crate::replica::raft::numbers::Term;
+    use crate::replica::tests::{empty_host, three_voters};
+    use crate::worker::outbox::Outbox;
+
+    /// Entry 2 is of term 2, unless the missing batch replaced it. A leader of term 4 then sends entry 3.
+    #[test]
+    fn an_append_after_a_missing_batch_is_salvaged_exactly_if_it_names_the_last_entry_that_is_held()
+    {
+        let (host, shard) = (empty_host(), ShardId(0));
+        let env = &host.supervisor.env();
+        let last_index = |named_term| {
+            let mut salvage = Salvage::load(&MemEngine::default(), Incarnation(0)).unwrap();
+            let mut replay = |number, records: &mut Records| {
+                let mut batch = Parts::default();
+                records.move_to(&mut batch, 0);
+                salvage.replay(BatchNo(number), &Vec::from_iter(batch.finish()).concat()).unwrap();
+            };
+            let out = &mut Outbox::default();
+            Replica::found(shard, three_voters(), Shard::new(Slot(0)), env, out);
+            replay(1, &mut out.records);
+            for (number, index, term_before, term) in [(2, 1, 1, 2), (4, 2, named_term, 3)] {
+                let entry = Entry { term: Term(term), kind: EntryKind::Command, data: &[] };
+                let (entries, mut bytes) = (Run::from_iter([entry]), Vec::new());
+                let append = Append {
+                    address: Address { shard, leader_serial: 2, follower_serial: 1, term: Term(4) },
+                    previous: EntryId { term: Term(term_before), index: LogIndex(index) },
+                    commit: LogIndex::FIRST,
+                    replicated: LogIndex::ZERO,
+                    marked: false,
+                    entries: entries.as_slice(),
+                };
+                append.encode(env.me.node, &mut bytes);
+                out.records.add_accepted(env.me.node, bytes.into());
+                replay(number, &mut out.records);
+            }
+            salvage.replicas.shards[&shard].0.image.as_ref().unwrap().entries.last().0
+        };
+        assert_eq!([2, 3].map(last_index), [3, 2]);
+    }
+}

@@ -85,3 +85,29 @@ impl Waiting {
         self.front().map_or(Moment::NEVER, |&(_, since)| since + PARK_TIME)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use flotilla_shard::{Command, RestoreStep};
+    use flotilla_types::ShardId;
+
+    use super::*;
+    use crate::{Reply, Ticket};
+
+    #[test]
+    fn a_shards_waiting_requests_are_bounded_by_their_count_and_by_their_bytes() {
+        for (command_bytes, kept) in [(1, MAX_WAITING), (MAX_WAITING_BYTES / 8, 8)] {
+            let (mut waiting, mut out) = (Waiting::default(), Outbox::default());
+            for tag in 0..=kept as u64 {
+                let command = Command::restore(1, RestoreStep::Chunk(&vec![0; command_bytes]));
+                let (ticket, operation) = (Ticket { caller: 0, tag }, Operation::Write(command));
+                let request =
+                    Request { ticket, shard: ShardId(0), deadline: Moment::NEVER, operation };
+                waiting.push(request, Moment(0), &mut out);
+            }
+            assert_eq!(waiting.take_all().count(), kept);
+            let replies = &out.answers.replies[..];
+            assert!(matches!(replies, [(_, Reply::Failed(Error::Overloaded(Limit::Shard)))]));
+        }
+    }
+}

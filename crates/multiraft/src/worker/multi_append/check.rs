@@ -175,3 +175,81 @@ impl<'a> Check<'a> {
 fn check_owner(shard: ShardId, own: Stripes) -> Result<(), Malformed> {
     own.contains(shard).then_some(()).ok_or(Malformed("a stray shard"))
 }
+
+#[cfg(test)]
+mod tests {
+    use flotilla_shard::{Shard, Slot};
+
+    use super::*;
+    use crate::Config;
+    use crate::format::batch::for_each_record;
+    use crate::format::message::{Body, Message};
+    use crate::format::multi_append::{APPENDS, begin_appends};
+    use crate::format::parts::Parts;
+    use crate::format::run::{Entry, EntryKind, Run};
+    use crate::replica::Replica;
+    use crate::replica::raft::numbers::{LogIndex, Term};
+    use crate::replica::tests::{empty_host, three_voters};
+    use crate::worker::outbox::Outbox;
+
+    const LEADER: NodeId = NodeId(2);
+    /// This node has no replica of it, so its appends are refused.
+    const ABSENT: u32 = 9;
+
+    /// The first append of each of these shards. They are all of one length.
+    fn list_of(shards: &[u32], me: NodeId) -> List {
+        let (number, mut section) = (Number::default(), Vec::new());
+        let entries =
+            Run::from_iter([Entry { term: Term(2), kind: EntryKind::Command, data: &[] }]);
+        begin_appends(number, me, &mut section);
+        for shard in shards.iter().copied().map(ShardId) {
+            let append = Append {
+                address: Address { shard, leader_serial: 2, follower_serial: 1, term: Term(2) },
+                previous: EntryId { term: Term::FIRST, index: LogIndex::FIRST },
+                commit: LogIndex::FIRST,
+                replicated: LogIndex::ZERO,
+                marked: false,
+                entries: entries.as_slice(),
+            };
+            append.encode(me, &mut section);
+        }
+        List { peer: LEADER, number, tag: APPENDS, channel: Channel::Live, section: section.into() }
+    }
+
+    /// Returns each list's exceptions, and the shards whose appends are in the turn's batch.
+    fn take_turn(config: &Config, lists: &[&[u32]]) -> (Vec<Vec<u32>>, Vec<u32>) {
+        let (host, mut replicas, out) = (empty_host(), Replicas::default(), &mut Outbox::default());
+        let env = &Env { config, ..host.supervisor.env() };
+        for shard in (0..ABSENT).map(ShardId) {
+            let mut follower = Replica::found(shard, three_voters(), Shard::new(Slot(0)), env, out);
+            let [to, from] = [0, 1].map(|member| three_voters().members[member].id);
+            let body = Body::Ping { commit: LogIndex::FIRST, replicated: LogIndex::ZERO };
+            let ping = Message { from, to, term: Term(2), body };
+            follower.handle(Event::Message(ping, Channel::Live), env, out);
+            follower.record_changes(env, out);
+            replicas.seat(shard, follower, false);
+        }
+        let lists = Vec::from_iter(lists.iter().map(|shards| list_of(shards, env.me.node)));
+        let verdicts = check(&lists, &mut replicas, env);
+        let (mut batch, mut logged) = (Parts::default(), Vec::new());
+        replicas.out.records.move_to(&mut batch, 0);
+        let batch = Vec::from_iter(batch.finish()).concat();
+        for_each_record(&batch, |shard, _, _| logged.push(shard.0)).unwrap();
+        (verdicts.into_iter().map(|it| it.unwrap().exceptions).collect(), logged)
+    }
+
+    /// The first that it accepts of each list begins at the offset where those of the list before end.
+    #[test]
+    fn a_follower_logs_exactly_the_appends_that_it_accepts_from_several_lists() {
+        let lists: [&[u32]; 3] = [&[0, ABSENT], &[ABSENT, 1], &[ABSENT, ABSENT, 2, 3, ABSENT, 4]];
+        let (exceptions, logged) = take_turn(&Config::default(), &lists);
+        assert_eq!(exceptions, [vec![1], vec![0], vec![0, 1, 4]]);
+        assert_eq!(logged, [0, 1, 2, 3, 4]);
+    }
+
+    #[test]
+    fn a_follower_accepts_no_more_in_a_turn_once_its_appends_would_fill_a_checkpoint() {
+        let config = Config { checkpoint_bytes: 2, ..Config::default() };
+        assert_eq!(take_turn(&config, &[&[0, 1, 2]]), (vec![vec![1, 2]], vec![0]));
+    }
+}
