@@ -110,6 +110,18 @@ impl Replica {
         self.shard = load(&self.view).unwrap().shards.pop().unwrap_or(Shard::new(Slot(1)));
     }
 
+    /// Takes more of a snapshot, and checkpoints it. After an error the shard must be given up.
+    pub fn install(&mut self, chunks: &[Bytes]) -> Result<(), Malformed> {
+        match chunks.iter().try_for_each(|chunk| self.shard.install(chunk, &self.engine)) {
+            Err(EngineError::Malformed(malformed)) => return Err(malformed),
+            outcome => outcome.unwrap(),
+        }
+        let shards = self.shard.freeze().into_iter().collect();
+        self.view = self.engine.commit(Checkpoint { shards, ..Checkpoint::default() }).unwrap();
+        self.shard.checkpointed();
+        Ok(())
+    }
+
     pub fn chunks(&mut self, bytes: usize) -> Vec<Bytes> {
         self.chunks_since(0, bytes)
     }

@@ -98,7 +98,7 @@ fn merge(mut input: Decoder) -> Result<(), Malformed> {
         match merge.advance(300)? {
             Merged::Needs(layer) => merge.supply(layers[layer].next())?,
             Merged::Chunk(chunk) => {
-                replica.shard.install(&chunk)?;
+                replica.install(std::slice::from_ref(&chunk))?;
                 visit_chunk(&chunk, |_| true, |_, _, _| {}).expect("a shard took it");
             }
             Merged::Done => break,

@@ -49,7 +49,7 @@ libfuzzer_sys::fuzz_target!(init: sow("commands", seeds()), |input: &[u8]| {
         }
         if events & SNAPSHOT != 0 {
             let chunks = std::mem::take(&mut disturbed).chunks(100);
-            chunks.iter().for_each(|chunk| disturbed.shard.install(chunk).unwrap());
+            disturbed.install(&chunks).unwrap();
         }
         if events & RESTART != 0 {
             disturbed.restart();

@@ -1,5 +1,7 @@
 # Bulk reads: replays, dropped keys and raw segments
 
+For rebuilds, superseded by [writing snapshots straight to segments](straight-to-segments.md).
+
 A log was replayed at about 100 MB/s and a node rebuilt at 314, on a disk that reads 2,300. We wanted 500 and 1,000. `benchmarks/compare copies` times both.
 
 ## Replay

@@ -1,5 +1,7 @@
 # Snapshots go through the checkpoint
 
+Partly superseded: entries now go [straight to segments](straight-to-segments.md), which a commit adopts.
+
 ## The problem
 
 A snapshot must install atomically, survive a crash of either side, and use little memory whether it

@@ -10,7 +10,7 @@ use crate::heap::Purpose;
 use crate::key::owned;
 use crate::run::{Run, RunWriter};
 use crate::store::{Context, Shared};
-use crate::{Key, Result, Snapshot};
+use crate::{Key, Result, Segments, Snapshot, load};
 
 /// Changes that take effect together. They go to the disk as they come, a segment at a time.
 /// After an error it must be dropped, which undoes them.
@@ -101,6 +101,14 @@ impl<'a> Batch<'a> {
                 runs.extend(before.writer.finish(*checkpoint)?);
             }
         }
+        Ok(())
+    }
+
+    /// As if their entries were put now, though it writes only filters. They must be this store's, and no
+    /// key may come twice in the batch. None may lie where keys are promised to be prepended.
+    pub fn adopt<'s>(&mut self, loads: impl IntoIterator<Item = &'s Segments>) -> Result<()> {
+        let Part { runs, context, checkpoint, .. } = &mut self.whole;
+        runs.extend(load::runs_of(loads, context, *checkpoint)?);
         Ok(())
     }
 

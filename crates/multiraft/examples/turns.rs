@@ -16,7 +16,9 @@ use flotilla_multiraft::{
     WorkerCount,
 };
 use flotilla_placement::{ClusterMap, NodeInfo, NodeState};
-use flotilla_shard::{Checkpoint, Command, Engine, EngineError, MemEngine, View};
+use flotilla_shard::{
+    Checkpoint, Command, Engine, EngineError, Entries, MemEngine, Segments, View,
+};
 use flotilla_types::{
     BatchNo, ClusterId, Incarnation, Moment, Mutation, NodeId, Now, Query, RequestId, WallTime,
     Write,
@@ -40,6 +42,10 @@ impl Engine for NoEngine {
 
     fn commit(&self, _: Checkpoint) -> Result<Arc<dyn View>, EngineError> {
         Ok(self.view())
+    }
+
+    fn write_segments(&self, write: &mut Entries) -> Result<Segments, EngineError> {
+        MemEngine::new().write_segments(write)
     }
 }
 

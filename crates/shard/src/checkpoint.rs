@@ -1,5 +1,6 @@
 //! What goes into an engine, as one sorted run of changes, and what comes back out at a restart.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
@@ -16,7 +17,8 @@ use crate::pack::Joiner;
 use crate::request_ids::{AHEAD, HORIZON, IdSet, IdSets, JOIN, RecentIds, packs};
 use crate::values::StoredItem;
 use crate::{
-    ChangeList, Direction, Engine, EngineError, Shard, Slot, SlotRange, TailSegment, View, Writers,
+    ChangeList, Direction, Engine, EngineError, Segments, Shard, Slot, SlotRange, TailSegment,
+    View, Writers,
 };
 
 /// How many shards or entries ahead their memory is fetched.
@@ -84,7 +86,7 @@ impl Pacer<'_> {
 }
 
 /// Takes a key and its value, or `None` to delete it.
-pub(crate) type Store<'a> = dyn FnMut(&[u8], Option<&[u8]>) -> Result<(), EngineError> + 'a;
+pub type Store<'a> = dyn FnMut(&[u8], Option<&[u8]>) -> Result<(), EngineError> + 'a;
 
 impl Checkpoint {
     pub fn join(parts: Vec<Checkpoint>) -> Checkpoint {
@@ -110,6 +112,13 @@ impl Checkpoint {
     pub(crate) fn dropped_ranges(&self) -> impl Iterator<Item = Range<Key>> {
         let tails = self.dropped_tails.iter().map(|replica| replica.keys(Space::Tails));
         self.dropped.iter().flat_map(|dropped| dropped.key_ranges()).chain(tails)
+    }
+
+    /// What was written beforehand. Several shards may share the same.
+    pub(crate) fn segments(&self) -> impl Iterator<Item = &Segments> {
+        let (all, mut seen) =
+            (self.shards.iter().flat_map(|it| &it.buffer.segments), BTreeSet::new());
+        all.filter(move |it| seen.insert(Arc::as_ptr(it))).map(|it| &**it)
     }
 
     /// Hands `store` the last change to each key, in order within each space.
@@ -150,8 +159,8 @@ pub(crate) fn write_shards(
     list: &mut ChangeList,
     store: &mut Store,
 ) -> Result<(), EngineError> {
-    let (mut value, mut sorting, mut scratch, mut joiner) = Default::default();
-    let mut entries = Vec::new();
+    let (mut value, mut sorting, mut pack, mut joiner) = Default::default();
+    let (mut entries, mut ids) = (Vec::new(), Vec::new());
     let mut ahead = prefetched(shards, |frozen, reach| {
         frozen.prefetch_ids(reach);
         frozen.prefetch_entries(reach);
@@ -171,10 +180,11 @@ pub(crate) fn write_shards(
             entries.clear();
         }
         // The replicas of a slot share its packs.
-        let sets = shards.iter().flat_map(|frozen| &frozen.ids);
+        ids.clear();
+        ids.extend(shards.iter().flat_map(|frozen| &frozen.ids).flat_map(|set| set.iter()));
         let Frozen { slot, changed_at, ref header, .. } = shards[0];
         let during = changed_at..header.ids.wall();
-        packs::write(slot, during, sets, &mut scratch, |key, pack| store(key, Some(pack)))?;
+        packs::write(slot, during, &mut ids, &mut pack, |key, pack| store(key, Some(pack)))?;
     }
     Ok(())
 }

@@ -62,7 +62,8 @@ pub use command::{Command, Stamp};
 pub use engine::memory::MemEngine;
 pub use engine::runs::{RunsEngine, RunsOptions};
 pub use engine::{
-    Damage, Debt, Direction, Engine, EngineError, EngineStats, View, Visitor, Writers,
+    Damage, Debt, Direction, Engine, EngineError, EngineStats, Entries, Segments, View, Visitor,
+    Writers,
 };
 pub use fetch::{Fetch, Fetched};
 pub use header::CLOCK_JITTER;
@@ -73,5 +74,8 @@ pub use request_ids::FAR_AHEAD;
 pub use restore::{ChunkHead, MAX_CHUNK_BYTES, RestoreProgress, RestoreStep, check_chunk};
 pub use seal::{Fingerprint, is_intact, reseal};
 pub use shard::Shard;
-pub use snapshot::{Content, Merge, Merged, Removals, SnapshotReader, visit_chunk};
+pub use snapshot::{
+    Content, Merge, Merged, Piece, Removals, SnapshotReader, WrittenPiece, visit_chunk,
+    write_pieces,
+};
 pub use tail::TailSegment;

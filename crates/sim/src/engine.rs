@@ -12,8 +12,8 @@ use bytes::Bytes;
 use flotilla_disk::{Disk, SimDisk};
 use flotilla_engine::Job;
 use flotilla_shard::{
-    Checkpoint, Damage, Direction, Engine, EngineError, RunsEngine, RunsOptions, Slot, View,
-    Visitor, is_partition_key,
+    Checkpoint, Damage, Direction, Engine, EngineError, Entries, RunsEngine, RunsOptions, Segments,
+    Slot, View, Visitor, is_partition_key,
 };
 use flotilla_types::{Moment, NodeId};
 use smallvec::SmallVec;
@@ -131,6 +131,10 @@ impl Engine for SimEngine {
 
     fn commit(&self, checkpoint: Checkpoint) -> Result<Arc<dyn View>, EngineError> {
         self.real.commit(checkpoint).map(|view| self.wrap(view))
+    }
+
+    fn write_segments(&self, write: &mut Entries) -> Result<Segments, EngineError> {
+        self.real.write_segments(write)
     }
 
     fn purge(&self, within: std::time::Duration) {

@@ -172,6 +172,7 @@ impl Sim {
         machine.running().checkpointing |= is_checkpoint;
         let (shortest, longest) = match self.shape.checkpoint_time {
             longest if is_checkpoint => (longest / 4, longest),
+            _ if job.kind() == JobKind::Arrival => (us(10), self.shape.job_time),
             _ => slow_read.map_or((us(10), self.shape.job_time), |it| (it / 4, it)),
         };
         let delay = self.dice.span(shortest, machine.slow_disk.unwrap_or(longest));

@@ -137,10 +137,10 @@ impl FilterBuilder {
     }
 
     /// Neither may have [weighed](Self::weigh_keys) its keys.
-    pub fn absorb(&mut self, other: FilterBuilder) {
+    pub fn absorb(&mut self, other: &FilterBuilder) {
         assert!(!self.skips_keys && !other.skips_keys, "some of the run's keys would be missing");
-        self.groups.extend(other.groups);
-        self.keys.extend(other.keys);
+        self.groups.extend(&other.groups);
+        self.keys.extend(&other.keys);
     }
 
     #[inline]

@@ -19,7 +19,7 @@ pub(crate) use self::compression::expand;
 pub(crate) use self::cursor::{Cursor, ReadAhead, Spans};
 pub(crate) use self::filter::{Filter, Probe, Resident};
 pub(crate) use self::segment::Segment;
-pub(crate) use self::writer::RunWriter;
+pub(crate) use self::writer::{RunWriter, Stretch};
 use crate::blob::Blob;
 use crate::key::{borrowed, intersection, owned};
 use crate::storage::Reader;

@@ -1,5 +1,6 @@
 //! Writes runs, a segment at a time.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use flotilla_types::codec::Malformed;
@@ -32,6 +33,24 @@ pub(crate) struct RunWriter {
     segment_start: Key,
     segments: Vec<Arc<Segment>>,
     filter: FilterBuilder,
+}
+
+/// Some adjacent segments that have yet to be part of a run. There is at least one.
+#[derive(Debug)]
+pub(crate) struct Stretch {
+    segments: Vec<Arc<Segment>>,
+    filter: FilterBuilder,
+    date: Option<u64>,
+}
+
+impl Stretch {
+    pub fn keys(&self) -> Range<&[u8]> {
+        &self.segments[0].keys.start..&self.segments[self.segments.len() - 1].keys.end
+    }
+
+    pub fn hashes(&self) -> usize {
+        self.filter.hashes()
+    }
 }
 
 impl RunWriter {
@@ -108,10 +127,23 @@ impl RunWriter {
     pub fn prepend(&mut self, mut before: RunWriter) -> Result<()> {
         before.end_block(&successor(&before.last_key), true)?;
         self.segments.splice(..0, before.segments);
-        self.filter.absorb(before.filter);
+        self.filter.absorb(&before.filter);
         self.date = self.date.max(before.date);
         self.backdate(before.blob.epoch);
         Ok(())
+    }
+
+    /// It must not be empty.
+    pub fn into_stretch(mut self) -> Result<Stretch> {
+        self.end_block(&successor(&self.last_key), true)?;
+        Ok(Stretch { segments: self.segments, filter: self.filter, date: self.date })
+    }
+
+    /// For a run that is made only of stretches, in order.
+    pub fn append(&mut self, stretch: &Stretch) {
+        self.segments.extend_from_slice(&stretch.segments);
+        self.filter.absorb(&stretch.filter);
+        self.date = self.date.max(stretch.date);
     }
 
     /// Whether the run should end here, so that its filter is made of no more than `most_hashes`.
@@ -130,11 +162,10 @@ impl RunWriter {
 
     /// Returns the run, unless it is empty, and is ready for another.
     pub fn finish(&mut self, checkpoint: u64) -> Result<Option<Run>> {
-        if self.last_key.is_empty() {
-            return Ok(None);
+        if !self.last_key.is_empty() {
+            self.end_block(&successor(&self.last_key), true)?;
         }
-        let end = successor(&self.last_key);
-        self.end_block(&end, true)?;
+        let Some(end) = self.segments.last().map(|it| it.keys.end.clone()) else { return Ok(None) };
         let bytes = self.entry_bytes();
         let filter = self.family.group.map(|_| self.filter.finish(bytes, &mut self.blob));
         let filter = filter.transpose()?.map(Arc::new);

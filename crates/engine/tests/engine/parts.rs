@@ -38,3 +38,26 @@ fn parts_that_overlap_are_refused() {
     assert!(matches!(outcome, Err(Error::Malformed(_))));
     assert_eq!(rig.store.snapshot().checkpoint(), 0);
 }
+
+#[test]
+fn loads_count_only_once_they_are_adopted_and_then_make_one_run() {
+    let (rig, keys) = (Rig::new(1), Vec::from_iter(puts(PLAIN, 0..600, b"").into_keys()));
+    let load = |keys: &[Vec<u8>]| {
+        let mut load = rig.store.load();
+        keys.iter().for_each(|key| load.put(key, Some(b"new")).unwrap());
+        load.finish().unwrap()
+    };
+    let used_bytes = rig.store.stats().used_bytes;
+    drop(load(&keys));
+    assert_eq!(rig.store.stats().used_bytes, used_bytes);
+
+    let loads = Vec::from_iter(keys.chunks(35).rev().map(load));
+    assert_eq!(rig.store.batch().commit().unwrap().get(&keys[0], None), Ok(None));
+    let mut batch = rig.store.batch();
+    batch.adopt(&loads).unwrap();
+    batch.commit().unwrap();
+    assert_eq!(rig.store.stats().runs, 1);
+    rig.disk.power_loss();
+    let snapshot = Rig::open(rig.disk.clone()).unwrap().store.snapshot();
+    assert!(keys.iter().all(|key| snapshot.get(key, None).unwrap().is_some_and(|it| it == "new")));
+}

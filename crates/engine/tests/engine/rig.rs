@@ -165,8 +165,20 @@ pub fn write<'a>(
     if changes.keys().filter(|key| key[0] == LOGS).all(is_prepended) {
         batch.promise_prepended(&[LOGS]..&[LOGS + 1]);
     }
-    // In one to four pieces, of which all but the first are parts, and are written before it.
-    let changes = Vec::from_iter(changes);
+    // A third of the random histories' batches have most of their keys from loads, some of which overlap.
+    let has_loads = changes.contains_key(FLOOR) && changes.len().is_multiple_of(3);
+    let may_load = |key: &[u8]| has_loads && key[0] != LOGS;
+    let (loaded, changes): (Vec<_>, Vec<_>) = changes.iter().partition(|(key, _)| may_load(key));
+    let mut loads = Vec::new();
+    for (piece, stride) in loaded.chunks(loaded.len() / 3 + 1).zip([1, 2, 1]) {
+        for first in 0..stride {
+            let (mut load, mut own) = (store.load(), piece.iter().skip(first).step_by(stride));
+            own.try_for_each(|(key, value)| load.put(key, value.as_deref()))?;
+            loads.push(load.finish()?);
+        }
+    }
+    batch.adopt(loads.iter().rev())?;
+    // The rest are in one to four pieces, of which all but the first are parts, and are written before it.
     let mut pieces = changes.chunks(changes.len() / (changes.len() % 4 + 1) + 1);
     let (first, mut parts) = (pieces.next().unwrap_or_default(), Vec::new());
     for piece in pieces {

@@ -164,7 +164,7 @@ impl Default for Config {
             ahead_id_bytes: 64 << 20,
             row_cache_bytes: 256 << 20,
             shard_backlog_bytes: 2 << 20,
-            catch_up_bytes_per_s: Some(512 << 20),
+            catch_up_bytes_per_s: Some(2 << 30),
             log_only_after: Duration::from_millis(500),
             disk_reserve_bytes: 1 << 30,
             scrub_interval: Some(Duration::from_secs(24 * 3600)),

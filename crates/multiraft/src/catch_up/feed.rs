@@ -338,7 +338,7 @@ impl Feed {
         let needs = &mut SnapshotTasks { tasks: &mut self.tasks, reach, now, seals };
         let available = self.snapshot_budget.available(now);
         let reading =
-            self.snapshots.next_read(&mut self.stream, available, config.chunk_bytes(), needs)?;
+            self.snapshots.next_read(&self.stream, available, config.chunk_bytes(), needs)?;
         self.snapshot_budget.spend(reading.max_bytes + reading.setup_bytes);
         Some(CatchUpRead::Snapshots(reading))
     }

@@ -1,21 +1,19 @@
-//! The receiving end of catch-up: granting the budget, and staging snapshots.
-//!
-//! A snapshot is poured into a fresh shard in a fresh slot, and written to the engine as it
-//! arrives. Only when all of it is durable does one record in the shared log switch the replica
-//! over. A crash before that leaves a slot that nothing refers to, which recovery drops.
+//! The receiving end of catch-up: granting the budget, and telling the snapshots in a stream apart.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_shard::{Frozen, Shard, Slot};
+use flotilla_shard::{Frozen, Slot};
 use flotilla_types::codec::{Decoder, Malformed};
 use flotilla_types::{Moment, NodeId};
 
+use super::arrivals::{Arrivals, Staged};
 use super::budget::{Budget, Strain};
 use crate::api::report::CatchUpReport;
 use crate::format::frame::{
-    Grant, SNAPSHOT_BEGIN, SNAPSHOT_CHUNK, SNAPSHOT_END, SnapshotHeader, Urgency, Want,
+    Grant, LANES, SNAPSHOT_BEGIN, SNAPSHOT_CHUNK, SNAPSHOT_END, SNAPSHOT_LANE, SnapshotHeader,
+    Urgency, Want,
 };
 use crate::supervisor::peers::Peers;
 use crate::{Config, Identity, Map};
@@ -34,18 +32,11 @@ const STAGING_LIFETIME: Duration = Duration::from_secs(5);
 pub struct Intake {
     me: Identity,
     budget: Budget,
-    /// Grants stop while this much of snapshots is in memory.
-    max_staged_bytes: usize,
     max_credit_bytes: u64,
     senders: Map<NodeId, Sender>,
-    /// Received in full, and waiting for the next commit.
-    finished: Vec<Staged>,
-    /// Received in full, and durable when the commit under way is.
-    saving: Vec<Staged>,
+    pub arrivals: Arrivals,
     /// Durable, and to be installed at these moments.
     saved: VecDeque<(Moment, Staged)>,
-    staged_bytes: usize,
-    saving_bytes: usize,
     abandoned: Vec<Slot>,
     next_grant_at: Moment,
     received: ReceiveRate,
@@ -63,11 +54,17 @@ struct Sender {
     sent_since_heartbeat: bool,
     /// When it last had a want or sent something, or was not there to say so.
     excused_at: Moment,
-    /// A sender sends one snapshot at a time.
-    staging: Option<Staged>,
+    /// Where the snapshot in each lane goes.
+    lanes: [Option<Slot>; LANES],
+    /// That of the frame that is being read.
+    lane: usize,
 }
 
-pub type Staged = (SnapshotHeader, Shard);
+impl Sender {
+    fn abandon_snapshots(&mut self, arrivals: &mut Arrivals) {
+        self.lanes.iter_mut().filter_map(Option::take).for_each(|slot| arrivals.abandon(slot));
+    }
+}
 
 #[derive(Default)]
 struct ReceiveRate {
@@ -85,14 +82,10 @@ impl Intake {
         Intake {
             me,
             budget: Budget::new(config.catch_up_bytes_per_s),
-            max_staged_bytes: config.checkpoint_bytes / 2,
             max_credit_bytes: max_credit_bytes(false, config),
             senders: Map::default(),
-            finished: Vec::new(),
-            saving: Vec::new(),
+            arrivals: Arrivals::new(config),
             saved: VecDeque::new(),
-            staged_bytes: 0,
-            saving_bytes: 0,
             abandoned: Vec::new(),
             next_grant_at: Moment::NEVER,
             received: ReceiveRate::default(),
@@ -105,8 +98,9 @@ impl Intake {
     }
 
     pub fn end_session(&mut self, peer: NodeId) {
-        let staging = self.senders.remove(&peer).and_then(|sender| sender.staging);
-        self.abandoned.extend(staging.map(|(_, shard)| shard.slot()));
+        if let Some(mut sender) = self.senders.remove(&peer) {
+            sender.abandon_snapshots(&mut self.arrivals);
+        }
     }
 
     pub fn on_want(&mut self, peer: NodeId, want: Want, now: Moment, awake: Moment) {
@@ -127,7 +121,7 @@ impl Intake {
         let is_next = number == sender.grant.received_frames + 1;
         if is_next {
             sender.grant.received_frames = number;
-            sender.sent_since_heartbeat = true;
+            (sender.sent_since_heartbeat, sender.lane) = (true, 0);
             sender.received_bytes += input.0.len() as u64;
             self.received.since_heartbeat += input.0.len() as u64;
             // Waiting for the timer would limit a sender to one credit in each interval.
@@ -144,11 +138,11 @@ impl Intake {
         new_slot: impl FnOnce() -> Slot,
     ) -> Result<(), Malformed> {
         let Some(sender) = self.senders.get_mut(&peer) else { return Ok(()) };
-        // Whatever goes wrong, the snapshot so far is abandoned and the rest of it ignored.
-        let earlier = sender.staging.take();
-        let earlier_slot = earlier.as_ref().map(|(_, shard)| shard.slot());
-        let stage = || match (tag, earlier) {
+        let lane = &mut sender.lanes[sender.lane];
+        match (tag, &body[..]) {
+            (SNAPSHOT_LANE, &[next]) if usize::from(next) < LANES => sender.lane = next.into(),
             (SNAPSHOT_BEGIN, _) => {
+                lane.take().into_iter().for_each(|slot| self.arrivals.abandon(slot));
                 let header = SnapshotHeader::decode(&body)?;
                 let member = header.membership.get(header.to);
                 // Only the disk that the group admitted may take up the replica's id.
@@ -156,26 +150,20 @@ impl Intake {
                     it.id.node == self.me.node && it.incarnation == self.me.incarnation
                 });
                 let is_sealed_out = header.seals != sender.grant.seals;
-                sender.staging =
-                    (is_ours && !is_sealed_out).then(|| (header, Shard::new(new_slot())));
-                Ok(false)
+                if is_ours && !is_sealed_out {
+                    self.arrivals.begin(header, *lane.insert(new_slot()));
+                }
             }
-            (SNAPSHOT_CHUNK, Some((header, mut shard))) => {
-                shard.install(&body)?;
-                self.staged_bytes += body.len();
-                sender.staging = Some((header, shard));
-                Ok(true)
+            (SNAPSHOT_CHUNK, _) => {
+                lane.map_or(Ok(()), |slot| self.arrivals.on_chunk(slot, body))?
             }
-            (SNAPSHOT_END, Some(staged)) => {
-                self.finished.push(staged);
-                Ok(true)
+            (SNAPSHOT_END, _) => lane.take().into_iter().for_each(|it| self.arrivals.on_end(it)),
+            _ => {
+                sender.abandon_snapshots(&mut self.arrivals);
+                return Err(Malformed("unknown kind of section"));
             }
-            (SNAPSHOT_CHUNK | SNAPSHOT_END, None) => Ok(false),
-            _ => Err(Malformed("unknown kind of section")),
-        };
-        let kept = stage();
-        self.abandoned.extend(earlier_slot.filter(|_| kept != Ok(true)));
-        kept.map(drop)
+        }
+        Ok(())
     }
 
     pub fn on_heartbeat(
@@ -195,8 +183,9 @@ impl Intake {
             sender
                 .want
                 .take_if(|_| sender.wanted_at + WANT_LIFETIME.max(3 * heartbeat_interval) <= awake);
-            let stale = sender.staging.take_if(|_| sender.excused_at + STAGING_LIFETIME <= awake);
-            self.abandoned.extend(stale.map(|(_, shard)| shard.slot()));
+            if sender.excused_at + STAGING_LIFETIME <= awake {
+                sender.abandon_snapshots(&mut self.arrivals);
+            }
         }
         match Want::sum(self.wants()) {
             None => self.budget.restart(),
@@ -215,7 +204,7 @@ impl Intake {
         if self.next_grant_at <= now {
             self.next_grant_at =
                 if self.is_active() { now + GRANT_INTERVAL } else { Moment::NEVER };
-            if has_room && self.staged_bytes + self.saving_bytes < self.max_staged_bytes {
+            if has_room && self.arrivals.has_room() {
                 let available = self.budget.available(now);
                 let granted = self.share_out(available as u64);
                 self.budget.spend(granted as usize);
@@ -249,7 +238,8 @@ impl Intake {
     }
 
     pub fn wake_at(&self) -> Moment {
-        self.next_grant_at.min(self.saved.front().map_or(Moment::NEVER, |&(due, _)| due))
+        let install_at = self.saved.front().map_or(Moment::NEVER, |&(due, _)| due);
+        self.next_grant_at.min(install_at).min(self.arrivals.wake_at())
     }
 
     fn wants(&self) -> impl Iterator<Item = Want> {
@@ -271,7 +261,7 @@ impl Intake {
 
     /// All wants together, while any of a snapshot is in memory.
     pub fn snapshot_want(&self) -> Option<Want> {
-        Want::sum(self.wants()).filter(|_| self.staged_bytes + self.saving_bytes > 0)
+        Want::sum(self.wants()).filter(|_| self.arrivals.unsaved_bytes() > 0)
     }
 
     pub fn report(&self) -> Option<CatchUpReport> {
@@ -282,15 +272,6 @@ impl Intake {
         })
     }
 
-    /// The other half is for what arrives while this is being written.
-    pub fn is_half_full(&self) -> bool {
-        2 * self.staged_bytes >= self.max_staged_bytes
-    }
-
-    pub fn has_finished_snapshots(&self) -> bool {
-        !self.finished.is_empty()
-    }
-
     pub fn has_abandoned(&self) -> bool {
         !self.abandoned.is_empty()
     }
@@ -299,21 +280,18 @@ impl Intake {
         std::mem::take(&mut self.abandoned)
     }
 
-    /// Hands a commit everything staged so far.
+    /// Hands a commit everything written so far.
     pub fn freeze(&mut self) -> Vec<Frozen> {
-        self.saving.append(&mut self.finished);
-        self.saving_bytes = std::mem::take(&mut self.staged_bytes);
-        self.shards().filter_map(Shard::freeze).collect()
+        self.arrivals.freeze(&mut self.abandoned)
     }
 
     /// The commit has made some snapshots wholly durable.
     pub fn on_written(&mut self, now: Moment, are_clients_near: bool) {
-        self.shards().for_each(Shard::checkpointed);
-        self.saving_bytes = 0;
+        let whole = self.arrivals.on_committed(now);
         let can_wait = are_clients_near && self.wants().all(|it| it.urgency < Urgency::Stalled);
-        let gap = INSTALL_GAP.min(INSTALL_SPREAD / self.saving.len().max(1) as u32);
+        let gap = INSTALL_GAP.min(INSTALL_SPREAD / whole.len().max(1) as u32);
         let moments = (0..).map(|place| now + gap * place * u32::from(can_wait));
-        self.saved.extend(moments.zip(self.saving.drain(..)));
+        self.saved.extend(moments.zip(whole));
     }
 
     pub fn next_to_install(&mut self, now: Moment) -> Option<Staged> {
@@ -322,16 +300,13 @@ impl Intake {
 
     /// Of the snapshots that have begun to arrive, and have yet to be installed.
     pub fn headers(&self) -> impl Iterator<Item = &SnapshotHeader> {
-        let arriving = self.senders.values().filter_map(|sender| sender.staging.as_ref());
-        let saved = self.saved.iter().map(|(_, staged)| staged);
-        arriving.chain(&self.finished).chain(&self.saving).chain(saved).map(|(header, _)| header)
+        self.arrivals.headers().chain(self.saved.iter().map(|(_, (header, _))| header))
     }
 
     /// Their senders may never return, and a purge cannot end while they are kept.
     pub fn abandon_stalled_snapshots(&mut self, peers: &Peers) {
         let absent = self.senders.iter_mut().filter(|(peer, _)| peers.up(**peer).is_none());
-        let stalled = absent.filter_map(|(_, sender)| sender.staging.take());
-        self.abandoned.extend(stalled.map(|(_, shard)| shard.slot()));
+        absent.for_each(|(_, sender)| sender.abandon_snapshots(&mut self.arrivals));
     }
 
     /// Refuses the snapshots that are taken before their senders hear of this.
@@ -344,12 +319,8 @@ impl Intake {
 
     /// Of the one that `peer` is sending.
     pub fn header_from(&self, peer: NodeId) -> Option<&SnapshotHeader> {
-        self.senders.get(&peer)?.staging.as_ref().map(|(header, _)| header)
-    }
-
-    fn shards(&mut self) -> impl Iterator<Item = &mut Shard> {
-        let arriving = self.senders.values_mut().filter_map(|sender| sender.staging.as_mut());
-        arriving.chain(&mut self.finished).chain(&mut self.saving).map(|(_, shard)| shard)
+        let sender = self.senders.get(&peer)?;
+        self.arrivals.header(sender.lanes[sender.lane]?)
     }
 }
 
@@ -407,7 +378,7 @@ mod tests {
             for (tag, body) in [(SNAPSHOT_BEGIN, header.encode()), (SNAPSHOT_END, Vec::new())] {
                 intake.on_snapshot_section(from.node, tag, body.into(), || Slot(0)).unwrap();
             }
-            assert_eq!(intake.has_finished_snapshots(), is_taken);
+            assert_eq!(intake.arrivals.is_commit_due(Moment(0)), is_taken);
         }
     }
 

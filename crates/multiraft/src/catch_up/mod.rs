@@ -4,12 +4,13 @@
 //! sender                                            receiver
 //!   Feed ── Want: how much, how urgent ──(live)──►  Intake
 //!        ◄─ Grant: up to this many bytes ─(live)──
-//!        ── multi-appends, snapshots ─────(bulk)──► replicas, staged shards
+//!        ── multi-appends, snapshots ─────(bulk)──► replicas, Arrivals
 //! ```
 //!
 //! Each end slows down for its own clients: the sender in what it reads, and the receiver in what it
 //! grants to all its senders together. Neither goes below the floor at which the catch-up ends.
 
+mod arrivals;
 mod budget;
 mod feed;
 mod intake;
@@ -23,6 +24,7 @@ mod stream;
 use flotilla_shard::Slot;
 use flotilla_types::BatchNo;
 
+pub use self::arrivals::{Writing, WritingDone};
 pub use self::budget::Strain;
 pub use self::feed::{Feed, Reach, Surroundings};
 pub use self::intake::Intake;

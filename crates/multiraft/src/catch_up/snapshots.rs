@@ -1,11 +1,11 @@
 //! The snapshots that one peer needs, from the queue to the stream.
 //!
-//! The receiver takes one snapshot at a time, but a small one costs a few reads that wait for the
-//! disk. So small snapshots share a *batch*, in the order in which they lie in the engine, and a few
-//! batches are read at once. Only the first batch sends; the others hold what they have read.
+//! A small snapshot costs a few reads that wait for the disk. So small ones share a *batch*, in the order in
+//! which they lie in the engine. One thread reads a batch, and a few batches go at once, each in a *lane*
+//! of the stream. The oldest has the first claim on the credit.
 //!
 //! ```text
-//! queued ─► captured, in a batch ─► read, by jobs ─► sent, once its batch is the first
+//! queued ─► captured, in a batch ─► read, by jobs ─► sent
 //! ```
 
 use std::cmp::Reverse;
@@ -15,10 +15,14 @@ use flotilla_shard::{EngineError, Slot, SnapshotReader};
 use flotilla_types::ShardId;
 
 use super::stream::Stream;
-use crate::format::frame::{SNAPSHOT_BEGIN, SNAPSHOT_CHUNK, SNAPSHOT_END, SnapshotHeader, Urgency};
+use crate::format::frame::{
+    LANES, SNAPSHOT_BEGIN, SNAPSHOT_CHUNK, SNAPSHOT_END, SNAPSHOT_LANE, SnapshotHeader, Urgency,
+};
 use crate::format::put_section;
 
-const BATCHES: usize = 3;
+/// Once the oldest batch has made this many more reads without waiting than with, its thread is what limits
+/// it. The first credit buys fewer.
+const UNHINDERED_READS: u32 = 8;
 const SNAPSHOTS_PER_BATCH: u64 = 256;
 /// Of other workers' shards, in the search for one batch.
 const MOST_PASSED_OVER: usize = 1024;
@@ -39,14 +43,17 @@ pub struct Snapshots {
     usual_bytes: Option<u64>,
     /// Exact, so a snapshot that was too slow for a wrong estimate is not too slow again.
     last_bytes: u64,
+    /// Whether the oldest batch has lacked credit or budget since its last read.
+    is_hindered: bool,
+    unhindered_reads: u32,
 }
 
 struct Batch {
     number: u64,
+    lane: u8,
     urgency: Urgency,
     /// `None` while a job has them.
     unread: Option<VecDeque<Outgoing>>,
-    held: Read,
     /// Credit that is set aside for what the job reads.
     reserved_bytes: usize,
     largest_bytes: u64,
@@ -64,6 +71,7 @@ pub struct Outgoing {
 /// Reads about `max_bytes` of a batch.
 pub struct Reading {
     batch: u64,
+    lane: u8,
     unread: VecDeque<Outgoing>,
     pub max_bytes: usize,
     /// For the budget, beyond those.
@@ -82,7 +90,7 @@ pub struct ReadingDone {
 
 #[derive(Default)]
 struct Read {
-    /// The sections of each frame. The receiver installs a frame in one turn, so each is about a chunk.
+    /// The sections of each frame. The receiver checks a frame in one turn, so each is about a chunk.
     frames: Vec<Vec<u8>>,
     /// The snapshots that these end, and their sizes.
     finished: Vec<(ShardId, u64)>,
@@ -130,31 +138,35 @@ impl Snapshots {
         self.batches.iter().map(|batch| batch.urgency).chain(queued).max()
     }
 
-    /// The likely size of the snapshot under way.
+    /// The likely size of the snapshots under way.
     pub fn largest_bytes(&self) -> u64 {
-        self.batches.iter().map(|batch| batch.largest_bytes).fold(self.last_bytes, u64::max)
+        self.batches.iter().map(|batch| batch.largest_bytes).sum::<u64>().max(self.last_bytes)
     }
 
     pub fn next_read(
         &mut self,
-        stream: &mut Stream,
+        stream: &Stream,
         budget_bytes: usize,
         chunk_bytes: usize,
         needs: &mut impl Needs,
     ) -> Option<Reading> {
-        self.send_what_is_read(stream, needs);
+        self.batches.retain_mut(|batch| batch.review(needs));
         let most_bytes = CHUNKS_PER_READ * chunk_bytes;
         let size = |credit: usize| credit.min(budget_bytes).clamp(chunk_bytes, most_bytes);
-        let (mut credit, mut setup_bytes) = (stream.credit_bytes(), 0);
-        let place = match self.batches.front() {
-            _ if credit == 0 || budget_bytes == 0 => return None,
-            Some(first) if first.unread.is_some() => 0,
-            _ => {
-                credit =
-                    credit.saturating_sub(self.batches.iter().map(|it| it.reserved_bytes).sum());
-                // Each snapshot pins the state that it captured, so a large one waits to be taken.
+        let reserved_bytes = self.batches.iter().map(|it| it.reserved_bytes).sum();
+        let (credit, mut setup_bytes) = (stream.credit_bytes().saturating_sub(reserved_bytes), 0);
+        let place = match self.batches.iter().position(|batch| batch.unread.is_some()) {
+            idle if credit == 0 || budget_bytes == 0 => {
+                self.is_hindered |= idle == Some(0);
+                return None;
+            }
+            Some(idle) => idle,
+            None => {
+                // Each snapshot pins the state that it captured, so a large one waits to be taken, unless
+                // that would leave the link idle.
                 let are_small = self.usual_bytes.is_some_and(|bytes| bytes < most_bytes as u64);
-                if credit == 0 || self.batches.len() >= if are_small { BATCHES } else { 1 } {
+                let may_overlap = are_small || self.unhindered_reads >= UNHINDERED_READS;
+                if self.batches.len() >= if may_overlap { LANES } else { 1 } {
                     return None;
                 }
                 let batch = self.begin_batch(size(credit), budget_bytes / SETUP_BYTES, needs)?;
@@ -163,10 +175,16 @@ impl Snapshots {
                 self.batches.len() - 1
             }
         };
+        if place == 0 {
+            let step = if std::mem::take(&mut self.is_hindered) { -1 } else { 1 };
+            self.unhindered_reads =
+                self.unhindered_reads.saturating_add_signed(step).min(2 * UNHINDERED_READS);
+        }
         let batch = &mut self.batches[place];
         batch.reserved_bytes = size(credit);
         let unread = batch.unread.take().expect("it has no job");
-        Some(Reading { batch: batch.number, unread, max_bytes: batch.reserved_bytes, setup_bytes })
+        let Batch { number, lane, reserved_bytes, .. } = *batch;
+        Some(Reading { batch: number, lane, unread, max_bytes: reserved_bytes, setup_bytes })
     }
 
     /// Aims a little low, so that one job can usually read all of it.
@@ -203,14 +221,9 @@ impl Snapshots {
         self.queued.extend(others);
         self.batches_begun += 1;
         let (urgency, unread) = (most_urgent?, Some(unread));
-        Some(Batch {
-            number,
-            urgency,
-            unread,
-            held: Read::default(),
-            reserved_bytes: 0,
-            largest_bytes: 0,
-        })
+        let lane = (0..LANES as u8).find(|&lane| self.batches.iter().all(|it| it.lane != lane));
+        let lane = lane.expect("there are no more batches than lanes");
+        Some(Batch { number, lane, urgency, unread, reserved_bytes: 0, largest_bytes: 0 })
     }
 
     /// Returns how many snapshots it has read to their end.
@@ -228,47 +241,49 @@ impl Snapshots {
         let count = read.finished.len();
         let batch = self.batches.iter_mut().find(|it| it.number == batch).expect("it had a job");
         batch.largest_bytes = unread.front().map_or(0, Outgoing::size_bytes);
-        (batch.unread, batch.held) = (Some(unread), read);
-        self.send_what_is_read(stream, needs);
+        (batch.unread, batch.reserved_bytes) = (Some(unread), 0);
+        read.frames.into_iter().for_each(|sections| stream.push_frame(sections));
+        for (shard, _) in read.finished {
+            if needs.belongs_to(shard, batch.number) {
+                needs.set_bytes_left(shard, None);
+            }
+        }
+        for shard in read.withdrawn {
+            if needs.belongs_to(shard, batch.number) {
+                needs.give_up(shard);
+            }
+        }
+        self.batches.retain_mut(|batch| batch.review(needs));
         count
     }
+}
 
-    fn send_what_is_read(&mut self, stream: &mut Stream, needs: &mut impl Needs) {
-        while let Some(Batch { number, unread: Some(unread), held, reserved_bytes, .. }) =
-            self.batches.front_mut()
+impl Batch {
+    /// Leaves out what is no longer to be sent. Returns whether anything is left.
+    fn review(&mut self, needs: &mut impl Needs) -> bool {
+        let Some(unread) = &mut self.unread else { return true };
+        unread.retain(|it| needs.belongs_to(it.header.shard, self.number));
+        while unread.pop_front_if(|it| needs.displace(it.header.shard)).is_some() {}
+        if let Some(Outgoing { header, read_bytes, estimated_bytes: Some(estimate), .. }) =
+            unread.front()
         {
-            held.frames.drain(..).for_each(|sections| stream.push_frame(sections));
-            *reserved_bytes = 0;
-            for (shard, _) in held.finished.drain(..) {
-                if needs.belongs_to(shard, *number) {
-                    needs.set_bytes_left(shard, None);
-                }
-            }
-            for shard in held.withdrawn.drain(..) {
-                if needs.belongs_to(shard, *number) {
-                    needs.give_up(shard);
-                }
-            }
-            unread.retain(|it| needs.belongs_to(it.header.shard, *number));
-            while unread.pop_front_if(|it| needs.displace(it.header.shard)).is_some() {}
-            if let Some(Outgoing { header, read_bytes, estimated_bytes, .. }) = unread.front() {
-                if let Some(estimate) = estimated_bytes {
-                    needs.set_bytes_left(header.shard, Some(estimate.saturating_sub(*read_bytes)));
-                }
-                return;
-            }
-            self.batches.pop_front();
+            needs.set_bytes_left(header.shard, Some(estimate.saturating_sub(*read_bytes)));
         }
+        !unread.is_empty()
     }
 }
 
 impl Reading {
     pub fn run(self, chunk_bytes: usize) -> ReadingDone {
-        let Reading { batch, mut unread, max_bytes, .. } = self;
+        let Reading { batch, lane, mut unread, max_bytes, .. } = self;
         let (mut read, mut failure, mut bytes) = (Read::default(), None, 0);
         while let Some(outgoing) = unread.front_mut().filter(|_| bytes < max_bytes) {
             if read.frames.last().is_none_or(|frame| frame.len() >= chunk_bytes / 2) {
-                read.frames.push(Vec::new());
+                let mut frame = Vec::new();
+                if lane > 0 {
+                    put_section(&mut frame, SNAPSHOT_LANE, &[lane]);
+                }
+                read.frames.push(frame);
             }
             let frame = read.frames.last_mut().expect("just ensured");
             let (shard, before) = (outgoing.header.shard, frame.len());

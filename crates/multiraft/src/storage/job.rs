@@ -11,7 +11,7 @@ use flotilla_types::{BatchNo, NodeId, ShardId};
 use flotilla_wal::{ReadError, Reader};
 
 use crate::StopReason;
-use crate::catch_up::{CatchUpRead, CatchUpReadDone};
+use crate::catch_up::{CatchUpRead, CatchUpReadDone, Writing, WritingDone};
 use crate::format::batch::for_each_record;
 use crate::format::log_only::decode_segment;
 use crate::format::record::Record;
@@ -24,7 +24,8 @@ use crate::replica::raft::numbers::LogIndex;
 /// One search of the WAL for a borrower reads about this much.
 const SEARCH_BYTES: usize = 4 << 20;
 
-/// At most one checkpoint, four reads for each peer, and four jobs for each replica are out at once.
+/// At most one checkpoint, three writes of snapshots, four reads for each peer, and four jobs for each
+/// replica are out at once.
 pub struct Job(Work);
 
 /// To hand back as [`Input::Done`](crate::Input::Done).
@@ -62,6 +63,8 @@ pub enum JobKind {
     Fetch,
     Checkpoint,
     CatchUp,
+    /// Writes snapshots that are arriving.
+    Arrival,
     /// It can wait, and must not keep a catch-up waiting.
     Scrub,
 }
@@ -104,6 +107,7 @@ enum Work {
     },
     /// In parts, since joining them would take a loop milliseconds.
     Checkpoint(Vec<Checkpoint>, RowCache),
+    Arrival(Writing),
     CatchUp {
         peer: NodeId,
         session: u64,
@@ -121,6 +125,7 @@ pub(crate) enum Finished {
     /// With all the damage that the engine knows of.
     Checkpoint(Arc<dyn View>, Vec<Damage>, Option<Arc<ChangeList>>),
     CatchUp(NodeId, u64, CatchUpReadDone),
+    Arrival(WritingDone),
     FailedFetch(ShardId, Slot),
     FailedTail(ShardId, ReplicaId),
     FailedEarlierLog(ShardId),
@@ -177,6 +182,10 @@ impl Job {
         Job(Work::Checkpoint(parts, rows))
     }
 
+    pub(crate) fn arrival(writing: Writing) -> Job {
+        Job(Work::Arrival(writing))
+    }
+
     pub(crate) fn catch_up(
         peer: NodeId,
         session: u64,
@@ -191,6 +200,7 @@ impl Job {
             Work::Fetch(..) => JobKind::Fetch,
             Work::Checkpoint(..) => JobKind::Checkpoint,
             Work::CatchUp { .. } | Work::Logged { .. } => JobKind::CatchUp,
+            Work::Arrival(_) => JobKind::Arrival,
             Work::Tail { kind, .. } => kind,
             Work::Digest(..) | Work::Reread(..) => JobKind::Scrub,
         }
@@ -245,6 +255,7 @@ impl Job {
                 let first = damage.first().map(|it| (None, it.error()));
                 (Finished::Checkpoint(view, damage, list.get().cloned()), first)
             }
+            Work::Arrival(writing) => (Finished::Arrival(writing.run(engine)?), None),
             Work::CatchUp { peer, session, read, chunk_bytes } => {
                 let mut done = read.run(log, chunk_bytes)?;
                 let failure = done.take_failure().map(|(shard, error)| (Some(shard), error));

@@ -32,7 +32,7 @@ use crate::supervisor::retention::Retention;
 use crate::worker::mail::Mail;
 use crate::{Config, Horizon, Job, Output, Worker, WorkerSet};
 
-/// The least time between commits that finished snapshots, filled gaps or a full disk ask for.
+/// The least time between checkpoints that filled gaps or a full disk ask for.
 const HURRIED_INTERVAL: Duration = Duration::from_millis(400);
 
 /// Saving and releasing each take as long as the log takes to grow by this share of a checkpoint.
@@ -63,7 +63,6 @@ pub struct Checkpointer {
     /// As the latest commit has it, which may still be under way.
     node: SavedNode,
     is_writing_snapshots: bool,
-    snapshots_written_at: Moment,
     /// The number of the last commit written, and of the last that this boot has logged.
     written: u64,
     logged: u64,
@@ -105,7 +104,6 @@ impl Checkpointer {
             rows,
             node: saved,
             is_writing_snapshots: false,
-            snapshots_written_at: Moment(0),
             written: saved.number,
             logged: 0,
             began: saved.replay_from,
@@ -282,10 +280,9 @@ impl Checkpointer {
 
     /// Call after [`advance`](Self::advance), so that a refill cannot keep a checkpoint waiting.
     pub fn write_snapshots_if_due(&mut self, now: Moment, intake: &mut Intake, out: &mut Output) {
+        out.jobs.extend(std::iter::from_fn(|| intake.arrivals.next_job(now)).map(Job::arrival));
         let is_free = !self.is_writing_snapshots && !matches!(self.stage, Stage::Writing);
-        let is_hurried =
-            intake.has_finished_snapshots() && self.snapshots_written_at + HURRIED_INTERVAL <= now;
-        if is_free && (is_hurried || intake.is_half_full()) {
+        if is_free && intake.arrivals.is_commit_due(now) {
             self.is_writing_snapshots = true;
             self.commit(vec![Checkpoint { shards: intake.freeze(), ..Checkpoint::default() }], out);
         }
@@ -298,10 +295,9 @@ impl Checkpointer {
     }
 
     /// Returns false, and does nothing, if the commit that has ended was a checkpoint's.
-    pub fn on_snapshots_written(&mut self, now: Moment) -> bool {
+    pub fn on_snapshots_written(&mut self) -> bool {
         if self.is_writing_snapshots {
             self.written += 1;
-            self.snapshots_written_at = now;
         }
         std::mem::take(&mut self.is_writing_snapshots)
     }

@@ -46,7 +46,8 @@ impl Supervisor {
                 *utilisation += (share.max(host_share) - *utilisation) / 4.0;
             }
             Input::Storage(storage) => {
-                (self.vitals.storage, self.vitals.unmeasured_bytes) = (storage, 0);
+                self.vitals.storage = storage;
+                self.vitals.unmeasured_bytes = self.intake.arrivals.unsaved_bytes() as u64;
                 // An idle node would otherwise keep what compactions have replaced.
                 if let Some(view) = self.view.refreshed() {
                     self.view = view;
@@ -95,6 +96,10 @@ impl Supervisor {
                 damage.into_iter().for_each(|it| self.on_damage_reported(it));
                 self.on_checkpoint(view)
             }
+            Finished::Arrival(done) => {
+                self.counters.bad_frames += done.refused;
+                self.intake.arrivals.on_job_done(done, self.vitals.now.moment)
+            }
             Finished::CatchUp(peer, number, done) => {
                 let caught_up = self.caught_up();
                 if let Some(session) = self.sessions.get_mut(&peer).filter(|it| it.number == number)
@@ -111,7 +116,7 @@ impl Supervisor {
     fn on_checkpoint(&mut self, view: Arc<dyn View>) {
         self.view = view;
         let now = self.vitals.now.moment;
-        if self.checkpointer.on_snapshots_written(now) {
+        if self.checkpointer.on_snapshots_written() {
             self.intake.on_written(now, self.peers.any_has_load());
             return;
         }

@@ -1,7 +1,7 @@
 //! The host's part in a [purge](crate::Purger): it keeps the node's horizon true.
 //!
 //! A snapshot may hold what was removed after its sender last caught up. So it names that time, and takes
-//! the receiver's horizon back to it. The commit that stores its first bytes saves the horizon too.
+//! the receiver's horizon back to it. A commit saves that horizon before any of its bytes are written.
 
 use flotilla_types::NodeId;
 
@@ -75,7 +75,11 @@ impl Supervisor {
     /// Call once the intake has its header.
     pub(super) fn on_snapshot_begun(&mut self, peer: NodeId) {
         let Some(theirs) = self.intake.header_from(peer).map(|it| it.caught_up) else { return };
-        self.checkpointer.set_horizon(self.checkpointer.horizon().and(theirs));
+        let ours = self.checkpointer.horizon();
+        self.checkpointer.set_horizon(ours.and(theirs));
+        if ours.is_proved && ours != self.checkpointer.horizon() {
+            self.intake.arrivals.on_horizon_lowered();
+        }
         let Purges { reaches, caught_up, has_met_snapshots, snapshots_begun, .. } =
             &mut self.purges;
         (*reaches, *caught_up) = (reaches.and(theirs), caught_up.and(theirs));

@@ -21,6 +21,7 @@ use hashbrown::{HashTable, hash_table};
 pub(crate) use self::overlay::Overlay;
 pub(crate) use self::page::Entry;
 use self::page::{Page, Place};
+use crate::Segments;
 use crate::drops::Drops;
 use crate::keys::{self, Key, Space};
 
@@ -47,6 +48,8 @@ pub(crate) struct Buffer {
     pub drops: Drops,
     /// Records came from a snapshot, newest first, so their links run the wrong way.
     pub installed: bool,
+    /// Of a snapshot. Nothing can read them until the checkpoint.
+    pub segments: Vec<Arc<Segments>>,
 }
 
 /// A Bloom filter of a buffer's groups, with one bit for each. Most buffers have about ten.
@@ -99,7 +102,7 @@ impl Buffer {
 
     /// Whether it is one page, of which little would lie unused if it were filled again.
     pub fn is_small(&self) -> bool {
-        self.full.is_empty() && self.open.len() <= FIRST_PAGE_BYTES
+        self.full.is_empty() && self.open.len() <= FIRST_PAGE_BYTES && !self.installed
     }
 
     /// An empty buffer in the same memory, unless that is far more than the `expected_bytes`.

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use crate::garbage::Compaction;
 use crate::keys::{self, Key, Space};
-use crate::{Checkpoint, Direction, Engine, EngineError, Slot, View, Visitor};
+use crate::{Checkpoint, Direction, Engine, EngineError, Entries, Segments, Slot, View, Visitor};
 
 /// Compacts everything at each commit, the earliest that any engine may.
 #[derive(Debug, Default)]
@@ -96,12 +96,28 @@ impl Engine for MemEngine {
             };
             Ok(())
         })?;
+        for segments in checkpoint.segments() {
+            let Segments::InMemory(entries) = segments else { panic!("another engine wrote them") };
+            image.0.extend(entries.iter().cloned());
+        }
         for range in checkpoint.dropped_ranges() {
             let doomed: Vec<_> = image.within(&range).map(|(key, _)| key.clone()).collect();
             doomed.iter().for_each(|key| _ = image.0.remove(key));
         }
         *current = Arc::new(Image(compact(Arc::new(image))?, current.1.clone(), current.2.clone()));
         Ok(current.clone())
+    }
+
+    fn write_segments(&self, write: &mut Entries) -> Result<Segments, EngineError> {
+        let mut entries: Vec<(Bytes, Bytes)> = Vec::new();
+        write(&mut |key, value| {
+            let previous = entries.iter().rfind(|it| it.0[0] == key[0]);
+            assert!(previous.is_none_or(|it| it.0 < key), "the key {key:?} is out of order");
+            let copy = Bytes::copy_from_slice;
+            entries.extend(value.map(|value| (copy(key), copy(value))));
+            Ok(())
+        })?;
+        Ok(Segments::InMemory(entries))
     }
 }
 

@@ -17,6 +17,7 @@ use flotilla_types::codec::Malformed;
 
 pub use self::damage::Damage;
 pub use self::writers::Writers;
+use crate::checkpoint::Store;
 use crate::keys::Key;
 use crate::{Blocks, Checkpoint, Rows};
 
@@ -27,6 +28,10 @@ pub trait Engine: Send + Sync {
     /// Saves the checkpoint atomically, and returns its view once it is durable. It never waits for
     /// compaction. After an error, the engine must be opened again.
     fn commit(&self, checkpoint: Checkpoint) -> Result<Arc<dyn View>, EngineError>;
+
+    /// Writes what `write` stores, in order within each space, beside any commit. It counts only once a
+    /// checkpoint has it. On a full disk it fails with [`EngineError::Withdrawn`].
+    fn write_segments(&self, write: &mut Entries) -> Result<Segments, EngineError>;
 
     /// The threads that share the work of a large checkpoint.
     fn writers(&self) -> Writers {
@@ -61,6 +66,25 @@ pub trait Engine: Send + Sync {
     /// Whether bytes that it was asked to purge may still be on the disk.
     fn is_purging(&self) -> bool {
         false
+    }
+}
+
+/// Stores some keys.
+pub type Entries<'a> = dyn FnMut(&mut Store) -> Result<(), EngineError> + 'a;
+
+/// Entries that an engine has written, and that no view shows yet.
+#[derive(Debug)]
+pub enum Segments {
+    OnDisk(flotilla_engine::Segments),
+    InMemory(Vec<(Bytes, Bytes)>),
+}
+
+impl Segments {
+    pub fn memory_bytes(&self) -> usize {
+        match self {
+            Segments::OnDisk(segments) => segments.memory_bytes(),
+            Segments::InMemory(_) => 0,
+        }
     }
 }
 
@@ -193,7 +217,8 @@ pub enum EngineError {
     /// Only from a batched call.
     #[error("a block must be read first")]
     WouldBlock,
-    /// Only from an [excerpt](View::excerpt). Nothing is wrong with the data: begin again.
-    #[error("the disk has no room to keep an old view")]
+    /// Only from an [excerpt](View::excerpt) or [`Engine::write_segments`]. Nothing is wrong with the data:
+    /// begin again.
+    #[error("the disk has no room for a copy of a shard")]
     Withdrawn,
 }

@@ -69,7 +69,12 @@ fn write(shard: &mut Shard, mutation: Mutation) {
 
 fn checkpoint(shard: &mut Shard) -> Run {
     let (shards, mut run) = (Vec::from_iter(shard.freeze()), Run::default());
-    Checkpoint { shards, ..Checkpoint::default() }.write(&mut run.store()).unwrap();
+    let mut checkpoint = Checkpoint { shards, ..Checkpoint::default() };
+    checkpoint.write(&mut run.store()).unwrap();
+    for segments in checkpoint.segments() {
+        let crate::Segments::InMemory(entries) = segments else { unreachable!() };
+        entries.iter().for_each(|(key, value)| run.store()(key, Some(value)).unwrap());
+    }
     shard.checkpointed();
     run
 }
@@ -125,7 +130,7 @@ fn no_pack_is_joined_across_a_record_in_another_run() {
     (0..3).for_each(|_| write(&mut source, append()));
     let (mut reader, mut runs) = (source.snapshot(&MemEngine::new().view()), Vec::new());
     while let Some(chunk) = reader.next_chunk(1).unwrap() {
-        copy.install(&chunk).unwrap();
+        copy.install(&chunk, &MemEngine::new()).unwrap();
         runs.push(checkpoint(&mut copy));
     }
     for _ in 0..2 {

@@ -13,13 +13,12 @@
 //! so a search that reads all of it, as earlier builds do, finds them too.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::task::Poll;
 
 use flotilla_types::WallTime;
 use flotilla_types::codec::{Decoder, Malformed};
 
-use super::{FirstWrite, IdSet, Remembered};
+use super::{FirstWrite, Remembered};
 use crate::keys::{self, Key, Slot};
 use crate::scoped_id::ScopedId;
 use crate::{Direction, EngineError, View};
@@ -32,17 +31,15 @@ const PERIOD_BYTES: usize = 32 << 10;
 /// The leading bytes that all the ids of a period share.
 const SHARED: usize = 4;
 
-/// Packs the ids of `sets`, and hands `store` each key and value in order. Only periods that are about
+/// Packs `ids`, and hands `store` each key and value in order. Only periods that are about
 /// as old as the commands, which were stamped `during` these dates, may have many ids to a key.
-pub(crate) fn write<'a>(
+pub(crate) fn write(
     slot: Slot,
     during: Range<WallTime>,
-    sets: impl Iterator<Item = &'a Arc<IdSet>>,
-    (ids, pack): &mut (Vec<(ScopedId, Remembered<'a>)>, Vec<u8>),
+    ids: &mut Vec<(ScopedId, Remembered)>,
+    pack: &mut Vec<u8>,
     mut store: impl FnMut(&[u8], &[u8]) -> Result<(), EngineError>,
 ) -> Result<(), EngineError> {
-    ids.clear();
-    ids.extend(sets.flat_map(|set| set.iter()));
     ids.sort_by_key(|&(id, _)| id.rank());
     ids.dedup_by_key(|(id, _)| *id);
     let timely = keys::id_period(during.start).saturating_sub(1)..=keys::id_period(during.end) + 1;

@@ -1,7 +1,6 @@
-//! The receiving side of a snapshot. It admits only what commands could have made, since the rest of
-//! the crate trusts the buffers.
+//! Reads a chunk. It admits only what commands could have made, since the rest of the crate trusts what
+//! is stored.
 
-use bytes::Bytes;
 use flotilla_types::Token;
 use flotilla_types::codec::{Decoder, Malformed};
 
@@ -24,6 +23,8 @@ pub(crate) struct Chunk<'a> {
     pub header: Header,
     pub max_ages: Option<MaxAges>,
     entries: Decoder<'a>,
+    /// Keys rise, and a pack takes up the keys of all its records.
+    pub(super) last_key: Key,
 }
 
 pub(super) enum Entry<'a> {
@@ -33,20 +34,6 @@ pub(super) enum Entry<'a> {
 }
 
 impl Shard {
-    /// Takes a snapshot's chunks, in order, into a new shard. A chunk that is refused changes
-    /// nothing.
-    pub fn install(&mut self, chunk: &Bytes) -> Result<(), Malformed> {
-        let chunk = Chunk::open(chunk)?;
-        let (number, header) = (chunk.number, chunk.header.clone());
-        let header_so_far = if number == 0 { &Header::new(self.header.tokens) } else { &header };
-        if number != self.chunks_installed || self.header != *header_so_far {
-            return Err(Malformed("a chunk is out of order, or from another snapshot"));
-        }
-        self.absorb(chunk, header)?;
-        self.chunks_installed += 1;
-        Ok(())
-    }
-
     /// Takes `header` and all of the chunk's entries that are within its tokens, or else changes
     /// nothing.
     pub(crate) fn absorb(&mut self, mut chunk: Chunk, header: Header) -> Result<(), Malformed> {
@@ -98,7 +85,7 @@ impl<'a> Chunk<'a> {
         if max_ages.as_ref().is_some_and(|it| it.is_ahead_of(header.time)) {
             return Err(IMPOSSIBLE);
         }
-        Ok(Chunk { number, header, max_ages, entries: decoder })
+        Ok(Chunk { number, header, max_ages, entries: decoder, last_key: Key::new() })
     }
 
     /// Checks each entry, as [`Shard::absorb`] does.
@@ -117,32 +104,40 @@ impl<'a> Chunk<'a> {
         slot: Slot,
         mut take: impl FnMut(Option<Token>, Entry<'a>),
     ) -> Result<(), Malformed> {
-        // Keys rise, and a pack takes up the keys of all its records.
-        let mut last_key = Key::new();
-        while !self.entries.is_empty() {
-            let space = Space::of(self.entries.take(1)?).ok_or(IMPOSSIBLE)?;
-            if space == Space::Ids {
-                let id = ScopedId(self.entries.array()?);
-                let outcome = Remembered::decode(&mut self.entries)?;
-                require(outcome.first_write().is_ok() && self.header.keeps(id))?;
-                take(Some(id.token()), Entry::Id(id, outcome));
-                continue;
-            }
-            if space == Space::Headers {
-                let lapsed = Lapsed::decode(&mut self.entries)?;
-                require(lapsed.expired_before <= self.header.time)?;
-                take(None, Entry::Lapsed(lapsed));
-                continue;
-            }
-            let mut key = space.head(slot);
-            key.extend_from_slice(self.entries.blob()?);
-            require(key > last_key)?;
-            last_key.clone_from(&key);
-            let value = self.entries.blob()?;
-            let (token, kind) = self.check(&mut last_key, value)?;
-            take(Some(token), Entry::Stored(kind, key, value));
+        while let Some((token, entry)) = self.next_entry(slot)? {
+            take(token, entry);
         }
         Ok(())
+    }
+
+    /// It has been checked.
+    #[inline]
+    pub(super) fn next_entry(
+        &mut self,
+        slot: Slot,
+    ) -> Result<Option<(Option<Token>, Entry<'a>)>, Malformed> {
+        if self.entries.is_empty() {
+            return Ok(None);
+        }
+        let space = Space::of(self.entries.take(1)?).ok_or(IMPOSSIBLE)?;
+        if space == Space::Ids {
+            let id = ScopedId(self.entries.array()?);
+            let outcome = Remembered::decode(&mut self.entries)?;
+            require(outcome.first_write().is_ok() && self.header.keeps(id))?;
+            return Ok(Some((Some(id.token()), Entry::Id(id, outcome))));
+        }
+        if space == Space::Headers {
+            let lapsed = Lapsed::decode(&mut self.entries)?;
+            require(lapsed.expired_before <= self.header.time)?;
+            return Ok(Some((None, Entry::Lapsed(lapsed))));
+        }
+        let mut key = space.head(slot);
+        key.extend_from_slice(self.entries.blob()?);
+        require(key > self.last_key)?;
+        let (value, mut last_key) = (self.entries.blob()?, Key::from_slice(&key));
+        let (token, kind) = self.check(&mut last_key, value)?;
+        self.last_key = last_key;
+        Ok(Some((Some(token), Entry::Stored(kind, key, value))))
     }
 
     /// Moves a pack's `key` to that of its oldest record.

@@ -18,11 +18,13 @@ mod contents;
 mod install;
 mod merge;
 mod reader;
+mod receive;
 mod since;
 
 pub use self::contents::{Content, visit_chunk};
 pub(crate) use self::install::Chunk;
 pub use self::merge::{Merge, Merged, Removals};
 pub use self::reader::SnapshotReader;
+pub use self::receive::{Piece, WrittenPiece, write_pieces};
 
 const FORMAT: u8 = 3;

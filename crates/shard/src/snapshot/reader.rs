@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use flotilla_types::TokenRange;
 use flotilla_types::codec::Encode;
+use flotilla_types::{TokenRange, WallTime};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::FORMAT;
@@ -38,6 +38,8 @@ pub struct SnapshotReader {
     buffered_bytes: usize,
     /// Ids that the view may or may not hold. They are sent last, and skipped in the view.
     unstored_ids: IdSets,
+    /// When the oldest of those was made.
+    unstored_since: WallTime,
     sieve: Sieve,
     since: Since,
     dropped: Dropped,
@@ -75,13 +77,16 @@ impl Shard {
     pub fn snapshot(&mut self, view: &Arc<dyn View>) -> SnapshotReader {
         let everything = Space::Marks.range().start..Space::Records.range().end;
         let excerpt = view.excerpt(&Space::OF_SHARDS.map(|space| space.slot_range(self.slot)));
+        let unstored_ids = self.memory.as_mut().map(|it| it.ids.unstored()).unwrap_or_default();
+        let spans = unstored_ids.iter().filter_map(|set| set.span());
         SnapshotReader {
             replica: self.slot_range(),
             header: self.header.clone(),
             max_ages: self.max_ages.clone(),
             view: self.overlay(&[everything], excerpt.as_ref().unwrap_or(view)),
             buffered_bytes: self.buffers().map(|buffer| buffer.bytes()).sum(),
-            unstored_ids: self.memory.as_mut().map(|m| m.ids.unstored()).unwrap_or_default(),
+            unstored_since: spans.map(|(oldest, _)| oldest).min().unwrap_or(WallTime::END),
+            unstored_ids,
             sieve: Sieve::of_shard(self.slot, self.header.clone(), self.expiry()),
             since: Since::default(),
             dropped: Dropped::default(),
@@ -239,7 +244,8 @@ impl SnapshotReader {
         take: &mut impl FnMut(&[u8]),
     ) -> Result<(), EngineError> {
         Ok(packs::for_each(key, pack, |id, outcome| {
-            let sent_later = self.unstored_ids.iter().any(|set| set.get(id).is_some());
+            let sent_later = id.time() >= self.unstored_since
+                && self.unstored_ids.iter().any(|set| set.get(id).is_some());
             if self.wants_id(id, outcome) && !sent_later {
                 take(encode_id(id, outcome, entry));
             }

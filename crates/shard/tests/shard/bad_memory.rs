@@ -142,10 +142,11 @@ fn a_value_that_is_altered_in_a_snapshot_is_neither_installed_nor_restored_nor_h
         let refusal = Err(codec::Malformed("a value in a chunk fails its checksum"));
         assert_eq!(check_chunk(&chunk, 0), refusal);
         assert_eq!(RestoreStep::Chunk(&chunk).check(), refusal);
-        assert_eq!(receiver.shard.install(&chunk.into()), refusal);
+        assert_eq!(Replica::in_memory().install(&[chunk.into()]), refusal.map_err(Into::into));
 
-        receiver.shard.install(&sound).unwrap();
-        assert!(receiver.shard.flip_in_buffer(TRUTH.as_bytes()));
+        receiver.install(&[sound]).unwrap();
+        assert!(receiver.engine.flip_in_compaction(TRUTH.as_bytes()));
+        receiver.view = receiver.engine.view();
         assert_never_handed_on(&mut receiver, &queries);
     }
 }

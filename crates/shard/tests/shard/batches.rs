@@ -33,6 +33,10 @@ impl Engine for Cold<MemEngine> {
     fn commit(&self, checkpoint: Checkpoint) -> Result<Arc<dyn View>, EngineError> {
         self.0.commit(checkpoint).map(|_| self.view())
     }
+
+    fn write_segments(&self, write: &mut Entries) -> Result<Segments, EngineError> {
+        self.0.write_segments(write)
+    }
 }
 
 impl Cold<Arc<dyn View>> {

@@ -31,6 +31,10 @@ impl<E: Engine> Engine for Cached<E> {
     fn commit(&self, checkpoint: Checkpoint) -> Result<Arc<dyn View>, EngineError> {
         self.rows.commit(&self.engine, checkpoint)
     }
+
+    fn write_segments(&self, write: &mut Entries) -> Result<Segments, EngineError> {
+        self.engine.write_segments(write)
+    }
 }
 
 type CachedReplica = Replica<Cached<MemEngine>>;

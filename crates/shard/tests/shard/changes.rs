@@ -90,7 +90,7 @@ fn a_room_is_known_to_be_quiet_only_as_far_back_as_the_lists_reach() {
     // The delete has left no trace in a snapshot.
     let (mut copy, mut lists) = (Replica::in_memory(), ChangeLists::default());
     for chunk in chunks(replica.shard.snapshot(&replica.view), 1 << 20) {
-        copy.shard.install(&chunk).unwrap();
+        copy.shard.install(&chunk, &copy.engine).unwrap();
     }
     checkpoint(&mut copy, &mut lists);
     assert_eq!(copy.shard.counter(), last);
@@ -103,7 +103,7 @@ fn a_follower_that_has_everything_needs_no_read_just_after_a_state_was_installed
     let (mut replica, mut copy) = (Replica::in_memory(), Replica::in_memory());
     let last = replica.write(append(1));
     for chunk in chunks(replica.shard.snapshot(&replica.view), 1 << 20) {
-        copy.shard.install(&chunk).unwrap();
+        copy.shard.install(&chunk, &copy.engine).unwrap();
     }
     let lists = ChangeLists::default();
     let page = copy.shard.recent_records(&ROOM, &LOG, last, true, &lists, &copy.view);

@@ -112,8 +112,8 @@ impl Side {
         self.dropped.push(old.into());
         let chunks = chunks(other.shards[shard].snapshot(&other.view), chunk_bytes);
         for part in chunks.chunks(chunks.len().div_ceil(4)) {
+            part.iter().for_each(|it| self.shards[shard].install(it, &*self.engine).unwrap());
             self.checkpoint();
-            part.iter().for_each(|chunk| self.shards[shard].install(chunk).unwrap());
         }
     }
 }

@@ -19,6 +19,10 @@ impl Engine for Cached {
     fn commit(&self, checkpoint: Checkpoint) -> Result<Arc<dyn View>, EngineError> {
         self.1.commit(&self.0, checkpoint)
     }
+
+    fn write_segments(&self, write: &mut Entries) -> Result<Segments, EngineError> {
+        self.0.write_segments(write)
+    }
 }
 
 fn positions(answer: Result<Answer, EngineError>) -> Vec<u64> {

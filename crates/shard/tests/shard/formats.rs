@@ -36,7 +36,7 @@ fn commands_of_formats_3_and_4_replay_to_exactly_their_old_chunks() {
         assert_eq!(hex(&chunks(replica.shard.snapshot(&replica.view), 80)), expected);
 
         let mut installed = Replica::in_memory();
-        unhex(expected).iter().for_each(|chunk| installed.shard.install(chunk).unwrap());
+        installed.install(&unhex(expected)).unwrap();
         for replica in [&mut replica, &mut installed] {
             let get = Query::Get { partition: ROOM, key: "key".into() };
             let item = Item::new("key".into(), vec![7; 2].into(), 2);

@@ -74,7 +74,7 @@ fn exercise(mut replica: Replica<MemEngine>, write: &Write) {
         _ = replica.propose(Command::tick());
         let mut copy = Shard::new(Slot(2));
         for chunk in chunks(replica.shard.snapshot(&replica.view), 50) {
-            copy.install(&chunk).unwrap();
+            copy.install(&chunk, &MemEngine::new()).unwrap();
         }
         replica.reload();
     }
@@ -185,9 +185,9 @@ proptest! {
         let mut chunk = mangle(&chunk[..chunk.len() - 4], edits);
         chunk.extend(crc32fast::hash(&chunk).to_le_bytes());
         let mut receiver = Replica::in_memory();
-        match receiver.shard.install(&chunk.into()) {
+        match receiver.install(&[chunk.clone().into()]) {
             Ok(()) => exercise(receiver, &write),
-            Err(_) => assert!(receiver.shard.is_idle()),
+            Err(_) => assert!(flotilla_shard::check_chunk(&chunk, 0).is_err()),
         }
     }
 }
@@ -201,12 +201,12 @@ fn chunks_that_are_damaged_missing_or_repeated_are_refused() {
         for at in 0..chunk.len() {
             let mut flipped = chunk.to_vec();
             flipped[at] ^= 1;
-            assert!(shard.install(&flipped.into()).is_err());
-            assert!(shard.install(&chunk.slice(..at)).is_err());
+            assert!(shard.receive(&flipped).is_err());
+            assert!(shard.receive(&chunk.slice(..at)).is_err());
         }
-        assert!(chunks.get(number + 1).is_none_or(|next| shard.install(next).is_err()));
-        shard.install(chunk).unwrap();
-        assert!(shard.install(chunk).is_err());
+        assert!(chunks.get(number + 1).is_none_or(|next| shard.receive(next).is_err()));
+        shard.receive(chunk).unwrap();
+        assert!(shard.receive(chunk).is_err());
     }
 }
 
@@ -220,6 +220,6 @@ fn a_chunk_with_a_trim_mark_beyond_the_next_position_is_refused() {
         let state = [6, 0, mark, 0, 0, 0, 0];
         let mut chunk = [&chunk[..chunk.len() - 4], &[5, 9], &key, &state].concat();
         chunk.extend(crc32fast::hash(&chunk).to_le_bytes());
-        assert_eq!(Shard::new(Slot(2)).install(&chunk.into()).is_ok(), mark == 1);
+        assert_eq!(Replica::in_memory().install(&[chunk.into()]).is_ok(), mark == 1);
     }
 }

@@ -48,9 +48,10 @@ impl Chain {
     }
 
     pub fn digest(&self, tokens: TokenRange) -> u128 {
-        let mut shard = Shard::new(SlotRange { slot: Slot(3), tokens });
-        self.merged().unwrap().iter().for_each(|chunk| shard.install(chunk).unwrap());
-        shard.snapshot(&MemEngine::new().view()).digest().unwrap()
+        let mut copy = Replica::in_memory();
+        copy.shard = Shard::new(SlotRange { slot: Slot(3), tokens });
+        copy.install(&self.merged().unwrap()).unwrap();
+        snapshot(&mut copy).digest().unwrap()
     }
 }
 

@@ -149,8 +149,7 @@ fn a_replacement_that_arrives_before_its_logs_own_age_is_not_expired_by_a_rule()
     source.write(Mutation::Replace { log: LOG, position, record: "new".into() });
     source.wait(2 * MINUTE);
     for chunk in chunks(source.shard.snapshot(&source.view), 1) {
-        copy.shard.install(&chunk).unwrap();
-        copy.checkpoint();
+        copy.install(&[chunk]).unwrap();
     }
     let whole = || read_log(LogRange::From(0), 0);
     assert_eq!(copy.read(whole()), source.read(whole()));

@@ -41,7 +41,7 @@ pub const MOVES: [fn(&mut Replica<MemEngine>); 5] = [
     |replica| {
         let mut copy = Replica::in_memory();
         let chunks = chunks(replica.shard.snapshot(&replica.view), 80);
-        chunks.iter().for_each(|chunk| copy.shard.install(chunk).unwrap());
+        copy.install(&chunks).unwrap();
         (replica.engine, replica.view, replica.shard) = (copy.engine, copy.view, copy.shard);
     },
     |replica| {
@@ -86,6 +86,17 @@ impl<E: Engine> Replica<E> {
             fetches: 0,
             ids_made: 0,
         }
+    }
+
+    /// Takes more of a snapshot, and checkpoints it.
+    pub fn install(&mut self, chunks: &[Bytes]) -> Result<(), EngineError> {
+        for chunks in chunks.chunks(3) {
+            chunks.iter().try_for_each(|chunk| self.shard.receive(chunk))?;
+            let piece = Piece { slot: self.shard.slot(), chunks: chunks.to_vec() };
+            self.shard.take_written(write_pieces(&[piece], &self.engine)?.0.remove(0)?);
+        }
+        self.checkpoint();
+        Ok(())
     }
 
     pub fn apply(&mut self, command: &Bytes) -> Outcome {

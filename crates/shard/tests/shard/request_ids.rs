@@ -55,9 +55,7 @@ fn one_id_is_applied_once_in_each_partition() {
     send_all(&mut replica);
 
     let mut copy = Replica::in_memory();
-    for chunk in chunks(replica.shard.snapshot(&replica.view), 1000) {
-        copy.shard.install(&chunk).unwrap();
-    }
+    copy.install(&chunks(replica.shard.snapshot(&replica.view), 1000)).unwrap();
     send_all(&mut copy);
     let [original, copied] = [replica, copy].map(|mut it| it.shard.snapshot(&it.view).digest());
     assert_eq!(original.unwrap(), copied.unwrap());

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use flotilla_disk::SimDisk;
 use flotilla_shard::{
-    Checkpoint, Direction, Engine, EngineError, RunsEngine, RunsOptions, Shard, Slot, View,
+    Checkpoint, Direction, Engine, EngineError, Entries, RunsEngine, RunsOptions, Segments, Shard,
+    Slot, View,
 };
 use flotilla_types::LogRange;
 
@@ -41,6 +42,10 @@ impl Engine for Compacting {
     fn commit(&self, checkpoint: Checkpoint) -> Result<Arc<dyn View>, EngineError> {
         self.0.commit(checkpoint).inspect(|_| self.run_jobs())
     }
+
+    fn write_segments(&self, write: &mut Entries) -> Result<Segments, EngineError> {
+        self.0.write_segments(write)
+    }
 }
 
 #[test]
@@ -52,12 +57,11 @@ fn a_snapshot_misses_no_record_when_a_compaction_joins_packs_between_its_chunks(
             source.checkpoint();
         }
         let mut reader = source.shard.snapshot(&source.view);
-        for _ in 0..chunks_before {
-            copy.shard.install(&reader.next_chunk(1).unwrap().unwrap()).unwrap();
-        }
+        let before =
+            Vec::from_iter((0..chunks_before).map(|_| reader.next_chunk(1).unwrap().unwrap()));
         let engine = Compacting(source.engine);
         engine.run_jobs();
-        chunks(reader, 1).iter().for_each(|chunk| copy.shard.install(chunk).unwrap());
+        copy.install(&[before, chunks(reader, 1)].concat()).unwrap();
         assert_eq!(copy.positions().len(), 8);
     }
 }
@@ -132,8 +136,7 @@ fn a_log_whose_head_is_merged_while_its_snapshot_arrives_keeps_every_record() {
     [10, 200_000, 3200].into_iter().for_each(|bytes| _ = source.write(append(bytes)));
     let latest = || read_log(LogRange::LATEST, 0);
     for chunk in chunks(source.shard.snapshot(&source.view), 1) {
-        copy.shard.install(&chunk).unwrap();
-        copy.checkpoint();
+        copy.install(&[chunk]).unwrap();
         for _ in 0..4 {
             copy.read(latest());
             copy.engine.run_jobs();

@@ -60,7 +60,7 @@ fn replicas_that_share_a_slot_see_nothing_of_each_other() {
     for (mut shard, mut alone) in shards.into_iter().zip(alone) {
         assert_eq!(digest(&mut shard, &engine), digest(&mut alone.shard, &alone.engine));
         let mut copy = Shard::new(Slot(2));
-        chunks(shard.snapshot(&engine.view()), 500).iter().for_each(|it| copy.install(it).unwrap());
+        chunks(shard.snapshot(&engine.view()), 500).iter().for_each(|it| copy.receive(it).unwrap());
         assert_eq!(copy.tokens(), shard.tokens());
     }
 }

@@ -29,7 +29,7 @@ pub struct Pools {
     pub log: Log,
     pub scheduler: Arc<IoScheduler>,
     readers: Readers,
-    jobs: [(JobKind, Pool<Job>); 3],
+    jobs: [(JobKind, Pool<Job>); 4],
 }
 
 impl Pools {
@@ -68,6 +68,7 @@ impl Pools {
             jobs: [
                 (JobKind::Checkpoint, jobs(CHECKPOINTS)),
                 (JobKind::CatchUp, jobs(BACKGROUND)),
+                (JobKind::Arrival, jobs(BACKGROUND)),
                 (JobKind::Scrub, jobs(BACKGROUND)),
             ],
             scheduler,

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use flotilla_disk::{Disk, IoClass, IoScheduler};
+use flotilla_disk::{Disk, IoClass, IoScheduler, STEP_BYTES};
 use flotilla_engine::{Batch, Error, Options, Part, Snapshot, Store};
 
 use self::threads::Threads;
@@ -17,7 +17,8 @@ use self::view::RunsView;
 use crate::checkpoint::{Pacer, write_shards};
 use crate::keys::Space;
 use crate::{
-    ChangeList, Checkpoint, Damage, Debt, Engine, EngineError, EngineStats, Slot, View, Writers,
+    ChangeList, Checkpoint, Damage, Debt, Engine, EngineError, EngineStats, Entries, Segments,
+    Slot, View, Writers,
 };
 
 /// How long a checkpoint waits for room before it tries again.
@@ -71,6 +72,10 @@ impl RunsEngine {
         checkpoint.dropped_ranges().for_each(|range| batch.drop_range(&range.start..&range.end));
         drop_large_prefixes(checkpoint, &self.store.snapshot(), &mut batch);
         promise_prepended(checkpoint, &mut batch);
+        batch.adopt(checkpoint.segments().map(|segments| match segments {
+            Segments::OnDisk(segments) => segments,
+            Segments::InMemory(_) => panic!("another engine wrote them"),
+        }))?;
         let shares = checkpoint.divide(&self.writers).into_iter();
         let mut shares: Vec<_> =
             shares.map(|shards| (shards, batch.part(), ChangeList::default(), Ok(()))).collect();
@@ -124,6 +129,22 @@ impl Engine for RunsEngine {
                 Err(Error::Full) => thread::sleep(FULL_DISK_PAUSE),
                 outcome => return Ok(outcome?),
             }
+        }
+    }
+
+    fn write_segments(&self, write: &mut Entries) -> Result<Segments, EngineError> {
+        let (mut load, mut bytes) = (self.store.load(), 0);
+        let written = through_store(write, &mut |key, value| {
+            bytes += key.len() + value.map_or(0, <[u8]>::len);
+            if bytes >= STEP_BYTES {
+                self.scheduler.admit(IoClass::Checkpoint, std::mem::take(&mut bytes));
+            }
+            load.put(key, value)
+        });
+        self.scheduler.admit(IoClass::Checkpoint, bytes);
+        match written.and_then(|()| load.finish()) {
+            Err(Error::Full) => Err(EngineError::Withdrawn),
+            segments => Ok(Segments::OnDisk(segments?)),
         }
     }
 

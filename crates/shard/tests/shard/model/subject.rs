@@ -216,14 +216,14 @@ impl<'a> Subject<'a> {
         let mut shard = Shard::new(Slot(old.0 + 1));
         let chunks = chunks(reader, chunk_bytes);
         for (number, chunk) in chunks.iter().enumerate() {
-            shard.install(chunk).unwrap();
+            shard.install(chunk, self.engine).unwrap();
             if number % checkpoint_every == 0 && number < 4 * checkpoint_every {
                 let shards = Vec::from_iter(shard.freeze());
                 self.engine.commit(Checkpoint { shards, ..Checkpoint::default() }).unwrap();
                 shard.checkpointed();
             }
         }
-        // The shard goes on, and is read, while the last of the snapshot is still in its buffers.
+        // The shard goes on, and is read, before it is told that the last of the snapshot is stored.
         let records = vec![Self::progress(&shard, applied), (old.0.into(), None)];
         let mut shards = Vec::from_iter(shard.freeze());
         if matches!(self.stage, Stage::Idle) {

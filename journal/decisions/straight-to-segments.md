@@ -1,0 +1,30 @@
+# Snapshots are written straight to segments
+
+A node was rebuilt at 171 MB/s, and at 92 under load, on a disk that writes 2,100. We wanted 1,000 and 500.
+
+## What held it back
+
+[A profile](bulk-reads.md) was flat, so the limit was in how the work was divided among threads.
+
+- The receiver's first loop checked every entry and copied it to a buffer, under the supervisor's lock: about 2 CPU s for a GB. Live traffic waited behind that.
+- One commit at a time then sorted what had arrived in order, and wrote it. It could not run beside a checkpoint, and memory limited it to a quarter of `checkpoint_bytes`.
+  So a refill added tens of runs a second, [more than compaction may keep up with](../bugs/refill-outran-compaction.md).
+- A sender read one large shard at a time, on one thread.
+
+## Options
+
+Only the last was built. The others were turned down on paper.
+
+| Option | Verdict |
+|---|---|
+| Send the segments as they lie | Keys and filters' hashes hold the slot, and each value's checksum must be checked on arrival, so every entry is decoded anyway. A shard lies in 30 to 60 runs, which the receiver would have to merge: one node would take over the work of all its senders. With 40,000 shards, a shard's part of a run is less than a block. Erased bytes would travel, and take the receiver's horizon back to the sender's last purge |
+| The sender merges, and builds the receiver's segments | The receiver must still decode each entry to check it. It would save a copy and a CRC, and cost a second format with its parser, and a round trip to learn the slot |
+| Keep chunks in memory, and have a commit's writers check and write them | Frees the loop, but commits stay small and wait for checkpoints |
+| A writer for each lane, kept from job to job | One thread for a large shard, megabytes of buffers for each sender, and a run for each shard or lane |
+| **Jobs with no state write segments, and a commit chains them into runs** | Chosen. Chunks and their parser stay as they are, and backups need them anyway |
+
+## What went wrong on the way
+
+- **Bytes now reach the disk before any commit,** so a crash could leave them on a node whose saved horizon said that it had purged. A commit now saves the horizon first.
+  At first that was done whenever the horizon fell, and two stories with commits of 5 s ran out of time. A node that claims nothing need not wait.
+- **A sender spent a sixth of its time** asking whether each stored request id was also among those in memory. It now compares dates first.
