@@ -1,5 +1,7 @@
 # Backup and restore
 
+Partly superseded: a restore's entries now go [beside the log](restore-beside-the-log.md).
+
 [Incremental backups](incremental-backups.md) build on this, and supersede its files and its figures.
 
 The need: copy a running cluster, and fill a new one of another size. Only the chosen design was built, so the comparisons below are

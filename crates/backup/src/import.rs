@@ -1,12 +1,14 @@
 //! Restores a backup, in four passes over the shards: ask, claim, load and finish.
 //!
-//! The shards keep track of how far they have come, so a restore that is run again carries on.
+//! The shards keep track of how far they have come, so a restore that is run again carries on. Until a
+//! shard is finished a failure can take it back, and it is then sent those chunks again.
 
 use std::collections::BTreeMap;
 
 use flotilla_proto::v1::import_request::Step;
 use flotilla_proto::v1::{ImportReply, ImportRequest};
 use flotilla_types::{Epoch, MaxAgeRule, ShardId, TokenMap};
+use tokio::sync::Semaphore;
 
 use crate::leaders::{Leaders, promptly};
 use crate::manifest::Manifest;
@@ -14,7 +16,9 @@ use crate::pace::Meter;
 use crate::{Archive, Error, Settings, for_each_shard};
 
 /// Each has one chunk in flight.
-const LOADS_AT_ONCE: usize = 16;
+const LOADS_AT_ONCE: usize = 32;
+/// Of a shard that is found to have lost chunks when it is to be finished.
+const MOST_RELOADS: usize = 10;
 const SMALL_STEPS_AT_ONCE: usize = 128;
 /// The cluster that was backed up may have been recovered since, but fewer times than this.
 const EPOCHS_SKIPPED: u16 = 32;
@@ -39,7 +43,7 @@ pub async fn restore(
     let leaders = Leaders::connect(settings).await?;
     let sources = sources(archive.chain.newest(), &leaders.tokens())?;
     let mut restore = Restore { archive, settings, leaders, sources, epoch };
-    let found = restore.pass("checking", |_| None).await?;
+    let found = restore.pass("checking", None).await?;
     if found.iter().all(|shard| shard.finished) {
         return Err(Error::AlreadyRestored);
     }
@@ -47,13 +51,18 @@ pub async fn restore(
     // Leaders tell by the epoch whether their map has the rules, so it must rise above that of one that has.
     restore.leaders.learn_routes(settings.addrs, with_rules).await?;
     restore.epoch = epoch.max(restore.leaders.epoch().plus(1));
-    let claimed = restore.pass("claiming", |_| Some(Step::Claim(true))).await?;
+    let claimed = restore.pass("claiming", Some(Step::Claim(true))).await?;
     let meter = restore.meter("loading");
-    let load = async |shard: ShardId| restore.load(shard, claimed[shard.0 as usize], &meter).await;
+    let load = async |shard: ShardId| {
+        restore
+            .load(shard, claimed[shard.0 as usize].chunks, &meter)
+            .await
+            .map(|()| meter.finish_shard())
+    };
     for_each_shard(restore.shards(), LOADS_AT_ONCE, load).await?;
-    let chunks = |source: ShardId| archive.chunks[source.0 as usize];
-    let finish = |shard: usize| Some(Step::Finish(chunks(restore.sources[shard])));
-    restore.pass("opening", finish).await?;
+    let (meter, loads) = (restore.meter("opening"), Semaphore::new(LOADS_AT_ONCE));
+    let finish = async |shard| restore.finish(shard, &loads, &meter).await;
+    for_each_shard(restore.shards(), SMALL_STEPS_AT_ONCE, finish).await?;
     Ok(restore.epoch)
 }
 
@@ -102,26 +111,52 @@ impl Restore<'_> {
     async fn pass(
         &self,
         stage: &'static str,
-        step: impl Fn(usize) -> Option<Step>,
+        step: Option<Step>,
     ) -> Result<Vec<ImportReply>, Error> {
         let meter = self.meter(stage);
         for_each_shard(self.shards(), SMALL_STEPS_AT_ONCE, async |shard| {
-            let progress = self.step(shard, step(shard.0 as usize)).await?;
+            let progress = self.step(shard, step.clone()).await?;
             meter.finish_shard();
             Ok(progress)
         })
         .await
     }
 
-    async fn load(&self, shard: ShardId, had: ImportReply, meter: &Meter<'_>) -> Result<(), Error> {
-        let (mut file, mut number) =
-            (self.archive.chain.read(self.sources[shard.0 as usize]).await?, 0);
+    fn chunks(&self, shard: ShardId) -> u32 {
+        self.archive.chunks[self.sources[shard.0 as usize].0 as usize]
+    }
+
+    /// Sends the chunks after the first `taken`.
+    async fn load(&self, shard: ShardId, mut taken: u32, meter: &Meter<'_>) -> Result<(), Error> {
+        let open = || self.archive.chain.read(self.sources[shard.0 as usize]);
+        let (mut file, mut number) = (open().await?, 0);
         while let Some(chunk) = file.next_chunk().await? {
-            if number >= had.chunks {
+            if number == taken {
                 meter.pace(chunk.len()).await;
-                self.step(shard, Some(Step::Chunk(chunk))).await?;
+                taken = self.step(shard, Some(Step::Chunk(chunk))).await?.chunks;
             }
             number += 1;
+            if taken < number {
+                (file, number) = (open().await?, 0);
+            }
+        }
+        Ok(())
+    }
+
+    async fn finish(
+        &self,
+        shard: ShardId,
+        loads: &Semaphore,
+        meter: &Meter<'_>,
+    ) -> Result<(), Error> {
+        let mut reloads = 0..MOST_RELOADS;
+        while let Err(error) = self.step(shard, Some(Step::Finish(self.chunks(shard)))).await {
+            if !matches!(error, Error::Refused(..)) || reloads.next().is_none() {
+                return Err(error);
+            }
+            let _turn = loads.acquire().await;
+            let taken = self.step(shard, Some(Step::Claim(true))).await?.chunks;
+            self.load(shard, taken, meter).await?;
         }
         meter.finish_shard();
         Ok(())

@@ -138,7 +138,9 @@ impl Leaders {
                     status
                 }
             };
-            if !is_retryable(&status) || Instant::now() >= deadline || restarts > MAX_RESTARTS {
+            if !is_retryable(&status) {
+                return Err(Error::Refused(shard, status.message().into()));
+            } else if Instant::now() >= deadline || restarts > MAX_RESTARTS {
                 return Err(Error::Shard(shard, status.message().into()));
             }
             match error_from_status(&status) {

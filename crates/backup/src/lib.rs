@@ -2,7 +2,7 @@
 //!
 //! A backup is a base and any number of increments. In each, a shard is copied from one moment, which is
 //! after it began. Different shards are copied at different moments. A restore reads all that it needs
-//! before it writes anything. A new cluster serves no shard until every shard is loaded.
+//! before it writes anything. A new cluster serves no shard until every shard has been loaded once.
 
 mod chain;
 mod export;
@@ -80,6 +80,9 @@ pub enum Error {
     StaleRoutes,
     #[error("shard {0}: {1}")]
     Shard(ShardId, String),
+    /// Waiting would not have helped.
+    #[error("shard {0}: {1}")]
+    Refused(ShardId, String),
     #[error("{0} is not empty. Give each backup a place of its own")]
     NotEmpty(String),
     #[error(

@@ -57,6 +57,7 @@ pub use supervisor::Supervisor;
 pub use supervisor::balance::{Capacity, LeaderChanges, Reason};
 pub use supervisor::pressure::{Pressure, Storage};
 pub use supervisor::purge::{PurgeOrder, PurgeReport};
+pub use supervisor::restore::{Loading, held_by_majority};
 pub use supervisor::stoppable::{NotStoppable, RoundNo, Shortfall, StoppableVerdict};
 pub use supervisor::turn::Turn;
 pub use worker::Worker;

@@ -15,6 +15,8 @@ use crate::keys::{self, Key, Space};
 use crate::max_ages::MaxAges;
 use crate::pack::Joiner;
 use crate::request_ids::{AHEAD, HORIZON, IdSet, IdSets, JOIN, RecentIds, packs};
+use crate::shard::ChunkCount;
+use crate::snapshot::write_restored;
 use crate::values::StoredItem;
 use crate::{
     ChangeList, Direction, Engine, EngineError, Segments, Shard, Slot, SlotRange, TailSegment,
@@ -32,7 +34,8 @@ pub struct Frozen {
     pub(crate) slot: Slot,
     /// Among its replica's freezes.
     pub(crate) number: u32,
-    /// The shard's counter at the freeze before. `None` for a snapshot, in which deletes have left no trace.
+    pub(crate) chunks_held: u32,
+    /// The shard's counter at the freeze before. `None` for a snapshot or a backup, in which deletes have left no trace.
     pub(crate) stored_counter: Option<u64>,
     pub(crate) header: Header,
     /// The wall time of its first change.
@@ -168,6 +171,9 @@ pub(crate) fn write_shards(
     for shards in shards.chunk_by(|a, b| a.slot == b.slot) {
         for frozen in ahead.by_ref().take(shards.len()) {
             frozen.write_header(&mut value, store)?;
+            if !frozen.buffer.chunks().is_empty() {
+                write_restored(frozen.slot_range(), frozen.buffer.chunks(), store)?;
+            }
             entries.extend(frozen.buffer.sorted(&mut sorting));
             let first_record = entries.partition_point(|it| it.key[0] < Space::Records as u8);
             let (others, records) = entries.split_at(first_record);
@@ -236,6 +242,9 @@ impl Frozen {
         value.clear();
         self.header.encode(value);
         value.varint(self.number.into());
+        if self.header.origin.chunks_so_far().is_some_and(|all| all != self.chunks_held) {
+            value.varint(self.chunks_held.into());
+        }
         store(&self.slot_range().header(), Some(value))?;
         let Some(max_ages) = &self.max_ages else { return Ok(()) };
         value.clear();
@@ -290,9 +299,12 @@ pub fn load(view: &Arc<dyn View>) -> Result<Stored, EngineError> {
     })?;
     view.scan(&Space::Headers.range(), Direction::Forward, &mut |key, value| {
         if keys::is_header(key) {
-            let (header, freezes) = Header::decode_stored(value)?;
+            let value = &mut Decoder(value);
+            let (header, freezes) = (Header::decode(value)?, value.varint32()?);
+            let all = header.origin.chunks_so_far().unwrap_or(0);
+            let held = if value.is_empty() { all } else { value.varint32()? };
             let shard = load_shard(&**view, keys::slot_of(key)?, header)?;
-            stored.shards.push(Shard { freezes, ..shard });
+            stored.shards.push(Shard { freezes, chunks: ChunkCount::of_backup(held), ..shard });
         } else if let Some(shard) = stored.shards.last_mut() {
             shard.max_ages = Some(Arc::new(MaxAges::decode(&mut Decoder(value))?));
         }

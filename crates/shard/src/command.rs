@@ -10,7 +10,8 @@
 //! 2 jump    count of versions to skip │ epoch to reach
 //! 6 start   count of versions to skip │ epoch │ its offset       a jump that starts a span
 //! 3 ages    the list of rules for maximum ages
-//! 4 restore backup's id │ 0 (ask), 1 (claim) │ epoch, 2 │ chunk, or 3 (finish) │ count of chunks
+//! 4 restore backup's id │ 0 (ask), 1 (claim) │ epoch, 2 │ chunk, 3 (finish) │ count of chunks,
+//!           or 4 │ a chunk's head
 //! ```
 //!
 //! Numbers in a body are varints, and byte strings are blobs. [`crate::seal`] describes the seal.
@@ -169,8 +170,8 @@ impl Command {
                 body.push(1);
                 body.varint(epoch.0.into());
             }
-            RestoreStep::Chunk(chunk) => {
-                body.push(2);
+            RestoreStep::Chunk(chunk) | RestoreStep::Head(chunk) => {
+                body.push(if matches!(step, RestoreStep::Chunk(_)) { 2 } else { 4 });
                 body.blob(chunk);
             }
             RestoreStep::Finish { chunks } => {
@@ -586,6 +587,7 @@ fn decode_step<'a>(decoder: &mut Decoder<'a>) -> Result<RestoreStep<'a>, Malform
         1 => RestoreStep::Claim(decoder.varint32()?.try_into()?),
         2 => RestoreStep::Chunk(decoder.blob()?),
         3 => RestoreStep::Finish { chunks: decoder.varint32()? },
+        4 => RestoreStep::Head(decoder.blob()?),
         _ => return Err(Malformed("unknown step of a restore")),
     })
 }

@@ -2,7 +2,8 @@
 //!
 //! Stored as varints, in the order of the fields (format 5). The origin is a backup's id or 0, and
 //! after an id, `chunks taken << 1 | finished`. A byte says whether lifetimes (1) and spans (2) follow it.
-//! In the engine, the number of the freeze follows.
+//! In the engine, the number of the freeze follows. So does the count of a backup's chunks that the replica
+//! holds, if a restore is under way and has taken another number.
 
 use std::time::Duration;
 

@@ -71,7 +71,9 @@ pub use keys::{Slot, SlotRange, is_partition_key};
 pub use max_ages::MaxAgeHistory;
 pub use read::{Lookup, Read};
 pub use request_ids::FAR_AHEAD;
-pub use restore::{ChunkHead, MAX_CHUNK_BYTES, RestoreProgress, RestoreStep, check_chunk};
+pub use restore::{
+    CheckedChunk, ChunkHead, MAX_CHUNK_BYTES, RestoreProgress, RestoreStep, check_chunk,
+};
 pub use seal::{Fingerprint, is_intact, reseal};
 pub use shard::Shard;
 pub use snapshot::{

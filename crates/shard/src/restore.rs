@@ -1,21 +1,27 @@
-//! Fills a shard from a backup, by commands, so that a restore is as durable as any write.
+//! Fills a shard from a backup. The log has the steps, and each replica is given the entries apart from it.
 //!
 //! Only a shard that has never been written to can be claimed. From then until the finish it
 //! serves nobody, and takes each chunk once and in order. Any step may therefore be repeated, or
 //! arrive late, and the outcome of each says how far the restore has come.
+//!
+//! Invariant: a replica passes the finish only if it can read every chunk's entries. Any other stops there,
+//! and is refilled. Until then replicas differ in what they hold, so snapshots and digests leave it all out.
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
-use flotilla_types::{Effect, Effects, Epoch, Error, MaxAgeRules, limits};
+use flotilla_types::{Effect, Effects, Epoch, Error, MaxAgeRules, WallTime, limits};
 
 use crate::Shard;
 use crate::header::{Header, LEAP, LONGEST_JUMP};
+use crate::request_ids::JOIN;
+use crate::shard::ChunkCount;
 use crate::snapshot::Chunk;
 
 const OUT_OF_ORDER: Malformed = Malformed("a chunk is out of order");
 
-/// A chunk is restored as one command, which may be no larger than a batch.
+/// A chunk is restored by one request, which may be no larger than a batch.
 pub const MAX_CHUNK_BYTES: usize = limits::BATCH_BYTES;
 
 #[derive(Clone, Copy, Debug)]
@@ -24,8 +30,10 @@ pub enum RestoreStep<'a> {
     Ask,
     /// The cluster that was backed up carried on, so the shard begins in a later epoch.
     Claim(Epoch),
-    /// Of a [snapshot](Shard::snapshot).
+    /// Of a [snapshot](Shard::snapshot), with its entries. Only the logs of formats 3 and 4 have these.
     Chunk(&'a [u8]),
+    /// The [head](CheckedChunk::head) of one.
+    Head(&'a [u8]),
     Finish {
         chunks: u32,
     },
@@ -35,9 +43,31 @@ impl RestoreStep<'_> {
     /// A step that fails this must not be proposed, since it would stop every replica.
     pub fn check(self) -> Result<(), Malformed> {
         match self {
-            RestoreStep::Chunk(chunk) => open_chunk(chunk)?.check_entries(),
+            RestoreStep::Chunk(chunk) | RestoreStep::Head(chunk) => {
+                open_chunk(chunk)?.check_entries()
+            }
             _ => Ok(()),
         }
+    }
+}
+
+/// A chunk that a restore would take, if it came in its turn.
+#[derive(Clone, Debug)]
+pub struct CheckedChunk {
+    bytes: Bytes,
+    pub number: u32,
+    /// What every replica must agree on: the shard's header and its maximum ages.
+    pub head: Bytes,
+}
+
+impl CheckedChunk {
+    pub fn new(bytes: Bytes) -> Result<CheckedChunk, Malformed> {
+        let chunk = open_chunk(&bytes)?;
+        Ok(CheckedChunk { number: chunk.number, head: chunk.into_head()?, bytes })
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
     }
 }
 
@@ -85,6 +115,12 @@ impl Origin {
         RestoreProgress::unpack(self.progress.into())
     }
 
+    /// How many chunks the log has brought, while a restore is under way.
+    #[inline]
+    pub fn chunks_so_far(self) -> Option<u32> {
+        (self.backup != 0 && !self.progress().finished).then(|| self.progress().chunks)
+    }
+
     pub fn encode(self, out: &mut Vec<u8>) {
         out.varint(self.backup);
         if self.backup != 0 {
@@ -109,11 +145,52 @@ impl Shard {
     /// A shard that holds only part of a backup must answer no read and take no write.
     #[inline]
     pub fn check_serving(&self) -> Result<(), Error> {
-        let origin = self.header.origin;
-        if origin.backup != 0 && !origin.progress().finished {
+        if self.header.origin.chunks_so_far().is_some() {
             return Err(invalid("the shard is being restored; let `flotilla restore` finish"));
         }
         Ok(())
+    }
+
+    /// How much of `backup` this replica holds. `None` until it has applied the claim.
+    pub fn holding(&self, backup: u64) -> Option<RestoreProgress> {
+        let origin =
+            Some(self.header.origin).filter(|it| backup != 0 && { it.backup } == backup)?;
+        let so_far = RestoreProgress { chunks: self.chunks.held(), finished: false };
+        Some(if origin.progress().finished { origin.progress() } else { so_far })
+    }
+
+    /// Whether some of those chunks still wait for a checkpoint.
+    pub fn has_unsaved_chunks(&self) -> bool {
+        self.buffers().any(|buffer| !buffer.chunks().is_empty())
+    }
+
+    /// Gives the next checkpoint the chunk, and returns true, if it is the next that this replica lacks.
+    ///
+    /// It takes none before the first head, since compactions would judge the entries by another's time and rules.
+    pub fn load_chunk(&mut self, backup: u64, chunk: &CheckedChunk) -> bool {
+        let is_next =
+            self.holding(backup) == Some(RestoreProgress { chunks: chunk.number, finished: false });
+        let has_head = self.header.origin.chunks_so_far() > Some(0);
+        // A checkpoint cannot merge chunks with entries that came through the log.
+        let is_unmixed =
+            self.memory.as_ref().is_none_or(|it| it.active.groups() + it.ids.buffered_bytes() == 0);
+        if !(is_next && has_head && is_unmixed) {
+            return false;
+        }
+        for dates in self.header.ids.remembered().within(WallTime(0)..WallTime::END) {
+            self.evicted_ids.insert(dates, JOIN, self.header.ids.wall());
+        }
+        self.chunks = ChunkCount::of_backup(chunk.number + 1);
+        self.change().active.add_chunk(chunk.bytes.clone());
+        true
+    }
+
+    /// Whether `step` would open the shard, though this replica cannot read all of it.
+    pub(crate) fn lacks_chunks_for(&self, backup: u64, step: RestoreStep) -> bool {
+        let RestoreStep::Finish { chunks } = step else { return false };
+        self.holding(backup).is_some()
+            && self.header.origin.chunks_so_far() == Some(chunks)
+            && (self.chunks.held() != chunks || self.has_unsaved_chunks())
     }
 
     pub(crate) fn restore(&mut self, backup: u64, step: RestoreStep) -> Result<Effects, Error> {
@@ -130,8 +207,10 @@ impl Shard {
                 self.header.origin.backup = backup;
                 self.header.jump(0, epoch);
             }
-            RestoreStep::Chunk(chunk) if is_ours => {
-                self.take_chunk(chunk).map_err(|malformed| invalid(&malformed.to_string()))?;
+            RestoreStep::Chunk(chunk) | RestoreStep::Head(chunk) if is_ours => {
+                let is_whole = matches!(step, RestoreStep::Chunk(_));
+                self.take_chunk(chunk, is_whole)
+                    .map_err(|malformed| invalid(&malformed.to_string()))?;
             }
             RestoreStep::Finish { chunks } if is_ours && chunks == origin.progress().chunks => {
                 self.header.origin =
@@ -146,7 +225,7 @@ impl Shard {
         Ok([Effect { version: self.header.origin.progress.into(), counter: None }].into())
     }
 
-    fn take_chunk(&mut self, chunk: &[u8]) -> Result<(), Malformed> {
+    fn take_chunk(&mut self, chunk: &[u8], is_whole: bool) -> Result<(), Malformed> {
         let (chunk, ours) = (open_chunk(chunk)?, &self.header);
         let (theirs, taken) = (&chunk.header, ours.origin.progress().chunks);
         if chunk.number < taken {
@@ -184,7 +263,12 @@ impl Shard {
             lifetimes: theirs.lifetimes.clone(),
             ..*theirs
         };
-        self.absorb(chunk, header)
+        let holds = is_whole && self.chunks.held() == taken && !self.has_unsaved_chunks();
+        self.absorb(chunk, header, holds)?;
+        if holds {
+            self.chunks = ChunkCount::of_backup(taken + 1);
+        }
+        Ok(())
     }
 }
 

@@ -191,6 +191,45 @@ async fn a_restore_can_be_run_again_after_the_directory_has_been_recovered() {
 }
 
 #[tokio::test]
+async fn a_restore_bypasses_the_log_outlasts_crashes_and_reaches_a_node_that_missed_it() {
+    let (old, (_parent, directory)) = (new_cluster(1, SHARDS).await, new_directory());
+    let client = old.client().await;
+    add_large_room(&client).await;
+    client.append("small", "messages", "loaded before the crash").await.unwrap();
+    old.run(&format!("backup {}", directory.display())).await.text();
+
+    let mut new = new_cluster(3, SHARDS).await;
+    new.await_proved().await;
+    let mut restore = begin(&new, &format!("restore {} --rate 1MiB", directory.display()));
+    let is_midway = async || new.gauge(0, "flotilla_unflushed_bytes").await > 1.2e6;
+    eventually("some chunks are only in memory", is_midway).await;
+    new.kill(new.nodes());
+    (0..2).for_each(|node| new.restart(node));
+    assert!(restore.wait().await.unwrap().success());
+
+    new.kill(0..2);
+    new.restart_all();
+    new.await_whole().await;
+    eventually("the third is refilled", async || {
+        new.metric(2, "flotilla_snapshots_installed_total").await >= SHARDS.into()
+    })
+    .await;
+    new.await_whole().await;
+    let (restored, records) = (new.client().await, read_all(&client, "large").await);
+    assert!(read_all(&restored, "large").await == records);
+    assert_eq!(read_all(&restored, "small").await, read_all(&client, "small").await);
+    for (node, record) in new.nodes().zip(records.iter().rev()) {
+        let has_record = |file| {
+            fs::read(file).is_ok_and(|it| it.windows(32).any(|it| *it == record.value[..32]))
+        };
+        let holds =
+            |folder| files_named(&new.data_dir(node).join(folder), "").into_iter().any(has_record);
+        assert_eq!(["wal", "state"].map(holds), [false, true]);
+        assert_eq!(new.metric(node, "flotilla_bad_blocks_total").await, 0);
+    }
+}
+
+#[tokio::test]
 async fn a_backup_is_restored_into_a_multiple_of_its_shards() {
     let (old, (_parent, directory)) = (new_cluster(1, 3).await, new_directory());
     let rooms: Vec<_> = (0..60).map(|number| format!("room-{number}")).collect();

@@ -35,6 +35,8 @@ pub struct Intake {
     max_credit_bytes: u64,
     senders: Map<NodeId, Sender>,
     pub arrivals: Arrivals,
+    /// A backup's chunks are arriving, by way of the front end.
+    pub restoring_until: Moment,
     /// Durable, and to be installed at these moments.
     saved: VecDeque<(Moment, Staged)>,
     abandoned: Vec<Slot>,
@@ -85,6 +87,7 @@ impl Intake {
             max_credit_bytes: max_credit_bytes(false, config),
             senders: Map::default(),
             arrivals: Arrivals::new(config),
+            restoring_until: Moment(0),
             saved: VecDeque::new(),
             abandoned: Vec::new(),
             next_grant_at: Moment::NEVER,

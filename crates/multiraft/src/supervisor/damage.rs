@@ -39,7 +39,7 @@ impl Supervisor {
             self.refill.on_damage(self.vitals.now.moment);
             return false;
         }
-        if self.bad_blocks.iter().any(|known| known.includes(damage)) {
+        if damage.is_nowhere() || self.bad_blocks.iter().any(|known| known.includes(damage)) {
             return false;
         }
         self.counters.bad_blocks += 1;

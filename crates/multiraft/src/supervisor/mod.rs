@@ -24,6 +24,7 @@ pub mod peers;
 pub mod pressure;
 pub mod purge;
 pub mod refill;
+pub mod restore;
 pub mod retention;
 mod review;
 mod routing;

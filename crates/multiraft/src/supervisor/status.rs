@@ -69,7 +69,9 @@ impl Supervisor {
         let sending = Want::sum(self.sessions.values().filter_map(|session| session.feed.want()));
         let here = self.vitals.traffic.requests_per_s > 0;
         let clients = Clients { here, nearby: self.peers.any_has_load() };
-        IoUrgency::of(sending, self.intake.snapshot_want(), clients)
+        let urgency = IoUrgency::of(sending, self.intake.snapshot_want(), clients);
+        let is_restoring = self.vitals.now.moment < self.intake.restoring_until;
+        if is_restoring { IoUrgency { writing: 1.0, ..urgency } } else { urgency }
     }
 
     /// A report that no worker has [added to](Worker::add_to_report) yet.

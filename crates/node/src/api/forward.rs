@@ -263,7 +263,12 @@ impl Forwarder {
         [likely].iter().chain(replicas).copied().find(|&node| is_sound(node)).unwrap_or(likely)
     }
 
-    fn upstream(&self, node: NodeId, map: &ClusterMap, context: &Context) -> Option<Arc<Upstream>> {
+    pub(super) fn upstream(
+        &self,
+        node: NodeId,
+        map: &ClusterMap,
+        context: &Context,
+    ) -> Option<Arc<Upstream>> {
         let (address, now) = (&map.node(node)?.addr, Instant::now());
         let mut upstreams = self.upstreams.lock();
         let (upstream, used) = upstreams.entry(self.key(node, context)).or_insert_with(|| {

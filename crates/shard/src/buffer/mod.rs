@@ -14,6 +14,7 @@ use std::mem;
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
+use bytes::Bytes;
 use flotilla_types::prefetch::prefetch;
 use foldhash::fast::RandomState;
 use hashbrown::{HashTable, hash_table};
@@ -50,6 +51,8 @@ pub(crate) struct Buffer {
     pub installed: bool,
     /// Of a snapshot. Nothing can read them until the checkpoint.
     pub segments: Vec<Arc<Segments>>,
+    /// Likewise, of a backup. A buffer that has any has no entries.
+    chunks: Vec<Bytes>,
 }
 
 /// A Bloom filter of a buffer's groups, with one bit for each. Most buffers have about ten.
@@ -166,6 +169,16 @@ impl Buffer {
     pub fn put_mark(&mut self, key: &[u8], write_value: impl Fn(&mut Vec<u8>)) {
         self.put(key, &write_value);
         self.put(&Space::Marks.twin(key), &write_value);
+    }
+
+    pub fn add_chunk(&mut self, chunk: Bytes) {
+        (self.full_bytes, self.installed) = (self.full_bytes + chunk.len(), true);
+        self.chunks.push(chunk);
+    }
+
+    #[inline]
+    pub fn chunks(&self) -> &[Bytes] {
+        &self.chunks
     }
 
     pub fn delete(&mut self, key: &[u8]) {

@@ -36,10 +36,19 @@ impl Damage {
         Damage::between(key, key, why).into()
     }
 
+    /// Of what was never written, for which the disk is not to blame.
+    pub(crate) fn nowhere(why: &str) -> Box<Damage> {
+        Damage { keys: Range::default(), why: why.into() }.into()
+    }
+
+    pub fn is_nowhere(&self) -> bool {
+        self.keys.is_empty()
+    }
+
     /// The same read must not fail again for the sake of a row, which the engine can replace.
     #[cold]
     pub(crate) fn forget_rows(self: Box<Damage>, view: &dyn View) -> EngineError {
-        view.rows().inspect(|rows| rows.forget(&self.keys.start));
+        view.rows().filter(|_| !self.is_nowhere()).inspect(|rows| rows.forget(&self.keys.start));
         self.into()
     }
 

@@ -1,10 +1,12 @@
 //! Reads a chunk. It admits only what commands could have made, since the rest of the crate trusts what
 //! is stored.
 
+use bytes::Bytes;
 use flotilla_types::Token;
 use flotilla_types::codec::{Decoder, Malformed};
 
 use super::FORMAT;
+use super::reader::seal_chunk;
 use crate::header::Header;
 use crate::keys::{self, Key, Kind, Parts, Space};
 use crate::max_ages::{Lapsed, MaxAges};
@@ -22,6 +24,8 @@ pub(crate) struct Chunk<'a> {
     pub number: u32,
     pub header: Header,
     pub max_ages: Option<MaxAges>,
+    /// The bytes of those three.
+    beginning: &'a [u8],
     entries: Decoder<'a>,
     /// Keys rise, and a pack takes up the keys of all its records.
     pub(super) last_key: Key,
@@ -34,12 +38,17 @@ pub(super) enum Entry<'a> {
 }
 
 impl Shard {
-    /// Takes `header` and all of the chunk's entries that are within its tokens, or else changes
-    /// nothing.
-    pub(crate) fn absorb(&mut self, mut chunk: Chunk, header: Header) -> Result<(), Malformed> {
+    /// Takes `header`, the chunk's maximum ages and, `with_data`, its entries that are within the header's
+    /// tokens. Or else it changes nothing.
+    pub(crate) fn absorb(
+        &mut self,
+        mut chunk: Chunk,
+        header: Header,
+        with_data: bool,
+    ) -> Result<(), Malformed> {
         let mut entries = Vec::new();
         chunk.decode_entries(self.slot, |token, entry| {
-            if token.is_none_or(|token| header.tokens.contains(token)) {
+            if token.is_none_or(|token| with_data && header.tokens.contains(token)) {
                 entries.push(entry);
             }
         })?;
@@ -85,12 +94,25 @@ impl<'a> Chunk<'a> {
         if max_ages.as_ref().is_some_and(|it| it.is_ahead_of(header.time)) {
             return Err(IMPOSSIBLE);
         }
-        Ok(Chunk { number, header, max_ages, entries: decoder, last_key: Key::new() })
+        let beginning = &content[..content.len() - decoder.0.len()];
+        Ok(Chunk { number, header, max_ages, beginning, entries: decoder, last_key: Key::new() })
     }
 
     /// Checks each entry, as [`Shard::absorb`] does.
     pub fn check_entries(mut self) -> Result<(), Malformed> {
         self.decode_entries(Slot(0), |_, _| {})
+    }
+
+    /// Checks each entry, and returns a chunk with only those that are of no partition.
+    pub fn into_head(mut self) -> Result<Bytes, Malformed> {
+        let mut head = self.beginning.to_vec();
+        self.decode_entries(Slot(0), |_, entry| {
+            if let Entry::Lapsed(lapsed) = entry {
+                head.push(Space::Headers as u8);
+                lapsed.encode(&mut head);
+            }
+        })?;
+        Ok(seal_chunk(head))
     }
 
     /// Each has been checked.

@@ -25,6 +25,7 @@ pub use self::contents::{Content, visit_chunk};
 pub(crate) use self::install::Chunk;
 pub use self::merge::{Merge, Merged, Removals};
 pub use self::reader::SnapshotReader;
+pub(crate) use self::receive::write_restored;
 pub use self::receive::{Piece, WrittenPiece, write_pieces};
 
 const FORMAT: u8 = 3;

@@ -73,11 +73,14 @@ enum Packing {
 }
 
 impl Shard {
-    /// Takes a bounded amount of work however large the shard is.
+    /// Takes a bounded amount of work however large the shard is. It has no data while the shard is
+    /// [being restored](crate::restore).
     pub fn snapshot(&mut self, view: &Arc<dyn View>) -> SnapshotReader {
         let everything = Space::Marks.range().start..Space::Records.range().end;
         let excerpt = view.excerpt(&Space::OF_SHARDS.map(|space| space.slot_range(self.slot)));
-        let unstored_ids = self.memory.as_mut().map(|it| it.ids.unstored()).unwrap_or_default();
+        let is_restoring = self.check_serving().is_err();
+        let memory = self.memory.as_mut().filter(|_| !is_restoring);
+        let unstored_ids = memory.map(|it| it.ids.unstored()).unwrap_or_default();
         let spans = unstored_ids.iter().filter_map(|set| set.span());
         SnapshotReader {
             replica: self.slot_range(),
@@ -93,7 +96,7 @@ impl Shard {
             chunks_read: 0,
             digested: 0,
             next_lapsed: LAPSED_IN_FIRST_CHUNK,
-            space: 0,
+            space: if is_restoring { SPACES.len() } else { 0 },
             next_key: Key::new(),
             unstored_ids_read: 0,
         }

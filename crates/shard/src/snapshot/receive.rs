@@ -14,11 +14,13 @@ use flotilla_types::codec::Malformed;
 use super::install::{Chunk, Entry};
 use crate::checkpoint::Store;
 use crate::header::Header;
-use crate::keys::{Key, Kind, Space};
+use crate::keys::{ID_PERIOD, Key, Kind, Space};
 use crate::max_ages::Lapsed;
 use crate::pack::{Joiner, Origin};
 use crate::request_ids::{IdSet, JOIN, packs};
-use crate::{Engine, EngineError, Segments, Shard, Slot};
+use crate::scoped_id::ScopedId;
+use crate::shard::ChunkCount;
+use crate::{Engine, EngineError, Segments, Shard, Slot, SlotRange};
 
 /// Some consecutive chunks, which the shard in this slot has [received](Shard::receive).
 #[derive(Debug)]
@@ -52,8 +54,9 @@ type Outcomes = (Vec<Result<WrittenPiece, Malformed>>, usize);
 pub fn write_pieces(pieces: &[Piece], engine: &dyn Engine) -> Result<Outcomes, EngineError> {
     let mut rests = Vec::new();
     let segments = Arc::new(engine.write_segments(&mut |store| {
-        for piece in pieces {
-            rests.push(match piece.write(store) {
+        for Piece { slot, chunks } in pieces {
+            let is_recent = |id: ScopedId, header: &Header| id.time() >= header.ids.wall();
+            rests.push(match write_chunks((*slot).into(), chunks, is_recent, store) {
                 Err(EngineError::Malformed(malformed)) => Err(malformed),
                 rest => Ok(rest?),
             });
@@ -65,42 +68,58 @@ pub fn write_pieces(pieces: &[Piece], engine: &dyn Engine) -> Result<Outcomes, E
     Ok((rests.into_iter().map(|it| it.map(written)).collect(), segments.memory_bytes() + id_bytes))
 }
 
-impl Piece {
-    fn write(&self, store: &mut Store) -> Result<Rest, EngineError> {
-        let (mut rest, mut joiner, mut last_key) = (Rest::default(), Joiner::default(), Key::new());
-        // Neither comes in the order of its keys.
-        let (mut marks, mut ids, mut pack) = (Vec::new(), Vec::new(), Vec::new());
-        for chunk in &self.chunks {
-            let mut chunk = Chunk::open(chunk)?;
-            chunk.last_key = last_key;
-            while let Some((_, entry)) = chunk.next_entry(self.slot)? {
-                match entry {
-                    Entry::Lapsed(lapsed) => rest.lapsed.push(lapsed),
-                    Entry::Id(id, it) if id.time() < chunk.header.ids.wall() => ids.push((id, it)),
-                    Entry::Id(id, outcome) => rest.ids.insert(id, outcome),
-                    Entry::Stored(Kind::Pack, key, value) => {
-                        value.clone_into(&mut pack);
-                        pack[0] |= Origin::Installed as u8;
-                        joiner.push(&key, &pack, store)?;
-                    }
-                    Entry::Stored(Kind::Item, key, value) => store(&key, Some(value))?,
-                    Entry::Stored(Kind::Erasure, key, value) => marks.push((key, value)),
-                    Entry::Stored(_, key, mark) => {
-                        store(&key, Some(mark))?;
-                        marks.push((Space::Marks.twin(&key), mark));
-                    }
+/// Stores the part of a backup's chunks that is within the replica's tokens.
+pub(crate) fn write_restored(
+    replica: SlotRange,
+    chunks: &[Bytes],
+    store: &mut Store,
+) -> Result<(), EngineError> {
+    write_chunks(replica, chunks, |_, _| false, store).map(drop)
+}
+
+fn write_chunks(
+    SlotRange { slot, tokens }: SlotRange,
+    chunks: &[Bytes],
+    stays_in_memory: impl Fn(ScopedId, &Header) -> bool,
+    store: &mut Store,
+) -> Result<Rest, EngineError> {
+    let (mut rest, mut joiner, mut last_key) = (Rest::default(), Joiner::default(), Key::new());
+    // Neither comes in the order of its keys.
+    let (mut marks, mut ids, mut pack) = (Vec::new(), Vec::new(), Vec::new());
+    let mut is_first = false;
+    for chunk in chunks {
+        let mut chunk = Chunk::open(chunk)?;
+        chunk.last_key = last_key;
+        is_first |= chunk.number == 0;
+        while let Some((token, entry)) = chunk.next_entry(slot)? {
+            match entry {
+                _ if token.is_some_and(|token| !tokens.contains(token)) => {}
+                Entry::Lapsed(lapsed) => rest.lapsed.push(lapsed),
+                Entry::Id(id, it) if !stays_in_memory(id, &chunk.header) => ids.push((id, it)),
+                Entry::Id(id, outcome) => rest.ids.insert(id, outcome),
+                Entry::Stored(Kind::Pack, key, value) => {
+                    value.clone_into(&mut pack);
+                    pack[0] |= Origin::Installed as u8;
+                    joiner.push(&key, &pack, store)?;
+                }
+                Entry::Stored(Kind::Item, key, value) => store(&key, Some(value))?,
+                Entry::Stored(Kind::Erasure, key, value) => marks.push((key, value)),
+                Entry::Stored(_, key, mark) => {
+                    store(&key, Some(mark))?;
+                    marks.push((Space::Marks.twin(&key), mark));
                 }
             }
-            last_key = chunk.last_key;
         }
-        joiner.flush(store)?;
-        marks.sort();
-        marks.iter().try_for_each(|(key, mark)| store(key, Some(mark)))?;
-        // A snapshot brings its ids nearly in order, so each period gets them from few pieces.
-        let (always, pack) = (WallTime(0)..WallTime::END, &mut Vec::new());
-        packs::write(self.slot, always, &mut ids, pack, |key, pack| store(key, Some(pack)))?;
-        Ok(rest)
+        last_key = chunk.last_key;
     }
+    joiner.flush(store)?;
+    marks.sort();
+    marks.iter().try_for_each(|(key, mark)| store(key, Some(mark)))?;
+    // A period must get few packs, and an earlier piece may have had some of the first.
+    let oldest = ids.iter().map(|(id, _)| id.time()).min().filter(|_| !is_first);
+    let during = oldest.map_or(WallTime(0), |time| time + 2 * ID_PERIOD)..WallTime::END;
+    packs::write(slot, during, &mut ids, &mut Vec::new(), |key, pack| store(key, Some(pack)))?;
+    Ok(rest)
 }
 
 impl Shard {
@@ -109,10 +128,10 @@ impl Shard {
     pub fn receive(&mut self, chunk: &[u8]) -> Result<(), Malformed> {
         let Chunk { number, header, max_ages, .. } = Chunk::open(chunk)?;
         let header_so_far = if number == 0 { &Header::new(self.header.tokens) } else { &header };
-        if number != self.chunks_installed || self.header != *header_so_far {
+        if number != self.chunks.received() || self.header != *header_so_far {
             return Err(Malformed("a chunk is out of order, or from another snapshot"));
         }
-        self.chunks_installed += 1;
+        self.chunks = ChunkCount::of_snapshot(number + 1);
         if let Some(max_ages) = max_ages {
             let (wall, dates) = (header.ids.wall(), header.ids.remembered());
             dates.within(WallTime(0)..wall).for_each(|it| self.evicted_ids.insert(it, JOIN, wall));

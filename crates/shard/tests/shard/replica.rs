@@ -47,11 +47,7 @@ pub const MOVES: [fn(&mut Replica<MemEngine>); 5] = [
     |replica| {
         let mut copy = Replica::in_memory();
         let chunks = chunks(replica.shard.snapshot(&replica.view), 80);
-        let loads = chunks.iter().map(|chunk| RestoreStep::Chunk(chunk));
-        let finish = RestoreStep::Finish { chunks: chunks.len() as u32 };
-        for step in [RestoreStep::Claim(Epoch(32))].into_iter().chain(loads).chain([finish]) {
-            copy.propose(Command::restore(7, step)).unwrap();
-        }
+        copy.restore(&chunks);
         (replica.engine, replica.view, replica.shard) = (copy.engine, copy.view, copy.shard);
     },
 ];
@@ -97,6 +93,18 @@ impl<E: Engine> Replica<E> {
         }
         self.checkpoint();
         Ok(())
+    }
+
+    pub fn restore(&mut self, chunks: &[Bytes]) {
+        self.propose(Command::restore(7, RestoreStep::Claim(Epoch(32)))).unwrap();
+        for chunk in chunks {
+            let chunk = CheckedChunk::new(chunk.clone()).unwrap();
+            self.propose(Command::restore(7, RestoreStep::Head(&chunk.head))).unwrap();
+            assert!(self.shard.load_chunk(7, &chunk));
+        }
+        self.checkpoint();
+        self.propose(Command::restore(7, RestoreStep::Finish { chunks: chunks.len() as u32 }))
+            .unwrap();
     }
 
     pub fn apply(&mut self, command: &Bytes) -> Outcome {

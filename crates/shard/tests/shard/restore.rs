@@ -1,7 +1,10 @@
 //! A restore by commands: exact, repeatable, and never over anything else.
 
 use bytes::Bytes;
-use flotilla_shard::{Command, MemEngine, RestoreProgress, RestoreStep, check_chunk};
+use flotilla_shard::{
+    Applied, ChangeLists, CheckedChunk, Checkpoint, Command, Engine, MemEngine, RestoreProgress,
+    RestoreStep, check_chunk,
+};
 use flotilla_types::{Epoch, Error, LogRange, Mutation, Query, RequestId, Write, limits};
 
 use crate::replica::*;
@@ -144,4 +147,97 @@ fn a_chunk_from_another_snapshot_cannot_undo_a_drop() {
     step(&mut copy, RestoreStep::Claim(Epoch(1))).unwrap();
     step(&mut copy, RestoreStep::Chunk(&later[0])).unwrap();
     assert!(step(&mut copy, RestoreStep::Chunk(&earlier[1])).is_err());
+}
+
+fn checked(chunks: &[Bytes]) -> Vec<CheckedChunk> {
+    chunks.iter().map(|chunk| CheckedChunk::new(chunk.clone()).unwrap()).collect()
+}
+
+fn digest(replica: &mut Replica<MemEngine>) -> u128 {
+    replica.shard.snapshot(&replica.view).digest().unwrap()
+}
+
+/// Whether it passes the finish. If not, it has been told to stop.
+fn finishes(replica: &mut Replica<MemEngine>, chunks: usize) -> bool {
+    let finish =
+        replica.stamp(Command::restore(BACKUP, RestoreStep::Finish { chunks: chunks as u32 }));
+    match replica.shard.apply(&finish, &replica.view, None) {
+        Applied::Done(outcome) => _ = outcome.unwrap(),
+        Applied::Needs(fetch) => assert!(fetch.run().is_err()),
+        Applied::Malformed(malformed) => panic!("{malformed}"),
+    }
+    replica.shard.check_serving().is_ok()
+}
+
+#[test]
+fn chunks_that_bypass_the_log_lead_to_the_same_state_through_crashes_and_an_upgrade() {
+    let (mut original, last_write, chunks) = original();
+    let mut digests = Vec::new();
+    for logged in [chunks.len(), 3, 0] {
+        let (mut copy, checked) = (Replica::in_memory(), checked(&chunks));
+        step(&mut copy, RestoreStep::Claim(Epoch(1))).unwrap();
+        chunks[..logged].iter().for_each(|it| _ = step(&mut copy, RestoreStep::Chunk(it)).unwrap());
+        copy.reload();
+        for (number, chunk) in checked.iter().enumerate().skip(logged) {
+            step(&mut copy, RestoreStep::Head(&chunk.head)).unwrap();
+            copy.reload();
+            assert!(copy.shard.load_chunk(BACKUP, chunk));
+            copy.shard = flotilla_shard::load(&copy.view).unwrap().shards.remove(0);
+            let taken = checked.iter().rev().filter(|it| copy.shard.load_chunk(BACKUP, it));
+            assert_eq!(Vec::from_iter(taken.map(|it| it.number as usize)), [number]);
+            copy.checkpoint();
+        }
+        assert!(finishes(&mut copy, chunks.len()));
+        digests.push(digest(&mut copy));
+        assert_eq!(copy.send(&last_write), original.send(&last_write), "a retry");
+    }
+    assert_eq!(digests, [digests[0]; 3]);
+}
+
+#[test]
+fn a_replica_stops_at_the_finish_unless_it_can_read_every_chunk() {
+    let all = checked(&original().2);
+    let with_heads = |held: usize| {
+        let mut copy = Replica::in_memory();
+        step(&mut copy, RestoreStep::Claim(Epoch(1))).unwrap();
+        assert!(!copy.shard.load_chunk(BACKUP, &all[0]), "before its head");
+        all.iter().for_each(|it| _ = step(&mut copy, RestoreStep::Head(&it.head)).unwrap());
+        assert!(!copy.shard.load_chunk(BACKUP + 1, &all[0]));
+        assert!(all[..held].iter().all(|it| copy.shard.load_chunk(BACKUP, it)));
+        copy
+    };
+    let [mut whole, mut unsaved, mut short] = [0, 0, 1].map(|less| with_heads(all.len() - less));
+    whole.checkpoint();
+    short.reload();
+    assert_eq!(digest(&mut short), digest(&mut whole), "a scrub would blame one");
+    let mut copied = Replica::in_memory();
+    copied.install(&chunks(whole.shard.snapshot(&whole.view), 100)).unwrap();
+    copied.reload();
+    let passed =
+        [&mut whole, &mut unsaved, &mut short, &mut copied].map(|it| finishes(it, all.len()));
+    assert_eq!(passed, [true, false, false, false]);
+}
+
+#[test]
+fn no_checkpoints_list_calls_a_restored_room_quiet() {
+    let (all, mut copy, mut lists) =
+        (checked(&original().2), Replica::in_memory(), ChangeLists::default());
+    let mut checkpoint = |copy: &mut Replica<MemEngine>| {
+        let checkpoint =
+            Checkpoint { shards: Vec::from_iter(copy.shard.freeze()), ..Checkpoint::default() };
+        let list = checkpoint.list.clone();
+        copy.view = copy.engine.commit(checkpoint).unwrap();
+        copy.shard.checkpointed();
+        lists = lists.with(list.get().unwrap().clone(), usize::MAX);
+    };
+    step(&mut copy, RestoreStep::Claim(Epoch(1))).unwrap();
+    for chunk in &all {
+        step(&mut copy, RestoreStep::Head(&chunk.head)).unwrap();
+        checkpoint(&mut copy);
+        assert!(copy.shard.load_chunk(BACKUP, chunk));
+    }
+    checkpoint(&mut copy);
+    assert!(finishes(&mut copy, all.len()));
+    let page = copy.shard.recent_records(&ROOM, &LOG, 6, true, &lists, &copy.view);
+    assert_eq!(page, Ok(None), "it takes a read to tell");
 }

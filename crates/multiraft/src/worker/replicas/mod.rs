@@ -95,6 +95,14 @@ impl Replicas {
         self.seats.get_mut(shard).map(|seat| &mut seat.replica)
     }
 
+    /// For a change that came by no entry.
+    pub fn on_state_changed(&mut self, shard: ShardId) {
+        if let Some(seat) = self.seats.get_mut(shard) {
+            seat.recount(&mut self.out.counters);
+            self.changes.note(shard, !std::mem::replace(&mut seat.unsaved, true));
+        }
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (ShardId, &Replica)> {
         self.seats.from(0).map(|(_, seat)| (seat.replica.shard(), &seat.replica))
     }

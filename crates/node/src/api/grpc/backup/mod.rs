@@ -1,22 +1,21 @@
 //! The `Backup` service: copies of shards on their way out, and the steps of a restore on their way in.
 
+mod restore;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_multiraft::Operation;
 use flotilla_multiraft::admission::{Budget, Load};
+use flotilla_proto::status_from_error;
 use flotilla_proto::v1::backup_server::Backup;
-use flotilla_proto::v1::import_request::Step;
 use flotilla_proto::v1::{
     CompletedReply, CompletedRequest, ExportReply, ExportRequest, ExportSinceRequest, ImportReply,
     ImportRequest,
 };
-use flotilla_proto::{self as proto, status_from_error};
-use flotilla_shard::{
-    Command, EngineError, MAX_CHUNK_BYTES, RestoreProgress, RestoreStep, SnapshotReader,
-};
-use flotilla_types::{Epoch, Error, Limit, Query, ShardId, TokenRange, WallTime, limits};
+use flotilla_shard::{EngineError, MAX_CHUNK_BYTES, RestoreProgress, SnapshotReader};
+use flotilla_types::{Error, Limit, Query, ShardId, TokenRange, WallTime, limits};
 use futures::stream::{self, BoxStream, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
@@ -102,32 +101,6 @@ impl BackupService {
         });
         let replies = stream::poll_fn(move |task| replies.poll_recv(task)).map(Ok);
         Ok(Response::new(replies.take_until(self.front.closing.clone().cancelled_owned()).boxed()))
-    }
-
-    async fn take_step(&self, request: &Request<ImportRequest>) -> Result<RestoreProgress, Error> {
-        let ImportRequest { shard, backup, step, epoch } = request.get_ref();
-        let epoch = Epoch::try_from(*epoch).map_err(|error| Error::Invalid(error.to_string()))?;
-        let step = match step {
-            None | Some(Step::Claim(false)) => RestoreStep::Ask,
-            Some(Step::Claim(true)) => RestoreStep::Claim(epoch),
-            Some(Step::Chunk(chunk)) => RestoreStep::Chunk(chunk),
-            &Some(Step::Finish(chunks)) => RestoreStep::Finish { chunks },
-        };
-        step.check().map_err(|malformed| Error::Invalid(malformed.to_string()))?;
-        let shard = ShardId(*shard);
-        let context = self.context(request, shard)?;
-        if let RestoreStep::Claim(epoch) = step {
-            // The map goes first, so that a later recovery begins above this shard.
-            let start = self.front.control.raise_epoch(epoch).await.or(Err(Error::NoQuorum))?;
-            // The host may have yet to hear of that map, and the claim alone names only the epoch's base.
-            let operation = Operation::Write(Command::start_epoch(start));
-            self.front.call_host(&context, Call { tag: 0, shard, operation }).await?;
-        }
-        let operation = Operation::Write(Command::restore(*backup, step));
-        match self.front.call_host(&context, Call { tag: 0, shard, operation }).await? {
-            proto::Response::Written(written) => Ok(RestoreProgress::of(&written.effects)),
-            proto::Response::Answer(_) => unreachable!("a write got a read's answer"),
-        }
     }
 }
 
