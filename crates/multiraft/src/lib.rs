@@ -40,6 +40,7 @@ pub use api::{
     Channel, Cores, Frame, Identity, Input, LARGE_FRAME_BYTES, MAX_FRAME_BYTES, MalformedCommand,
     OneCore, Operation, Output, Release, Reply, Request, StopReason, Ticket,
 };
+pub use catch_up::MAX_SNAPSHOT_CREDIT_BYTES;
 pub use flotilla_shard::MaxAgeHistory;
 pub use flotilla_witness::{Conviction, Duplicate, Suspicion};
 pub use format::describe::describe_frame;

@@ -34,7 +34,6 @@ pub struct Frozen {
     pub(crate) slot: Slot,
     /// Among its replica's freezes.
     pub(crate) number: u32,
-    pub(crate) chunks_held: u32,
     /// The shard's counter at the freeze before. `None` for a snapshot or a backup, in which deletes have left no trace.
     pub(crate) stored_counter: Option<u64>,
     pub(crate) header: Header,
@@ -242,8 +241,8 @@ impl Frozen {
         value.clear();
         self.header.encode(value);
         value.varint(self.number.into());
-        if self.header.origin.chunks_so_far().is_some_and(|all| all != self.chunks_held) {
-            value.varint(self.chunks_held.into());
+        if self.header.origin.chunks_so_far().is_some_and(|all| all != self.buffer.chunks_held) {
+            value.varint(self.buffer.chunks_held.into());
         }
         store(&self.slot_range().header(), Some(value))?;
         let Some(max_ages) = &self.max_ages else { return Ok(()) };

@@ -1,7 +1,8 @@
 //! How fast one end of a catch-up may work. Each end has a budget of its own, for its own clients' sake.
 //!
 //! As in TCP, the rate grows by a share until the node first meets strain. From then on it drops by a
-//! share whenever it does, and climbs slowly otherwise. It grows only while it is being used. It never
+//! share whenever it does, and climbs slowly otherwise. As in CUBIC, that of snapshots climbs ever faster once the strain has
+//! stayed away, since that may have had another cause. It grows only while it is being used. It never
 //! drops below a floor, which the sender works out so that the catch-up ends.
 
 use std::time::Duration;
@@ -13,6 +14,8 @@ const LEAST_BYTES_PER_S: u64 = 4 << 20;
 /// Where a catch-up begins, and what it gains on a heartbeat once it has met strain.
 const FIRST_BYTES_PER_S: u64 = 16 << 20;
 const STEP_BYTES_PER_S: u64 = 1 << 20;
+/// It climbs slowly for this many heartbeats.
+const WARY_HEARTBEATS: u64 = 8;
 /// No more than this much time is saved up for a burst.
 const BURST: Duration = Duration::from_millis(50);
 
@@ -30,7 +33,10 @@ pub struct Budget {
     /// `None` if there is no budget.
     most_bytes_per_s: Option<u64>,
     bytes_per_s: u64,
-    has_met_strain: bool,
+    /// Entries from the log are work for the loops, so their rate stays wary.
+    pub is_for_snapshots: bool,
+    /// Since the last strain, and with the rate in use for snapshots.
+    calm_heartbeats: u64,
     /// Negative when overdrawn.
     balance: i64,
     accrued_at: Moment,
@@ -39,8 +45,15 @@ pub struct Budget {
 impl Budget {
     pub fn new(most_bytes_per_s: Option<u64>) -> Budget {
         let bytes_per_s = FIRST_BYTES_PER_S.min(most_bytes_per_s.unwrap_or(0) / 8).max(1);
-        let (has_met_strain, balance, accrued_at) = (false, 0, Moment(0));
-        Budget { most_bytes_per_s, bytes_per_s, has_met_strain, balance, accrued_at }
+        let (calm_heartbeats, balance, accrued_at) = (2 * WARY_HEARTBEATS, 0, Moment(0));
+        Budget {
+            most_bytes_per_s,
+            bytes_per_s,
+            is_for_snapshots: false,
+            calm_heartbeats,
+            balance,
+            accrued_at,
+        }
     }
 
     /// Call between catch-ups: what the last one could take says nothing of the next.
@@ -52,13 +65,18 @@ impl Budget {
     pub fn adjust(&mut self, strain: Strain, floor_bytes_per_s: u64, now: Moment) {
         let Some(most) = self.most_bytes_per_s else { return };
         let is_used = self.available(now) < self.burst_bytes();
-        self.has_met_strain |= strain == Strain::Present;
+        self.calm_heartbeats = if strain == Strain::Present {
+            0
+        } else {
+            self.calm_heartbeats + u64::from(is_used && self.is_for_snapshots)
+        };
+        let boldness = self.calm_heartbeats.saturating_sub(WARY_HEARTBEATS).min(8);
         let rate = match strain {
             Strain::Irrelevant => most,
             Strain::Present => self.bytes_per_s * 2 / 3,
             Strain::Absent if !is_used => self.bytes_per_s,
-            Strain::Absent if self.has_met_strain => self.bytes_per_s * 65 / 64 + STEP_BYTES_PER_S,
-            Strain::Absent => self.bytes_per_s * 5 / 4,
+            Strain::Absent if boldness == 0 => self.bytes_per_s * 65 / 64 + STEP_BYTES_PER_S,
+            Strain::Absent => self.bytes_per_s * (32 + boldness) / 32,
         };
         self.bytes_per_s = rate.min(most).max(LEAST_BYTES_PER_S.min(most) + floor_bytes_per_s);
     }
@@ -107,6 +125,7 @@ mod tests {
     /// The rate in MiB/s after each of some spells.
     fn rates(floor: u64, is_used: bool, spells: &[(Strain, usize)]) -> Vec<u64> {
         let (mut budget, mut now) = (Budget::new(Some(512 << 20)), Moment(0));
+        budget.is_for_snapshots = true;
         let spell = |&(strain, heartbeats): &(Strain, usize)| {
             for _ in 0..heartbeats {
                 now = now + Duration::from_millis(125);
@@ -122,6 +141,11 @@ mod tests {
     #[test]
     fn the_rate_is_quick_to_rise_only_until_it_meets_strain() {
         assert_eq!(rates(0, true, &[(Absent, 8), (Present, 2), (Absent, 8)]), [95, 42, 56]);
+    }
+
+    #[test]
+    fn strain_at_the_start_is_forgotten_within_four_seconds() {
+        assert_eq!(rates(0, true, &[(Present, 2), (Absent, 32)]), [7, 512]);
     }
 
     #[test]

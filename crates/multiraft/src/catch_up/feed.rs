@@ -302,6 +302,7 @@ impl Feed {
         }
         if most_urgent(self.tasks.by_snapshot).is_some() {
             let floor = self.snapshot_floor(node);
+            self.snapshot_budget.is_for_snapshots = true;
             self.snapshot_budget.adjust(strain, floor, now);
             self.floor_bytes_per_s += floor;
         } else {

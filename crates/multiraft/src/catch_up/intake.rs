@@ -21,6 +21,9 @@ use crate::{Config, Identity, Map};
 const GRANT_INTERVAL: Duration = Duration::from_millis(10);
 /// Granted to one peer and not yet received. It must fit in a link's queue.
 const MAX_CREDIT_BYTES: usize = 3 << 20;
+/// Quick snapshots may have more, or a sender's lanes would each wait for a round trip between reads.
+pub const MAX_SNAPSHOT_CREDIT_BYTES: usize = 8 << 20;
+const CREDIT_TIME: Duration = Duration::from_millis(40);
 /// Senders repeat their want on every heartbeat, so this much silence ends it.
 const WANT_LIFETIME: Duration = Duration::from_millis(600);
 /// A commit's snapshots are installed this far apart, since each sets off work on its neighbours. But
@@ -194,6 +197,7 @@ impl Intake {
             None => self.budget.restart(),
             Some(Want { urgency, floor_bytes_per_s, .. }) => {
                 let strain = if urgency == Urgency::Stalled { Strain::Irrelevant } else { strain };
+                self.budget.is_for_snapshots = self.arrivals.unsaved_bytes() > 0;
                 self.budget.adjust(strain, floor_bytes_per_s, now);
             }
         }
@@ -260,6 +264,12 @@ impl Intake {
 
     pub fn set_slow(&mut self, is_disk_slow: bool, config: &Config) {
         self.max_credit_bytes = max_credit_bytes(is_disk_slow, config);
+        if !is_disk_slow && self.arrivals.unsaved_bytes() > 0 {
+            let bytes = (self.received.bytes_per_s * CREDIT_TIME.as_secs_f64()) as usize;
+            let share = bytes.min(config.checkpoint_bytes / 4) / self.wants().count().max(1);
+            self.max_credit_bytes =
+                self.max_credit_bytes.max(share.min(MAX_SNAPSHOT_CREDIT_BYTES) as u64);
+        }
     }
 
     /// All wants together, while any of a snapshot is in memory.

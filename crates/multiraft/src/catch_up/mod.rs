@@ -27,7 +27,7 @@ use flotilla_types::BatchNo;
 pub use self::arrivals::{Writing, WritingDone};
 pub use self::budget::Strain;
 pub use self::feed::{Feed, Reach, Surroundings};
-pub use self::intake::Intake;
+pub use self::intake::{Intake, MAX_SNAPSHOT_CREDIT_BYTES};
 pub use self::io_urgency::{Clients, IoUrgency};
 pub use self::read::{CatchUpRead, CatchUpReadDone};
 pub use self::scan::Scanned;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use flotilla_multiraft::{Channel, Frame};
+use flotilla_multiraft::{Channel, Frame, MAX_SNAPSHOT_CREDIT_BYTES};
 use flotilla_types::NodeId;
 use mio::event::Event;
 use mio::{Registry, Token};
@@ -161,7 +161,8 @@ impl Session {
     pub fn queue(&mut self, frame: Frame, connector: &Arc<Connector>) -> bool {
         let dial = || BulkOut {
             connection: None,
-            outbox: Outbox::new(self.queue_bytes),
+            // The host keeps these frames anyway, until they are acknowledged.
+            outbox: Outbox::new(self.queue_bytes + MAX_SNAPSHOT_CREDIT_BYTES),
             _dial: connector.dial(self.peer, Channel::Bulk, self.id),
         };
         let outbox = match frame.channel {

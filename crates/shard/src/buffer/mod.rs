@@ -53,6 +53,8 @@ pub(crate) struct Buffer {
     pub segments: Vec<Arc<Segments>>,
     /// Likewise, of a backup. A buffer that has any has no entries.
     chunks: Vec<Bytes>,
+    /// Once it is frozen: how many those and the earlier checkpoints' are.
+    pub chunks_held: u32,
 }
 
 /// A Bloom filter of a buffer's groups, with one bit for each. Most buffers have about ten.
