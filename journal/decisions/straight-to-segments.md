@@ -28,3 +28,6 @@ Only the last was built. The others were turned down on paper.
 - **Bytes now reach the disk before any commit,** so a crash could leave them on a node whose saved horizon said that it had purged. A commit now saves the horizon first.
   At first that was done whenever the horizon fell, and two stories with commits of 5 s ran out of time. A node that claims nothing need not wait.
 - **A sender spent a sixth of its time** asking whether each stored request id was also among those in memory. It now compares dates first.
+- **A node with a slow disk refused two writes** in a story. Snapshots' commits took turns with its checkpoints, and each takes a slow sync however little it holds. Checkpoints now adopt segments too.
+- **The shard's model needed a second fetch for one command.** We guessed that pieces gave a period too many packs of ids, and limited that, to no effect.
+  The cause was older: reading ahead could use up the budget while the command's own blocks were awaited.

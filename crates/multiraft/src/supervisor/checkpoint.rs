@@ -10,8 +10,9 @@
 //! A saved replica includes its vote, membership and whole unapplied tail. So afterwards no group,
 //! however idle or stuck, needs anything older from the log.
 //!
-//! Snapshots that are arriving go in commits of their own, at any stage but Writing. Those save no
-//! replica and let go of no log, so a refill neither waits for live shards nor has them saved again.
+//! Every commit adopts what has been written of arriving snapshots. They also get commits of their own, which
+//! save no replica and let go of no log, so a refill neither waits for live shards nor has them saved again.
+//! On a slow disk such a commit would hold up a checkpoint that has begun, so they wait for that.
 //!
 //! The log in turn relies on the engine, which alone holds what came by snapshot. So each names how
 //! far the other must reach, and a restart notices if either is missing or an old copy.
@@ -251,6 +252,7 @@ impl Checkpointer {
         syncs: &Syncs,
         testimony: &Testimony,
         retention: &mut Retention,
+        intake: &mut Intake,
         is_awaited: bool,
         out: &mut Output,
     ) {
@@ -271,6 +273,7 @@ impl Checkpointer {
             Stage::Syncing { through, mut parts } if through <= syncs.synced => {
                 parts[0].is_unhurried = !is_awaited;
                 (self.node.replay_from, self.node.must_reach) = (self.began, through);
+                parts[0].shards = intake.freeze();
                 self.commit(parts, out);
                 Stage::Writing
             }
@@ -279,10 +282,20 @@ impl Checkpointer {
     }
 
     /// Call after [`advance`](Self::advance), so that a refill cannot keep a checkpoint waiting.
-    pub fn write_snapshots_if_due(&mut self, now: Moment, intake: &mut Intake, out: &mut Output) {
+    pub fn write_snapshots_if_due(
+        &mut self,
+        now: Moment,
+        intake: &mut Intake,
+        is_disk_slow: bool,
+        out: &mut Output,
+    ) {
         out.jobs.extend(std::iter::from_fn(|| intake.arrivals.next_job(now)).map(Job::arrival));
-        let is_free = !self.is_writing_snapshots && !matches!(self.stage, Stage::Writing);
-        if is_free && intake.arrivals.is_commit_due(now) {
+        let is_free = match self.stage {
+            Stage::Idle => true,
+            Stage::Saving { .. } | Stage::Syncing { .. } => !is_disk_slow || intake.is_awaited(),
+            Stage::Writing => false,
+        };
+        if is_free && !self.is_writing_snapshots && intake.arrivals.is_commit_due(now) {
             self.is_writing_snapshots = true;
             self.commit(vec![Checkpoint { shards: intake.freeze(), ..Checkpoint::default() }], out);
         }

@@ -116,8 +116,8 @@ impl Supervisor {
     fn on_checkpoint(&mut self, view: Arc<dyn View>) {
         self.view = view;
         let now = self.vitals.now.moment;
+        self.intake.on_written(now, self.peers.any_has_load());
         if self.checkpointer.on_snapshots_written() {
-            self.intake.on_written(now, self.peers.any_has_load());
             return;
         }
         self.counters.checkpoints += 1;

@@ -110,9 +110,17 @@ impl Supervisor {
         self.collect(workers, out);
         let testimony = self.gate.check.testimony();
         let is_awaited = self.vitals.health.catching_up || self.vitals.health.disk_low;
-        self.checkpointer.advance(&self.syncs, testimony, &mut self.retention, is_awaited, out);
+        self.checkpointer.advance(
+            &self.syncs,
+            testimony,
+            &mut self.retention,
+            &mut self.intake,
+            is_awaited,
+            out,
+        );
         self.let_batches_through(was_log_full);
-        self.checkpointer.write_snapshots_if_due(now, &mut self.intake, out);
+        let is_disk_slow = self.config.is_slow_sync(self.syncs.usual_wait);
+        self.checkpointer.write_snapshots_if_due(now, &mut self.intake, is_disk_slow, out);
         self.check_healing(workers, out);
         out.refill_due = self.refill == Refill::Due;
         let is_heartbeat = std::mem::take(&mut self.owes_heartbeat);

@@ -24,7 +24,7 @@ impl Rig {
         for number in 0..3 {
             let value = format!("value {number} {}", "x".repeat(1000)).into();
             let write = Write {
-                id: RequestId::from_parts(wall, &[number; 10]),
+                id: RequestId::NONE,
                 partition: "room".into(),
                 guards: Vec::new(),
                 mutations: [Mutation::Put { key: vec![number].into(), value }].into(),
