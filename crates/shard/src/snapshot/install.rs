@@ -29,6 +29,8 @@ pub(crate) struct Chunk<'a> {
     entries: Decoder<'a>,
     /// Keys rise, and a pack takes up the keys of all its records.
     pub(super) last_key: Key,
+    /// This process has checked every entry before, and the checksum shows that none has changed.
+    pub(super) is_known: bool,
 }
 
 pub(super) enum Entry<'a> {
@@ -95,7 +97,15 @@ impl<'a> Chunk<'a> {
             return Err(IMPOSSIBLE);
         }
         let beginning = &content[..content.len() - decoder.0.len()];
-        Ok(Chunk { number, header, max_ages, beginning, entries: decoder, last_key: Key::new() })
+        Ok(Chunk {
+            number,
+            header,
+            max_ages,
+            beginning,
+            entries: decoder,
+            last_key: Key::new(),
+            is_known: false,
+        })
     }
 
     /// Checks each entry, as [`Shard::absorb`] does.
@@ -155,6 +165,10 @@ impl<'a> Chunk<'a> {
         }
         let mut key = space.head(slot);
         key.extend_from_slice(self.entries.blob()?);
+        if self.is_known {
+            let (token, kind) = Parts::of(&key).map(|it| (it.partition.token, it.kind))?;
+            return Ok(Some((Some(token), Entry::Stored(kind, key, self.entries.blob()?))));
+        }
         require(key > self.last_key)?;
         let (value, mut last_key) = (self.entries.blob()?, Key::from_slice(&key));
         let (token, kind) = self.check(&mut last_key, value)?;

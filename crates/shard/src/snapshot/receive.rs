@@ -18,7 +18,6 @@ use crate::keys::{ID_PERIOD, Key, Kind, Space};
 use crate::max_ages::Lapsed;
 use crate::pack::{Joiner, Origin};
 use crate::request_ids::{IdSet, JOIN, packs};
-use crate::scoped_id::ScopedId;
 use crate::shard::ChunkCount;
 use crate::{Engine, EngineError, Segments, Shard, Slot, SlotRange};
 
@@ -34,6 +33,13 @@ pub struct Piece {
 pub struct WrittenPiece {
     segments: Arc<Segments>,
     rest: Rest,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Source {
+    Snapshot,
+    /// Its chunks were [checked](crate::CheckedChunk) when they came, and none of it stays in memory.
+    Backup,
 }
 
 /// What belongs in a shard's memory.
@@ -55,8 +61,7 @@ pub fn write_pieces(pieces: &[Piece], engine: &dyn Engine) -> Result<Outcomes, E
     let mut rests = Vec::new();
     let segments = Arc::new(engine.write_segments(&mut |store| {
         for Piece { slot, chunks } in pieces {
-            let is_recent = |id: ScopedId, header: &Header| id.time() >= header.ids.wall();
-            rests.push(match write_chunks((*slot).into(), chunks, is_recent, store) {
+            rests.push(match write_chunks((*slot).into(), chunks, Source::Snapshot, store) {
                 Err(EngineError::Malformed(malformed)) => Err(malformed),
                 rest => Ok(rest?),
             });
@@ -74,13 +79,13 @@ pub(crate) fn write_restored(
     chunks: &[Bytes],
     store: &mut Store,
 ) -> Result<(), EngineError> {
-    write_chunks(replica, chunks, |_, _| false, store).map(drop)
+    write_chunks(replica, chunks, Source::Backup, store).map(drop)
 }
 
 fn write_chunks(
     SlotRange { slot, tokens }: SlotRange,
     chunks: &[Bytes],
-    stays_in_memory: impl Fn(ScopedId, &Header) -> bool,
+    source: Source,
     store: &mut Store,
 ) -> Result<Rest, EngineError> {
     let (mut rest, mut joiner, mut last_key) = (Rest::default(), Joiner::default(), Key::new());
@@ -89,13 +94,16 @@ fn write_chunks(
     let mut is_first = false;
     for chunk in chunks {
         let mut chunk = Chunk::open(chunk)?;
-        chunk.last_key = last_key;
+        (chunk.last_key, chunk.is_known) = (last_key, source == Source::Backup);
+        let wall = chunk.header.ids.wall();
         is_first |= chunk.number == 0;
         while let Some((token, entry)) = chunk.next_entry(slot)? {
             match entry {
                 _ if token.is_some_and(|token| !tokens.contains(token)) => {}
                 Entry::Lapsed(lapsed) => rest.lapsed.push(lapsed),
-                Entry::Id(id, it) if !stays_in_memory(id, &chunk.header) => ids.push((id, it)),
+                Entry::Id(id, it) if source == Source::Backup || id.time() < wall => {
+                    ids.push((id, it))
+                }
                 Entry::Id(id, outcome) => rest.ids.insert(id, outcome),
                 Entry::Stored(Kind::Pack, key, value) => {
                     value.clone_into(&mut pack);
