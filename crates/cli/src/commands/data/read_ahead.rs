@@ -19,11 +19,21 @@ pub struct ReadAhead<R, F: Future> {
     guesses: FuturesOrdered<F>,
     starts: VecDeque<u64>,
     pages_read: usize,
+    /// Of the last page's positions, and how much less each guess goes on by.
+    last_span: u64,
+    margin: u64,
 }
 
 impl<R: Fn(u64, u32) -> F, F: Future<Output = Result<LogPage, Error>>> ReadAhead<R, F> {
     pub fn new(read: R) -> Self {
-        ReadAhead { read, guesses: FuturesOrdered::new(), starts: VecDeque::new(), pages_read: 0 }
+        ReadAhead {
+            read,
+            guesses: FuturesOrdered::new(),
+            starts: VecDeque::new(),
+            pages_read: 0,
+            last_span: 0,
+            margin: 0,
+        }
     }
 
     /// The page at `from`, which follows the last one, for a caller who wants `wanted` more records.
@@ -58,7 +68,12 @@ impl<R: Fn(u64, u32) -> F, F: Future<Output = Result<LogPage, Error>>> ReadAhead
         let (true, Some(end), [first, .., last]) = (page.more, page.end, &page.records[..]) else {
             return;
         };
-        let step = ((last.position - first.position) / 8 * 7).max(1);
+        let span = last.position - first.position;
+        let change = span.abs_diff(std::mem::replace(&mut self.last_span, span));
+        // The more even the log has been, the less a guess need allow for.
+        self.margin =
+            (self.margin / 4 * 3).max(change.saturating_mul(4)).clamp(span / 64, span / 8);
+        let step = (span - self.margin).max(1);
         let ahead = MOST_AHEAD.min(self.pages_read).min(wanted / page.records.len());
         self.pages_read += 1;
         while self.starts.len() < ahead {

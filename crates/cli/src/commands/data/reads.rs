@@ -6,7 +6,9 @@ use bytes::Bytes;
 use flotilla_client::Client;
 use flotilla_proto::v1::ScanRequest;
 use flotilla_types::{Error, LogPage, LogRange, Query, WallTime, limits};
+use futures::FutureExt;
 use serde_json::{Value, json};
+use tokio::runtime::Builder;
 
 use super::read_ahead::ReadAhead;
 use super::show::{item_json, note_trim, page_json, print_line, print_record, set_bytes};
@@ -14,6 +16,9 @@ use super::times::parse_since;
 use super::{raw, read_many};
 use crate::ClientOptions;
 use crate::exit::Failure;
+
+/// One cannot receive and decode a log's pages as fast as a node sends them.
+const READING_THREADS: usize = 3;
 
 #[derive(clap::Args)]
 pub struct Get {
@@ -142,8 +147,16 @@ impl Read {
             let file = self.many.expect("clap requires one or the other");
             return read_many::run(&file, range, limit, self.edits, &self.options).await;
         };
-        let client = self.options.connect().await?;
-        let page = read_pages(&client, &partition, &log, range, limit, self.edits).await?;
+        let (options, edits) = (self.options.clone(), self.edits);
+        let threads =
+            Builder::new_multi_thread().worker_threads(READING_THREADS).enable_all().build()?;
+        let reading = threads.spawn(async move {
+            let client = options.connect().await?;
+            anyhow::Ok(read_pages(&client, &partition, &log, range, limit, edits).await?)
+        });
+        let page = reading.await;
+        threads.shutdown_background();
+        let page = page??;
         if self.options.json {
             return self.options.print(&page_json(&page, self.edits), "");
         }
@@ -168,7 +181,12 @@ pub async fn read_pages(
     let read = |range, room| client.read_log(partition.clone(), log.clone(), range, room, edits);
     // Later pages go by position, and a wrong clock may have left earlier dates there.
     let since = if let LogRange::Since(time) = range { time } else { Default::default() };
-    let mut ahead = ReadAhead::new(|from, room| read(LogRange::From(from), room));
+    let mut ahead = ReadAhead::new(|from, room| {
+        let (client, partition, log) = (client.clone(), partition.clone(), log.clone());
+        let page =
+            async move { client.read_log(partition, log, LogRange::From(from), room, edits).await };
+        tokio::spawn(page).map(|page| page.expect("a read does not panic"))
+    });
     while all.more
         && let Some(room) = room_left(limit, all.records.len())
     {
