@@ -29,5 +29,6 @@ Only the last was built. The others were turned down on paper.
   At first that was done whenever the horizon fell, and two stories with commits of 5 s ran out of time. A node that claims nothing need not wait.
 - **A sender spent a sixth of its time** asking whether each stored request id was also among those in memory. It now compares dates first.
 - **A node with a slow disk refused two writes** in a story. Snapshots' commits took turns with its checkpoints, and each takes a slow sync however little it holds. Checkpoints now adopt segments too.
+  It then refused four, after two slow syncs in a row: the story had passed by luck. A leader that is behind as a follower, and still refuses, now hands over at once.
 - **The shard's model needed a second fetch for one command.** We guessed that pieces gave a period too many packs of ids, and limited that, to no effect.
   The cause was older: reading ahead could use up the budget while the command's own blocks were awaited.

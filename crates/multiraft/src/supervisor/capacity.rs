@@ -51,9 +51,10 @@ impl Supervisor {
         let have_others_room = self.vitals.majority_pressure < THROTTLED;
         let meter = &mut self.vitals.meter;
         meter.backlogged_since = is_backlogged.then(|| meter.backlogged_since.unwrap_or(awake));
-        // A shorter backlog is only a checkpoint that is late.
+        // A shorter backlog is only a checkpoint that is late, unless the node has no other load left to shed.
+        let is_spared = health.keeps_room && health.catching_up;
         let is_stuck = meter.backlogged_since.is_some_and(|since| awake - since >= 2 * limit)
-            || meter.refused_for >= 2 * limit && have_others_room;
+            || (meter.refused_for >= 2 * limit || is_backlogged && is_spared) && have_others_room;
         let stall = match health.disk_stalled {
             _ if meter.links_stalled => Some(Reason::LinksStalled),
             true if self.vitals.fetches.stuck_for(awake) >= limit => Some(Reason::ReadsStalled),
