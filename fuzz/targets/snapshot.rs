@@ -9,10 +9,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_fuzz::replica::{KINDS, Replica, START, queries, set_max_ages, write};
 use flotilla_fuzz::sow;
-use flotilla_shard::{Command, RestoreStep};
+use flotilla_shard::{CheckedChunk, Command, RestoreStep};
 use flotilla_types::Epoch;
 use flotilla_types::codec::{Decoder, Encode};
 
+const BESIDE_LOG: u8 = 4;
 const KEEP_CHECKSUMS: u8 = 1;
 const AS_RESTORE: u8 = 2;
 
@@ -30,6 +31,12 @@ fn seeds() -> Vec<Vec<u8>> {
 
 fn restore(replica: &mut Replica, step: RestoreStep) -> bool {
     step.check().is_ok() && replica.apply(Command::restore(1, step), START).is_ok()
+}
+
+fn load(replica: &mut Replica, chunk: Bytes) -> bool {
+    CheckedChunk::new(chunk).is_ok_and(|chunk| {
+        restore(replica, RestoreStep::Head(&chunk.head)) && replica.shard.load_chunk(1, &chunk)
+    })
 }
 
 /// A restart and a snapshot must both keep the state as it is.
@@ -67,6 +74,10 @@ libfuzzer_sys::fuzz_target!(init: sow("snapshot", seeds()), |input: &[u8]| {
         }
         let (chunk, before) = (Bytes::from(chunk), replica.digest());
         let is_taken = match is_restore {
+            true if flags & BESIDE_LOG != 0 => match load(&mut replica, chunk) {
+ true => true,
+ false => return,
+ },
             true => restore(&mut replica, RestoreStep::Chunk(&chunk)),
             false if replica.install(std::slice::from_ref(&chunk)).is_err() => return,
  false => true,
@@ -74,6 +85,9 @@ libfuzzer_sys::fuzz_target!(init: sow("snapshot", seeds()), |input: &[u8]| {
         taken += u32::from(is_taken);
         assert!(is_taken || replica.digest() == before, "a refused chunk changed the shard");
     }
+    if flags & BESIDE_LOG != 0 {
+ replica.restart();
+}
     if is_restore {
         restore(&mut replica, RestoreStep::Finish { chunks: taken });
     }

@@ -23,6 +23,7 @@ Only the last was built.
 - **Storing a chunk twice is not harmless,** as we first assumed: packs are joined differently, and would overlap. So the count is saved with the data.
 - **A checkpoint's list of changed rooms would have called restored rooms quiet,** since it lists only buffered entries. Such a checkpoint now lists nothing for that shard.
 - **A snapshot from before the finish can replace a replica that had everything.** So the leader counts a majority again after the finish.
+- **Two sound chunks that overlap stopped every replica's node,** as a review found: the checkpoint's keys were out of order. Such a chunk is now refused.
 - **A node that misses a restore must not count its stopped replicas as bad blocks,** or it would take its disk for failing.
 
 The old command stays, since logs of formats 3 and 4 must replay. The simulator's model has no restores, so this path is tested in the shard's tests and on real nodes.

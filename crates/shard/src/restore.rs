@@ -7,6 +7,7 @@
 //! Invariant: a replica passes the finish only if it can read every chunk's entries. Any other stops there,
 //! and is refilled. Until then replicas differ in what they hold, so snapshots and digests leave it all out.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -15,6 +16,7 @@ use flotilla_types::{Effect, Effects, Epoch, Error, MaxAgeRules, WallTime, limit
 
 use crate::Shard;
 use crate::header::{Header, LEAP, LONGEST_JUMP};
+use crate::keys::Key;
 use crate::request_ids::JOIN;
 use crate::shard::ChunkCount;
 use crate::snapshot::Chunk;
@@ -58,12 +60,14 @@ pub struct CheckedChunk {
     pub number: u32,
     /// What every replica must agree on: the shard's header and its maximum ages.
     pub head: Bytes,
+    keys: Option<Arc<RangeInclusive<Key>>>,
 }
 
 impl CheckedChunk {
     pub fn new(bytes: Bytes) -> Result<CheckedChunk, Malformed> {
         let chunk = open_chunk(&bytes)?;
-        Ok(CheckedChunk { number: chunk.number, head: chunk.into_head()?, bytes })
+        let (number, (head, keys)) = (chunk.number, chunk.into_head()?);
+        Ok(CheckedChunk { bytes, number, head, keys: keys.map(Arc::new) })
     }
 
     pub fn bytes(&self) -> &Bytes {
@@ -164,6 +168,17 @@ impl Shard {
         self.buffers().any(|buffer| !buffer.chunks().is_empty())
     }
 
+    /// A checkpoint writes its chunks as they come, so their keys must rise.
+    pub fn check_order(&self, chunk: &CheckedChunk) -> Result<(), Error> {
+        let mut earlier = self.buffers().flat_map(|buffer| buffer.chunks().iter().rev());
+        match earlier.find_map(|it| it.keys.as_ref()).zip(chunk.keys.as_ref()) {
+            Some((last, next)) if next.start() <= last.end() => {
+                Err(invalid("a chunk overlaps the one before it"))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Gives the next checkpoint the chunk, and returns true, if it is the next that this replica lacks.
     ///
     /// It takes none before the first head, since compactions would judge the entries by another's time and rules.
@@ -174,14 +189,14 @@ impl Shard {
         // A checkpoint cannot merge chunks with entries that came through the log.
         let is_unmixed =
             self.memory.as_ref().is_none_or(|it| it.active.groups() + it.ids.buffered_bytes() == 0);
-        if !(is_next && has_head && is_unmixed) {
+        if !(is_next && has_head && is_unmixed) || self.check_order(chunk).is_err() {
             return false;
         }
         for dates in self.header.ids.remembered().within(WallTime(0)..WallTime::END) {
             self.evicted_ids.insert(dates, JOIN, self.header.ids.wall());
         }
         self.chunks = ChunkCount::of_backup(chunk.number + 1);
-        self.change().active.add_chunk(chunk.bytes.clone());
+        self.change().active.add_chunk(chunk.clone());
         true
     }
 

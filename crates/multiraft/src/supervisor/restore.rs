@@ -5,7 +5,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use flotilla_shard::{CheckedChunk, RestoreProgress};
-use flotilla_types::{NodeId, ShardId};
+use flotilla_types::{Error, NodeId, ShardId};
 
 use super::Supervisor;
 use super::pressure::THROTTLED;
@@ -25,7 +25,7 @@ pub enum Loading {
 }
 
 impl Supervisor {
-    /// What the replica then holds of `backup`, or `None` if it is not to be counted on. While the answer is
+    /// What the replica then holds of `backup`, or an error if it is not to be counted on. While the answer is
     /// pending, ask again soon.
     pub fn load(
         &mut self,
@@ -33,17 +33,21 @@ impl Supervisor {
         shard: ShardId,
         backup: u64,
         step: &Loading,
-    ) -> Poll<Option<RestoreProgress>> {
+    ) -> Poll<Result<RestoreProgress, Error>> {
         let replica = worker.replicas.replica_mut(shard);
         let replica = replica.filter(|it| it.stop_reason().is_none() && !it.is_quarantined());
-        let Some(state) = replica.map(|it| it.state()) else { return Poll::Ready(None) };
+        let Some(state) = replica.map(|it| it.state()) else {
+            return Poll::Ready(Err(Error::NoQuorum));
+        };
         // It will soon have applied what its leader has, unless the node is far behind.
         let is_far_behind = self.vitals.health.catching_up || self.vitals.health.congested;
-        let when_behind = if is_far_behind { Poll::Ready(None) } else { Poll::Pending };
+        let when_behind =
+            if is_far_behind { Poll::Ready(Err(Error::NoQuorum)) } else { Poll::Pending };
         let Some(mut held) = state.holding(backup) else { return when_behind };
         match step {
             _ if held.finished => {}
             Loading::Chunk(chunk) if chunk.number == held.chunks => {
+                state.check_order(chunk)?;
                 self.intake.restoring_until = self.vitals.now.moment + HURRY_FOR;
                 if !self.has_room_for_chunks() {
                     return Poll::Pending;
@@ -60,7 +64,7 @@ impl Supervisor {
             Loading::AwaitFinish => return when_behind,
             Loading::Count | Loading::Chunk(_) | Loading::AwaitSync => {}
         }
-        Poll::Ready(Some(held))
+        Poll::Ready(Ok(held))
     }
 
     fn has_room_for_chunks(&self) -> bool {

@@ -14,7 +14,6 @@ use std::mem;
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
-use bytes::Bytes;
 use flotilla_types::prefetch::prefetch;
 use foldhash::fast::RandomState;
 use hashbrown::{HashTable, hash_table};
@@ -22,9 +21,9 @@ use hashbrown::{HashTable, hash_table};
 pub(crate) use self::overlay::Overlay;
 pub(crate) use self::page::Entry;
 use self::page::{Page, Place};
-use crate::Segments;
 use crate::drops::Drops;
 use crate::keys::{self, Key, Space};
+use crate::{CheckedChunk, Segments};
 
 /// Up to this size a buffer is one page, which moves as it grows. Then it adds pages.
 const FIRST_PAGE_BYTES: usize = 8 << 10;
@@ -52,7 +51,7 @@ pub(crate) struct Buffer {
     /// Of a snapshot. Nothing can read them until the checkpoint.
     pub segments: Vec<Arc<Segments>>,
     /// Likewise, of a backup. A buffer that has any has no entries.
-    chunks: Vec<Bytes>,
+    chunks: Vec<CheckedChunk>,
     /// Once it is frozen: how many those and the earlier checkpoints' are.
     pub chunks_held: u32,
 }
@@ -173,13 +172,14 @@ impl Buffer {
         self.put(&Space::Marks.twin(key), &write_value);
     }
 
-    pub fn add_chunk(&mut self, chunk: Bytes) {
-        (self.full_bytes, self.installed) = (self.full_bytes + chunk.len(), true);
+    pub fn add_chunk(&mut self, chunk: CheckedChunk) {
+        (self.full_bytes, self.installed) =
+            (self.full_bytes + chunk.bytes().len() + chunk.head.len(), true);
         self.chunks.push(chunk);
     }
 
     #[inline]
-    pub fn chunks(&self) -> &[Bytes] {
+    pub fn chunks(&self) -> &[CheckedChunk] {
         &self.chunks
     }
 

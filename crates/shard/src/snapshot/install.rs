@@ -1,6 +1,8 @@
 //! Reads a chunk. It admits only what commands could have made, since the rest of the crate trusts what
 //! is stored.
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
 use flotilla_types::Token;
 use flotilla_types::codec::{Decoder, Malformed};
@@ -113,16 +115,19 @@ impl<'a> Chunk<'a> {
         self.decode_entries(Slot(0), |_, _| {})
     }
 
-    /// Checks each entry, and returns a chunk with only those that are of no partition.
-    pub fn into_head(mut self) -> Result<Bytes, Malformed> {
-        let mut head = self.beginning.to_vec();
-        self.decode_entries(Slot(0), |_, entry| {
-            if let Entry::Lapsed(lapsed) = entry {
+    /// Checks each entry. Returns a chunk with only those that are of no partition, and the keys that the
+    /// others take up in slot 0.
+    pub fn into_head(mut self) -> Result<(Bytes, Option<RangeInclusive<Key>>), Malformed> {
+        let (mut head, mut first_key) = (self.beginning.to_vec(), None);
+        self.decode_entries(Slot(0), |_, entry| match entry {
+            Entry::Lapsed(lapsed) => {
                 head.push(Space::Headers as u8);
                 lapsed.encode(&mut head);
             }
+            Entry::Stored(_, key, _) => _ = first_key.get_or_insert(key),
+            Entry::Id(..) => {}
         })?;
-        Ok(seal_chunk(head))
+        Ok((seal_chunk(head), first_key.map(|first| first..=self.last_key)))
     }
 
     /// Each has been checked.

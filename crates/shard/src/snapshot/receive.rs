@@ -19,7 +19,7 @@ use crate::max_ages::Lapsed;
 use crate::pack::{Joiner, Origin};
 use crate::request_ids::{IdSet, JOIN, packs};
 use crate::shard::ChunkCount;
-use crate::{Engine, EngineError, Segments, Shard, Slot, SlotRange};
+use crate::{CheckedChunk, Engine, EngineError, Segments, Shard, Slot, SlotRange};
 
 /// Some consecutive chunks, which the shard in this slot has [received](Shard::receive).
 #[derive(Debug)]
@@ -38,7 +38,7 @@ pub struct WrittenPiece {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Source {
     Snapshot,
-    /// Its chunks were [checked](crate::CheckedChunk) when they came, and none of it stays in memory.
+    /// Its chunks were [checked](CheckedChunk) when they came, and none of it stays in memory.
     Backup,
 }
 
@@ -76,10 +76,11 @@ pub fn write_pieces(pieces: &[Piece], engine: &dyn Engine) -> Result<Outcomes, E
 /// Stores the part of a backup's chunks that is within the replica's tokens.
 pub(crate) fn write_restored(
     replica: SlotRange,
-    chunks: &[Bytes],
+    chunks: &[CheckedChunk],
     store: &mut Store,
 ) -> Result<(), EngineError> {
-    write_chunks(replica, chunks, Source::Backup, store).map(drop)
+    let chunks = Vec::from_iter(chunks.iter().map(|it| it.bytes().clone()));
+    write_chunks(replica, &chunks, Source::Backup, store).map(drop)
 }
 
 fn write_chunks(

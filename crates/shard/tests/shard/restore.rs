@@ -241,3 +241,18 @@ fn no_checkpoints_list_calls_a_restored_room_quiet() {
     let page = copy.shard.recent_records(&ROOM, &LOG, 6, true, &lists, &copy.view);
     assert_eq!(page, Ok(None), "it takes a read to tell");
 }
+
+#[test]
+fn a_chunk_that_overlaps_the_one_before_is_refused_and_fails_no_checkpoint() {
+    let ((mut original, ..), mut copy) = (original(), Replica::in_memory());
+    let mut cut = |bytes| checked(&chunks(original.shard.snapshot(&original.view), bytes));
+    let whole = cut(usize::MAX).remove(0);
+    let end = cut(whole.bytes().len() / 2).remove(1);
+    step(&mut copy, RestoreStep::Claim(Epoch(1))).unwrap();
+    let taken = [whole, end].map(|chunk| {
+        step(&mut copy, RestoreStep::Head(&chunk.head)).unwrap();
+        (copy.shard.check_order(&chunk).is_ok(), copy.shard.load_chunk(BACKUP, &chunk))
+    });
+    copy.checkpoint();
+    assert_eq!(taken, [(true, true), (false, false)]);
+}

@@ -53,7 +53,7 @@ impl BackupService {
                 Awaited::Finish => Loading::AwaitFinish,
             },
         };
-        restore.ask_own_replica(&own).await.ok_or(Error::NoQuorum)
+        restore.ask_own_replica(&own).await
     }
 }
 
@@ -132,13 +132,16 @@ impl Restore<'_> {
             asked.push(async move {
                 let held = match node == us {
                     true => self.ask_own_replica(step).await,
-                    false => self.ask_peer(node, step).await,
+                    false => self.ask_peer(node, step).await.ok_or(Error::NoQuorum),
                 };
-                Some(node).zip(held)
+                held.map(|held| (node, held))
             });
         }
         let (deadline, mut answers, mut count) = (Instant::now() + PATIENCE, Vec::new(), None);
         while let Ok(Some(answer)) = timeout_at(deadline, asked.next()).await {
+            if let Err(refusal @ Error::Invalid(_)) = answer {
+                return Err(refusal);
+            }
             answers.extend(answer);
             count = held_by_majority(&report.membership, us, &answers);
             if count.is_some() && matches!(step, Loading::AwaitFinish) {
@@ -164,7 +167,7 @@ impl Restore<'_> {
         Some(RestoreProgress { chunks, finished })
     }
 
-    async fn ask_own_replica(&self, step: &Loading) -> Option<RestoreProgress> {
+    async fn ask_own_replica(&self, step: &Loading) -> Result<RestoreProgress, Error> {
         let (Restore { shard, backup, .. }, host) = (self, &self.front.host);
         let (deadline, mut pause) = (Instant::now() + PATIENCE, Duration::from_millis(1));
         while Instant::now() < deadline {
@@ -172,12 +175,13 @@ impl Restore<'_> {
             let load = move |worker: &mut _, hub: &Mutex<Hub>| {
                 hub.lock().supervisor.load(worker, shard, backup, &step)
             };
-            if let Poll::Ready(held) = host.ask(host.workers().owner(shard), load).await? {
+            let answer = host.ask(host.workers().owner(shard), load).await;
+            if let Poll::Ready(held) = answer.ok_or(Error::NoQuorum)? {
                 return held;
             }
             sleep(pause).await;
             pause = LONGEST_PAUSE.min(2 * pause);
         }
-        None
+        Err(Error::NoQuorum)
     }
 }
