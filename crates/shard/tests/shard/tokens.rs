@@ -112,3 +112,14 @@ fn a_restore_takes_its_own_range_from_a_wider_shard_and_refuses_a_narrower_one()
     assert!(restored.send(&retry).unwrap()[0].version <= ROOMS as u64);
     assert!(restore(half(1), Slot(1).into()).is_err());
 }
+
+#[test]
+fn a_restore_from_a_wider_shard_stores_no_room_outside_its_own_range() {
+    let (mut source, mut target) = (written_to(Slot(1).into()), Replica::in_memory());
+    target.shard = Shard::new(half(1));
+    target.restore(&chunks(source.shard.snapshot(&source.view), 500));
+    // The same slot, as a shard of every token would read it.
+    let pages = list_partitions(&Shard::new(Slot(1)), &target.view, &[Bytes::new()], 0);
+    let stored = Vec::from_iter(pages.into_iter().flat_map(|(_, page)| page.names));
+    assert_eq!(stored, partitions(&written_to(half(1))));
+}

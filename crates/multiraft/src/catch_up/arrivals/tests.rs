@@ -120,3 +120,27 @@ fn nothing_is_written_until_a_lower_horizon_is_durable() {
     arrivals.on_committed(LATE);
     assert!(arrivals.next_job(LATE).is_some());
 }
+
+#[test]
+fn a_whole_snapshot_holds_up_a_purge_while_its_commit_is_under_way() {
+    let (Rig { mut arrivals, engine, .. }, jobs) = Rig::new(|_| {});
+    jobs.into_iter().for_each(|job| arrivals.on_job_done(job.run(&engine).unwrap(), LATE));
+    arrivals.freeze(&mut Vec::new());
+    assert_eq!(arrivals.headers().count(), 1);
+}
+
+#[test]
+fn a_snapshot_whose_last_chunk_is_refused_is_never_installed() {
+    let (Rig { mut arrivals, engine, first_chunk, mut abandoned, .. }, jobs) = Rig::new(|_| {});
+    jobs.into_iter().for_each(|job| arrivals.on_job_done(job.run(&engine).unwrap(), LATE));
+    let short = Slot(8);
+    arrivals.begin(arrivals.header(SLOT).unwrap().clone(), short);
+    arrivals.on_chunk(short, first_chunk).unwrap();
+    let job = arrivals.next_job(LATE).unwrap();
+    arrivals.on_job_done(job.run(&engine).unwrap(), LATE);
+    assert!(arrivals.on_chunk(short, "damaged".into()).is_err());
+    arrivals.on_end(short);
+    arrivals.freeze(&mut abandoned);
+    let whole = Vec::from_iter(arrivals.on_committed(LATE).iter().map(|(_, it)| it.slot()));
+    assert_eq!((whole, abandoned), (vec![SLOT], vec![short]));
+}

@@ -102,6 +102,14 @@ mod tests {
     }
 
     #[test]
+    fn a_plain_message_is_charged_for_its_values() {
+        let put = v1::PutRequest { value: vec![7; 100_000].into(), ..Default::default() };
+        let calls = vec![v1::Call { tag: 1, request: Some(v1::call::Request::Put(put)) }];
+        let message = v1::StreamRequest { timeout_ms: 9, calls }.encode_to_vec();
+        assert!(cost_of(&PlainMessage::check(&message.into()).unwrap()).bytes > 100_000);
+    }
+
+    #[test]
     fn each_call_reaches_its_owner_once_in_order_with_its_room_and_no_later_deadline() {
         let admission = Arc::new(Admission::new(Load { requests: 1000, bytes: 64 << 20 }));
         let (account, tokens) = (admission.open_account(), TokenMap::equal(400));
