@@ -33,6 +33,7 @@ fn seeds_that_once_stalled_break_no_promise() {
         1_000_024_419,
         980_003_744,
         1_100_026_466,
+        1_100_045_093,
         1_100_051_855,
         1_200_012_794,
         1_200_022_906,
@@ -54,12 +55,6 @@ fn a_leader_with_slow_checkpoints_and_a_distant_follower_is_replaced() {
 #[known_issue("crawling-candidate", stalls_up_to = 8, sometimes)]
 fn two_sound_voters_elect_a_leader_though_the_last_one_holds_more_behind_a_crawling_link() {
     run_seed(Seed(6_619_342_197), Detail::Nothing);
-}
-
-#[test]
-#[known_issue("crawling-candidate", stalls_up_to = 8, sometimes)]
-fn two_restarted_voters_elect_a_leader_though_the_last_one_asks_first_behind_a_crawling_link() {
-    run_seed(Seed(1_100_045_093), Detail::Nothing);
 }
 
 #[test]
