@@ -66,26 +66,21 @@ fn no_node_yields_when_even_the_quickest_are_in_trouble() {
     sim.finish();
 }
 
-/// The smaller writes are about what its disk can take, once it is spared as a follower. It may then go
-/// on leading, but only if it refuses nothing.
+/// The smaller writes are about what its disk can take, once it is spared as a follower.
 #[test]
 fn a_node_that_refuses_writes_while_its_checkpoints_crawl_lets_others_lead() {
-    for (write_bytes, may_cope) in [(4000, true), (8000, false)] {
+    for write_bytes in [4000, 8000] {
         let mut sim = Sim::new(Seed(0), Shape::plain(3, 6));
         let node = sim.leader(ROOM).unwrap();
         // Too quick to count as stalled.
         sim.inject(Fault::SlowDisk(node, ms(400)));
-        let [refused_at_first, refused] = [0..300, 300..800].map(|steps| {
-            for shard in steps.map(|step| ShardId(step % 6)) {
-                let write = sim.new_append(shard, "x".repeat(write_bytes));
-                sim.send_to(sim.leader(shard).unwrap_or(node), write);
-                sim.run_for(ms(10));
-            }
-            sim.coverage().count(Rare::Overloaded)
-        });
-        assert!(refused_at_first > 0);
-        let copes = may_cope && refused == refused_at_first;
-        assert!(leaders_on(&sim, node) == 0 || copes, "with writes of {write_bytes} bytes");
+        for shard in (0..800).map(|step| ShardId(step % 6)) {
+            let write = sim.new_append(shard, "x".repeat(write_bytes));
+            sim.send_to(sim.leader(shard).unwrap_or(node), write);
+            sim.run_for(ms(10));
+        }
+        assert!(sim.coverage().count(Rare::Overloaded) > 0);
+        assert_eq!(leaders_on(&sim, node), 0, "with writes of {write_bytes} bytes");
         sim.finish();
     }
 }
