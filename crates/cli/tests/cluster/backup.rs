@@ -547,7 +547,7 @@ async fn a_backup_is_verified_and_restored_from_a_read_only_mount() {
 
 #[tokio::test]
 async fn only_an_admin_may_back_up_or_restore() {
-    let (mut cluster, (_parent, directory)) = (Cluster::stopped(1, ""), new_directory());
+    let (mut cluster, (_parent, directory)) = (Cluster::stopped(3, ""), new_directory());
     cluster.secure().await;
     cluster.cert("client writer --role write").await;
     cluster.restart_all();
