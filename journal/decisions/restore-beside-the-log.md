@@ -21,9 +21,18 @@ Only the last was built.
 
 - **An acknowledged chunk can be lost** until its shard is finished. The backup still has it, so the command goes back.
 - **Storing a chunk twice is not harmless,** as we first assumed: packs are joined differently, and would overlap. So the count is saved with the data.
-- **A checkpoint's list of changed rooms would have called restored rooms quiet,** since it lists only buffered entries. Such a checkpoint now lists nothing for that shard.
+- **We feared that a checkpoint's list would call restored rooms quiet.** The bug that we planted for that escaped: no list is trusted across a jump of the counter anyway.
 - **A snapshot from before the finish can replace a replica that had everything.** So the leader counts a majority again after the finish.
 - **Two sound chunks that overlap stopped every replica's node,** as a review found: the checkpoint's keys were out of order. Such a chunk is now refused.
 - **A node that misses a restore must not count its stopped replicas as bad blocks,** or it would take its disk for failing.
 
 The old command stays, since logs of formats 3 and 4 must replay. The simulator's model has no restores, so this path is tested in the shard's tests and on real nodes.
+
+## Measured
+
+Three runs each, alternately, on the store of [the rebuilds](straight-to-segments.md#measured): about 2,130 MB of chunks in 400 shards. The times include 0.7 s for checking the backup.
+
+| | Seconds | MB/s |
+|---|---|---|
+| Through the log | 9.7, 10.2 and 13.7 | 155 to 221 |
+| Beside it | 6.4, 6.7 and 6.8 | 312 to 331 |

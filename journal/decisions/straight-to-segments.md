@@ -32,3 +32,22 @@ Only the last was built. The others were turned down on paper.
   It then refused four, after two slow syncs in a row: the story had passed by luck. A leader that is behind as a follower, and still refuses, now hands over at once.
 - **The shard's model needed a second fetch for one command.** We guessed that pieces gave a period too many packs of ids, and limited that, to no effect.
   The cause was older: reading ahead could use up the budget while the command's own blocks were awaited.
+
+## Measured
+
+The steps of `compare copies`, on a store that was filled once and kept: 2.1 to 2.3 GB of chunks in 400 shards. Each node had four cores and 2.5 GiB, and all three shared one disk.
+Three runs each, alternately, on a quiet host, without LTO. "Whole" is from the node's start until no shard lacks a replica. "Middle" is from a tenth of the bytes to nine tenths.
+
+| | Idle, whole and middle, MB/s | At 15,000 writes/s | Its p99, ms | CPU s/GB to send and to receive |
+|---|---|---|---|---|
+| Before (`91b608d3`) | 295-304, 326-343 | 134-144, 151-161 | 9-17 | 4.3-4.5, 3.5-3.6 |
+| Segments, lanes and the higher `catch_up_rate` | 547-565, 629-646 | 179-193, 232-261 | 14-16 | 3.8-4.0, 2.9-3.1 |
+
+Every loaded rebuild outlasted its load of 13 s. The node's return strained its neighbours for a moment, and the rate then took ten seconds to climb to 400 MB/s.
+So a snapshot's rate now forgets strain after a second. An idle sender used only 1.2 cores, since three lanes' reads took all 3 MiB of its credit. So quick snapshots get up to 8.
+
+## What is open
+
+- **Nodes that go away in turn, with a log of 32 MiB and simulated drives, still stall shards for over 5 s.** At a load average of 280, two runs stalled for 7.4 and 8.4 s, beside two of the old code with 9.5 and 14.4 s.
+  None of the four was whole after 90 s. Single runs at a load of 80 to 150 had 13.6 s with the new code, and 8.9 s with the old. No run had a quiet machine.
+- Of 9,000 fresh seeds on three stages of this work, two of the last 3,000 stall: 4000013010573 and 4000013011351. In both, a leader with slow reads kept its shard for about 5 s. They are not traced further.

@@ -2,8 +2,7 @@
 
 use bytes::Bytes;
 use flotilla_shard::{
-    Applied, ChangeLists, CheckedChunk, Checkpoint, Command, Engine, MemEngine, RestoreProgress,
-    RestoreStep, check_chunk,
+    Applied, CheckedChunk, Command, MemEngine, RestoreProgress, RestoreStep, check_chunk,
 };
 use flotilla_types::{Epoch, Error, LogRange, Mutation, Query, RequestId, Write, limits};
 
@@ -216,30 +215,6 @@ fn a_replica_stops_at_the_finish_unless_it_can_read_every_chunk() {
     let passed =
         [&mut whole, &mut unsaved, &mut short, &mut copied].map(|it| finishes(it, all.len()));
     assert_eq!(passed, [true, false, false, false]);
-}
-
-#[test]
-fn no_checkpoints_list_calls_a_restored_room_quiet() {
-    let (all, mut copy, mut lists) =
-        (checked(&original().2), Replica::in_memory(), ChangeLists::default());
-    let mut checkpoint = |copy: &mut Replica<MemEngine>| {
-        let checkpoint =
-            Checkpoint { shards: Vec::from_iter(copy.shard.freeze()), ..Checkpoint::default() };
-        let list = checkpoint.list.clone();
-        copy.view = copy.engine.commit(checkpoint).unwrap();
-        copy.shard.checkpointed();
-        lists = lists.with(list.get().unwrap().clone(), usize::MAX);
-    };
-    step(&mut copy, RestoreStep::Claim(Epoch(1))).unwrap();
-    for chunk in &all {
-        step(&mut copy, RestoreStep::Head(&chunk.head)).unwrap();
-        checkpoint(&mut copy);
-        assert!(copy.shard.load_chunk(BACKUP, chunk));
-    }
-    checkpoint(&mut copy);
-    assert!(finishes(&mut copy, all.len()));
-    let page = copy.shard.recent_records(&ROOM, &LOG, 6, true, &lists, &copy.view);
-    assert_eq!(page, Ok(None), "it takes a read to tell");
 }
 
 #[test]
