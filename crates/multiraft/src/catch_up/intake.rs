@@ -368,13 +368,12 @@ mod tests {
         assert!(granted_bytes(Urgency::Stalled) > 500 << 20);
     }
 
-    #[test]
-    fn only_the_disk_that_the_group_admitted_takes_a_snapshot() {
+    fn header() -> SnapshotHeader {
         let membership =
             Membership::founding([1, 2].map(|n| (NodeId(n), Incarnation(1))).into_iter());
         let [to, from] = [0, 1].map(|member| membership.members[member].id);
         let applied = EntryId { term: Term(1), index: LogIndex(1) };
-        let header = SnapshotHeader {
+        SnapshotHeader {
             shard: ShardId(0),
             from,
             to,
@@ -383,7 +382,25 @@ mod tests {
             membership,
             seals: 0,
             caught_up: Default::default(),
-        };
+        }
+    }
+
+    #[test]
+    fn a_snapshot_gives_up_its_slot_when_its_session_ends() {
+        let (me, peer) = (Identity { node: NodeId(1), incarnation: Incarnation(1) }, NodeId(2));
+        let mut intake = Intake::new(me, &Config::default());
+        intake.begin_session(peer, 0);
+        intake
+            .on_snapshot_section(peer, SNAPSHOT_BEGIN, header().encode().into(), || Slot(7))
+            .unwrap();
+        intake.end_session(peer);
+        intake.freeze();
+        assert_eq!((intake.headers().count(), intake.take_abandoned()), (0, vec![Slot(7)]));
+    }
+
+    #[test]
+    fn only_the_disk_that_the_group_admitted_takes_a_snapshot() {
+        let header @ SnapshotHeader { from, to, .. } = header();
         for (incarnation, is_taken) in [(Incarnation(1), true), (Incarnation(2), false)] {
             let mut intake =
                 Intake::new(Identity { node: to.node, incarnation }, &Config::default());

@@ -89,9 +89,38 @@ pub fn held_by_majority(
 
 #[cfg(test)]
 mod tests {
-    use flotilla_types::Incarnation;
+    use flotilla_shard::{Command, Engine, MemEngine, RestoreStep, Shard, Slot, Stamp};
+    use flotilla_types::{Epoch, Incarnation, WallTime};
 
     use super::*;
+    use crate::Host;
+    use crate::replica::Replica;
+    use crate::replica::tests::{empty_host, three_voters};
+
+    #[test]
+    fn a_replica_takes_no_chunk_while_its_node_has_much_that_waits_for_a_checkpoint() {
+        let (Host { mut supervisor, mut workers }, view) = (empty_host(), MemEngine::new().view());
+        let chunk = Shard::new(Slot(0)).snapshot(&view).next_chunk(1000).unwrap().unwrap();
+        let (chunk, mut state) = (CheckedChunk::new(chunk).unwrap(), Shard::new(Slot(1)));
+        let stamp = Stamp { elapsed_ms: 0, wall: WallTime(1), lag_ms: Some(0), id_window_ms: 1000 };
+        for step in [RestoreStep::Claim(Epoch(1)), RestoreStep::Head(&chunk.head)] {
+            _ = state.apply(&Command::restore(7, step).stamp(stamp), &view, None);
+        }
+        let (shard, worker, step) = (ShardId(0), &mut workers[0], Loading::Chunk(chunk));
+        let replica = Replica::found(
+            shard,
+            three_voters(),
+            state,
+            &supervisor.env(),
+            &mut Default::default(),
+        );
+        worker.replicas.seat(shard, replica, false);
+        let held = [supervisor.config.catch_up_yields_bytes(), 0].map(|unflushed_bytes| {
+            supervisor.counters.unflushed_bytes = unflushed_bytes as u64;
+            supervisor.load(worker, shard, 7, &step).map(|it| it.unwrap().chunks)
+        });
+        assert_eq!(held, [Poll::Pending, Poll::Ready(1)]);
+    }
 
     #[test]
     fn a_restore_counts_only_the_chunks_that_the_leader_and_a_majority_hold() {
