@@ -13,12 +13,11 @@ Reading found no lost write, stale read, double effect or skipped check of acces
 ## Planted bugs
 
 65 bugs were built into one binary for each subject, behind an environment variable. Each ran against the tests nearest to it, not against all, so some other test may catch
-one that is counted here as a survivor. 24 survived, and 19 of those now fail a test.
+one that is counted here as a survivor. 24 survived, and 20 of those now fail a test.
 
 | Survivor that is left | Why |
 |---|---|
 | A restore answers before a majority has applied the finish | It matters only if an earlier snapshot then replaces a replica. The simulator has no restores, and real nodes cannot be timed so finely |
-| `Routes` ignores the caller's cluster and epoch | No test was written |
 | A loaded chunk does not mark its replica as changed | The next step in the log does |
 | A unary call's body outlasts its caller's rights | The check of the partition refuses it too |
 | Each write of a firing works out its own stamp | It only costs time |

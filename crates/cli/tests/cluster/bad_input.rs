@@ -127,6 +127,8 @@ async fn another_cluster_or_protocol_version_is_turned_away() {
     let get = GetRequest { partition: "lobby".into(), key: "topic".into() };
     let status = stub.get(metadata::pinned(get, theirs)).await.unwrap_err();
     assert!(status.message().contains("cluster"), "{status}");
+    let routes = metadata::pinned(flotilla_proto::v1::RoutesRequest::default(), theirs);
+    assert_eq!(stub.routes(routes).await.unwrap_err().message(), status.message());
 
     load.progress(5).await;
     for node in cluster.nodes() {
