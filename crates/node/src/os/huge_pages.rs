@@ -20,6 +20,8 @@ const LARGEST_ARENA_BYTES: u64 = 1 << 30;
 const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 /// A node is busy if it logs this much between two looks, twice in a row: about 5,000 small writes a second.
 const BUSY_BYTES: u64 = 1 << 20;
+/// Founding 40,000 replicas, or electing their leaders after a start, logs as much for a second or two.
+const STARTING_LOOKS: u32 = 8;
 
 pub struct HugeHeap {
     arena: Option<Arena>,
@@ -39,7 +41,7 @@ impl HugeHeap {
     pub fn touch_when_needed(self, scheduler: Arc<IoScheduler>) {
         let Some(arena) = self.arena else { return };
         failure::spawn("huge-pages", move || {
-            let mut need = Need::default();
+            let mut need = Need::at_start();
             while !need.has_come(scheduler.logged_bytes(), process::resident_bytes(), arena.bytes())
             {
                 std::thread::sleep(LOOK_INTERVAL);
@@ -54,10 +56,15 @@ impl HugeHeap {
 struct Need {
     logged_bytes: u64,
     was_busy: bool,
+    starting_looks: u32,
 }
 
 impl Need {
-    /// One burst is not enough, since founding the replicas makes one.
+    fn at_start() -> Need {
+        Need { starting_looks: STARTING_LOOKS, ..Need::default() }
+    }
+
+    /// One burst is not enough.
     fn has_come(
         &mut self,
         logged_bytes: u64,
@@ -66,6 +73,8 @@ impl Need {
     ) -> bool {
         let is_busy =
             logged_bytes - std::mem::replace(&mut self.logged_bytes, logged_bytes) >= BUSY_BYTES;
+        let is_busy = is_busy && self.starting_looks == 0;
+        self.starting_looks = self.starting_looks.saturating_sub(1);
         let stays_busy = std::mem::replace(&mut self.was_busy, is_busy) && is_busy;
         stays_busy || resident_bytes.is_none_or(|bytes| bytes >= arena_bytes as u64)
     }
@@ -88,5 +97,14 @@ mod tests {
         assert_eq!(touched_at(&[(9, 30), (9, 30), (18, 30), (18, 30)]), None);
         assert_eq!(touched_at(&[(0, 30), (1, 30), (2, 30)]), Some(2));
         assert_eq!(touched_at(&[(0, 30), (0, 100)]), Some(1));
+    }
+
+    #[test]
+    fn founding_is_not_taken_for_a_lasting_load() {
+        let touched_at = |busy_looks: u64| {
+            let mut need = Need::at_start();
+            (0..20).find(|&look| need.has_come(busy_looks.min(look) << 22, Some(0), 100 << 20))
+        };
+        assert_eq!([touched_at(4), touched_at(20)], [None, Some(9)]);
     }
 }
