@@ -34,7 +34,7 @@ def parse_options():
     parser.add_argument("--runs", type=int, default=10, help="of each fault")
     parser.add_argument("--soak", type=int, default=600, help="the seconds that the long drills take")
     parser.add_argument("--away", type=int, default=60, help="the seconds before a `return-*` drill's node returns")
-    parser.add_argument("--back", type=int, default=80, help="the seconds of load after that")
+    parser.add_argument("--back", type=int, default=140, help="the seconds of load after that")
     parser.add_argument("--cores-per-node", type=int, help="default: as many as there are, up to 4")
     parser.add_argument("--no-cgroups", action="store_true", help="limit memory by `memory` alone, as data on a tmpfs needs")
     parser.add_argument("--binary", default=str(harness.ROOT / "target/release/flotilla"))
