@@ -7,7 +7,7 @@ use flotilla_sim::{Change, Fault, Seed, Shape, Sim, ms, secs};
 use flotilla_types::{NodeId, ShardId};
 
 use crate::disks::bounce;
-use crate::{ROOM, append, cast, each_seed, tell};
+use crate::{ROOM, append, append_many, cast, each_seed, tell};
 
 fn counters(sim: &Sim, node: NodeId) -> Counters {
     sim.host(node).unwrap().counters()
@@ -103,6 +103,28 @@ fn a_node_with_little_load_is_not_replaced_for_a_silence_of_700_ms() {
             sim.run_for(secs(2));
         });
     });
+}
+
+#[test]
+fn a_node_that_has_just_returned_parks_no_request_for_a_shard_whose_leader_it_has_yet_to_hear() {
+    let mut shape = Shape::plain(3, 3000).with_checkpoints_of(4 << 20);
+    (shape.config.entry_cache_bytes, shape.config.review_stride) = (0, 4);
+    let sim = &mut Sim::new(Seed(0), shape);
+    let [returner, a, b] = cast(sim, ROOM);
+    let absence = sim.inject(Fault::Kill(returner));
+    sim.run_for(secs(3));
+    append_many(sim, ROOM, 3);
+    sim.heal(&absence);
+    while sim.host(returner).is_none_or(|it| it.condition().catch_up.is_none()) {
+        read_for(sim, [a, b], 100, ms(10));
+    }
+    let is_unheard =
+        |&it: &ShardId| sim.host(returner).unwrap().shard_report(it).unwrap().leader.is_none();
+    let shard = (0..3000).map(ShardId).rfind(is_unheard).unwrap();
+    let refused = counters(sim, returner).refused;
+    sim.ask(returner, sim.whole_log(shard));
+    read_for(sim, [a, b], 100, ms(20));
+    assert_eq!(counters(sim, returner).refused, refused + 1);
 }
 
 #[test]

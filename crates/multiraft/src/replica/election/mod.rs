@@ -123,6 +123,15 @@ impl Replica {
         self.consensus.leader().is_some_and(|it| it == self.id || env.peers.is_lively(it.node))
     }
 
+    /// A node that has just returned may not have heard from the leader yet. While it catches up it campaigns
+    /// last, so it would not ask for two staggers.
+    pub(super) fn is_out_of_touch(&self, env: &Env) -> bool {
+        let knows_of_none = |it: &Election| it.ballot_began_at.is_none() && it.made_way.is_none();
+        env.health.catching_up
+            && self.consensus.standing() == Standing::Follower
+            && self.role.election().is_some_and(knows_of_none)
+    }
+
     /// By then clients have left that node, and would only come straight back if they were sent there.
     pub(super) fn is_leader_overdue(&self, env: &Env) -> bool {
         let silence = |it: ReplicaId| env.peers.silence(it.node, env.heartbeat.awake);
