@@ -66,3 +66,6 @@ Each build adds to the row above. They took turns against one cluster of three n
 
 The first two are within the noise. The longer rounds did not raise the measured latency, though it counts from each request's planned time.
 They do hand the nodes larger messages, so compare two servers only under one generator.
+
+A busy thread now also reads its replies only once in a round. At 650,000 writes/s on six threads, with LTO and on a contended host, that took 6.1, 4.7 and 6.1 µs, against 8.1, 6.3 and 5.5 without. The ranges overlap.
+**3 µs is still missed.** The profile is flat: copies, the allocator and the table of calls each take about a tenth, mostly in memory that has gone cold during a call.

@@ -41,6 +41,18 @@ Figures are µs for a write and its read.
 **The two changes on the stream gain 1 to 3% each, which is about the noise.** In the runs near 35, the second loop ran for less of the time. TLS is lost in the noise too.
 **The targets for small callers are missed.**
 
+## Beside the last release, and resting earlier
+
+The same with LTO, on a contended host. "Resting earlier" scales the shares at which a node rests and doubles its period, by 0.33 and 0.4. It was a switch, and was not kept here.
+
+| µs; write p50 in ms | `5a2d934e` | Now | Resting earlier |
+|---|---|---|---|
+| Unary, 30,000/s | 115, 116, 123; 6.0, 3.8, 1.9 | 103, 92, 96; 6.1, 3.9, 2.1 | 76, 66, 57; 10.5, 8.4, 5.4 |
+| 1,000 clients, 40,000/s, with the generator's cores full | 98, 98, 102 | 93, 93, 97 | 125, 81, 89 |
+
+**The hand-over between threads** was counted once, for `chat` at 100,000/s on two cores. A node made 11,500 switches a second: 7,900 on its two loops, 2,600 on the front end and 900 on the log.
+Resting earlier kept it on one loop, with 2,400: 700, 800 and 900. A longer least pause for the front end saved none. So the loops' turns set the number, and the hand-over itself was left alone.
+
 ## Wrong guesses
 
 - **That parsing was the front end's cost.** It is rounds: waking, polling, and a read and a write for each socket.

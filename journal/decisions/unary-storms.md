@@ -2,7 +2,7 @@
 
 This goes on from [storms of retries](retry-storms.md), which left two things open: plain unary callers got about nothing through a surge, and a third of their writes sometimes failed for half a minute.
 
-## The cause was not the cost of refusing
+## One cause: waiting for the thread
 
 Two rounds of work had made refusals cheaper, and the surge was still lost. Then a profile, taken while nothing was acknowledged in time, showed the loops at 30% of the node. It was doing plenty of writes, all too late.
 Each socket held about 200 KB, which is a quarter of a second of calls.
@@ -26,9 +26,9 @@ That was one run each on a busy machine, and no test covers it.
 ## The other changes
 
 - Headers are decoded with no allocation.
-- A connection whose calls are being refused rests for 10 ms whenever it has run dry.
+- A connection whose calls are being refused rests for 10 ms whenever it has run dry (`b9b0803d`). It gained nothing, and was removed.
 - A run of refusals puts the first in the client's table of headers, and repeats it in a few bytes.
-- 64 writes in each 100 ms are examined for being retries, on the whole node. It was 32 for each connection, which here made 27,000 a second.
+- 64 writes in each 100 ms are examined for being retries, on the whole node. It was 32 for each connection, which here made 27,000 a second (`8b42deb9`). That did worse, and was removed.
 
 ## Results
 
@@ -42,6 +42,20 @@ Three nodes share one core. The surge offers 50,000 writes/s, which become 350,0
 | Resting | 0 to 2 |
 | The stale rule, with both its holes | 1 to 3 |
 | Forwarded writes set the pace | 0 to 6 |
+
+Then with LTO, both holes closed, and each rule switched off in turn. That machine's host was contended.
+
+| | The surge's first three seconds | The rest of it |
+|---|---|---|
+| All the rules, twice | 49, 32, 14; 30, 12, 3 | 0 to 3 |
+| No resting | 46, 24, 8 | 1 to 4 |
+| Refusals in full | 30, 8, 3 | 0 to 2 |
+| As many examined as before | 25, 6, 3 | 0 to 14, and 5 on average |
+| All the rules, with 80,000 offered | 14, 0, 0 | 0 to 2 |
+
+**The target of 12,500 is still missed.** Service is normal in the first second after the surge, in every run. What is left now, with neither of the two removed rules, was not run as a whole.
+The nodes can serve 49,000 a second, and then slide to 1,000 or 2,000, which is about what the wait limit's floor of eight writes allows. The likely cause is that refusing delays each hop on the shared core,
+so a write takes over 25 ms however few are in flight, and the limit shrinks in vain. That was not confirmed. The next thing to try is a limit that stops falling once that no longer shortens the wait.
 
 ## A third of the writes
 

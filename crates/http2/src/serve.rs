@@ -22,10 +22,6 @@ const READ_BYTES: usize = 64 << 10;
 /// After this many reads or writes, the thread's other connections get their turn.
 const ROUNDS_PER_POLL: usize = 8;
 const CALLS_PER_ROUND: usize = 128;
-/// A connection whose calls are being refused rests for this part of their delay whenever it has run
-/// dry. Callers who retry at once would otherwise have it spend a core on small reads and writes.
-const RESTS_PER_DELAY: u32 = 5;
-const LONGEST_REST: Duration = Duration::from_millis(10);
 /// A connection that has begun so many calls at once is looked at again this soon. How late that is shows
 /// how long its socket had to wait for the thread, which cannot be told of a connection that slept.
 const BUSY_CALLS: u32 = 8;
@@ -63,7 +59,6 @@ pub async fn serve(
         tick: pin!(sleep(TICK)),
         refusals_due: None,
         due_back: None,
-        is_resting: false,
         closing: Some(pin!(closing)),
     };
     std::future::poll_fn(|context| connection.poll(context)).await
@@ -90,8 +85,6 @@ struct Connection<'a, T, S: Service, C> {
     closing: Option<Pin<&'a mut C>>,
     /// Only for a busy connection.
     due_back: Option<Pin<Box<Sleep>>>,
-    /// Whether nothing is read, run or written until then.
-    is_resting: bool,
 }
 
 impl<T, S, C> Connection<'_, T, S, C>
@@ -101,14 +94,11 @@ where
     C: Future<Output = ()>,
 {
     fn poll(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
-        if let Some(timer) = self.due_back.as_mut().filter(|_| self.is_resting) {
-            ready!(timer.as_mut().poll(context));
-        }
         // Until Tokio has fired the timer, it has not looked at the socket either.
         if let Some(timer) = self.due_back.take_if(|it| it.is_elapsed()) {
             self.reading_since.get_or_insert(timer.deadline());
         }
-        let (mut rest, calls_before) = (None, self.session.calls_begun());
+        let calls_before = self.session.calls_begun();
         for _ in 0..ROUNDS_PER_POLL {
             let was_behind = !self.session.takes_frames();
             let read = if was_behind { Poll::Pending } else { self.poll_read(context)? };
@@ -117,7 +107,6 @@ where
             }
             if let Some(delay) = self.session.refusals.delay.take() {
                 self.release_refusals_by(Instant::now() + delay);
-                rest = Some(LONGEST_REST.min(delay / RESTS_PER_DELAY));
             }
             if self.session.collect_woken() {
                 self.tend()?;
@@ -141,13 +130,12 @@ where
             if can_read || can_run {
                 continue;
             }
-            if rest.is_some() || self.session.agenda.prepare_to_sleep(context.waker()) {
+            if self.session.agenda.prepare_to_sleep(context.waker()) {
                 let is_busy = self.session.calls_begun() - calls_before >= BUSY_CALLS;
-                self.is_resting = rest.is_some();
-                if let Some(pause) = rest.or(is_busy.then_some(LOOK_AGAIN_AFTER))
+                if is_busy
                     && self
                         .due_back
-                        .insert(Box::pin(sleep(pause)))
+                        .insert(Box::pin(sleep(LOOK_AGAIN_AFTER)))
                         .as_mut()
                         .poll(context)
                         .is_ready()

@@ -29,7 +29,6 @@ use crate::driver::HostHandle;
 use crate::os::clock;
 use crate::server::limits::buffers::Buffers;
 use crate::server::limits::connections::ConnectionBudget;
-use crate::server::limits::screen::Examined;
 use crate::subscribe::forwarding::OwnClient;
 use crate::subscribe::relay::Relays;
 use crate::telemetry::metrics::Metrics;
@@ -50,7 +49,6 @@ pub struct Front {
     pub relays: Relays,
     pub own_client: OwnClient,
     pub connections: Arc<ConnectionBudget>,
-    pub examined: Examined,
     retiring: AtomicBool,
     /// Once it is cancelled, streams answer what they have taken and end.
     pub closing: CancellationToken,
@@ -101,7 +99,6 @@ impl Front {
             forwarder: Forwarder::new(dialer.clone(), 256 << 10, Sharing::ByAll),
             relay: Forwarder::new(dialer, 64 << 10, Sharing::ByCredential),
             relays: Relays::default(),
-            examined: Examined::default(),
             retiring: AtomicBool::new(false),
             closing: CancellationToken::new(),
         }

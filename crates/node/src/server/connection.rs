@@ -87,12 +87,7 @@ impl Connection {
             connection_window_bytes: 4 << 20,
         };
         let (socket, closing) = (ReadLimited::new(stream, self.slot.clone()), &self.slot.closing);
-        let service = Screened {
-            service: |request| self.call(request),
-            slot: &self.slot,
-            account: &self.account,
-            examined: &self.front.examined,
-        };
+        let service = Screened::new(|request| self.call(request), &self.slot, &self.account);
         flotilla_http2::serve(socket, limits, service, closing.cancelled()).await
     }
 

@@ -8,38 +8,37 @@ use std::time::Duration;
 use flotilla_http2::{Glance, Incoming, Refusal, Service};
 use flotilla_multiraft::admission::Account;
 use hyper::Request;
-use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::slot::ConnectionSlot;
 use super::unary_writes;
 use crate::server::auth::RELAYED_FOR;
 
-/// So many become calls all the same, and pass if they turn out to be retries. It is for the whole node,
-/// since each costs ten refusals, and a storm may come on any number of connections.
-const EXAMINED_PER_PERIOD: usize = 64;
+/// So many become calls all the same, and pass if they turn out to be retries.
+const EXAMINED_PER_PERIOD: usize = 32;
 const PERIOD: Duration = Duration::from_millis(100);
 
-/// How many calls have been examined in this period, and when it ends.
-#[derive(Default)]
-pub struct Examined(Mutex<(usize, Option<Instant>)>);
-
-impl Examined {
-    fn try_add(&self) -> bool {
-        let (now, (count, period_ends)) = (Instant::now(), &mut *self.0.lock());
-        if *period_ends <= Some(now) {
-            (*count, *period_ends) = (0, Some(now + PERIOD));
-        }
-        *count += 1;
-        *count <= EXAMINED_PER_PERIOD
-    }
+pub struct Screened<'a, S> {
+    service: S,
+    slot: &'a ConnectionSlot,
+    account: &'a Account,
+    examined: usize,
+    period_ends: Instant,
 }
 
-pub struct Screened<'a, S> {
-    pub service: S,
-    pub slot: &'a ConnectionSlot,
-    pub account: &'a Account,
-    pub examined: &'a Examined,
+impl<'a, S> Screened<'a, S> {
+    pub fn new(service: S, slot: &'a ConnectionSlot, account: &'a Account) -> Self {
+        Screened { service, slot, account, examined: 0, period_ends: Instant::now() }
+    }
+
+    fn may_examine(&mut self) -> bool {
+        let now = Instant::now();
+        if self.period_ends <= now {
+            (self.examined, self.period_ends) = (0, now + PERIOD);
+        }
+        self.examined += 1;
+        self.examined <= EXAMINED_PER_PERIOD
+    }
 }
 
 impl<S: Service> Service for Screened<'_, S> {
@@ -58,8 +57,7 @@ impl<S: Service> Service for Screened<'_, S> {
         let is_refused = is_direct
             && unary_writes::is_write(call.header(":path")?)
             && (unary_writes::is_stale(call.behind_for, timeout)
-                || self.account.room_for_writes(timeout) <= call.new_calls
-                    && !self.examined.try_add());
+                || self.account.room_for_writes(timeout) <= call.new_calls && !self.may_examine());
         is_refused.then(|| unary_writes::refuse_unread(self.account, timeout))
     }
 
