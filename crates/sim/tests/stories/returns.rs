@@ -123,8 +123,9 @@ fn a_node_that_has_just_returned_parks_no_request_for_a_shard_whose_leader_it_ha
     let shard = (0..3000).map(ShardId).rfind(is_unheard).unwrap();
     let refused = counters(sim, returner).refused;
     sim.ask(returner, sim.whole_log(shard));
-    read_for(sim, [a, b], 100, ms(20));
+    sim.run_for(ms(2));
     assert_eq!(counters(sim, returner).refused, refused + 1);
+    assert_eq!(sim.host(returner).unwrap().shard_report(shard).unwrap().leader, None);
 }
 
 #[test]
