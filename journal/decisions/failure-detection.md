@@ -1,5 +1,7 @@
 # Noticing a failure, and electing without a storm
 
+A busy node is [now suspected sooner](failures-and-returns.md#the-failure).
+
 All figures are **measured**, with the drills and rounds of [resilience.md](../../docs/operating/resilience.md).
 
 ## How long to wait

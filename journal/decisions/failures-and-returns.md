@@ -1,0 +1,94 @@
+# A failure and a return at 70% of the full rate
+
+The target is `chat` on 40,000 shards at 70% of the full rate: 94,500 writes/s on three nodes of two cores and 2.5 GiB. One node falls silent, and returns a minute later
+with its disk or without. No shard may stall for over 1 s, no call may be refused, and only the window of the failure may miss 25 ms.
+The drills are `return-with-disk` and `return-emptied`.
+
+**The stall is met, and no call failed in four whole drills. The 25 ms is missed.**
+
+Figures are **measured** with builds without LTO. Those called *quiet* are from an idle 32-core machine, with three clusters at a time on cores of their own and one disk.
+Those called *shared* are from a machine with a load of 70 to 190, with data in memory and no cgroups, and only show the way.
+The switches that turn each change off are in `715c94f5`, on the branch `returns-knobs2`.
+
+## The failure
+
+A count of each tenth of a second's visits, by role and message, showed where the time went.
+
+| Cause | Change |
+|---|---|
+| Clients leave a silent node after 400 ms, and its followers sent them back to it until 750. That was 30,000 visits on each survivor, and the searches had backed off by the time that there was a leader | A follower parks requests once its leader is overdue |
+| The survivors reviewed all 40,000 replicas at full speed, and each leader then ticked | The dead node's shards go first, and the rest are spread out |
+| Up to two pre-votes in five were repeated while they queued | The first retry waits 10 µs for each shard that a node leads |
+| Elections and the calls that have piled up take 350 ms or more, so after 750 ms of silence 1 s is out of reach | A busy node is replaced after 500 ms |
+
+| Quiet | Longest stall in each run, ms |
+|---|---|
+| `5a2d934e` | 1,485, 1,557, 1,578, 1,599 |
+| None of the four | 1,238, 1,238, 1,244 |
+| **All four** | 769, 828, 855, 882, 911 |
+| All but the 500 ms | 1,154, 1,199, 1,203 |
+| All but the dead node's shards first | 982, 1,074, 1,076 |
+| All but parking | 852, 938, 1,025 |
+| All but the later retry | 811, 873, 934 |
+
+So the later retry shows no gain by itself, and has no test. It stays for the visits that it saves. On four cores at 270,000 writes/s, one run stalled for 827 ms, and one of `5a2d934e` for 1,730, with 7,532 failed calls.
+
+**The largest gain is from suspecting sooner, which is a trade.** A busy node that pauses for 500 to 750 ms now loses its shards, and so may one whose links all need two retransmissions.
+An idle link can lose 187 ms of the 750 to the wait for a heartbeat, so the pause that is always tolerated falls only from 563 ms. A node with little load keeps the 750, and
+nobody counts as down any sooner. Asking for pre-votes early and for votes at 750 was weighed on paper: it would save about 50 ms.
+
+We expected the first two changes to be enough. In their first runs they gave 1,252 and 1,382 ms, against 1,250 and 1,449.
+
+## The return
+
+| Cause | How we knew | Change, and what it gained |
+|---|---|---|
+| Each change of membership had every worker walk all its replicas for neighbours, in one turn, eight times a second | Runs of samples in one function | Only changed replicas are read. Shared, the first three windows of a refill had medians of 35, 30 and 34 ms in three runs, and without it 63, 79 and 69 |
+| A group of four kept two lists on the heap | The loops took 16% more all through a refill | A learner fits in the replica: 3% more. Shared, one run each, and other changes came between them |
+| A shard with no request in the last second was handed back freely, and most are such | 11,700 leaders moved in 3 s | A busy node counts each. They now take 27 s. Its effect on p99 was not measured by itself |
+| The returned node parked a call for a shard that it had led, and ranked last, so it asked nobody for 600 ms | `mass-failover` gave 610 ms whatever the fault, in `5a2d934e` too | It turns the call away. Shared, 63 to 362 ms |
+| A survey asked the successor before a handover, and the old leader after it | Up to 181 shards were called leaderless | A report names what was just handed over: none since |
+| `status` counted shards on the thread that reads clients' sockets | Runs of samples | It counts on another. Not measured by itself |
+
+| Whole drills, one run each | p99 of each window after the failure's, ms. The return is at the bar | Failed calls |
+|---|---|---|
+| Quiet, halfway through this work, with its disk | 19, 22, 30, 38, 33 \| 40, 81, 73, 44, 56, 41, 37, 50 | None |
+| The same, emptied | 17, 21, 23, 29, 34 \| 81, 89, 81, 47, 61, 74, 44, 59 | None |
+| The same, emptied, with none of the changes | 25, 16, 28, 26, 35 \| 141, 111, 737, 101, 61, 69, 73, 84 | 18,255 |
+| Shared, at the end, with its disk | 23, 45, 28, 23, 23 \| 26, 32, 43, 86, 48, 37, 44, 71, 69, 32, 79, 43, 35, 34 | None |
+| The same, emptied | 22, 25, 23, 25, 35 \| 111, 34, 120, 322, 48, 141, 163, 199, 25, 20, 23, 29, 25, 22 | None |
+
+The quiet runs ended 80 s after the return, before the catch-up did. The shared ones were whole after 105 and 78 s, and missed 25 ms before the failure too.
+**The final code has not had a whole drill on a quiet machine, nor has `5a2d934e`, nor have four cores.**
+
+## What is left
+
+- Two survivors run at 75 to 85% of their cores, and every write waits for the one follower. The median write then takes 10 to 15 ms, and windows miss even before the node returns.
+  The scan of the WAL adds a sixth of a core at its floor. No single long turn was left in the profiles.
+- A node that wakes from a pause of 3.5 s held some call for 0.5 to 1.0 s in two runs of three, and `5a2d934e` for 1.2 s in one of one. It probably waits out ballots that it finds in its sockets. That was not traced.
+- Of 9,000 fresh seeds one stalled, 4000014003210. Its leader's frames take up to 500 ms and 2% are lost, which is the condition of `borderline-leader`.
+
+## What did not help
+
+| Tried, shared | Result |
+|---|---|
+| Idle priority for the scan, in odd seconds of one run | The seconds' mean p99 was 36 ms, against 31 |
+| A review three times slower once snapshots flow (`7d757373`) | The first windows had medians of 36, 26 and 27 ms without it, and 35, 30 and 34 with it. Removed |
+
+Pinning the two loops, tried in the same way as the first, gave 28 ms against 35. Loops have since been given their own cores.
+
+## Restarting and idling with several loops
+
+Quiet, on two cores a node. Times are of three runs, side by side.
+
+| | `5a2d934e` | Now |
+|---|---|---|
+| `restart`: ready | 0.49 (0.22-0.80) s | 0.64 (0.32-0.96) s |
+| `restart-all-large`, killed | 1.31 (1.30-1.38) s | 1.16 (1.09-1.30) s |
+| The same, rebooted | 1.33 (1.32-1.41) s | **2.12** (1.88-2.20) s, since [every disk must now be confirmed](unproved-disks-wait.md) |
+| `mass-failover` at 4,000 writes/s, pause | 1,093 (1,026-1,129) ms | 966 (933-1,011) ms |
+| The same, kill and SIGTERM | 613 and 615 ms | 612 and 611 ms, before the parked call above was mended |
+| `idle`, 400 shards, one run | 0.005 core, 28 MB | 0.005 core, 33 MB |
+| `idle`, 40,000 shards, one run | 0.010 core, 228 MB, ready in 2.4 s | 0.012 core, **1,161 MB**, ready in 2.7 s |
+
+That memory was the arena: founding had lasted long enough to pass for a load. A node now overlooks what it logs in its first 4 s, and a shared run then had 250 MB.
