@@ -127,6 +127,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Judging reboots and edits](decisions/judging-reboots-and-edits.md) | A rebooted node counts when it says so, with two checks on its word, and a key expires only when a step needs it to | A fixed time, or sets of states: on paper |
 | [An independent check of format 5](runs/independent-check-of-format-5.md) | None: what the judge found | |
 | [An independent check of loops, purges and backups](runs/independent-check-of-loops.md) | None: what the judge found | |
+| [An independent check of the feed, the gateway and upgrades](runs/independent-check-of-the-feed.md) | None: what the judge found | |
 | [A review of the write path](runs/review-of-the-write-path.md) | None: what 65 planted bugs showed | |
 
 [bugs/](bugs/README.md) lists the bugs that lost data, gave a wrong answer or hung, with how each was found and the test that guards it.
