@@ -12,6 +12,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [One search](decisions/one-search.md) | One package starts every system and finds its rate, and each keeps its makers' client | A search for us and another for the peers `cb09596f`; one generator for all: on paper |
 | [Beside Kafka and JetStream](runs/rivals.md) | None: a first, noisy round. Kafka wins on 12 partitions | |
 | [Subscriptions](decisions/subscriptions.md) | Small rows in the lanes. One that falls behind is ended, and added again from its cursor | A stream and a tail for each log `b81beb9f`; credits in the host: on paper |
+| [The change feed](decisions/change-feed.md) | Pages of the state and live changes share one queue, and a list of versions says which keys are left | Polling; a held snapshot; tombstones: on paper |
 | [Shared events](decisions/shared-events.md) | A record crosses a stream once for all its subscribers | Groups in the registry, or in the clients: on paper |
 | [Busy rooms, each client, and etcd](runs/busy-subscriptions.md) | None: measured | |
 | [A million followed rooms](runs/subscriptions.md) | None: their memory, CPU and failover, measured | |

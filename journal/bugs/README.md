@@ -4,6 +4,7 @@
 
 [What these fixes cost](../runs/cost-of-the-fixes.md) is summed up apart. Those that are still open are the [known issues](../../docs/known-issues/README.md).
 
+- [The last sound copy was a learner, and was removed](the-last-sound-copy-was-a-learner.md)
 - [Records aged while a stuck loop kept their shard down](stuck-loop-aged-records.md)
 - [A rule expired a replacement that was arriving](a-rule-expired-an-arriving-replacement.md)
 - [An import took an edited file for the next one](import-guessed-at-a-further-file.md)
