@@ -55,7 +55,7 @@ It would need the gRPC runtime inside each loop.
 | Short slices for the log's thread (`aa7c8e04`) | 2, 135,000 | 25, 19; 32.9, 31.2 | 301, 26; 33.4, 32.0 | Removed |
 | Half the rest | 2, 135,000 | 18; 32.0 | 17; 33.2 | No |
 | Syncs 2 ms apart | 2, 135,000 | 18; 32.0 | 148; 31.3 | No |
-| Each loop pinned to a core | 8, 560,000 | 20; 33.0 | 14; 30.8 | Promising, but not built: a pinned loop cannot leave a core that another process takes |
+| Each loop pinned to a core | 8, 560,000 | 20; 33.0 | 14; 30.8 | [Built later](full-cores.md). A pinned loop cannot leave a core that another process takes |
 | | 8, 650,000 | 249; 31.1 | 31; 29.7 | |
 
 We guessed that slow syncs on a full node were the log's thread waiting for a core, and made the tail. Short slices gave a tenth more syncs, and no better tail.
@@ -63,7 +63,7 @@ Gathering a stream's messages, and encoding replies outside the mailbox's lock, 
 
 ## What holds
 
-**No rate is known to hold for a minute.** All 20 runs of a minute missed, in every build. During the first 16 the machine's cores waited 220 to 570 s for the host's in each 160 s.
+**No rate was then known to hold for a minute** ([one has since](../runs/first-hour.md)). All 20 runs of a minute missed, in every build. During the first 16 the machine's cores waited 220 to 570 s for the host's in each 160 s.
 In the last four they waited 20 s in 77, and all four clusters of two cores a node refused work: `cb47b586` at 110,000 and 125,000, `2df3ddc8` at 125,000, and `5a2d934e` at 100,000. That was not traced.
 The nearest were on four cores, side by side: 240,000 with a worst window of 65 ms, and `5a2d934e` at 170,000 with 73. Eight cores collapsed at 470,000 and 560,000. No answer was wrong.
 

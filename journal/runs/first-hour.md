@@ -1,0 +1,38 @@
+# A minute and an hour with loops
+
+Both are of `5f78add4`, a plain build: 40,000 shards on three nodes of two cores, each capped at 2.5 GiB, with default settings.
+
+## A minute holds on a quiet machine
+
+[Twenty runs of a minute had all missed](../decisions/hand-over.md#what-holds). With one cluster at a time, on a machine whose cores waited under half a second in each run for the host's, `chat` held 125,000 writes/s in all six.
+The builds took turns, each under its own generator, after 30 s of warm-up.
+
+| | Worst window's p99 (ms) | µs a write |
+|---|---|---|
+| `5a2d934e` | 19.5, 18.6, 14.2 | 29.3, 30.7, 29.5 |
+| `5f78add4` | 13.4, 13.1, 13.8 | 32.1, 31.4, 31.7 |
+
+So those misses point to the host, and to four clusters on one disk. Eight cores were not tried here.
+
+## The hour missed
+
+`chat-steady` at 110,000 writes/s, which is 18,300 a core against a target of 40,000. The nodes, the generator and the floor had 12 cores to themselves.
+The machine's other 20 were compiling and testing throughout, at a load of 70 to 160, on the same disk. Three profiles of 12 to 45 s were taken of the nodes.
+[Every window](first-hour.csv) is listed, beside the worse of the floor's two windows that it overlaps.
+
+| Minutes | Windows over 25 ms, of 60 | Median window (ms) | µs a write | Loops | Compaction | Lookups | Calls that failed | `state/` (GB) |
+|---|---|---|---|---|---|---|---|---|
+| 0-10 | 8 | 17 | 37.5 | 23.9 | 2.1 | 1.0 | 0 | 5.3 |
+| 10-20 | 29 | 24 | 39.3 | 22.9 | 3.4 | 2.9 | 0 | 6.5 |
+| 20-30 | 39 | 36 | 41.2 | 23.4 | 3.9 | 3.9 | 242,238 | 7.2 |
+| 30-40 | 60 | 99 | 43.8 | 24.1 | 4.5 | 4.8 | 323,711 | 7.9 |
+| 40-50 | 53 | 82 | 43.7 | 23.7 | 4.6 | 5.3 | 388,527 | 8.3 |
+| 50-60 | 46 | 46 | 43.0 | 22.9 | 4.5 | 5.7 | 45,075 | 8.6 |
+
+235 windows of 360 missed, and the floor itself passed 25 ms in 29 of its 370. There were 3.5 million refusals and one election. No answer was wrong, and no node took over 2,208 MB.
+The last ten minutes cost 9% more than the second ten, against a target of 5%. A node wrote 5.5 bytes for each byte of value, against 4.
+
+- **All the drift is in the engine.** Cursors never expire, so the store grows. The rows filled their room after ten minutes, and it then shrank from 1,100 to 930 MiB in twenty more.
+- **A lookup cost about 80 µs,** since nearly each woke a thread and went to the disk alone: 10,529 lookups made 9,087 trips. By the 38th minute a node made 2,000 a second.
+- **The nodes were at 75 to 85% of their cores from the 25th minute.** That is where [checkpoints competed with the loops](../decisions/full-cores.md), and where [a slow spell cut the limit on requests](../bugs/slow-links-looked-like-overload.md). Both have changed since.
+- **Turns of 50 to 400 ms were not traced.** In a profile of 45 s, nine gaps of 22 to 50 ms showed no page fault, reclaim or lock. The loop had lost its core, to a thread or to the host.
