@@ -8,3 +8,5 @@ but one machine has no cores for more, and its nodes have two neighbours, no net
 1. Does a loop for each core end those refusals, with ten neighbours a node?
 2. What does a write cost there, and so how far are we from 1.5 million on six?
 3. Does a rack's return still refuse calls?
+
+The first run found [a bug](../bugs/slow-links-looked-like-overload.md) that hid the answers, so we asked again with it fixed.
