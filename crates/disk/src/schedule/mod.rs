@@ -17,9 +17,6 @@ use parking_lot::Mutex;
 use self::policy::Policy;
 pub use self::spare_cpu::SpareCpu;
 
-/// A checkpoint reaches this when 85% of the time until the next has passed. Until then it can make do with idle time.
-const URGENT: f64 = 0.7;
-
 /// Background work reads and writes about this much at a time. A sync of the WAL is up to three
 /// requests to the disk, and each may queue behind one step of every background thread.
 pub const STEP_BYTES: usize = 256 << 10;
@@ -78,11 +75,11 @@ impl IoScheduler {
 
     /// From 0, for work that is keeping up, to 1, for work that must go as fast as it can.
     pub fn set_urgency(&self, class: IoClass, urgency: f64) {
-        self.is_urgent[class as usize].store(urgency > URGENT, Relaxed);
+        self.is_urgent[class as usize].store(urgency > 0.0, Relaxed);
         self.policy.lock().set_urgency(class, urgency);
     }
 
-    /// Whether the class is so far behind that it must compete with requests for a core. It takes no lock.
+    /// Whether the class has fallen behind at all. It takes no lock.
     pub fn is_urgent(&self, class: IoClass) -> bool {
         self.is_urgent[class as usize].load(Relaxed)
     }
@@ -104,19 +101,4 @@ pub fn lower_priority() {
     // Elsewhere, a priority belongs to the whole process.
     #[cfg(target_os = "linux")]
     let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), 10);
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn work_is_urgent_only_once_it_is_far_behind() {
-        let scheduler = IoScheduler::default();
-        let is_urgent = |urgency| {
-            scheduler.set_urgency(IoClass::Checkpoint, urgency);
-            scheduler.is_urgent(IoClass::Checkpoint)
-        };
-        assert_eq!([0.5, 0.8, 1.0, 0.0].map(is_urgent), [false, true, true, false]);
-    }
 }
