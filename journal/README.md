@@ -123,6 +123,10 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Marks](decisions/marks.md) | A mark names one failure, and an excused stall does not end its story | Any panic `5a2d934e` |
 | [Supervisor and worker](decisions/supervisor-and-worker.md) | Two types, with the same order within a turn | Messages between them at once: on paper |
 | [The loops' threads](decisions/hand-over.md) | One WAL thread through the page cache, shared sockets, and loops that follow the load | The first loop to arrive writing for all, `O_DIRECT`, two writes in flight, sockets or connections on each loop: in a model |
+| [Filling the cores](decisions/full-cores.md) | Each loop keeps to its own share of the cores | Checkpoints in idle time for longer `e0592944`; longer rests and a direct WAL `891539bc` |
+| [A minute and an hour with loops](runs/first-hour.md) | None: the minute held, and the hour missed as lookups grew | |
+| [Loops on separate machines](runs/loops-on-machines.md) | None: 1.5 million writes/s missed, and checkpoints are the limit | |
+| [Slow links and overload](bugs/slow-links-looked-like-overload.md) | Only long waits cut the limit on requests, and no cut lasts | The same for every budget: it failed two stories |
 | [A loop for each core](decisions/loops.md) | Fixed workers, and a supervisor that is a lock | A barrier, or a thread for the supervisor: on paper |
 | [Fault runs](decisions/fault-runs.md) | A judge written from the documents alone, and real ext4 on a drive that we can cut | Copied images, or our own file system: on paper |
 | [Judging reboots and edits](decisions/judging-reboots-and-edits.md) | A rebooted node counts when it says so, with two checks on its word, and a key expires only when a step needs it to | A fixed time, or sets of states: on paper |

@@ -5,12 +5,12 @@
 ## What we found
 
 - **Two loops can stay on one core.** In a trace of a node of two cores on a busy machine, the kernel moved each loop six or seven times a second. In the stretches that we drew, both took turns on one core, even while a checkpoint had the other.
-- **A checkpoint left idle priority too soon.** It did so at any storage pressure, which begins halfway to the next checkpoint. Saving takes the first fifth. So a ninth of the node's work had to fit
+- **A checkpoint leaves idle priority early.** It does so at any storage pressure, which begins halfway to the next checkpoint. Saving takes the first fifth. So a ninth of the node's work had to fit
   into the idle time of three tenths of the cycle, and above about 70% CPU it cannot.
 
 ## What was kept
 
-Each loop keeps to an equal share of the cores, and a checkpoint keeps to idle time until 85% of the cycle has passed.
+Each loop keeps to an equal share of the cores. We also tried keeping a checkpoint to idle time until 85% of the cycle had passed.
 A share, and not one core, leaves a node with few loops free to avoid a core that is taken. With a loop for each core, a loop now shares a taken core and cannot leave it. **That case has not been timed again.**
 
 `chat` on 40,000 shards, three nodes of two cores, on the disk, in a plain build with switches (`d31d1757`). Three clusters ran at once, for 20 s after 12. These are the worst window's p99 in ms, in each of three rounds.
@@ -19,13 +19,14 @@ In the first round at 205,000 the machine's cores waited 15 s for the host's, an
 | | 175,000 writes/s | 205,000 | µs at 205,000 |
 |---|---|---|---|
 | Neither | 24.6, 28.4, 16.5 | 148, 34.0, 28.0 | 24.5, 22.2, 21.8 |
-| Shares of the cores | 17.5, 23.4, 16.2 | 110, 28.4, 27.3 | 25.0, 22.5, 21.9 |
+| **Shares of the cores** | 17.5, 23.4, 16.2 | 110, 28.4, 27.3 | 25.0, 22.5, 21.9 |
 | Idle time for longer | 25.7, 28.4, 20.0 | 92, 37.4, 28.5 | 25.2, 22.6, 22.0 |
-| **Both** | 22.8, 22.1, 14.6 | 141, 18.2, 23.8 | 24.1, 21.5, 23.3 |
+| Both | 22.8, 22.1, 14.6 | 141, 18.2, 23.8 | 24.1, 21.5, 23.3 |
 | Both, and a starved checkpoint is seldom raised | 21.2, 18.6, 14.5 | 141, 18.6, 23.2 | 24.2, 22.0, 23.3 |
 | Both, and resting from 20 points less CPU, with frames held for the sync | 24.4, 21.0, 17.3 | 120, 21.1, 24.8 | 23.9, 20.4, 22.7 |
 
 Shares were better in all six pairs, and so were both together. **Idle time alone gained nothing,** and on top of shares it was better in four of six, so the evidence for it is weak.
+We kept it at first (`e0592944`). But [on nodes of eight cores](../runs/loops-on-machines.md#four-settings-on-the-same-machines) a cycle lasts a second, its last sixth is too short to catch up in, and they refused more. So it is gone, and the second row is today's.
 
 ## What was not
 

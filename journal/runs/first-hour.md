@@ -34,5 +34,5 @@ The last ten minutes cost 9% more than the second ten, against a target of 5%. A
 
 - **All the drift is in the engine.** Cursors never expire, so the store grows. The rows filled their room after ten minutes, and it then shrank from 1,100 to 930 MiB in twenty more.
 - **A lookup cost about 80 µs,** since nearly each woke a thread and went to the disk alone: 10,529 lookups made 9,087 trips. By the 38th minute a node made 2,000 a second.
-- **The nodes were at 75 to 85% of their cores from the 25th minute.** That is where [checkpoints competed with the loops](../decisions/full-cores.md), and where [a slow spell cut the limit on requests](../bugs/slow-links-looked-like-overload.md). Both have changed since.
+- **The nodes were at 75 to 85% of their cores from the 25th minute.** That is where [checkpoints competed with the loops](../decisions/full-cores.md), and where [a slow spell cut the limit on requests](../bugs/slow-links-looked-like-overload.md). The second has been fixed since.
 - **Turns of 50 to 400 ms were not traced.** In a profile of 45 s, nine gaps of 22 to 50 ms showed no page fault, reclaim or lock. The loop had lost its core, to a thread or to the host.
