@@ -44,3 +44,6 @@ straight to runs, with no buffer between. Under load the rate is set by the catc
 |---|---|---|---|
 | Replay, records of 200 B and of 4,000 B | 75 and 174 | 255 and 399 | 500 |
 | Rebuild, idle and with load for its first 5 s | 172 and 83 | 171 and 92 | 1,000 and 500 |
+
+A later profile showed the command's one thread as the limit. It now decodes on three, and allows less for a guess the more even the log has been. The two were measured only together.
+Nine replays of 200-byte records then ran at 350 to 427 MB/s, where eighteen had run at 267 to 353 on another host. Other changes to the client lie between the two.

@@ -36,3 +36,6 @@ Three runs each, alternately, on the store of [the rebuilds](straight-to-segment
 |---|---|---|
 | Through the log | 9.7, 10.2 and 13.7 | 155 to 221 |
 | Beside it | 6.4, 6.7 and 6.8 | 312 to 331 |
+| Also without a second check of each entry in the checkpoint, on another host | 6.4, 6.7 and 6.8 | 314 to 333 |
+
+**The target is missed,** and sparing the checkpoint's CPU gained nothing. The three nodes wrote about 1,100 MB/s to one disk, whose limit was not measured there.

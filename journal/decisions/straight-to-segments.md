@@ -45,9 +45,21 @@ Three runs each, alternately, on a quiet host, without LTO. "Whole" is from the 
 
 Every loaded rebuild outlasted its load of 13 s. The node's return strained its neighbours for a moment, and the rate then took ten seconds to climb to 400 MB/s.
 So a snapshot's rate now forgets strain after a second. An idle sender used only 1.2 cores, since three lanes' reads took all 3 MiB of its credit. So quick snapshots get up to 8.
+These are three runs of `82c083f0` on another quiet host, with no older build beside them:
+
+| | Idle, whole and middle, MB/s | At 15,000 writes/s | Its p99, ms | CPU s/GB to send and to receive |
+|---|---|---|---|---|
+| 400 shards | 536-550, 599-658 | 199-234, 274-322 | 9-20 | 3.6-3.9, 3.1-3.2 |
+| 6 shards, 1.7 GB | 501-615, 791-848 | | | 3.6-3.9, 3.4-3.8 |
+| 40,000 shards, 1.7 GB | 320-365, 375-446 | | | 9.9-11.9, 4.2-4.7 |
+
+**Both targets are missed.** No request failed in any run.
+
+- **The larger credit gained nothing** with 400 shards, so that guess was wrong. Neither end's cores are full. What is left to suspect is the shared disk, whose own limit was not measured there, and each lane's reads, which wait one after another.
+- **Under load the senders' I/O scheduler is now the limit.** The rate reached 400 MB/s within 4 s. Syncs then slowed, and a sender's budget fell to between 60 and 300 MB/s.
 
 ## What is open
 
 - **Nodes that go away in turn, with a log of 32 MiB and simulated drives, still stall shards for over 5 s.** At a load average of 280, two runs stalled for 7.4 and 8.4 s, beside two of the old code with 9.5 and 14.4 s.
-  None of the four was whole after 90 s. Single runs at a load of 80 to 150 had 13.6 s with the new code, and 8.9 s with the old. No run had a quiet machine.
+  None of the four was whole after 90 s. Single runs at a load of 80 to 150 had 13.6 s with the new code, and 8.9 s with the old. No run on a quiet machine came to a verdict.
 - Of 9,000 fresh seeds on three stages of this work, two of the last 3,000 stall: 4000013010573 and 4000013011351. In both, a leader with slow reads kept its shard for about 5 s. They are not traced further.
