@@ -41,6 +41,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [The row cache](decisions/row-cache.md) | A row for each room, in front of the engine, in memory that it borrows; cold reads are retried in batches | A row for each key `d949b89`; the whole room at its first miss `afb5c8a`; threads: still `io_uring = false` |
 | [Straight to segments](decisions/straight-to-segments.md) | Jobs check a snapshot's chunks and write segments, which a commit adopts | Raw segments, and a writer for each lane: on paper |
 | [Restore beside the log](decisions/restore-beside-the-log.md) | The log has each chunk's head, and the leader hands its entries to every replica | Staged slots, and snapshots from the leader: on paper |
+| [A failure and a return at 70% of the full rate](decisions/failures-and-returns.md) | The stall is met, and the 25 ms is missed | |
 | [The gateway](decisions/gateway.md) | It speaks Durable Streams, keeps no state and holds no credential | A node's directory, or a credential of its own: on paper |
 | [Tests side by side](decisions/tests-side-by-side.md) | Stages of `make test` run at once | One after another |
 | [Bulk reads](decisions/bulk-reads.md) | The command asks for pages ahead. Scans skip dropped keys. Snapshots are still entries, and not raw segments | Raw segments: on paper |

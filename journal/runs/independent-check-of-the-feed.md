@@ -18,6 +18,11 @@ Each start of a node drew its number of loops.
 | `7613d836` | Upgrades; parsing once | 8 | 54 | 616,115 | 6 |
 | `a153d21e`, `39a2b6ff` | Quicker failover; the fixes below | 5 | 71 | 729,529 | 1 |
 | `8944d379` | Snapshots and restores go straight to segments | 1 | 10 | 144,548 | 0 |
+| `82c083f0` | Pinned loops | 2 | 44 | 405,754 | 0 |
+| `ade8ed8e` | Cheaper returns. The last code that was checked | 5 | 73 | 740,771 | 0 |
+| In all | | 37 | 631 | 6,077,561 | 13 of 59 |
+
+They also checked 5.3 million changes of the feed, 122,000 posts to gateways, and 1.5 million deliveries.
 
 ## What failed
 
@@ -71,5 +76,6 @@ The second judge played 22 scenarios at `8944d379`, at a load of 130 to 240, wit
 
 Seven scenarios were played twice. In one of those, a failover under bulky values took Python 5.4 s, against 2.0 s the other time.
 
-Two of the scripts that reproduce old bugs looked for the file `seal`, which is gone. Their hand-made gRPC client sent no content type, and now gets 415. That failed one script, and **let others hold without making a call**.
+Of 46 scripts that reproduce old bugs, 45 hold. The other is the known issue `all-addresses-change`. Those about answers ran at `39a2b6ff`, and the rest at `8944d379` or later.
+Two of them looked for the file `seal`, which is gone. Their hand-made gRPC client sent no content type, and now gets 415. That failed one script, and **let others hold without making a call**.
 All eight hold once that is mended.
