@@ -122,7 +122,7 @@ async fn a_write_that_is_dropped_or_refused_as_not_applied_is_not_in_the_log() {
 /// Waves of impatient calls go on until more have been refused at once than a connection examines.
 #[tokio::test]
 async fn a_unary_write_that_is_refused_by_its_headers_is_not_in_the_log() {
-    let cluster = Cluster::start().await;
+    let mut cluster = Cluster::start().await;
     let (leader, _) = leader_and_other(&cluster).await;
     let socket = tokio::net::TcpStream::connect(cluster.addr(leader)).await.unwrap();
     // With the default window, `h2` hangs up on a hundred small replies at once.
@@ -132,7 +132,7 @@ async fn a_unary_write_that_is_refused_by_its_headers_is_not_in_the_log() {
     let (connection, driver) = handshake.await.unwrap();
     tokio::spawn(driver);
     // A stub would stop listening at its timeout.
-    let send = async |record: String| {
+    let send = async |record: String, timeout: &str| {
         let (partition, log) = ("lobby".into(), "messages".into());
         let request_id = RequestId::generate().0.to_vec().into();
         let message =
@@ -140,7 +140,7 @@ async fn a_unary_write_that_is_refused_by_its_headers_is_not_in_the_log() {
         let message = prost::Message::encode_to_vec(&message);
         let request = axum::http::Request::post("http://node/flotilla.v1.Store/Append")
             .header("content-type", "application/grpc")
-            .header("grpc-timeout", "2m");
+            .header("grpc-timeout", timeout);
         let mut connection = connection.clone().ready().await.unwrap();
         let (response, mut body) =
             connection.send_request(request.body(()).unwrap(), false).unwrap();
@@ -153,7 +153,17 @@ async fn a_unary_write_that_is_refused_by_its_headers_is_not_in_the_log() {
     let mut refused = Vec::new();
     for wave in 0.. {
         assert!(wave < 500, "the node never ran out of room");
-        let outcomes = join_all((0..1500).map(|call| send(format!("{wave}.{call}")))).await;
+        // A node keeps up with one calling thread, so patient writes behind paused followers make the queue.
+        let followers = [1, 2].map(|step| (leader + step) % 3);
+        followers.iter().for_each(|&node| cluster.signal(node, rustix::process::Signal::STOP));
+        let (_, outcomes, ()) = tokio::join!(
+            join_all((0..2000).map(|_| send("patient".into(), "5S"))),
+            join_all((0..1500).map(|call| send(format!("{wave}.{call}"), "2m"))),
+            async {
+                tokio::time::sleep(std::time::Duration::from_millis(40)).await;
+                followers.iter().for_each(|&it| cluster.signal(it, rustix::process::Signal::CONT));
+            },
+        );
         let before = refused.len();
         refused.extend(outcomes.into_iter().flatten());
         if refused.len() - before > 1000 {
