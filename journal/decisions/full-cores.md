@@ -48,4 +48,5 @@ Resting spends much of what is saved on more turns, from 55 to 85% CPU. So in th
 ## Request ids
 
 Ids of one millisecond sort by a hash, so a busy shard's went to a tree that was meant for stragglers: about 6% of a profile of `puts` on 12 shards. They now stay in the order of arrival, under a hash index.
+That also reordered a snapshot's ids, which the fixtures caught, so its reader now sorts them.
 On `chat` the build before took 1.00 (0.92-1.01) of the CPU. We also began an index that lies inside a buffer, and dropped it unbuilt, since the table's misses were about 1% of a profile.

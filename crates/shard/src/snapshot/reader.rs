@@ -50,7 +50,8 @@ pub struct SnapshotReader {
     next_lapsed: usize,
     space: usize,
     next_key: Key,
-    unstored_ids_read: usize,
+    /// Those that are left, newest first, each with the number of its set. `None` until their turn.
+    unsent_ids: Option<Vec<(ScopedId, usize)>>,
 }
 
 /// The drops of the last partition that had any. They are taken from the same scan as its items,
@@ -98,7 +99,7 @@ impl Shard {
             next_lapsed: LAPSED_IN_FIRST_CHUNK,
             space: if is_restoring { SPACES.len() } else { 0 },
             next_key: Key::new(),
-            unstored_ids_read: 0,
+            unsent_ids: None,
         }
     }
 }
@@ -225,14 +226,24 @@ impl SnapshotReader {
             }
             self.space += 1;
         }
-        let ids = self.unstored_ids.iter().flat_map(|set| set.iter());
-        for (id, outcome) in ids.skip(self.unstored_ids_read) {
-            self.unstored_ids_read += 1;
+        while let Some((id, set)) = self.next_unstored_id() {
+            let outcome = self.unstored_ids[set].get(id).expect("it came from that set");
             if self.wants_id(id, outcome) && !take(encode_id(id, outcome, &mut entry)) {
                 break;
             }
         }
         Ok(())
+    }
+
+    fn next_unstored_id(&mut self) -> Option<(ScopedId, usize)> {
+        let sort = || {
+            let sets = self.unstored_ids.iter().enumerate();
+            let mut ids =
+                Vec::from_iter(sets.flat_map(|(at, set)| set.iter().map(move |it| (it.0, at))));
+            ids.sort_unstable_by_key(|&(id, _)| std::cmp::Reverse(id.rank()));
+            ids
+        };
+        self.unsent_ids.get_or_insert_with(sort).pop()
     }
 
     fn wants_id(&self, id: ScopedId, outcome: Remembered) -> bool {
