@@ -94,6 +94,18 @@ Figures are µs of CPU for a write over all three nodes, or the median ratio to 
 
 Every build held `chat` three times. Every build missed the first run of `puts`, which was the machine's first. The old one held one of the other two, and the rest held both.
 
+A second series offered more, so that nodes rested nearly all that they could. **No build held any of these.** The last column is a later build, with that day's work on snapshots and the front end.
+
+| Case | Before | Both that were kept | With loose entries | Later |
+|---|---|---|---|---|
+| `chat`, 200,000/s, 15 s. All was served | 24.1 (23.3-25.7) | 0.97 (0.95-0.99) | 0.98 (0.98-1.02) | 0.97 (0.94-0.98) |
+| `puts`, 12 shards, 420,000/s, 10 s | 15.5 (14.7-15.9) | 0.84 (0.78-0.90) | 0.83 (0.81-0.95) | 0.91 (0.83-0.98) |
+| Thousands served a second | 343-366 | 388-418 | 382-391 | 366-395 |
+| `puts`, 400 shards, 420,000/s, 10 s | 14.6 (14.1-15.8) | 0.83 (0.82-0.87) | 0.88 (0.83-0.88) | 0.85 (0.83-0.87) |
+| Thousands served a second | 357-403 | 415-420 | 418-420 | 412-420 |
+
+The old build refused more writes, and refusing takes CPU, so these ratios flatter `puts` somewhat. The targets, 13 µs for `chat` and 600,000 `puts` a second, are far off.
+
 ## Wrong guesses in the code
 
 - **That Raft's share, 8.3 µs, could nearly all go.** The prototype had no deadlines, ticks, marks, retries or clocks to judge. In our profile all of Raft's bookkeeping took 29-32% of the loops, spread over twenty functions.
