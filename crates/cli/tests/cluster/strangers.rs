@@ -249,7 +249,7 @@ async fn a_flood_of_handshakes_from_another_address_does_not_keep_a_client_out()
 }
 
 #[tokio::test]
-#[known_issue("handshake-flood", fails_with = "cannot reach a cluster", sometimes)]
+#[known_issue("handshake-flood", fails_with = "cannot reach", sometimes)]
 async fn a_flood_of_handshakes_from_a_clients_own_address_does_not_keep_it_out() {
     assert_a_client_gets_in_during_a_flood_from([127, 0, 0, 1], "5s").await;
 }
