@@ -28,6 +28,17 @@ In the first round at 205,000 the machine's cores waited 15 s for the host's, an
 Shares were better in all six pairs, and so were both together. **Idle time alone gained nothing,** and on top of shares it was better in four of six, so the evidence for it is weak.
 We kept it at first (`e0592944`). But [on nodes of eight cores](../runs/loops-on-machines.md#four-settings-on-the-same-machines) a cycle lasts a second, its last sixth is too short to catch up in, and they refused more. So it is gone, and the second row is today's.
 
+## A whole minute
+
+The same shape with one cluster at a time, after 30 s of warm-up, each build under its own generator. **No run held,** and no call failed. We chose the rates from the runs of 20 s, which flatter, and tried no lower ones.
+
+| | Writes/s | Worst window (ms) | µs | The cores' wait for the host's (s) |
+|---|---|---|---|---|
+| `5a2d934e` | 150,000 | 30, 127, 74 | 26.3, 28.2, 28.0 | 0.2, 3.1, 21 |
+| `76f26018` | 190,000 | 393, 54, 43 | 23.7, 25.1, 24.4 | 0.3, 22, 2.8 |
+
+The 393 ms came on a quiet machine, and was not traced.
+
 ## What was not
 
 The same load at 170,000, four clusters at once, three rounds (`891539bc`). The cores waited up to 292 s in a round, so no run held, and only the ratios of CPU to the control beside it say anything.
