@@ -229,18 +229,21 @@ async fn flood(from: [u8; 4], to: &str, hello: &[u8], tries: &Cell<usize>) {
 }
 
 async fn assert_a_client_gets_in_during_a_flood_from(address: [u8; 4], patience: &str) {
-    let cluster = secured_victim("memory = '128 MiB'").await;
+    let mut cluster = secured_victim("memory = '128 MiB'").await;
     let hello = first_message_of_tls(&cluster).await;
     let tries = Cell::new(0);
     let attack = async |_| flood(address, &cluster.addr(0), &hello, &tries).await;
     let visit = async {
         eventually("the flood has spent its allowance", async || tries.get() > 3000).await;
-        cluster.run(&format!("put lobby topic boats --timeout {patience}")).await.text();
+        cluster.run(&format!("put lobby topic boats --timeout {patience}")).await
     };
-    tokio::select! {
-        _ = join_all((0..300).map(attack)) => {}
-        () = visit => {}
-    }
+    let outcome = tokio::select! {
+        _ = join_all((0..300).map(attack)) => unreachable!("a flood never ends"),
+        outcome = visit => outcome,
+    };
+    assert!(cluster.is_running(0), "the flood stopped the node");
+    assert!(!outcome.stderr.contains("outcome unknown"), "an open connection was lost");
+    outcome.text();
 }
 
 #[tokio::test]
