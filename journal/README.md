@@ -137,6 +137,8 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [An independent check of loops, purges and backups](runs/independent-check-of-loops.md) | None: what the judge found | |
 | [An independent check of the feed, the gateway and upgrades](runs/independent-check-of-the-feed.md) | None: what the judge found | |
 | [A review of the write path](runs/review-of-the-write-path.md) | None: what 65 planted bugs showed | |
+| [Resident memory under overload](runs/memory-under-overload.md) | None: measured | |
+| [What TLS costs](runs/cost-of-tls.md) | None: measured | |
 
 [bugs/](bugs/README.md) lists the bugs that lost data, gave a wrong answer or hung, with how each was found and the test that guards it.
 [runs/](runs) has long runs and independent checks. [suspicions.md](bugs/suspicions.md) lists what reviews suspected, and what came of each.

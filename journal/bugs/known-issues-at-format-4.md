@@ -3,7 +3,7 @@
 The README of `5a2d934e` listed these 55, with every run and figure that was known. [docs/known-issues](../../docs/known-issues/README.md) has those
 that are still open, under the same ids. Tests are named here as they were then.
 
-- `unwitnessed-rollback`: **A machine that is rolled back or cloned with no witness in reach loses writes.** It makes a majority with a replica that missed them, or with another that went back too. So does a volume whose stamp outside is gone. [No fix keeps the 5 s](../decisions/what-no-node-can-know.md). A volume that goes back by a tenth of a second or so as its machine loses power can pass too, since no write waits for that stamp. The first test shows both, since nothing outside its volume knows better. A witness that restarts or pauses for a second is out of reach for long enough. The original is then convicted too, and shards whose other two replicas have committed different writes stay down after the clone has gone, until [an operator chooses one history](../../docs/operating/runbook.md#a-node-was-cloned). Set `strict_rejoin` or `stamp_dir`, and never revert a machine with its memory. Tests: `disks::without_either_a_rollback_that_nobody_in_reach_witnessed_is_safe_too`, `disks::two_machines_that_are_rolled_back_together_wait_for_the_third`, `clones::so_do_the_defaults`, `clones::a_shard_serves_again_unaided_once_a_clone_that_split_it_has_gone`.
+- `unwitnessed-rollback`: **A machine that is rolled back or cloned with no witness in reach loses writes.** It makes a majority with a replica that missed them, or with another that went back too. So does a volume whose stamp outside is gone. [No fix keeps the 5 s](../decisions/what-no-node-can-know.md). A volume that goes back by a tenth of a second or so as its machine loses power can pass too, since no write waits for that stamp. The first test shows both, since nothing outside its volume knows better. A witness that restarts or pauses for a second is out of reach for long enough. The original is then convicted too, and shards whose other two replicas have committed different writes stay down after the clone has gone, until [an operator chooses one history](../../docs/operating/disks.md#clones). Set `strict_rejoin` or `stamp_dir`, and never revert a machine with its memory. Tests: `disks::without_either_a_rollback_that_nobody_in_reach_witnessed_is_safe_too`, `disks::two_machines_that_are_rolled_back_together_wait_for_the_third`, `clones::so_do_the_defaults`, `clones::a_shard_serves_again_unaided_once_a_clone_that_split_it_has_gone`.
 - `lost-nodes-return`: **Lost nodes that return and reach only each other act as the old group.** After `recover --lost`, two of them serve old values and take writes, for any client that has not met the survivor. [No fix keeps the 5 s](../decisions/what-no-node-can-know.md#lost-nodes-that-return-and-reach-only-each-other). Wipe them before they start. Test: `epochs::lost_nodes_that_return_serve_no_new_client_either`.
 - `last-moment-image`: **An image from a leader's last moment can pass for honest.** If a leader stops within 125 ms of a write that only one follower has, before it has missed the other, no witness can expose an image of its machine from just before. The image and the other follower wait 2 s for the one that has the write, if either hears it, and fetch the write from it. It is lost if that one stays silent for longer, and [no wait is both safe and keeps the 5 s](last-moment-image-outvoted-a-write.md#what-is-left). It can also be lost if that one's round trips take over a second, or if it takes over 2 s to win and the write is not fetched by then: over a narrow link, or one that loses every request, or if the image cannot reach it and the other follower cannot fetch. That one cannot if it is stopped, if its log is full of what waits for a checkpoint or a sync (or its disk is strained and it lacks several checkpoints' worth), if it also needs entries that the holder no longer has in memory, or if it is a term ahead and would have to replace an entry. [Trials](last-moment-image-outvoted-a-write.md#trials-of-fetching-in-more-cases) saved most writes in each of these four cases, but were not shown to be safe. [Longer waits](last-moment-image-outvoted-a-write.md#waiting-longer-failed) saved only some of these, and broke the 5 s. Set `strict_rejoin` or `stamp_dir`. Tests: `clones::nor_does_it_when_the_first_is_deaf_for_longer`, `clones::nor_does_it_when_they_are_further_apart`, `clones::nor_does_it_when_the_write_is_too_large_to_fetch_in_time`, `clones::nor_does_it_when_the_only_one_that_can_fetch_the_write_has_a_full_log`, `clones::nor_does_it_when_the_only_one_that_can_fetch_the_write_is_stopped`, `clones::nor_does_it_when_the_only_one_that_can_fetch_the_write_lacks_a_few_before_it`, `clones::nor_does_it_when_that_one_is_a_term_ahead_and_lacks_an_entry_that_is_evicted`, `clones::nor_does_it_when_that_one_is_a_term_ahead_and_would_have_to_replace_an_entry`.
 - `damaged-last-write`: **Damage to several pages of the last log write passes for a torn write.** If the power also fails within about a tenth of a second of that write, it is dropped, and only a witness can tell. One bad page is rebuilt from parity. [No fix keeps the 5 s](../decisions/what-no-node-can-know.md#the-last-write-before-a-power-loss). Set `stamp_dir` or `strict_rejoin` to close the gap. Test: `last_write::several_bad_pages_in_the_last_write_are_mended_or_reported`.
@@ -12,7 +12,7 @@ that are still open, under the same ids. Tests are named here as they were then.
 - `forgotten-recovery`: **Under a wrong clock, a recovery that forgets an earlier one can undo a raise.** If the directory is recovered again from nodes that all missed its last recovery, only the date where `recover` is run puts the new map after the forgotten one. If that date is no later than the first, the map's versions can be used twice, or the forgotten map can win. Nodes that return can then keep a different map, in which a lost node is still a member. Their shards can [take the older maximum ages](recovered-directory-shortened-ages.md#a-recovery-that-forgets-an-earlier-one), and expire records under an age that had been raised. If two runs overlap, the one with the later date can also put the map that it had read over the other's, even with clocks that are right. Run one `recover` at a time, check the clock first, and start a node that saw the last one. Tests: `a_second_leap_from_the_same_map_passes_the_first_whatever_the_clocks_say`, `max_ages::nor_does_one_that_began_later_but_read_the_same_map`.
 - `emptied-seeds`: **Emptied seeds that no member can reach accept `init`.** If every node in their `--join` has lost its disk and the rest are off, it founds a second cluster, in which the old keys are absent. [They cannot tell](../decisions/what-no-node-can-know.md#emptied-seeds-that-no-member-can-reach). Run `init` only at a first start, and name seeds in several racks. Test: `one_cluster::seeds_that_lose_their_disks_while_the_rest_are_down_found_nothing`.
 - `bad-memory`: **Bad memory gives wrong answers until the scrub.** A replica whose data was altered in memory serves it whenever it leads, for up to `scrub_interval`, and [no fix keeps the 5 s](bad-memory-answers-wrongly.md). Use ECC memory. Test: `recover::a_replica_whose_memory_has_altered_a_record_does_not_serve_it`.
-- `second-restore`: **A second restore can hand out positions again.** Two restores of one backup, or two recoveries from the same copies, are ordered only by the date. If a clock is wrong, or the first took over 8,000 writes/s in one shard (each step of a batch counts), was recovered or still runs, a stale guard can pass. Give the second an [`--epoch`](../../docs/operating/operations.md#epochs). Test: `a_later_recovery_from_the_same_copies_begins_above_an_earlier_one_whatever_the_clocks_say`.
+- `second-restore`: **A second restore can hand out positions again.** Two restores of one backup, or two recoveries from the same copies, are ordered only by the date. If a clock is wrong, or the first took over 8,000 writes/s in one shard (each step of a batch counts), was recovered or still runs, a stale guard can pass. Give the second an [`--epoch`](../../docs/operating/recovery.md#epochs). Test: `a_later_recovery_from_the_same_copies_begins_above_an_earlier_one_whatever_the_clocks_say`.
 - `recovery-undoes-shortening`: **A recovery can undo a shortening of a maximum age.** Once the directory has been recovered and any change of rules has been tried, a shard that comes back with rules from before [gives the whole cluster its longer ages](recovered-directory-shortened-ages.md#what-stays-open). It may have been rescued from an old copy, or have missed a shortening that timed out. No record is lost, but some are kept for too long. Check the rules when every shard is back, and set them again. Test: `max_ages::a_shard_that_is_rescued_from_an_old_copy_undoes_no_shortening`.
 - `removed-rules-pile-up`: **Removed rules for maximum ages pile up.** Every shard stores each rule that was raised or removed after it could expire something, until a shorter one covers it: up to 230 KB for one change. The pile is [limited](../../docs/using/api.md#limits), to 32 KiB for a user and 1 MiB for an admin, but it does not shrink unaided, and beyond that new rules are refused. Changes that are sent together can overshoot, and a node with no replica makes no check. Change rules seldom, give single logs their own age, or raise `max_age_history`. Test: `rules_that_were_removed_take_little_space`.
 - `unread-replies`: **A client with credentials can take a node past its memory.** [What HTTP/2 holds](../../docs/operating/configuration.md#what-is-outside-memory) for a connection is not counted, so twenty that never read their replies took a node past 128 MiB. Under a container's limit it would be killed. Give credentials only to clients that you trust that far, or limit their connections at the firewall. Test: `greedy::streams_whose_replies_are_never_read_do_not_pile_up_on_many_connections`.

@@ -12,7 +12,7 @@ Reviews of `d949b89` raised these from reading alone. Each was then tried, or tr
 | A critically full follower gets no catch-up, so if another replica then fails its shards take no writes, deletes included | Real, and [still open](full-disk-beside-a-dead-node.md). It costs time and no data: the shard resumes once the disk has room or the other replica returns | `writes_resume_though_the_disk_of_the_replica_that_is_behind_is_critically_full`, which is marked |
 | A peer is heard only at the end of a frame, so on a slow link one large frame looks like a failure | Real, and [since fixed](large-write-deposed-every-leader.md). One write of 200 KB at 100 KB/s deposed a healthy leader | `known_stalls::one_large_frame_on_a_slow_link_is_not_taken_for_silence` |
 | A round trip of over a second keeps elections from ending, as a slow sync does | Real, and [partly fixed](distant-survivors-split-the-vote.md). With delays of up to 3 s each way there was no leader in 30 s. Now there is one after 10 to 26 s | `known_stalls::an_election_ends_though_a_round_trip_takes_seconds`, and the marked story after it |
-| Reverting a virtual machine with its memory keeps the boot id, so none of the safeguards is sure to see it | Real, and **partly fixed**. A witness now convicts it, unless it restarts or writes 65,536 batches before it meets one. Neither setting helps: see [disks.md](../../docs/operating/disks.md#virtual-machines) | `a_machine_that_is_reverted_with_its_memory_cannot_count_its_way_past_a_stamp` failed before the fix. It copies the gate's memory; no real machine was reverted |
+| Reverting a virtual machine with its memory keeps the boot id, so none of the safeguards is sure to see it | Real, and **partly fixed**. A witness now convicts it, unless it restarts or writes 65,536 batches before it meets one. Neither setting helps: see [disks.md](../../docs/operating/disks.md#what-is-safe) | `a_machine_that_is_reverted_with_its_memory_cannot_count_its_way_past_a_stamp` failed before the fix. It copies the gate's memory; no real machine was reverted |
 
 ## Later ones
 

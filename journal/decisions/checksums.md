@@ -85,6 +85,6 @@ The ranges overlap, so the time is known only to be small: perhaps 0.3 µs of a 
 
 ## What is left
 
-[The manual](../../docs/operating/bad-memory.md#what-the-checksums-do-not-cover) lists it. A flipped term, index or pointer makes a node act arbitrarily, and no group of three tolerates that: it takes four replicas, and
+[The manual](../../docs/operating/disks.md#bad-memory) lists it. A flipped term, index or pointer makes a node act arbitrarily, and no group of three tolerates that: it takes four replicas, and
 answers that the client compares. Two stalls remain, each of which needs a second fault. If the only copy of an entry that a live majority has is altered, the shard waits for the third replica. And if a follower's refusal of a
 catch-up is itself dropped, that follower lags until its link is reset or its leader changes.

@@ -49,7 +49,7 @@ Python is now slower when it alone is cut off from a leader: 2 s, where it used 
 
 ## The policy
 
-[docs/using/api.md](../../docs/using/api.md#routing-and-retries) has the rules. Go and Python now have Rust's structure too, a table of calls with one owner, so that a
+[Writing a client](../../docs/using/writing-a-client.md) has the rules. Go and Python now have Rust's structure too, a table of calls with one owner, so that a
 change to one can be read across to the others. The failures came from four missing principles.
 
 **Silence is a reason to look elsewhere, not to destroy work.** Go hung up after 400 ms, and so threw away the answer that a stuttering

@@ -3,7 +3,7 @@
 **The problem.** A user judges a failover by how long their write waits, and that is decided as much in the client as in
 the servers. The client must also be cheap: a load generator has to offer 600,000 requests a second from four cores.
 
-[client-faults.md](client-faults.md) has what changed when every client was put under the same faults, and [docs/using/api.md](../../docs/using/api.md#routing-and-retries) the present rules.
+[client-faults.md](client-faults.md) has what changed when every client was put under the same faults, and [Writing a client](../../docs/using/writing-a-client.md) the present rules.
 
 All figures here are measured unless marked otherwise. They come from one 32-core virtual machine that was busy with other
 work throughout (load average 35 to over 400), so they show sizes and not limits.

@@ -57,7 +57,7 @@ has not voted and the conviction is needless, but a stamp does not say so, and i
 
 **The outage does not end by itself.** C and the clone had elected C in a later term, and committed entries where B had committed others. Only C can win, and B never gives up a committed entry, so C commits nothing more.
 Either history holds acknowledged writes, so going on means dropping some, which only an operator may order. `recover` sees two voters and does nothing, since reports do not show that their logs conflict.
-It does rescue the shard once C's disk is emptied, as [the runbook](../../docs/operating/runbook.md#a-node-was-cloned) now says. Having it find the conflict itself was not built.
+It does rescue the shard once C's disk is emptied, as [the runbook](../../docs/operating/disks.md#clones) now says. Having it find the conflict itself was not built.
 The marked test is `a_shard_serves_again_unaided_once_a_clone_that_split_it_has_gone`, and the one after it takes the way out.
 
 **With real processes** under load, the way out brought every shard back in eight runs of eight, on three nodes and on five, twice with the directory split too. The first step had said to wait until no node is catching up,

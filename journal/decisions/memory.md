@@ -15,7 +15,7 @@ in that time. These are 4 KiB inserts at 512 MiB, with 400 shards:
 | After a fortieth of it | 797 | 58,000 | | |
 | Always at once | 333 | 40,000 | 361 | 29,000 |
 | Every 5 ms while above three quarters | 465 | 45,000 | 634 | 39,000 |
-| At once while above three quarters, and for a second after (kept) | See [the table](../../docs/operating/configuration.md#measured-under-overload) | | 426 | 18,000 |
+| At once while above three quarters, and for a second after (kept) | See [the table](../runs/memory-under-overload.md) | | 426 | 18,000 |
 
 Always returning them would tax the usual case, in which there is room. Sweeping looked sufficient until we tried a real disk. We
 blamed the copies of the log that wait for a slow sync, and bounded those, but the peak did not fall. That bound stayed, since

@@ -2,7 +2,7 @@
 
 The aim was TLS, and roles on every path, at no cost to a cluster that does not use them. The choices below were made by
 reasoning: no rival was built, and this page holds no measurements.
-[docs/operating/security.md](../../docs/operating/security.md#what-it-costs) has the command that measures TLS.
+[A run](../runs/cost-of-tls.md) has the command that measures TLS.
 
 ## One check in front of everything
 
