@@ -81,7 +81,7 @@ sim: tools
 planted: tools target/venv/installed
 	faults/planted/run.sh
 
-# The Go and Python clients and the example, against real nodes.
+# The Go and Python clients, the examples and the README's commands, against real nodes.
 test-clients: test-go test-python test-chat
 test-go test-python test-chat: install-browser
 test-go test-python test-chat test-gateway: export FLOTILLA_BIN := $(CURDIR)/target/release/flotilla
@@ -99,6 +99,7 @@ test-python: build target/venv/installed
 test-chat: build target/venv/installed
 	$(stage) target/venv/bin/python -B -m unittest discover examples/chat
 	$(stage) target/venv/bin/python -B -m unittest discover examples/search
+	$(stage) target/venv/bin/python -B scripts/check_readme.py
 
 # The Durable Streams protocol's own suite and client, against real gateways.
 test-gateway: build conformance-scripts
