@@ -1,6 +1,7 @@
 # The journal
 
 Why Flotilla is as it is. Each entry gives the problem, the options, the numbers and the wrong guesses.
+One that has been superseded says so under its title.
 
 Where a design that lost was built, the last column names a commit on `main` that still holds it: check it out to run it again.
 A `^` means the commit before. "On paper" means that the rivals were weighed and never built. Figures said to come from the
@@ -41,7 +42,6 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [The row cache](decisions/row-cache.md) | A row for each room, in front of the engine, in memory that it borrows; cold reads are retried in batches | A row for each key `d949b89`; the whole room at its first miss `afb5c8a`; threads: still `io_uring = false` |
 | [Straight to segments](decisions/straight-to-segments.md) | Jobs check a snapshot's chunks and write segments, which a commit adopts | Raw segments, and a writer for each lane: on paper |
 | [Restore beside the log](decisions/restore-beside-the-log.md) | The log has each chunk's head, and the leader hands its entries to every replica | Staged slots, and snapshots from the leader: on paper |
-| [A failure and a return at 70% of the full rate](decisions/failures-and-returns.md) | The stall is met, and the 25 ms is missed | |
 | [The gateway](decisions/gateway.md) | It speaks Durable Streams, keeps no state and holds no credential | A node's directory, or a credential of its own: on paper |
 | [Tests side by side](decisions/tests-side-by-side.md) | Stages of `make test` run at once | One after another |
 | [Bulk reads](decisions/bulk-reads.md) | The command asks for pages ahead. Scans skip dropped keys. Snapshots are still entries, and not raw segments | Raw segments: on paper |
@@ -138,6 +138,11 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [An independent check of the feed, the gateway and upgrades](runs/independent-check-of-the-feed.md) | None: what the judge found | |
 | [A review of the write path](runs/review-of-the-write-path.md) | None: what 65 planted bugs showed | |
 | [Resident memory under overload](runs/memory-under-overload.md) | None: measured | |
+| [What the fixes cost](runs/cost-of-the-fixes.md) | None: measured | |
+| [Writes that resumed late](runs/late-resumptions.md) | None: each run again | |
+| [A search for stalls](runs/stall-search.md) | None: what it found | |
+| [20,000 seeds at format 5](runs/seeds-at-format-5.md) | None: five stalls, sorted | |
+| [Earlier runs on separate machines](runs/scale-earlier.md) | None: measured | |
 | [What TLS costs](runs/cost-of-tls.md) | None: measured | |
 
 [bugs/](bugs/README.md) lists the bugs that lost data, gave a wrong answer or hung, with how each was found and the test that guards it.

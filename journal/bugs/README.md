@@ -11,6 +11,7 @@
 - [An import repeated records after a first line was edited](import-repeated-an-edited-file.md)
 - [A record's time fell though every clock was right](record-times-fell.md)
 - [A read from a time skipped records after all clocks fell behind](read-since-skipped-records.md)
+- [Slow links looked like overload](slow-links-looked-like-overload.md)
 - [Ways round the rejoin](ways-round-the-rejoin.md)
 - [A watch that got nothing but resets never ended](resets-kept-a-watch-waiting.md)
 - [A subscriber of a blank cluster could skip what was then restored](subscriber-skipped-a-restore.md)

@@ -1,5 +1,7 @@
 # Catching up without being noticed
 
+Superseded in part: [each end now has a budget of its own](catch-up-pacing.md).
+
 A node that was away for a minute lacks most of a gigabyte, which all its neighbours would send at once, into the same log and
 the same turns as live writes.
 

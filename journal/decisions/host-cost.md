@@ -1,5 +1,7 @@
 # What the host's thread spends on a write
 
+Superseded in part by [a loop for each core](loops.md): a turn is no longer forked.
+
 After [multi-appends](multi-append.md) the host's thread was the limit: 15.5 µs for a `chat` write and its read on three replicas, where the
 design study's prototype took 7. We had blamed the 904-byte replica, and meant to build a dense row next. **That guess was wrong.**
 

@@ -1,5 +1,7 @@
 # The host works in turns, and a big turn is split into lanes
 
+Superseded in part by [a loop for each core](loops.md): turns remain, and the lanes are gone.
+
 ## The problem
 
 A shard sees a few dozen writes a second, so every write is a whole Raft round, and the only batching

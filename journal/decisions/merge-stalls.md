@@ -1,5 +1,7 @@
 # What held up writes during a merge
 
+Superseded: these merges were RocksDB's, which [an engine of our own](engine-choice.md) has replaced. Pacing is now [one scheduler's](storage-pressure.md).
+
 ## The problem
 
 `puts` served 359,000 writes/s within 25 ms in steps of 3 s, and held only 80,000 for a minute. The bad window came

@@ -1,5 +1,7 @@
 # A follow delivers, or says why not
 
+Superseded in part by [subscriptions](subscriptions.md), which share one stream. The rule still holds.
+
 A review had one client follow 20,000 rooms on three nodes, and killed one. Afterwards 16,384 rooms heard their posts in Rust, and
 16,412 in Go. No follower saw an error. A follow has no answer to wait for, so nothing told a quiet room from a starved one.
 

@@ -1,5 +1,7 @@
 # Bursts, not averages, decide the rate that holds
 
+Superseded in part: merges and deletions are now [our own engine's](compaction.md), and are paced by [one scheduler](storage-pressure.md).
+
 ## The problem
 
 At 200,000 `chat` writes/s on 40,000 shards, three nodes of four cores were two thirds busy and missed 25 ms in most seconds.

@@ -1,5 +1,7 @@
 # The speed of snapshots
 
+Superseded in part: snapshots now go [straight to segments](straight-to-segments.md).
+
 ## The problem
 
 A node holds 40 GB, and has no spare replica for some shards until all of it has been copied. The target is 300 MB/s, for shards of 100 KB

@@ -1,5 +1,7 @@
 # Threads, wake-ups and when to flush
 
+Superseded in part: the one host thread became [several loops](hand-over.md), and the timer has [longer periods](periods.md).
+
 A lone write must leave at once. Under load, frames and syncs must be shared among many writes. An idle node with 16
 neighbours may use 0.01 core, so that 300 fit in three. All three come down to how often a thread is woken.
 
