@@ -59,6 +59,8 @@ pub struct Leadership {
     /// The group has grown, and a crash could undo that until this entry is committed. It is out of reach
     /// until it has been proposed.
     pub growth_index: LogIndex,
+    /// An empty entry, proposed once a learner was no longer wanted, that shows who else has a state.
+    pub roll_call: Option<LogIndex>,
     /// What it proposes from now on is of this epoch, or a later one.
     pub epoch: Epoch,
     /// Where it last proposed maximum ages.
@@ -93,6 +95,7 @@ impl Leadership {
             first_fetch_at: None,
             misplaced: true,
             growth_index: LogIndex::ZERO,
+            roll_call: None,
             epoch: Epoch(0),
             max_ages_index: LogIndex::ZERO,
             max_ages_at: None,
@@ -204,6 +207,8 @@ impl Replica {
             self.follow_max_ages(lead, env, out);
             self.propose_waiting(lead, env, out);
             self.reconfigure(lead, env);
+        } else if lead.transfer.is_none() {
+            self.promote_last_donor(lead, env);
         }
         None
     }

@@ -24,11 +24,35 @@ impl Replica {
         }
         lead.misplaced = !self.is_placed(env);
         self.doubt_inherited_learners(lead, env);
+        let unwanted = self.membership.learners().find(|it| !self.is_wanted(it, env)).copied();
+        lead.roll_call.take_if(|_| unwanted.is_none());
         if let Some(mut next) = self.next_membership(lead, env) {
+            lead.roll_call = None;
             let added = next.learners().filter(|it| self.membership.get(it.id).is_none());
             lead.followers.vetted.extend(added.map(|it| it.id));
             next.map_version = next.map_version.max(env.map_version());
             self.consensus.propose(EntryKind::Membership, &[next.to_entry()]);
+        } else if lead.roll_call.is_none()
+            && unwanted.is_some_and(|it| self.may_be_needed(lead, &it, env))
+        {
+            self.consensus.propose(EntryKind::Command, &[[]]);
+            lead.roll_call = Some(self.consensus.last().index);
+        }
+    }
+
+    /// A stopped leader with no voter to hand over to gives a vote to a learner that has a state, whatever the
+    /// map says. That one leads until it has refilled the others, and the move then goes on.
+    pub(in crate::replica) fn promote_last_donor(&mut self, lead: &mut Leadership, env: &Env) {
+        let has_donor = self.others().any(|it| it.votes() && self.is_complete(lead, it, env));
+        if has_donor || self.membership.is_joint() || !self.consensus.may_change_membership() {
+            return;
+        }
+        self.doubt_inherited_learners(lead, env);
+        let is_ready = |it: &&Member| self.may_promote(lead, it, env);
+        let Some(donor) = self.membership.learners().find(is_ready) else { return };
+        let joint = self.membership.entering_joint(Some(donor.id), None);
+        if joint.has_quorum(|member| self.is_sound(member, env)) {
+            self.consensus.propose(EntryKind::Membership, &[joint.to_entry()]);
         }
     }
 
@@ -67,10 +91,13 @@ impl Replica {
             return Some(current.leaving_joint())
                 .filter(|it| !self.is_outgoing() && self.covers_doubts(it));
         }
-        if !self.has_current_map(env) {
+        // A node that has just woken has yet to read what became of its peers and of the map.
+        if !self.has_current_map(env) || env.peers.any_may_be_stale(env.now) {
             return None;
         }
-        if let Some(learner) = current.learners().find(|it| !self.is_wanted(it, env)) {
+        let is_spare =
+            |it: &&Member| !self.is_wanted(it, env) && !self.may_be_needed(lead, it, env);
+        if let Some(learner) = current.learners().find(is_spare) {
             return Some(current.without_learner(learner.id));
         }
         self.next_swap(lead, env).or_else(|| {
@@ -98,12 +125,31 @@ impl Replica {
         self.is_complete(lead, learner, env) && self.holds_earlier_terms(lead, learner)
     }
 
+    /// Only once [inherited learners](Self::doubt_inherited_learners) have been doubted.
+    fn may_promote(&self, lead: &Leadership, learner: &Member, env: &Env) -> bool {
+        self.has_caught_up(lead, learner, env)
+            && self.doubts().iter().all(|it| it.peer != learner.id)
+    }
+
+    /// While a voter lacks a state, a learner that may have one stays until a complete follower has answered
+    /// the roll call. A leader's own damage shows only when it reads, and a follower may have died unnoticed.
+    fn may_be_needed(&self, lead: &Leadership, learner: &Member, env: &Env) -> bool {
+        let has_answered = |it: &Member| {
+            lead.roll_call.is_some_and(|index| self.consensus.follower(it.id).matched >= index)
+        };
+        let is_complete = |it: &Member| self.is_complete(lead, it, env);
+        !env.has_lost(learner)
+            && !self.is_discarded(learner)
+            && !self.membership.voters().all(is_complete)
+            && !self.others().any(|it| it.votes() && is_complete(it) && has_answered(it))
+    }
+
     /// Rule 8. Each must say that it is complete as far as an entry of this term, after which it obeys
     /// no earlier leader.
     fn doubt_inherited_learners(&mut self, lead: &mut Leadership, env: &Env) {
         let is_due = |it: &&Member| {
             !lead.followers.vetted.contains(&it.id)
-                && self.is_wanted(it, env)
+                && (self.is_wanted(it, env) || self.stopped.is_some())
                 && self.has_caught_up(lead, it, env)
         };
         for id in self.membership.learners().filter(is_due).map(|it| it.id).collect::<Vec<_>>() {
@@ -115,8 +161,7 @@ impl Replica {
     /// Promotes a learner that has caught up, demotes a voter that is one too many, or both.
     fn next_swap(&self, lead: &Leadership, env: &Env) -> Option<Membership> {
         let current = &self.membership;
-        let is_doubted = |id| self.doubts().iter().any(|doubt| doubt.peer == id);
-        let is_ready = |it: &&Member| self.has_caught_up(lead, it, env) && !is_doubted(it.id);
+        let is_ready = |it: &&Member| self.is_wanted(it, env) && self.may_promote(lead, it, env);
         let promote = current.learners().find(is_ready).map(|it| it.id);
         let voters = current.voters().count() + usize::from(promote.is_some());
         let unwanted = self.others().filter(|it| it.votes() && !self.is_wanted(it, env));
