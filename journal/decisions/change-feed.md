@@ -46,3 +46,28 @@ throw one reply away and ask again.
 | Planted bugs | Two of twelve escaped at first. In one story the paused leader learnt of its successor before the consumer read. In the other test a heartbeat had spent the credit before the secret was written |
 
 Of 6,000 simulator seeds with a consumer, 5,999 pass. Seed 4000016004701 stalls as `damage-beside-dead`. Ten had failed at first for a fault in the check, which took a replacement for the record itself.
+
+## Measured
+
+`benchmarks/changes/run.py`, three rounds in turn, on 32 cores, with neither LTO nor a profile. "Before" is `0374204e`. The feed was timed on top of that commit alone, so that no other change counts.
+
+| `chat` at 100,000 writes/s for 12 s, 40,000 shards, nodes of two cores | CPU for each write, µs | Write p99, ms |
+|---|---|---|
+| Before | 40.3, 42.1, 38.8 | 11.5, 12.7, 9.1 |
+| No consumer | 39.4, 40.4, 38.1 | 10.2, 10.9, 8.4 |
+| A live feed of everything, in Rust | 40.2, 42.0, 40.9 | 10.6, 12.9, 11.5 |
+
+So a live feed costs 2%, 4% and 7% of CPU, and an absent one nothing that shows. The highest rate that holds was not searched for, and a live feed through a node that forwards was not timed.
+All 40,000 empty shards are live in 0.53 s. A cursor for as many busy ones took 519 KB.
+
+| Copying 740 MB of `chat`'s names and values from three nodes of four cores | MB/s in all | Changes/s |
+|---|---|---|
+| One Rust consumer | 354, 390, 498 | 2.2 to 3.1 million |
+| Six | 385, 460, 498 | 2.4 to 3.1 million |
+| Go, for 4 s | 124, 93, 151 | 0.7 to 1.0 million |
+| Python, for 4 s | 17, 15, 16 | 0.3 million |
+
+**That is 128 to 166 MB/s a node, and misses the 300 that was wanted.** From a profile we had guessed 500. The data had just been written, so the disk was not the limit. Keys come first and are small, which lowers the last two rows' bytes.
+
+Six consumers do little better than one, so the nodes are the limit. In that profile the walks took about two thirds of their time and the front end one third. Much of both went on the counted references of each change's three slices.
+Having a walk write the wire's bytes directly is the next thing to try.
