@@ -39,6 +39,13 @@ The same shape with one cluster at a time, after 30 s of warm-up, each build und
 
 The 393 ms came on a quiet machine, and was not traced.
 
+Larger nodes of `76f26018` missed too, after 15 s of warm-up. Most errors were at the limit `storage`. The three nodes shared one disk, whose limit was not measured.
+
+| Cores a node | Offered | Served | Worst window (ms) | µs | The cores' wait (s) |
+|---|---|---|---|---|---|
+| 4 | 370,000 | 370,000; 370,000; 363,000 | 72; 57; errors | 23.2, 23.5, 24.5 | 0.3, 0.4, 0.2 |
+| 8 | 700,000 | 324,000; 410,000; 492,000 | Errors | 48, 44, 36 | 11, 2.2, 15 |
+
 ## What was not
 
 The same load at 170,000, four clusters at once, three rounds (`891539bc`). The cores waited up to 292 s in a round, so no run held, and only the ratios of CPU to the control beside it say anything.
