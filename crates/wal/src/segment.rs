@@ -14,8 +14,8 @@ use crate::DIRECTORY;
 use crate::error::{Damage, OpenError};
 use crate::format::{PAGE, SegmentHeader, VERSION};
 
-/// The name of a file that is being made into a segment.
-pub const DRAFT: &str = "draft";
+/// A file that is being made into a segment. Only its name says that it is ours to replace.
+pub const DRAFT: &str = "segment.flotilla-draft";
 
 /// Zeros are synced in steps, so that the writer's sync never queues behind more than this.
 const FILL_STEP_BYTES: u64 = 256 << 10;

@@ -10,7 +10,7 @@ async fn a_replacement_node_refuses_a_directory_with_another_programs_files_and_
     let mut cluster = Cluster::start().await;
     cluster.kill([2]);
     let small = ["identity", "identity.condemned", "membership", "recovery", "stamp"];
-    for name in ["state/notes.txt", "wal/000001.log"].into_iter().chain(small) {
+    for name in ["state/notes.txt", "wal/000001.log", "wal/draft"].into_iter().chain(small) {
         cluster.wipe(2);
         let foreign = cluster.data_dir(2).join(name);
         fs::create_dir_all(foreign.parent().unwrap()).unwrap();
@@ -57,8 +57,11 @@ async fn drafts_that_a_power_cut_has_garbled_stop_no_first_start() {
     cluster.wipe(2);
     let root = cluster.data_dir(2);
     fs::create_dir_all(root.join("wal.flotilla-draft")).unwrap();
-    for name in ["identity.flotilla-draft", "membership.flotilla-draft", "wal.flotilla-draft/draft"]
-    {
+    for name in [
+        "identity.flotilla-draft",
+        "membership.flotilla-draft",
+        "wal.flotilla-draft/segment.flotilla-draft",
+    ] {
         fs::write(root.join(name), [0xa7; 50]).unwrap();
     }
     cluster.restart(2);
@@ -84,6 +87,17 @@ async fn a_stray_file_stops_no_restart_and_outlasts_a_new_incarnation() {
     let is_kept = async || cluster.log_text(0).contains("so it is kept until you delete it");
     eventually("the new incarnation is whole", is_kept).await;
     assert_eq!(fs::read_to_string(root.join("set-aside/notes.txt")).unwrap(), "not ours");
+}
+
+#[tokio::test]
+async fn an_operators_file_named_draft_outlasts_a_restart() {
+    let mut cluster = Cluster::start().await;
+    cluster.stop(0).await;
+    let draft = cluster.data_dir(0).join("wal/draft");
+    fs::write(&draft, "not ours").unwrap();
+    cluster.restart(0);
+    cluster.await_whole().await;
+    assert_eq!(fs::read_to_string(draft).unwrap(), "not ours");
 }
 
 #[tokio::test]

@@ -69,6 +69,8 @@ async fn is_opened_and_read(fixtures: &str) {
     let cluster = Cluster::stopped(1, "");
     let (addr, directory) = (cluster.addr(0), cluster.data_dir(0));
     copy(&format!("{fixtures}/node"), &directory);
+    let half_recycled = directory.join("wal/draft");
+    std::fs::write(&half_recycled, "old records").unwrap();
     let line = format!("node --listen {addr} --advertise {FIXTURE_ADDR} --join {FIXTURE_ADDR}");
     let mut node = flotilla(&line);
     node.arg("--data-dir").arg(&directory).stderr(Stdio::null()).kill_on_drop(true);
@@ -81,6 +83,7 @@ async fn is_opened_and_read(fixtures: &str) {
     })
     .await;
     holds_the_fixtures_data(&addr).await;
+    assert!(!half_recycled.exists());
     // Or an earlier version would take what is written from now on for damage.
     let identity = read_checked(&RealDisk::new(&directory).unwrap(), "identity").unwrap().unwrap();
     assert_eq!(identity[..4], 5u32.to_le_bytes());

@@ -61,10 +61,8 @@ fn within(path: &Path, folder: &str) -> io::Result<Option<PathBuf>> {
         let is_ours = match (folder, name.rsplit_once('.')) {
             (WAL, Some((sequence, "log"))) => sequence.len() == 12 && is_number(sequence),
             (ENGINE, Some((number, "heap"))) => is_number(number),
-            _ => matches!(
-                (folder, &*name),
-                (WAL, "draft") | (ENGINE, "root-a" | "root-b" | "CONDEMNED")
-            ),
+            (WAL, Some((_, "flotilla-draft"))) => true,
+            _ => matches!((folder, &*name), (ENGINE, "root-a" | "root-b" | "CONDEMNED")),
         };
         // The file system makes this one. It is ours to move only while it is seen to be empty.
         let is_unused = name == "lost+found" && entries(&entry).is_ok_and(|it| it.is_empty());
