@@ -21,7 +21,7 @@
 //! A group without batches is a *seal*. Its `first` is the number that the next batch will get.
 
 use bytes::{Buf, Bytes};
-use flotilla_disk::PAGE_BYTES;
+use flotilla_disk::{AlignedBuf, PAGE_BYTES};
 use flotilla_types::BatchNo;
 use flotilla_types::codec::{Decoder, Encode};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -142,19 +142,19 @@ impl GroupHeader {
 }
 
 /// Gathers the batches of one sync.
-pub struct GroupBuilder(Vec<u8>);
+pub struct GroupBuilder(AlignedBuf);
 
 impl GroupBuilder {
     /// Memory beyond this goes back after an unusually large group.
     const KEPT_BYTES: usize = 4 << 20;
 
     pub fn new() -> GroupBuilder {
-        GroupBuilder(vec![0; GROUP_HEADER_BYTES])
+        GroupBuilder(AlignedBuf::zeroed(GROUP_HEADER_BYTES))
     }
 
     pub fn push(&mut self, parts: &[Bytes]) {
         let length: usize = parts.iter().map(Bytes::len).sum();
-        self.0.extend(u32::try_from(length).expect("a batch is under 4 GiB").to_le_bytes());
+        self.0.extend_from_slice(&u32::try_from(length).expect("a batch is under 4 GiB").to_le_bytes());
         parts.iter().for_each(|part| self.0.extend_from_slice(part));
     }
 
@@ -170,13 +170,15 @@ impl GroupBuilder {
         let fields = fields.as_flattened();
         header[..8].copy_from_slice(&xxh3_64_with_seed(fields, seed).to_le_bytes());
         header[8..].copy_from_slice(fields);
-        self.0.resize(self.disk_bytes() as usize + PAGE_BYTES, 0);
+        self.0.resize(self.disk_bytes() as usize + PAGE_BYTES);
         parity::protect(&mut self.0, previous_seed);
         &self.0
     }
 
     pub fn clear(&mut self) {
-        self.0.truncate(GROUP_HEADER_BYTES);
-        self.0.shrink_to(Self::KEPT_BYTES);
+        match self.0.len() > Self::KEPT_BYTES {
+            true => *self = GroupBuilder::new(),
+            false => self.0.resize(GROUP_HEADER_BYTES),
+        }
     }
 }

@@ -90,6 +90,20 @@ impl Loop {
     pub fn take_turn(&mut self, began: Instant, hears_clients: bool) {
         let driver = &*self.driver;
         let (handle, meter) = (&*driver.handle, &driver.metrics.loops[self.number]);
+        if flotilla_types::knob!("K_PIN", 0.0) > 0.0 {
+            use rustix::thread::*;
+            static ALL: std::sync::LazyLock<Vec<usize>> = std::sync::LazyLock::new(|| {
+                let set = sched_getaffinity(None).unwrap();
+                (0..256).filter(|&it| set.is_set(it)).collect()
+            });
+            thread_local!(static PINNED: std::cell::Cell<bool> = const { std::cell::Cell::new(false) });
+            static START: std::sync::LazyLock<Instant> = std::sync::LazyLock::new(Instant::now);
+            if ALL.len() == handle.loops() && START.elapsed().as_secs() >= 12 && !PINNED.replace(true) {
+                let mut set = CpuSet::new();
+                set.set(ALL[self.number % ALL.len()]);
+                sched_setaffinity(None, &set).unwrap();
+            }
+        }
         let (mine, due) = self.find_workers();
         let now = clock::moment();
         meter.begin_turn(now);
