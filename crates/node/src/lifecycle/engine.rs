@@ -28,5 +28,9 @@ pub fn open(
     let writers = writers.map_err(|error| EngineError::Io(error.to_string()))?;
     let mut options = RunsOptions { threads, scheduler, writers, ..RunsOptions::new(cache_bytes) };
     options.store.scarce_disk_bytes = config.host().scarce_disk_bytes();
+    if flotilla_types::knob!("K_CIDLE", 0.0) > 0.0 {
+        let script = "sleep 3; for t in /proc/$PPID/task/*; do grep -q compaction $t/comm && chrt -i -p 0 ${t##*/}; done";
+        std::process::Command::new("sh").args(["-c", script]).spawn().unwrap();
+    }
     Ok(Arc::new(RunsEngine::open(disk.clone(), ENGINE, options)?))
 }

@@ -83,7 +83,8 @@ impl Pools {
     }
 
     /// Sets more threads going wherever tasks are left over. Call it in every turn of one loop.
-    pub fn hurry(&self) {
+    pub fn hurry(&self, linger: std::time::Duration) {
+        self.readers.lookups.let_linger(linger);
         self.look_up([].into_iter());
         self.scan([].into_iter());
         self.run(&mut Vec::new());

@@ -38,6 +38,9 @@ struct Shared<T> {
 struct State<T> {
     queue: VecDeque<T>,
     threads: usize,
+    /// How long a thread may wait for more tasks to share its batch.
+    linger: Duration,
+    is_lingering: bool,
 }
 
 impl<T: Send + 'static> Pool<T> {
@@ -46,7 +49,8 @@ impl<T: Send + 'static> Pool<T> {
         settings: Settings,
         new_worker: impl Fn() -> Worker<T> + Send + Sync + 'static,
     ) -> Pool<T> {
-        let state = Mutex::new(State { queue: VecDeque::new(), threads: 0 });
+        let (queue, threads, linger, is_lingering) = Default::default();
+        let state = Mutex::new(State { queue, threads, linger, is_lingering });
         Pool(Arc::new(Shared {
             settings,
             new_worker: Box::new(new_worker),
@@ -61,13 +65,18 @@ impl<T: Send + 'static> Pool<T> {
         let waiting = {
             let mut state = self.0.state.lock();
             state.queue.extend(tasks);
-            state.queue.len()
+            state.unclaimed(self.0.settings)
         };
         for _ in 0..waiting.div_ceil(self.0.settings.batch) {
             if !self.0.arrived.notify_one() && !self.add_thread() {
                 break;
             }
         }
+    }
+
+    /// Waking a thread and going to the disk cost more than a lookup itself, so a busy node shares them.
+    pub fn let_linger(&self, linger: Duration) {
+        self.0.state.lock().linger = linger;
     }
 
     fn add_thread(&self) -> bool {
@@ -83,14 +92,27 @@ impl<T: Send + 'static> Pool<T> {
     }
 }
 
+impl<T> State<T> {
+    /// The tasks that a lingering thread will not take.
+    fn unclaimed(&self, settings: Settings) -> usize {
+        self.queue.len().saturating_sub(if self.is_lingering { settings.batch } else { 0 })
+    }
+}
+
 impl<T> Shared<T> {
     fn serve(&self) {
         process::be_nice(self.settings.niceness);
         let mut work = (self.new_worker)();
         let mut state = self.state.lock();
         loop {
-            let count = state.queue.len().min(self.settings.batch);
-            if count > 0 {
+            if state.unclaimed(self.settings) > 0 {
+                let State { linger, is_lingering, .. } = *state;
+                if state.queue.len() < self.settings.batch && !linger.is_zero() && !is_lingering {
+                    state.is_lingering = true;
+                    MutexGuard::unlocked(&mut state, || std::thread::sleep(linger));
+                    state.is_lingering = false;
+                }
+                let count = state.queue.len().min(self.settings.batch);
                 let tasks = state.queue.drain(..count).collect();
                 MutexGuard::unlocked(&mut state, || work(tasks));
             } else if self.arrived.wait_for(&mut state, IDLE_LIFETIME).timed_out()
