@@ -54,7 +54,7 @@ pub(crate) struct Buffer {
 pub(crate) struct GroupFilter([u64; 2]);
 
 #[derive(Clone, Copy)]
-pub(crate) struct GroupHash(u32);
+pub(crate) struct GroupHash(pub u32);
 
 impl GroupFilter {
     #[inline]

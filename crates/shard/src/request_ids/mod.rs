@@ -105,7 +105,6 @@ impl RecentIds {
 
     #[inline]
     pub fn prefetch_for_freeze(&self) {
-        self.open.prefetch_ends();
         self.spare.prefetch();
     }
 

@@ -1,21 +1,20 @@
 //! The request ids applied between two checkpoints, with their outcomes.
 //!
-//! Ids arrive nearly in order, so they are kept in a sorted vector: a fresh one touches only its
-//! end, costs 32 bytes, and needs no sorting at the checkpoint. One that belongs far from the end
-//! goes to a tree instead, so that a lagging clock cannot make inserts slow.
-
-use std::collections::BTreeMap;
+//! They are kept in the order of their arrival, so a fresh one touches only the end. Most are later than
+//! all before them, and need no search. A set that outgrows a few cache lines gets a hash index.
 
 use flotilla_types::WallTime;
 use flotilla_types::codec::Decoder;
 use flotilla_types::prefetch::{prefetch, prefetch_end};
+use hashbrown::HashTable;
 
 use super::outcome::{Encoded, Remembered};
+use crate::buffer::{GroupHash, widen};
 use crate::scoped_id::ScopedId;
 use crate::seal::Fingerprint;
 
-/// How many entries an insert may move.
-const NEAR_THE_END: usize = 64;
+/// So many entries are searched one by one.
+const MOST_UNINDEXED: usize = 32;
 /// Marks an offset into `details`. Without it, the number is a version.
 const DETAILED: u64 = 1 << 63;
 /// A larger outcome is not kept for long in memory, once the engine has it.
@@ -27,81 +26,72 @@ const _: () = assert!(size_of::<Entry>() == 32);
 
 #[derive(Debug, Default)]
 pub(crate) struct IdSet {
-    sorted: Vec<Entry>,
-    /// Each is older than the last of `sorted`.
-    stragglers: BTreeMap<ScopedId, (Option<Fingerprint>, u64)>,
+    entries: Vec<Entry>,
+    /// The dates of the oldest and the newest, unless it is empty.
+    span: (WallTime, WallTime),
+    /// The hash and the place of each entry, but for the last few.
+    index: HashTable<(u32, u32)>,
     details: Vec<u8>,
 }
 
 impl IdSet {
     pub fn is_empty(&self) -> bool {
-        self.sorted.is_empty()
+        self.entries.is_empty()
     }
 
     pub fn reserve(&mut self, ids: usize) {
-        self.sorted.reserve_exact(ids);
+        self.entries.reserve_exact(ids);
     }
 
     pub fn has_memory(&self) -> bool {
-        self.sorted.capacity() > 0
+        self.entries.capacity() > 0
     }
 
     pub fn len(&self) -> usize {
-        self.sorted.len() + self.stragglers.len()
+        self.entries.len()
     }
 
     /// An empty set in the same memory, unless that is far more than the `expected` ids need.
     pub fn recycle(mut self, expected: usize) -> IdSet {
-        if self.sorted.capacity() > 2 * expected + 6 {
+        if self.entries.capacity() > 2 * expected + 6 {
             return IdSet::default();
         }
-        self.sorted.clear();
-        IdSet { sorted: self.sorted, ..IdSet::default() }
+        self.entries.clear();
+        IdSet { entries: self.entries, ..IdSet::default() }
     }
 
     /// Gets ready for [`iter`](IdSet::iter).
     #[inline]
     pub fn prefetch_oldest(&self) {
-        prefetch(&self.sorted[..self.sorted.len().min(16)]);
+        prefetch(&self.entries[..self.entries.len().min(16)]);
     }
 
     pub fn bytes(&self) -> usize {
-        let entries = self.sorted.len() + 2 * self.stragglers.len();
-        entries * size_of::<Entry>() + self.details.len()
+        self.len() * size_of::<Entry>() + self.index.allocation_size() + self.details.len()
     }
 
     #[inline]
     pub fn prefetch(&self) {
-        prefetch_end(&self.sorted, 1);
-    }
-
-    /// Gets ready for [`span`](IdSet::span).
-    #[inline]
-    pub fn prefetch_ends(&self) {
-        [self.sorted.first(), self.sorted.last()].into_iter().flatten().for_each(prefetch);
+        prefetch_end(&self.entries, 1);
     }
 
     /// When the oldest and the newest were made.
     pub fn span(&self) -> Option<(WallTime, WallTime)> {
-        let (first, last) = (self.sorted.first()?.0, self.sorted.last()?.0);
-        let first = self.stragglers.keys().next().map_or(first, |&id| id.min(first));
-        Some((first.time(), last.time()))
+        (!self.is_empty()).then_some(self.span)
     }
 
     #[inline]
     pub fn get(&self, id: ScopedId) -> Option<Remembered<'_>> {
-        if id.rank() > self.sorted.last()?.0.rank() {
+        if id.time() > self.span()?.1 {
             return None;
         }
-        let at = self.place_near_the_end(id).unwrap_or_else(|| {
-            self.sorted.partition_point(|&(other, ..)| other.rank() < id.rank())
-        });
-        let (found, fingerprint, code) = self.sorted[at];
-        Some(self.expand(if found == id {
-            (fingerprint, code)
-        } else {
-            *self.stragglers.get(&id)?
-        }))
+        let unindexed = self.entries[self.index.len()..].iter().find(|entry| entry.0 == id);
+        let &(_, fingerprint, code) = unindexed.or_else(|| {
+            let hash = hash_of(id);
+            let is_it = |&(other, at): &_| other == hash && self.entries[at as usize].0 == id;
+            Some(&self.entries[self.index.find(widen(hash), is_it)?.1 as usize])
+        })?;
+        Some(self.expand((fingerprint, code)))
     }
 
     #[inline]
@@ -114,13 +104,24 @@ impl IdSet {
                 DETAILED | offset
             }
         };
-        if self.sorted.len() == self.sorted.capacity() {
+        if self.entries.len() == self.entries.capacity() {
             // Doubling would leave a node's ids in nearly twice the memory that is counted for them.
-            self.reserve(4 + self.sorted.len() / 4);
+            self.reserve(4 + self.entries.len() / 4);
         }
-        match self.place_near_the_end(id) {
-            Some(at) => self.sorted.insert(at, (id, fingerprint, code)),
-            None => _ = self.stragglers.insert(id, (fingerprint, code)),
+        let (oldest, newest) = self.span().unwrap_or((id.time(), id.time()));
+        self.span = (oldest.min(id.time()), newest.max(id.time()));
+        self.entries.push((id, fingerprint, code));
+        if self.len() - self.index.len() > MOST_UNINDEXED {
+            self.extend_index();
+        }
+    }
+
+    /// Many at once, so that their cache misses overlap.
+    #[inline(never)]
+    fn extend_index(&mut self) {
+        for at in self.index.len()..self.len() {
+            let hash = hash_of(self.entries[at].0);
+            self.index.insert_unique(widen(hash), (hash, at as u32), |&(hash, _)| widen(hash));
         }
     }
 
@@ -138,17 +139,7 @@ impl IdSet {
 
     /// In no particular order.
     pub fn iter(&self) -> impl Iterator<Item = (ScopedId, Remembered<'_>)> {
-        let sorted = self.sorted.iter().map(|&(id, fingerprint, code)| (id, (fingerprint, code)));
-        let stragglers = self.stragglers.iter().map(|(&id, &rest)| (id, rest));
-        sorted.chain(stragglers).map(|(id, rest)| (id, self.expand(rest)))
-    }
-
-    /// The index of the first entry that is not older than `id`, if it is near the end.
-    #[inline]
-    fn place_near_the_end(&self, id: ScopedId) -> Option<usize> {
-        let from_the_end = self.sorted.iter().rev().take(NEAR_THE_END);
-        let later = from_the_end.take_while(|&&(other, ..)| other.rank() >= id.rank()).count();
-        (later < NEAR_THE_END).then_some(self.sorted.len() - later)
+        self.entries.iter().map(|&(id, fingerprint, code)| (id, self.expand((fingerprint, code))))
     }
 
     #[inline]
@@ -160,4 +151,9 @@ impl IdSet {
         let outcome = Encoded::decode(&mut Decoder(details)).expect("insert encoded it");
         Remembered { fingerprint, outcome }
     }
+}
+
+#[inline]
+fn hash_of(id: ScopedId) -> u32 {
+    GroupHash::of(&id.0).0
 }
