@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use flotilla_multiraft::{WorkerCount, WorkerSet};
 
+use crate::os::affinity::CoreShare;
+
 /// With this share of its time in turns a loop is busy, and with that one it is far behind.
 const BUSY: f64 = 0.7;
 const FULL: f64 = 0.9;
@@ -27,6 +29,11 @@ impl Grouping {
     pub fn loop_of(self, worker: usize) -> usize {
         usize::from(self.loops > MOST_WITHOUT_SOCKET_LOOP)
             + worker * self.loops / self.workers.get()
+    }
+
+    pub fn cores_of(self, number: usize) -> CoreShare {
+        let number = number.checked_sub(self.loop_of(0)).filter(|&it| it < self.loops);
+        number.map_or(CoreShare::ALL, |number| CoreShare { number, of: self.loops })
     }
 
     pub fn workers_of(self, number: usize) -> WorkerSet {
@@ -71,6 +78,16 @@ mod tests {
             [0, 1, 2, 3, 4, 5].map(|worker| grouping.loop_of(worker))
         };
         assert_eq!([1, 2, 6].map(loops_of), [[0; 6], [0, 0, 0, 1, 1, 1], [1, 2, 3, 4, 5, 6]]);
+    }
+
+    #[test]
+    fn only_loops_with_workers_divide_the_cores() {
+        let cores_of = |loops, number| {
+            let share = Grouping { workers: WorkerCount::new(8), loops }.cores_of(number);
+            (share.number, share.of)
+        };
+        assert_eq!([0, 1, 2].map(|it| cores_of(2, it)), [(0, 2), (1, 2), (0, 1)]);
+        assert_eq!([0, 1, 8].map(|it| cores_of(8, it)), [(0, 1), (0, 8), (7, 8)]);
     }
 
     #[test]

@@ -15,6 +15,7 @@ use super::hub::Hub;
 use super::station::Station;
 use super::{Driver, UPKEEP_INTERVAL};
 use crate::lifecycle::failure::{self, Failure};
+use crate::os::affinity::CoreShare;
 use crate::os::clock;
 
 /// A node that can only refuse calls reads its sockets this seldom, since waking is most of their cost.
@@ -29,6 +30,7 @@ pub struct Loop {
     number: usize,
     driver: Arc<Driver>,
     out: Output,
+    cores: CoreShare,
     pub plan: Plan,
 }
 
@@ -66,7 +68,13 @@ impl Plan {
 
 impl Loop {
     pub fn new(number: usize, driver: Arc<Driver>) -> Loop {
-        Loop { number, driver, out: Output::default(), plan: Plan::default() }
+        Loop {
+            number,
+            driver,
+            out: Output::default(),
+            cores: CoreShare::ALL,
+            plan: Plan::default(),
+        }
     }
 
     /// For any loop but the first. It returns once it has no workers, so that its heap can be reused.
@@ -88,6 +96,7 @@ impl Loop {
 
     /// The loop has been at work since `began`.
     pub fn take_turn(&mut self, began: Instant, hears_clients: bool) {
+        self.keep_to_own_cores();
         let driver = &*self.driver;
         let (handle, meter) = (&*driver.handle, &driver.metrics.loops[self.number]);
         let (mine, due) = self.find_workers();
@@ -138,6 +147,13 @@ impl Loop {
         let took = began.elapsed();
         meter.end_turn(took);
         driver.metrics.turn_seconds.observe(took.as_secs_f64());
+    }
+
+    fn keep_to_own_cores(&mut self) {
+        let cores = self.driver.handle.grouping().cores_of(self.number);
+        if std::mem::replace(&mut self.cores, cores) != cores {
+            cores.confine_this_thread();
+        }
     }
 
     /// Its workers, and those of them whose turn the supervisor asks for.

@@ -1,5 +1,6 @@
 //! The process and its machine: memory, clocks, threads and limits.
 
+pub mod affinity;
 pub mod allocator;
 mod arena;
 pub mod clock;
