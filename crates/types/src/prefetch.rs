@@ -52,3 +52,13 @@ fn line(address: *const u8) {
         _mm_prefetch::<_MM_HINT_T1>(address.cast());
     }
 }
+
+#[macro_export]
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
+            std::env::var($name).map_or($default, |it| it.parse().unwrap())
+        });
+        *VALUE
+    }};
+}

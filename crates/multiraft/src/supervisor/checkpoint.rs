@@ -188,8 +188,8 @@ impl Checkpointer {
         if self.replay_bytes() >= config.catch_up_yields_bytes() {
             return Stride { least: LATE_STRIDE / sharers, share: 0.0 };
         }
-        let share = grown_bytes as f64 * SPREAD_OVER_ONE_IN as f64 / config.checkpoint_bytes as f64;
-        Stride { least: LEAST_STRIDE / sharers, share }
+        let share = grown_bytes as f64 * flotilla_types::knob!("K_SPREAD", SPREAD_OVER_ONE_IN as f64) / config.checkpoint_bytes as f64;
+        Stride { least: flotilla_types::knob!("K_STRIDE", LEAST_STRIDE as f64) as usize / sharers, share }
     }
 
     /// How much log a restart would replay.

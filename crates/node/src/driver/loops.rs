@@ -151,7 +151,7 @@ impl Loop {
 
     fn keep_to_own_cores(&mut self) {
         let cores = self.driver.handle.grouping().cores_of(self.number);
-        if std::mem::replace(&mut self.cores, cores) != cores {
+        if flotilla_types::knob!("K_PIN", 1.0) > 0.0 && std::mem::replace(&mut self.cores, cores) != cores {
             cores.confine_this_thread();
         }
     }
