@@ -67,7 +67,7 @@ impl Worker {
             let before = (looked_at, used);
             (looked_at, used) = (Instant::now(), self.cpu_time());
             let share = used.saturating_sub(before.1).div_duration_f64(looked_at - before.0);
-            let is_starved = share < LEAST_SHARE && self.wants_a_core();
+            let is_starved = share < flotilla_types::knob!("K_LEAST", LEAST_SHARE) && self.wants_a_core();
             self.set_policy(if is_starved || is_urgent() {
                 libc::SCHED_OTHER
             } else {
