@@ -34,7 +34,8 @@ pub struct Member {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Membership {
-    pub members: SmallVec<[Member; 3]>,
+    /// With room for a learner, since in a refill every group has one.
+    pub members: SmallVec<[Member; 4]>,
     next_serial: u32,
     /// The newest map acted on. A leader that holds an older one must not move the group back.
     pub map_version: u64,

@@ -46,7 +46,7 @@ pub struct Consensus {
     /// The changes of membership up to here have been made, even if they are not applied.
     obeyed: LogIndex,
     /// One for each other member. Only a leader's mean anything.
-    followers: SmallVec<[Progress; 2]>,
+    followers: SmallVec<[Progress; 3]>,
     raft: Box<Raft<Storage>>,
 }
 
