@@ -22,6 +22,8 @@ use crate::worker::mail::Mail;
 /// How long a review takes if nothing waits for it, at most. And if the node is strained throughout.
 const SPREAD_OVER: Duration = Duration::from_secs(3);
 const STRAINED_SLOWDOWN: u32 = 3;
+/// Once snapshots are being sent it need only stay ahead of them, and each leader that it visits adds a learner.
+const REFILL_SLOWDOWN: u32 = 9;
 /// A node's return gives several causes in quick succession, and one review will do for all.
 const RESTART_WITHIN: Duration = Duration::from_millis(600);
 const STEP_INTERVAL: Duration = Duration::from_millis(1);
@@ -40,6 +42,7 @@ pub struct Reviews {
     /// The peers that were lively as it began.
     lively: Vec<NodeId>,
     began_at: Moment,
+    snapshots_sent_by_then: u64,
 }
 
 /// How far one worker is with the review.
@@ -77,8 +80,12 @@ impl Supervisor {
     pub(super) fn review_stride(&mut self, worker: usize, sharers: usize) -> usize {
         let (now, most) = (self.vitals.now.moment, self.config.review_stride.div_ceil(sharers));
         let least = (LEAST_STEP / self.desks.len()).min(most);
-        let is_strained = self.vitals.traffic.strain == Strain::Present;
-        let slowdown = if is_strained { STRAINED_SLOWDOWN } else { 1 };
+        let is_refilling = self.counters.snapshots_sent > self.reviews.snapshots_sent_by_then;
+        let slowdown = match self.vitals.traffic.strain {
+            Strain::Present if is_refilling => REFILL_SLOWDOWN,
+            Strain::Present => STRAINED_SLOWDOWN,
+            Strain::Absent | Strain::Irrelevant => 1,
+        };
         let (interval, desk) = (STEP_INTERVAL * slowdown, &mut self.desks[worker]);
         let (stride, stepped_at) = match desk.review {
             ReviewPace::Finished => return 0,
@@ -190,6 +197,7 @@ impl Supervisor {
             resync.dedup();
         } else {
             self.reviews.began_at = now;
+            self.reviews.snapshots_sent_by_then = self.counters.snapshots_sent;
         }
         self.reviews.current = Arc::new(Review { resync, unanswering, follows_loss });
         for desk in self.desks.iter_mut() {
