@@ -4,7 +4,7 @@ use std::path::Path;
 use std::process::Command;
 
 /// `git archive` puts the commit here: see `.gitattributes`.
-const ARCHIVED: &str = "$Format:%H$";
+const ARCHIVED: &str = "c1e437c51fb2037c907c5d74dede67254c2d41d0";
 const DIGITS: usize = 12;
 
 fn main() {

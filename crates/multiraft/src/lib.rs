@@ -64,3 +64,9 @@ pub use worker::env::Outlook;
 
 /// The hasher's seed is fixed so that iteration order, and with it a simulation, repeats exactly.
 type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
+
+/// For measuring each change by itself.
+pub fn off(name: &str) -> bool {
+    static OFF: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("OFF").unwrap_or_default());
+    !OFF.is_empty() && OFF.contains(name)
+}

@@ -100,7 +100,7 @@ impl Peer {
     fn is_busy(&self) -> bool {
         self.heartbeat.load >= BUSY_LOAD
             && self.lag_when_heard.is_zero()
-            && self.usual_gap < BUSY_GAP
+            && self.usual_gap < BUSY_GAP && !crate::off("early")
     }
 }
 

@@ -80,7 +80,7 @@ impl Supervisor {
     pub(super) fn review_stride(&mut self, worker: usize, sharers: usize) -> usize {
         let (now, most) = (self.vitals.now.moment, self.config.review_stride.div_ceil(sharers));
         let least = (LEAST_STEP / self.desks.len()).min(most);
-        let is_refilling = self.counters.snapshots_sent > self.reviews.snapshots_sent_by_then;
+        let is_refilling = self.counters.snapshots_sent > self.reviews.snapshots_sent_by_then && !crate::off("refill");
         let slowdown = match self.vitals.traffic.strain {
             Strain::Present if is_refilling => REFILL_SLOWDOWN,
             Strain::Present => STRAINED_SLOWDOWN,
@@ -182,7 +182,7 @@ impl Supervisor {
             return;
         }
         let is_lively = |node: &NodeId| self.peers.is_lively(*node);
-        let follows_loss = !self.reviews.lively.iter().all(is_lively);
+        let follows_loss = !self.reviews.lively.iter().all(is_lively) && !crate::off("first");
         self.reviews.lively = self.sessions.keys().copied().filter(is_lively).collect();
         self.reviews.is_only_for_loss =
             !has_own_cause && if is_restart { self.reviews.is_only_for_loss } else { follows_loss };

@@ -38,6 +38,19 @@ impl Worker {
 
     /// The nodes that have any of its shards, or are meant to. It walks the map, so not under the lock.
     pub(super) fn find_neighbours(&mut self, env: &Env) -> BTreeSet<NodeId> {
+        if crate::off("neigh") {
+            self.replicas.member_nodes().next();
+            let mut nodes = BTreeSet::new();
+            for (shard, replica) in self.replicas.iter() {
+                nodes.extend(replica.member_nodes());
+                nodes.extend(env.target(shard));
+            }
+            self.replicas.out.counters.memberships_read += self.replicas.out.counters.replicas;
+            let planned = env.map.into_iter().flat_map(|map| map.shards_on(env.me.node));
+            let own = planned.filter(|&shard| self.replicas.stripes().contains(shard));
+            own.for_each(|shard| nodes.extend(env.target(shard)));
+            return nodes;
+        }
         let mut nodes = Map::default();
         let mut add = |more: &[NodeId]| nodes.extend(more.iter().map(|&node| (node, ())));
         self.replicas.member_nodes().for_each(&mut add);

@@ -126,7 +126,7 @@ impl Replica {
     /// By then clients have left that node, and would only come straight back if they were sent there.
     pub(super) fn is_leader_overdue(&self, env: &Env) -> bool {
         let silence = |it: ReplicaId| env.peers.silence(it.node, env.heartbeat.awake);
-        self.consensus.leader().is_some_and(|it| silence(it) >= env.config.suspect_after / 2)
+        self.consensus.leader().is_some_and(|it| silence(it) >= env.config.suspect_after / 2) && !crate::off("park")
     }
 
     /// A copy of what a candidate has asked, since that or its answer may have been lost.
@@ -293,7 +293,7 @@ impl Replica {
             election.pre_candidate_since = env.now;
         }
         self.consensus.campaign();
-        let first = FIRST_RETRY.max(RETRY_PER_LEADER.mul_f64(env.even_share));
+        let first = if crate::off("retry") { FIRST_RETRY } else { FIRST_RETRY.max(RETRY_PER_LEADER.mul_f64(env.even_share)) };
         let pause = (first * (1 << election.tries.min(5))).min(LONGEST_RETRY);
         election.campaign_at = Some(env.now + pause + self.jitter(pause / 2, env));
         election.tries = election.tries.saturating_add(1);

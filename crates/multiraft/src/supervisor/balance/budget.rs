@@ -28,7 +28,7 @@ impl TransferBudget {
     pub fn refill(&self, interval: Duration, load: u64) {
         let earned = ((load / PARTS).max(LEAST_LOAD) as f64 * interval.as_secs_f64()).ceil() as i64;
         _ = self.left.fetch_update(Relaxed, Relaxed, |left| Some(earned.min(left + earned)));
-        self.is_busy.store(load >= BUSY_LOAD, Relaxed);
+        self.is_busy.store(load >= BUSY_LOAD && !crate::off("budget"), Relaxed);
     }
 
     /// A shard with more load than is left overdraws the budget, so that it too can move.
