@@ -204,6 +204,8 @@ impl Replica {
             self.follow_max_ages(lead, env, out);
             self.propose_waiting(lead, env, out);
             self.reconfigure(lead, env);
+        } else if lead.transfer.is_none() {
+            self.promote_last_donor(lead, env);
         }
         None
     }

@@ -32,6 +32,22 @@ impl Replica {
         }
     }
 
+    /// A stopped leader with no voter to hand over to gives a vote to a learner that has a state, whatever the
+    /// map says. That one leads until it has refilled the others, and the move then goes on.
+    pub(in crate::replica) fn promote_last_donor(&mut self, lead: &mut Leadership, env: &Env) {
+        let has_donor = self.others().any(|it| it.votes() && self.is_complete(lead, it, env));
+        if has_donor || self.membership.is_joint() || !self.consensus.may_change_membership() {
+            return;
+        }
+        self.doubt_inherited_learners(lead, env);
+        let is_ready = |it: &&Member| self.may_promote(lead, it, env);
+        let Some(donor) = self.membership.learners().find(is_ready) else { return };
+        let joint = self.membership.entering_joint(Some(donor.id), None);
+        if joint.has_quorum(|member| self.is_sound(member, env)) {
+            self.consensus.propose(EntryKind::Membership, &[joint.to_entry()]);
+        }
+    }
+
     /// Whether the group is exactly where the map wants it.
     pub(in crate::replica) fn is_placed(&self, env: &Env) -> bool {
         let members = &self.membership.members;
@@ -67,10 +83,13 @@ impl Replica {
             return Some(current.leaving_joint())
                 .filter(|it| !self.is_outgoing() && self.covers_doubts(it));
         }
-        if !self.has_current_map(env) {
+        // A node that has just woken has yet to read what became of its peers and of the map.
+        if !self.has_current_map(env) || env.peers.any_may_be_stale(env.now) {
             return None;
         }
-        if let Some(learner) = current.learners().find(|it| !self.is_wanted(it, env)) {
+        let is_spare =
+            |it: &&Member| !self.is_wanted(it, env) && !self.may_be_needed(lead, it, env);
+        if let Some(learner) = current.learners().find(is_spare) {
             return Some(current.without_learner(learner.id));
         }
         self.next_swap(lead, env).or_else(|| {
@@ -98,12 +117,27 @@ impl Replica {
         self.is_complete(lead, learner, env) && self.holds_earlier_terms(lead, learner)
     }
 
+    /// Only once [inherited learners](Self::doubt_inherited_learners) have been doubted.
+    fn may_promote(&self, lead: &Leadership, learner: &Member, env: &Env) -> bool {
+        self.has_caught_up(lead, learner, env)
+            && self.doubts().iter().all(|it| it.peer != learner.id)
+    }
+
+    /// A learner that may have a state stays until every voter has one. The others' cannot be counted on: a
+    /// leader's damage shows only when it reads, and a follower may have died a moment ago.
+    fn may_be_needed(&self, lead: &Leadership, learner: &Member, env: &Env) -> bool {
+        env.is_up(learner)
+            && !self.is_discarded(learner)
+            && lead.followers.stopped(learner.id).is_none()
+            && !self.membership.voters().all(|it| self.is_complete(lead, it, env))
+    }
+
     /// Rule 8. Each must say that it is complete as far as an entry of this term, after which it obeys
     /// no earlier leader.
     fn doubt_inherited_learners(&mut self, lead: &mut Leadership, env: &Env) {
         let is_due = |it: &&Member| {
             !lead.followers.vetted.contains(&it.id)
-                && self.is_wanted(it, env)
+                && (self.is_wanted(it, env) || self.stopped.is_some())
                 && self.has_caught_up(lead, it, env)
         };
         for id in self.membership.learners().filter(is_due).map(|it| it.id).collect::<Vec<_>>() {
@@ -115,8 +149,7 @@ impl Replica {
     /// Promotes a learner that has caught up, demotes a voter that is one too many, or both.
     fn next_swap(&self, lead: &Leadership, env: &Env) -> Option<Membership> {
         let current = &self.membership;
-        let is_doubted = |id| self.doubts().iter().any(|doubt| doubt.peer == id);
-        let is_ready = |it: &&Member| self.has_caught_up(lead, it, env) && !is_doubted(it.id);
+        let is_ready = |it: &&Member| self.is_wanted(it, env) && self.may_promote(lead, it, env);
         let promote = current.learners().find(is_ready).map(|it| it.id);
         let voters = current.voters().count() + usize::from(promote.is_some());
         let unwanted = self.others().filter(|it| it.votes() && !self.is_wanted(it, env));
