@@ -152,6 +152,8 @@ impl LogThread {
         if let Some(bytes) = appended_bytes {
             let began = Instant::now();
             let synced = self.wal.sync().unwrap_or_else(|error| failure::stop(error));
+            static SLOW: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("K_SLOW").is_ok());
+            if *SLOW { thread::sleep(Duration::from_millis(2).saturating_sub(began.elapsed())); }
             self.stamps.record(synced).unwrap_or_else(|error| failure::stop(Failure::Stamp(error)));
             self.host.input(Input::Synced(synced));
             let latency = began.elapsed();

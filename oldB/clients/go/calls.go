@@ -1,0 +1,248 @@
+package flotilla
+
+// A call's life, which docs/using/api.md describes. Everything here but do runs under the client's lock.
+//
+//	do ──► queued ──► sent ──► done
+//	        ▲ ▲ ▲     │ │ │
+//	        │ │ └─────┘ │ │  redirected
+//	        │ └── held ◄┘ │  no known leader: see search.go
+//	        └── paused ◄──┘  overloaded
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"flotilla/clients/go/internal/pb"
+)
+
+const (
+	// patience is how long a node that answers pings may sit on a call before another is asked.
+	patience = 2 * time.Second
+	// On a slow link, a call over largeBytes would hold up the stream and its pings.
+	largeBytes = 128 << 10
+	// A call over scoutBytes is too dear to send round the replicas.
+	scoutBytes = 2 << 10
+	// freeRedirects is how many hints a call follows without a pause.
+	freeRedirects = 2
+)
+
+type place int
+
+const (
+	held   place = iota
+	queued       // This attempt cannot have reached the node.
+	sent
+	paused
+	finished
+)
+
+type call struct {
+	request   *pb.Call // Its tag names the call in all its attempts.
+	size      int
+	partition string
+	shard     int
+	began     time.Time
+	deadline  time.Time
+
+	place               place
+	link                *link              // If queued or sent.
+	due                 time.Time          // Likewise: when it is next looked at.
+	stopUnary           context.CancelFunc // For an attempt that is not on a stream.
+	ignoredBy           *link              // The last that left it unanswered.
+	doubts              *link              // For a probe that asks whether this node has been deposed. It is dropped if it fails.
+	unansweredOn        pb.StoreClient     // The stream that has been given it and has yet to answer.
+	failures, redirects int
+	// An attempt may have been applied. Only the write's outcome ends the doubt.
+	inDoubt bool
+
+	done  chan struct{} // Nil for a probe: a small read that looks for the leader on behalf of another call.
+	reply *pb.Reply
+	err   error // Until it is done, the last thing that stood in its way.
+}
+
+func (k *call) isWrite() bool { return k.request.GetBatch() != nil || k.request.GetBatchIf() != nil }
+func (k *call) isLarge() bool { return k.size > largeBytes }
+func (k *call) isProbe() bool { return k.done == nil }
+
+// isMiddling reports whether enough such calls would crowd the stream.
+func (k *call) isMiddling() bool { return k.size > scoutBytes && !k.isLarge() }
+
+// patience is shorter for a probe, which stands for a call that has waited already.
+func (k *call) patience() time.Duration {
+	if k.isProbe() {
+		return patience / 2
+	}
+	return patience
+}
+
+// abandonAttempt stops waiting for the present attempt. A small one may still succeed.
+func (k *call) abandonAttempt() {
+	if k.place == sent {
+		k.inDoubt, k.ignoredBy = k.inDoubt || k.isWrite(), k.link
+		k.err = fmt.Errorf("%w: no answer from %s", ErrUnavailable, k.link.addr)
+	}
+	if k.isLarge() {
+		k.setUnary(nil)
+	}
+}
+
+func (k *call) setUnary(stop context.CancelFunc) {
+	if k.stopUnary != nil {
+		k.stopUnary()
+	}
+	k.stopUnary = stop
+}
+
+// do tries a request until it succeeds, fails for good or runs out of time. With an error, it also
+// reports whether any attempt may have taken effect.
+func (c *Client) do(ctx context.Context, partition string, request *pb.Call) (_ *pb.Reply, unknown bool, _ error) {
+	k := &call{request: request, partition: partition, began: time.Now(), done: make(chan struct{})}
+	if ctx.Err() != nil {
+		return nil, false, ctx.Err()
+	}
+	k.deadline = k.began.Add(c.options.Timeout)
+	if deadline, set := ctx.Deadline(); set && deadline.Before(k.deadline) {
+		k.deadline = deadline
+	}
+	if err := c.checkAllowance(ctx, request.GetBatch(), k.began, k.deadline); err != nil {
+		return nil, false, err
+	}
+	if k.size = proto.Size(request); k.size > maxMessageBytes/2 { // No node would even read it.
+		return nil, false, fmt.Errorf("%w: too large", ErrInvalid)
+	}
+
+	c.mu.Lock()
+	if c.admit(k); c.ctx.Err() != nil {
+		c.finish(k, nil, ErrClosed)
+	} else {
+		c.route(k)
+	}
+	c.mu.Unlock()
+	select {
+	case <-k.done:
+	case <-ctx.Done():
+		c.locked(func() { c.expire(k, ctx.Err()) })
+	}
+	return k.reply, k.inDoubt && k.err != nil, k.err
+}
+
+func (c *Client) admit(k *call) {
+	c.lastTag++
+	k.request.Tag, k.shard, k.err = c.lastTag, c.routes.shardOfCall(k), ErrUnavailable
+	c.calls[c.lastTag] = k
+}
+
+func (c *Client) finish(k *call, reply *pb.Reply, err error) {
+	delete(c.calls, k.request.Tag)
+	k.place, k.reply, k.err = finished, reply, err
+	k.setUnary(nil)
+	if k.inDoubt && err != nil {
+		c.doubts.add(k.request.GetBatch().GetRequestId())
+	}
+	if !k.isProbe() {
+		close(k.done)
+	}
+}
+
+// route sends a call to its shard's leader, or holds it until that is found.
+func (c *Client) route(k *call) {
+	leader := c.leaderOf(k.shard)
+	if c.searches[k.shard] != nil || !c.send(k, leader) {
+		c.hold(k, leader)
+	}
+}
+
+// send fails if the node is lost or unknown.
+func (c *Client) send(k *call, addr string) bool {
+	l := c.usable(addr)
+	if l != nil {
+		l.enqueue(k)
+	}
+	return l != nil
+}
+
+func (c *Client) onReply(l *link, reply *pb.Reply, now time.Time) {
+	k, failure := c.calls[reply.Tag], reply.GetError()
+	if failure.GetLimit() == pb.Error_LIMIT_REQUESTS {
+		l.allowance.onRefusal(now)
+		c.refused = now
+		c.wasRefused.Store(true)
+	} else if k != nil && k.isWrite() {
+		l.allowance.onAnswer()
+	}
+	switch {
+	case k == nil:
+	case failure == nil: // A success is good even from an attempt that we had given up on.
+		l.served, l.newestServed = now, max(l.newestServed, reply.Tag)
+		c.budget.earn(retriesPerSuccess)
+		if c.finish(k, reply, nil); k.doubts != nil {
+			c.leaders[k.shard] = l.addr
+		}
+		c.endSearch(k.shard, l.addr, now)
+	case k.doubts != nil:
+		c.onOpinion(k, failure)
+	// This can be an abandoned attempt's failure, in place of the present one's, only if the call is
+	// already in doubt. So a mix-up costs a retry, and never a false "not applied".
+	case k.place == sent && k.link == l:
+		k.unansweredOn = nil
+		c.onFailure(k, l, failure, now)
+	default:
+		k.unansweredOn = nil
+	}
+}
+
+func (c *Client) onFailure(k *call, l *link, failure *pb.Error, now time.Time) {
+	k.failures++
+	// "Not applied" speaks for one attempt. An earlier one may still take effect.
+	k.inDoubt = k.isWrite() && (k.inDoubt || failure.Outcome != pb.Error_NOT_APPLIED) && !isRecorded(failure)
+	k.err = errorFrom(l.addr, failure)
+	switch overloaded := failure.Reason == pb.Error_OVERLOADED; {
+	case failure.Reason == pb.Error_NOT_LEADER:
+		c.redirect(k, l, c.routes.addrs[failure.Leader], now)
+	case overloaded && (k.inDoubt || c.budget.spend()): // A write in doubt pays when its pause ends.
+		c.pause(k)
+		c.endSearch(k.shard, l.addr, now)
+	case overloaded || isFinal(failure):
+		c.finish(k, nil, k.err)
+		c.endSearch(k.shard, l.addr, now)
+	default:
+		if k.isLarge() {
+			l.distrustBulk()
+		}
+		c.onFailed(l, now)
+		c.hold(k, l.addr)
+	}
+}
+
+// redirect follows a node's hint, or has the node forward the call if we cannot.
+func (c *Client) redirect(k *call, l *link, hint string, now time.Time) {
+	k.redirects++
+	if hint == l.addr {
+		hint = ""
+	}
+	isReplica, leader := slices.Contains(c.routes.replicas(k.shard), l.addr), c.links[hint]
+	if isReplica && hint == "" {
+		c.onFailed(l, now)
+	}
+	hintIsUseless := leader != nil && (leader.isOutOfReach(now) || (leader.lost != nil || leader == k.ignoredBy) && now.Sub(k.began) >= patience)
+	// Only a replica knows the leader. Any other node guesses, but could look for it.
+	needsForwarding := hintIsUseless ||
+		!isReplica && c.hasReplicaOutOfReach(k.shard, now) && (hint == "" || leader != nil && leader.isFailing())
+	switch {
+	case needsForwarding && l.isAnswering():
+		l.forward(k, now)
+		// A leader that answers is probably only slow, and other calls should not wait for this one.
+		if hintIsUseless && leader.isAnswering() && c.searches[k.shard] != nil {
+			c.endSearch(k.shard, l.addr, now)
+			c.leaders[k.shard] = hint
+		}
+	case k.redirects <= freeRedirects && c.send(k, hint):
+		c.leaders[k.shard] = hint
+	default:
+		c.hold(k, l.addr)
+	}
+}

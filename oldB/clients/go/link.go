@@ -1,0 +1,300 @@
+package flotilla
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"flotilla/clients/go/internal/pb"
+)
+
+const (
+	// A node is pinged after this much quiet, depending on whether anything is waiting for it.
+	busyPingAfter, idlePingAfter = 100 * time.Millisecond, time.Second
+	// It is lost when a ping has had no answer for answerWithin. One that has lately been slow is given
+	// twice what it took, up to longestAnswer, and that allowance fades with each tick.
+	answerWithin, longestAnswer, fade = 300 * time.Millisecond, time.Second, 0.98
+	// By outOfReachAfter, a node that has really failed leads nothing.
+	outOfReachAfter = 2 * time.Second
+	// Redialling beats TCP's own backoff after an outage.
+	hangUpAfter = 2 * time.Second
+	// At a shared address the next connection may well lead to another node.
+	sharedHangUpAfter = time.Second
+
+	// A message ends with the call that takes it past this size.
+	messageBytes = 64 << 10
+)
+
+var (
+	errSilent  = errors.New("no answer")
+	errUseless = errors.New("it serves no shard")
+)
+
+// A link is the client's view of one address: a batched stream, redialled when it breaks, and
+// whether the node is still there. A silent node's calls go elsewhere but its stream stays open, so a
+// late answer still counts. The client's lock guards the fields, and all methods but the goroutines' need it.
+type link struct {
+	client       *Client
+	addr         string
+	ctx          context.Context
+	close        context.CancelFunc
+	wake, wanted chan struct{} // There is something to send; the pause before a dial should end.
+	received     atomic.Int64  // Bytes. They show that the node is there while a large reply is on its way.
+
+	// store is nil until the node has answered a ping. Nothing is sent before then, so a node that is
+	// down never makes a write's outcome unknown.
+	store         pb.StoreClient
+	subscriptions pb.SubscriptionsClient // On the same connection.
+	hangUp        context.CancelCauseFunc
+	silenceLimit  time.Duration
+	bulk          *bulk
+
+	outbox              []*call
+	crowd               []*call // Middling calls that found no room in the window.
+	window              window
+	allowance           allowance
+	pingIsDue           bool
+	inFlight, followers int
+	forwardingUntil     time.Time
+
+	heard, asked time.Time // asked is zero unless a ping, or a dial, is unanswered.
+	counted      int64
+	answerWithin time.Duration
+	lost         error           // Why, if it is.
+	alive        context.Context // Ends when it is lost.
+	endAlive     context.CancelFunc
+	// When a call last succeeded here, and when one last found no majority or was left unanswered.
+	served, failed time.Time
+	newestServed   uint64 // A tag.
+}
+
+func newLink(c *Client, addr string) *link {
+	l := &link{
+		client: c, addr: addr, wake: make(chan struct{}, 1), wanted: make(chan struct{}, 1),
+		hangUp: func(error) {}, asked: time.Now(), answerWithin: answerWithin, silenceLimit: hangUpAfter, served: time.Now(),
+	}
+	l.ctx, l.close = context.WithCancel(c.ctx)
+	l.alive, l.endAlive = context.WithCancel(l.ctx)
+	go l.run()
+	return l
+}
+
+func (l *link) isAnswering() bool { return l.lost == nil && l.store != nil }
+
+// isShared reports whether no node advertises the address. It may then lead to many, even for each call.
+func (l *link) isShared() bool { return !l.client.routes.advertises(l.addr) }
+
+func (l *link) isOutOfReach(now time.Time) bool {
+	return l.lost != nil && now.Sub(l.heard) >= outOfReachAfter
+}
+
+// isFailing reports whether the node, though it answers, may be cut off from the others.
+func (l *link) isFailing() bool { return l.failed.After(l.served) }
+
+// isBehind reports whether the node is working through a queue, and has yet to come to a call.
+func (l *link) isBehind(k *call, now time.Time) bool {
+	isInCrowd := k.place == queued && k.isMiddling() && l.isAnswering()
+	return isInCrowd || k.request.Tag > l.newestServed && l.isServing(now)
+}
+
+func (l *link) isServing(now time.Time) bool { return now.Sub(l.served) < patience }
+
+func (l *link) enqueue(k *call) {
+	k.place, k.link, k.due = queued, l, time.Now().Add(patience)
+	if l.outbox = append(l.outbox, k); len(l.outbox) == 1 {
+		signal(l.wake)
+	}
+}
+
+func (l *link) hear(now time.Time) {
+	if !l.asked.IsZero() {
+		l.answerWithin = max(l.answerWithin, min(2*now.Sub(l.asked), longestAnswer))
+	}
+	if l.lost != nil {
+		l.alive, l.endAlive = context.WithCancel(l.ctx)
+	}
+	l.heard, l.asked, l.lost, l.counted = now, time.Time{}, nil, l.received.Load()
+}
+
+// lose makes the link take no calls until the node is heard from.
+func (l *link) lose(cause error) {
+	isNews := l.lost == nil
+	l.lost, l.outbox, l.crowd = cause, nil, nil
+	if isNews {
+		l.endAlive()
+		l.client.evacuate(l)
+	}
+}
+
+// checkSilence pings a quiet node, and if mayJudge gives up on one that has not answered.
+func (l *link) checkSilence(now time.Time, mayJudge bool) {
+	if l.store != nil && l.received.Load() != l.counted {
+		l.hear(now)
+	}
+	if !l.asked.IsZero() {
+		if mayJudge && now.Sub(l.asked) >= l.silenceLimit {
+			l.hangUp(errSilent)
+		} else if mayJudge && now.Sub(l.asked) >= l.answerWithin && l.lost == nil {
+			l.lose(errSilent)
+		}
+		return
+	}
+	l.answerWithin = max(time.Duration(fade*float64(l.answerWithin)), answerWithin)
+	busy := l.inFlight > 0 || l.followers > 0 || now.Before(l.forwardingUntil)
+	if quiet := now.Sub(l.heard); l.store != nil && (quiet >= idlePingAfter || busy && quiet >= busyPingAfter) {
+		l.asked, l.pingIsDue = now, true
+		signal(l.wake)
+	}
+}
+
+// run is a goroutine.
+func (l *link) run() {
+	for failures := 1; l.ctx.Err() == nil; failures++ {
+		ctx, hangUp := context.WithCancelCause(l.ctx)
+		l.client.locked(func() { l.hangUp, l.asked, l.silenceLimit = hangUp, time.Now(), hangUpAfter })
+		hangUp(l.receive(ctx))
+		l.client.locked(func() {
+			if l.store != nil {
+				failures = 1
+			}
+			l.store, l.inFlight = nil, 0
+			l.distrustBulk()
+			l.lose(context.Cause(ctx))
+		})
+		sleep(l.ctx, backoff(failures, 20*time.Millisecond, 100*time.Millisecond))
+		select {
+		case <-time.After(backoff(failures-1, 20*time.Millisecond, time.Second)):
+		case <-l.wanted:
+		case <-l.ctx.Done():
+		}
+	}
+}
+
+// receive opens a stream, and hands out its replies until it ends.
+func (l *link) receive(ctx context.Context) error {
+	c := l.client
+	conn, err := c.dial(l.addr, &l.received)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	store := pb.NewStoreClient(conn)
+	stream, err := store.Stream(c.withHeaders(ctx))
+	if err != nil {
+		return explain(err)
+	}
+	c.locked(func() {
+		if l.isShared() {
+			l.asked, l.silenceLimit = time.Now(), sharedHangUpAfter
+		}
+	})
+	stream.Send(&pb.StreamRequest{}) // Recv reports its error, in more detail.
+	for {
+		message, err := stream.Recv()
+		if err != nil {
+			return explain(err)
+		}
+		c.locked(func() {
+			if err = c.admitEpoch(message.Epoch); err != nil {
+				l.lose(err)
+				return
+			}
+			if l.store == nil {
+				l.store, l.subscriptions, l.window = store, pb.NewSubscriptionsClient(conn), newWindow()
+				go l.transmit(ctx, stream)
+			}
+			now := time.Now()
+			l.hear(now)
+			l.inFlight -= len(message.Replies)
+			if len(message.Replies) == 0 {
+				l.window.onAnswer(now)
+				signal(l.wake)
+			}
+			for _, reply := range message.Replies {
+				c.onReply(l, reply, now)
+			}
+			if message.RoutesVersion > c.routes.Version {
+				signal(c.staleRoutes)
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// transmit is a goroutine. It sends the calls that are ready, and waits for no others.
+func (l *link) transmit(ctx context.Context, stream pb.Store_StreamClient) {
+	for {
+		var message *pb.StreamRequest
+		runtime.Gosched() // Lets callers that can already run add theirs.
+		l.client.locked(func() {
+			if ctx.Err() == nil {
+				message = l.nextMessage(time.Now())
+			}
+		})
+		if message != nil {
+			if stream.Send(message) != nil {
+				return
+			}
+			continue
+		}
+		select {
+		case <-l.wake:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// nextMessage returns nil if there is nothing to send.
+func (l *link) nextMessage(now time.Time) *pb.StreamRequest {
+	var calls []*pb.Call
+	deadline := now
+	l.pingIsDue = l.pingIsDue || l.window.wantsPing()
+	for size, pingsFirst := 0, l.window.wantsPing(); size < messageBytes && !pingsFirst; {
+		k := l.nextCall()
+		if k == nil {
+			break
+		}
+		switch {
+		case k.place != queued || k.link != l: // It finished, or moved, while it waited.
+		case k.isLarge():
+			l.sendLarge(k, now)
+		case k.isMiddling() && !l.window.hasRoom():
+			l.crowd = append(l.crowd, k)
+		case k.unansweredOn == l.store: // That copy will be answered, and another would only queue behind it.
+			k.place, k.due = sent, now.Add(k.patience())
+		default:
+			k.place, k.due, k.unansweredOn = sent, now.Add(k.patience()), l.store
+			if k.isMiddling() {
+				l.window.onSent(k.size, now)
+			}
+			if calls, size = append(calls, k.request), size+k.size; k.deadline.After(deadline) {
+				deadline = k.deadline
+			}
+		}
+	}
+	if len(calls) == 0 && !l.pingIsDue {
+		return nil
+	}
+	if l.inFlight += len(calls); len(calls) == 0 {
+		l.pingIsDue = false
+		l.window.onPing(now)
+	}
+	return &pb.StreamRequest{Calls: calls, TimeoutMs: uint32(min(max(deadline.Sub(now).Milliseconds(), 1), 1<<31))}
+}
+
+// nextCall takes the oldest that may be looked at, or returns nil.
+func (l *link) nextCall() (k *call) {
+	queue := &l.outbox
+	if len(l.crowd) > 0 && l.window.hasRoom() {
+		queue = &l.crowd
+	}
+	if len(*queue) > 0 {
+		k, (*queue)[0], *queue = (*queue)[0], nil, (*queue)[1:]
+	}
+	return k
+}

@@ -1,0 +1,183 @@
+package flotilla
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+)
+
+// unreadBytes is how much a set keeps for its reader. Past that, each subscription that gets an
+// event is paused until the set has been emptied, so that it holds up no other set.
+const unreadBytes = 4 << 20
+
+// Of says what a [Target] names.
+type Of uint8
+
+const (
+	OfLog Of = iota
+	OfKey
+	OfPrefix
+)
+
+// FromNow, as [Target.From], asks only for what is appended from now on.
+const FromNow = math.MaxUint64 - 1
+
+// A Target is a log to follow, or a key or prefix to watch.
+type Target struct {
+	Partition, Name string
+	From            uint64 // Of a log: the first position wanted, or [FromNow].
+	Of              Of
+	Edits           bool // Of a log: also deliver erased records and markers.
+}
+
+// An EventKind says which of an [Event]'s fields are set.
+type EventKind uint8
+
+const (
+	// Appended has a Record.
+	Appended EventKind = iota + 1
+	// Trimmed says that any records that were still to come from below Before are gone.
+	Trimmed
+	// Changed has an Item.
+	Changed
+	// KeyAbsent says that the Item's key is deleted, dropped or expired, or never was.
+	KeyAbsent
+	// PrefixAbsent says that every key that starts with the Item's key has been dropped.
+	PrefixAbsent
+	// Reset says to forget all of a prefix's keys, since its whole state follows.
+	Reset
+	// CaughtUp follows all that was acknowledged before the subscription began, or last resumed.
+	CaughtUp
+	// Ended has an Err, and is the last. The subscription was refused for good, or no node has
+	// served it for the client's timeout.
+	Ended
+)
+
+// An Event is news for one subscription. Each one's events come in order.
+type Event struct {
+	Subscription *Subscription
+	Kind         EventKind
+	Record       Record
+	Item         Item
+	Before       uint64
+	Err          error
+}
+
+func (e *Event) bytes() int { return 192 + len(e.Record.Value) + len(e.Item.Key) + len(e.Item.Value) }
+
+// Subscriptions is any number of subscriptions with one queue of events, and no goroutine for each.
+// All of a client's sets share one stream to each node, and carry on by themselves after a failover.
+type Subscriptions struct {
+	hub   *hub
+	ready chan struct{}
+	// The hub's lock guards the rest.
+	events []Event
+	bytes  int
+	paused []*Subscription
+}
+
+// A Subscription is one member of a set. The hub's lock guards its fields.
+type Subscription struct {
+	set *Subscriptions
+	// Its From is one past everything that has been queued. A watch with 0 has no cursor.
+	target     Target
+	epochStart uint64 // The history of that cursor.
+	stream     *subscribeStream
+	id         uint64
+	unserved   time.Duration // Since when, on the hub's clock, or 0 after an event.
+	shard      uint32
+	place      stage
+	failures   uint8 // Since its last event.
+	// A prefix's state is taken whole, since after a pause it would begin again.
+	takesState bool
+}
+
+// Subscriptions returns an empty set.
+func (c *Client) Subscriptions() *Subscriptions {
+	return &Subscriptions{hub: &c.hub, ready: make(chan struct{}, 1)}
+}
+
+// Add begins a subscription. It lasts until it is cancelled or has [Ended].
+func (s *Subscriptions) Add(target Target) *Subscription {
+	if target.Of != OfLog {
+		target.From = 0
+	}
+	added := &Subscription{set: s, target: target}
+	s.hub.locked(func() { s.hub.resume(added) })
+	return added
+}
+
+// Partition and Name are those of its [Target].
+func (s *Subscription) Partition() string { return s.target.Partition }
+func (s *Subscription) Name() string      { return s.target.Name }
+
+// Cancel ends it. [Subscriptions.Next] gives none of its events after that.
+func (s *Subscription) Cancel() {
+	s.set.hub.locked(func() {
+		s.detach()
+		s.place = cancelled
+	})
+}
+
+// Next waits for an event. It fails only with the end of ctx or of the client.
+func (s *Subscriptions) Next(ctx context.Context) (Event, error) {
+	for ctx.Err() == nil {
+		if event, found := s.pop(); found {
+			return event, nil
+		}
+		select {
+		case <-s.ready:
+		case <-ctx.Done():
+		case <-s.hub.client.ctx.Done():
+			return Event{}, fmt.Errorf("flotilla: follow: %w", ErrClosed)
+		}
+	}
+	return Event{}, fmt.Errorf("flotilla: follow: %w", ctx.Err())
+}
+
+func (s *Subscriptions) pop() (Event, bool) {
+	s.hub.mu.Lock()
+	defer s.hub.mu.Unlock()
+	for len(s.events) > 0 {
+		event := s.events[0]
+		s.events[0], s.events, s.bytes = Event{}, s.events[1:], s.bytes-event.bytes()
+		if event.Subscription.place != cancelled {
+			if len(s.events) > 0 {
+				signal(s.ready) // For another goroutine that waits.
+			}
+			return event, true
+		}
+	}
+	for _, subscription := range s.paused {
+		if subscription.place == resting {
+			s.hub.resume(subscription)
+		}
+	}
+	s.events, s.paused = nil, nil
+	return Event{}, false
+}
+
+// offer queues an event, and reports whether there was room. If not, the subscription is paused.
+func (s *Subscription) offer(event Event) bool {
+	set := s.set
+	// Each resumption brings one CaughtUp, so refusing those would only bring more.
+	if set.bytes >= unreadBytes && event.Kind != Ended && event.Kind != CaughtUp && !s.takesState {
+		s.detach()
+		set.paused = append(set.paused, s)
+		return false
+	}
+	event.Subscription = s
+	set.events, set.bytes = append(set.events, event), set.bytes+event.bytes()
+	s.takesState = event.Kind == Reset || s.takesState && event.Kind != CaughtUp
+	s.failures, s.unserved = 0, 0
+	signal(set.ready)
+	return true
+}
+
+// pass moves its cursor to a version that it has been given everything up to, unless that is behind.
+func (s *Subscription) pass(through, epochStart uint64) {
+	if s.target.From == FromNow || through >= s.target.From {
+		s.target.From, s.epochStart = through+1, epochStart
+	}
+}

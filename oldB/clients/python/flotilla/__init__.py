@@ -1,0 +1,18 @@
+"""A client for the Flotilla replicated log and key-value store.
+
+Start with `AsyncClient`, or with `Client` if you do not use asyncio.
+"""
+
+from .async_client import AsyncClient
+from .batch import ABSENT, Batch
+from .client import Client
+from .errors import Error, GuardFailed, OutcomeUnknown, Overloaded
+from .ids import new_request_id
+from .queries import Get, ReadLog, Scan
+from .results import Absent, AbsentPrefix, CaughtUp, Effect, Item, Page, Record, Reset, Trimmed
+
+__all__ = [
+    "ABSENT", "Absent", "AbsentPrefix", "AsyncClient", "Batch", "CaughtUp", "Client", "Effect",
+    "Error", "Get", "GuardFailed", "Item", "OutcomeUnknown", "Overloaded", "Page", "ReadLog",
+    "Record", "Reset", "Scan", "Trimmed", "new_request_id",
+]

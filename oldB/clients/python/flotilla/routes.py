@@ -1,0 +1,111 @@
+"""Where the shards are. Routes are hints: stale ones cost a redirect, never a wrong answer."""
+
+import asyncio
+from bisect import bisect_right
+from collections.abc import Sequence
+from typing import Any
+
+from xxhash import xxh3_64_intdigest
+
+from .errors import RETRYABLE, exception_for, unanswered
+from .names import why_unresolved
+from .rpc import Dialer, Failure
+from .v1 import store_pb2 as pb
+
+REPLICAS_PER_SHARD = 3
+FETCH_LIMIT = 3
+RETRY_PAUSE = 0.2
+# The head start that each seed has over the next.
+STAGGER = 0.05
+# Each seed is then asked on a second connection, which a load balancer may send elsewhere.
+SECOND_TRY_AFTER = 1
+
+
+class Routes:
+    def __init__(self, reply: pb.RoutesReply):
+        equal, count = reply.equal_shards, reply.shard_count
+        is_whole = len(reply.replicas) == REPLICAS_PER_SHARD * count
+        if not (equal and count == equal + len(reply.first_tokens) and is_whole):
+            why = "the routes lack token ranges; is the server an older version?"
+            raise Failure(pb.Error(reason=pb.Error.INVALID, message=why))
+        self.cluster_id, self.version, self.shard_count = reply.cluster_id, reply.version, count
+        self.epoch = reply.epoch
+        self.addrs = {node.id: node.addr for node in reply.nodes}
+        self.advertised = set(self.addrs.values())
+        self.equal_shards, self.first_tokens = equal, list(reply.first_tokens)
+        self._replicas = reply.replicas
+        self._starts: list[tuple[int, int]] = []  # Token and shard. Empty if all ranges are equal.
+        if self.first_tokens:
+            firsts = [-(-(shard << 32) // equal) for shard in range(equal)] + self.first_tokens
+            self._starts = sorted(zip(firsts, range(count)))
+
+    def shard_of(self, partition: bytes) -> int:
+        return self._shard_at(xxh3_64_intdigest(partition) >> 32)
+
+    def shard_for(self, request: Any) -> int:
+        """By its partition, or for a listing of partitions by the token that begins its cursor."""
+        if type(request) is pb.ListPartitionsRequest:
+            return self._shard_at(int.from_bytes(request.cursor[:4], "big"))
+        return self.shard_of(request.partition)
+
+    def _shard_at(self, token: int) -> int:
+        if not self._starts:
+            return token * self.equal_shards >> 32
+        return self._starts[bisect_right(self._starts, (token, self.shard_count)) - 1][1]
+
+    def replicas(self, shard: int) -> list[str]:
+        """The address of the preferred leader, and then those of its successors."""
+        return [self.addrs[node] for node in self._nodes(shard) if node in self.addrs]
+
+    def names_removed_node(self, shard: int) -> bool:
+        """If a replica has no address, the shard is somewhere that the routes do not say."""
+        return any(node and node not in self.addrs for node in self._nodes(shard))
+
+    def _nodes(self, shard: int) -> Sequence[int]:
+        return self._replicas[REPLICAS_PER_SHARD * shard : REPLICAS_PER_SHARD * (shard + 1)]
+
+
+async def fetch(dialer: Dialer, addr: str) -> Routes:
+    """Asks one node, once. Raises `Failure`."""
+    connection = await dialer.dial_within(addr, FETCH_LIMIT)
+    timer = asyncio.get_running_loop().call_later(FETCH_LIMIT, connection.close, "no answer")
+    try:
+        return Routes(pb.RoutesReply.FromString(await connection.unary("Routes", b"", FETCH_LIMIT)))
+    finally:
+        timer.cancel()
+        connection.close()
+
+
+async def discover(dialer: Dialer, seeds: Sequence[str], timeout: float) -> Routes:
+    """Asks all the seeds until one answers, time runs out, or all have refused for good."""
+    found: asyncio.Future[Routes | None] = asyncio.get_running_loop().create_future()
+    failures = dict.fromkeys(seeds, unanswered("no answer"))
+
+    async def keep_asking(seed: str, pause: float) -> None:
+        routes = None
+        while not routes and failures[seed].reason in RETRYABLE:
+            await asyncio.sleep(pause)
+            try:
+                routes = await fetch(dialer, seed)
+            except Failure as failure:
+                failures[seed], pause = failure.error, RETRY_PAUSE
+        is_hopeless = not any(error.reason in RETRYABLE for error in failures.values())
+        if (routes or is_hopeless) and not found.done():
+            found.set_result(routes)
+
+    askers = [
+        asyncio.create_task(keep_asking(seed, STAGGER * index + delay))
+        for index, seed in enumerate(seeds)
+        for delay in (0, SECOND_TRY_AFTER)
+    ]
+    try:
+        await asyncio.wait([found], timeout=timeout)
+    finally:
+        for asker in askers:
+            asker.cancel()
+        await asyncio.wait(askers)
+    if found.done() and (routes := found.result()):
+        return routes
+    worst = min(failures.values(), key=lambda error: error.reason in RETRYABLE)
+    tried = ", ".join(f"{it} ({why_unresolved(it) or failures[it].message})" for it in failures)
+    raise exception_for(pb.Error(reason=worst.reason), f"cannot reach a cluster at {tried}")

@@ -1,0 +1,207 @@
+//! `flotilla bench`.
+
+use std::fmt::Display;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use bytesize::ByteSize;
+use flotilla_bench::{Bench, Report, Sample, Settings, Slice, Workload, find_rate, html};
+use flotilla_client::Options;
+use flotilla_types::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::ClientOptions;
+use crate::exit::Failure;
+use crate::options::parse_wait;
+
+const DEFAULT_DURATION: Duration = Duration::from_secs(20);
+const LONGEST_RUN: Duration = Duration::from_secs(24 * 60 * 60);
+const FIRST_RATE: f64 = 10_000.0;
+/// A fraction of what a thread can do, so that the generator adds little to the latency.
+const REQUESTS_PER_THREAD: f64 = 100_000.0;
+const MOST_DEFAULT_THREADS: usize = 8;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// `chat`, `chat-steady`, `puts`, `ycsb-a`, `ycsb-b`, `ycsb-e`, `ycsb-f`, or a TOML file
+    #[arg(long, value_name = "NAME|FILE", required_unless_present = "verify")]
+    workload: Option<String>,
+    /// Writes/s from this load generator. With --find-rate, where to start
+    #[arg(long, required_unless_present_any = ["find_rate", "verify"])]
+    #[arg(value_parser = clap::value_parser!(u32).range(..=100_000_000))]
+    rate: Option<u32>,
+    /// Search for the highest rate that holds, and the peak
+    #[arg(long)]
+    find_rate: bool,
+    /// Of the run, or of each step of a search [default: 20s, or the workload's phases]
+    #[arg(long, value_parser = parse_wait)]
+    duration: Option<Duration>,
+    /// Load that comes first and is not measured
+    #[arg(long, default_value = "0s", value_parser = parse_wait)]
+    warmup: Duration,
+    /// Load only the rooms that the I-th of N shares of the nodes lead
+    #[arg(long, value_name = "I/N")]
+    slice: Option<Slice>,
+    /// Load only the shards that have no replica on this node
+    #[arg(long, value_name = "ID")]
+    avoid_node: Option<u32>,
+    /// Share the rate among this many separate clients, each with its own connections [default: one for each thread]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    connections: Option<u16>,
+    /// Scale the workload's rooms so that its preload is this large, such as 500MiB
+    #[arg(long, value_name = "SIZE")]
+    preload: Option<ByteSize>,
+    /// An earlier run has done the preload, at this size or a larger one
+    #[arg(long)]
+    skip_preload: bool,
+    /// Write a page of charts
+    #[arg(long, value_name = "FILE.html")]
+    report: Option<PathBuf>,
+
+    /// Take the nodes' addresses from the file that `flotilla local` wrote, and measure their CPU
+    #[arg(long, value_name = "cluster.json")]
+    cluster: Option<PathBuf>,
+    /// Measure the CPU, frames and fsyncs of the nodes with these HTTP addresses
+    #[arg(long, value_name = "ADDR,...", value_delimiter = ',', conflicts_with = "cluster")]
+    metrics: Vec<String>,
+    /// Keep the sample of acknowledged writes, for --verify
+    #[arg(long, value_name = "FILE")]
+    save_sample: Option<PathBuf>,
+    /// Send no load; only check that a saved sample is still there
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["workload", "rate", "find_rate"])]
+    verify: Option<PathBuf>,
+
+    /// Make one gRPC call for each request, instead of using the stream
+    #[arg(long)]
+    unary: bool,
+    /// Give up on each attempt after this long, and retry with the same id until --timeout
+    #[arg(long, value_parser = parse_wait)]
+    attempt_timeout: Option<Duration>,
+    /// [default: by the rate and the cores]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..))]
+    threads: Option<u8>,
+    /// The least time between two messages from a thread to a busy node
+    #[arg(long, default_value = "0s", value_parser = parse_wait)]
+    linger: Duration,
+    /// Probe a shard that has had no write for this long [default: by the number of shards]
+    #[arg(long, value_parser = parse_wait)]
+    probe_interval: Option<Duration>,
+    #[command(flatten)]
+    options: ClientOptions,
+}
+
+pub async fn run(mut args: Args) -> anyhow::Result<()> {
+    if let Some(path) = &args.cluster {
+        (args.options.addr, args.metrics) =
+            addresses(path).with_context(|| format!("cannot read {}", path.display()))?;
+    }
+    if let Some(path) = &args.verify {
+        return verify(path, &args.options).await;
+    }
+    let workload = args.workload().map_err(|error| Failure::Usage(format!("{error:#}")))?;
+    if args.connections.is_some() {
+        flotilla_node::raise_file_limit();
+    }
+    let settings = args.settings(&workload)?;
+    let bench = Bench::connect(workload, settings).await?;
+
+    let rate = args.rate.map_or(FIRST_RATE, f64::from);
+    if args.find_rate {
+        let search = find_rate(&bench, rate).await?;
+        args.publish(&search, &search.best, &search.steps)
+    } else {
+        let report = bench.run(rate).await?;
+        args.publish(&report, &report, &[])
+    }
+}
+
+impl Args {
+    fn workload(&self) -> anyhow::Result<Workload> {
+        let mut workload = Workload::load(self.workload.as_deref().expect("clap requires it"))?;
+        if let Some(size) = self.preload {
+            workload.resize(size.as_u64()).context("cannot apply --preload")?;
+        }
+        Ok(workload)
+    }
+
+    fn settings(&self, workload: &Workload) -> Result<Settings, Failure> {
+        let duration = self.duration.or(workload.cycle()).unwrap_or(DEFAULT_DURATION);
+        if duration.is_zero() || duration.saturating_add(self.warmup) > LONGEST_RUN {
+            return Err(Failure::Usage("a run must last more than 0s, and at most a day".into()));
+        }
+        if self.attempt_timeout.is_some_and(|timeout| timeout.is_zero()) {
+            return Err(Failure::Usage("--attempt-timeout must be more than 0s".into()));
+        }
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        // Unbatched, a request costs the generator many times as much.
+        let is_batched =
+            !self.unary && self.connections.is_none() && self.attempt_timeout.is_none();
+        let needed = match self.rate {
+            Some(rate) if !self.find_rate && is_batched => {
+                (f64::from(rate) * workload.cost_per_write() / REQUESTS_PER_THREAD).ceil() as usize
+            }
+            _ => cores,
+        };
+        Ok(Settings {
+            addrs: self.options.addr.clone(),
+            client: Options {
+                linger: self.linger,
+                keep_warm: true,
+                ..self.options.client_options()
+            },
+            warmup: self.warmup,
+            duration,
+            slice: self.slice.unwrap_or(Slice::WHOLE),
+            avoid_node: self.avoid_node.map(NodeId),
+            threads: self
+                .threads
+                .map_or(needed.clamp(1, cores.min(MOST_DEFAULT_THREADS)), usize::from),
+            connections: self.connections.map(usize::from),
+            skip_preload: self.skip_preload,
+            unary: self.unary,
+            attempt_timeout: self.attempt_timeout,
+            probe_interval: self.probe_interval,
+            metrics: self.metrics.clone(),
+            save_sample: self.save_sample.clone(),
+        })
+    }
+
+    fn publish(
+        &self,
+        result: &(impl Serialize + Display),
+        shown: &Report,
+        steps: &[Report],
+    ) -> anyhow::Result<()> {
+        self.options.print(result, result)?;
+        if let Some(path) = &self.report {
+            std::fs::write(path, html(&result.to_string(), shown, steps)?)
+                .with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        ensure!(shown.wrong_answers == 0, "{} wrong answers", shown.wrong_answers);
+        Ok(())
+    }
+}
+
+async fn verify(path: &Path, options: &ClientOptions) -> anyhow::Result<()> {
+    let read_back = Sample::load(path)?.verify(&options.addr, options.client_options()).await?;
+    options.print(&read_back, read_back)?;
+    ensure!(read_back.lost == 0, "{} acknowledged writes are lost", read_back.lost);
+    ensure!(read_back.unreadable == 0, "{} writes could not be read", read_back.unreadable);
+    Ok(())
+}
+
+/// Each node's gRPC address, and its HTTP address.
+fn addresses(cluster_file: &Path) -> anyhow::Result<(Vec<String>, Vec<String>)> {
+    #[derive(Deserialize)]
+    struct Cluster {
+        nodes: Vec<Node>,
+    }
+    #[derive(Deserialize)]
+    struct Node {
+        addr: String,
+        http: String,
+    }
+    let cluster: Cluster = serde_json::from_slice(&std::fs::read(cluster_file)?)?;
+    Ok(cluster.nodes.into_iter().map(|node| (node.addr, node.http)).unzip())
+}

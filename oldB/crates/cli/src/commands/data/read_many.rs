@@ -1,0 +1,71 @@
+//! `flotilla read --many`.
+
+use std::io::BufRead;
+use std::path::Path;
+
+use anyhow::bail;
+use bytes::Bytes;
+use flotilla_types::{LogRange, limits};
+use futures::StreamExt;
+use serde_json::json;
+
+use super::input;
+use super::reads::read_pages;
+use super::show::{page_json, print_record_after, set_bytes};
+use crate::ClientOptions;
+use crate::exit::Failure;
+use crate::terminal::escaped;
+
+/// Prints the logs in the order of the file. One that fails does not stop the others.
+pub async fn run(
+    file: &Path,
+    range: LogRange,
+    limit: Option<usize>,
+    edits: bool,
+    options: &ClientOptions,
+) -> anyhow::Result<()> {
+    let (logs, client) = (parse(input::open(file)?)?, options.connect().await?);
+    let read = async |name: (Bytes, Bytes)| {
+        (read_pages(&client, &name.0, &name.1, range, limit, edits).await, name)
+    };
+    let (mut pages, mut failures) =
+        (futures::stream::iter(logs).map(read).buffered(limits::MANY_READS), 0);
+    while let Some((page, (partition, log))) = pages.next().await {
+        if let Err(error) = &page {
+            eprintln!("error: {} of {}: {error}", escaped(&log), escaped(&partition));
+            failures += 1;
+        }
+        if options.json {
+            let mut object = page.map_or_else(
+                |error| json!({ "error": error.to_string() }),
+                |page| page_json(&page, edits),
+            );
+            set_bytes(&mut object, "partition", &partition);
+            set_bytes(&mut object, "log", &log);
+            options.print(&object, "")?;
+        } else {
+            let mut records = page.iter().flat_map(|page| &page.records);
+            records
+                .try_for_each(|record| print_record_after(&[&partition, &log], record, edits))?;
+        }
+    }
+    if failures > 0 {
+        bail!("{failures} of the logs could not be read");
+    }
+    Ok(())
+}
+
+fn parse(input: impl BufRead) -> anyhow::Result<Vec<(Bytes, Bytes)>> {
+    let mut logs = Vec::new();
+    for (number, line) in (1..).zip(input.lines()) {
+        let line = line.map_err(|error| Failure::Usage(format!("line {number}: {error}")))?;
+        match Vec::from_iter(line.split('\t'))[..] {
+            [""] => {}
+            [partition, log] => logs.push((partition.to_owned().into(), log.to_owned().into())),
+            _ => {
+                bail!(Failure::Usage(format!("line {number} is not a partition, a tab and a log")))
+            }
+        }
+    }
+    Ok(logs)
+}

@@ -1,0 +1,14 @@
+//! One module for each command, or family of commands.
+
+pub mod backup;
+pub mod bench;
+pub mod cert;
+pub mod data;
+pub mod init;
+pub mod inspect;
+pub mod local;
+pub mod node;
+pub mod recover;
+pub mod retire;
+pub mod status;
+pub mod vouch;

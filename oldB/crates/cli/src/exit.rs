@@ -1,0 +1,41 @@
+//! Exit statuses. Scripts rely on them.
+
+use std::io;
+use std::process::ExitCode;
+
+use flotilla_control::AdminError;
+use flotilla_types::Error;
+
+pub const HELP: &str = "Exit status: 0 done, 1 failed, 2 bad usage, \
+                        3 not found or guard failed, 4 outcome unknown.";
+
+/// Failures with an exit status of their own. Any other error exits with 1.
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    #[error("{0}")]
+    Usage(String),
+    #[error("{0}")]
+    NotFound(String),
+}
+
+/// Prints a command's error, if any, on stderr.
+pub fn report(result: anyhow::Result<()>) -> ExitCode {
+    let Err(error) = result else { return ExitCode::SUCCESS };
+    // As in `flotilla follow room log | head`.
+    if error.downcast_ref().is_some_and(|io: &io::Error| io.kind() == io::ErrorKind::BrokenPipe) {
+        return ExitCode::SUCCESS;
+    }
+    eprintln!("error: {}", crate::terminal::disarmed(format!("{error:#}"), &io::stderr()));
+    ExitCode::from(status(&error))
+}
+
+fn status(error: &anyhow::Error) -> u8 {
+    match (error.downcast_ref(), error.downcast_ref::<Error>()) {
+        (Some(Failure::Usage(_)), _) => 2,
+        (Some(Failure::NotFound(_)), _)
+        | (_, Some(Error::GuardFailed { .. } | Error::NoSuchRecord)) => 3,
+        (_, Some(error)) if error.is_outcome_unknown() => 4,
+        _ if error.downcast_ref().is_some_and(AdminError::is_outcome_unknown) => 4,
+        _ => 1,
+    }
+}

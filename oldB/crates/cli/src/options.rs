@@ -1,0 +1,77 @@
+//! The options of every command that talks to a cluster.
+
+use std::io::Write;
+use std::time::{Duration, Instant};
+
+use flotilla_client::{Client, Dialer, Options, Routes};
+pub use flotilla_types::settings::{parse_duration, parse_path, parse_rate};
+
+use crate::credentials::Credentials;
+
+/// As good as for ever, and can still be added to any reading of the clock.
+const LONGEST_WAIT: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(about = None, long_about = None, next_help_heading = "Client options")]
+pub struct ClientOptions {
+    /// Any nodes of the cluster
+    #[arg(long, env = "FLOTILLA_ADDR", default_value = "127.0.0.1:7400")]
+    #[arg(value_name = "ADDR,...", value_delimiter = ',', value_parser = parse_addr)]
+    pub addr: Vec<String>,
+
+    /// How long to keep retrying
+    #[arg(long, default_value = "10s", value_parser = parse_wait)]
+    pub timeout: Duration,
+
+    /// Print the result as JSON
+    #[arg(long)]
+    pub json: bool,
+
+    #[command(flatten)]
+    credentials: Credentials,
+}
+
+impl ClientOptions {
+    pub fn dialer(&self) -> Dialer {
+        self.credentials.0.clone()
+    }
+
+    pub fn client_options(&self) -> Options {
+        Options { timeout: self.timeout, dialer: self.dialer(), ..Options::default() }
+    }
+
+    /// A client whose calls may take what connecting has left of the timeout.
+    pub async fn connect(&self) -> anyhow::Result<Client> {
+        let (mut options, start) = (self.client_options(), Instant::now());
+        let routes = Routes::discover(&self.addr, &options).await?;
+        options.timeout = options.timeout.saturating_sub(start.elapsed());
+        Ok(Client::new(routes, options))
+    }
+
+    pub fn admin(&self) -> flotilla_control::Admin {
+        flotilla_control::Admin::new(self.addr.clone(), self.timeout).with_dialer(self.dialer())
+    }
+
+    /// Prints a result on stdout: `value` as one line of JSON under `--json`, and otherwise `text`.
+    pub fn print(
+        &self,
+        value: &impl serde::Serialize,
+        text: impl std::fmt::Display,
+    ) -> anyhow::Result<()> {
+        let line = if self.json { serde_json::to_string(value)? } else { text.to_string() };
+        let mut stdout = std::io::stdout();
+        let line = crate::terminal::disarmed(line, &stdout);
+        Ok(writeln!(stdout, "{line}")?)
+    }
+}
+
+pub fn parse_wait(text: &str) -> Result<Duration, String> {
+    Ok(parse_duration(text)?.min(LONGEST_WAIT))
+}
+
+/// Refuses at once what would otherwise be dialled, in vain, until the timeout.
+pub fn parse_addr(addr: &str) -> Result<String, &'static str> {
+    let (host, port) = addr.rsplit_once(':').unwrap_or_default();
+    let sound = !host.is_empty() && !host.contains(['/', ' ']) && port.parse::<u16>().is_ok();
+    sound.then(|| addr.into()).ok_or("an address is HOST:PORT, such as 127.0.0.1:7400")
+}

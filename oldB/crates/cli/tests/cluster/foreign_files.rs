@@ -1,0 +1,60 @@
+//! A node never deletes or sets aside what Flotilla did not write, and keeps its own files from other users.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use crate::harness::{Cluster, eventually};
+
+#[tokio::test]
+async fn a_replacement_node_refuses_a_directory_with_another_programs_files_and_leaves_them() {
+    let mut cluster = Cluster::start().await;
+    cluster.kill([2]);
+    let small = ["identity", "identity.condemned", "membership", "recovery", "stamp"];
+    for name in ["state/notes.txt", "wal/000001.log"].into_iter().chain(small) {
+        cluster.wipe(2);
+        let foreign = cluster.data_dir(2).join(name);
+        fs::create_dir_all(foreign.parent().unwrap()).unwrap();
+        fs::write(&foreign, "not ours").unwrap();
+        cluster.try_node(2, 2).await.fails(1, &format!("{name}\", which Flotilla did not write"));
+        assert_eq!(fs::read_to_string(&foreign).unwrap(), "not ours");
+    }
+    // Only a directory of format 3 or 4 has one of Flotilla's by this name.
+    let (stamp, seal) = (cluster.data_dir(2).join("stamp"), cluster.data_dir(2).join("seal"));
+    fs::rename(stamp, &seal).unwrap();
+    cluster.restart(2);
+    cluster.await_whole().await;
+    assert_eq!(fs::read_to_string(seal).unwrap(), "not ours");
+}
+
+#[tokio::test]
+async fn a_stray_file_stops_no_restart_and_outlasts_a_new_incarnation() {
+    let mut cluster = Cluster::start().await;
+    cluster.stop(0).await;
+    let (root, stray) = (cluster.data_dir(0), cluster.data_dir(0).join("wal/notes.txt"));
+    fs::write(&stray, "not ours").unwrap();
+    cluster.restart(0);
+    cluster.await_whole().await;
+
+    cluster.stop(0).await;
+    fs::write(root.join("identity"), "damaged").unwrap();
+    cluster.try_node(0, 0).await.fails(1, "notes.txt\", which Flotilla did not write");
+    fs::create_dir(root.join("set-aside")).unwrap();
+    fs::rename(&stray, root.join("set-aside/notes.txt")).unwrap();
+    cluster.restart(0);
+    let is_kept = async || cluster.log_text(0).contains("so it is kept until you delete it");
+    eventually("the new incarnation is whole", is_kept).await;
+    assert_eq!(fs::read_to_string(root.join("set-aside/notes.txt")).unwrap(), "not ours");
+}
+
+#[tokio::test]
+async fn folders_that_an_earlier_release_left_open_to_everyone_are_closed() {
+    let mut cluster = Cluster::start().await;
+    cluster.stop(0).await;
+    cluster.shell("chmod 755 node-0/wal node-0/state").await;
+    cluster.restart(0);
+    cluster.await_whole().await;
+    for folder in ["wal", "state"] {
+        let mode = cluster.data_dir(0).join(folder).metadata().unwrap().permissions().mode();
+        assert_eq!(mode & 0o777, 0o750, "{folder}");
+    }
+}

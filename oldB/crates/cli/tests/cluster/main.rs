@@ -1,0 +1,53 @@
+//! Flotilla as its users meet it: real processes, sockets and disks.
+//!
+//! Nothing here is timed. Tests wait for what should happen, with patience enough for a busy machine.
+
+mod backup;
+mod bad_input;
+mod bad_memory;
+mod bench;
+mod clocks;
+mod commands;
+mod console;
+mod control_calls;
+mod disks;
+mod epochs;
+mod failures;
+mod follow;
+mod foreign_files;
+mod forwarding;
+mod founding;
+mod founding_again;
+mod front_end;
+mod greedy;
+mod grpc_rules;
+mod harness;
+mod honest_commands;
+mod huge_pages;
+mod import;
+mod joining;
+mod last_copy;
+mod little_memory;
+mod local;
+mod max_ages;
+mod membership;
+mod mishaps;
+mod monitoring;
+mod names;
+mod one_cluster;
+mod operations;
+mod overlapping_recoveries;
+mod reboots;
+mod recover;
+mod request_ids;
+mod retry_storm;
+mod rust_client;
+mod security;
+mod settings;
+mod shared_log;
+mod strangers;
+mod subscribe;
+mod surge;
+mod tired_operator;
+mod undecodable;
+mod upgrades;

@@ -1,0 +1,56 @@
+//! What a user can tune.
+
+use std::time::Duration;
+
+use flotilla_security::Dialer;
+use flotilla_types::ClusterId;
+use tonic::transport::Endpoint;
+
+/// A longer one is taken as this, since it could not be added to the clock.
+pub(crate) const LONGEST_TIMEOUT: Duration = Duration::from_secs(100 * 365 * 86_400);
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// How long a call may take, retries included. Also the limit on connecting.
+    pub timeout: Duration,
+    /// Talk only to this cluster. By default, only to the first that answers.
+    pub cluster: Option<ClusterId>,
+    /// The least time between two messages to a busy node. Calls to a quiet one leave at once.
+    /// With none, the calls that are ready together still share a message. Some saves CPU at both ends.
+    pub linger: Duration,
+    /// Connect to a shard's followers too, so that a failover need not wait for a handshake.
+    pub keep_warm: bool,
+    /// Beyond this many unfinished calls, new ones fail as `Overloaded`. Those for a shard whose
+    /// leader is being searched for fail from half as many.
+    pub max_pending_calls: usize,
+    /// Likewise for the bytes in them.
+    pub max_pending_bytes: usize,
+    /// TLS, and a token or certificate, for a secured cluster.
+    pub dialer: Dialer,
+}
+
+impl Default for Options {
+    fn default() -> Options {
+        Options {
+            timeout: Duration::from_secs(10),
+            cluster: None,
+            linger: Duration::ZERO,
+            keep_warm: false,
+            max_pending_calls: 250_000,
+            max_pending_bytes: 256 << 20,
+            dialer: Dialer::default(),
+        }
+    }
+}
+
+impl Options {
+    /// How to dial the node at `addr`, a `HOST:PORT`. Every connection is `dialer`'s, to this.
+    pub fn endpoint(&self, addr: &str) -> Result<Endpoint, tonic::transport::Error> {
+        Ok(Endpoint::from_shared(format!("http://{addr}"))?
+            .connect_timeout(Duration::from_secs(3))
+            .initial_stream_window_size(4 << 20)
+            // Far above a stream's, so that a follower that stops reading holds up no other.
+            .initial_connection_window_size(1 << 30)
+            .max_frame_size(1 << 20))
+    }
+}

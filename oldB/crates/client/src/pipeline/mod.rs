@@ -1,0 +1,442 @@
+//! The engine of the client: many calls in flight, with one owner and no task, timer or lock for
+//! each call.
+//!
+//! ```text
+//!  submit ──► Queued ──► Sent ──► completion
+//!              ▲ ▲ ▲      │ │ │
+//!              │ │ └──────┘ │ │  redirected
+//!              │ └── Held ◄─┘ │  no known leader (see `search`)
+//!              └─ BackingOff ◄┘  overloaded
+//! ```
+
+mod nodes;
+mod search;
+mod sweep;
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use flotilla_proto::v1::{self, StreamReply};
+use flotilla_proto::{Request, Response};
+use flotilla_types::{Error, Limit, NodeId, RequestId, ShardId, Token};
+use foldhash::HashMap;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout_at};
+
+use self::nodes::Nodes;
+use self::search::Search;
+use crate::calls::{Call, Calls, MOST_CALLS, PATIENCE, Place, Tag};
+use crate::connection::Event;
+use crate::encode::encode_call;
+use crate::link::Attachment;
+use crate::options::LONGEST_TIMEOUT;
+use crate::retry::{Budget, Doubts, backoff};
+use crate::{ConnectError, Options, Routes};
+
+/// How often deadlines and silence are checked.
+const TICK: Duration = Duration::from_millis(50);
+/// A call follows this many hints without a pause.
+const FREE_REDIRECTS: u8 = 2;
+const MIN_OVERLOAD_PAUSE: Duration = Duration::from_millis(20);
+const MAX_OVERLOAD_PAUSE: Duration = Duration::from_millis(500);
+/// When it is full, connections stop reading.
+const EVENT_QUEUE: usize = 1024;
+
+/// The end of the call that was submitted with `token`.
+#[derive(Debug)]
+pub struct Completion<T> {
+    pub token: T,
+    pub result: Result<Response, Error>,
+}
+
+/// Takes calls with [`submit`](Self::submit), and works on them while [`drive`](Self::drive) is
+/// awaited. Each ends in exactly one [`Completion`]. Calls in flight together are concurrent: they
+/// may take effect in any order.
+pub struct Pipeline<T> {
+    options: Options,
+    nodes: Nodes,
+    events: mpsc::Receiver<Event>,
+    calls: Calls<T>,
+    searches: HashMap<ShardId, Search>,
+    /// The shards whose leader was lately doubted, and when.
+    doubted: HashMap<ShardId, Instant>,
+    /// When a long search last succeeded, which gives the others hope.
+    recovered: Instant,
+    budget: Budget,
+    doubts: Doubts,
+    timers: BinaryHeap<Reverse<(Instant, Timer)>>,
+    next_tick: Instant,
+    /// No call reaches its deadline, or runs out of patience, before this.
+    next_sweep: Instant,
+    finished: Vec<Completion<T>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Timer {
+    Scout(ShardId),
+    Retry(Tag),
+}
+
+impl<T> Pipeline<T> {
+    /// `addrs` are any of the cluster's nodes.
+    pub async fn connect(
+        addrs: &[impl AsRef<str>],
+        options: Options,
+    ) -> Result<Pipeline<T>, ConnectError> {
+        Ok(Pipeline::new(Routes::discover(addrs, &options).await?, options))
+    }
+
+    /// Starts from routes that are already known. Use it within a Tokio runtime.
+    pub fn new(routes: Routes, mut options: Options) -> Pipeline<T> {
+        options.cluster = Some(routes.cluster());
+        options.max_pending_calls = options.max_pending_calls.min(MOST_CALLS);
+        options.timeout = options.timeout.min(LONGEST_TIMEOUT);
+        let (sender, events) = mpsc::channel(EVENT_QUEUE);
+        let now = Instant::now();
+        Pipeline {
+            nodes: Nodes::new(routes, options.clone(), sender, now),
+            options,
+            events,
+            calls: Calls::new(),
+            searches: HashMap::default(),
+            doubted: HashMap::default(),
+            recovered: now,
+            budget: Budget::new(),
+            doubts: Doubts::default(),
+            timers: BinaryHeap::new(),
+            next_tick: now + TICK,
+            next_sweep: now,
+            finished: Vec::new(),
+        }
+    }
+
+    pub fn routes(&self) -> &Routes {
+        self.nodes.routes()
+    }
+
+    /// Calls whose completions have yet to be handed out.
+    pub fn pending(&self) -> usize {
+        self.calls.owed() + self.finished.len()
+    }
+
+    /// Never waits. If the pipeline is full or the leader is swamped, the call completes as `Overloaded`.
+    pub fn submit(&mut self, request: Request, token: T) {
+        let (now, partition) = (Instant::now(), request.token());
+        let shard = self.routes().tokens().shard_at(partition);
+        // Shards that have no leader must leave room for those that do.
+        let parts =
+            if !self.searches.is_empty() && self.searches.contains_key(&shard) { 2 } else { 1 };
+        let full = parts * self.calls.len() >= self.options.max_pending_calls
+            || parts * self.calls.bytes() >= self.options.max_pending_bytes
+            || self.nodes.is_leader_swamped(shard, now);
+        let full = full
+            || matches!(&request, Request::Write(write) if !self.may_send_write(shard, Some(write.id), now));
+        let room = if full { Err(Error::Overloaded(Limit::Client)) } else { Ok(()) };
+        if let Err(error) = request.validate().and(request.check_sendable()).and(room) {
+            self.finished.push(Completion { token, result: Err(error) });
+            return;
+        }
+        let tag = self.insert(request, Some(token), partition, shard, now + self.options.timeout);
+        self.route(tag, shard, now);
+    }
+
+    fn insert(
+        &mut self,
+        request: Request,
+        token: Option<T>,
+        partition: Token,
+        shard: ShardId,
+        deadline: Instant,
+    ) -> Tag {
+        let is_write = matches!(request, Request::Write(_));
+        let id = if let Request::Write(write) = &request { write.id } else { RequestId::NONE };
+        self.calls.insert(|tag| Call {
+            token,
+            encoded: encode_call(tag, request).into(),
+            partition,
+            shard,
+            deadline,
+            place: Place::Held,
+            failures: 0,
+            redirects: 0,
+            ignored_by: NodeId(0),
+            doubts: None,
+            unanswered_on: 0,
+            unary: None,
+            bulk: None,
+            is_write,
+            id,
+            in_doubt: false,
+        })
+    }
+
+    /// Works until some calls have finished, and adds them to `completions`. Cancel safe.
+    pub async fn drive(&mut self, completions: &mut Vec<Completion<T>>) {
+        loop {
+            let now = Instant::now();
+            for _ in 0..self.events.len() {
+                let Ok(event) = self.events.try_recv() else { break };
+                self.on_event(event, now);
+            }
+            self.run_timers(now);
+            let next_flush = self.nodes.flush(&mut self.calls, now);
+            if !self.finished.is_empty() {
+                if completions.is_empty() {
+                    return std::mem::swap(completions, &mut self.finished);
+                }
+                return completions.append(&mut self.finished);
+            }
+            let next_timer = self.timers.peek().map(|Reverse((at, _))| *at);
+            let wake = next_flush.into_iter().chain(next_timer).fold(self.next_tick, Instant::min);
+            if let Ok(Some(event)) = timeout_at(wake, self.events.recv()).await {
+                self.on_event(event, Instant::now());
+            }
+        }
+    }
+
+    pub(crate) fn attach(&mut self, partition: &[u8]) -> Option<Attachment> {
+        self.nodes.attach(self.routes().shard_of(partition), Instant::now())
+    }
+
+    /// Sends a call to its shard's leader, or holds it until that is found.
+    fn route(&mut self, tag: Tag, shard: ShardId, now: Instant) {
+        let leader = self.nodes.leader(shard, now);
+        if self.searches.contains_key(&shard) || !self.send(tag, leader, now) {
+            self.hold(tag, leader, now);
+        }
+    }
+
+    /// Pays for a new write, or for another attempt at one that is in doubt. What a client has saved in
+    /// its budget carries it through a short stall.
+    fn may_send_write(&mut self, shard: ShardId, new: Option<RequestId>, now: Instant) -> bool {
+        let in_doubt = || new.is_none_or(|id| self.doubts.contains(id));
+        let leader = self.nodes.leader(shard, now);
+        let link = self.nodes.link(leader).filter(|link| link.is_answering());
+        link.is_none_or(|link| link.allowance.try_spend(in_doubt, now)) || self.budget.try_spend()
+    }
+
+    fn pause(&mut self, tag: Tag, failures: u32, now: Instant) {
+        let pause = backoff(failures, MIN_OVERLOAD_PAUSE, MAX_OVERLOAD_PAUSE);
+        self.timers.push(Reverse((now + pause, Timer::Retry(tag))));
+    }
+
+    /// A write in doubt is never failed for want of an allowance: it waits.
+    fn resume(&mut self, tag: Tag, now: Instant) {
+        let Some(call) = self.calls.get(tag) else { return };
+        let (shard, failures) = (call.shard, call.failures + 1);
+        if !call.in_doubt || self.may_send_write(shard, None, now) {
+            return self.route(tag, shard, now);
+        }
+        self.calls.get(tag).expect("it is still there").failures = failures;
+        self.pause(tag, failures, now);
+    }
+
+    /// False if `node` is lost or unknown.
+    fn send(&mut self, tag: Tag, node: NodeId, now: Instant) -> bool {
+        let queued = self.nodes.enqueue(node, tag, now);
+        if queued && let Some(call) = self.calls.get(tag) {
+            call.place = Place::Queued(node);
+        }
+        queued
+    }
+
+    fn finish(&mut self, tag: Tag, result: Result<Response, Error>) {
+        if let Some(call) = self.calls.remove(tag) {
+            let result = result.map_err(|error| call.verdict(error));
+            if result.as_ref().is_err_and(Error::is_outcome_unknown) {
+                self.doubts.insert(call.id);
+            }
+            self.finished.extend(call.token.map(|token| Completion { token, result }));
+        }
+    }
+
+    fn on_event(&mut self, event: Event, now: Instant) {
+        match event {
+            Event::Opened(node, open) => self.nodes.on_opened(node, open, now),
+            Event::Replies(node, StreamReply { replies, routes_version, .. }) => {
+                self.nodes.on_replies(node, replies.len(), routes_version, now);
+                self.on_replies(node, replies, now);
+            }
+            Event::Unary(node, reply) => self.on_replies(node, vec![reply], now),
+            Event::Closed(node, cause) => {
+                if self.nodes.on_closed(node, cause) {
+                    self.evacuate(node, now);
+                }
+            }
+            Event::Routes(reply) => self.on_routes(reply, now),
+        }
+    }
+
+    fn on_routes(&mut self, reply: Option<v1::RoutesReply>, now: Instant) {
+        let before = self.routes().tokens().clone();
+        let removed = self.nodes.on_routes(reply, now);
+        let tokens = self.nodes.routes().tokens();
+        if *tokens != before {
+            self.calls.iter_mut().for_each(|call| call.shard = tokens.shard_at(call.partition));
+            self.end_all_searches(now);
+        }
+        removed.into_iter().for_each(|node| self.evacuate(node, now));
+    }
+
+    fn on_replies(&mut self, node: NodeId, replies: Vec<v1::Reply>, now: Instant) {
+        replies.iter().for_each(|reply| self.calls.prefetch(Tag(reply.tag)));
+        let failed = |reply: &v1::Reply| matches!(reply.result, Some(v1::reply::Result::Error(_)));
+        if let Some(success) = replies.iter().rfind(|reply| !failed(reply))
+            && let Some(link) = self.nodes.link(node)
+        {
+            link.on_served(Tag(success.tag), now);
+        }
+        self.update_allowance(node, &replies, now);
+        replies.into_iter().for_each(|reply| self.on_reply(node, reply, now));
+    }
+
+    fn update_allowance(&mut self, node: NodeId, replies: &[v1::Reply], now: Instant) {
+        let Some(link) = self.nodes.link(node) else { return };
+        for v1::Reply { tag, result } in replies {
+            if matches!(result, Some(v1::reply::Result::Error(it)) if it.limit() == v1::error::Limit::Requests)
+            {
+                link.allowance.on_refusal(now);
+            } else if self.calls.get(Tag(*tag)).is_some_and(|call| call.is_write) {
+                link.allowance.on_answer();
+            }
+        }
+    }
+
+    fn on_reply(&mut self, node: NodeId, reply: v1::Reply, now: Instant) {
+        let tag = Tag(reply.tag);
+        let Some(call) = self.calls.get(tag) else { return };
+        let (shard, doubts) = (call.shard, call.doubts);
+        call.unanswered_on = 0;
+        match reply.result.map_or(Err(Error::Interrupted), Response::try_from) {
+            // A success is good even from an attempt that we had given up on.
+            Ok(response) => {
+                self.budget.on_success();
+                self.finish(tag, Ok(response));
+                if doubts.is_some() {
+                    self.nodes.set_leader(shard, node);
+                }
+                self.end_search(shard, node, now);
+            }
+            Err(error) if doubts.is_some() => self.on_opinion(tag, error, now),
+            // This can only be an abandoned attempt's error, in place of the present one's, if the
+            // call is already in doubt. So a mix-up costs a retry, and never a false "not applied".
+            Err(error) if matches!(call.place, Place::Sent(to, _) if to == node) => {
+                self.on_error(tag, node, error, now);
+            }
+            Err(_) => {}
+        }
+    }
+
+    fn on_error(&mut self, tag: Tag, node: NodeId, error: Error, now: Instant) {
+        let Some(call) = self.calls.get(tag) else { return };
+        call.failures += 1;
+        call.in_doubt |= call.is_write && error.is_outcome_unknown();
+        let (shard, failures) = (call.shard, call.failures);
+        if matches!(error, Error::Overloaded(limit) if limit.is_node_wide()) {
+            self.nodes.on_overloaded(node, now);
+        }
+        match error {
+            Error::NotLeader { leader } => self.redirect(tag, node, leader, now),
+            // A write in doubt pays when its pause ends.
+            Error::Overloaded(limit) if call.in_doubt || self.budget.try_spend() => {
+                call.place = Place::BackingOff(limit);
+                self.pause(tag, failures, now);
+                self.end_search(shard, node, now);
+            }
+            error if error.is_retryable() && !matches!(error, Error::Overloaded(_)) => {
+                if call.is_large()
+                    && let Some(link) = self.nodes.link(node)
+                {
+                    link.distrust_bulk();
+                }
+                self.nodes.on_failed(node, now);
+                self.hold(tag, node, now);
+                self.searches.entry(shard).and_modify(|it| match error {
+                    Error::Unconfirmed { .. } => it.lack_of_quorum = Some(error),
+                    Error::NoQuorum => _ = it.lack_of_quorum.get_or_insert(error),
+                    _ => {}
+                });
+            }
+            error => {
+                self.finish(tag, Err(error));
+                self.end_search(shard, node, now);
+            }
+        }
+    }
+
+    /// Follows `node`'s hint, or has `node` forward the call if we cannot.
+    fn redirect(&mut self, tag: Tag, node: NodeId, hint: Option<NodeId>, now: Instant) {
+        let Some(call) = self.calls.get(tag) else { return };
+        call.redirects = call.redirects.saturating_add(1);
+        let (shard, at_once) = (call.shard, call.redirects <= FREE_REDIRECTS);
+        let hint = hint.filter(|&leader| leader != node);
+        let is_old = now + self.options.timeout >= call.deadline + PATIENCE;
+        let is_replica = self.nodes.routes().replicas(shard).contains(&node);
+        if is_replica && hint.is_none() {
+            self.nodes.on_failed(node, now);
+        }
+        let hint_is_useless = hint.is_some_and(|leader| {
+            let is_lost = self.nodes.link(leader).is_some_and(|link| link.is_lost());
+            self.nodes.is_out_of_reach(leader, now)
+                || (is_old && (is_lost || leader == call.ignored_by))
+        });
+        // Only a replica knows the leader. Any other node guesses, but could look for it.
+        let needs_forwarding = hint_is_useless
+            || (!is_replica
+                && self.nodes.has_replica_out_of_reach(shard, now)
+                && hint.is_none_or(|guess| {
+                    self.nodes.link(guess).is_some_and(|link| link.is_failing())
+                }));
+        if needs_forwarding
+            && self.nodes.usable(node, now).is_some_and(|link| link.forward(tag, call, now))
+        {
+            // A leader that answers is probably only slow, and other calls should not wait for this one.
+            if let Some(leader) = hint
+                && self.searches.contains_key(&shard)
+                && self.nodes.link(leader).is_some_and(|it| it.is_answering())
+                && hint_is_useless
+            {
+                self.end_search(shard, node, now);
+                self.nodes.set_leader(shard, leader);
+            }
+            return;
+        }
+        if let Some(leader) = hint
+            && at_once
+            && self.send(tag, leader, now)
+        {
+            self.nodes.set_leader(shard, leader);
+        } else {
+            self.hold(tag, node, now);
+        }
+    }
+
+    fn run_timers(&mut self, now: Instant) {
+        if now >= self.next_tick {
+            self.tick(now);
+        }
+        while let Some(&Reverse((at, timer))) = self.timers.peek()
+            && at <= now
+        {
+            self.timers.pop();
+            match timer {
+                Timer::Scout(shard) => self.send_scout(shard, now),
+                Timer::Retry(tag) => self.resume(tag, now),
+            }
+        }
+    }
+
+    fn tick(&mut self, now: Instant) {
+        // If this process was held up, the silence may be our own: read the sockets first.
+        let punctual = now < self.next_tick + 2 * TICK;
+        self.next_tick = now + TICK;
+        self.budget.on_time_passed(TICK);
+        for node in self.nodes.find_silent(punctual, now) {
+            self.evacuate(node, now);
+        }
+        if now >= self.next_sweep {
+            self.sweep(now);
+        }
+    }
+}

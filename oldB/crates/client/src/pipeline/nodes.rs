@@ -1,0 +1,315 @@
+//! What a pipeline knows of the cluster: the routes, each shard's likely leader, and the links.
+
+use std::collections::hash_map::Entry;
+use std::time::Duration;
+
+use flotilla_proto::v1::RoutesReply;
+use flotilla_security::names;
+use flotilla_types::{NodeId, ShardId};
+use foldhash::HashMap;
+use rand::seq::IteratorRandom;
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+
+use crate::calls::{Calls, Tag};
+use crate::connection::{Connection, Event, NO_ANSWER, Open};
+use crate::history::History;
+use crate::link::{Attachment, Link};
+use crate::routes::fetch;
+use crate::{Options, Routes};
+
+/// The least time between two refreshes of the routes.
+const REFRESH_PAUSE: Duration = Duration::from_millis(200);
+/// In `leaders`, a shard that has not been used yet.
+const UNUSED: NodeId = NodeId(0);
+
+pub struct Nodes {
+    options: Options,
+    events: mpsc::Sender<Event>,
+    routes: Routes,
+    history: History,
+    /// `None` while a refresh is under way.
+    next_refresh: Option<Instant>,
+    /// By shard.
+    leaders: Vec<NodeId>,
+    /// Dialled on first use.
+    links: HashMap<NodeId, Link>,
+    /// The links that have calls to send.
+    unflushed: Vec<NodeId>,
+}
+
+impl Nodes {
+    pub fn new(
+        routes: Routes,
+        options: Options,
+        events: mpsc::Sender<Event>,
+        now: Instant,
+    ) -> Nodes {
+        let leaders = vec![UNUSED; routes.shard_count() as usize];
+        let (links, unflushed) = Default::default();
+        let history = History::new(routes.cluster(), routes.epoch());
+        Nodes {
+            options,
+            events,
+            routes,
+            history,
+            next_refresh: Some(now),
+            leaders,
+            links,
+            unflushed,
+        }
+    }
+
+    pub fn routes(&self) -> &Routes {
+        &self.routes
+    }
+
+    pub fn is_out_of_reach(&self, node: NodeId, now: Instant) -> bool {
+        self.links.get(&node).is_some_and(|link| link.is_out_of_reach(now))
+    }
+
+    /// Whether the shard may have a leader that only other nodes can reach. If the routes name a node
+    /// that has been removed, the shard is somewhere that they do not say.
+    pub fn has_replica_out_of_reach(&self, shard: ShardId, now: Instant) -> bool {
+        let is_out = |&node| self.routes.addr(node).is_none() || self.is_out_of_reach(node, now);
+        self.routes.replicas(shard).iter().any(is_out)
+    }
+
+    /// The addresses that were tried for `shard`, and their faults, unless some node answers.
+    pub fn why_unreachable(&self, shard: ShardId) -> Option<String> {
+        if self.links.values().any(Link::is_answering) {
+            return None;
+        }
+        let replicas = self.routes.replicas(shard);
+        let seeds = self.routes.seeds().filter(|seed| !replicas.contains(seed)).take(3);
+        let describe = |node| {
+            let (cause, addr) = (self.links.get(&node)?.why_lost()?, self.routes.addr(node)?);
+            Some(format!("{addr} ({})", names::why_unresolved(addr).as_deref().unwrap_or(cause)))
+        };
+        let tried: Vec<_> = replicas.iter().copied().chain(seeds).filter_map(describe).collect();
+        (!tried.is_empty()).then(|| tried.join(", "))
+    }
+
+    /// The best guess.
+    pub fn leader(&mut self, shard: ShardId, now: Instant) -> NodeId {
+        if self.leaders[shard.0 as usize] == UNUSED {
+            self.set_leader(shard, self.routes.replicas(shard)[0]);
+            self.warm(shard, now);
+        }
+        self.leaders[shard.0 as usize]
+    }
+
+    fn warm(&mut self, shard: ShardId, now: Instant) {
+        if self.options.keep_warm {
+            for replica in self.routes.replicas(shard).to_vec() {
+                self.usable(replica, now);
+            }
+        }
+    }
+
+    pub fn set_leader(&mut self, shard: ShardId, leader: NodeId) {
+        self.leaders[shard.0 as usize] = leader;
+    }
+
+    /// Whom a search asks next: the replicas in a circle, with a gateway as its last stop.
+    pub fn next_stop(&mut self, shard: ShardId, turn: &mut usize, now: Instant) -> Option<NodeId> {
+        // All are dialled at once, so that the silent ones are waited for together.
+        let replicas = self.routes.replicas(shard).to_vec();
+        let usable: Vec<_> =
+            replicas.into_iter().map(|node| self.usable(node, now).map(|_| node)).collect();
+        for _ in 0..=usable.len() {
+            *turn = (*turn + 1) % (usable.len() + 1);
+            let stop = usable.get(*turn).copied().unwrap_or_else(|| self.gateway(shard, now));
+            if stop.is_some() {
+                return stop;
+            }
+        }
+        self.refresh(None, now);
+        None
+    }
+
+    /// Any replica that is usable, other than `but`.
+    pub fn another_replica(&mut self, shard: ShardId, but: NodeId, now: Instant) -> Option<NodeId> {
+        let replicas = self.routes.replicas(shard).to_vec().into_iter();
+        replicas
+            .filter(|&node| node != but && self.usable(node, now).is_some())
+            .choose(&mut rand::rng())
+    }
+
+    /// A node or seed that holds no replica of `shard` and could forward its calls, if that may help.
+    fn gateway(&mut self, shard: ShardId, now: Instant) -> Option<NodeId> {
+        if !self.has_replica_out_of_reach(shard, now) {
+            return None;
+        }
+        let replicas = self.routes.replicas(shard).to_vec();
+        let pick = |nodes: &Nodes, fit: fn(&Link) -> bool| {
+            let fit =
+                nodes.links.iter().filter(|(node, link)| fit(link) && !replicas.contains(node));
+            fit.map(|(&node, _)| node).choose(&mut rand::rng())
+        };
+        pick(self, |link| link.is_answering() && !link.is_failing()).or_else(|| {
+            let any = self.routes.nodes().map(|(node, _)| node).choose(&mut rand::rng());
+            for node in self.routes.seeds().chain(any).collect::<Vec<_>>() {
+                self.usable(node, now);
+            }
+            pick(self, Link::is_answering)
+        })
+    }
+
+    /// The node believed to lead `shard`, or to reach its leader, unless that node is lost.
+    pub fn attach(&mut self, shard: ShardId, now: Instant) -> Option<Attachment> {
+        let (node, may_forward) =
+            (self.leader(shard, now), self.has_replica_out_of_reach(shard, now));
+        self.usable(node, now)?.attach(may_forward)
+    }
+
+    pub fn link(&mut self, node: NodeId) -> Option<&mut Link> {
+        self.links.get_mut(&node)
+    }
+
+    /// The link to `node`, dialled if need be, unless the node is lost or not in the routes.
+    pub fn usable(&mut self, node: NodeId, now: Instant) -> Option<&mut Link> {
+        let link = match self.links.entry(node) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let connection = Connection {
+                    node,
+                    is_shared: !self.routes.is_advertised(node),
+                    timeout: self.options.timeout,
+                    history: self.history.clone(),
+                    endpoint: self.options.endpoint(self.routes.addr(node)?).ok()?,
+                    dialer: self.options.dialer.clone(),
+                    events: self.events.clone(),
+                    signals: Default::default(),
+                };
+                entry.insert(Link::dial(connection, now))
+            }
+        };
+        if link.is_lost() {
+            link.hurry();
+            return None;
+        }
+        Some(link)
+    }
+
+    /// False if `node` is not usable.
+    pub fn enqueue(&mut self, node: NodeId, tag: Tag, now: Instant) -> bool {
+        let Some(link) = self.usable(node, now) else { return false };
+        if link.enqueue(tag) {
+            self.unflushed.push(node);
+        }
+        true
+    }
+
+    /// Sends what is due. Returns when more will be.
+    pub fn flush<T>(&mut self, calls: &mut Calls<T>, now: Instant) -> Option<Instant> {
+        let mut next = None;
+        self.unflushed.retain(|node| {
+            let Some(link) = self.links.get_mut(node).filter(|link| link.has_queued()) else {
+                return false;
+            };
+            next = next.into_iter().chain(link.flush(calls, self.options.linger, now)).min();
+            link.has_queued()
+        });
+        next
+    }
+
+    /// Pings quiet nodes. If `judge`, gives up on those that have not answered, and returns them.
+    pub fn find_silent(&mut self, judge: bool, now: Instant) -> Vec<NodeId> {
+        let mut silent = Vec::new();
+        for (&node, link) in &mut self.links {
+            if link.check_silence(now) && judge {
+                link.lose(NO_ANSWER.into());
+                silent.push(node);
+            }
+        }
+        silent
+    }
+
+    pub fn on_opened(&mut self, node: NodeId, open: Open, now: Instant) {
+        if let Some(link) = self.links.get_mut(&node) {
+            link.on_opened(open, now);
+        }
+    }
+
+    pub fn on_replies(&mut self, node: NodeId, count: usize, routes_version: u64, now: Instant) {
+        if let Some(link) = self.links.get_mut(&node) {
+            link.on_replies(count, now);
+        }
+        if routes_version > self.routes.version() {
+            self.refresh(Some(node), now);
+        }
+    }
+
+    pub fn on_overloaded(&mut self, node: NodeId, now: Instant) {
+        if let Some(link) = self.links.get_mut(&node) {
+            link.on_overloaded(now);
+        }
+    }
+
+    pub fn on_failed(&mut self, node: NodeId, now: Instant) {
+        if let Some(link) = self.links.get_mut(&node) {
+            link.on_failed(now);
+        }
+    }
+
+    pub fn is_leader_swamped(&self, shard: ShardId, now: Instant) -> bool {
+        self.links.get(&self.leaders[shard.0 as usize]).is_some_and(|link| link.is_swamped(now))
+    }
+
+    /// True if the node was not lost already.
+    pub fn on_closed(&mut self, node: NodeId, cause: String) -> bool {
+        let Some(link) = self.links.get_mut(&node) else { return false };
+        let newly_lost = !link.is_lost();
+        link.on_closed();
+        link.lose(cause);
+        newly_lost
+    }
+
+    /// Returns the nodes that we had links to and that have left the cluster.
+    pub fn on_routes(&mut self, reply: Option<RoutesReply>, now: Instant) -> Vec<NodeId> {
+        self.next_refresh = Some(now + REFRESH_PAUSE);
+        let reply = reply.filter(|reply| self.history.admit(reply.epoch).is_ok());
+        if reply.is_none_or(|reply| self.routes.update(reply).is_err()) {
+            return Vec::new();
+        }
+        self.leaders.resize(self.routes.shard_count() as usize, UNUSED);
+        // Routes say where a shard is going. Its leader serves until it gets there, and then redirects.
+        for shard in (0..self.routes.shard_count()).map(ShardId) {
+            let leader = &mut self.leaders[shard.0 as usize];
+            if self.routes.addr(*leader).is_none() {
+                *leader = UNUSED;
+            } else {
+                self.warm(shard, now);
+            }
+        }
+        let removed = self.links.extract_if(|&node, _| self.routes.addr(node).is_none());
+        removed.map(|(node, _)| node).collect()
+    }
+
+    /// Asks `source` for newer routes; failing that a node that answers, or else any node or seed.
+    fn refresh(&mut self, source: Option<NodeId>, now: Instant) {
+        if self.next_refresh.is_none_or(|next| now < next) {
+            return;
+        }
+        let answering = self.links.iter().filter(|(_, link)| link.is_answering());
+        let source = source
+            .or_else(|| answering.map(|(&node, _)| node).choose(&mut rand::rng()))
+            .or_else(|| {
+                self.routes
+                    .nodes()
+                    .map(|(node, _)| node)
+                    .chain(self.routes.seeds())
+                    .choose(&mut rand::rng())
+            });
+        let Some(addr) = source.and_then(|node| self.routes.addr(node)) else { return };
+
+        self.next_refresh = None;
+        let (addr, version) = (addr.to_string(), self.routes.version());
+        let (options, events) = (self.options.clone(), self.events.clone());
+        tokio::spawn(async move {
+            let reply = fetch(&addr, &options, version).await.ok();
+            let _ = events.send(Event::Routes(reply)).await;
+        });
+    }
+}

@@ -1,0 +1,271 @@
+//! Where the shards are. Routes are hints: stale ones cost a redirect, never a wrong answer.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use flotilla_proto::v1::store_client::StoreClient;
+use flotilla_proto::v1::{RoutesReply, RoutesRequest};
+use flotilla_proto::{MAX_MESSAGE_BYTES, ROUTE_WIDTH, metadata};
+use flotilla_security::root_cause;
+use flotilla_types::codec::Malformed;
+use flotilla_types::{ClusterId, NodeId, ShardId, Token, TokenMap};
+use futures::stream::{FuturesUnordered, StreamExt};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tonic::{Code, Status};
+
+use crate::Options;
+use crate::connection::{explain, why_silent};
+use crate::options::LONGEST_TIMEOUT;
+
+/// The head start that each address has over the next.
+const STAGGER: Duration = Duration::from_millis(50);
+/// Each address is then asked on a second connection, which a load balancer may send elsewhere.
+const SECOND_TRY_AFTER: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot reach a cluster at {addrs}: {cause}")]
+pub struct ConnectError {
+    addrs: String,
+    cause: String,
+}
+
+#[derive(Clone, Debug)]
+pub struct Routes {
+    cluster: ClusterId,
+    version: u64,
+    epoch: u32,
+    addrs: BTreeMap<NodeId, String>,
+    /// The addresses that the user gave.
+    seeds: Vec<String>,
+    tokens: TokenMap,
+    /// By shard. Padded with node 0.
+    replicas: Vec<[NodeId; ROUTE_WIDTH]>,
+}
+
+impl Routes {
+    /// Asks the nodes at `addrs` until one answers, time runs out, or all have refused our
+    /// credentials or given routes that we cannot use.
+    pub async fn discover(
+        addrs: &[impl AsRef<str>],
+        options: &Options,
+    ) -> Result<Routes, ConnectError> {
+        let ask = async |addr: &str, pause: Duration| {
+            sleep(pause).await;
+            let reply = fetch(addr, options, 0).await?;
+            Routes::from_whole(reply).map_err(|Malformed(why)| Status::unimplemented(why))
+        };
+        let attempt =
+            |index: usize, pause| async move { (index, ask(addrs[index].as_ref(), pause).await) };
+        let mut attempts: FuturesUnordered<_> =
+            (0..addrs.len()).map(|index| attempt(index, STAGGER * index as u32)).collect();
+        let mut second_try = Some(Instant::now() + SECOND_TRY_AFTER);
+        let deadline = Instant::now() + options.timeout.min(LONGEST_TIMEOUT);
+        let mut cause = None;
+        loop {
+            tokio::select! {
+                Some((index, result)) = attempts.next() => match result {
+                    Ok(routes) => {
+                        let seeds = addrs.iter().map(|addr| addr.as_ref().into()).collect();
+                        return Ok(Routes { seeds, ..routes });
+                    }
+                    Err(why) => {
+                        cause = Some(why.message().into());
+                        if !matches!(why.code(), Code::Unauthenticated | Code::Unimplemented) {
+                            attempts.push(attempt(index, RETRY_PAUSE));
+                        } else if attempts.is_empty() {
+                            break;
+                        }
+                    }
+                },
+                () = sleep_until(second_try.unwrap_or(deadline).min(deadline)) => {
+                    if second_try.take().is_none() {
+                        break;
+                    }
+                    attempts.extend((0..addrs.len()).map(|index| attempt(index, STAGGER * index as u32)));
+                }
+            }
+        }
+        let first = addrs.first().map_or("", AsRef::as_ref);
+        let cause = cause.unwrap_or_else(|| why_silent(first));
+        let addrs = addrs.iter().map(AsRef::as_ref).collect::<Vec<_>>().join(",");
+        Err(ConnectError { addrs, cause })
+    }
+
+    pub fn cluster(&self) -> ClusterId {
+        self.cluster
+    }
+
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    pub fn epoch(&self) -> u32 {
+        self.epoch
+    }
+
+    pub fn shard_count(&self) -> u32 {
+        self.tokens.shard_count()
+    }
+
+    pub fn tokens(&self) -> &TokenMap {
+        &self.tokens
+    }
+
+    pub fn shard_of(&self, partition: &[u8]) -> ShardId {
+        self.tokens.shard_of(partition)
+    }
+
+    /// The preferred leader, then its successors. Never empty.
+    pub fn replicas(&self, shard: ShardId) -> &[NodeId] {
+        let padded = &self.replicas[shard.0 as usize];
+        &padded[..padded.iter().take_while(|node| node.0 != 0).count().max(1)]
+    }
+
+    /// Every node and its address, in order of id.
+    pub fn nodes(&self) -> impl ExactSizeIterator<Item = (NodeId, &str)> {
+        self.addrs.iter().map(|(&node, addr)| (node, addr.as_str()))
+    }
+
+    pub fn addr(&self, node: NodeId) -> Option<&str> {
+        let seed = || self.seeds.get((u32::MAX - node.0) as usize);
+        self.addrs.get(&node).or_else(seed).map(String::as_str)
+    }
+
+    /// The addresses that the user gave. One that no node advertises, such as a load balancer's,
+    /// gets an id from the top of the range.
+    pub(crate) fn seeds(&self) -> impl Iterator<Item = NodeId> {
+        self.seeds.iter().zip(0..).map(|(seed, index)| {
+            let advertised = self.nodes().find(|(_, addr)| addr == seed);
+            advertised.map_or(NodeId(u32::MAX - index), |(node, _)| node)
+        })
+    }
+
+    pub(crate) fn is_advertised(&self, node: NodeId) -> bool {
+        self.addrs.contains_key(&node)
+    }
+
+    fn from_whole(reply: RoutesReply) -> Result<Routes, Malformed> {
+        let mut routes = Routes {
+            cluster: ClusterId(reply.cluster_id),
+            version: 0,
+            epoch: 0,
+            addrs: BTreeMap::new(),
+            seeds: Vec::new(),
+            tokens: TokenMap::equal(1),
+            replicas: Vec::new(),
+        };
+        routes.update(RoutesReply { delta: false, ..reply })?;
+        Ok(routes)
+    }
+
+    /// Takes in a reply to a request that named our version. After an error nothing has changed.
+    pub(crate) fn update(&mut self, reply: RoutesReply) -> Result<(), Malformed> {
+        if ClusterId(reply.cluster_id) != self.cluster || reply.version <= self.version {
+            return Err(Malformed("the routes are stale, or another cluster's"));
+        }
+        let (count, (triples, rest)) = (reply.shard_count, reply.replicas.as_chunks());
+        let kept = if reply.delta { self.replicas.len() } else { 0 };
+        let listed = if reply.delta { reply.changed.len() } else { count as usize };
+        let is_sound = (triples.len() == listed && rest.is_empty())
+            && count as usize <= kept + listed
+            && reply.changed.iter().all(|&shard| shard < count);
+        if !is_sound {
+            return Err(Malformed("the routes do not match their shards"));
+        }
+        self.tokens = self.tokens_of(&reply)?;
+        self.replicas.resize(count as usize, Default::default());
+        let shards = if reply.delta { reply.changed } else { (0..count).collect() };
+        for (shard, triple) in shards.into_iter().zip(triples) {
+            self.replicas[shard as usize] = triple.map(NodeId);
+        }
+        self.addrs = reply.nodes.into_iter().map(|node| (NodeId(node.id), node.addr)).collect();
+        (self.version, self.epoch) = (reply.version, reply.epoch);
+        Ok(())
+    }
+
+    fn tokens_of(&self, reply: &RoutesReply) -> Result<TokenMap, Malformed> {
+        let splits: Vec<_> = reply.first_tokens.iter().copied().map(Token).collect();
+        let known = if reply.delta { self.shard_count() } else { reply.equal_shards };
+        if reply.shard_count.checked_sub(known) != Some(splits.len() as u32) {
+            return Err(Malformed("the routes lack token ranges; is the server an older version?"));
+        }
+        if reply.delta { self.tokens.split_at(&splits) } else { TokenMap::new(known, splits) }
+    }
+}
+
+/// Asks one node, once.
+pub(crate) async fn fetch(
+    addr: &str,
+    options: &Options,
+    since_version: u64,
+) -> Result<RoutesReply, Status> {
+    let message = RoutesRequest { since_version };
+    let request = match options.cluster {
+        Some(cluster) => metadata::pinned(message, cluster),
+        None => tonic::Request::new(message),
+    };
+    let unreachable = |error: &dyn std::error::Error| Status::unavailable(root_cause(error));
+    let call = async {
+        let endpoint = options.endpoint(addr).map_err(|error| unreachable(&error))?;
+        let channel =
+            options.dialer.connect(endpoint).await.map_err(|error| unreachable(&error))?;
+        let mut store = StoreClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
+        let explained = |status: Status| Status::new(status.code(), explain(&status));
+        Ok(store.routes(request).await.map_err(explained)?.into_inner())
+    };
+    timeout(FETCH_TIMEOUT, call)
+        .await
+        .unwrap_or_else(|_| Err(Status::unavailable(why_silent(addr))))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn reply(version: u64, changed: Option<&[u32]>, replicas: &[u32]) -> RoutesReply {
+        RoutesReply {
+            cluster_id: 7,
+            version,
+            shard_count: 2,
+            nodes: Vec::new(),
+            delta: changed.is_some(),
+            changed: changed.unwrap_or_default().into(),
+            replicas: replicas.into(),
+            equal_shards: 2,
+            first_tokens: Vec::new(),
+            epoch: 0,
+        }
+    }
+
+    #[test]
+    fn a_delta_changes_only_its_shards_and_a_bad_one_nothing() {
+        let mut routes = Routes::from_whole(reply(1, None, &[1, 2, 3, 2, 3, 1])).unwrap();
+        routes.update(reply(3, Some(&[1]), &[4, 5, 0])).unwrap();
+
+        assert!(routes.update(reply(2, Some(&[0]), &[9, 9, 9])).is_err(), "stale");
+        assert!(routes.update(reply(4, Some(&[2]), &[9, 9, 9])).is_err(), "no such shard");
+        assert!(routes.update(reply(4, None, &[9, 9, 9])).is_err(), "too short");
+        let foreign = RoutesReply { cluster_id: 8, ..reply(4, Some(&[0]), &[9, 9, 9]) };
+        assert!(routes.update(foreign).is_err());
+
+        assert_eq!(routes.replicas(ShardId(0)), [1, 2, 3].map(NodeId));
+        assert_eq!(routes.replicas(ShardId(1)), [4, 5].map(NodeId));
+    }
+
+    #[test]
+    fn shards_come_with_a_delta_and_may_go_with_whole_routes() {
+        let mut routes = Routes::from_whole(reply(1, None, &[1, 2, 3, 2, 3, 1])).unwrap();
+        let unranged = RoutesReply { shard_count: 3, ..reply(2, Some(&[2]), &[3, 1, 2]) };
+        assert!(routes.update(unranged.clone()).is_err());
+        routes
+            .update(RoutesReply { first_tokens: vec![Token::of(b"room").0], ..unranged })
+            .unwrap();
+        assert_eq!(routes.replicas(routes.shard_of(b"room")), [3, 1, 2].map(NodeId));
+
+        let single = RoutesReply { shard_count: 1, equal_shards: 1, ..reply(3, None, &[7, 0, 0]) };
+        routes.update(single).unwrap();
+        assert_eq!(routes.replicas(routes.shard_of(b"room")), [NodeId(7)]);
+    }
+}

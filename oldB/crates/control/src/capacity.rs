@@ -1,0 +1,70 @@
+//! How many replicas each node's disk can hold, from what the nodes report. Pure.
+//!
+//! Partitions are hashed to shards, so all replicas are taken to be of one size.
+
+use flotilla_placement::{Capacities, ClusterMap, NodeState};
+
+use crate::survey::Survey;
+use crate::wire::DiskUsage;
+
+/// The part of a disk that replicas may be planned to fill. Compactions and growth need the rest.
+const FILL: f64 = 0.75;
+
+/// The size of a replica on disk.
+#[derive(Clone, Copy)]
+pub(crate) struct ReplicaSize(f64);
+
+impl ReplicaSize {
+    /// The median over the nodes, since one that is being filled or emptied says little.
+    pub fn estimate(survey: &Survey) -> ReplicaSize {
+        let holders = survey.reports.values().filter(|report| report.replicas > 0);
+        let mut sizes: Vec<_> =
+            holders.filter_map(|it| Some(it.disk?.data_bytes / u64::from(it.replicas))).collect();
+        sizes.sort_unstable();
+        ReplicaSize(sizes.get(sizes.len() / 2).map_or(1, |&bytes| bytes.max(1)) as f64)
+    }
+
+    pub fn times(self, replicas: usize) -> u64 {
+        (self.0 * replicas as f64) as u64
+    }
+
+    pub fn capacity(self, disk: DiskUsage) -> u32 {
+        (disk.data_bytes.saturating_add(disk.free_bytes) as f64 * FILL / self.0) as u32
+    }
+}
+
+/// A node that did not report keeps what it has, and is taken to have the smallest disk of any.
+pub(crate) fn capacities(map: &ClusterMap, survey: &Survey) -> Capacities {
+    let size = ReplicaSize::estimate(survey);
+    let mut capacities: Capacities = (survey.reports.iter())
+        .filter_map(|(&node, report)| Some((node, size.capacity(report.disk?))))
+        .collect();
+    if let Some(&smallest) = capacities.values().min() {
+        let seats = map.nodes().iter().zip(map.survey());
+        for (seat, planned) in seats.filter(|(seat, _)| seat.state != NodeState::Removed) {
+            capacities.entry(seat.id).or_insert(planned.replicas.max(smallest));
+        }
+    }
+    capacities
+}
+
+#[cfg(test)]
+mod tests {
+    use flotilla_types::NodeId;
+
+    use super::*;
+    use crate::fixtures::map;
+    use crate::wire::NodeReport;
+
+    #[test]
+    fn a_disk_is_planned_up_to_three_quarters_full_of_typical_replicas() {
+        let report = |id, data_bytes, free_bytes| {
+            let disk = Some(DiskUsage { data_bytes, free_bytes });
+            (NodeId(id), NodeReport { replicas: 45, disk, ..NodeReport::default() })
+        };
+        // Node 3 has only begun to be filled, and node 4 does not answer.
+        let reports = [report(1, 4500, 5500), report(2, 4500, 3500), report(3, 100, 19_900)];
+        let found = capacities(&map(1, 4), &Survey { reports: reports.into() });
+        assert_eq!(found.into_values().collect::<Vec<_>>(), [75, 60, 150, 60]);
+    }
+}

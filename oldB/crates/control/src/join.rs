@@ -1,0 +1,255 @@
+//! How a node with no cluster gets one. It never founds anything: it asks until it is given a seat.
+//!
+//! It first asks its seeds which cluster they belong to, and then asks that one cluster, and never
+//! another, for a seat. If its address already has a seat, as after the loss of a disk, any member
+//! can hand over the map, and the directory is not needed. Only a new address needs the directory.
+//!
+//! If no seed belongs to a cluster, as when they have all lost their disks, it follows an invitation.
+
+use std::time::Duration;
+
+use flotilla_placement::{ClusterMap, NodeInfo};
+use flotilla_proto::metadata::pinned;
+use flotilla_types::ClusterId;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use rand::seq::{IteratorRandom, SliceRandom};
+use tokio::time::{Instant, sleep};
+use tonic::{Code, Status};
+
+use crate::control::Shared;
+use crate::dial::{Client, call};
+use crate::seat::last_seat;
+use crate::wire::change::Kind;
+use crate::{
+    Contents, ControlError, LocalNode, blocking, controller, dial_back, founding_map, spread,
+    stored_map, wire,
+};
+
+const ASK_TIMEOUT: Duration = Duration::from_secs(3);
+const ASK_AT_ONCE: usize = 8;
+/// Once one seed has named a cluster, the others have this long to name another.
+const LATE_SEEDS_WAIT: Duration = Duration::from_millis(500);
+/// Long enough for the directory to decide, so that its refusal is heard.
+const JOIN_TIMEOUT: Duration = Duration::from_secs(15);
+const FIRST_PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+/// A node that is still without a seat says why: after this long, and then every so often.
+const FIRST_COMPLAINT: Duration = Duration::from_secs(3);
+const COMPLAIN_EVERY: Duration = Duration::from_secs(30);
+/// Further nodes are not remembered, and have to join after `init`.
+const MAX_WAITING: usize = 10_000;
+const MAX_NAME_BYTES: usize = 300;
+
+/// Follows every complaint that a node has no cluster.
+pub const ABOUT_INIT: &str = "`flotilla init` founds a new cluster with no data, so it is only for \
+    a first start. A node of an existing cluster needs a live member in --join";
+
+/// A member that answered, and its cluster.
+type Seed = (String, ClusterId);
+
+enum JoinError {
+    /// Asking again may help.
+    NotYet(Status),
+    Fatal(ControlError),
+}
+
+/// Returns once the node has a seat, or will never be given one.
+pub(crate) async fn keep_asking<L: LocalNode>(node: &Shared<L>) -> Result<(), ControlError> {
+    let (mut pause, mut chosen) = (FIRST_PAUSE, None);
+    let mut next_complaint = Instant::now() + FIRST_COMPLAINT;
+    loop {
+        match try_to_join(node, &mut chosen).await {
+            Ok(()) => return Ok(()),
+            Err(JoinError::Fatal(error)) => return Err(error),
+            Err(JoinError::NotYet(status)) if Instant::now() >= next_complaint => {
+                tracing::warn!(reason = %status.message(), "not yet part of a cluster");
+                next_complaint = Instant::now() + COMPLAIN_EVERY;
+            }
+            Err(JoinError::NotYet(status)) => tracing::debug!("no seat yet: {}", status.message()),
+        }
+        if ask_a_fellow_founder(node).await.is_some() {
+            return Ok(());
+        }
+        sleep(pause).await;
+        pause = (pause * 2).min(LONGEST_PAUSE);
+    }
+}
+
+/// `chosen` is the first member that was asked for a seat. Its cluster may have made one even if no
+/// answer came, so no other cluster is ever asked.
+async fn try_to_join<L: LocalNode>(
+    node: &Shared<L>,
+    chosen: &mut Option<Seed>,
+) -> Result<(), JoinError> {
+    let seeds = find_members(node).await.map_err(JoinError::NotYet)?;
+    let first = chosen.get_or_insert_with(|| seeds[0].clone());
+    if let Some(other) = seeds.iter().find(|(_, cluster)| *cluster != first.1) {
+        return Err(JoinError::Fatal(ControlError::TwoClusters(first.clone(), other.clone())));
+    }
+    let (addr, cluster) = &seeds[0];
+    if node.settings.contents == Contents::Replicas {
+        return return_to_seat(node, addr).await;
+    }
+    let request = pinned(node.describe(), *cluster);
+    let join = |mut peer: Client| async move { peer.join(request).await };
+    match call(&node.settings.dialer, addr, JOIN_TIMEOUT, join).await {
+        Ok(update) => {
+            let take_seat = node.change_seat(move |it| it.join(ClusterMap::decode(&update.map)?));
+            take_seat.await.map_err(JoinError::NotYet)
+        }
+        Err(status) if status.code() == Code::FailedPrecondition => {
+            Err(JoinError::Fatal(ControlError::JoinRefused(status.message().into())))
+        }
+        Err(status) => Err(JoinError::NotYet(status)),
+    }
+}
+
+/// For a node that has lost only its membership. Its replicas must not vote in another seat or cluster.
+async fn return_to_seat<L>(node: &Shared<L>, member: &str) -> Result<(), JoinError> {
+    let map = spread::whole_map(&node.settings.dialer, member, ASK_TIMEOUT).await;
+    let (map, disk) = (map.map_err(JoinError::NotYet)?, node.seat.disk());
+    let (last, founded, is_damaged) = blocking(move || {
+        (last_seat(&*disk), founding_map(&*disk).ok().flatten(), stored_map(&*disk).is_err())
+    })
+    .await;
+    let is_ours = |seat: &NodeInfo| match (last, &founded) {
+        (Some(last), _) => last == (map.cluster(), seat.id),
+        (None, Some(founded)) => founded.cluster() == map.cluster(),
+        // Nobody damages that file in order to move a directory, but it may be deleted for that.
+        (None, None) => seat.incarnation == node.incarnation || is_damaged,
+    };
+    if !map.node_at(&node.settings.advertise).is_some_and(is_ours) {
+        return Err(JoinError::Fatal(ControlError::Stray(map.cluster())));
+    }
+    node.change_seat(move |seat| seat.join(map)).await.map_err(JoinError::NotYet)
+}
+
+/// Those of a few seeds that belong to a cluster, in random order, or else an inviter. There is at least one.
+async fn find_members<L>(node: &Shared<L>) -> Result<Vec<Seed>, Status> {
+    let others = node.settings.join.iter().filter(|&addr| *addr != node.settings.advertise);
+    let contacts = others.sample(&mut rand::rng(), ASK_AT_ONCE);
+    let (mut answers, mut outsiders) = (FuturesUnordered::new(), Vec::new());
+    for addr in contacts {
+        answers.push(async move { (addr.clone(), identity_of(node, addr).await) });
+    }
+    let first = loop {
+        match answers.next().await {
+            Some((addr, Ok(wire::Identity { cluster: Some(id), .. }))) => {
+                break (addr, ClusterId(id));
+            }
+            Some((_, Ok(seed))) if seed.incarnation == node.incarnation.0 => {}
+            Some((addr, answer)) => outsiders.push((addr, answer.err())),
+            None => return Ok(vec![find_inviter(node, outsiders).await?]),
+        }
+    };
+    let rest: Vec<_> = answers.take_until(sleep(LATE_SEEDS_WAIT)).collect().await;
+    let rest =
+        rest.into_iter().filter_map(|(addr, seed)| Some((addr, ClusterId(seed.ok()?.cluster?))));
+    let mut seeds: Vec<_> = rest.chain([first]).collect();
+    seeds.shuffle(&mut rand::rng());
+    Ok(seeds)
+}
+
+async fn identity_of<L>(node: &Shared<L>, addr: &str) -> Result<wire::Identity, Status> {
+    let request = wire::IdentifyRequest { waiting: Some(node.settings.advertise.clone()) };
+    let identify = |mut peer: Client| async move { peer.identify(request).await };
+    call(&node.settings.dialer, addr, ASK_TIMEOUT, identify).await
+}
+
+/// For when none of the `seeds` has named a cluster. This address may once have belonged to another
+/// cluster than they do, or are about to found, so an inviter counts only if it knows them all.
+async fn find_inviter<L>(
+    node: &Shared<L>,
+    seeds: Vec<(String, Option<Status>)>,
+) -> Result<Seed, Status> {
+    let (inviter, mut offer) = (node.invited_by.lock().clone(), None);
+    if let Some(addr) = inviter
+        && let Ok(map) = spread::whole_map(&node.settings.dialer, &addr, ASK_TIMEOUT).await
+        && map.node_at(&node.settings.advertise).is_some()
+    {
+        offer = Some((addr, map));
+    }
+    let Some((addr, map)) = offer else {
+        let failure = seeds.into_iter().find_map(|(_, failure)| failure);
+        return Err(failure
+            .unwrap_or_else(|| Status::unavailable(format!("no seed is in one. {ABOUT_INIT}"))));
+    };
+    for (mut seed, failure) in seeds {
+        let probe = |mut peer: Client| async move { peer.probe(wire::Empty {}).await };
+        if failure.is_none() {
+            let answer = call(&node.settings.dialer, &seed, ASK_TIMEOUT, probe).await?;
+            seed = answer.node.map_or(seed, |it| it.addr);
+        }
+        if !has_ever_seated(&map, &seed).await {
+            return Err(Status::unavailable(format!(
+                "{addr} is in a cluster that has a seat here, but it has never had the seed {seed}. \
+                 To take that seat, add {addr} to --join. To use this address for another cluster, \
+                 decommission the seat first"
+            )));
+        }
+    }
+    Ok((addr, map.cluster()))
+}
+
+/// Whether `addr`, or an address that it resolves to, has or had a seat in `map`.
+async fn has_ever_seated(map: &ClusterMap, addr: &str) -> bool {
+    let resolved = flotilla_security::names::resolve(addr)
+        .await
+        .into_iter()
+        .flatten()
+        .map(|it| it.to_string());
+    let names: Vec<_> = resolved.chain([addr.into()]).collect();
+    map.nodes().iter().any(|seat| names.contains(&seat.addr))
+}
+
+/// An init that was interrupted or outbid may have founded its cluster only on nodes that nobody
+/// names in `--join`. This asks for no seat: it only takes one that was made for this very disk.
+async fn ask_a_fellow_founder<L>(node: &Shared<L>) -> Option<()> {
+    let seat = node.seat.clone();
+    let addr = blocking(move || seat.fellow_founder()).await?;
+    let map = spread::whole_map(&node.settings.dialer, &addr, ASK_TIMEOUT).await.ok()?;
+    map.node_at(&node.settings.advertise).filter(|seat| seat.incarnation == node.incarnation)?;
+    node.change_seat(move |seat| seat.join(map)).await.ok()
+}
+
+/// Notes a node to ask for a seat, or for a newer map.
+pub(crate) fn invited<L>(node: &Shared<L>, invitation: wire::Invitation) {
+    if is_address(&invitation.addr) && (!invitation.is_removed || node.seat.membership().is_some())
+    {
+        *node.invited_by.lock() = Some(invitation.addr);
+    }
+}
+
+/// Says who this node is. While it has no cluster, it notes who else waits for one, for `init`.
+pub(crate) fn identify<L>(node: &Shared<L>, request: wire::IdentifyRequest) -> wire::Identity {
+    let cluster = node.in_good_standing().map(|membership| membership.map.cluster().0);
+    if let Some(addr) = request.waiting.filter(|addr| cluster.is_none() && is_address(addr)) {
+        let mut waiting = node.waiting.lock();
+        if waiting.len() < MAX_WAITING {
+            waiting.insert(addr);
+        }
+    }
+    wire::Identity { incarnation: node.incarnation.0, cluster }
+}
+
+fn is_address(addr: &str) -> bool {
+    (1..=MAX_NAME_BYTES).contains(&addr.len())
+}
+
+/// A member's answer to a node that asks for a seat.
+pub(crate) async fn welcome<L: LocalNode>(
+    node: &Shared<L>,
+    newcomer: wire::Newcomer,
+) -> Result<wire::MapUpdate, Status> {
+    if !is_address(&newcomer.addr) || newcomer.rack.len() > MAX_NAME_BYTES {
+        return Err(Status::invalid_argument(
+            "the address is empty, or it or the rack is too long",
+        ));
+    }
+    if node.member().map.node_at(&newcomer.addr).is_none() {
+        dial_back::dial(node, &newcomer).await?;
+        controller::submit(node, Kind::Join(newcomer)).await?;
+    }
+    Ok(wire::MapUpdate { map: node.member().map.encode().into(), ..Default::default() })
+}

@@ -1,0 +1,81 @@
+//! What the control plane needs from the node that it runs in.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use flotilla_multiraft::{Condition, HighWater, MaxAgeHistory, PeerReport, Report, ShardReport};
+use flotilla_placement::ClusterMap;
+use flotilla_proto::internal::v1::{Activity, DiskUsage};
+use flotilla_types::{Answer, Error, MaxAgeRules, NodeId, Query, ShardId, Write, Written};
+
+/// The node's own host. Only `disk_usage` is called before the node has a membership.
+pub trait LocalNode: Send + Sync + 'static {
+    /// Never forwarded: fails with [`Error::NotLeader`] unless this node leads the shard.
+    fn write(
+        &self,
+        shard: ShardId,
+        write: Write,
+        timeout: Duration,
+    ) -> impl Future<Output = Result<Written, Error>> + Send;
+
+    /// Linearizable, and never forwarded.
+    fn read(
+        &self,
+        shard: ShardId,
+        query: Query,
+        timeout: Duration,
+    ) -> impl Future<Output = Result<Answer, Error>> + Send;
+
+    /// Walks every replica, so it is not called while the cluster is at rest. `None` until the host
+    /// has recovered, which must never be mistaken for having no replicas.
+    fn report(&self) -> impl Future<Output = Option<Report>> + Send;
+
+    /// Of those of `shards` that have a replica here. `None` until the host has recovered.
+    fn shard_reports(
+        &self,
+        shards: Vec<ShardId>,
+    ) -> impl Future<Output = Option<Vec<(ShardId, ShardReport)>>> + Send;
+
+    /// That of one of its shards. `None` if it has none, or until the host has recovered.
+    fn max_age_history(&self) -> impl Future<Output = Option<MaxAgeHistory>> + Send;
+
+    /// The latest that any of its shards goes by. `None` likewise.
+    fn newest_max_ages(&self) -> impl Future<Output = Option<MaxAgeRules>> + Send;
+
+    /// Whether every shard here could do without this node, and if not, why. It takes seconds.
+    fn check_stoppable(&self) -> impl Future<Output = Result<(), String>> + Send;
+
+    /// The host takes it before any later order.
+    fn give_map(&self, map: Arc<ClusterMap>);
+
+    /// Has the replica of `shard` carry on alone: [`ReplicaOrder::Rescue`](flotilla_multiraft::ReplicaOrder::Rescue).
+    fn rescue(&self, shard: ShardId, high_water: HighWater);
+
+    /// Begins `shard` again, empty: [`Order::StartAfresh`](flotilla_multiraft::Order::StartAfresh).
+    fn start_afresh(&self, shard: ShardId);
+
+    /// Cuts a strict rejoin short: [`ReplicaOrder::Excuse`](flotilla_multiraft::ReplicaOrder::Excuse).
+    fn excuse(&self, shard: ShardId);
+
+    /// Gives [`Input::Vouch`](flotilla_multiraft::Input::Vouch), and returns the node's condition
+    /// from just before. `None` until the host has recovered.
+    fn vouch(&self) -> impl Future<Output = Option<Condition>> + Send;
+
+    /// Silences a replica that a rescue will pass over: [`ReplicaOrder::Fence`](flotilla_multiraft::ReplicaOrder::Fence).
+    fn fence(&self, shard: ShardId);
+
+    /// Takes another replica's later entries: [`ReplicaOrder::Borrow`](flotilla_multiraft::ReplicaOrder::Borrow).
+    fn borrow_log(&self, shard: ShardId, node: NodeId, serial: u32, highest_term: u64);
+
+    /// Keeps entries that have yet to be borrowed: [`Order::KeepLog`](flotilla_multiraft::Order::KeepLog).
+    fn keep_log(&self, shard: ShardId);
+
+    /// Cheap, and at most a fraction of a second old.
+    fn peers(&self) -> Vec<PeerReport>;
+
+    /// What the process has done since it started. Cheap.
+    fn activity(&self) -> Activity;
+
+    /// Cheap. `None` if the file system does not say.
+    fn disk_usage(&self) -> Option<DiskUsage>;
+}

@@ -1,0 +1,769 @@
+//! Brings back shards that have lost their majority for good, at the cost of any writes that only
+//! the lost replicas had. Only an operator starts it.
+//!
+//! The directory goes first, since the lost nodes must be removed from the map, and so shut out of
+//! every link, before any other shard carries on without them. Every step is safe to repeat,
+//! and runs that overlap are kept apart by their [ballots](crate::ballot).
+//!
+//! It also begins a new epoch in every shard, since nothing shows which of them have lost history.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_multiraft::{Kept, LoanReport, Membership, Remains, Remnant, Survivor};
+use flotilla_placement::{ClusterMap, NodeInfo, NodeState};
+use flotilla_proto::metadata::pinned;
+use flotilla_security::Dialer;
+use flotilla_types::codec::Decoder;
+use flotilla_types::{Epoch, NodeId, ShardId};
+use futures::future::{join_all, select_ok};
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::{Instant, sleep, timeout};
+use tonic::Status;
+
+use crate::ballot::{Ballot, outbid};
+use crate::dial::{Client, FAN_OUT, call};
+use crate::survey::Survey;
+use crate::upkeep::INVITED_WITHIN;
+use crate::wire::change::Kind;
+use crate::wire::introduction::Allegiance;
+use crate::{controller, spread, wire};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+const NEWS_WAIT: Duration = INVITED_WITHIN.saturating_mul(2);
+const SIGN_OF_LIFE_WAIT: Duration = Duration::from_secs(2);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+const NOT_KEPT: &str = ". Do not wait: that node has not confirmed that it will keep them";
+
+/// What a recovery would do. Making one changes nothing.
+#[derive(Debug)]
+pub struct Recovery {
+    dialer: Dialer,
+    addrs: Vec<String>,
+    map: ClusterMap,
+    /// Those that answered when the plan was made.
+    up: BTreeSet<NodeId>,
+    /// Once the run has taken one, a node that has not promised it counts as down.
+    ballot: Option<Ballot>,
+    /// They will be removed from the cluster.
+    pub lost: BTreeSet<NodeId>,
+    pub rescues: Vec<Rescue>,
+    /// For some rescues, the nodes that could otherwise go on as the old group.
+    passed_over: BTreeMap<ShardId, Vec<NodeId>>,
+    /// For each rescue, the replicas whose later entries the survivor takes first, if they follow on.
+    pub lenders: BTreeMap<ShardId, Vec<Remnant>>,
+    /// Shards that resume by themselves once these nodes stop waiting for lost peers. A rescue would
+    /// drop entries that a disk still holds.
+    pub excused: Vec<(ShardId, Vec<NodeId>)>,
+    /// Shards that are left alone, because they wait for these nodes, which are not declared lost.
+    pub waiting: Vec<(ShardId, Vec<NodeId>)>,
+    /// Nodes that have set aside files that they could not read. No rescue can use those, so the
+    /// nodes are told to keep them.
+    pub unreadable: BTreeSet<NodeId>,
+    /// The operator's choice: a shard is rescued even if one of its loans stands still.
+    pub may_abandon_loans: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Rescue {
+    pub shard: ShardId,
+    /// Where it carries on.
+    pub node: NodeId,
+    /// `None` if no replica is left, so that the shard begins again empty.
+    pub survivor: Option<Survivor>,
+}
+
+/// One that is under way.
+struct Loan {
+    borrower: NodeId,
+    order: wire::Lender,
+    /// To the borrower, which may have restarted.
+    is_known: bool,
+    /// The term and index at which the borrower's log ends.
+    reached: Option<(u64, u64)>,
+    /// As the lender last said.
+    kept: Kept,
+}
+
+/// The borrower and the lender, for each shard that is left down, and what has become of the entries.
+type HeldUp = BTreeMap<ShardId, (NodeId, NodeId, Kept)>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum RecoverError {
+    #[error("there is no node {0}")]
+    UnknownNode(NodeId),
+    #[error("node {0} is alive; use `flotilla decommission`, or switch it off for good first")]
+    Alive(NodeId),
+    #[error(
+        "node {0} accepts connections and does not answer, so it may only be frozen. Bring it back, \
+         which loses nothing, or switch it off for good first"
+    )]
+    Frozen(NodeId),
+    #[error(
+        "node {0} runs, but has yet to start its replicas, which may be needed. Its log says why"
+    )]
+    Starting(NodeId),
+    #[error(
+        "the directory waits for nodes {0:?}, since any node may know of an earlier recovery; bring \
+         them back, or declare them lost too"
+    )]
+    DirectoryWaits(Vec<u32>),
+    #[error(
+        "{shards} shards were left down, since their later entries could not be fetched: node {lender} \
+         has some of shard {shard}, which node {borrower} has yet to take. See that the two run and \
+         reach each other, and that neither logs a failed read or needs an upgrade. Then run this again. \
+         If that cannot be mended, add --abandon-later-entries, which loses the writes in them{}",
+        if *is_kept { "" } else { NOT_KEPT }
+    )]
+    HeldUp { shards: usize, shard: ShardId, borrower: NodeId, lender: NodeId, is_kept: bool },
+    #[error(
+        "{shards} shards were left down, since they lack later entries: node {lender} had some of shard \
+         {shard} when this was first run, and has since run out of room for them, or found its WAL damaged. \
+         To go on, add --abandon-later-entries, which loses the writes in them"
+    )]
+    Recycled { shards: usize, shard: ShardId, lender: NodeId },
+    #[error("{0}; it is safe to run this again")]
+    Interrupted(String),
+}
+
+impl From<Status> for RecoverError {
+    fn from(status: Status) -> RecoverError {
+        RecoverError::Interrupted(status.message().into())
+    }
+}
+
+impl Recovery {
+    /// Works out which shards cannot go on without the `lost` nodes, or without disks that have
+    /// come back empty, old or damaged.
+    pub async fn plan(
+        dialer: &Dialer,
+        addrs: &[String],
+        lost: BTreeSet<NodeId>,
+    ) -> Result<Recovery, RecoverError> {
+        let informed = if lost.is_empty() { None } else { best_informed(dialer, addrs).await };
+        let (map, survey) =
+            newest_map(dialer, informed.map_or(addrs, std::slice::from_ref)).await?;
+        check_lost(&map, &survey, &lost)?;
+        let seats = lost.iter().filter_map(|&node| map.node(node));
+        let seats = seats.filter(|seat| seat.state != NodeState::Removed);
+        let checks = stream::iter(seats).map(|seat| check_off(dialer, &map, seat));
+        checks.buffered(FAN_OUT).try_collect::<()>().await?;
+        Recovery::look(dialer, addrs, (map, survey), lost, None).await
+    }
+
+    async fn look(
+        dialer: &Dialer,
+        addrs: &[String],
+        (map, survey): (ClusterMap, Survey),
+        lost: BTreeSet<NodeId>,
+        ballot: Option<Ballot>,
+    ) -> Result<Recovery, RecoverError> {
+        let leaders = survey.leaders();
+        let leaderless = map.shards().filter(|shard| !leaders.contains_key(shard)).collect();
+        let (remains, unreadable) = find_replicas(dialer, &map, &survey, leaderless).await?;
+        let mut recovery = Recovery {
+            dialer: dialer.clone(),
+            addrs: addrs.to_vec(),
+            map,
+            up: survey.reports.keys().copied().collect(),
+            ballot,
+            lost,
+            rescues: Vec::new(),
+            passed_over: BTreeMap::new(),
+            lenders: BTreeMap::new(),
+            excused: Vec::new(),
+            waiting: Vec::new(),
+            unreadable,
+            may_abandon_loans: false,
+        };
+        remains.iter().for_each(|(&shard, remains)| recovery.judge(shard, remains, &survey));
+        match recovery.waiting.last() {
+            Some((ShardId::DIRECTORY, nodes)) => {
+                Err(RecoverError::DirectoryWaits(nodes.iter().map(|n| n.0).collect()))
+            }
+            _ => Ok(recovery),
+        }
+    }
+
+    fn judge(&mut self, shard: ShardId, remains: &Remains, survey: &Survey) {
+        if !remains.needs_rescue() {
+            return;
+        }
+        let mut absent: BTreeSet<_> =
+            self.map.possible_holders(shard).chain(remains.voters()).collect();
+        if shard == ShardId::DIRECTORY {
+            absent.extend(self.map.nodes().iter().map(|seat| seat.id));
+        }
+        let has_promised = |node| self.ballot.as_ref().is_none_or(|it| it.nodes.contains(&node));
+        let answers = |node| survey.is_up(node) && has_promised(node);
+        absent.retain(|&n| {
+            !answers(n) && !self.lost.contains(&n) && !spread::is_removed(&self.map, n)
+        });
+        if !absent.is_empty() {
+            return self.waiting.push((shard, absent.into_iter().collect()));
+        }
+        // The directory goes on from the newest map in any case.
+        let excused = remains.to_excuse();
+        if shard != ShardId::DIRECTORY && !excused.is_empty() {
+            return self.excused.push((shard, excused));
+        }
+        let anywhere =
+            || survey.reports.keys().cycle().nth(shard.0 as usize % survey.reports.len());
+        let survivor = remains.survivor();
+        let node = survivor.map(|it| it.node).or_else(|| anywhere().copied());
+        let node = node.expect("some node answered");
+        self.passed_over.insert(shard, remains.to_fence());
+        let lenders = remains.lenders().into_iter().filter(|_| shard != ShardId::DIRECTORY);
+        self.lenders.insert(shard, lenders.cloned().collect());
+        self.rescues.push(Rescue { shard, node, survivor });
+    }
+
+    /// Shuts out every earlier run, and then plans again, since one may have acted meanwhile. A run with
+    /// no orders to give needs no ballot. Returns the latest epoch that any node or replica is in.
+    async fn take_ballot(&mut self) -> Result<Epoch, RecoverError> {
+        let known = Ballot::ask(&self.dialer, &self.map, &self.up).await?;
+        if self.rescues.is_empty() && self.excused.is_empty() {
+            return Ok(known.epoch.max(self.map.epoch()));
+        }
+        let ballot = known.outbid(&self.dialer, &self.map).await?;
+        let (epoch, addrs) = (ballot.epoch, self.addrs_of(ballot.nodes.iter().copied()));
+        let (map, survey) = newest_map(&self.dialer, &addrs).await?;
+        check_lost(&map, &survey, &self.lost)?;
+        let (lost, ballot) = (self.lost.clone(), Some(ballot));
+        let plan = Recovery::look(&self.dialer, &self.addrs, (map, survey), lost, ballot).await?;
+        *self = Recovery { may_abandon_loans: self.may_abandon_loans, ..plan };
+        Ok(epoch.max(self.map.epoch()))
+    }
+
+    /// Whether it recovers the directory, after which no rule for maximum ages is in force.
+    pub fn rescues_directory(&self) -> bool {
+        self.rescues.iter().any(|rescue| rescue.shard == ShardId::DIRECTORY)
+    }
+
+    /// Returns the new epoch, which is `least_epoch` or later, once every rescued shard has a leader
+    /// and no shard but those that wait can use an older one. Each step is given `patience`.
+    ///
+    /// The plan is brought up to date first.
+    pub async fn carry_out(
+        &mut self,
+        least_epoch: Epoch,
+        patience: Duration,
+    ) -> Result<Epoch, RecoverError> {
+        let epoch = self.take_ballot().await?.plus(1).max(least_epoch);
+        let (directory, shards): (Vec<_>, Vec<_>) =
+            self.rescues.iter().partition(|rescue| rescue.shard == ShardId::DIRECTORY);
+        if !self.rescues.is_empty() {
+            let keepers = self.unreadable.iter().map(|&node| (node, order_with(&self.map)));
+            self.send(&self.map, keepers.collect()).await?;
+        }
+        self.keep_logs().await?;
+        self.rescue(&directory, self.map.epoch(), patience).await?;
+        let lost = Kind::Lost(wire::Lost { nodes: self.lost.iter().map(|node| node.0).collect() });
+        let rescuer = directory.first().map(|rescue| rescue.node);
+        for change in [lost, Kind::Epoch(epoch.0.into())] {
+            let deadline = Instant::now() + patience;
+            while let Err(status) =
+                controller::submit_to(&self.dialer, &self.map, rescuer, change.clone()).await
+            {
+                if Instant::now() >= deadline {
+                    return Err(status.into());
+                }
+                sleep(RETRY_PAUSE).await;
+            }
+        }
+        let held_up = self.rescue(&shards, epoch, patience).await?;
+        self.excuse(epoch, patience).await?;
+        // The most pressing, and last of all one that nothing can mend, since the way on abandons every loan.
+        let rank =
+            |kept| [Kept::No, Kept::Durably, Kept::Recycled].iter().position(|&it| it == kept);
+        let shards = held_up.len();
+        match held_up.into_iter().min_by_key(|&(_, (.., kept))| rank(kept)) {
+            None => self.await_epoch(epoch, patience).await,
+            Some((shard, (_, lender, Kept::Recycled))) => {
+                Err(RecoverError::Recycled { shards, shard, lender })
+            }
+            Some((shard, (borrower, lender, kept))) => {
+                let is_kept = kept == Kept::Durably;
+                Err(RecoverError::HeldUp { shards, shard, borrower, lender, is_kept })
+            }
+        }
+    }
+
+    /// If a shard's later entries turn out not to reach the others, the next run rescues it.
+    async fn excuse(&self, epoch: Epoch, patience: Duration) -> Result<(), RecoverError> {
+        if self.excused.is_empty() {
+            return Ok(());
+        }
+        let map = self.map_in(epoch, self.excused.iter().map(|(_, nodes)| nodes[0])).await?;
+        let (blank, mut orders) = (order_with(&map), BTreeMap::new());
+        for (shard, nodes) in &self.excused {
+            for &node in nodes {
+                orders.entry(node).or_insert_with(|| blank.clone()).excused.push(shard.0);
+            }
+        }
+        self.send(&map, orders).await?;
+        self.await_leaders(&map, self.excused.iter().map(|it| it.0).collect(), patience).await
+    }
+
+    async fn await_epoch(&self, epoch: Epoch, patience: Duration) -> Result<Epoch, RecoverError> {
+        let waiting: BTreeSet<_> = self.waiting.iter().map(|&(shard, _)| shard).collect();
+        let deadline = Instant::now() + patience;
+        loop {
+            let (map, survey) = newest_map(&self.dialer, &self.addrs).await?;
+            let behind = survey.not_in_epoch(&map, epoch.max(map.epoch()));
+            match behind.iter().filter(|shard| !waiting.contains(shard)).count() {
+                0 => return Ok(epoch.max(map.epoch())),
+                left if Instant::now() >= deadline => {
+                    return Err(RecoverError::Interrupted(format!(
+                        "{left} shards have yet to begin epoch {epoch}"
+                    )));
+                }
+                _ => sleep(RETRY_PAUSE).await,
+            }
+        }
+    }
+
+    /// The shards begin in the newest map's epoch, which must have reached `epoch`. Returns those that
+    /// were left as they are.
+    async fn rescue(
+        &self,
+        rescues: &[&Rescue],
+        epoch: Epoch,
+        patience: Duration,
+    ) -> Result<HeldUp, RecoverError> {
+        let mut held_up = HeldUp::new();
+        if rescues.is_empty() {
+            return Ok(held_up);
+        }
+        let mut map = self.map_in(epoch, rescues.iter().map(|rescue| rescue.node)).await?;
+        self.fence(&map, rescues, patience).await?;
+        let is_directory = rescues[0].shard == ShardId::DIRECTORY;
+        let mut rescues = rescues.to_vec();
+        for turn in 0..rescues.iter().map(|it| self.lenders[&it.shard].len()).max().unwrap_or(0) {
+            let unfinished = self.borrow_logs(&map, &rescues, turn, patience).await?;
+            held_up.extend(unfinished.into_iter().filter(|_| !self.may_abandon_loans));
+            rescues.retain(|it| !held_up.contains_key(&it.shard));
+        }
+        if !self.may_abandon_loans {
+            held_up.extend(self.find_recycled(&map, &rescues).await?);
+            rescues.retain(|it| !held_up.contains_key(&it.shard));
+        }
+        if is_directory {
+            let ballot = self.ballot.as_ref().expect("a run that rescues has a ballot");
+            if map.version().max(ballot.max_ages.version) >= ballot.number {
+                return Err(outbid().into());
+            }
+            map.leap(ballot.number, ballot.max_ages.clone());
+        }
+        let (blank, mut orders) = (order_with(&map), BTreeMap::new());
+        for &&Rescue { shard, node, survivor } in &rescues {
+            let order = orders.entry(node).or_insert_with(|| blank.clone());
+            match survivor {
+                Some(Survivor { high_water, .. }) => order.survivors.push(wire::Survivor {
+                    shard: shard.0,
+                    highest_term: high_water.term,
+                    highest_serial: high_water.serial,
+                }),
+                None => order.afresh.push(shard.0),
+            }
+        }
+        self.send(&map, orders).await?;
+        self.await_leaders(&map, rescues.iter().map(|rescue| rescue.shard).collect(), patience)
+            .await?;
+        Ok(held_up)
+    }
+
+    /// Returns once no replica that could be part of an old group ever will be, even after a restart.
+    async fn fence(
+        &self,
+        map: &ClusterMap,
+        rescues: &[&Rescue],
+        patience: Duration,
+    ) -> Result<(), RecoverError> {
+        let pairs = |shard| self.passed_over[&shard].iter().map(move |&node| (shard, node));
+        let mut left: Vec<_> = rescues.iter().flat_map(|rescue| pairs(rescue.shard)).collect();
+        let (blank, deadline) = (order_with(map), Instant::now() + patience);
+        while let Some(&(shard, node)) = left.first() {
+            if Instant::now() >= deadline {
+                return Err(RecoverError::Interrupted(format!(
+                    "node {node} has yet to give up its replica of shard {shard}"
+                )));
+            }
+            let mut orders = BTreeMap::new();
+            for &(shard, node) in &left {
+                orders.entry(node).or_insert_with(|| blank.clone()).fenced.push(shard.0);
+            }
+            self.send(map, orders).await?;
+            sleep(RETRY_PAUSE).await;
+            let survey = Survey::take(&self.dialer, map).await;
+            let shards = BTreeSet::from_iter(left.iter().map(|&(shard, _)| shard));
+            let (remains, _) =
+                find_replicas(&self.dialer, map, &survey, Vec::from_iter(shards)).await?;
+            left.retain(|&(shard, node)| {
+                let takes_part = |it: &Remnant| it.node == node && !it.quarantined;
+                !survey.is_up(node) || remains[&shard].0.iter().any(takes_part)
+            });
+        }
+        Ok(())
+    }
+
+    /// Has each survivor take what this turn's lender holds. Returns the loans that are not over, once
+    /// none has advanced for `patience`.
+    async fn borrow_logs(
+        &self,
+        map: &ClusterMap,
+        rescues: &[&Rescue],
+        turn: usize,
+        patience: Duration,
+    ) -> Result<HeldUp, RecoverError> {
+        let loan = |rescue: &&Rescue| {
+            let (from, survivor) = (self.lenders[&rescue.shard].get(turn)?, rescue.survivor?);
+            let (shard, highest_term) = (rescue.shard.0, survivor.high_water.term);
+            let order =
+                wire::Lender { shard, node: from.node.0, serial: from.serial, highest_term };
+            Some((
+                rescue.shard,
+                Loan {
+                    borrower: rescue.node,
+                    order,
+                    is_known: false,
+                    reached: None,
+                    kept: from.kept,
+                },
+            ))
+        };
+        let mut left: BTreeMap<_, _> = rescues.iter().filter_map(loan).collect();
+        let (blank, mut advanced_at) = (order_with(map), Instant::now());
+        while !left.is_empty() && advanced_at.elapsed() < patience {
+            let mut orders = BTreeMap::new();
+            for loan in left.values().filter(|it| !it.is_known) {
+                orders
+                    .entry(loan.borrower)
+                    .or_insert_with(|| blank.clone())
+                    .lenders
+                    .push(loan.order);
+            }
+            self.send(map, orders).await?;
+            sleep(RETRY_PAUSE).await;
+            let survey = Survey::take(&self.dialer, map).await;
+            let shards = left.keys().copied().collect();
+            let (remains, _) = find_replicas(&self.dialer, map, &survey, shards).await?;
+            left.retain(|shard, loan| {
+                loan.kept =
+                    remains[shard].on(NodeId(loan.order.node)).map_or(loan.kept, |it| it.kept);
+                let Some(borrower) = remains[shard].on(loan.borrower) else { return true };
+                if loan.reached < Some(borrower.last()) {
+                    (loan.reached, advanced_at) = (Some(borrower.last()), Instant::now());
+                }
+                let report = borrower.loan.filter(|it| it.lender.0 == loan.order.node);
+                loan.is_known = report.is_some();
+                !report.is_some_and(|it| it.is_over)
+            });
+        }
+        Ok(left
+            .into_iter()
+            .map(|(shard, it)| (shard, (it.borrower, NodeId(it.order.node), it.kept)))
+            .collect())
+    }
+
+    /// The shards whose loans are over, but may have fallen short of what their lenders were told to keep.
+    async fn find_recycled(&self, map: &ClusterMap, rescues: &[&Rescue]) -> Result<HeldUp, Status> {
+        let borrowers = || rescues.iter().filter(|it| !self.lenders[&it.shard].is_empty());
+        let shards: Vec<_> = borrowers().map(|it| it.shard).collect();
+        if shards.is_empty() {
+            return Ok(HeldUp::new());
+        }
+        let survey = Survey::take(&self.dialer, map).await;
+        let (remains, _) = find_replicas(&self.dialer, map, &survey, shards).await?;
+        let recycled = |&&Rescue { shard, node, .. }: &&Rescue| {
+            let remains = &remains[&shard];
+            let lender =
+                self.lenders[&shard].iter().find(|it| remains.may_have_recycled(it, node))?;
+            // One that has just stopped answering may still have them.
+            let kept = remains.on(lender.node).map_or(lender.kept, |it| it.kept);
+            Some((shard, (node, lender.node, kept)))
+        };
+        Ok(borrowers().filter_map(recycled).collect())
+    }
+
+    /// It comes first, since this run may end anywhere, and the writes of the shards that it has brought
+    /// back would then push the entries out of the lenders' WALs.
+    async fn keep_logs(&self) -> Result<(), Status> {
+        let (blank, mut orders) = (order_with(&self.map), BTreeMap::new());
+        for (shard, lenders) in &self.lenders {
+            for lender in lenders {
+                orders.entry(lender.node).or_insert_with(|| blank.clone()).kept.push(shard.0);
+            }
+        }
+        self.send(&self.map, orders).await
+    }
+
+    /// The newest map, which `nodes` are handed so that they have shut the lost nodes out.
+    async fn map_in(
+        &self,
+        epoch: Epoch,
+        nodes: impl Iterator<Item = NodeId>,
+    ) -> Result<ClusterMap, RecoverError> {
+        let (map, _) = newest_map(&self.dialer, &self.addrs_of(nodes)).await?;
+        if map.epoch() < epoch {
+            return Err(RecoverError::Interrupted("no node that answers has the new map".into()));
+        }
+        Ok(map)
+    }
+
+    /// Enough to ask for a map.
+    fn addrs_of(&self, nodes: impl Iterator<Item = NodeId>) -> Vec<String> {
+        nodes.take(3).map(|node| addr(&self.map, node).into()).collect()
+    }
+
+    async fn await_leaders(
+        &self,
+        map: &ClusterMap,
+        shards: Vec<ShardId>,
+        patience: Duration,
+    ) -> Result<(), RecoverError> {
+        let deadline = Instant::now() + patience;
+        loop {
+            sleep(RETRY_PAUSE).await;
+            let leaders = Survey::take(&self.dialer, map).await.leaders();
+            match shards.iter().filter(|shard| !leaders.contains_key(shard)).count() {
+                0 => return Ok(()),
+                left if Instant::now() >= deadline => {
+                    return Err(RecoverError::Interrupted(format!(
+                        "{left} shards still have no leader"
+                    )));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    async fn send(
+        &self,
+        map: &ClusterMap,
+        orders: BTreeMap<NodeId, wire::RescueOrder>,
+    ) -> Result<(), Status> {
+        let ballot = self.ballot.as_ref().map_or(0, |it| it.number);
+        let sent = stream::iter(orders).map(|(node, order)| {
+            let order = pinned(wire::RescueOrder { ballot, ..order }, map.cluster());
+            call(&self.dialer, addr(map, node), CALL_TIMEOUT, |mut node| async move {
+                node.rescue(order).await
+            })
+        });
+        sent.buffer_unordered(FAN_OUT).try_collect::<Vec<_>>().await.map(drop)
+    }
+}
+
+fn order_with(map: &ClusterMap) -> wire::RescueOrder {
+    wire::RescueOrder { map: Bytes::from(map.encode()), ..Default::default() }
+}
+
+fn addr(map: &ClusterMap, node: NodeId) -> &str {
+    &map.node(node).expect("the node is from this map or an older one").addr
+}
+
+fn check_lost(
+    map: &ClusterMap,
+    survey: &Survey,
+    lost: &BTreeSet<NodeId>,
+) -> Result<(), RecoverError> {
+    for &node in lost {
+        map.node(node).ok_or(RecoverError::UnknownNode(node))?;
+        if survey.is_up(node) || survey.is_heard_by_a_neighbour(node) {
+            return Err(RecoverError::Alive(node));
+        }
+    }
+    Ok(())
+}
+
+/// Silence is not death: the node may be paused, or still starting, and would then carry on.
+async fn check_off(dialer: &Dialer, map: &ClusterMap, seat: &NodeInfo) -> Result<(), RecoverError> {
+    let probe = |mut node: Client| async move { node.probe(wire::Empty {}).await };
+    // A slow name server must not use up the wait, and so make a frozen node seem switched off.
+    _ = flotilla_security::names::resolve(&seat.addr).await;
+    let (answer, connection) = tokio::join!(
+        timeout(SIGN_OF_LIFE_WAIT, call(dialer, &seat.addr, CALL_TIMEOUT, probe)),
+        timeout(SIGN_OF_LIFE_WAIT, dialer.connect_by_name(&seat.addr)),
+    );
+    match (answer.map(|it| it.map(|node| node.allegiance)), connection) {
+        (Ok(Ok(Some(Allegiance::Member(of)))), _) if of.cluster == map.cluster().0 => {
+            Err(RecoverError::Starting(seat.id))
+        }
+        (Err(_), Ok(Ok(_))) => Err(RecoverError::Frozen(seat.id)),
+        _ => Ok(()),
+    }
+}
+
+/// The address with the newest map, once a node that has just come back has had time to be invited and
+/// fetch one. By its old map, nodes that were replaced long ago would seem lost.
+async fn best_informed<'a>(dialer: &Dialer, addrs: &'a [String]) -> Option<&'a String> {
+    let asks = addrs.iter().map(|addr| spread::whole_map(dialer, addr, NEWS_WAIT));
+    let (maps, ()) = tokio::join!(join_all(asks), sleep(NEWS_WAIT));
+    let versions =
+        addrs.iter().zip(maps).filter_map(|(addr, map)| Some((map.ok()?.version(), addr)));
+    versions.max().map(|(_, addr)| addr)
+}
+
+/// The newest map that any node has, and a survey of its nodes.
+async fn newest_map(dialer: &Dialer, addrs: &[String]) -> Result<(ClusterMap, Survey), Status> {
+    if addrs.is_empty() {
+        return Err(Status::invalid_argument("no address was given"));
+    }
+    let (mut map, _) =
+        select_ok(addrs.iter().map(|addr| Box::pin(spread::whole_map(dialer, addr, CALL_TIMEOUT))))
+            .await?;
+    loop {
+        let survey = Survey::take(dialer, &map).await;
+        match survey.reports.iter().max_by_key(|(_, report)| report.map_version) {
+            Some((&node, report)) if report.map_version > map.version() => {
+                map = spread::whole_map(dialer, addr(&map, node), CALL_TIMEOUT).await?;
+            }
+            Some(_) => return Ok((map, survey)),
+            None => return Err(Status::unavailable("no node answers at its advertised address")),
+        }
+    }
+}
+
+/// Asks every node that is up, since an interrupted recovery may have left a replica anywhere.
+/// Also returns those that have set files aside.
+pub(crate) async fn find_replicas(
+    dialer: &Dialer,
+    map: &ClusterMap,
+    survey: &Survey,
+    shards: Vec<ShardId>,
+) -> Result<(BTreeMap<ShardId, Remains>, BTreeSet<NodeId>), Status> {
+    let ids: Vec<_> = shards.iter().map(|shard| shard.0).collect();
+    let asks = stream::iter(Vec::from_iter(survey.reports.keys().copied())).map(|node| {
+        let request = pinned(wire::Shards { ids: ids.clone() }, map.cluster());
+        let ask = call(dialer, addr(map, node), CALL_TIMEOUT, |mut n| async move {
+            n.report_shards(request).await
+        });
+        async move { Ok::<_, Status>((node, ask.await?)) }
+    });
+    let mut answers: Vec<_> = asks.buffer_unordered(FAN_OUT).try_collect().await?;
+    // So that a dry run and the real one break ties alike.
+    answers.sort_by_key(|(node, _)| *node);
+    let mut found: BTreeMap<_, _> =
+        shards.into_iter().map(|shard| (shard, Remains::default())).collect();
+    let mut unreadable = BTreeSet::new();
+    for (node, wire::ShardReports { reports, has_set_aside }) in answers {
+        unreadable.extend(has_set_aside.then_some(node));
+        for report in reports {
+            found.entry(ShardId(report.shard)).or_default().0.push(remnant(node, report)?);
+        }
+    }
+    Ok((found, unreadable))
+}
+
+fn remnant(node: NodeId, report: wire::ShardReport) -> Result<Remnant, Status> {
+    let membership = Membership::decode(&mut Decoder(&report.membership));
+    Ok(Remnant {
+        node,
+        serial: report.serial,
+        membership: membership.map_err(|error| Status::internal(error.to_string()))?,
+        term: report.term,
+        last_term: report.last_term,
+        last_index: report.last_index,
+        committed: report.committed,
+        rejoining: report.rejoining,
+        quarantined: report.quarantined,
+        damaged: report.damaged,
+        diverged: report.diverged,
+        log_only: Some((report.old_state_term, report.old_state_index)).filter(|it| it.1 > 0),
+        gap_filled_to: Some(report.gap_filled_to).filter(|&it| it > 0),
+        logged_from: report.logged_from,
+        beyond_log: report.beyond_log.into_iter().map(NodeId).collect(),
+        loan: (report.lender > 0)
+            .then_some(LoanReport { lender: NodeId(report.lender), is_over: report.is_loan_over }),
+        kept: match (report.is_recycled, report.is_kept) {
+            (true, _) => Kept::Recycled,
+            (false, true) => Kept::Durably,
+            (false, false) => Kept::No,
+        },
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use flotilla_types::Incarnation;
+
+    use super::*;
+    use crate::fixtures::map;
+
+    /// Judges shard 0 of three nodes. Each replica is its node, and the last term and index of its log.
+    fn judge(up: &[u32], lost: &[u32], replicas: &[(u32, u64, u64)]) -> Recovery {
+        let survey =
+            Survey { reports: up.iter().map(|&id| (NodeId(id), Default::default())).collect() };
+        let report = |&(node, last_term, last_index)| {
+            let founders = (1..=3).map(|node| (NodeId(node), Incarnation(0)));
+            let membership = Membership::founding(founders).to_entry().into();
+            let report = wire::ShardReport {
+                serial: node,
+                membership,
+                last_term,
+                last_index,
+                ..Default::default()
+            };
+            remnant(NodeId(node), report).unwrap()
+        };
+        let lost = lost.iter().copied().map(NodeId).collect();
+        let mut recovery = Recovery {
+            dialer: Dialer::default(),
+            addrs: vec![],
+            map: map(1, 3),
+            up: BTreeSet::new(),
+            ballot: None,
+            lost,
+            rescues: vec![],
+            passed_over: BTreeMap::new(),
+            lenders: BTreeMap::new(),
+            excused: vec![],
+            waiting: vec![],
+            unreadable: BTreeSet::new(),
+            may_abandon_loans: false,
+        };
+        recovery.judge(ShardId(0), &Remains(replicas.iter().map(report).collect()), &survey);
+        recovery
+    }
+
+    #[test]
+    fn a_shard_that_still_has_a_majority_is_left_to_elect() {
+        let recovery = judge(&[1, 2], &[3], &[(1, 2, 9), (2, 2, 9)]);
+        assert!(recovery.rescues.is_empty() && recovery.waiting.is_empty());
+    }
+
+    #[test]
+    fn a_node_that_may_return_is_waited_for() {
+        let recovery = judge(&[1], &[3], &[(1, 2, 9)]);
+        assert_eq!(
+            (recovery.rescues, recovery.waiting),
+            (vec![], vec![(ShardId(0), vec![NodeId(2)])])
+        );
+    }
+
+    #[test]
+    fn a_shard_is_in_the_new_epoch_once_its_leader_has_begun_it_or_all_its_nodes_know_of_it() {
+        // Each node is its map's epoch, the shards that it leads, and those of them that are behind.
+        let is_behind = |nodes: &[(u32, &[u32], &[u32])]| {
+            let report = |&(epoch, led, older): &(u32, &[u32], &[u32])| {
+                let (led, in_older_epoch) = (led.to_vec(), older.to_vec());
+                wire::NodeReport { epoch, led, in_older_epoch, ..Default::default() }
+            };
+            let reports = (1..).map(NodeId).zip(nodes.iter().map(report)).collect();
+            Survey { reports }.not_in_epoch(&map(1, 3), Epoch(1)).contains(&ShardId(0))
+        };
+        assert!(!is_behind(&[(1, &[0], &[]), (0, &[], &[])]));
+        assert!(is_behind(&[(1, &[0], &[0]), (1, &[], &[]), (1, &[], &[])]));
+        assert!(is_behind(&[(0, &[0], &[]), (1, &[], &[]), (1, &[], &[])]));
+        assert!(!is_behind(&[(1, &[], &[]), (1, &[], &[]), (1, &[], &[])]));
+        assert!(is_behind(&[(1, &[], &[]), (1, &[], &[])]));
+    }
+
+    #[test]
+    fn an_emptied_disk_counts_as_lost() {
+        let [rescue] = judge(&[1, 2], &[3], &[(2, 2, 9)]).rescues[..] else { panic!("one rescue") };
+        assert_eq!((rescue.node, rescue.survivor.unwrap().last_index), (NodeId(2), 9));
+        assert_eq!(judge(&[1, 2], &[3], &[]).rescues[0].survivor, None);
+    }
+}

@@ -1,0 +1,367 @@
+//! This node's place in a cluster, and the newest map that it knows, kept in one file.
+//!
+//! A node is first unattached, may promise itself to any number of ever higher founding ballots,
+//! and becomes a member of one cluster for ever. Each step is durable before anyone hears of it.
+//!
+//! ```text
+//! file = format:u8(1) round node addr:blob map      a promise has node 0; a member has round 0
+//! seat = cluster:8 node
+//! ```
+//!
+//! The second file only says whose the replicas are, in case the first is lost. It may be absent.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use flotilla_disk::{Disk, read_checked, write_atomic};
+use flotilla_placement::{ClusterMap, Delta, DeltaError, NodeInfo, NodeState};
+use flotilla_types::codec::{Decoder, Encode, Malformed};
+use flotilla_types::{ClusterId, NodeId};
+use parking_lot::Mutex;
+use rand::seq::IndexedRandom;
+use tokio::sync::watch;
+
+use crate::{ControlError, wire};
+
+pub const MEMBERSHIP_FILE: &str = "membership";
+pub const FOUNDING_FILE: &str = "founding";
+const SEAT_FILE: &str = "seat";
+const FORMAT: u8 = 1;
+/// Whoever is further behind than this many deltas gets the whole map.
+const RECENT_DELTAS: usize = 32;
+
+/// A node's seat, and the newest map that it has on its disk.
+#[derive(Clone, Debug)]
+pub struct Membership {
+    pub node: NodeId,
+    pub map: Arc<ClusterMap>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum SeatError {
+    #[error("the node belongs to cluster {0}")]
+    Member(ClusterId),
+    #[error("the node has promised itself to another init")]
+    Outbid,
+    #[error("the map has no seat for this node")]
+    NoSeat,
+    #[error(transparent)]
+    Delta(#[from] DeltaError),
+    #[error(transparent)]
+    Malformed(#[from] Malformed),
+    #[error("the map could not be saved: {0}")]
+    Io(#[from] io::Error),
+}
+
+/// What the file holds.
+struct Stored {
+    round: u64,
+    node: NodeId,
+    addr: String,
+    map: ClusterMap,
+}
+
+struct Promise {
+    round: u64,
+    map: ClusterMap,
+}
+
+/// Methods that change it wait for the disk.
+pub(crate) struct Seat {
+    disk: Arc<dyn Disk>,
+    addr: String,
+    /// Also held throughout every change, so that changes reach the disk one at a time.
+    promise: Mutex<Option<Promise>>,
+    membership: watch::Sender<Option<Membership>>,
+    /// Consecutive, oldest first.
+    recent: Mutex<VecDeque<Arc<Delta>>>,
+}
+
+/// The map that this node founded its cluster with, to give its host first at every start.
+///
+/// Only that map creates voters, and a newer one may replace it before they have reached the disk.
+pub fn founding_map(disk: &dyn Disk) -> Result<Option<ClusterMap>, ControlError> {
+    let map = read(disk, FOUNDING_FILE)?.map(|bytes| ClusterMap::decode(&bytes));
+    map.transpose().map_err(|error| ControlError::Damaged(error.to_string()))
+}
+
+/// The seat that this directory last took, if that can be read.
+pub(crate) fn last_seat(disk: &dyn Disk) -> Option<(ClusterId, NodeId)> {
+    let bytes = read(disk, SEAT_FILE).ok()??;
+    let mut input = Decoder(&bytes);
+    Some((ClusterId(input.fixed().ok()?), NodeId(input.varint32().ok()?)))
+}
+
+fn note_seat(disk: &dyn Disk, cluster: ClusterId, node: NodeId) -> io::Result<()> {
+    if last_seat(disk) == Some((cluster, node)) {
+        return Ok(());
+    }
+    let mut bytes = Vec::new();
+    bytes.fixed(cluster.0);
+    bytes.varint(node.0.into());
+    write_atomic(disk, SEAT_FILE, &bytes)
+}
+
+fn read(disk: &dyn Disk, name: &str) -> Result<Option<Vec<u8>>, ControlError> {
+    read_checked(disk, name).map_err(|error| match error.kind() {
+        io::ErrorKind::InvalidData => ControlError::Damaged(error.to_string()),
+        _ => ControlError::Io(error),
+    })
+}
+
+impl Seat {
+    pub fn open(disk: Arc<dyn Disk>, addr: &str) -> Result<Seat, ControlError> {
+        let (mut promise, mut membership) = (None, None);
+        // A damaged file stays until another node has handed over a map to replace it with.
+        let stored = match load(&*disk) {
+            Err(damage @ ControlError::Damaged(_)) => {
+                tracing::warn!("{damage}");
+                None
+            }
+            loaded => loaded?,
+        };
+        if let Some(Stored { round, node, addr: owner, map }) = stored {
+            match (node, owner == addr) {
+                (NodeId(0), true) => promise = Some(Promise { round, map }),
+                (NodeId(0), false) => {}
+                (_, true) => membership = Some(Membership { node, map: Arc::new(map) }),
+                (_, false) => {
+                    return Err(ControlError::Moved { node, owner, advertise: addr.into() });
+                }
+            }
+        }
+        // A node must be able to start on a full disk.
+        if let Some(Membership { node, map }) = &membership
+            && let Err(error) = note_seat(&*disk, map.cluster(), *node)
+        {
+            tracing::warn!(%error, "cannot write the file `{SEAT_FILE}`");
+        }
+        Ok(Seat {
+            disk,
+            addr: addr.into(),
+            promise: Mutex::new(promise),
+            membership: watch::Sender::new(membership),
+            recent: Mutex::default(),
+        })
+    }
+
+    pub fn disk(&self) -> Arc<dyn Disk> {
+        self.disk.clone()
+    }
+
+    pub fn membership(&self) -> Option<Membership> {
+        self.membership.borrow().clone()
+    }
+
+    pub fn subscribe(&self) -> watch::Receiver<Option<Membership>> {
+        self.membership.subscribe()
+    }
+
+    pub fn promised(&self) -> Option<wire::Ballot> {
+        let promise = self.promise.lock();
+        promise.as_ref().map(|p| wire::Ballot { round: p.round, cluster: p.map.cluster().0 })
+    }
+
+    /// The address of one node of the promised map, at random.
+    pub fn fellow_founder(&self) -> Option<String> {
+        let promise = self.promise.lock();
+        Some(promise.as_ref()?.map.nodes().choose(&mut rand::rng())?.addr.clone())
+    }
+
+    /// Promises to found `map`, and so to found nothing under a lower ballot.
+    pub fn promise(&self, round: u64, map: ClusterMap) -> Result<(), SeatError> {
+        let mut promise = self.promise.lock();
+        if let Some(membership) = self.membership() {
+            return Err(SeatError::Member(membership.map.cluster()));
+        }
+        if promise.as_ref().is_some_and(|p| (p.round, p.map.cluster()) > (round, map.cluster())) {
+            return Err(SeatError::Outbid);
+        }
+        map.node_at(&self.addr).filter(|_| map.version() == 1).ok_or(SeatError::NoSeat)?;
+        self.save(round, NodeId(0), &map)?;
+        *promise = Some(Promise { round, map });
+        Ok(())
+    }
+
+    /// Keeps the promise made to `cluster`, now that every one of its nodes has made it.
+    pub fn found(&self, cluster: ClusterId) -> Result<(), SeatError> {
+        self.enter(cluster, None)
+    }
+
+    /// Takes the seat that `map` has at this node's address.
+    pub fn join(&self, map: ClusterMap) -> Result<(), SeatError> {
+        self.enter(map.cluster(), Some(map))
+    }
+
+    fn enter(&self, cluster: ClusterId, offered: Option<ClusterMap>) -> Result<(), SeatError> {
+        let mut promise = self.promise.lock();
+        match self.membership().map(|membership| membership.map.cluster()) {
+            Some(ours) if ours == cluster => return Ok(()),
+            Some(ours) => return Err(SeatError::Member(ours)),
+            None => {}
+        }
+        // A founder that comes late still starts from the founding map: only that creates voters.
+        let promised = promise.as_ref().filter(|promise| promise.map.cluster() == cluster);
+        let map =
+            promised.map(|promise| promise.map.clone()).or(offered).ok_or(SeatError::Outbid)?;
+        let node = map.node_at(&self.addr).ok_or(SeatError::NoSeat)?.id;
+        if map.version() == 1 {
+            write_atomic(&*self.disk, FOUNDING_FILE, &map.encode())?;
+        }
+        note_seat(&*self.disk, cluster, node)?;
+        self.publish(node, map)?;
+        *promise = None;
+        Ok(())
+    }
+
+    /// Moves on to `whole`, if that is newer, and then through the `deltas` that are newer still.
+    pub fn advance(&self, whole: Option<ClusterMap>, deltas: Vec<Delta>) -> Result<(), SeatError> {
+        let _one_at_a_time = self.promise.lock();
+        let Membership { node, map: old } = self.membership().ok_or(SeatError::NoSeat)?;
+        let mut map =
+            whole.filter(|map| map.version() > old.version()).unwrap_or_else(|| (*old).clone());
+        let deltas: Vec<_> = deltas.into_iter().filter(|d| d.version > map.version()).collect();
+        deltas.iter().try_for_each(|delta| map.apply(delta))?;
+        if map.cluster() != old.cluster() {
+            return Err(SeatError::Member(old.cluster()));
+        }
+        if map.version() > old.version() {
+            map.node(node).filter(|seat| seat.addr == self.addr).ok_or(SeatError::NoSeat)?;
+            self.publish(node, map)?;
+            deltas.into_iter().for_each(|delta| self.remember(delta, old.shard_count()));
+        }
+        Ok(())
+    }
+
+    /// Records that the cluster has removed this node. The cluster's map may not follow from ours,
+    /// if its directory was rescued, so this is a last version of our own that nobody else takes.
+    pub fn leave(&self) -> Result<(), SeatError> {
+        let _one_at_a_time = self.promise.lock();
+        let Membership { node, map } = self.membership().ok_or(SeatError::NoSeat)?;
+        let seat =
+            map.node(node).map(|seat| NodeInfo { state: NodeState::Removed, ..seat.clone() });
+        let mut last = (*map).clone();
+        last.apply(&Delta { nodes: seat.into_iter().collect(), ..map.next_delta() })?;
+        Ok(self.publish(node, last)?)
+    }
+
+    /// The deltas from version `since` to version `until`, if they are all still remembered.
+    pub fn deltas(&self, since: u64, until: u64) -> Option<Vec<Arc<Delta>>> {
+        let recent = self.recent.lock();
+        let wanted = recent.iter().filter(|delta| since < delta.version && delta.version <= until);
+        let deltas: Vec<_> = wanted.cloned().collect();
+        (deltas.len() as u64 == until.saturating_sub(since)).then_some(deltas)
+    }
+
+    /// Keeps the deltas for as long as they are smaller than the map that they stand in for.
+    fn remember(&self, delta: Delta, shards: u32) {
+        let mut recent = self.recent.lock();
+        if recent.back().is_some_and(|last| last.version + 1 != delta.version) {
+            recent.clear();
+        }
+        recent.push_back(Arc::new(delta));
+        let size = |recent: &VecDeque<Arc<Delta>>| -> usize {
+            recent.iter().map(|delta| delta.targets.len() + delta.settled.len()).sum()
+        };
+        while recent.len() > RECENT_DELTAS || size(&recent) > shards as usize {
+            recent.pop_front();
+        }
+    }
+
+    fn publish(&self, node: NodeId, map: ClusterMap) -> io::Result<()> {
+        self.save(0, node, &map)?;
+        self.membership.send_replace(Some(Membership { node, map: Arc::new(map) }));
+        Ok(())
+    }
+
+    fn save(&self, round: u64, node: NodeId, map: &ClusterMap) -> io::Result<()> {
+        let mut bytes = vec![FORMAT];
+        bytes.varint(round);
+        bytes.varint(node.0.into());
+        bytes.blob(self.addr.as_bytes());
+        bytes.extend(map.encode());
+        write_atomic(&*self.disk, MEMBERSHIP_FILE, &bytes)
+    }
+}
+
+/// The map in a data directory, for use before the control plane has been opened.
+pub fn stored_map(disk: &dyn Disk) -> Result<Option<ClusterMap>, ControlError> {
+    Ok(load(disk)?.map(|stored| stored.map))
+}
+
+fn load(disk: &dyn Disk) -> Result<Option<Stored>, ControlError> {
+    let file = read(disk, MEMBERSHIP_FILE)?;
+    let decoded = file.map(|bytes| decode(&bytes)).transpose();
+    decoded.map_err(|error| ControlError::Damaged(error.to_string()))
+}
+
+fn decode(bytes: &[u8]) -> Result<Stored, Malformed> {
+    let mut input = Decoder(bytes);
+    if input.byte()? != FORMAT {
+        return Err(Malformed("the membership file's format is unknown"));
+    }
+    let (round, node) = (input.varint()?, NodeId(input.varint32()?));
+    let addr = String::from_utf8_lossy(input.blob()?).into_owned();
+    Ok(Stored { round, node, addr, map: ClusterMap::decode(input.0)? })
+}
+
+#[cfg(test)]
+mod tests {
+    use flotilla_disk::SimDisk;
+
+    use super::*;
+    use crate::fixtures::map;
+
+    fn after_power_loss(disk: &Arc<SimDisk>, addr: &str) -> Result<Seat, ControlError> {
+        disk.power_loss();
+        Seat::open(disk.clone(), addr)
+    }
+
+    #[test]
+    fn a_node_founds_only_its_highest_ballot_and_then_nothing_else() {
+        let disk = Arc::new(SimDisk::new(1));
+        let restart = || after_power_loss(&disk, "node-2").unwrap();
+        restart().promise(1, map(10, 3)).unwrap();
+        restart().promise(2, map(5, 3)).unwrap();
+        assert!(matches!(restart().promise(1, map(11, 3)), Err(SeatError::Outbid)));
+        assert!(matches!(restart().found(ClusterId(10)), Err(SeatError::Outbid)));
+        assert!(restart().membership().is_none());
+
+        restart().found(ClusterId(5)).unwrap();
+        assert_eq!(restart().membership().unwrap().node, NodeId(2));
+        assert!(matches!(restart().promise(9, map(12, 3)), Err(SeatError::Member(_))));
+        assert!(matches!(restart().join(map(12, 3)), Err(SeatError::Member(_))));
+    }
+
+    #[test]
+    fn a_late_founder_starts_from_the_founding_map() {
+        let seat = after_power_loss(&Arc::new(SimDisk::new(1)), "node-2").unwrap();
+        let mut later = map(5, 3);
+        seat.promise(1, later.clone()).unwrap();
+        later.apply(&later.next_delta()).unwrap();
+        seat.join(later).unwrap();
+        assert_eq!(seat.membership().unwrap().map.version(), 1);
+    }
+
+    #[test]
+    fn a_clone_is_refused_at_another_address() {
+        let disk = Arc::new(SimDisk::new(1));
+        after_power_loss(&disk, "node-2").unwrap().join(map(5, 3)).unwrap();
+        assert!(matches!(after_power_loss(&disk, "node-4"), Err(ControlError::Moved { .. })));
+    }
+
+    #[test]
+    fn the_map_only_moves_forward() {
+        let seat = after_power_loss(&Arc::new(SimDisk::new(1)), "node-2").unwrap();
+        seat.join(map(5, 3)).unwrap();
+        let delta = |version| Delta { version, ..Delta::default() };
+        seat.advance(None, vec![delta(2), delta(3)]).unwrap();
+        seat.advance(Some(map(5, 3)), vec![delta(2)]).unwrap();
+        assert!(seat.advance(None, vec![delta(5)]).is_err());
+        assert_eq!(seat.membership().unwrap().map.version(), 3);
+        assert_eq!(founding_map(&*seat.disk).unwrap().unwrap().version(), 1);
+        assert_eq!(seat.deltas(1, 3).unwrap().len(), 2);
+        assert!(seat.deltas(0, 3).is_none());
+    }
+}

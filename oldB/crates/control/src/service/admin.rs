@@ -1,0 +1,100 @@
+//! The public administration service.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use flotilla_proto::{status_from_error, v1};
+use flotilla_security::{Pass, Role};
+use flotilla_types::limits;
+use prost::Message;
+use tonic::{Request, Response, Status};
+
+use super::Reply;
+use crate::max_ages::HistoryLimit;
+use crate::wire::change::Kind;
+use crate::{Control, LocalNode, controller, max_ages, survey};
+
+/// Each call dials a shard's nodes, so a node answers at most 100 a second.
+const LOCATE_COST: Duration = Duration::from_millis(10);
+/// Enough to remove every rule, and set as many others.
+const MAX_AGES_REQUEST_BYTES: usize = 4 * limits::MAX_AGE_RULE_BYTES;
+
+#[tonic::async_trait]
+impl<L: LocalNode> v1::admin_server::Admin for Control<L> {
+    async fn status(&self, request: Request<v1::StatusRequest>) -> Reply<v1::ClusterStatus> {
+        self.admit(&request)?;
+        Ok(Response::new(survey::shared(&self.0).await.status.clone()))
+    }
+
+    async fn locate(&self, request: Request<v1::LocateRequest>) -> Reply<v1::Location> {
+        let map = self.admit(&request)?.map;
+        let shard = map.tokens().shard_of(&request.into_inner().partition);
+        self.0.locate_limiter.acquire(LOCATE_COST).await;
+        Ok(Response::new(survey::locate(&self.0.settings.dialer, &map, shard).await))
+    }
+
+    async fn change_nodes(
+        &self,
+        request: Request<v1::ChangeNodesRequest>,
+    ) -> Reply<v1::ChangeNodesReply> {
+        self.admit(&request)?;
+        let map_version = controller::submit(&self.0, Kind::Operator(request.into_inner())).await?;
+        Ok(Response::new(v1::ChangeNodesReply { map_version }))
+    }
+
+    async fn set_max_ages(
+        &self,
+        request: Request<v1::SetMaxAgesRequest>,
+    ) -> Reply<v1::SetMaxAgesReply> {
+        self.admit(&request)?;
+        let pass = request.extensions().get::<Arc<Pass>>();
+        if let Some(pass) = pass {
+            let mut prefixes = request.get_ref().rules.iter().map(|rule| &rule.prefix);
+            prefixes.try_for_each(|it| pass.check(Role::Write, it)).map_err(status_from_error)?;
+        }
+        check_size(request.get_ref())?;
+        let map_version = if let Some(history) = self.0.local.max_age_history().await {
+            let user = pass.filter(|pass| !pass.covers_data(Role::Admin));
+            let limit = match user {
+                Some(_) => HistoryLimit::User,
+                None => HistoryLimit::Cluster(self.0.settings.max_age_history_bytes),
+            };
+            let is_theirs =
+                |prefix: &[u8]| user.is_none_or(|it| it.check(Role::Write, prefix).is_ok());
+            let bytes_with = |list: &_| history.bytes_with(list, is_theirs);
+            max_ages::submit_limited(&self.0, request.get_ref().clone(), limit, bytes_with).await?
+        } else {
+            controller::submit(&self.0, Kind::MaxAges(request.into_inner())).await?
+        };
+        Ok(Response::new(v1::SetMaxAgesReply { map_version }))
+    }
+
+    async fn confirm_max_ages(
+        &self,
+        request: Request<v1::SetMaxAgesRequest>,
+    ) -> Reply<v1::SetMaxAgesReply> {
+        self.admit(&request)?;
+        check_size(request.get_ref())?;
+        let change = Kind::ConfirmedMaxAges(request.into_inner());
+        let map_version = controller::submit(&self.0, change).await?;
+        Ok(Response::new(v1::SetMaxAgesReply { map_version }))
+    }
+
+    async fn max_ages(&self, request: Request<v1::MaxAgesRequest>) -> Reply<v1::MaxAgesReply> {
+        self.admit(&request)?;
+        let mut reply = max_ages::report(&self.0).await?;
+        if let Some(pass) = request.extensions().get::<Arc<Pass>>() {
+            reply.rules.retain(|rule| pass.overlaps(&rule.prefix));
+            reply.proposed.retain(|rule| pass.overlaps(&rule.prefix));
+        }
+        Ok(Response::new(reply))
+    }
+}
+
+/// So that a request which could never be granted takes no room in the controller's queue.
+fn check_size(request: &v1::SetMaxAgesRequest) -> Result<(), Status> {
+    if request.encoded_len() > MAX_AGES_REQUEST_BYTES {
+        return Err(Status::invalid_argument("there are too many rules, or they are too long"));
+    }
+    Ok(())
+}

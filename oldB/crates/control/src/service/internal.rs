@@ -1,0 +1,178 @@
+//! The service that nodes, and `init`, call.
+
+use std::collections::BTreeSet;
+
+use flotilla_multiraft::HighWater;
+use flotilla_placement::ClusterMap;
+use flotilla_types::{ClusterId, NodeId, ShardId};
+use flotilla_witness::set_aside;
+use tonic::{Request, Response, Status};
+
+use super::Reply;
+use crate::wire::introduction::Allegiance;
+use crate::wire::{self, Empty};
+use crate::{
+    Contents, Control, LocalNode, Membership, ballot, blocking, controller, dial_back, join,
+    spread, survey,
+};
+
+#[tonic::async_trait]
+impl<L: LocalNode> wire::control_server::Control for Control<L> {
+    async fn probe(&self, _: Request<Empty>) -> Reply<wire::Introduction> {
+        let seat = self.0.seat.clone();
+        let promised = blocking(move || seat.promised()).await.map(Allegiance::Promised);
+        let member = self.0.seat.membership().map(|Membership { map, .. }| {
+            Allegiance::Member(wire::Founded {
+                cluster: map.cluster().0,
+                shards: map.shard_count(),
+            })
+        });
+        let inviter = self.0.invited_by.lock().clone();
+        Ok(Response::new(wire::Introduction {
+            node: Some(self.0.describe()),
+            join: self.0.settings.join.clone(),
+            waiting: self.0.waiting.lock().iter().cloned().chain(inviter).collect(),
+            allegiance: member.or(promised),
+            holds_data: self.0.settings.contents != Contents::Nothing,
+            uptime_ms: self.0.started.elapsed().as_millis() as u64,
+        }))
+    }
+
+    async fn recall(&self, request: Request<wire::EmptyNodes>) -> Reply<wire::FormerCluster> {
+        let memo = self.0.memo.clone();
+        Ok(Response::new(blocking(move || memo.recall(&request.get_ref().addrs)).await))
+    }
+
+    async fn promise(&self, request: Request<wire::Proposal>) -> Reply<Empty> {
+        if self.0.settings.contents != Contents::Nothing {
+            return Err(Status::failed_precondition("its data directory holds data"));
+        }
+        let wire::Proposal { round, map } = request.into_inner();
+        self.0.change_seat(move |seat| seat.promise(round, ClusterMap::decode(&map)?)).await?;
+        Ok(Response::new(Empty {}))
+    }
+
+    async fn found(&self, request: Request<wire::Ballot>) -> Reply<Empty> {
+        let cluster = ClusterId(request.get_ref().cluster);
+        self.0.change_seat(move |seat| seat.found(cluster)).await?;
+        Ok(Response::new(Empty {}))
+    }
+
+    async fn identify(&self, request: Request<wire::IdentifyRequest>) -> Reply<wire::Identity> {
+        Ok(Response::new(join::identify(&self.0, request.into_inner())))
+    }
+
+    async fn join(&self, request: Request<wire::Newcomer>) -> Reply<wire::MapUpdate> {
+        self.admit(&request)?;
+        join::welcome(&self.0, request.into_inner()).await.map(Response::new)
+    }
+
+    async fn dial_back(&self, request: Request<wire::Newcomer>) -> Reply<Empty> {
+        self.admit(&request)?;
+        dial_back::dial(&self.0, request.get_ref()).await.map(|()| Response::new(Empty {}))
+    }
+
+    async fn invite(&self, request: Request<wire::Invitation>) -> Reply<Empty> {
+        join::invited(&self.0, request.into_inner());
+        Ok(Response::new(Empty {}))
+    }
+
+    async fn fetch_map(&self, request: Request<wire::FetchMapRequest>) -> Reply<wire::MapUpdate> {
+        let map = self.admit(&request)?.map;
+        Ok(Response::new(spread::update(&self.0.seat, &map, request.get_ref())))
+    }
+
+    async fn report(&self, request: Request<Empty>) -> Reply<wire::NodeReport> {
+        let me = self.admit(&request)?.node;
+        survey::own_report(&self.0.local, me).await.map(Response::new).ok_or_else(still_starting)
+    }
+
+    async fn report_shards(&self, request: Request<wire::Shards>) -> Reply<wire::ShardReports> {
+        self.admit(&request)?;
+        let reports = survey::own_shard_reports(&self.0.local, &request.get_ref().ids).await;
+        let (reports, disk) = (reports.ok_or_else(still_starting)?, self.0.seat.disk());
+        let has_set_aside = blocking(move || set_aside::exists(&*disk)).await?;
+        Ok(Response::new(wire::ShardReports { reports, has_set_aside }))
+    }
+
+    async fn check_stoppable(&self, request: Request<Empty>) -> Reply<Empty> {
+        self.admit(&request)?;
+        self.0.local.check_stoppable().await.map_err(Status::aborted)?;
+        Ok(Response::new(Empty {}))
+    }
+
+    async fn vouch(&self, request: Request<wire::VouchRequest>) -> Reply<Empty> {
+        let me = self.admit(&request)?.node;
+        if request.get_ref().node != me.0 {
+            return Err(Status::failed_precondition(format!("node {me} is at that address")));
+        }
+        let condition = self.0.local.vouch().await.ok_or_else(still_starting)?;
+        if condition.restored {
+            return Err(Status::failed_precondition(
+                "its disk is known to be older than what it has acknowledged. Bring the absent node \
+                 back, or give up the later writes with `flotilla recover`",
+            ));
+        }
+        if condition.unproved {
+            tracing::warn!("an operator vouches that this node's disk was not rolled back");
+        }
+        Ok(Response::new(Empty {}))
+    }
+
+    async fn promise_recovery(
+        &self,
+        request: Request<wire::RecoveryBallot>,
+    ) -> Reply<wire::RecoveryPromise> {
+        self.admit(&request)?;
+        let promise = ballot::promise(&self.0, request.get_ref().ballot).await?;
+        promise.map(Response::new).ok_or_else(still_starting)
+    }
+
+    async fn rescue(&self, request: Request<wire::RescueOrder>) -> Reply<Empty> {
+        let known: BTreeSet<_> = self.admit(&request)?.map.shards().collect();
+        let wire::RescueOrder { map, survivors, afresh, excused, fenced, lenders, kept, ballot } =
+            request.into_inner();
+        let high_water =
+            |it: &wire::Survivor| HighWater { term: it.highest_term, serial: it.highest_serial };
+        if !survivors.iter().all(|it| high_water(it).leaves_room()) {
+            return Err(Status::invalid_argument("a term or a serial is too high to leap past"));
+        }
+        let _no_promise_meanwhile = self.0.promised.admit(self.0.seat.disk(), ballot).await?;
+        self.0
+            .change_seat(move |seat| seat.advance(Some(ClusterMap::decode(&map)?), Vec::new()))
+            .await?;
+        // They may hold what the cluster is about to go on without.
+        let disk = self.0.seat.disk();
+        blocking(move || set_aside::keep(&*disk)).await?;
+        let map = self.0.member().map;
+        let epoch = map.epoch();
+        self.0.local.give_map(map);
+        tracing::warn!(%epoch, "rescuing {} shards, and starting {} afresh", survivors.len(), afresh.len());
+        for survivor in survivors.iter().filter(|it| known.contains(&ShardId(it.shard))) {
+            self.0.local.rescue(ShardId(survivor.shard), high_water(survivor));
+        }
+        let afresh = afresh.into_iter().map(ShardId).filter(|shard| known.contains(shard));
+        afresh.for_each(|shard| self.0.local.start_afresh(shard));
+        let excused = excused.into_iter().map(ShardId).filter(|shard| known.contains(shard));
+        excused.for_each(|shard| self.0.local.excuse(shard));
+        let fenced = fenced.into_iter().map(ShardId).filter(|shard| known.contains(shard));
+        fenced.for_each(|shard| self.0.local.fence(shard));
+        let kept = kept.into_iter().map(ShardId).filter(|shard| known.contains(shard));
+        kept.for_each(|shard| self.0.local.keep_log(shard));
+        for it in lenders.iter().filter(|it| known.contains(&ShardId(it.shard))) {
+            self.0.local.borrow_log(ShardId(it.shard), NodeId(it.node), it.serial, it.highest_term);
+        }
+        Ok(Response::new(Empty {}))
+    }
+
+    async fn submit(&self, request: Request<wire::Change>) -> Reply<wire::MapVersion> {
+        self.admit(&request)?;
+        let change =
+            request.into_inner().kind.ok_or(Status::invalid_argument("the change is empty"))?;
+        Ok(Response::new(wire::MapVersion { version: controller::accept(&self.0, change).await? }))
+    }
+}
+
+fn still_starting() -> Status {
+    Status::unavailable("the node is still reading its log")
+}

@@ -1,0 +1,186 @@
+//! How a new map reaches every node.
+//!
+//! Neighbours' heartbeats already say which version each has, so a node fetches only when one is ahead.
+//! A node that no chain of neighbours joins to the directory has no such news, and asks now and then.
+//! One that was away so long that it knows no live node asks its seeds, and whoever invites it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use flotilla_placement::{ClusterMap, Delta, NodeState};
+use flotilla_proto::metadata::pinned;
+use flotilla_security::Dialer;
+use flotilla_types::{NodeId, ShardId};
+use futures::future::join_all;
+use rand::seq::IteratorRandom;
+use tokio::time::{Instant, sleep, timeout};
+use tonic::Status;
+
+use crate::control::Shared;
+use crate::dial::{FAN_OUT, call};
+use crate::seat::Seat;
+use crate::{LocalNode, Membership, wire};
+
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+const POLL_EVERY: Duration = Duration::from_secs(3);
+const CONFIRM_PATIENCE: Duration = Duration::from_millis(500);
+const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(crate) async fn run<L: LocalNode>(node: &Shared<L>) {
+    let mut last_poll = Instant::now();
+    let (mut checked_version, mut linked) = (0, true);
+    loop {
+        sleep(LOOK_EVERY).await;
+        let Membership { node: me, map } = node.member();
+        let peers = node.local.peers();
+        let ahead = peers.iter().filter(|peer| peer.up && peer.map_version > map.version());
+        let ahead = ahead.filter(|peer| !is_removed(&map, peer.node));
+        let source = ahead.choose(&mut rand::rng()).and_then(|peer| map.node(peer.node));
+        let inviter = node.invited_by.lock().take().filter(|addr| !is_shut_out(&map, addr));
+        if let Some(addr) = source.map(|seat| &seat.addr).or(inviter.as_ref())
+            && let Err(status) = fetch(node, addr).await
+        {
+            tracing::debug!("fetching the map failed: {}", status.message());
+        }
+        if source.is_none() && last_poll.elapsed() >= POLL_EVERY {
+            if checked_version != map.version() {
+                checked_version = map.version();
+                linked = is_linked_to_directory(&map, me);
+            }
+            if !linked || !peers.iter().any(|peer| peer.up) {
+                poll(node, &map, me).await;
+            }
+            last_poll = Instant::now();
+        }
+    }
+}
+
+/// Asks one of the directory's nodes, and, in case those have all been replaced, one other and a seed.
+async fn poll<L>(node: &Shared<L>, map: &ClusterMap, me: NodeId) {
+    let directory = map.replicas(ShardId::DIRECTORY).iter().filter_map(|&id| map.node(id));
+    let holders = map.nodes().iter().filter(|seat| seat.state.holds_replicas());
+    let sources = [directory.choose(&mut rand::rng()), holders.choose(&mut rand::rng())];
+    let others = sources.into_iter().flatten().filter(|seat| seat.id != me);
+    let seed = seeds(node, map).choose(&mut rand::rng());
+    let addrs = others.map(|seat| &seat.addr).chain(seed);
+    join_all(addrs.map(|addr| fetch(node, addr)).collect::<Vec<_>>()).await;
+}
+
+/// Fetches from all of the directory's nodes, one of which has made the latest change.
+pub(crate) async fn fetch_latest<L>(node: &Shared<L>) {
+    let Membership { node: me, map } = node.member();
+    let others = map.possible_holders(ShardId::DIRECTORY).filter(|&id| id != me);
+    let seats = others.filter_map(|id| map.node(id));
+    join_all(seats.map(|seat| fetch(node, &seat.addr)).collect::<Vec<_>>()).await;
+}
+
+fn seeds<'a, L>(node: &'a Shared<L>, map: &'a ClusterMap) -> impl Iterator<Item = &'a String> {
+    let others = node.settings.join.iter().filter(|&addr| *addr != node.settings.advertise);
+    others.filter(|addr| !is_shut_out(map, addr))
+}
+
+/// Nodes that `recover` has given up on may be running, with a map of their own.
+fn is_shut_out(map: &ClusterMap, addr: &str) -> bool {
+    map.node_at(addr).is_none() && map.nodes().iter().any(|seat| seat.addr == addr)
+}
+
+fn is_linked_to_directory(map: &ClusterMap, me: NodeId) -> bool {
+    let mut linked = vec![false; map.nodes().len() + 1];
+    let mut apart: BTreeSet<_> = map.shards().map(|shard| map.replicas(shard)).collect();
+    linked[map.replicas(ShardId::DIRECTORY)[0].0 as usize] = true;
+    loop {
+        let before = apart.len();
+        apart.retain(|copyset| {
+            let touches = copyset.iter().any(|node| linked[node.0 as usize]);
+            copyset.iter().for_each(|node| linked[node.0 as usize] |= touches);
+            !touches
+        });
+        if apart.len() == before {
+            return linked[me.0 as usize];
+        }
+    }
+}
+
+/// Brings this node's map up to that of the node at `addr`.
+pub(crate) async fn fetch<L>(node: &Shared<L>, addr: &str) -> Result<(), Status> {
+    fetch_since(node, addr, node.member().map.version()).await
+}
+
+async fn fetch_since<L>(node: &Shared<L>, addr: &str, version: u64) -> Result<(), Status> {
+    let Membership { node: me, map } = node.member();
+    let request = pinned(wire::FetchMapRequest { node: me.0, version }, map.cluster());
+    let update = call(&node.settings.dialer, addr, FETCH_TIMEOUT, |mut peer| async move {
+        peer.fetch_map(request).await
+    })
+    .await?;
+    if update == wire::MapUpdate::default() {
+        return Ok(());
+    }
+    node.change_seat(move |seat| {
+        if update.removed {
+            return seat.leave();
+        }
+        let whole =
+            (!update.map.is_empty()).then(|| ClusterMap::decode(&update.map)).transpose()?;
+        let deltas = update.deltas.iter().map(|delta| Delta::decode(delta));
+        seat.advance(whole, deltas.collect::<Result<_, _>>()?)
+    })
+    .await
+}
+
+/// For a caller that has no map.
+pub(crate) async fn whole_map(
+    dialer: &Dialer,
+    addr: &str,
+    patience: Duration,
+) -> Result<ClusterMap, Status> {
+    let request = wire::FetchMapRequest::default();
+    let update =
+        call(dialer, addr, patience, |mut node| async move { node.fetch_map(request).await })
+            .await?;
+    ClusterMap::decode(&update.map).map_err(|error| Status::internal(error.to_string()))
+}
+
+/// What the node that asks lacks of `map`.
+pub(crate) fn update(
+    seat: &Seat,
+    map: &ClusterMap,
+    asker: &wire::FetchMapRequest,
+) -> wire::MapUpdate {
+    let mut update = wire::MapUpdate::default();
+    match seat.deltas(asker.version, map.version()) {
+        _ if is_removed(map, NodeId(asker.node)) => update.removed = true,
+        Some(deltas) => update.deltas = deltas.iter().map(|delta| delta.encode().into()).collect(),
+        None => update.map = map.encode().into(),
+    }
+    update
+}
+
+pub(crate) fn is_removed(map: &ClusterMap, node: NodeId) -> bool {
+    map.node(node).is_some_and(|seat| seat.state == NodeState::Removed)
+}
+
+/// The nodes that `me` shares a shard with, or did before a move that is not yet confirmed.
+pub(crate) fn neighbours(map: &ClusterMap, me: NodeId) -> BTreeSet<NodeId> {
+    let ours = map.shards().filter(|&shard| map.possible_holders(shard).any(|node| node == me));
+    let mut neighbours = BTreeSet::new();
+    neighbours.extend(ours.flat_map(|shard| map.possible_holders(shard)));
+    neighbours.retain(|&node| node != me && !is_removed(map, node));
+    neighbours
+}
+
+/// Gives the neighbours and seeds a moment to say that this node was removed while it was away. Otherwise
+/// two nodes that `recover` has given up on could come back, and for that moment form a majority.
+pub(crate) async fn confirm_seat<L>(node: &Shared<L>) {
+    let Some(Membership { node: me, map }) = node.seat.membership() else { return };
+    let neighbours = neighbours(&map, me).into_iter().filter_map(|id| map.node(id));
+    let addrs = neighbours.map(|seat| &seat.addr).chain(seeds(node, &map));
+    let addrs: BTreeSet<_> = addrs.take(FAN_OUT).collect();
+    let asks: Vec<_> = addrs.into_iter().map(|addr| ask_if_removed(node, addr)).collect();
+    timeout(CONFIRM_PATIENCE, join_all(asks)).await.ok();
+}
+
+/// Leaves the map alone, unless the node at `addr` says that this one has been removed.
+pub(crate) async fn ask_if_removed<L>(node: &Shared<L>, addr: &str) {
+    fetch_since(node, addr, u64::MAX).await.ok();
+}

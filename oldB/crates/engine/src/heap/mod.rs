@@ -1,0 +1,313 @@
+//! Extents of whole pages, in a few large files that are read and written around the page cache.
+//!
+//! An extent is free again when its [`Extent`] is dropped, so whatever can name one keeps it from
+//! being overwritten. The lowest space that fits is reused first. In the steady state no file is
+//! created, grown or deleted, and the file system has nothing to journal or discard.
+//!
+//! Nothing on disk says what is free. At a start, that is whatever the manifest does not claim.
+
+mod release;
+mod space;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use flotilla_disk::{AlignedBuf, Disk, File, PAGE_BYTES};
+use flotilla_types::codec::Malformed;
+use parking_lot::Mutex;
+
+use self::space::{Need, Space, Vacancy};
+use crate::{Error, Options, Result};
+
+/// An address is a file's number, followed by this many bits of offset.
+const OFFSET_BITS: u32 = 36;
+const PAGE: u64 = PAGE_BYTES as u64;
+const SUFFIX: &str = ".heap";
+
+#[derive(Debug)]
+pub(crate) struct Heap {
+    disk: Arc<dyn Disk>,
+    dir: String,
+    file_bytes: u64,
+    segment_bytes: u64,
+    spared_disk_bytes: u64,
+    /// Held while a file is made, grown, shrunk or deleted. Taken before the other locks.
+    resizing: Mutex<()>,
+    /// Held for the whole of a sync, so that nobody takes another's unfinished sync for their own.
+    /// Holds the first failure, after which no sync proves anything.
+    syncing: Mutex<Result<()>>,
+    /// These three are never held during I/O.
+    files: Mutex<BTreeMap<u64, Arc<dyn File>>>,
+    unsynced: Mutex<BTreeMap<u64, Arc<dyn File>>>,
+    space: Mutex<Space>,
+}
+
+/// Who may use the last of the spare space when the file system has no more.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    /// Must leave half of the reserve.
+    Checkpoint,
+    /// A manifest frees what it replaces, so it may use all of it.
+    Replacement,
+    /// So may a compaction. But an old snapshot can put off that freeing for any time, so for a
+    /// compaction the file system is full while it still has the bytes that are to be spared.
+    Compaction,
+}
+
+#[derive(Debug)]
+pub(crate) struct Extent {
+    heap: Arc<Heap>,
+    pub file: Arc<dyn File>,
+    pub addresses: Range<u64>,
+    /// When the work that wrote it began.
+    pub epoch: u32,
+}
+
+impl Extent {
+    /// Where it starts in its file.
+    pub fn offset(&self) -> u64 {
+        offset_of(self.addresses.start)
+    }
+
+    pub fn file_name(&self) -> String {
+        self.heap.path(file_of(self.addresses.start))
+    }
+}
+
+impl Drop for Extent {
+    fn drop(&mut self) {
+        let mut space = self.heap.space.lock();
+        space.used_bytes -= self.addresses.end - self.addresses.start;
+        space.extents.entry(self.epoch).and_modify(|extents| *extents -= 1);
+        space.extents.retain(|_, extents| *extents > 0);
+        space.put(self.addresses.clone(), Vacancy::Freed(self.epoch));
+    }
+}
+
+fn file_of(address: u64) -> u64 {
+    address >> OFFSET_BITS
+}
+
+fn offset_of(address: u64) -> u64 {
+    address & ((1 << OFFSET_BITS) - 1)
+}
+
+fn offsets_of(addresses: &Range<u64>) -> Range<u64> {
+    offset_of(addresses.start)..offset_of(addresses.end)
+}
+
+impl Heap {
+    /// All of it counts as free until it is claimed.
+    pub fn open(disk: Arc<dyn Disk>, dir: &str, options: &Options) -> Result<Arc<Heap>> {
+        let heap = Heap {
+            disk,
+            dir: dir.into(),
+            file_bytes: options.file_bytes.next_multiple_of(PAGE),
+            segment_bytes: (options.segment_bytes as u64).next_multiple_of(PAGE),
+            spared_disk_bytes: options.scarce_disk_bytes.start / 8 * 3,
+            resizing: Mutex::default(),
+            syncing: Mutex::new(Ok(())),
+            files: Mutex::default(),
+            unsynced: Mutex::default(),
+            space: Mutex::default(),
+        };
+        for name in heap.disk.list(dir)? {
+            if let Some(number) = name.strip_suffix(SUFFIX).and_then(|it| it.parse::<u16>().ok()) {
+                heap.adopt(number.into(), 0)?;
+            }
+        }
+        Ok(Arc::new(heap))
+    }
+
+    pub fn has_files(&self) -> bool {
+        !self.files.lock().is_empty()
+    }
+
+    /// The bytes in extents, and those that are spare.
+    pub fn bytes(&self) -> (u64, u64) {
+        let space = self.space.lock();
+        (space.used_bytes, space.spare_bytes)
+    }
+
+    /// Of the file system. It is not asked if nothing is to be spared.
+    pub fn free_bytes(&self) -> u64 {
+        let answer = (self.spared_disk_bytes > 0).then(|| self.disk.free_bytes().ok());
+        answer.flatten().unwrap_or(u64::MAX)
+    }
+
+    /// Says, at a start, that an extent is in use. If its file is missing or short, reads will fail.
+    pub fn claim(self: &Arc<Self>, address: u64, len: u64) -> Result<Extent> {
+        let number = file_of(address);
+        let fits = len > 0 && offset_of(address) + len + PAGE < 1 << OFFSET_BITS;
+        if !fits || !address.is_multiple_of(PAGE) || number > u16::MAX.into() {
+            return Err(Malformed("an extent is out of bounds").into());
+        }
+        if !self.files.lock().contains_key(&number) {
+            self.create(number, 0)?;
+        }
+        let addresses = address..address + len.next_multiple_of(PAGE);
+        let mut space = self.space.lock();
+        // A file may end before this does, if it was cut short and `file_bytes` was larger.
+        space.extend_file(number, addresses.end);
+        if !space.is_vacant(&addresses) {
+            return Err(Malformed("two extents overlap").into());
+        }
+        space.take(addresses.clone());
+        Ok(self.extent(&mut space, addresses, 0))
+    }
+
+    /// Writes whole pages to a new extent. They are durable after the next [`Heap::sync`].
+    pub fn write(
+        self: &Arc<Self>,
+        pages: &AlignedBuf,
+        purpose: Purpose,
+        epoch: u32,
+    ) -> Result<Extent> {
+        self.write_outside(None, pages, purpose, epoch)
+    }
+
+    /// Writes a second copy to another file, so that neither one bad region nor the loss of a file
+    /// takes both. Only on a full disk may it have to share the first one's.
+    pub fn mirror(
+        self: &Arc<Self>,
+        first: &Extent,
+        pages: &AlignedBuf,
+        purpose: Purpose,
+    ) -> Result<Extent> {
+        let file = file_of(first.addresses.start);
+        match self.write_outside(Some(file), pages, purpose, first.epoch) {
+            Err(Error::Full) => self.write(pages, purpose, first.epoch),
+            outcome => outcome,
+        }
+    }
+
+    fn write_outside(
+        self: &Arc<Self>,
+        shunned: Option<u64>,
+        pages: &AlignedBuf,
+        purpose: Purpose,
+        epoch: u32,
+    ) -> Result<Extent> {
+        let need = Need { len: pages.len() as u64, shunned };
+        let owned = |(used_bytes, spare_bytes): (u64, u64)| used_bytes + spare_bytes;
+        loop {
+            let owned_before = owned(self.bytes());
+            let extent = self.allocate(need, purpose, epoch)?;
+            let outcome = extent.file.write_at(extent.offset(), pages).map_err(Error::from);
+            if outcome != Err(Error::Full) {
+                let number = file_of(extent.addresses.start);
+                self.unsynced.lock().insert(number, extent.file.clone());
+                return outcome.map(|()| extent);
+            }
+            // It was a hole, which a start takes for spare. Real spare space may lie beyond it.
+            self.release_extent(extent)?;
+            if owned(self.bytes()) >= owned_before {
+                return Err(Error::Full);
+            }
+        }
+    }
+
+    pub fn sync(&self) -> Result<()> {
+        let mut outcome = self.syncing.lock();
+        if outcome.is_ok() {
+            let files = std::mem::take(&mut *self.unsynced.lock());
+            let synced = files.values().try_for_each(|file| file.sync());
+            *outcome = synced.map_err(|error| Error::Io(format!("{}: {error}", self.dir)));
+        }
+        outcome.clone()
+    }
+
+    /// How many segments' worth of spare space is kept, so that a full disk leaves room for the
+    /// compactions that would empty it. Fragments that are too short for a segment do not count.
+    fn reserve(&self, space: &Space) -> u64 {
+        let used = space.used_bytes / self.segment_bytes;
+        (used / 32).clamp((used / 2).min(4), 256)
+    }
+
+    fn allocate(self: &Arc<Self>, need: Need, purpose: Purpose, epoch: u32) -> Result<Extent> {
+        let reuse = |reserve_halves: u64| {
+            let mut space = self.space.lock();
+            let kept = self.reserve(&space) * reserve_halves / 2;
+            let is_allowed = space.has_room_for(kept, self.segment_bytes);
+            let addresses = space.first_fit(need).filter(|_| is_allowed)?;
+            space.take(addresses.clone());
+            space.written_bytes += need.len;
+            Some(self.extent(&mut space, addresses, epoch))
+        };
+        let at_least = u64::from(purpose == Purpose::Checkpoint);
+        if let Some(extent) = reuse(2) {
+            return Ok(extent);
+        }
+        let _resizing = self.resizing.lock();
+        loop {
+            if let Some(extent) = reuse(2) {
+                return Ok(extent);
+            }
+            let must_spare =
+                purpose == Purpose::Compaction && self.free_bytes() < self.spared_disk_bytes;
+            match if must_spare { Err(Error::Full) } else { self.grow(need) } {
+                Ok(()) => {}
+                Err(Error::Full) => return reuse(at_least).ok_or(Error::Full),
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    fn extent(self: &Arc<Self>, space: &mut Space, addresses: Range<u64>, epoch: u32) -> Extent {
+        *space.extents.entry(epoch).or_default() += 1;
+        space.used_bytes += addresses.end - addresses.start;
+        let file = self.file(addresses.start);
+        Extent { heap: self.clone(), file, addresses, epoch }
+    }
+
+    /// Takes more from the file system, where it helps to meet `need`.
+    fn grow(&self, need: Need) -> Result<()> {
+        let stride = (self.bytes().0 / 64).min(16 * self.segment_bytes) / PAGE * PAGE;
+        match self.fill_hole(need, stride.max(need.len)) {
+            Err(Error::Full) if stride > need.len => self.fill_hole(need, need.len),
+            outcome => outcome,
+        }
+    }
+
+    fn fill_hole(&self, need: Need, most_bytes: u64) -> Result<()> {
+        let room = need.len.max(self.segment_bytes);
+        let Some(hole) = self.space.lock().first_hole(Need { len: room, ..need }) else {
+            let unused = (0..).find(|number| !self.files.lock().contains_key(number));
+            return self.create(unused.expect("numbers do not run out"), room);
+        };
+        let addresses = hole.start..hole.end.min(hole.start + most_bytes);
+        self.file(addresses.start).allocate(offsets_of(&addresses))?;
+        let mut space = self.space.lock();
+        space.take(addresses.clone());
+        space.put(addresses, Vacancy::Zeroed);
+        Ok(())
+    }
+
+    fn create(&self, number: u64, room: u64) -> Result<()> {
+        self.disk.create(&self.path(number))?;
+        self.disk.sync_dir(&self.dir).map_err(|error| Error::Io(error.to_string()))?;
+        self.adopt(number, room)
+    }
+
+    /// Adds a file, which may grow to the usual size or to `room`.
+    fn adopt(&self, number: u64, room: u64) -> Result<()> {
+        let file = self.disk.open_direct(&self.path(number))?;
+        let (start, len) = (number << OFFSET_BITS, file.metadata()?.len.next_multiple_of(PAGE));
+        self.files.lock().insert(number, file);
+        let mut space = self.space.lock();
+        // Some of this may be holes. A write finds that out if the disk is full.
+        space.put(start..start + len, Vacancy::Freed(0));
+        space.file_ends.insert(number, start + len);
+        space.extend_file(number, start + room.max(self.file_bytes));
+        Ok(())
+    }
+
+    fn file(&self, address: u64) -> Arc<dyn File> {
+        self.files.lock()[&file_of(address)].clone()
+    }
+
+    fn path(&self, number: u64) -> String {
+        format!("{}/{number:05}{SUFFIX}", self.dir)
+    }
+}

@@ -1,0 +1,146 @@
+//! Background work, in small steps that the caller runs when and where it likes.
+
+mod compaction;
+mod filters;
+mod planner;
+mod policy;
+mod room;
+mod signals;
+mod survey;
+
+use std::fmt;
+use std::sync::Arc;
+
+use self::compaction::Compaction;
+pub(crate) use self::planner::Planner;
+use self::planner::{Claim, Outcome};
+pub(crate) use self::signals::Signals;
+use self::survey::Survey;
+use crate::run::Filter;
+use crate::storage::Reader;
+use crate::store::Shared;
+use crate::{Error, Result};
+
+/// Jobs may run side by side, and beside commits and reads. One may be dropped at any step.
+pub struct Job {
+    shared: Arc<Shared>,
+    claim: Claim,
+    /// `None` once it has ended.
+    task: Option<Task>,
+    outcome: Outcome,
+}
+
+/// What one step did. The caller paces the job by it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Step {
+    pub read_bytes: u64,
+    pub written_bytes: u64,
+    /// Given back to the file system.
+    pub released_bytes: u64,
+    pub is_last: bool,
+}
+
+enum Task {
+    Compact(Box<Compaction>),
+    /// Goes on to compact the best runs, if enough of them is garbage.
+    Survey {
+        survey: Survey,
+        least_share: f64,
+    },
+    /// Makes the results of compactions durable, when no commit comes to do so.
+    Save,
+    LoadFilters(Vec<Arc<Filter>>),
+    /// Gives back this much spare space.
+    Shrink(u64),
+    /// Ends the purge of this epoch.
+    Wipe(u32),
+}
+
+impl Job {
+    /// A full disk only ends the job. After any other error the store must be opened again.
+    pub fn step(&mut self) -> Result<Step> {
+        let mut step = Step::default();
+        if let Some(task) = self.task.take() {
+            let shared = self.shared.clone();
+            let mut reader = Reader::new(&shared.context.storage, None);
+            match self.advance(task, &mut reader, &mut step) {
+                Ok(next) => self.task = next,
+                Err(Error::Full) => self.outcome.met_full_disk = true,
+                Err(Error::Damaged(it)) if it.is_unreadable => self.outcome.met_bad_sector = true,
+                Err(error) => return Err(error),
+            }
+            step.read_bytes = reader.read_bytes;
+        }
+        Ok(Step { is_last: self.task.is_none(), ..step })
+    }
+
+    /// Returns what remains to be done.
+    fn advance(
+        &mut self,
+        task: Task,
+        reader: &mut Reader,
+        step: &mut Step,
+    ) -> Result<Option<Task>> {
+        let (shared, heap) = (&*self.shared, &self.shared.context.storage.heap);
+        Ok(match task {
+            Task::Compact(mut compaction) => {
+                let before = compaction.written_bytes();
+                self.outcome.freed_bytes = compaction.step(shared, reader).inspect_err(|_| {
+                    self.outcome.unreadable_run = compaction.unreadable_run;
+                })?;
+                step.written_bytes = compaction.written_bytes() - before;
+                self.outcome.freed_bytes.is_none().then_some(Task::Compact(compaction))
+            }
+            Task::Survey { mut survey, least_share } => {
+                if !survey.step(shared, reader)? {
+                    return Ok(Some(Task::Survey { survey, least_share }));
+                }
+                let best = survey.best();
+                let best_share = best.as_ref().map_or(0.0, |best| best.share);
+                self.outcome.surveyed = Some((survey.garbage_bytes(), best_share));
+                let best = best.filter(|_| best_share >= least_share);
+                Compaction::of_expired(shared, survey.start())
+                    .or_else(|| Some(Compaction::new(shared, survey.start(), best?.runs)))
+                    .map(|compaction| Task::Compact(Box::new(compaction)))
+            }
+            Task::Save => {
+                let mut manifest = shared.manifest.lock();
+                manifest.save(&shared.version())?;
+                None
+            }
+            Task::LoadFilters(mut wanted) => {
+                wanted.pop().map_or(Ok(()), |filter| filter.load(reader))?;
+                if wanted.is_empty() {
+                    filters::refresh(shared);
+                }
+                (!wanted.is_empty()).then_some(Task::LoadFilters(wanted))
+            }
+            Task::Shrink(bytes) => {
+                step.released_bytes = heap.release_spare(bytes)?;
+                (step.released_bytes > 0)
+                    .then_some(Task::Shrink(bytes.saturating_sub(step.released_bytes)))
+            }
+            Task::Wipe(epoch) => {
+                step.released_bytes = heap.release_before(epoch)?;
+                if step.released_bytes == 0 {
+                    heap.sync()?;
+                    shared.signals.purges.lock().retain(|purge| purge.epoch > epoch);
+                }
+                (step.released_bytes > 0).then_some(Task::Wipe(epoch))
+            }
+        })
+    }
+}
+
+impl Drop for Job {
+    fn drop(&mut self) {
+        self.task = None;
+        self.shared.planner.lock().on_job_ended(&self.shared, &self.claim, &self.outcome);
+    }
+}
+
+impl fmt::Debug for Job {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "Job({:?})", self.claim)
+    }
+}

@@ -1,0 +1,114 @@
+//! A sorted run of entries that never change.
+//!
+//! Only its list of segments is always in memory. Runs may share segments and a filter, so one can
+//! be cut in two, or lose a range of keys, without being read.
+
+mod block;
+mod compression;
+mod cursor;
+mod filter;
+mod segment;
+mod writer;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+pub(crate) use self::block::BlockCursor;
+pub(crate) use self::compression::expand;
+pub(crate) use self::cursor::{Cursor, ReadAhead, Spans};
+pub(crate) use self::filter::{Filter, Probe, Resident};
+pub(crate) use self::segment::Segment;
+pub(crate) use self::writer::RunWriter;
+use crate::blob::Blob;
+use crate::key::{borrowed, intersection, owned};
+use crate::storage::Reader;
+use crate::{Key, Result};
+
+#[derive(Debug)]
+pub(crate) struct Run {
+    /// It holds no change from a later checkpoint, and no key that was dropped by this one or before.
+    pub checkpoint: u64,
+    /// Its first and last segments may hold other keys too, which are not its own.
+    pub keys: Range<Key>,
+    pub segments: Vec<Arc<Segment>>,
+    pub filter: Option<Arc<Filter>>,
+    /// Within each group, its keys come before those of every older run.
+    pub prepends: bool,
+    /// The latest of its entries', if its family dates them.
+    pub date: Option<u64>,
+    /// Of its segments, on disk.
+    pub bytes: u64,
+}
+
+impl Run {
+    pub fn new(
+        checkpoint: u64,
+        keys: Range<Key>,
+        segments: Vec<Arc<Segment>>,
+        filter: Option<Arc<Filter>>,
+    ) -> Run {
+        let bytes = segments.iter().map(|segment| segment.blob.disk_bytes()).sum();
+        Run { checkpoint, keys, segments, filter, prepends: false, date: None, bytes }
+    }
+
+    fn part(&self, keys: Range<Key>, segments: Vec<Arc<Segment>>) -> Arc<Run> {
+        let part = Run::new(self.checkpoint, keys, segments, self.filter.clone());
+        Arc::new(Run { prepends: self.prepends, date: self.date, ..part })
+    }
+
+    /// The part of it that is within `range`, if any.
+    pub fn clip(self: &Arc<Run>, range: &Range<Key>) -> Option<Arc<Run>> {
+        let keys = intersection(borrowed(&self.keys), borrowed(range))?;
+        if keys == borrowed(&self.keys) {
+            return Some(self.clone());
+        }
+        let segments = self.segments[self.segments_within(keys.clone())].to_vec();
+        (!segments.is_empty()).then(|| self.part(owned(keys), segments))
+    }
+
+    /// Lets go of the segments whose keys all lie within `range`.
+    pub fn without(self: &Arc<Run>, range: &Range<Key>) -> Arc<Run> {
+        let is_kept = |segment: &&Arc<Segment>| {
+            intersection(borrowed(&segment.keys), borrowed(&self.keys))
+                .is_some_and(|own| own.start < &range.start[..] || own.end > &range.end[..])
+        };
+        if self.segments[self.segments_within(borrowed(range))].iter().all(|it| is_kept(&it)) {
+            return self.clone();
+        }
+        let segments = self.segments.iter().filter(is_kept).cloned().collect();
+        self.part(self.keys.clone(), segments)
+    }
+
+    pub fn segments_within(&self, range: Range<&[u8]>) -> Range<usize> {
+        let first = self.segments.partition_point(|segment| &segment.keys.end[..] <= range.start);
+        let later = self.segments[first..].iter();
+        first..first + later.take_while(|segment| &segment.keys.start[..] < range.end).count()
+    }
+
+    pub fn blobs(&self) -> impl Iterator<Item = &Blob> {
+        let filter = self.filter.iter().map(|filter| &filter.blob);
+        filter.chain(self.segments.iter().map(|segment| &segment.blob))
+    }
+
+    /// In which it was written.
+    pub fn epoch(&self) -> u32 {
+        self.blobs().next().map_or(u32::MAX, Blob::epoch)
+    }
+
+    /// Counts the blocks that end within `range`, so the sizes of adjacent ranges add up.
+    pub fn bytes_within(&self, range: Range<&[u8]>, reader: &mut Reader) -> Result<u64> {
+        let mut bytes = 0;
+        for segment in &self.segments[self.segments_within(range.clone())] {
+            let reaches_end = range.end >= &segment.keys.end[..];
+            if reaches_end && range.start <= &segment.keys.start[..] {
+                bytes += segment.index_offset;
+            } else {
+                let index = segment.index(reader)?;
+                let blocks = segment.blocks_within(&index, range.clone());
+                let end = blocks.end.saturating_sub(usize::from(!reaches_end));
+                bytes += index.place_of(blocks.start..end).len();
+            }
+        }
+        Ok(bytes as u64)
+    }
+}

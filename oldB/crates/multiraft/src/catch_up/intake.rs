@@ -1,0 +1,403 @@
+//! The receiving end of catch-up: granting the budget, and staging snapshots.
+//!
+//! A snapshot is poured into a fresh shard in a fresh slot, and written to the engine as it
+//! arrives. Only when all of it is durable does one record in the shared log switch the replica
+//! over. A crash before that leaves a slot that nothing refers to, which recovery drops.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_shard::{Frozen, Shard, Slot};
+use flotilla_types::codec::{Decoder, Malformed};
+use flotilla_types::{Moment, NodeId};
+
+use super::budget::{Budget, Strain};
+use crate::api::report::CatchUpReport;
+use crate::format::frame::{
+    Grant, SNAPSHOT_BEGIN, SNAPSHOT_CHUNK, SNAPSHOT_END, SnapshotHeader, Urgency, Want,
+};
+use crate::supervisor::peers::Peers;
+use crate::{Config, Identity, Map};
+
+const GRANT_INTERVAL: Duration = Duration::from_millis(10);
+/// Granted to one peer and not yet received. It must fit in a link's queue.
+const MAX_CREDIT_BYTES: usize = 3 << 20;
+/// Senders repeat their want on every heartbeat, so this much silence ends it.
+const WANT_LIFETIME: Duration = Duration::from_millis(600);
+/// A commit's snapshots are installed this far apart, since each sets off work on its neighbours. But
+/// all are within the least time between two commits.
+const INSTALL_GAP: Duration = Duration::from_millis(1);
+const INSTALL_SPREAD: Duration = Duration::from_millis(400);
+const STAGING_LIFETIME: Duration = Duration::from_secs(5);
+
+pub struct Intake {
+    me: Identity,
+    budget: Budget,
+    /// Grants stop while this much of snapshots is in memory.
+    max_staged_bytes: usize,
+    max_credit_bytes: u64,
+    senders: Map<NodeId, Sender>,
+    /// Received in full, and waiting for the next commit.
+    finished: Vec<Staged>,
+    /// Received in full, and durable when the commit under way is.
+    saving: Vec<Staged>,
+    /// Durable, and to be installed at these moments.
+    saved: VecDeque<(Moment, Staged)>,
+    staged_bytes: usize,
+    saving_bytes: usize,
+    abandoned: Vec<Slot>,
+    next_grant_at: Moment,
+    received: ReceiveRate,
+}
+
+#[derive(Default)]
+struct Sender {
+    grant: Grant,
+    grant_is_news: bool,
+    received_bytes: u64,
+    want: Option<Want>,
+    /// On the awake clock.
+    wanted_at: Moment,
+    /// Credit outlives a want, so a snapshot can begin before we have heard that it is wanted.
+    sent_since_heartbeat: bool,
+    /// When it last had a want or sent something, or was not there to say so.
+    excused_at: Moment,
+    /// A sender sends one snapshot at a time.
+    staging: Option<Staged>,
+}
+
+pub type Staged = (SnapshotHeader, Shard);
+
+#[derive(Default)]
+struct ReceiveRate {
+    since_heartbeat: u64,
+    bytes_per_s: f64,
+}
+
+/// What is granted arrives even once the node keeps its room, so a slow disk grants little at a time.
+fn max_credit_bytes(is_disk_slow: bool, config: &Config) -> u64 {
+    MAX_CREDIT_BYTES.min(config.checkpoint_bytes / if is_disk_slow { 8 } else { 1 }) as u64
+}
+
+impl Intake {
+    pub fn new(me: Identity, config: &Config) -> Intake {
+        Intake {
+            me,
+            budget: Budget::new(config.catch_up_bytes_per_s),
+            max_staged_bytes: config.checkpoint_bytes / 2,
+            max_credit_bytes: max_credit_bytes(false, config),
+            senders: Map::default(),
+            finished: Vec::new(),
+            saving: Vec::new(),
+            saved: VecDeque::new(),
+            staged_bytes: 0,
+            saving_bytes: 0,
+            abandoned: Vec::new(),
+            next_grant_at: Moment::NEVER,
+            received: ReceiveRate::default(),
+        }
+    }
+
+    pub fn begin_session(&mut self, peer: NodeId, stream: u64) {
+        let grant = Grant { stream, ..Grant::default() };
+        self.senders.insert(peer, Sender { grant, ..Sender::default() });
+    }
+
+    pub fn end_session(&mut self, peer: NodeId) {
+        let staging = self.senders.remove(&peer).and_then(|sender| sender.staging);
+        self.abandoned.extend(staging.map(|(_, shard)| shard.slot()));
+    }
+
+    pub fn on_want(&mut self, peer: NodeId, want: Want, now: Moment, awake: Moment) {
+        if let Some(sender) = self.senders.get_mut(&peer) {
+            sender.want = Some(want);
+            sender.wanted_at = awake;
+            sender.grant_is_news = true;
+            self.next_grant_at = self.next_grant_at.min(now);
+        }
+    }
+
+    /// Reads a bulk frame's header. Returns whether it is the next frame of this session.
+    pub fn accept(&mut self, peer: NodeId, input: &mut Decoder) -> Result<bool, Malformed> {
+        let (stream, number) = (input.fixed()?, input.varint()?);
+        let sender = self.senders.get_mut(&peer).filter(|it| it.grant.stream == stream);
+        let Some(sender) = sender else { return Ok(false) };
+        sender.grant_is_news = true;
+        let is_next = number == sender.grant.received_frames + 1;
+        if is_next {
+            sender.grant.received_frames = number;
+            sender.sent_since_heartbeat = true;
+            sender.received_bytes += input.0.len() as u64;
+            self.received.since_heartbeat += input.0.len() as u64;
+            // Waiting for the timer would limit a sender to one credit in each interval.
+            self.next_grant_at = Moment(0);
+        }
+        Ok(is_next)
+    }
+
+    pub fn on_snapshot_section(
+        &mut self,
+        peer: NodeId,
+        tag: u8,
+        body: Bytes,
+        new_slot: impl FnOnce() -> Slot,
+    ) -> Result<(), Malformed> {
+        let Some(sender) = self.senders.get_mut(&peer) else { return Ok(()) };
+        // Whatever goes wrong, the snapshot so far is abandoned and the rest of it ignored.
+        let earlier = sender.staging.take();
+        let earlier_slot = earlier.as_ref().map(|(_, shard)| shard.slot());
+        let stage = || match (tag, earlier) {
+            (SNAPSHOT_BEGIN, _) => {
+                let header = SnapshotHeader::decode(&body)?;
+                let member = header.membership.get(header.to);
+                // Only the disk that the group admitted may take up the replica's id.
+                let is_ours = member.is_some_and(|it| {
+                    it.id.node == self.me.node && it.incarnation == self.me.incarnation
+                });
+                sender.staging = is_ours.then(|| (header, Shard::new(new_slot())));
+                Ok(false)
+            }
+            (SNAPSHOT_CHUNK, Some((header, mut shard))) => {
+                shard.install(&body)?;
+                self.staged_bytes += body.len();
+                sender.staging = Some((header, shard));
+                Ok(true)
+            }
+            (SNAPSHOT_END, Some(staged)) => {
+                self.finished.push(staged);
+                Ok(true)
+            }
+            (SNAPSHOT_CHUNK | SNAPSHOT_END, None) => Ok(false),
+            _ => Err(Malformed("unknown kind of section")),
+        };
+        let kept = stage();
+        self.abandoned.extend(earlier_slot.filter(|_| kept != Ok(true)));
+        kept.map(drop)
+    }
+
+    pub fn on_heartbeat(
+        &mut self,
+        now: Moment,
+        awake: Moment,
+        heartbeat_interval: Duration,
+        strain: Strain,
+        peers: &Peers,
+    ) {
+        for (&peer, sender) in &mut self.senders {
+            // A sender that was paused carries on where it stopped, so its snapshot must be kept.
+            let is_sending = std::mem::take(&mut sender.sent_since_heartbeat);
+            if is_sending || sender.want.is_some() || peers.up(peer).is_none() {
+                sender.excused_at = awake;
+            }
+            sender
+                .want
+                .take_if(|_| sender.wanted_at + WANT_LIFETIME.max(3 * heartbeat_interval) <= awake);
+            let stale = sender.staging.take_if(|_| sender.excused_at + STAGING_LIFETIME <= awake);
+            self.abandoned.extend(stale.map(|(_, shard)| shard.slot()));
+        }
+        match Want::sum(self.wants()) {
+            None => self.budget.restart(),
+            Some(Want { urgency, floor_bytes_per_s, .. }) => {
+                let strain = if urgency == Urgency::Stalled { Strain::Irrelevant } else { strain };
+                self.budget.adjust(strain, floor_bytes_per_s, now);
+            }
+        }
+        let rate = std::mem::take(&mut self.received.since_heartbeat) as f64
+            / heartbeat_interval.as_secs_f64();
+        self.received.bytes_per_s += (rate - self.received.bytes_per_s) / 8.0;
+    }
+
+    /// Shares out the budget among the senders whose need is most urgent, and sends new grants.
+    pub fn grant(&mut self, now: Moment, has_room: bool, mut send: impl FnMut(NodeId, Grant)) {
+        if self.next_grant_at <= now {
+            self.next_grant_at =
+                if self.is_active() { now + GRANT_INTERVAL } else { Moment::NEVER };
+            if has_room && self.staged_bytes + self.saving_bytes < self.max_staged_bytes {
+                let available = self.budget.available(now);
+                let granted = self.share_out(available as u64);
+                self.budget.spend(granted as usize);
+            }
+        }
+        for (&peer, sender) in &mut self.senders {
+            if std::mem::take(&mut sender.grant_is_news) {
+                send(peer, sender.grant);
+            }
+        }
+    }
+
+    /// A sender that leaves its credit unused stops being hungry, so it cannot starve the others.
+    /// Returns how much was granted.
+    fn share_out(&mut self, bytes: u64) -> u64 {
+        let max_credit_bytes = self.max_credit_bytes;
+        let room = |it: &Sender| {
+            (it.received_bytes + max_credit_bytes).saturating_sub(it.grant.limit_bytes)
+        };
+        let hunger = |it: &Sender| it.want.filter(|_| room(it) > 0).map(|want| want.urgency);
+        let Some(urgency) = self.senders.values().filter_map(hunger).max() else { return 0 };
+        let count = self.senders.values().filter(|it| hunger(it) == Some(urgency)).count();
+        let mut granted = 0;
+        for sender in self.senders.values_mut().filter(|it| hunger(it) == Some(urgency)) {
+            let share = bytes.div_ceil(count as u64).min(room(sender));
+            sender.grant.limit_bytes += share;
+            sender.grant_is_news = true;
+            granted += share;
+        }
+        granted
+    }
+
+    pub fn wake_at(&self) -> Moment {
+        self.next_grant_at.min(self.saved.front().map_or(Moment::NEVER, |&(due, _)| due))
+    }
+
+    fn wants(&self) -> impl Iterator<Item = Want> {
+        self.senders.values().filter_map(|sender| sender.want)
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.wants().next().is_some()
+    }
+
+    /// Whether some group cannot commit until this node has caught up.
+    pub fn is_awaited(&self) -> bool {
+        self.wants().any(|it| it.urgency == Urgency::Stalled)
+    }
+
+    pub fn set_slow(&mut self, is_disk_slow: bool, config: &Config) {
+        self.max_credit_bytes = max_credit_bytes(is_disk_slow, config);
+    }
+
+    /// All wants together, while any of a snapshot is in memory.
+    pub fn snapshot_want(&self) -> Option<Want> {
+        Want::sum(self.wants()).filter(|_| self.staged_bytes + self.saving_bytes > 0)
+    }
+
+    pub fn report(&self) -> Option<CatchUpReport> {
+        Want::sum(self.wants()).map(|want| CatchUpReport {
+            shards_left: want.shards,
+            bytes_left: want.bytes,
+            bytes_per_s: self.received.bytes_per_s as u64,
+        })
+    }
+
+    /// The other half is for what arrives while this is being written.
+    pub fn is_half_full(&self) -> bool {
+        2 * self.staged_bytes >= self.max_staged_bytes
+    }
+
+    pub fn has_finished_snapshots(&self) -> bool {
+        !self.finished.is_empty()
+    }
+
+    pub fn has_abandoned(&self) -> bool {
+        !self.abandoned.is_empty()
+    }
+
+    pub fn take_abandoned(&mut self) -> Vec<Slot> {
+        std::mem::take(&mut self.abandoned)
+    }
+
+    /// Hands a commit everything staged so far.
+    pub fn freeze(&mut self) -> Vec<Frozen> {
+        self.saving.append(&mut self.finished);
+        self.saving_bytes = std::mem::take(&mut self.staged_bytes);
+        self.shards().filter_map(Shard::freeze).collect()
+    }
+
+    /// The commit has made some snapshots wholly durable.
+    pub fn on_written(&mut self, now: Moment, are_clients_near: bool) {
+        self.shards().for_each(Shard::checkpointed);
+        self.saving_bytes = 0;
+        let can_wait = are_clients_near && self.wants().all(|it| it.urgency < Urgency::Stalled);
+        let gap = INSTALL_GAP.min(INSTALL_SPREAD / self.saving.len().max(1) as u32);
+        let moments = (0..).map(|place| now + gap * place * u32::from(can_wait));
+        self.saved.extend(moments.zip(self.saving.drain(..)));
+    }
+
+    pub fn next_to_install(&mut self, now: Moment) -> Option<Staged> {
+        self.saved.pop_front_if(|(due, _)| *due <= now).map(|(_, staged)| staged)
+    }
+
+    fn shards(&mut self) -> impl Iterator<Item = &mut Shard> {
+        let arriving = self.senders.values_mut().filter_map(|sender| sender.staging.as_mut());
+        arriving.chain(&mut self.finished).chain(&mut self.saving).map(|(_, shard)| shard)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flotilla_types::{Incarnation, ShardId};
+
+    use super::*;
+    use crate::format::frame::LiveHeader;
+    use crate::replica::raft::entries::EntryId;
+    use crate::replica::raft::membership::Membership;
+    use crate::replica::raft::numbers::{LogIndex, Term};
+
+    /// What a strained node grants a sender that uses all its credit, in two seconds.
+    fn granted_bytes(urgency: Urgency) -> u64 {
+        let (me, peer) = (Identity { node: NodeId(1), incarnation: Incarnation(1) }, NodeId(2));
+        let mut intake = Intake::new(me, &Config::default());
+        intake.begin_session(peer, 0);
+        for now in (1..=200).map(|step| Moment(0) + GRANT_INTERVAL * step) {
+            intake.on_want(peer, Want { urgency, ..Want::default() }, now, now);
+            intake.on_heartbeat(now, now, GRANT_INTERVAL, Strain::Present, &Peers::default());
+            intake.grant(now, true, |_, _| {});
+            let sender = intake.senders.get_mut(&peer).unwrap();
+            sender.received_bytes = sender.grant.limit_bytes;
+        }
+        intake.senders[&peer].received_bytes
+    }
+
+    #[test]
+    fn a_shard_that_is_down_until_this_node_catches_up_gets_the_whole_budget() {
+        assert!(granted_bytes(Urgency::AtRisk) < 16 << 20);
+        assert!(granted_bytes(Urgency::Stalled) > 500 << 20);
+    }
+
+    #[test]
+    fn only_the_disk_that_the_group_admitted_takes_a_snapshot() {
+        let membership =
+            Membership::founding([1, 2].map(|n| (NodeId(n), Incarnation(1))).into_iter());
+        let [to, from] = [0, 1].map(|member| membership.members[member].id);
+        let applied = EntryId { term: Term(1), index: LogIndex(1) };
+        let header =
+            SnapshotHeader { shard: ShardId(0), from, to, term: Term(1), applied, membership };
+        for (incarnation, is_taken) in [(Incarnation(1), true), (Incarnation(2), false)] {
+            let mut intake =
+                Intake::new(Identity { node: to.node, incarnation }, &Config::default());
+            intake.begin_session(from.node, 0);
+            for (tag, body) in [(SNAPSHOT_BEGIN, header.encode()), (SNAPSHOT_END, Vec::new())] {
+                intake.on_snapshot_section(from.node, tag, body.into(), || Slot(0)).unwrap();
+            }
+            assert_eq!(intake.has_finished_snapshots(), is_taken);
+        }
+    }
+
+    #[test]
+    fn frames_that_arrive_keep_a_snapshot_although_the_senders_wants_are_lost() {
+        let (me, peer) = (Identity { node: NodeId(1), incarnation: Incarnation(1) }, NodeId(2));
+        let mut intake = Intake::new(me, &Config::default());
+        intake.begin_session(peer, 0);
+        let mut peers = Peers::default();
+        peers.on_link_up(peer, Incarnation(2), Moment(0));
+        let heartbeat = LiveHeader { number: 1, hears_you: true, ..LiveHeader::default() };
+        peers.on_heartbeat(peer, &heartbeat, Moment(0), Moment(0));
+
+        let mut first_frame = vec![0; 8];
+        first_frame.push(1);
+        assert_eq!(intake.accept(peer, &mut Decoder(&first_frame)), Ok(true));
+        let later = Moment(0) + 2 * STAGING_LIFETIME;
+        intake.on_heartbeat(later, later, GRANT_INTERVAL, Strain::Absent, &peers);
+        assert_eq!(intake.senders[&peer].excused_at, later);
+    }
+
+    #[test]
+    fn a_frame_of_an_earlier_session_is_refused() {
+        let (me, peer) = (Identity { node: NodeId(1), incarnation: Incarnation(1) }, NodeId(2));
+        let mut intake = Intake::new(me, &Config::default());
+        intake.begin_session(peer, 1);
+        let first_frame_of_stream_0 = [0, 0, 0, 0, 0, 0, 0, 0, 1];
+        assert_eq!(intake.accept(peer, &mut Decoder(&first_frame_of_stream_0)), Ok(false));
+    }
+}

@@ -1,0 +1,102 @@
+//! The sending end of the bulk channel: within the receiver's grant, and reliable for a session.
+//!
+//! The receiver takes frames only in order, and we resend those that it has not acknowledged. So one
+//! lost frame does not restart a snapshot of gigabytes.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_types::Moment;
+use flotilla_types::codec::Encode;
+
+use crate::format::frame::Grant;
+
+/// And twice the link's lag. Frames that are only slow would each queue behind their own copies, so it
+/// doubles for as long as none arrives.
+const RESEND_AFTER: Duration = Duration::from_millis(500);
+const MOST_DOUBLINGS: u32 = 2;
+
+#[derive(Default)]
+pub struct Stream {
+    /// Sections for the next frame.
+    pub outgoing: Vec<u8>,
+    unsent: Vec<Vec<u8>>,
+    grant: Option<Grant>,
+    sent_frames: u64,
+    pushed_bytes: u64,
+    /// Bounded by the grant.
+    unacknowledged: VecDeque<Vec<Bytes>>,
+    progress_at: Moment,
+    doublings: u32,
+}
+
+impl Stream {
+    pub fn on_grant(&mut self, grant: Grant, now: Moment) {
+        let outstanding = self.sent_frames.saturating_sub(grant.received_frames) as usize;
+        let acknowledged = self.unacknowledged.len().saturating_sub(outstanding);
+        if self.unacknowledged.drain(..acknowledged).len() > 0 {
+            (self.progress_at, self.doublings) = (now, 0);
+        }
+        self.grant = Some(grant);
+    }
+
+    /// Any credit buys a whole chunk. The overdraft is repaid from the next grant.
+    pub fn credit_bytes(&self) -> usize {
+        let owed = self.pushed_bytes + self.outgoing.len() as u64;
+        self.grant.map_or(0, |grant| grant.limit_bytes.saturating_sub(owed) as usize)
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.outgoing.is_empty() && self.unsent.is_empty() && self.unacknowledged.is_empty()
+    }
+
+    /// Gives `sections` a frame of their own.
+    pub fn push_frame(&mut self, sections: Vec<u8>) {
+        if !sections.is_empty() {
+            self.pushed_bytes += sections.len() as u64;
+            self.unsent.push(sections);
+        }
+    }
+
+    pub fn take_frames(&mut self, now: Moment, lag: Duration, mut send: impl FnMut(Vec<Bytes>)) {
+        if self.unacknowledged.is_empty() {
+            self.progress_at = now;
+        } else if self.progress_at + (RESEND_AFTER + 2 * lag) * (1 << self.doublings) <= now {
+            self.unacknowledged.iter().cloned().for_each(&mut send);
+            (self.progress_at, self.doublings) = (now, MOST_DOUBLINGS.min(self.doublings + 1));
+        }
+        let Some(grant) = self.grant else { return };
+        let outgoing = std::mem::take(&mut self.outgoing);
+        self.push_frame(outgoing);
+        for sections in self.unsent.drain(..) {
+            self.sent_frames += 1;
+            let mut header = Vec::new();
+            header.fixed(grant.stream);
+            header.varint(self.sent_frames);
+            let frame = vec![header.into(), sections.into()];
+            self.unacknowledged.push_back(frame.clone());
+            send(frame);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_frame_is_not_sent_again_before_it_can_have_been_acknowledged() {
+        let sent_at_ms = |lag| {
+            let (mut stream, mut sent) = (Stream::default(), Vec::new());
+            stream.on_grant(Grant::default(), Moment(0));
+            stream.push_frame(vec![7]);
+            for ms in (0..8000).step_by(100) {
+                stream.take_frames(Moment(ms * 1000), lag, |_| sent.push(ms));
+            }
+            sent
+        };
+        assert_eq!(sent_at_ms(Duration::ZERO), [0, 500, 1500, 3500, 5500, 7500]);
+        assert_eq!(sent_at_ms(Duration::from_secs(1)), [0, 2500, 7500]);
+    }
+}

@@ -1,0 +1,190 @@
+//! Committed entries take effect, in order, and their clients are answered.
+
+use flotilla_shard::{Applied, Change, Fetched, Slot};
+use flotilla_types::{Effects, Error, Written};
+
+use super::Replica;
+use crate::format::LANES;
+use crate::format::message::Body;
+use crate::format::run::EntryKind;
+use crate::replica::raft::membership::Membership;
+use crate::replica::raft::numbers::LogIndex;
+use crate::supervisor::balance::Reason;
+use crate::worker::env::Env;
+use crate::worker::outbox::Outbox;
+use crate::{Job, MalformedCommand, Reply, StopReason};
+
+/// One visit applies or stores no more, so that a shard with a backlog does not hold up the turn.
+const BYTES_PER_VISIT: usize = 256 << 10;
+
+impl Replica {
+    pub(super) fn can_apply(&self, env: &Env) -> bool {
+        self.consensus.entries().applied() < self.consensus.commit()
+            && !self.fetching
+            && !self.removed
+            && self.stopped.is_none()
+            && !env.buffers_full
+    }
+
+    pub(super) fn apply_committed(&mut self, env: &Env, out: &mut Outbox) {
+        while let Some(next) = self.apply_commands(env, out) {
+            self.adopt(next, self.consensus.entries().applied().next(), env, out);
+            self.finish_entry(env, out);
+        }
+    }
+
+    /// Stops at a change of membership, which takes a visit, and returns it.
+    #[inline]
+    pub(super) fn apply_commands(&mut self, env: &Env, out: &mut Outbox) -> Option<Membership> {
+        // Full buffers are noticed only between turns, so one turn must not overfill them by itself.
+        let has_room = out.applied_bytes < env.config.checkpoint_bytes / LANES;
+        (has_room && self.can_apply(env)).then_some(())?;
+        let (mut bytes, buffered) = (0, self.state.buffered_bytes());
+        while self.can_apply(env)
+            && bytes < BYTES_PER_VISIT
+            && self.state.buffered_bytes() < buffered + BYTES_PER_VISIT
+        {
+            let index = self.consensus.entries().applied().next();
+            let entry =
+                self.consensus.entries().from(index).iter().next().expect("it is committed");
+            bytes += entry.data.len() + 64;
+            if entry.kind == EntryKind::Membership {
+                return Some(Membership::from_entry(entry.data));
+            } else if !entry.data.is_empty() {
+                if self.role.leads() {
+                    self.uncounted.resume(env);
+                } else {
+                    self.uncounted.restart(env);
+                }
+                let leads = self.role.leads();
+                let has_subscribers = leads && out.subscriptions.len() > 0;
+                let mut notify = |change: &Change| out.subscriptions.on_change(change);
+                match self.state.apply(entry.data, env.view, has_subscribers.then_some(&mut notify))
+                {
+                    // Moving the outcome would wait for the stores to the buffer, which is cold.
+                    Applied::Done(_) if !leads => {}
+                    Applied::Done(outcome) => self.answer(index, outcome, env, out),
+                    Applied::Malformed(error) => {
+                        out.malformed.push(MalformedCommand {
+                            shard: self.shard,
+                            index: index.0,
+                            error,
+                        });
+                        self.stop(StopReason::Malformed, env, out);
+                        break;
+                    }
+                    Applied::Needs(mut fetch) => {
+                        let later = self.consensus.entries().from(index.next()).iter();
+                        let later = later.filter(|entry| entry.kind == EntryKind::Command);
+                        self.state.read_ahead(&mut fetch, later.map(|entry| entry.data));
+                        self.fetching = true;
+                        out.jobs.push(Job::fetch(self.shard, self.state.slot(), fetch));
+                        self.note_backlog(env, out);
+                        break;
+                    }
+                }
+            }
+            self.finish_entry(env, out);
+        }
+        out.applied_bytes += self.state.buffered_bytes().saturating_sub(buffered);
+        None
+    }
+
+    #[inline]
+    fn finish_entry(&mut self, env: &Env, out: &mut Outbox) {
+        self.end_subscriptions_if_restoring(out);
+        self.consensus.mark_next_applied();
+        self.capture_for_scrub(env);
+        out.counters.entries_applied += 1;
+    }
+
+    /// A restore adds records without appending them, so a subscription that outlived it would have a gap.
+    fn end_subscriptions_if_restoring(&mut self, out: &mut Outbox) {
+        if self.role.leads()
+            && let Err(error) = self.state.check_serving()
+        {
+            out.subscriptions.end_shard(self.shard, error);
+        }
+    }
+
+    #[inline]
+    pub(super) fn evict(&mut self, env: &Env, out: &mut Outbox) {
+        self.consensus.evict(self.replicated, env.entry_window_bytes, &mut out.spare_entries);
+    }
+
+    pub(super) fn on_fetched(&mut self, slot: Slot, fetched: Fetched, env: &Env, out: &mut Outbox) {
+        // A snapshot may have replaced the state that asked.
+        if slot == self.state.slot() {
+            let was_full = std::mem::take(&mut self.has_said_full) || self.is_backlog_full(env);
+            self.state.supply(fetched);
+            self.fetching = false;
+            if was_full {
+                self.ask_for_more(env, out);
+            }
+        }
+    }
+
+    /// Proposals end with the leadership that made them, so an index alone identifies one, and the
+    /// retries that have joined it.
+    fn answer(
+        &mut self,
+        index: LogIndex,
+        outcome: Result<Effects, Error>,
+        env: &Env,
+        out: &mut Outbox,
+    ) {
+        let Some(lead) = self.role.leader_mut() else { return };
+        let Some(proposal) = lead.proposals.pop_front_if(|it| it.index == index) else { return };
+        let (shard, term, leader) = (self.shard, lead.term, env.me.node);
+        let written = |effects| Reply::Written(Written { effects, shard, term: term.0, leader });
+        let reply = outcome.map_or_else(Reply::Failed, written);
+        while let Some(retry) = lead.proposals.pop_front_if(|it| it.index == index) {
+            out.replies.push((retry.ticket, reply.clone()));
+        }
+        if lead.proposals.is_empty() && lead.proposals.capacity() <= 16 {
+            out.spare_proposals.give_back(std::mem::take(&mut lead.proposals));
+        }
+        out.replies.push((proposal.ticket, reply));
+        out.counters.writes += 1;
+        out.counters.commit_micros += (env.now - proposal.proposed_at).as_micros() as u64;
+    }
+
+    /// `next` is the entry at `index`.
+    pub(super) fn adopt(&mut self, next: Membership, index: LogIndex, env: &Env, out: &mut Outbox) {
+        if next.has_removed(self.id) {
+            // By now it may be the last copy. So it stays a learner, and asks: see `quarantine`.
+            return self.consensus.forget_leader();
+        }
+        out.membership_changed = true;
+        self.as_leader(|this, lead| {
+            // Any other joint step leaves a learner, whose removal follows.
+            if this.membership.is_joint() && next.learners().next().is_none() {
+                lead.growth_index = LogIndex::MAX;
+            }
+            let leaving: Vec<_> =
+                this.others().filter(|it| next.get(it.id).is_none()).copied().collect();
+            for member in leaving {
+                this.end_lag(lead, member.id, out);
+                this.end_refill(lead, member.id, out);
+                this.tell(member.id, Body::Removed, out);
+            }
+        });
+        self.consensus.change_membership(&self.membership, &next);
+        let was_full_voter = self.is_full_voter();
+        self.membership = next;
+        self.doubt_once_if_promoted(was_full_voter, index, env, out);
+        self.check_incarnation(env.me.incarnation);
+        if self.role.leads() && !self.is_voter() {
+            // Raft would carry on leading, and panic at its own removal.
+            self.step_down(Reason::Removed, env, out);
+        }
+        if self.consensus.leader().is_some_and(|leader| self.membership.has_removed(leader)) {
+            // The fast path would otherwise go on obeying it.
+            self.consensus.forget_leader();
+        }
+        if self.consensus.leader().is_none() {
+            // The new members may be able to elect where the old could not.
+            self.as_candidate(|_, election| election.reconsider(env.now));
+        }
+    }
+}

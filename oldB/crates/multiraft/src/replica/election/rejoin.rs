@@ -1,0 +1,267 @@
+//! Strict rejoin, for a replica whose node cannot prove its disk current.
+//!
+//! [`StrictRejoin`] has the rules. This carries its questions and reports, and keeps up with a
+//! membership that may have changed since the copy was made.
+
+use std::time::Duration;
+
+use flotilla_placement::NodeState;
+use flotilla_types::{Error, Moment, NodeId, ShardId};
+use flotilla_witness::{StrictRejoin, Voters};
+
+use crate::Suspicion;
+use crate::format::message::{Body, Message};
+use crate::format::run::EntryKind;
+use crate::replica::Replica;
+use crate::replica::raft::entries::EntryId;
+use crate::replica::raft::membership::{Member, Membership, ReplicaId};
+use crate::replica::raft::numbers::{LogIndex, Term};
+use crate::worker::env::Env;
+use crate::worker::outbox::{Outbox, Route};
+
+/// For a peer that is up but has no replica yet. Lost frames are repaired sooner, by a resync.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+pub struct Rejoin {
+    rules: StrictRejoin<ReplicaId, EntryId>,
+    /// The newest that anyone knows to be committed, and how far that one had committed.
+    membership: Membership,
+    commit: LogIndex,
+    ask_at: Moment,
+    /// An operator has given up on those that have not reported.
+    excuses_all: bool,
+}
+
+impl Rejoin {
+    pub fn wake_at(&self) -> Moment {
+        self.ask_at
+    }
+}
+
+struct Group<'a> {
+    membership: &'a Membership,
+    me: ReplicaId,
+    env: &'a Env<'a>,
+    shard: ShardId,
+    excuses_all: bool,
+}
+
+impl Voters<ReplicaId> for Group<'_> {
+    fn others(&self) -> impl Iterator<Item = ReplicaId> {
+        self.membership.voters().map(|voter| voter.id).filter(|&id| id != self.me)
+    }
+
+    fn is_quorum(&self, agrees: impl Fn(ReplicaId) -> bool) -> bool {
+        self.membership.has_quorum(|voter| agrees(voter.id))
+    }
+
+    fn is_excused(&self, peer: ReplicaId) -> bool {
+        let is_lost = self.membership.get(peer).is_some_and(|it| is_given_up(it, self.env));
+        self.excuses_all || is_lost && !self.may_have_moved_on()
+    }
+}
+
+impl Group<'_> {
+    /// The group may have left a peer before that was emptied. Only the map then says where to.
+    fn may_have_moved_on(&self) -> bool {
+        let mut peers = self.others().filter_map(|it| self.env.peers.up(it.node));
+        peers.any(|it| it.heartbeat.map_version > self.env.map_version())
+            || absent_successors(self.shard, self.membership, self.env).next().is_some()
+    }
+}
+
+/// A peer whose disk is gone will never answer. Without any sign that ours is the second bad
+/// disk of the group, that must not stop the shard for ever.
+fn is_given_up(peer: &Member, env: &Env) -> bool {
+    env.has_lost(peer) && env.suspicion != Some(Suspicion::Restored)
+}
+
+/// The nodes out of reach that the map names, and that are not voters in `membership`. The group may
+/// have grown or moved to them since a copy was made, and any of them could then convict it.
+fn absent_successors(
+    shard: ShardId,
+    membership: &Membership,
+    env: &Env,
+) -> impl Iterator<Item = NodeId> {
+    let is_seated = move |node| env.map?.node(node).map(|it| it.state != NodeState::Removed);
+    env.target(shard).iter().copied().filter(move |&node| {
+        node != env.me.node
+            && membership.voters().all(|it| it.id.node != node)
+            && is_seated(node) == Some(true)
+            && env.peers.up(node).is_none()
+    })
+}
+
+fn absent_voters(membership: &Membership, env: &Env) -> impl Iterator<Item = NodeId> {
+    membership.voters().filter(|it| !env.is_up(it) && !is_given_up(it, env)).map(|it| it.id.node)
+}
+
+impl Replica {
+    /// Call before the replica's first visit.
+    pub fn rejoin_strictly(&mut self) {
+        self.rejoin = Some(Box::new(Rejoin {
+            rules: StrictRejoin::default(),
+            membership: self.committed_membership(),
+            commit: self.consensus.commit(),
+            ask_at: Moment(0),
+            excuses_all: false,
+        }));
+    }
+
+    /// A replica is born a learner. One that is born a voter, on a disk that may have been
+    /// restored, may have lived and voted before.
+    pub fn inherit_suspicion(&mut self, earlier: Option<Replica>, env: &Env) {
+        match earlier.filter(|earlier| earlier.id == self.id) {
+            Some(earlier) => self.rejoin = earlier.rejoin,
+            None if env.suspicion.is_some() && self.is_voter() => self.rejoin_strictly(),
+            None => {}
+        }
+    }
+
+    /// For an operator, who has seen that a majority is left and that the rest will never report.
+    pub(in crate::replica) fn excuse_silent_peers(&mut self) {
+        self.rejoin.iter_mut().for_each(|rejoin| rejoin.excuses_all = true);
+    }
+
+    /// The nodes that this replica's rejoin waits for, and that are out of reach.
+    pub fn awaited_peers(&self, env: &Env) -> impl Iterator<Item = NodeId> {
+        self.rejoin.iter().flat_map(|rejoin| {
+            let membership = &rejoin.membership;
+            let has_lost_one = membership.voters().any(|it| env.has_lost(it));
+            let successors = absent_successors(self.shard, membership, env);
+            absent_voters(membership, env).chain(successors.filter(move |_| has_lost_one))
+        })
+    }
+
+    /// Why the shard can have no leader, if one replica waits to be confirmed by another that is absent.
+    pub(in crate::replica) fn unconfirmed(&self, env: &Env) -> Option<Error> {
+        let (node, absent) = match self.rejoin {
+            Some(_) => (self.id.node, self.awaited_peers(env).next()?),
+            None => {
+                let asker = self.asker.filter(|&it| env.peers.up(it).is_some())?;
+                let counts = |it: &Member| it.id.node != asker && env.is_up(it);
+                let mut absent = absent_voters(&self.membership, env);
+                (asker, absent.next().filter(|_| !self.membership.has_quorum(counts))?)
+            }
+        };
+        Some(Error::Unconfirmed { node, absent })
+    }
+
+    /// A peer that rejoins takes no part in Raft until it has been confirmed. After that it stands in no
+    /// election, and may vote for no other log than this one, until it has caught up.
+    pub(in crate::replica) fn note_asker(&mut self, message: &Message) {
+        match message.body {
+            Body::Enquire { .. } => self.asker = Some(message.from.node),
+            Body::Attest { .. } | Body::AskStatus { .. } | Body::Status(_) | Body::NotLeading => {}
+            Body::AskIfComplete | Body::Complete { .. } => {}
+            _ => _ = self.asker.take_if(|it| *it == message.from.node),
+        }
+    }
+
+    /// Whether it is a full member, in a group that is not changing.
+    pub fn is_seated(&self) -> bool {
+        self.is_voter() && !self.membership.is_joint()
+    }
+
+    /// Whether Raft may see `message`.
+    pub(in crate::replica) fn rejoin_allows(&self, message: &Message, out: &mut Outbox) -> bool {
+        let Some(rejoin) = self.rejoin.as_deref() else { return true };
+        match message.body {
+            Body::Enquire { .. } | Body::Attest { .. } => true,
+            Body::AskStatus { .. } | Body::Status(_) => true,
+            _ if rejoin.rules.is_asking() => {
+                // The group has moved on, perhaps from every voter that we know. A leader that has
+                // reported already may also have removed, since then, a voter that we wait for.
+                let is_ping = matches!(message.body, Body::Ping { .. });
+                if is_ping || !rejoin.membership.get(message.from).is_some_and(Member::votes) {
+                    self.tell(message.from, Body::Enquire { round: 0 }, out);
+                }
+                false
+            }
+            Body::Vote { last, .. } => rejoin.rules.is_good_enough(last),
+            _ => true,
+        }
+    }
+
+    pub(in crate::replica) fn continue_rejoin(&mut self, env: &Env, out: &mut Outbox) {
+        let Some(mut rejoin) = self.rejoin.take() else { return };
+        if env.suspicion.is_none() {
+            // An operator has vouched for the disk, so it has forgotten nothing.
+            out.dropped_messages |= rejoin.rules.is_asking();
+            return;
+        }
+        if rejoin.rules.is_asking() {
+            let (membership, excuses_all) = (&rejoin.membership, rejoin.excuses_all);
+            let group = Group { membership, me: self.id, env, shard: self.shard, excuses_all };
+            // A sole voter has nobody to ask.
+            let may_conclude = group.others().next().is_some()
+                || env.map.is_some()
+                    && absent_successors(self.shard, membership, env).next().is_none();
+            if may_conclude && let Some(term) = rejoin.rules.conclude(&group) {
+                self.consensus.enter_term_without_vote(Term(term));
+                rejoin.ask_at = Moment::NEVER;
+                out.dropped_messages = true;
+            } else if env.review.is_some() || rejoin.ask_at <= env.now {
+                self.ask(&mut rejoin, env, out);
+            }
+        }
+        let Rejoin { rules, membership, .. } = &mut *rejoin;
+        rules.forget(|peer| membership.get(peer).is_some_and(|it| is_given_up(it, env)));
+        if rejoin.rules.is_good_enough(self.consensus.last()) {
+            self.doubt_everyone(&rejoin.membership);
+        } else {
+            self.rejoin = Some(rejoin);
+        }
+    }
+
+    fn ask(&self, rejoin: &mut Rejoin, env: &Env, out: &mut Outbox) {
+        let in_reach = rejoin.membership.voters().filter(|it| it.id != self.id && env.is_up(it));
+        let in_reach: Vec<_> = in_reach.map(|voter| voter.id).collect();
+        let (peers, round) = rejoin.rules.ask(&in_reach);
+        rejoin.ask_at = if peers.is_empty() { Moment::NEVER } else { env.now + ASK_AGAIN_AFTER };
+        for peer in peers {
+            self.tell(peer, Body::Enquire { round }, out);
+        }
+    }
+
+    /// The answer waits for our disk: a log that nobody turns out to hold could never be matched.
+    /// It waits even if this replica has nothing to sync, since the batch may hold the asker's fence.
+    pub(in crate::replica) fn on_enquire(
+        &mut self,
+        from: ReplicaId,
+        round: u64,
+        env: &Env,
+        out: &mut Outbox,
+    ) {
+        let (last, commit) = (self.consensus.last(), self.consensus.commit());
+        let membership = Box::new(self.committed_membership());
+        self.record_changes(env, out);
+        self.record_doubts(env, out);
+        let message = self.message(from, Body::Attest { round, last, commit, membership });
+        out.send(Route::AfterSync, self.shard, &message);
+        out.has_attested = true;
+    }
+
+    pub(in crate::replica) fn on_attest(&mut self, message: Message, env: &Env) {
+        let Some(rejoin) = self.rejoin.as_mut().filter(|it| it.rules.is_asking()) else { return };
+        let Body::Attest { round, last, commit, membership } = message.body else { return };
+        rejoin.rules.on_report(message.from, round, message.term.0, last);
+        if commit > rejoin.commit {
+            if *membership != rejoin.membership {
+                rejoin.membership = *membership;
+                rejoin.ask_at = env.now;
+            }
+            rejoin.commit = commit;
+        }
+    }
+
+    pub fn committed_membership(&self) -> Membership {
+        let entries = self.consensus.entries();
+        let committed =
+            entries.range(entries.applied().next()..self.consensus.commit().next()).iter();
+        match committed.filter(|entry| entry.kind == EntryKind::Membership).last() {
+            Some(change) => Membership::from_entry(change.data),
+            None => self.membership.clone(),
+        }
+    }
+}

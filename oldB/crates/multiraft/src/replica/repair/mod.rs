@@ -1,0 +1,29 @@
+//! How a replica's damage is found and mended, and how a group without a majority is rescued.
+
+pub mod borrow;
+mod quarantine;
+mod refill;
+pub mod reread;
+pub mod rescue;
+pub mod scrub;
+pub mod stopped;
+
+use super::Replica;
+use super::raft::membership::ReplicaId;
+use super::raft::numbers::Term;
+use crate::ReplicaOrder;
+use crate::worker::env::Env;
+use crate::worker::outbox::Outbox;
+
+impl Replica {
+    pub(super) fn obey(&mut self, order: ReplicaOrder, env: &Env, out: &mut Outbox) {
+        match order {
+            ReplicaOrder::Rescue(high_water) => self.rescue(high_water, env, out),
+            ReplicaOrder::Excuse => self.excuse_silent_peers(),
+            ReplicaOrder::Fence => self.fence(env, out),
+            ReplicaOrder::Borrow { node, serial, planned_in } => {
+                self.borrow_from(ReplicaId { node, serial }, Term(planned_in), env, out)
+            }
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! A replica that an earlier incarnation of its node left behind.
+//!
+//! A node that cannot trust its log or its votes begins a new incarnation, and keeps its data. Each member
+//! of a group belongs to one incarnation, so all the replicas there are then quarantined: they never vote,
+//! acknowledge or answer again, and their groups treat them as gone. But any of them may be its
+//! shard's last copy, so quarantine ends in only three ways:
+//!
+//! - A leader's snapshot for the new incarnation is durable here, and takes its place.
+//! - The shard has moved away, and its group says that it has a leader and all its voters.
+//! - An operator chooses it to carry on from: see `rescue`.
+//!
+//! A replica that a rescue has passed over is *fenced*, and kept on the same terms: the copy that
+//! was chosen may yet turn out to be damaged. That is recorded, since a restart also forgets
+//! damage, and two such replicas would then be a majority of the old group.
+//!
+//! No replica goes merely because its log holds its own removal, which it may apply long after the
+//! others have been lost. It goes when a member of its group tells it to.
+
+use flotilla_types::Incarnation;
+
+use crate::format::message::{Body, Message};
+use crate::replica::{Replica, answer_absent};
+use crate::supervisor::balance::Reason;
+use crate::worker::env::Env;
+use crate::worker::outbox::Outbox;
+
+impl Replica {
+    /// Call after recovery, and whenever the membership changes.
+    pub fn check_incarnation(&mut self, incarnation: Incarnation) {
+        self.quarantined =
+            self.membership.get(self.id).is_none_or(|me| me.incarnation != incarnation);
+    }
+
+    pub fn is_quarantined(&self) -> bool {
+        self.quarantined || self.fenced
+    }
+
+    pub(in crate::replica) fn on_message_in_quarantine(
+        &mut self,
+        message: Message,
+        env: &Env,
+        out: &mut Outbox,
+    ) {
+        if message.body == Body::Removed {
+            let awaits_snapshot = env.target(self.shard).contains(&env.me.node);
+            self.removed |= message.to == self.id && !awaits_snapshot;
+        } else if let Body::Status(status) = message.body {
+            out.statuses.push((self.shard, message.from, *status));
+        } else {
+            // The rescue never came, or was undone by a restore. So its group must replace it.
+            let is_led = matches!(message.body, Body::Append { .. } | Body::Ping { .. });
+            if is_led && message.to == self.id && !self.quarantined {
+                self.tell(message.from, Body::Diverged { replica: self.id }, out);
+            }
+            answer_absent(self.shard, &message, out);
+        }
+    }
+
+    pub(in crate::replica) fn on_removed(
+        &mut self,
+        message: &Message,
+        env: &Env,
+        out: &mut Outbox,
+    ) {
+        // After a rescue, only a later rescue can overrule our idea of the group.
+        let is_stale =
+            self.membership.has_removed(message.from) && message.term <= self.consensus.term();
+        if message.to != self.id || is_stale {
+            return;
+        }
+        if message.body == Body::Removed {
+            self.removed = true;
+        } else {
+            self.fence(env, out);
+        }
+    }
+
+    pub(in crate::replica) fn fence(&mut self, env: &Env, out: &mut Outbox) {
+        self.set_fenced(true, env, out);
+        self.rejoin = None;
+        self.step_down(Reason::Removed, env, out);
+    }
+
+    pub(in crate::replica) fn set_fenced(&mut self, fenced: bool, env: &Env, out: &mut Outbox) {
+        if std::mem::replace(&mut self.fenced, fenced) != fenced {
+            self.records(out).fenced(fenced);
+            self.note_recorded(env);
+        }
+    }
+
+    /// `message` is from a replica that the group has removed. It keeps its copy until the group is
+    /// whole, and is fenced meanwhile unless it merely asks, which does no harm.
+    pub(in crate::replica) fn on_message_from_removed(
+        &self,
+        message: &Message,
+        env: &Env,
+        out: &mut Outbox,
+    ) {
+        let merely_asks = message.to.serial == 0
+            || matches!(message.body, Body::Enquire { .. } | Body::AskStatus { .. });
+        let is_whole = self.consensus.leader().is_some()
+            && self.stopped.is_none()
+            && self.membership.voters().count() >= env.target(self.shard).len();
+        if is_whole {
+            self.tell(message.from, Body::Removed, out);
+        } else if !merely_asks {
+            self.tell(message.from, Body::Fenced, out);
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! Entries that fail their seals, because some node's memory has altered them.
+//!
+//! A follower neither logs nor acknowledges them, and tells its leader. Only the leader can tell whose
+//! copy is bad. If it is its own, it stops as if its disk were damaged, and the next leader refills it.
+//! An entry that is altered after it was acknowledged stops its replica when it is applied.
+
+use flotilla_shard::View;
+
+use super::followers::Lag;
+use crate::format::message::{Body, Message};
+use crate::replica::Replica;
+use crate::supervisor::balance::Reason;
+use crate::worker::env::Env;
+use crate::worker::outbox::Outbox;
+use crate::{Memory, StopReason};
+
+impl Replica {
+    /// Whether `message` must be dropped.
+    pub(super) fn refuse_if_altered(&self, message: &Message, out: &mut Outbox) -> bool {
+        let is_altered = matches!(&message.body, Body::Append { entries, .. } if !entries.as_slice().is_intact());
+        if is_altered {
+            out.counters.altered_appends += 1;
+            self.tell(message.from, Body::Altered, out);
+            out.dropped_messages = true;
+        }
+        is_altered
+    }
+
+    #[cold]
+    pub(in crate::replica) fn on_altered(
+        &mut self,
+        message: &Message,
+        env: &Env,
+        out: &mut Outbox,
+    ) {
+        if !self.role.leads() {
+            return;
+        }
+        let entries = self.consensus.entries();
+        if !entries.from(entries.first_cached()).is_intact() {
+            // One that is stopped already leads only to pass on its log, which it cannot.
+            self.step_down(Reason::Stopped, env, out);
+            return self.stop(StopReason::Damaged, env, out);
+        }
+        // What came from the cache is sent again after the resync. What came from the WAL may
+        // have been written so, and a snapshot passes over it.
+        self.as_leader(|this, lead| {
+            let to = message.from;
+            if lead.followers.lag(to).is_some_and(Lag::is_from_log)
+                || lead.followers.gap_feed(to).is_some()
+            {
+                this.on_catch_up_failed(lead, to, true, env, out);
+            }
+        });
+    }
+
+    /// Its log may be the longest, and would win each election, though no follower can take it.
+    pub(in crate::replica) fn would_lead_in_vain(&self, env: &Env) -> bool {
+        let entries = self.consensus.entries();
+        !entries.from(entries.applied().next()).is_intact()
+            && self.membership.has_quorum(|it| it.id != self.id && env.is_up(it))
+    }
+
+    pub fn flip_in_memory(&mut self, memory: Memory, text: &[u8], view: &dyn View) -> bool {
+        match memory {
+            Memory::Entries => self.consensus.flip_in_entries(text),
+            Memory::Buffer => self.state.flip_in_buffer(text),
+            Memory::Rows { partition, name } => {
+                self.state.flip_in_rows(partition, name, text, view)
+            }
+        }
+    }
+}

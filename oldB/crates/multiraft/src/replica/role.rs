@@ -1,0 +1,119 @@
+//! A replica's role, and the state that exists only in it. Only this module changes the role.
+//!
+//! What only a leader may do takes a [`Leadership`] as an argument, so it cannot be called
+//! without one. The same goes for a candidate and its [`Election`].
+
+use super::Replica;
+use super::election::Election;
+use super::replication::leadership::Leadership;
+use crate::replica::raft::Standing;
+use crate::supervisor::balance::Reason;
+use crate::worker::env::Env;
+use crate::worker::outbox::Outbox;
+
+pub enum Role {
+    /// Its leader's node is up, so it needs no timer.
+    Follower,
+    /// It knows of no live leader. It campaigns when its turn comes, if it may.
+    Candidate(Box<Election>),
+    /// Invariant: exactly while Raft says that this replica leads, in that term.
+    Leader(Box<Leadership>),
+    /// The state is with the caller of [`Replica::as_leader`] or [`Replica::as_candidate`].
+    Lent,
+}
+
+impl Role {
+    #[inline]
+    pub fn leads(&self) -> bool {
+        self.leader().is_some()
+    }
+
+    #[inline]
+    pub fn leader(&self) -> Option<&Leadership> {
+        self.assert_not_lent();
+        if let Role::Leader(lead) = self { Some(lead) } else { None }
+    }
+
+    #[inline]
+    pub fn leader_mut(&mut self) -> Option<&mut Leadership> {
+        self.assert_not_lent();
+        if let Role::Leader(lead) = self { Some(lead) } else { None }
+    }
+
+    pub fn election(&self) -> Option<&Election> {
+        self.assert_not_lent();
+        if let Role::Candidate(election) = self { Some(election) } else { None }
+    }
+
+    #[inline]
+    fn assert_not_lent(&self) {
+        assert!(!matches!(self, Role::Lent), "the role's state must be passed as an argument");
+    }
+}
+
+impl Replica {
+    /// Does `work` if this replica leads.
+    #[inline]
+    pub(super) fn as_leader<T>(
+        &mut self,
+        work: impl FnOnce(&mut Replica, &mut Leadership) -> T,
+    ) -> Option<T> {
+        self.role.leader()?;
+        let mut role = std::mem::replace(&mut self.role, Role::Lent);
+        let outcome = role.leader_mut().map(|lead| work(self, lead));
+        self.role = role;
+        outcome
+    }
+
+    /// Does `work` unless this replica leads. A follower first becomes a candidate.
+    pub(super) fn as_candidate(&mut self, work: impl FnOnce(&mut Replica, &mut Election)) {
+        if self.role.leads() {
+            return;
+        }
+        let mut election = match std::mem::replace(&mut self.role, Role::Lent) {
+            Role::Candidate(election) => election,
+            _ => Box::default(),
+        };
+        work(self, &mut election);
+        self.role = Role::Candidate(election);
+    }
+
+    pub(super) fn become_follower(&mut self) {
+        assert!(!self.role.leads(), "a leadership must be wound up");
+        self.role = Role::Follower;
+    }
+
+    pub(super) fn step_down(&mut self, reason: Reason, env: &Env, out: &mut Outbox) {
+        self.consensus.step_down(reason, &mut out.counters.leader_changes);
+        self.track_leadership(env, out);
+    }
+
+    /// Begins or ends a leadership, as Raft has. Follows everything that can change Raft's standing.
+    pub(super) fn track_leadership(&mut self, env: &Env, out: &mut Outbox) {
+        let term = (self.consensus.standing() == Standing::Leader).then(|| self.consensus.term());
+        if self.role.leader().map(|lead| lead.term) == term {
+            return;
+        }
+        let (mut was_handed, mut reason) = (false, Reason::NoLeader);
+        match std::mem::replace(&mut self.role, Role::Follower) {
+            Role::Leader(lead) => self.wind_up(*lead, env, out),
+            Role::Candidate(election) => {
+                (was_handed, reason) = (term == Some(election.handed_term), election.reason)
+            }
+            Role::Follower | Role::Lent => {}
+        }
+        let Some(term) = term else { return };
+        if was_handed {
+            out.counters.transfers += 1;
+        } else {
+            out.counters.elections += 1;
+            out.counters.leader_changes.count(reason);
+        }
+        let mut lead = Box::new(Leadership::new(term, was_handed, env.now));
+        self.inherit_time(&mut lead, env);
+        self.role = Role::Leader(lead);
+        for request in self.waiting.take_all() {
+            self.on_request(request, env, out);
+        }
+    }
+}

@@ -1,0 +1,7 @@
+//! How a replica takes clients' writes and reads.
+
+pub mod read_budget;
+pub mod read_index;
+mod reads;
+pub mod requests;
+pub mod retries;

@@ -1,0 +1,199 @@
+//! What a replica shows of itself to gauges, peers, operators and checks.
+
+use std::sync::Arc;
+
+use flotilla_shard::{Read, View};
+use flotilla_types::{BatchNo, Query};
+
+use super::Replica;
+use crate::api::report::{Kept, Pledge, Report, ShardReport};
+use crate::format::message::{Body, ReplicaStatus};
+use crate::replica::raft::entries::EntryId;
+use crate::replica::raft::membership::{Member, MemberRole, Membership, ReplicaId};
+use crate::worker::env::Env;
+use crate::worker::outbox::Outbox;
+use crate::{Shortfall, StopReason, Suspicion};
+
+/// What a replica adds to its node's gauges.
+#[derive(Clone, Copy, Default)]
+pub struct Footprint {
+    pub leads: bool,
+    pub leaderless: bool,
+    pub rejoining: bool,
+    pub stopped: bool,
+    pub log_only: bool,
+    pub replaying: bool,
+    /// Entries that have been read from its tail, or are being read, to be replayed.
+    pub replay_read_bytes: usize,
+    /// Entries that wait in memory because the replica is stopped.
+    pub stopped_bytes: usize,
+    /// Entries that wait in memory because a follower waits for a read.
+    pub read_backlog_bytes: usize,
+    /// Entries that a log-only replica has yet to apply to its old state.
+    pub gap_bytes: usize,
+    pub quarantined: bool,
+    pub has_own_ages: bool,
+    pub buffered_bytes: usize,
+    pub cached_bytes: usize,
+    pub ahead_id_bytes: usize,
+}
+
+impl Replica {
+    #[inline]
+    pub fn footprint(&self) -> Footprint {
+        Footprint {
+            leads: self.role.leads(),
+            leaderless: self.consensus.leader().is_none(),
+            rejoining: self.rejoin.is_some(),
+            stopped: self.stopped.as_ref().is_some_and(|it| !it.stores_entries()),
+            log_only: self.stopped.as_ref().is_some_and(|it| it.stores_entries()),
+            replaying: self.stop_reason() == Some(StopReason::Replaying),
+            replay_read_bytes: self.replay_read_bytes(),
+            stopped_bytes: (self.stopped.as_ref().filter(|it| !it.stores_entries()))
+                .map_or(0, |_| self.consensus.entries().unapplied_bytes()),
+            read_backlog_bytes: self.read_backlog_bytes() + self.earlier_log_bytes(),
+            gap_bytes: (self.stopped.as_ref())
+                .map_or(0, |it| it.gap.unapplied_bytes - it.gap.own_bytes),
+            quarantined: self.is_quarantined(),
+            has_own_ages: self.has_own_ages(),
+            buffered_bytes: self.buffered_bytes(),
+            cached_bytes: self.cached_bytes(),
+            ahead_id_bytes: self.state.ahead_bytes(),
+        }
+    }
+
+    #[inline]
+    pub fn has_own_ages(&self) -> bool {
+        self.state.has_own_ages()
+    }
+
+    #[inline]
+    pub fn buffered_bytes(&self) -> usize {
+        self.state.buffered_bytes()
+    }
+
+    #[inline]
+    pub fn cached_bytes(&self) -> usize {
+        self.consensus.entries().applied_bytes()
+    }
+
+    pub fn add_to_report(&self, env: &Env, report: &mut Report) {
+        report.latest_epoch = report.latest_epoch.max(self.state.epoch());
+        let serves = self.consensus.has_committed_in_term() && self.stopped.is_none();
+        let Some(lead) = self.role.leader().filter(|_| serves) else { return };
+        report.led.push(self.shard);
+        if let load @ 1.. = lead.load(env) {
+            report.loads.push((self.shard, load));
+        }
+        // Until a group that is growing has left its joint configuration, it needs all its old voters.
+        let seated =
+            self.membership.voters().filter(|voter| voter.role != MemberRole::Incoming).count();
+        let all_complete = self.membership.voters().all(|voter| self.is_complete(lead, voter, env));
+        let is_growing = self.consensus.commit() < lead.growth_index;
+        if !all_complete || is_growing || seated < env.target(self.shard).len() {
+            report.under_replicated.push(self.shard);
+        }
+        if is_growing || !self.is_placed(env) {
+            report.moving.push(self.shard);
+        }
+        if self.has_yet_to_take_max_ages(env) {
+            report.stale_max_ages.push(self.shard);
+        }
+        if self.state.epoch() < env.epoch() {
+            report.in_older_epoch.push(self.shard);
+        }
+    }
+
+    pub fn committed_id(&self) -> EntryId {
+        let commit = self.consensus.commit();
+        self.consensus
+            .entries()
+            .id_at(commit)
+            .expect("no term from the applied entry on is forgotten")
+    }
+
+    pub(super) fn on_ask_status(
+        &self,
+        from: ReplicaId,
+        round: u64,
+        membership: &Membership,
+        env: &Env,
+        out: &mut Outbox,
+    ) {
+        let shortfall = self.shortfall(from, membership, env);
+        let (last, committed) = (self.consensus.last(), self.committed_id());
+        let status = ReplicaStatus { round, last, committed, shortfall };
+        self.tell(from, Body::Status(Box::new(status)), out);
+    }
+
+    /// Why `asker`, which knows these members, cannot count on this replica to carry on without it.
+    fn shortfall(&self, asker: ReplicaId, members: &Membership, env: &Env) -> Option<Shortfall> {
+        let health = env.health;
+        // After a restart it would wait for the asker's replica, even if that had been given up.
+        let may_rejoin_again = env.suspicion == Some(Suspicion::Restored);
+        let remains = |member: &Member| member.id.node != asker.node && env.is_up(member);
+        [
+            (self.stopped.is_some() || self.diverged() == Some(self.id), Shortfall::Stopped),
+            (self.rejoin.is_some() || may_rejoin_again, Shortfall::Rejoining),
+            (health.retiring, Shortfall::Retiring),
+            (
+                health.disk_stalled || health.disk_low || health.disk_critical || health.congested,
+                Shortfall::Disk,
+            ),
+            (self.committed_membership() != *members, Shortfall::OtherMembers),
+            (!members.has_quorum(remains), Shortfall::CutOff),
+        ]
+        .into_iter()
+        .find_map(|(holds, shortfall)| holds.then_some(shortfall))
+    }
+
+    pub fn peek(&self, query: Query, view: &Arc<dyn View>) -> Option<Read> {
+        self.state.read(query, view).ok()
+    }
+
+    pub fn pledge(&self) -> Pledge {
+        let (vote, last) = (self.consensus.vote(), self.consensus.last());
+        Pledge {
+            serial: self.id.serial,
+            term: vote.term.0,
+            voted_for: vote.candidate.map(|candidate| candidate.node),
+            last_term: last.term.0,
+            last_index: last.index.0,
+        }
+    }
+
+    pub fn report(&self, synced: BatchNo, kept: Kept) -> ShardReport {
+        ShardReport {
+            is_idle: self.state.is_idle(),
+            leader: self.consensus.leader().map(|leader| leader.node),
+            term: self.consensus.term().0,
+            voters: self.membership.voters().map(|member| member.id.node).collect(),
+            learners: self.membership.learners().map(|member| member.id.node).collect(),
+            serial: self.id.serial,
+            membership: self.committed_membership(),
+            rejoining: self.rejoin.is_some(),
+            stopped: self.stop_reason(),
+            log_only: self
+                .log_only()
+                .filter(|_| self.lacks_state())
+                .map(|it| {
+                    self.state_that_tail_follows().map_or(it.state, |_| self.consensus.last())
+                })
+                .map(|kept| (kept.term.0, kept.index.0)),
+            gap_filled_to: self.gap_filled_to().map(|it| it.index.0),
+            logged_from: self.consensus.entries().first_logged().0,
+            beyond_log: if self.role.leads() { self.beyond_log() } else { Vec::new() },
+            slot: self.state.slot(),
+            tokens: self.state.tokens(),
+            quarantined: self.quarantined,
+            fenced: self.is_durably_fenced(synced),
+            diverged: self.diverged() == Some(self.id),
+            loan: self.loan_report(synced),
+            kept,
+            last_term: self.consensus.last().term.0,
+            last_index: self.consensus.last().index.0,
+            committed: self.consensus.commit().0,
+            applied: self.consensus.entries().applied().0,
+        }
+    }
+}

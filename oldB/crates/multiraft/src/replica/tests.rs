@@ -1,0 +1,410 @@
+//! Acknowledgements and turns that a run would have to time to the millisecond.
+
+use std::time::Duration;
+
+use flotilla_placement::{ClusterMap, DEFAULT_NEIGHBOURS, Delta, NodeInfo, NodeState, found};
+use flotilla_shard::{Command, Engine, MemEngine, RestoreStep, Shard, Slot};
+use flotilla_types::{
+    BatchNo, ClusterId, Epoch, Incarnation, MaxAgeRule, Moment, NodeId, Now, ShardId, WallTime,
+};
+
+use super::replication::fast_path::Sent;
+use super::{Event, Outcome, Replica, Step};
+use crate::format::frame::{LiveHeader, SnapshotHeader};
+use crate::format::log_only::LogOnly;
+use crate::format::message::{Ballot, Body, Message};
+use crate::format::multi_append::Address;
+use crate::format::run::{Entry, EntryKind};
+use crate::replica::raft::entries::EntryId;
+use crate::replica::raft::numbers::{LogIndex, Term};
+use crate::supervisor::peers::Peers;
+use crate::worker::env::Env;
+use crate::worker::outbox::Outbox;
+use crate::{
+    Channel, Config, Host, Identity, Membership, OneCore, Operation, Recovery, Report, Request,
+    StopReason, Ticket,
+};
+
+fn empty_host() -> Host {
+    let (me, view) =
+        (Identity { node: NodeId(1), incarnation: Incarnation(0) }, MemEngine::default().view());
+    let now = Now { moment: Moment(0), wall: WallTime(0) };
+    let recovery = Recovery::begin(Config::default(), me, 0, view).unwrap();
+    recovery.finish(BatchNo(0), now, &OneCore).unwrap()
+}
+
+fn three_voters() -> Membership {
+    Membership::founding((1..=3).map(|node| (NodeId(node), Incarnation(0))))
+}
+
+/// Node 1 leads term 2, and has applied its log, which all hold. Then it syncs one entry more.
+fn leader_of(membership: Membership, env: &Env) -> Replica {
+    let out = &mut Outbox::default();
+    let mut leader = Replica::found(ShardId(0), membership, Shard::new(Slot(0)), env, out);
+    let hear_from_all = |leader: &mut Replica, body: Body| {
+        for member in &leader.membership.members[1..] {
+            let (from, to, body) = (member.id, leader.id, body.clone());
+            leader.consensus.step(Message { from, to, term: Term(2), body });
+        }
+    };
+    let start = leader.consensus.last();
+    leader.consensus.campaign();
+    for ballot in [Ballot::PreVote, Ballot::Election] {
+        hear_from_all(&mut leader, Body::Voted { ballot, granted: true, commit: start });
+    }
+    leader.track_leadership(env, out);
+    let index = leader.consensus.last().index;
+    hear_from_all(&mut leader, Body::Appended { index, commit: start.index });
+    leader.consensus.on_durable(leader.consensus.last());
+    leader.apply_committed(env, out);
+    assert!(leader.consensus.is_established_leader());
+    leader.consensus.propose(EntryKind::Command, &[b""]);
+    leader.consensus.on_durable(leader.consensus.last());
+    leader
+}
+
+/// Whether the fast path commits the last entry when node 2 acknowledges its index in `term`.
+fn commits(mut leader: Replica, term: Term, env: &Env) -> bool {
+    let (follower, last_index) = (leader.membership.members[1].id, leader.consensus.last().index);
+    let (leader_serial, follower_serial) = (leader.id.serial, follower.serial);
+    let address = Address { shard: ShardId(0), leader_serial, follower_serial, term };
+    let step = Step::Acknowledged(follower.node, Sent { address, last_index, commit: LogIndex(1) });
+    let _: Outcome = leader.step(step, env, &mut Outbox::default());
+    leader.consensus.commit() == last_index
+}
+
+/// It was for whatever entry had that index then.
+#[test]
+fn an_acknowledgement_from_an_earlier_term_commits_nothing() {
+    let host = empty_host();
+    let env = &host.supervisor.env();
+    let commits = |term| commits(leader_of(three_voters(), env), term, env);
+    assert_eq!([Term(1), Term(2)].map(commits), [false, true]);
+}
+
+#[test]
+fn an_outgoing_voter_and_the_leader_are_no_majority_of_a_joint_group() {
+    let (host, grown) = (empty_host(), three_voters().with_learner(NodeId(4), Incarnation(0)));
+    let joint = grown.entering_joint(Some(grown.members[3].id), Some(grown.members[1].id));
+    assert!(!commits(leader_of(joint, &host.supervisor.env()), Term(2), &host.supervisor.env()));
+}
+
+/// A log that ends in a later term may have replaced the end of ours.
+#[test]
+fn a_vote_is_acknowledged_only_as_far_as_the_candidate_must_hold_our_log() {
+    let (host, far) = (empty_host(), NodeId(2));
+    let peers = distant(far);
+    let env = &Env { peers: &peers, ..host.supervisor.env() };
+    let acknowledged = |(term, index)| {
+        let out = &mut Outbox::default();
+        let mut voter = Replica::found(ShardId(0), three_voters(), Shard::new(Slot(0)), env, out);
+        let [to, from] = [0, 1].map(|member| voter.membership.members[member].id);
+        let (commit, last) =
+            (voter.consensus.last(), EntryId { term: Term(term), index: LogIndex(index) });
+        let body = Body::Vote { ballot: Ballot::Election, last, commit };
+        voter.handle(
+            Event::Message(Message { from, to, term: Term(3), body }, Channel::Live),
+            env,
+            out,
+        );
+        (0..=5).map(LogIndex).find(|&index| {
+            let (body, mut expected) = (Body::Appended { index, commit: commit.index }, Vec::new());
+            voter.message(from, body).encode(ShardId(0), None, &mut expected);
+            out.messages
+                .get(&far)
+                .is_some_and(|routes| routes.iter().any(|it| it.ends_with(&expected)))
+        })
+    };
+    let ours = Some(LogIndex::FIRST);
+    assert_eq!([(1, 1), (1, 5), (2, 1), (2, 5)].map(acknowledged), [ours, ours, None, None]);
+}
+
+#[test]
+fn a_distant_leader_that_is_heard_again_during_the_pre_vote_is_kept() {
+    let (host, [far, other], out) = (empty_host(), [2, 3].map(NodeId), &mut Outbox::default());
+    let (config, heartbeat) =
+        (Config::default(), LiveHeader { hears_you: true, ..Default::default() });
+    let mut peers = distant(far);
+    let env = &Env { peers: &peers, ..host.supervisor.env() };
+    let mut follower = Replica::found(ShardId(0), three_voters(), Shard::new(Slot(0)), env, out);
+    let [to, from] = [0, 1].map(|member| follower.membership.members[member].id);
+    let body = Body::Ping { commit: LogIndex::FIRST, replicated: LogIndex::ZERO };
+    let ping = Message { from, to, term: Term(2), body };
+    follower.handle(Event::Message(ping, Channel::Live), env, out);
+    peers.on_heartbeat(far, &heartbeat, Moment(0), Moment(0));
+    peers.on_link_up(other, Incarnation(0), Moment(0));
+
+    let later = Moment(0) + config.suspect_after;
+    let leader_once_heard = |node| {
+        peers.on_heartbeat(node, &heartbeat, later, later);
+        peers.suspect(later, config.suspect_after, &[far, other]);
+        assert!(peers.up(far).is_some());
+        follower.advance(&Env { peers: &peers, ..host.supervisor.env() }, out);
+        follower.consensus.leader()
+    };
+    assert_eq!([other, far].map(leader_once_heard), [None, Some(from)]);
+}
+
+fn distant(far: NodeId) -> Peers {
+    let mut peers = Peers::default();
+    peers.on_link_up(far, Incarnation(0), Moment(0));
+    peers.on_heartbeat(
+        far,
+        &LiveHeader { hears_you: true, ..Default::default() },
+        Moment(0),
+        Moment(0),
+    );
+    peers.judge_progress(Moment(0) + Config::default().suspect_after, &Config::default());
+    peers
+}
+
+/// Node 2 may lead by now, with other entries than it had when it asked. It would commit those.
+#[test]
+fn an_old_request_for_a_vote_is_not_acknowledged_because_another_was_just_granted() {
+    let (host, far) = (empty_host(), NodeId(2));
+    let peers = distant(far);
+    let env = &Env { peers: &peers, ..host.supervisor.env() };
+    let is_acknowledged = |term| {
+        let out = &mut Outbox::default();
+        let mut voter = Replica::found(ShardId(0), three_voters(), Shard::new(Slot(0)), env, out);
+        let [to, old, new] = [0, 1, 2].map(|member| voter.membership.members[member].id);
+        let last = voter.consensus.last();
+        let mut hear = |voter: &mut Replica, from, term, ballot| {
+            let body = Body::Vote { ballot, last, commit: last };
+            let message = Message { from, to, term, body };
+            voter.handle(Event::Message(message, Channel::Live), env, out);
+        };
+        // It has learned of term 4, but not who leads it.
+        voter.consensus.enter_term_without_vote(Term(4));
+        hear(&mut voter, new, Term(5), Ballot::PreVote);
+        hear(&mut voter, old, term, Ballot::Election);
+        let mut expected = Vec::new();
+        let body = Body::Appended { index: last.index, commit: last.index };
+        voter.message(old, body).encode(ShardId(0), None, &mut expected);
+        out.messages.get(&far).is_some_and(|routes| routes.iter().any(|it| it.ends_with(&expected)))
+    };
+    assert_eq!([Term(2), Term(5)].map(is_acknowledged), [false, true]);
+}
+
+/// Whether a replica that has yet to be confirmed by its peers answers its leader's `question` with `answer`.
+fn unconfirmed_replica_answers(question: Body, answer: Body) -> bool {
+    let (host, out) = (empty_host(), &mut Outbox::default());
+    let env = &host.supervisor.env();
+    let mut it = Replica::found(ShardId(0), three_voters(), Shard::new(Slot(0)), env, out);
+    it.rejoin_strictly();
+    let [to, from] = [0, 1].map(|member| it.membership.members[member].id);
+    let message = Message { from, to, term: Term::FIRST, body: question };
+    it.handle(Event::Message(message, Channel::Live), env, out);
+    let mut expected = Vec::new();
+    it.message(from, answer).encode(ShardId(0), None, &mut expected);
+    out.messages.get(&from.node).is_some_and(|routes| routes.contains(&expected))
+}
+
+/// Its leader steps down once it misses the third voter, so a run seldom gets to ask.
+#[test]
+fn an_unconfirmed_replica_confirms_no_read() {
+    assert!(!unconfirmed_replica_answers(
+        Body::ReadIndex { round: 1 },
+        Body::ReadIndexReply { round: 1 }
+    ));
+}
+
+/// The leader may have removed, since it reported, a voter that the replica waits for.
+#[test]
+fn an_unconfirmed_replica_asks_its_leader_again_at_each_ping() {
+    let ping = Body::Ping { commit: LogIndex::FIRST, replicated: LogIndex::ZERO };
+    assert!(unconfirmed_replica_answers(ping, Body::Enquire { round: 0 }));
+}
+
+/// The entries past it may have been acknowledged. A damaged replica takes such a snapshot all the same.
+#[test]
+fn a_snapshot_that_the_log_has_overtaken_does_not_shorten_it() {
+    let (host, shard, out) = (empty_host(), ShardId(0), &mut Outbox::default());
+    let (env, membership, term) = (&host.supervisor.env(), three_voters(), Term(2));
+    let mut follower = Replica::found(shard, membership.clone(), Shard::new(Slot(0)), env, out);
+    let [to, from] = [0, 1].map(|member| membership.members[member].id);
+    let entry = Entry { term, kind: EntryKind::Command, data: &[] };
+    let (previous, entries) = (follower.consensus.last(), std::iter::repeat_n(entry, 4).collect());
+    let body =
+        Body::Append { previous, commit: previous.index, replicated: LogIndex::ZERO, entries };
+    follower.consensus.step(Message { from, to, term, body });
+
+    let applied = EntryId { term, index: LogIndex(3) };
+    let header = SnapshotHeader { shard, from, to, term, applied, membership };
+    assert!(!follower.is_superseded_by(&header));
+    let refilled = Replica::from_snapshot(&header, Shard::new(Slot(1)), Some(&follower), env, out);
+    assert_eq!(refilled.consensus.last(), EntryId { term, index: LogIndex(5) });
+}
+
+fn map_with_long_ages() -> ClusterMap {
+    let (incarnation, state) = (Incarnation(0), NodeState::Active);
+    let seat =
+        |id| NodeInfo { id: NodeId(id), addr: id.to_string(), rack: "".into(), incarnation, state };
+    let mut map = found(ClusterId(1), [1, 2, 3].map(seat).into(), 1, DEFAULT_NEIGHBOURS).unwrap();
+    let max_age = Duration::from_secs(60);
+    let rules = vec![MaxAgeRule { prefix: vec![0; 1000].into(), log: None, max_age }];
+    map.apply(&Delta { max_ages: Some(rules), ..map.next_delta() }).unwrap();
+    map
+}
+
+/// On a node with many leaders.
+fn env_at<'a>(seconds: u64, host: &'a Host, map: &'a ClusterMap) -> Env<'a> {
+    let now = Moment(0) + Duration::from_secs(seconds);
+    Env { now, unpaused: now, map: Some(map), even_share: 40_000.0, ..host.supervisor.env() }
+}
+
+fn apply_all(leader: &mut Replica, env: &Env) {
+    let (from, to, last) = (leader.membership.members[1].id, leader.id, leader.consensus.last());
+    let body = Body::Appended { index: last.index, commit: leader.consensus.commit() };
+    leader.consensus.step(Message { from, to, term: Term(2), body });
+    leader.consensus.on_durable(last);
+    leader.apply_committed(env, &mut Outbox::default());
+}
+
+/// Returns the shard's time after it, in milliseconds.
+fn tick(leader: &mut Replica, env: &Env) -> u64 {
+    let wall = leader.wall_bounds(env);
+    leader.as_leader(|it, lead| it.propose_commands(lead, [Command::tick()], wall, env));
+    apply_all(leader, env);
+    leader.state.time().0
+}
+
+#[test]
+fn a_turn_takes_few_long_lists_of_ages_and_the_wait_of_the_rest_ages_nothing() {
+    let (host, map, out) = (empty_host(), map_with_long_ages(), &mut Outbox::default());
+    let at = |seconds| env_at(seconds, &host, &map);
+    let mut leaders = [(); 20].map(|()| leader_of(three_voters(), &host.supervisor.env()));
+    let mut turn = |leaders: &mut [Replica], seconds| {
+        out.list_bytes = 0;
+        for leader in &mut *leaders {
+            leader.uncounted.resume(&at(0));
+            leader.as_leader(|it, lead| it.follow_max_ages(lead, &at(seconds), out));
+            apply_all(leader, &at(seconds));
+        }
+        leaders.iter().filter(|it| it.state.max_ages() == map.max_ages()).count()
+    };
+    assert_eq!([0, 5].map(|seconds| turn(&mut leaders, seconds)), [0, 17]);
+
+    let [.., idle, busy] = &mut leaders;
+    let (ticket, operation) = (Ticket { caller: 0, tag: 0 }, Operation::Write(Command::tick()));
+    let write = Request { ticket, shard: ShardId(0), deadline: Moment::NEVER, operation };
+    let outcome = busy.propose_fast(write, &at(50), &mut Outbox::default(), |_, _| {});
+    assert!(matches!(outcome, Outcome::Ordinary(_)), "the fast path would count the wait");
+    assert_eq!([50, 70].map(|seconds| tick(busy, &at(seconds))), [5000; 2]);
+
+    assert_eq!(turn(std::slice::from_mut(idle), 100), 1);
+    assert_eq!([idle.state.time().0, tick(idle, &at(101))], [5000, 6000]);
+}
+
+#[test]
+fn a_new_leader_does_not_count_the_time_for_which_a_list_of_ages_may_have_been_queued() {
+    let (host, map) = (empty_host(), map_with_long_ages());
+    let counted = |env: &Env| {
+        let mut leader = leader_of(three_voters(), &host.supervisor.env());
+        leader.uncounted.resume(&host.supervisor.env());
+        leader.as_leader(|it, lead| it.inherit_time(lead, env));
+        tick(&mut leader, env)
+    };
+    let env = env_at(100, &host, &map);
+    assert_eq!([counted(&env), counted(&Env { map: None, ..env })], [0, 100_000]);
+}
+
+/// Or each change of leader in a long queue would give the old age up to 5 s more.
+#[test]
+fn a_new_leader_does_not_count_its_own_wait_to_propose_a_list_of_ages() {
+    let (host, map) = (empty_host(), map_with_long_ages());
+    let at = |seconds| env_at(seconds, &host, &map);
+    let mut leader = leader_of(three_voters(), &host.supervisor.env());
+    leader.uncounted.resume(&at(0));
+    leader.as_leader(|it, lead| it.inherit_time(lead, &at(100)));
+    for seconds in [100, 105] {
+        leader.as_leader(|it, lead| it.follow_max_ages(lead, &at(seconds), &mut Outbox::default()));
+    }
+    apply_all(&mut leader, &at(105));
+    assert_eq!(leader.state.max_ages(), map.max_ages());
+    assert_eq!([leader.state.time().0, tick(&mut leader, &at(106))], [0, 1000]);
+}
+
+/// Or a raise would be acknowledged, and a leader that had missed it would then give the shard the old age.
+#[test]
+fn a_shard_that_is_being_restored_is_not_said_to_go_by_the_latest_ages() {
+    let (host, map) = (empty_host(), map_with_long_ages());
+    let (env, mut leader) =
+        (&env_at(0, &host, &map), leader_of(three_voters(), &host.supervisor.env()));
+    let is_behind_after = |command| {
+        let (wall, mut report) = (leader.wall_bounds(env), Report::default());
+        leader.as_leader(|it, lead| it.propose_commands(lead, [command], wall, env));
+        apply_all(&mut leader, env);
+        leader.add_to_report(env, &mut report);
+        !report.stale_max_ages.is_empty()
+    };
+    let list = Command::set_max_ages(map.max_ages());
+    let [claim, finish] = [RestoreStep::Claim(Epoch(0)), RestoreStep::Finish { chunks: 0 }]
+        .map(|step| Command::restore(1, step));
+    let commands = [list.clone(), claim, finish, list];
+    assert_eq!(commands.map(is_behind_after), [false, true, true, false]);
+}
+
+#[test]
+fn a_rescued_replica_takes_the_rules_of_the_recovery_before_any_time_passes() {
+    let (host, mut map, out) = (empty_host(), map_with_long_ages(), &mut Outbox::default());
+    let (mut survivor, env) =
+        (leader_of(three_voters(), &host.supervisor.env()), &host.supervisor.env());
+    let (list, wall) = (Command::set_max_ages(map.max_ages()), survivor.wall_bounds(env));
+    survivor.as_leader(|it, lead| it.propose_commands(lead, [list], wall, env));
+    apply_all(&mut survivor, env);
+
+    map.leap(100, Default::default());
+    let env = &env_at(100, &host, &map);
+    survivor.rescue(crate::HighWater { term: 2, serial: 3 }, env, out);
+    survivor.consensus.on_durable(survivor.consensus.last());
+    survivor.apply_committed(env, out);
+    assert_eq!((survivor.state.max_ages(), survivor.state.time().0), (map.max_ages(), 0));
+}
+
+/// That commit may be the end of a joint step, after which it no longer needs the one that refuses.
+#[test]
+fn a_refusal_from_an_earlier_term_still_says_what_is_committed() {
+    let (host, out) = (empty_host(), &mut Outbox::default());
+    let env = &host.supervisor.env();
+    let mut voter = Replica::found(ShardId(0), three_voters(), Shard::new(Slot(0)), env, out);
+    let [to, leader, other] = [0, 1, 2].map(|member| voter.membership.members[member].id);
+    let (previous, term) = (voter.consensus.last(), Term(2));
+    let entries = [Entry { term, kind: EntryKind::Command, data: &[] }].into_iter().collect();
+    let (commit, replicated) = (previous.index, LogIndex::ZERO);
+    let body = Body::Append { previous, commit, replicated, entries };
+    voter.consensus.step(Message { from: leader, to, term, body });
+    voter.consensus.enter_term_without_vote(Term(3));
+    voter.consensus.campaign();
+
+    let commit = voter.consensus.last();
+    let body = Body::Voted { ballot: Ballot::PreVote, granted: false, commit };
+    voter.handle(Event::Message(Message { from: other, to, term, body }, Channel::Live), env, out);
+    assert_eq!(voter.consensus.commit(), previous.index.next());
+}
+
+/// It answers each append that it is absent, so the two would keep every such exchange going.
+#[test]
+fn a_log_only_leader_does_not_keep_asking_a_follower_that_is_absent() {
+    let (host, gone, out) = (empty_host(), NodeId(2), &mut Outbox::default());
+    let peers = distant(gone);
+    let env = &Env { peers: &peers, ..host.supervisor.env() };
+    let mut it = Replica::found(ShardId(0), three_voters(), Shard::new(Slot(0)), env, out);
+    let [to, from] = [0, 1].map(|member| it.membership.members[member].id);
+    let (base, message) = (it.consensus.last(), |body| Message { from, to, term: Term(2), body });
+    it.stop_as(LogOnly::new(StopReason::Damaged, base, Slot(0)));
+    it.consensus.campaign();
+    for ballot in [Ballot::PreVote, Ballot::Election] {
+        it.consensus.step(message(Body::Voted { ballot, granted: true, commit: base }));
+    }
+    it.track_leadership(env, out);
+    it.consensus.step(message(Body::Pong { commit: base.index }));
+    assert!(it.role.leads() && it.consensus.follower(from).commit == base.index);
+
+    let is_asked = |_| {
+        let out = &mut Outbox::default();
+        it.handle(Event::Message(message(Body::Absent), Channel::Live), env, out);
+        out.messages.contains_key(&gone)
+    };
+    assert_eq!([1, 2, 3].map(is_asked)[1..], [false, false]);
+}

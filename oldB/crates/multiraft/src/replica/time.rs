@@ -1,0 +1,282 @@
+//! The time that a leader stamps on commands, and the chores that time brings.
+//!
+//! A shard's own time is the sum of its commands' `elapsed`. Each is measured on one monotonic
+//! clock, from a moment when the command before it had already been stamped. So between any two
+//! commands the shard's time never gains on real time, and a record's age by it is never too great.
+//! What it loses, in a failover or while the shard is down, only makes things expire late.
+//!
+//! The stamp also has the wall time, which dates request ids and records.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_shard::{Command, Stamp};
+use flotilla_types::{Moment, WallTime};
+use smallvec::SmallVec;
+
+use super::Replica;
+use super::replication::leadership::Leadership;
+use crate::format::run::{Entry, EntryKind};
+use crate::replica::raft::membership::Member;
+use crate::worker::env::{Env, Review};
+
+/// A restart loses the time that no command has counted. So while anything waits to expire, an
+/// otherwise idle leader counts it this often.
+const MAX_UNCOUNTED: Duration = Duration::from_secs(3600);
+/// It counts sooner when a member returns, which may have restarted and may be about to lead.
+const MAX_UNCOUNTED_AT_A_RETURN: Duration = Duration::from_secs(10);
+/// How far one clock may vouch for ids beyond the others, either way. They are kept for that much longer.
+const MOST_VOUCHED: Duration = Duration::from_secs(3600);
+
+/// Measures the time that the shard's commands have yet to count, on [`Env::unpaused`].
+///
+/// It stands still while the replica knows no leader, or no majority whose disks answer. A shard that
+/// is down cannot take a longer maximum age, so that time must not count against the shorter one.
+pub enum Uncounted {
+    /// Invariant, on a leader: every command in its log was stamped before a millisecond after this.
+    Since(Moment),
+    Halted {
+        micros: u64,
+    },
+}
+
+impl Uncounted {
+    pub const UNSTARTED: Uncounted = Uncounted::Halted { micros: 0 };
+
+    #[inline]
+    fn run_if(&mut self, is_up: bool, env: &Env) {
+        let so_far = self.peek(env);
+        *self = match is_up {
+            true => Uncounted::Since(env.unpaused - so_far),
+            false => Uncounted::Halted { micros: so_far.as_micros() as u64 },
+        };
+    }
+
+    /// A command has committed, so the shard is up, however slow its disks. The next review may halt
+    /// the measure again.
+    #[inline]
+    pub fn resume(&mut self, env: &Env) {
+        if let Uncounted::Halted { .. } = self {
+            self.run_if(true, env);
+        }
+    }
+
+    /// Another leader has stamped a command, at some time before now.
+    #[inline]
+    pub fn restart(&mut self, env: &Env) {
+        *self = match self {
+            Uncounted::Since(_) => Uncounted::Since(env.unpaused),
+            Uncounted::Halted { .. } => Uncounted::UNSTARTED,
+        };
+    }
+
+    #[inline]
+    fn peek(&self, env: &Env) -> Duration {
+        match *self {
+            Uncounted::Since(since) => env.unpaused - since,
+            Uncounted::Halted { micros } => Duration::from_micros(micros),
+        }
+    }
+
+    /// Takes off up to `time`.
+    fn forget(&mut self, time: Duration, env: &Env) {
+        let left = self.peek(env).saturating_sub(time);
+        *self = match self {
+            Uncounted::Since(_) => Uncounted::Since(env.unpaused - left),
+            Uncounted::Halted { .. } => Uncounted::Halted { micros: left.as_micros() as u64 },
+        };
+    }
+
+    /// Leaves the fraction of a millisecond, or a busy shard's time would stand still.
+    #[inline]
+    fn take_ms(&mut self, env: &Env) -> u32 {
+        let micros = self.peek(env).as_micros() as u64;
+        *self = match self {
+            Uncounted::Since(_) => Uncounted::Since(Moment(env.unpaused.0 - micros % 1000)),
+            Uncounted::Halted { .. } => Uncounted::Halted { micros: micros % 1000 },
+        };
+        (micros / 1000).try_into().unwrap_or(u32::MAX)
+    }
+}
+
+/// The voters' wall clocks, combined so that one wrong clock changes nothing. With three clocks in
+/// reach, both bounds are the median.
+#[derive(Clone, Copy)]
+pub struct WallBounds {
+    /// A majority's clocks have passed this.
+    earliest: WallTime,
+    latest: WallTime,
+    /// Of any voter, even one that has since died.
+    slowest: WallTime,
+    /// Whether the bounds differ only because the other clocks have not been heard lately.
+    is_unchecked: bool,
+}
+
+impl WallBounds {
+    /// Between two clocks that disagree, the client's decides. A reading that is too late does no
+    /// harm, since a shard believes none until time has confirmed it.
+    ///
+    /// The reading also dates records. So an id that may merely be a retry's does not overrule a clock
+    /// that no other has contradicted.
+    #[inline]
+    fn reading_for(self, command: &Command, env: &Env) -> WallTime {
+        let may_be_a_retry =
+            |made| self.is_unchecked && self.latest - made <= env.config.request_id_window;
+        let made = command.id().map(|id| id.time()).filter(|&made| !may_be_a_retry(made));
+        made.map_or(self.latest, |made| made.clamp(self.earliest, self.latest))
+    }
+
+    /// How long before `reading` an id may be dated. The slowest clock may be the only right one, so it
+    /// has its window too. To keep an id for longer never lets it run twice.
+    #[inline]
+    fn id_window(self, reading: WallTime, env: &Env) -> Duration {
+        let (window, lag) = (env.config.request_id_window, reading - self.slowest);
+        // In steps, so that clocks in good order change nothing, and an idle shard seldom ticks in vain.
+        let step = window / 10;
+        if lag <= step || lag > MOST_VOUCHED + window {
+            return window;
+        }
+        window + step * lag.div_duration_f64(step).ceil() as u32
+    }
+}
+
+impl Replica {
+    /// A leader keeps its place while the disks that it needs hang, but its shard is down all the same.
+    #[inline]
+    pub(super) fn count_time_if_up(&mut self, env: &Env) {
+        let is_as_it_was = env.review.is_none() && matches!(self.uncounted, Uncounted::Since(_));
+        let answers = |voter: &Member| env.health_of(voter).is_some_and(|it| !it.disk_stalled);
+        let is_up = self.consensus.leader().is_some()
+            && (is_as_it_was || self.membership.has_quorum(answers));
+        self.uncounted.run_if(is_up, env);
+    }
+
+    pub(super) fn wall_bounds(&self, env: &Env) -> WallBounds {
+        let clock = |voter: &Member| match voter.id == self.id {
+            true => Some(env.wall),
+            false => env.peers.holding(voter).map(|peer| peer.heartbeat.wall),
+        };
+        if let [a, b, c] = &self.membership.members[..]
+            && a.votes() & b.votes() & c.votes()
+            && let (Some(a), Some(b), Some(c)) = (clock(a), clock(b), clock(c))
+            && !env.peers.any_may_be_stale(env.now)
+        {
+            let median = a.min(b).max(a.max(b).min(c));
+            return WallBounds {
+                earliest: median,
+                latest: median,
+                slowest: a.min(b).min(c),
+                is_unchecked: false,
+            };
+        }
+        let mut clocks: SmallVec<[WallTime; 4]> =
+            self.membership.voters().filter_map(clock).collect();
+        clocks.sort_unstable_by(|a, b| b.cmp(a));
+        let majority = self.membership.voters().count() / 2;
+        let mut latest = clocks.get(usize::from(clocks.len() > 2)).copied().unwrap_or(env.wall);
+        let is_stale = self.others().any(|member| env.peers.may_be_stale(member.id.node, env.now));
+        if is_stale {
+            latest = latest.max(env.wall);
+        }
+        let earliest = clocks.get(majority).copied().unwrap_or_default().min(latest);
+        let carried_on = |voter: &Member| env.peers.clock_of(voter.id.node, env.now);
+        let slowest = self.membership.voters().filter_map(carried_on).fold(env.wall, WallTime::min);
+        WallBounds { earliest, latest, slowest, is_unchecked: is_stale || clocks.len() <= majority }
+    }
+
+    /// Whether the command's id is more than `margin` ahead of the clocks.
+    ///
+    /// One voter's clock is enough to vouch for an id, even if that voter has since died. To take an id
+    /// too early only makes the shard remember it for longer.
+    #[inline]
+    pub(super) fn is_ahead_by(
+        &self,
+        margin: Duration,
+        command: &Command,
+        wall: WallBounds,
+        env: &Env,
+    ) -> bool {
+        let Some(id) = command.id() else { return false };
+        let is_behind = |clock: WallTime| id.time() > clock + margin;
+        let clock = |voter: &Member| env.peers.clock_of(voter.id.node, env.now);
+        let mut clocks = self.membership.voters().filter_map(clock).chain([env.wall]);
+        is_behind(wall.latest) && (is_behind(wall.latest + MOST_VOUCHED) || clocks.all(is_behind))
+    }
+
+    pub(super) fn propose_commands(
+        &mut self,
+        lead: &mut Leadership,
+        commands: impl IntoIterator<Item = Command>,
+        wall: WallBounds,
+        env: &Env,
+    ) {
+        // The list may raise an age, so the time for which it is queued must not count against the old one.
+        if let Some(since) = &mut lead.queued_since {
+            self.uncounted.forget(env.unpaused - std::mem::replace(since, env.unpaused), env);
+        }
+        let stamped = commands.into_iter().map(|command| self.stamp(command, wall, env));
+        let stamped: SmallVec<[_; 2]> = stamped.collect();
+        self.consensus.propose(EntryKind::Command, &stamped);
+        lead.proposed = true;
+    }
+
+    #[inline]
+    pub(super) fn stamp(&mut self, command: Command, wall: WallBounds, env: &Env) -> Bytes {
+        let (elapsed_ms, reading) = (self.uncounted.take_ms(env), wall.reading_for(&command, env));
+        let id_window_ms = wall.id_window(reading, env).as_millis().try_into().unwrap_or(u32::MAX);
+        command.stamp(Stamp { elapsed_ms, wall: reading, id_window_ms })
+    }
+
+    /// Takes over the shard's time, on winning an election. A new shard gets its first stamp here.
+    pub(super) fn inherit_time(&mut self, lead: &mut Leadership, env: &Env) {
+        if self.may_have_waited_for_max_ages(env) {
+            // Nobody knows for how much of that time the last leader had it queued.
+            self.uncounted.restart(env);
+            // Its wait has been counted, and there is no end to how many successors may draw another.
+            lead.queued_since = Some(env.unpaused);
+        }
+        let entries = self.consensus.entries();
+        let is_stamped = |entry: Entry| entry.kind == EntryKind::Command && !entry.data.is_empty();
+        if entries.from(entries.applied().next()).iter().any(is_stamped) {
+            self.uncounted.restart(env);
+        } else if self.stopped.is_none()
+            && self.state.chores_due().is_some_and(|due| due <= self.state.time())
+        {
+            // Even if writes are being refused: it shares a record with the term's first entry.
+            self.propose_commands(lead, [Command::tick()], self.wall_bounds(env), env);
+        }
+    }
+
+    pub(super) fn count_time_for_returners(
+        &mut self,
+        lead: &mut Leadership,
+        review: &Review,
+        env: &Env,
+    ) {
+        if self.uncounted.peek(env) >= MAX_UNCOUNTED_AT_A_RETURN
+            && self.state.chores_due().is_some()
+            && self.others().any(|member| review.resync.contains(&member.id.node))
+        {
+            self.propose_tick(lead, env);
+        }
+    }
+
+    /// Lets request ids, records and keys expire in an idle shard. Returns how soon to ask again.
+    pub(super) fn tick_if_due(&mut self, lead: &mut Leadership, env: &Env) -> Option<Duration> {
+        let (due, uncounted) = (self.state.chores_due()?, self.uncounted.peek(env));
+        let now = self.state.time() + uncounted;
+        if due <= now || uncounted >= MAX_UNCOUNTED {
+            self.propose_tick(lead, env);
+        }
+        Some((due - now).min(MAX_UNCOUNTED.saturating_sub(uncounted)))
+    }
+
+    /// One that cannot be proposed now is still due later.
+    fn propose_tick(&mut self, lead: &mut Leadership, env: &Env) {
+        let is_free = lead.transfer.is_none() && self.stopped.is_none() && !env.backlogged;
+        let backlog = self.consensus.entries().unapplied_bytes();
+        if is_free && backlog < env.config.max_unapplied_bytes() {
+            self.propose_commands(lead, [Command::tick()], self.wall_bounds(env), env);
+        }
+    }
+}

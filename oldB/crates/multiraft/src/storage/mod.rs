@@ -1,0 +1,6 @@
+//! The host's dealings with its disk: jobs while it runs, and recovery after it has stopped.
+
+pub mod job;
+pub mod recovery;
+pub mod salvage;
+pub mod unsafe_recovery;

@@ -1,0 +1,130 @@
+//! A subscription on its way to being live, and the reads that take it there.
+//!
+//! A log reads until memory has the rest, and only then is registered. A watch is registered first,
+//! and reads its state afterwards. Every change up to a page's moment has arrived before the page,
+//! so a key that has had none since it was registered is as the page has it.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use flotilla_types::{
+    Answer, Cursor, Event, LogRange, Moment, Query, ShardId, Subscription, Target,
+};
+
+/// Small enough to count as a short read, and to keep little for a client that stops reading.
+const PAGE_RECORDS: u32 = 100;
+const OVERHEAD_BYTES: usize = 64;
+/// A watch that has seen more change while it reads its state is too slow.
+const MOST_CHANGED_BYTES: usize = 4 << 20;
+
+pub(super) struct Joining {
+    pub wanted: Subscription,
+    pub shard: ShardId,
+    /// The host has yet to answer its add.
+    pub is_asked: bool,
+    pub is_cancelled: bool,
+    /// The shard's counter before the reads began.
+    pub through: u64,
+    /// Since when every attempt has been refused as overloaded.
+    pub refused_since: Moment,
+    /// Only for a watch that is registered.
+    pub state: Option<Box<StateRead>>,
+}
+
+#[derive(Default)]
+pub(super) struct StateRead {
+    /// Where the next page begins, unless it is the first.
+    next: Option<Bytes>,
+    changed: BTreeSet<Bytes>,
+    dropped: Vec<Bytes>,
+    bytes: usize,
+}
+
+impl StateRead {
+    /// Returns whether it has room to go on.
+    pub fn note(&mut self, event: &Event) -> bool {
+        let name = match event {
+            Event::Item(item) => self.changed.insert(item.key.clone()).then_some(&item.key),
+            Event::Absent(key) => self.changed.insert(key.clone()).then_some(key),
+            Event::AbsentPrefix(prefix) => {
+                self.dropped.push(prefix.clone());
+                Some(prefix)
+            }
+            _ => None,
+        };
+        self.bytes += name.map_or(0, |name| OVERHEAD_BYTES + name.len());
+        self.bytes <= MOST_CHANGED_BYTES
+    }
+
+    fn is_unchanged(&self, key: &Bytes) -> bool {
+        !self.changed.contains(key) && !self.dropped.iter().any(|prefix| key.starts_with(prefix))
+    }
+}
+
+impl Joining {
+    pub fn new(wanted: Subscription, shard: ShardId) -> Joining {
+        let refused_since = Moment::NEVER;
+        Joining {
+            wanted,
+            shard,
+            is_asked: false,
+            is_cancelled: false,
+            through: 0,
+            refused_since,
+            state: None,
+        }
+    }
+
+    pub fn name_bytes(&self) -> usize {
+        self.wanted.partition.len() + self.wanted.name.len()
+    }
+
+    pub fn query(&self) -> Query {
+        let Subscription { partition, name, target, start } = self.wanted.clone();
+        let range = LogRange::From(start.position());
+        let limit = PAGE_RECORDS;
+        match target {
+            Target::Log { edits: false } => Query::Read { partition, log: name, range, limit },
+            Target::Log { edits } => Query::ReadLog { partition, log: name, range, limit, edits },
+            Target::Key => Query::Get { partition, key: name },
+            Target::Prefix => {
+                let next = self.state.as_ref().and_then(|it| it.next.clone());
+                let end = flotilla_types::prefix_end(&name);
+                Query::Scan { partition, start: next.unwrap_or(name), end, limit: 0 }
+            }
+        }
+    }
+
+    /// Turns the answer to its query into events. Returns whether it has more to read.
+    pub fn on_answer(&mut self, answer: Answer, mut deliver: impl FnMut(Event)) -> bool {
+        match (answer, &mut self.state) {
+            (Answer::Log(page), None) => {
+                let trimmed = page.trimmed_before.map(Event::TrimmedBefore);
+                for event in trimmed.into_iter().chain(page.records.into_iter().map(Event::Record))
+                {
+                    self.wanted.start.pass(&event, Cursor::default());
+                    deliver(event);
+                }
+                if !page.more {
+                    self.wanted.start.raise(Cursor { through: self.through, ..Cursor::default() });
+                }
+                page.more
+            }
+            (Answer::Item(item), Some(state)) => {
+                if state.is_unchanged(&self.wanted.name) {
+                    deliver(
+                        item.map_or_else(|| Event::Absent(self.wanted.name.clone()), Event::Item),
+                    );
+                }
+                false
+            }
+            (Answer::Scan(page), Some(state)) => {
+                let unchanged = page.items.into_iter().filter(|it| state.is_unchanged(&it.key));
+                unchanged.map(Event::Item).for_each(deliver);
+                state.next = page.next;
+                state.next.is_some()
+            }
+            _ => unreachable!("an answer is of its query's kind"),
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! Subscriptions, free of I/O: who is told of which changes, and how one that is behind catches up.
+//!
+//! ```text
+//! apply ─Change─► a lane's registry ─Notices, one batch a turn─► a stream's Session ─Delivery─► client
+//!                        ▲                                          │      │
+//!                        └─────────────────Wishes───────────────────┘      └─► ordinary reads
+//! ```
+//!
+//! A registry knows only subscriptions that are live, and never waits for one. The [`Session`] holds
+//! those that are still catching up, and what the client has yet to take. It ends a subscription
+//! whose events wait too long, and the client adds that again from its cursor.
+//! `docs/internals/subscriptions.md` says why no record is missed.
+
+mod backlog;
+mod expiries;
+mod joining;
+pub(crate) mod registry;
+mod session;
+mod table;
+
+use flotilla_types::{Error, Event, ShardId, ShardTime, Subscription};
+
+pub use self::backlog::LONGEST_WAIT;
+pub use self::session::{Delivery, Session};
+
+/// Never used twice on one host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct StreamId(pub u64);
+
+/// What a session asks of the host.
+#[derive(Debug)]
+pub enum Wish {
+    /// Each is answered by `Joined`, `Behind` or `Refused`, once a majority has confirmed the leader.
+    Add(ShardId, Vec<(u64, Subscription)>),
+    /// Answered by `Left`, if it is registered.
+    Cancel(u64),
+    /// Answered by any `Progress`, and then `Polled`.
+    Poll,
+    /// Nothing follows it.
+    Close,
+}
+
+/// What the host tells a session.
+#[derive(Debug)]
+pub enum Notice {
+    /// It is registered, and gets every change after `through`. A log's earlier records have come
+    /// before this. A watch that `needs_state` must read it.
+    Joined {
+        id: u64,
+        through: u64,
+        needs_state: bool,
+    },
+    /// It is not registered. A read of its log that begins now will cover `through`.
+    Behind {
+        id: u64,
+        through: u64,
+    },
+    Refused {
+        id: u64,
+        error: Error,
+    },
+    Event(u64, ShardId, Event),
+    /// The record at this position has been erased or replaced.
+    Edited {
+        id: u64,
+        position: u64,
+    },
+    /// The last notice of one that was registered. It has no error if it was cancelled.
+    Left {
+        id: u64,
+        name_bytes: usize,
+        error: Option<Error>,
+    },
+    /// Every change up to `through` has come before this.
+    Progress {
+        shard: ShardId,
+        through: u64,
+        time: ShardTime,
+    },
+    /// It `is_sure` if each of the stream's shards was confirmed to be led here in the last few seconds.
+    Polled {
+        is_sure: bool,
+    },
+}

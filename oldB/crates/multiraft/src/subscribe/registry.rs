@@ -1,0 +1,371 @@
+//! One lane's subscriptions: taking them on, telling them of changes, and ending them.
+//!
+//! Invariant: a row exists only while this node leads its shard. It is added, together with the
+//! records that it lacks, between two commands, so no change falls between the two.
+//!
+//! A leader that hears nothing cannot tell a quiet shard from one that has deposed it. So each add
+//! waits for a *probe*, a read that only asks a majority, and polls repeat that every two seconds.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_shard::{Change, ChangeKind, ChangeLists, Shard, View};
+use flotilla_types::{
+    Error, Event, Item, Moment, Query, Record, RecordKind, ShardId, ShardTime, Start, Subscription,
+    Target, TokenRange,
+};
+use slab::Slab;
+
+use super::table::{Ids, Row, Table, Topic};
+use super::{Notice, StreamId};
+use crate::{Map, Operation, Request, Ticket};
+
+const PROBE_AFTER: Duration = Duration::from_millis(1500);
+const PROBE_PATIENCE: Duration = Duration::from_secs(2);
+/// With a poll each second, a subscription that is owed a change is ended within 5 s.
+const LONGEST_DOUBT: Duration = Duration::from_millis(1900);
+const CONFIRMED_FOR: Duration = Duration::from_millis(3500);
+/// Once a turn has copied this much for new subscriptions, the rest read for themselves.
+const COPIED_BYTES_PER_TURN: usize = 256 << 10;
+
+#[derive(Default)]
+pub struct Registry {
+    table: Table,
+    streams: Streams,
+    shards: Map<ShardId, Served>,
+    probes: Slab<Probe>,
+    pub lists: Arc<ChangeLists>,
+    copied_bytes: usize,
+}
+
+#[derive(Default)]
+struct Streams {
+    by_id: Map<StreamId, Stream>,
+    /// Those that have notices.
+    told: Vec<StreamId>,
+}
+
+#[derive(Default)]
+struct Stream {
+    ids: Ids,
+    shards: BTreeMap<ShardId, Share>,
+    notices: Vec<Notice>,
+}
+
+/// A stream's part in one shard.
+#[derive(Default)]
+struct Share {
+    rows: u32,
+    /// That of the last `Progress`.
+    revision: u32,
+}
+
+/// A shard that has rows, as it was at its last probe.
+struct Served {
+    tokens: TokenRange,
+    rows: u32,
+    /// Rises whenever the next two change.
+    revision: u32,
+    counter: u64,
+    time: ShardTime,
+    /// When the last probe that succeeded was sent, and the last of all.
+    confirmed_at: Moment,
+    probed_at: Moment,
+    /// When the first probe after the one that succeeded was sent.
+    doubted_since: Option<Moment>,
+}
+
+struct Probe {
+    shard: ShardId,
+    sent_at: Moment,
+    stream: StreamId,
+    adds: Vec<(u64, Subscription)>,
+}
+
+impl Streams {
+    #[inline]
+    fn tell(&mut self, id: StreamId, notice: Notice) {
+        let Some(stream) = self.by_id.get_mut(&id) else { return };
+        if stream.notices.is_empty() {
+            self.told.push(id);
+        }
+        stream.notices.push(notice);
+    }
+}
+
+impl Registry {
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.table.len()
+    }
+
+    /// Returns the probe, which the caller must send on its way.
+    pub fn add(
+        &mut self,
+        stream: StreamId,
+        shard: ShardId,
+        adds: Vec<(u64, Subscription)>,
+        now: Moment,
+    ) -> Request {
+        self.streams.by_id.entry(stream).or_default();
+        request(&mut self.probes, Probe { shard, sent_at: now, stream, adds })
+    }
+
+    pub fn cancel(&mut self, stream: StreamId, id: u64) {
+        let ids = self.streams.by_id.get(&stream).map(|it| &it.ids);
+        if let Some(number) = ids.and_then(|ids| self.table.find(id, ids)) {
+            self.remove(number, None);
+        }
+    }
+
+    pub fn close(&mut self, stream: StreamId) {
+        let Some(closed) = self.streams.by_id.remove(&stream) else { return };
+        for number in closed.ids.rows() {
+            let row = self.table.remove(number, &mut Ids::default());
+            self.release(row.shard);
+        }
+    }
+
+    /// Returns whether all the stream's shards have been confirmed lately.
+    pub fn poll(&mut self, id: StreamId, now: Moment, mut send: impl FnMut(Request)) -> bool {
+        let Some(stream) = self.streams.by_id.get_mut(&id) else { return true };
+        let mut is_sure = true;
+        let (had_notices, mut doubted) = (!stream.notices.is_empty(), Vec::new());
+        for (&shard, share) in &mut stream.shards {
+            let served = self.shards.get_mut(&shard).expect("it has rows");
+            if served.doubted_since.is_some_and(|since| now > since + LONGEST_DOUBT) {
+                doubted.push(shard);
+                continue;
+            }
+            is_sure &= now <= served.confirmed_at + CONFIRMED_FOR;
+            if now >= served.probed_at + PROBE_AFTER {
+                served.doubted_since.get_or_insert(now);
+                served.probed_at = now;
+                let probe = Probe { shard, sent_at: now, stream: id, adds: Vec::new() };
+                send(request(&mut self.probes, probe));
+            }
+            if std::mem::replace(&mut share.revision, served.revision) != served.revision {
+                let Served { counter: through, time, .. } = *served;
+                stream.notices.push(Notice::Progress { shard, through, time });
+            }
+        }
+        if !had_notices && !stream.notices.is_empty() {
+            self.streams.told.push(id);
+        }
+        doubted.into_iter().for_each(|shard| self.end_shard(shard, Error::DeadlinePassed));
+        is_sure
+    }
+
+    /// A majority has confirmed the leader, whose `state` has all that was acknowledged before the probe.
+    pub fn on_confirmed(&mut self, probe: Ticket, state: &Shard, view: &Arc<dyn View>) {
+        let Probe { shard, sent_at, stream, adds } = self.probes.remove(probe.tag as usize);
+        if self.streams.by_id.contains_key(&stream) {
+            for (id, wanted) in adds {
+                let notice = match self.bring_up_to_date(stream, id, &wanted, shard, state, view) {
+                    Ok(notice) => notice,
+                    Err(error) => Notice::Refused { id, error },
+                };
+                if matches!(notice, Notice::Joined { .. }) {
+                    let after = wanted.start.through().unwrap_or(0);
+                    self.insert(Row::new(stream, id, shard, &wanted, after), state, sent_at);
+                }
+                self.streams.tell(stream, notice);
+            }
+        }
+        if let Some(served) = self.shards.get_mut(&shard) {
+            let has_moved = (served.counter, served.time) != (state.counter(), state.time());
+            served.revision = served.revision.wrapping_add(has_moved.into());
+            (served.counter, served.time) = (state.counter(), state.time());
+            served.confirmed_at = served.confirmed_at.max(sent_at);
+            served.probed_at = served.probed_at.max(sent_at);
+            served.doubted_since.take_if(|since| *since <= sent_at);
+        }
+    }
+
+    /// Rows outlast it, since an overloaded shard may well answer the next.
+    pub fn on_probe_failed(&mut self, probe: Ticket, error: Error) {
+        let Probe { shard, stream, adds, .. } = self.probes.remove(probe.tag as usize);
+        if let Some(served) = self.shards.get_mut(&shard) {
+            served.probed_at = served.confirmed_at;
+        }
+        for (id, _) in adds {
+            self.streams.tell(stream, Notice::Refused { id, error: error.clone() });
+        }
+    }
+
+    /// For when the shard's changes will no longer all be reported here.
+    pub fn end_shard(&mut self, shard: ShardId, error: Error) {
+        let Some(served) = self.shards.get(&shard) else { return };
+        for number in Vec::from_iter(self.table.within(served.tokens)) {
+            self.remove(number, Some(error.clone()));
+        }
+    }
+
+    /// Hands over each stream's notices of this turn.
+    pub fn collect(&mut self, news: &mut Vec<(StreamId, Vec<Notice>)>) {
+        self.copied_bytes = 0;
+        for id in self.streams.told.drain(..) {
+            let notices = self.streams.by_id.get_mut(&id).map(|it| std::mem::take(&mut it.notices));
+            news.extend(notices.map(|notices| (id, notices)));
+        }
+    }
+
+    /// Only a leader may call it. All subscribers share one copy of a value.
+    pub fn on_change(&mut self, change: &Change) {
+        let Change { token, partition, name, version, kind } = *change;
+        let (table, streams) = (&self.table, &mut self.streams);
+        let rows = |topic| table.of_token(token, topic).filter(|row| row.partition() == partition);
+        let followers = || rows(Some(Topic::log(name))).filter(|row| row.name() == name);
+        let watchers = || {
+            let of_key = rows(Some(Topic::key(name))).filter(|row| row.name() == name);
+            of_key.chain(rows(Some(Topic::PREFIXES)).filter(|row| name.starts_with(row.name())))
+        };
+        let copy = Bytes::copy_from_slice;
+        match kind {
+            ChangeKind::Appended(new) => {
+                let mut record = None;
+                for row in followers() {
+                    streams.tell_record(row, record.get_or_insert_with(|| new.to_record()));
+                }
+            }
+            // Whatever it removes has been delivered, or is on its way.
+            ChangeKind::Trimmed { .. } => {}
+            ChangeKind::LogDropped => followers().for_each(|row| streams.tell_drop(row, version)),
+            ChangeKind::Put { .. } | ChangeKind::Deleted if !table.has_watches() => {}
+            ChangeKind::Put { value, expiry } => {
+                let mut item = None;
+                for row in watchers() {
+                    let new = || Item { key: copy(name), value: copy(value), version, expiry };
+                    let event = Event::Item(item.get_or_insert_with(new).clone());
+                    streams.tell_event(row, event);
+                }
+            }
+            ChangeKind::Deleted => {
+                watchers().for_each(|row| streams.tell_event(row, Event::Absent(copy(name))))
+            }
+            ChangeKind::KeysDropped | ChangeKind::PartitionDropped => {
+                for row in rows(None) {
+                    let is_within = row.name().starts_with(name);
+                    let event = match row.target {
+                        Target::Log { .. } if matches!(kind, ChangeKind::PartitionDropped) => {
+                            streams.tell_drop(row, version);
+                            continue;
+                        }
+                        Target::Key if is_within => Event::Absent(copy(row.name())),
+                        Target::Prefix if is_within => Event::AbsentPrefix(copy(row.name())),
+                        Target::Prefix if name.starts_with(row.name()) => {
+                            Event::AbsentPrefix(copy(name))
+                        }
+                        _ => continue,
+                    };
+                    streams.tell_event(row, event);
+                }
+            }
+        }
+    }
+
+    /// Sends what memory has for a new subscription, and says whether it can be registered.
+    fn bring_up_to_date(
+        &mut self,
+        stream: StreamId,
+        id: u64,
+        Subscription { partition, name, target, start }: &Subscription,
+        shard: ShardId,
+        state: &Shard,
+        view: &Arc<dyn View>,
+    ) -> Result<Notice, Error> {
+        let through = state.counter();
+        let Target::Log { edits } = *target else {
+            let key = (*target == Target::Key).then_some(name);
+            let is_unchanged = state.is_unchanged(partition, key, start.through(), &self.lists)?;
+            return Ok(Notice::Joined { id, through, needs_state: !is_unchanged });
+        };
+        let after = if *start == Start::Now { through } else { start.through().unwrap_or(0) };
+        let has_room = self.copied_bytes < COPIED_BYTES_PER_TURN;
+        let page = state.recent_records(partition, name, after, has_room, &self.lists, view)?;
+        let Some(page) = page else { return Ok(Notice::Behind { id, through }) };
+        let records = page.records.into_iter().filter(|it| edits || it.kind == RecordKind::Data);
+        for event in page
+            .trimmed_before
+            .map(Event::TrimmedBefore)
+            .into_iter()
+            .chain(records.map(Event::Record))
+        {
+            self.copied_bytes += size_of::<Notice>() + event.bytes();
+            self.streams.tell(stream, Notice::Event(id, shard, event));
+        }
+        Ok(Notice::Joined { id, through, needs_state: false })
+    }
+
+    fn insert(&mut self, row: Row, state: &Shard, confirmed_at: Moment) {
+        let served = self.shards.entry(row.shard).or_insert_with(|| Served {
+            tokens: state.tokens(),
+            rows: 0,
+            revision: 0,
+            counter: state.counter(),
+            time: state.time(),
+            confirmed_at,
+            probed_at: confirmed_at,
+            doubted_since: None,
+        });
+        served.rows += 1;
+        let stream = self.streams.by_id.get_mut(&row.stream).expect("the caller has seen it");
+        stream.shards.entry(row.shard).or_default().rows += 1;
+        self.table.insert(row, &mut stream.ids);
+    }
+
+    fn remove(&mut self, number: u32, error: Option<Error>) {
+        let id = self.table.row(number).stream;
+        let stream = self.streams.by_id.get_mut(&id).expect("a row's stream is open");
+        let row = self.table.remove(number, &mut stream.ids);
+        let share = stream.shards.get_mut(&row.shard).expect("it has rows");
+        share.rows -= 1;
+        if share.rows == 0 {
+            stream.shards.remove(&row.shard);
+        }
+        self.release(row.shard);
+        self.streams.tell(id, Notice::Left { id: row.id, name_bytes: row.name_bytes(), error });
+    }
+
+    fn release(&mut self, shard: ShardId) {
+        let served = self.shards.get_mut(&shard).expect("it has rows");
+        served.rows -= 1;
+        if served.rows == 0 {
+            self.shards.remove(&shard);
+        }
+    }
+}
+
+impl Streams {
+    fn tell_event(&mut self, row: &Row, event: Event) {
+        self.tell(row.stream, Notice::Event(row.id, row.shard, event));
+    }
+
+    #[inline]
+    fn tell_record(&mut self, row: &Row, record: &Record) {
+        if let Some(position) = record.kind.target() {
+            self.tell(row.stream, Notice::Edited { id: row.id, position });
+        }
+        let is_wanted =
+            record.kind == RecordKind::Data || row.target == Target::Log { edits: true };
+        if is_wanted && record.position > row.after {
+            self.tell_event(row, Event::Record(record.clone()));
+        }
+    }
+
+    fn tell_drop(&mut self, row: &Row, version: u64) {
+        if version - 1 > row.after {
+            self.tell_event(row, Event::TrimmedBefore(version));
+        }
+    }
+}
+
+fn request(probes: &mut Slab<Probe>, probe: Probe) -> Request {
+    let (shard, deadline) = (probe.shard, probe.sent_at + PROBE_PATIENCE);
+    let ticket = Ticket { caller: Ticket::PROBE, tag: probes.insert(probe) as u64 };
+    // It is never run.
+    let operation = Operation::Read(Query::Get { partition: Bytes::new(), key: Bytes::new() });
+    Request { ticket, shard, deadline, operation }
+}

@@ -1,0 +1,279 @@
+//! What the node measures of its own condition, and the [`Health`] that it makes of that.
+
+use std::time::Duration;
+
+use flotilla_placement::NodeState;
+use flotilla_shard::Debt;
+use flotilla_types::{BatchNo, Moment, Now};
+
+use super::Supervisor;
+use super::capacity::CapacityMeter;
+use super::checkpoint::Demand;
+use super::health::Health;
+use super::pressure::{Pressure, Storage, THROTTLED};
+use super::traffic::Traffic;
+use crate::api::report::Counters;
+use crate::worker::Worker;
+use crate::worker::ration::Ration;
+
+/// How long a node counts as ailing after the last sign of it.
+const AILING_TIME: Duration = Duration::from_millis(2500);
+/// For how long after a hold-up lesser reads are such a sign. A disk that is merely busy has them for ever.
+const RELAPSE_TIME: Duration = Duration::from_secs(20);
+
+pub struct Vitals {
+    pub now: Now,
+    pub awake: AwakeClock,
+    /// The sum of the long pauses alone, whereas the awake clock misses every delay.
+    pub paused_for: Duration,
+    pub health: Health,
+    pub buffers_full: bool,
+    pub stopped_backlog_full: bool,
+    pub log_congested: bool,
+    pub ahead_id_bytes: usize,
+    pub read_backlog_share_bytes: Option<usize>,
+    pub replay_share_bytes: usize,
+    pub ration: Ration,
+    pub traffic: Traffic,
+    pub even_share: f64,
+    pub leaders: u64,
+    pub routine_tick: Duration,
+    pub meter: CapacityMeter,
+    pub fetches: Fetches,
+    /// All three on the awake clock.
+    pub reads_held_up_at: Moment,
+    pub reads_ail_until: Moment,
+    pub syncs_ail_until: Moment,
+    pub storage: Storage,
+    /// The catch-up that has arrived since that was measured.
+    pub unmeasured_bytes: u64,
+    /// As of the last heartbeat.
+    pub lacks_leaders: bool,
+    pub pressure: Pressure,
+    /// What a majority is under, at the last heartbeat.
+    pub majority_pressure: f64,
+    pub told_to_retire: bool,
+}
+
+impl Vitals {
+    pub fn note_hold_up(&mut self, awake: Moment) {
+        (self.reads_held_up_at, self.reads_ail_until) = (awake, awake + AILING_TIME);
+    }
+
+    pub fn new(now: Now, heartbeat_interval: Duration) -> Vitals {
+        Vitals {
+            now,
+            awake: AwakeClock::new(now.moment, heartbeat_interval),
+            paused_for: Duration::ZERO,
+            health: Health::default(),
+            buffers_full: false,
+            stopped_backlog_full: false,
+            log_congested: false,
+            ahead_id_bytes: 0,
+            read_backlog_share_bytes: None,
+            replay_share_bytes: 0,
+            ration: Ration::new(now.moment),
+            traffic: Traffic::default(),
+            even_share: 0.0,
+            leaders: 0,
+            routine_tick: Duration::from_secs(1),
+            meter: CapacityMeter::default(),
+            fetches: Fetches::default(),
+            reads_held_up_at: Moment(0),
+            reads_ail_until: Moment(0),
+            syncs_ail_until: Moment(0),
+            storage: Storage {
+                free_bytes: u64::MAX,
+                debt: Debt::default(),
+                oldest_batch: BatchNo(0),
+                wal_cap_bytes: u64::MAX,
+            },
+            unmeasured_bytes: 0,
+            lacks_leaders: true,
+            pressure: Pressure::default(),
+            majority_pressure: 0.0,
+            told_to_retire: false,
+        }
+    }
+
+    /// Writes to a full disk are refused, not slowed, so that those which free space get through.
+    pub fn slowing_pressure(&self) -> f64 {
+        if self.health.disk_low { self.pressure.backlog() } else { self.pressure.level() }
+    }
+}
+
+impl Supervisor {
+    /// Weighs up memory and the disk, and starts a checkpoint if they call for one.
+    pub(super) fn take_stock(&mut self, worker: &mut Worker, awake: Moment) {
+        let total = |gauge: fn(&Counters) -> u64| {
+            worker.lanes.iter().map(|lane| gauge(&lane.out.counters)).sum::<u64>() as usize
+        };
+        let buffered_bytes = total(|it| it.buffered_bytes);
+        let cached_bytes = total(|it| it.cached_bytes);
+        self.entry_window.narrow_if_full(cached_bytes, || total(|it| it.replicas));
+        self.vitals.stopped_backlog_full =
+            total(|it| it.stopped_bytes) >= self.config.stopped_backlog_bytes();
+        self.vitals.ahead_id_bytes = total(|it| it.ahead_id_bytes);
+        let most_bytes = self.config.read_backlog_bytes();
+        self.vitals.read_backlog_share_bytes = (total(|it| it.read_backlog_bytes) >= most_bytes)
+            .then(|| most_bytes / total(|it| it.replicas));
+        let room = self.config.checkpoint_bytes.saturating_sub(total(|it| it.replay_read_bytes));
+        // The first to come leave some for the next.
+        self.vitals.replay_share_bytes = room / total(|it| it.replaying).max(4);
+        let unflushed_bytes = self.checkpointer.replay_bytes().max(buffered_bytes);
+        self.counters.unflushed_bytes = unflushed_bytes as u64;
+        self.vitals.pressure = Pressure::of(unflushed_bytes, self.vitals.storage, &self.config);
+        let are_full = buffered_bytes >= self.config.congested_bytes();
+        if std::mem::replace(&mut self.vitals.buffers_full, are_full) && !are_full {
+            (self.needs_review, self.reviews.is_urgent) = (true, true);
+        }
+        let rationed = worker.lanes.iter_mut().map(|it| std::mem::take(&mut it.out.rationed_bytes));
+        self.vitals.ration.settle(self.vitals.now.moment, rationed.sum());
+
+        self.note_ailments(awake);
+        self.vitals.log_congested = unflushed_bytes >= self.config.congested_bytes()
+            || self.syncs.unsynced_bytes >= self.config.unsynced_bytes;
+        let health = self.assess_health(awake);
+        let before = std::mem::replace(&mut self.vitals.health, health);
+        self.needs_review |= health.calls_for_review(before);
+        self.note_trouble(awake);
+        if before.congested && !health.congested {
+            // We have been dropping entries.
+            self.sessions.values_mut().for_each(|session| session.link.resync());
+        }
+        let demand = Demand {
+            buffered_bytes,
+            disk_low: health.disk_low,
+            has_unsaved_lenders: self.retention.is_unsaved(),
+        };
+        let Supervisor { config, intake, syncs, vitals, .. } = self;
+        let lanes = &mut worker.lanes;
+        self.checkpointer.begin_if_due(vitals.now.moment, config, demand, lanes, intake, syncs);
+    }
+
+    /// Once a node ails, a lesser wait shows that it still does.
+    fn note_ailments(&mut self, awake: Moment) {
+        let (read, sync) = (self.vitals.fetches.stuck_for(awake), self.syncs.longest_wait(awake));
+        let (was, limit) = (self.vitals.health, self.config.disk_stall_after);
+        let is_recent = was.reads_ail && awake < self.vitals.reads_held_up_at + RELAPSE_TIME;
+        if read >= limit {
+            self.vitals.note_hold_up(awake);
+        } else if is_recent && read >= limit / 8 {
+            self.vitals.reads_ail_until = awake + AILING_TIME;
+        }
+        if sync >= if was.syncs_ail { limit } else { 2 * limit } {
+            self.vitals.syncs_ail_until = awake + AILING_TIME;
+        }
+    }
+
+    fn assess_health(&self, awake: Moment) -> Health {
+        let (config, was) = (&self.config, self.vitals.health);
+        let state = self.map.as_ref().and_then(|map| map.node(self.me.node)).map(|node| node.state);
+        // A disk must gain a little more than it lacked, or it would flap at the threshold.
+        let is_below = |bytes: u64, threshold: u64, was_below: bool| {
+            bytes < threshold + if was_below { threshold / 8 } else { 0 }
+        };
+        let (storage, reserve_bytes) = (self.vitals.storage, config.disk_reserve_bytes);
+        let pressure = self.vitals.pressure;
+        Health {
+            retiring: self.vitals.told_to_retire
+                || self.refill.is_retiring()
+                || matches!(
+                    state,
+                    Some(NodeState::Drained | NodeState::Leaving | NodeState::Removed)
+                ),
+            disk_stalled: self.disk_wait(awake) >= config.disk_stall_after,
+            disk_low: is_below(storage.usable_bytes(), reserve_bytes, was.disk_low),
+            disk_very_low: is_below(storage.usable_bytes(), reserve_bytes / 2, was.disk_very_low),
+            disk_critical: is_below(
+                storage.free_bytes,
+                config.critical_disk_bytes(),
+                was.disk_critical,
+            ),
+            congested: self.vitals.log_congested || self.vitals.pressure.compaction >= 1.0,
+            keeps_room: (pressure.checkpoints > 0.0 || pressure.compaction > THROTTLED)
+                && (was.keeps_room || config.is_slow_sync(self.syncs.usual_wait))
+                // A debt outlasts many syncs, so a disk that is only rather slow cannot pay it off either.
+                || pressure.compaction > THROTTLED && config.is_slow_sync(4 * self.syncs.usual_wait),
+            catching_up: self.intake.is_active() || awake < self.vitals.fetches.backlog_until,
+            reads_ail: awake < self.vitals.reads_ail_until,
+            syncs_ail: awake < self.vitals.syncs_ail_until,
+        }
+    }
+
+    /// An idle node measures its disk once a second, and a refill can fill it in less.
+    pub(super) fn has_disk_room_for_catch_up(&self) -> bool {
+        let Vitals { health, storage, unmeasured_bytes, .. } = self.vitals;
+        let free_bytes = storage.free_bytes.saturating_sub(unmeasured_bytes);
+        !health.disk_critical && free_bytes >= self.config.critical_disk_bytes()
+    }
+
+    pub(super) fn is_log_full(&self) -> bool {
+        let full_bytes = self.config.full_log_bytes(self.vitals.storage.wal_cap_bytes);
+        self.checkpointer.replay_bytes() as u64 >= full_bytes
+    }
+
+    pub(super) fn disk_wait(&self, awake: Moment) -> Duration {
+        self.syncs.longest_wait(awake).max(self.vitals.fetches.stuck_for(awake))
+    }
+
+    /// The hard stop. That for want of space is judged shard by shard, by a majority.
+    pub(super) fn is_backlogged(&self) -> bool {
+        self.vitals.pressure.backlog() >= 1.0 || self.vitals.health.congested
+    }
+}
+
+/// A clock that runs only while this process does.
+///
+/// Silence and slow syncs are measured on it. A node that was paused or starved therefore does not
+/// wake up to accuse its neighbours, or its disk, of the time that it lost itself.
+pub struct AwakeClock {
+    last_seen: Moment,
+    now: Moment,
+    longest_step: Duration,
+}
+
+impl AwakeClock {
+    /// The host takes a turn at least every `heartbeat_interval`.
+    pub fn new(now: Moment, heartbeat_interval: Duration) -> AwakeClock {
+        AwakeClock { last_seen: now, now, longest_step: heartbeat_interval * 3 / 2 }
+    }
+
+    pub fn advance(&mut self, to: Moment) -> Moment {
+        self.now = self.now + (to - self.last_seen).min(self.longest_step);
+        self.last_seen = self.last_seen.max(to);
+        self.now
+    }
+
+    pub fn now(&self) -> Moment {
+        self.now
+    }
+}
+
+/// The reads of the engine that replicas are waiting for. A disk can hang with no sync under way.
+#[derive(Default)]
+pub struct Fetches {
+    open: usize,
+    progress_at: Moment,
+    /// Some replica had a long backlog when it last read, and may have until then.
+    pub backlog_until: Moment,
+}
+
+impl Fetches {
+    pub fn begin(&mut self, count: usize, awake: Moment) {
+        if self.open == 0 {
+            self.progress_at = awake;
+        }
+        self.open += count;
+    }
+
+    pub fn end(&mut self, awake: Moment) {
+        self.open -= 1;
+        self.progress_at = awake;
+    }
+
+    /// Since any last ended, so that a long queue which moves is not taken for a stall.
+    pub fn stuck_for(&self, awake: Moment) -> Duration {
+        if self.open > 0 { awake - self.progress_at } else { Duration::ZERO }
+    }
+}

@@ -1,0 +1,108 @@
+//! A `StreamReply` that is encoded one reply at a time, in the buffer that HTTP/2 will send.
+
+use bytes::Bytes;
+use flotilla_proto::v1;
+use flotilla_types::Error;
+use prost::Message;
+use prost::encoding::{encode_varint, uint64};
+
+use crate::server::limits::buffers::PREFIX_BYTES;
+
+/// The key of `StreamReply::replies`: field 1, with a length.
+const REPLIES_KEY: u8 = 1 << 3 | 2;
+/// Enough for the few replies that a small client gets in a turn.
+const FIRST_CAPACITY: usize = 256;
+
+#[derive(Default)]
+pub struct EncodedReplies {
+    /// Empty, or room for gRPC's prefix and then the replies.
+    bytes: Vec<u8>,
+    count: usize,
+}
+
+impl EncodedReplies {
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    pub fn byte_count(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub fn reserve(&mut self, bytes: usize) {
+        self.buffer().reserve_exact(bytes);
+    }
+
+    pub fn push(&mut self, reply: &v1::Reply) {
+        let buffer = self.buffer();
+        buffer.push(REPLIES_KEY);
+        reply.encode_length_delimited(buffer).expect("a vector grows");
+        self.count += 1;
+    }
+
+    pub fn append(&mut self, other: EncodedReplies) {
+        if other.count > 0 {
+            self.buffer().extend_from_slice(&other.bytes[PREFIX_BYTES..]);
+            self.count += other.count;
+        }
+    }
+
+    /// The same error for each of `tags`. It is encoded only once.
+    pub fn push_all(&mut self, tags: impl Iterator<Item = u64>, error: Error) {
+        let result = v1::Reply::new(0, error).encode_to_vec();
+        for tag in tags {
+            let buffer = self.buffer();
+            buffer.push(REPLIES_KEY);
+            encode_varint((uint64::encoded_len(1, &tag) + result.len()) as u64, buffer);
+            uint64::encode(1, &tag, buffer);
+            buffer.extend_from_slice(&result);
+            self.count += 1;
+        }
+    }
+
+    /// The whole gRPC message, with its prefix.
+    pub fn finish(mut self, routes_version: u64, epoch: u32) -> Bytes {
+        let buffer = self.buffer();
+        v1::StreamReply { replies: Vec::new(), routes_version, epoch }.encode_raw(buffer);
+        let length = (buffer.len() - PREFIX_BYTES) as u32;
+        buffer[1..PREFIX_BYTES].copy_from_slice(&length.to_be_bytes());
+        self.bytes.into()
+    }
+
+    fn buffer(&mut self) -> &mut Vec<u8> {
+        if self.bytes.is_empty() {
+            self.bytes.reserve(FIRST_CAPACITY);
+            self.bytes.resize(PREFIX_BYTES, 0);
+        }
+        &mut self.bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_error_for_many_calls_reads_as_a_reply_to_each() {
+        let (tags, mut encoded) = ([0, 1, 300, u64::MAX], EncodedReplies::default());
+        encoded.push_all(tags.into_iter(), Error::NoQuorum);
+        let message = v1::StreamReply::decode(&encoded.finish(0, 0)[PREFIX_BYTES..]).unwrap();
+        assert_eq!(message.replies, tags.map(|tag| v1::Reply::new(tag, Error::NoQuorum)));
+    }
+
+    #[test]
+    fn replies_encoded_one_at_a_time_are_what_prost_makes_of_the_whole_message() {
+        for count in [0, 1, 300] {
+            let reply = |tag| v1::Reply::new(tag, Error::Invalid("x".repeat(tag as usize)));
+            let whole = v1::StreamReply {
+                replies: (0..count).map(reply).collect(),
+                routes_version: 7,
+                epoch: 2,
+            };
+            let mut encoded = EncodedReplies::default();
+            whole.replies.iter().for_each(|reply| encoded.push(reply));
+            let length = (whole.encoded_len() as u32).to_be_bytes();
+            assert_eq!(encoded.finish(7, 2), [&[0], &length[..], &whole.encode_to_vec()].concat());
+        }
+    }
+}

@@ -1,0 +1,230 @@
+//! The gRPC services: each method of `Store`, health and reflection.
+
+mod backup;
+pub mod encoded_replies;
+pub mod framing;
+mod health;
+pub mod paced_refusals;
+mod read_many;
+pub mod shedding;
+mod stream;
+mod subscribing;
+mod unary;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::{Request as Call, State};
+use axum::routing::any;
+use flotilla_control::ABOUT_INIT;
+use flotilla_proto::v1::backup_server::BackupServer;
+use flotilla_proto::v1::store_server::{Store, StoreServer};
+use flotilla_proto::{self as proto, DESCRIPTOR_SET, MAX_MESSAGE_BYTES, status_from_error, v1};
+use flotilla_types::{Answer, Error, Query, Write};
+use futures::stream::BoxStream;
+use tonic::server::NamedService;
+use tonic::service::Routes;
+use tonic::{Request, Response, Status, Streaming};
+use tonic_health::ServingStatus;
+use tonic_health::server::HealthReporter;
+
+use self::backup::BackupService;
+use self::framing::{Messages, respond};
+use self::stream::Exchange;
+use super::Front;
+
+type Outcome<T> = Result<Response<T>, Status>;
+type Replies<T> = BoxStream<'static, Result<T, Status>>;
+
+/// Also starts the task that keeps the health service up to date, and closes idle forwarding.
+pub fn services(front: Arc<Front>) -> Routes {
+    let reporter = HealthReporter::new();
+    let health = health::service(reporter.clone());
+    tokio::spawn(tend(front.clone(), reporter));
+    let reflection = || {
+        tonic_reflection::server::Builder::configure()
+            .register_encoded_file_descriptor_set(DESCRIPTOR_SET)
+            .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
+    };
+    let reflection_v1 = reflection().build_v1().expect("the descriptors were built with us");
+    let reflection_v1alpha = reflection().build_v1alpha().expect("so were these");
+    let backup = BackupServer::new(BackupService::new(front.clone()));
+    let lasting = Router::new()
+        .route(
+            "/flotilla.v1.Store/Follow",
+            any(async |front, call| respond(subscribing::follow(front, call).await)),
+        )
+        .route(
+            "/flotilla.v1.Subscriptions/Subscribe",
+            any(async |front, call| respond(subscribing::subscribe(front, call).await)),
+        )
+        .route("/flotilla.v1.Store/Stream", any(async |front, call| respond(stream(front, call))))
+        .with_state(front.clone());
+    let store = StoreServer::new(StoreService(front)).max_decoding_message_size(MAX_MESSAGE_BYTES);
+    Routes::from(Routes::new(store).into_axum_router().merge(lasting))
+        .add_service(backup.max_decoding_message_size(MAX_MESSAGE_BYTES))
+        .add_service(health)
+        .add_service(reflection_v1)
+        .add_service(reflection_v1alpha)
+}
+
+async fn tend(front: Arc<Front>, health: HealthReporter) {
+    let mut reported = None;
+    loop {
+        let status =
+            front.readiness().map_or(ServingStatus::NotServing, |()| ServingStatus::Serving);
+        if reported != Some(status) {
+            reported = Some(status);
+            health.set_service_status("", status).await;
+            health.set_service_status(StoreServer::<StoreService>::NAME, status).await;
+        }
+        front.forwarder.close_idle();
+        front.relay.close_idle();
+        front.relays.end_unread();
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+}
+
+fn stream(State(front): State<Arc<Front>>, call: Call) -> Result<Exchange, Status> {
+    let call = Request::from_http(call);
+    let (context, _) = front.context_in_any_epoch(&call).map_err(status_from_error)?;
+    Ok(front.stream(context, Messages::new(call.into_inner())))
+}
+
+struct StoreService(Arc<Front>);
+
+impl StoreService {
+    async fn write<R>(&self, request: Request<R>) -> Outcome<v1::WriteReply>
+    where
+        Write: TryFrom<R, Error = Error>,
+    {
+        match self.unary(request, proto::Request::Write).await? {
+            proto::Response::Written(written) => Ok(Response::new(written.into())),
+            proto::Response::Answer(_) => unreachable!("a write got a read's answer"),
+        }
+    }
+
+    async fn query<R>(&self, request: Request<R>) -> Result<Answer, Status>
+    where
+        Query: TryFrom<R, Error = Error>,
+    {
+        match self.unary(request, proto::Request::Read).await? {
+            proto::Response::Answer(answer) => Ok(answer),
+            proto::Response::Written(_) => unreachable!("a read got a write's answer"),
+        }
+    }
+
+    async fn unary<R, T: TryFrom<R, Error = Error>>(
+        &self,
+        request: Request<R>,
+        wrap: fn(T) -> proto::Request,
+    ) -> Result<proto::Response, Status> {
+        let (context, membership) = self.0.context(&request).map_err(status_from_error)?;
+        let request = wrap(T::try_from(request.into_inner()).map_err(status_from_error)?);
+        self.0.unary(&context, &membership, request).await.map_err(status_from_error)
+    }
+}
+
+#[tonic::async_trait]
+impl Store for StoreService {
+    type FollowStream = Replies<v1::FollowReply>;
+    type StreamStream = Replies<v1::StreamReply>;
+
+    async fn get(&self, request: Request<v1::GetRequest>) -> Outcome<v1::GetReply> {
+        let Answer::Item(item) = self.query(request).await? else { unreachable!("not an item") };
+        Ok(Response::new(item.into()))
+    }
+
+    async fn scan(&self, request: Request<v1::ScanRequest>) -> Outcome<v1::ScanReply> {
+        let Answer::Scan(page) = self.query(request).await? else { unreachable!("not a scan") };
+        Ok(Response::new(page.into()))
+    }
+
+    async fn read(&self, request: Request<v1::ReadRequest>) -> Outcome<v1::ReadReply> {
+        let Answer::Log(page) = self.query(request).await? else { unreachable!("not a log") };
+        Ok(Response::new(page.into()))
+    }
+
+    async fn reverse_scan(&self, request: Request<v1::ScanRequest>) -> Outcome<v1::ScanReply> {
+        let request = request.map(proto::Reversed);
+        let Answer::Scan(page) = self.query(request).await? else { unreachable!("not a scan") };
+        Ok(Response::new(page.into()))
+    }
+
+    async fn read_log(&self, request: Request<v1::ReadLogRequest>) -> Outcome<v1::ReadReply> {
+        let Answer::Log(page) = self.query(request).await? else { unreachable!("not a log") };
+        Ok(Response::new(page.into()))
+    }
+
+    async fn list_logs(&self, request: Request<v1::ListLogsRequest>) -> Outcome<v1::ListReply> {
+        let Answer::Names(page) = self.query(request).await? else { unreachable!("not a list") };
+        Ok(Response::new(page.into()))
+    }
+
+    async fn list_partitions(
+        &self,
+        request: Request<v1::ListPartitionsRequest>,
+    ) -> Outcome<v1::ListReply> {
+        let Answer::Names(page) = self.query(request).await? else { unreachable!("not a list") };
+        Ok(Response::new(page.into()))
+    }
+
+    async fn read_many(&self, request: Request<v1::ReadManyRequest>) -> Outcome<v1::ReadManyReply> {
+        let (context, membership) = self.0.context(&request).map_err(status_from_error)?;
+        let replies = self.0.read_many(&context, &membership, request.into_inner().calls).await;
+        Ok(Response::new(v1::ReadManyReply { replies: replies.map_err(status_from_error)? }))
+    }
+
+    async fn batch_if(&self, request: Request<v1::BatchIfRequest>) -> Outcome<v1::WriteReply> {
+        self.write(request).await
+    }
+
+    async fn put(&self, request: Request<v1::PutRequest>) -> Outcome<v1::WriteReply> {
+        self.write(request).await
+    }
+
+    async fn delete(&self, request: Request<v1::DeleteRequest>) -> Outcome<v1::WriteReply> {
+        self.write(request).await
+    }
+
+    async fn increment(&self, request: Request<v1::IncrementRequest>) -> Outcome<v1::WriteReply> {
+        self.write(request).await
+    }
+
+    async fn append(&self, request: Request<v1::AppendRequest>) -> Outcome<v1::WriteReply> {
+        self.write(request).await
+    }
+
+    async fn trim(&self, request: Request<v1::TrimRequest>) -> Outcome<v1::WriteReply> {
+        self.write(request).await
+    }
+
+    async fn set_max_age(&self, request: Request<v1::SetMaxAgeRequest>) -> Outcome<v1::WriteReply> {
+        self.write(request).await
+    }
+
+    async fn batch(&self, request: Request<v1::BatchRequest>) -> Outcome<v1::WriteReply> {
+        self.write(request).await
+    }
+
+    async fn follow(&self, _: Request<v1::FollowRequest>) -> Outcome<Self::FollowStream> {
+        unreachable!("it has a route of its own")
+    }
+
+    async fn stream(
+        &self,
+        _: Request<Streaming<v1::StreamRequest>>,
+    ) -> Outcome<Self::StreamStream> {
+        unreachable!("it has a route of its own")
+    }
+
+    async fn routes(&self, request: Request<v1::RoutesRequest>) -> Outcome<v1::RoutesReply> {
+        let routes =
+            self.0.control.routes(request.get_ref().since_version).await.ok_or_else(|| {
+                Status::unavailable(format!("this node is not part of a cluster yet. {ABOUT_INIT}"))
+            })?;
+        self.0.context(&request).map_err(status_from_error)?;
+        Ok(Response::new(routes))
+    }
+}

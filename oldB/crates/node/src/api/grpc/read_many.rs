@@ -1,0 +1,192 @@
+//! `ReadMany`: one message to each leader, in place of a call for each read.
+//!
+//! Reads first go in groups, one for each preferred leader. A group looks for the leader of its first
+//! read, as a single call would. Reads that this node turns out not to lead then go in a group for
+//! each shard. So a wrong guess costs a round trip, and one shard with no leader fails only its own reads.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use flotilla_control::Membership;
+use flotilla_multiraft::admission::Load;
+use flotilla_proto::v1::{self, reply};
+use flotilla_proto::{Request, status_from_error};
+use flotilla_types::limits::{MANY_READ_BYTES, MANY_READS};
+use flotilla_types::{Error, Limit, Query, ShardId};
+use futures::stream::{FuturesUnordered, StreamExt};
+use tokio::time::timeout;
+use tonic::Status;
+
+use super::unary::hold;
+use crate::api::forward::Hop;
+use crate::api::{Context, Front};
+use crate::driver::{Call, Calls, Mailbox, Submission, confine, to_wire};
+use crate::os::clock;
+use crate::server::limits::refusals::refuse;
+
+/// After this long a group of several shards breaks up, in case only its first has no leader.
+const GROUP_PATIENCE: Duration = Duration::from_millis(500);
+
+struct Read {
+    /// Its place in the request.
+    index: usize,
+    shard: ShardId,
+    query: Query,
+}
+
+/// Each with the index of its read. Those that ran out of time are missing.
+type Results = Vec<(usize, reply::Result)>;
+
+impl Front {
+    pub(super) async fn read_many(
+        &self,
+        context: &Context,
+        membership: &Membership,
+        calls: Vec<v1::Call>,
+    ) -> Result<Vec<v1::Reply>, Error> {
+        if calls.len() > MANY_READS {
+            let count = calls.len();
+            return Err(Error::Invalid(format!(
+                "{count} reads are over the limit of {MANY_READS}"
+            )));
+        }
+        let late = |call: &v1::Call| v1::Reply::new(call.tag, Error::DeadlinePassed);
+        let mut replies = Vec::from_iter(calls.iter().map(late));
+        let mut groups = BTreeMap::<_, Vec<Read>>::new();
+        for (index, call) in calls.into_iter().enumerate() {
+            let request =
+                Request::try_from(call).and_then(|it| confine(context.pass.as_deref(), it));
+            match request {
+                Ok(Request::Read(query)) => {
+                    let shard = membership.map.tokens().shard_at(query.token());
+                    let leader = membership.map.possible_holders(shard).next();
+                    let group = groups.entry(leader.filter(|_| context.may_forward)).or_default();
+                    group.push(Read { index, shard, query });
+                }
+                Ok(Request::Write(_)) => {
+                    replies[index].result =
+                        Some(Error::Invalid("a write is no read".into()).into());
+                }
+                Err(error) => replies[index].result = Some(error.into()),
+            }
+        }
+
+        let many = Many { front: self, context, membership, bytes: AtomicUsize::new(0) };
+        let mut permit = context.buffers.permit();
+        let mut running = FuturesUnordered::from_iter(groups.into_values().map(|it| many.run(it)));
+        while let Some((results, regrouped)) = running.next().await {
+            results.into_iter().for_each(|(index, result)| replies[index].result = Some(result));
+            permit.resize(Load::bytes(many.bytes.load(Relaxed).min(MANY_READ_BYTES)));
+            running.extend(regrouped.into_iter().map(|it| many.run(it)));
+        }
+        Ok(replies)
+    }
+}
+
+struct Many<'a> {
+    front: &'a Front,
+    context: &'a Context,
+    membership: &'a Membership,
+    /// Of the answers so far.
+    bytes: AtomicUsize,
+}
+
+impl Many<'_> {
+    /// Also returns the groups that are left to run.
+    async fn run(&self, group: Vec<Read>) -> (Results, Vec<Vec<Read>>) {
+        let Many { front, context, membership, .. } = *self;
+        if !context.may_forward {
+            return (self.here(&group).await.unwrap_or_else(|it| fail(&group, it)), Vec::new());
+        }
+        let shard = group[0].shard;
+        let here = || async { led_first(&group, self.here(&group).await?) };
+        let there = |hop| async {
+            led_first(&group, self.there(hop, &group).await?).map_err(status_from_error)
+        };
+        let search = front.at_leader(&front.forwarder, context, membership, shard, here, there);
+        if group.iter().all(|read| read.shard == shard) {
+            return (search.await.unwrap_or_else(|it| fail(&group, it)), Vec::new());
+        }
+        let results = timeout(GROUP_PATIENCE, search).await.ok().and_then(Result::ok);
+        let mut results = results.unwrap_or_default();
+        results.retain(|(_, result)| leads_elsewhere(result).is_none());
+        results.sort_unstable_by_key(|&(index, _)| index);
+        let mut by_shard = BTreeMap::<_, Vec<Read>>::new();
+        for read in group {
+            if results.binary_search_by_key(&read.index, |&(index, _)| index).is_err() {
+                by_shard.entry(read.shard).or_default().push(read);
+            }
+        }
+        (results, by_shard.into_values().collect())
+    }
+
+    async fn here(&self, group: &[Read]) -> Result<Results, Error> {
+        let Context { account, buffers, deadline, .. } = self.context;
+        self.front.host.check_running()?;
+        let call = |read: &Read| Call {
+            tag: read.index as u64,
+            shard: read.shard,
+            operation: flotilla_multiraft::Operation::Read(read.query.clone()),
+        };
+        let calls = Vec::from_iter(group.iter().map(call));
+        let cost = calls.iter().map(|it| it.operation.cost()).fold(Load::default(), |a, b| a + b);
+        let admitted = account.admit(cost).map_err(refuse)?;
+        let reply_to = Arc::new(Mailbox::for_call(buffers));
+        let (calls, deadline, mailbox) = (Calls::Checked(calls), *deadline, reply_to.clone());
+        self.front.host.submit(Submission { calls, admitted, deadline, reply_to });
+
+        let mut results = Results::new();
+        while results.len() < group.len()
+            && let Ok(replies) = timeout(clock::until(deadline), mailbox.collect()).await
+        {
+            let replies = replies.into_iter().map(|(tag, reply)| to_wire(tag, reply));
+            results.extend(replies.filter_map(|reply| self.keep(reply)));
+        }
+        Ok(results)
+    }
+
+    async fn there(&self, mut hop: Hop, group: &[Read]) -> Result<Results, Status> {
+        let call = |read: &Read| v1::Call {
+            tag: read.index as u64,
+            request: Some(read.query.clone().into()),
+        };
+        let request = v1::ReadManyRequest { calls: group.iter().map(call).collect() };
+        let _held = hold(&self.context.account, hop.node, prost::Message::encoded_len(&request))?;
+        let replies = hop.client.read_many(hop.headers.on(request)).await?.into_inner().replies;
+        let ours = group.iter().zip(replies).filter(|(read, reply)| read.index as u64 == reply.tag);
+        Ok(ours.filter_map(|(_, reply)| self.keep(reply)).collect())
+    }
+
+    /// Refuses an answer for which there is no room.
+    fn keep(&self, v1::Reply { tag, result }: v1::Reply) -> Option<(usize, reply::Result)> {
+        let result = result?;
+        let is_answer = !matches!(result, reply::Result::Error(_));
+        let is_full =
+            is_answer && self.bytes.fetch_add(result.encoded_len(), Relaxed) > MANY_READ_BYTES;
+        Some((tag as usize, if is_full { refuse(Limit::Buffers).into() } else { result }))
+    }
+}
+
+/// Fails if the search for the leader of the group's first read must go on.
+fn led_first(group: &[Read], results: Results) -> Result<Results, Error> {
+    let first = results.iter().find(|(index, _)| *index == group[0].index);
+    first.and_then(|(_, result)| leads_elsewhere(result)).map_or(Ok(results), Err)
+}
+
+fn leads_elsewhere(result: &reply::Result) -> Option<Error> {
+    let reply::Result::Error(error) = result else { return None };
+    let error = Error::from(error.clone());
+    matches!(
+        error,
+        Error::NotLeader { .. } | Error::NoQuorum | Error::Unconfirmed { .. } | Error::Interrupted
+    )
+    .then_some(error)
+}
+
+/// A read has no outcome to be in doubt of.
+fn fail(group: &[Read], error: Error) -> Results {
+    let error = if error == Error::Interrupted { Error::DeadlinePassed } else { error };
+    group.iter().map(|read| (read.index, error.clone().into())).collect()
+}

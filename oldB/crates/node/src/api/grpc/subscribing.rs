@@ -1,0 +1,74 @@
+//! What `Follow` and `Subscribe` share: how such a call begins, and how it is ended from outside.
+
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{Request as Call, State};
+use bytes::Bytes;
+use flotilla_proto::{error_from_status, status_from_error};
+use flotilla_types::Error;
+use futures::stream::{self, Stream, StreamExt, TryStreamExt};
+use prost::Message;
+use tokio::time::{Instant, sleep_until};
+use tonic::{Request, Status};
+
+use super::Replies;
+use super::framing::{Messages, encode};
+use crate::api::{Front, timeout_of};
+use crate::server::auth::RELAYED_FOR;
+
+pub async fn follow(State(front): State<Arc<Front>>, call: Call) -> Result<Replies<Bytes>, Status> {
+    let call = Request::from_http(call);
+    let (context, membership) = front.context(&call).map_err(status_from_error)?;
+    // A node that relays a follow gives only the time that it will wait for the beginning.
+    let deadline = deadline_of(&call).filter(|_| !call.metadata().contains_key(RELAYED_FOR));
+    let wanted = Messages::new(call.into_inner()).next().await?;
+    let wanted = wanted.ok_or_else(|| Status::internal("the request has no message"))?;
+    let replies = front.follow(&context, &membership, flotilla_proto::decode(wanted)?).await;
+    serve(front, replies, deadline)
+}
+
+pub async fn subscribe(
+    State(front): State<Arc<Front>>,
+    call: Call,
+) -> Result<Replies<Bytes>, Status> {
+    let call = Request::from_http(call);
+    let (context, membership) = front.context(&call).map_err(status_from_error)?;
+    let deadline = deadline_of(&call);
+    let replies = front.subscribe(&context, &membership, Messages::new(call.into_inner())).await;
+    serve(front, replies, deadline)
+}
+
+fn deadline_of<T>(call: &Request<T>) -> Option<Instant> {
+    const LONGEST: Duration = Duration::from_secs(365 * 86_400);
+    timeout_of(call).filter(|&timeout| timeout < LONGEST).map(|timeout| Instant::now() + timeout)
+}
+
+/// Sends `replies` until the deadline, or until the node closes and its clients must look elsewhere.
+fn serve(
+    front: Arc<Front>,
+    replies: Result<impl Stream<Item = Result<impl Message, Status>> + Send + 'static, Error>,
+    deadline: Option<Instant>,
+) -> Result<Replies<Bytes>, Status> {
+    let closing = front.closing.child_token();
+    let count_refusal = move |status: &Status| {
+        if matches!(error_from_status(status), Some(Error::Overloaded(_))) {
+            front.metrics.subscriptions.refused.inc();
+        }
+    };
+    let replies = replies.map_err(status_from_error).inspect_err(&count_refusal)?;
+    let overdue = async move {
+        match deadline {
+            Some(deadline) => sleep_until(deadline).await,
+            None => pending().await,
+        }
+    };
+    let end = stream::once(async move {
+        Err(status_from_error(tokio::select! {
+            () = closing.cancelled() => Error::NotLeader { leader: None },
+            () = overdue => Error::DeadlinePassed,
+        }))
+    });
+    Ok(stream::select(replies.inspect_err(count_refusal).map_ok(|it| encode(&it)), end).boxed())
+}

@@ -1,0 +1,95 @@
+//! Calls that come one at a time, from clients that need not know where the leaders are.
+
+use flotilla_control::Membership;
+use flotilla_multiraft::admission::{Account, OVERHEAD_BYTES, Permit};
+use flotilla_multiraft::{Operation, Reply};
+use flotilla_proto::{Request, Response, call_unary};
+use flotilla_shard::Command;
+use flotilla_types::{Error, NodeId};
+use tonic::Status;
+
+use crate::api::forward::Hop;
+use crate::api::{Context, FINGERPRINT, Front};
+use crate::driver::{Call, Mailbox, confine};
+use crate::server::limits::refusals::refuse;
+
+impl Front {
+    pub(in crate::api) async fn unary(
+        &self,
+        context: &Context,
+        membership: &Membership,
+        request: Request,
+    ) -> Result<Response, Error> {
+        // Before any forwarding, since the leader then sees only this node's certificate.
+        let request = confine(context.pass.as_deref(), request)?;
+        let tokens = membership.map.tokens();
+        // A write may wait here for seconds, and is encoded again for each attempt.
+        let fingerprint = match &request {
+            Request::Write(write) => {
+                context.fingerprint.or_else(|| Some(Command::write(write).fingerprint().into()))
+            }
+            Request::Read(_) => None,
+        };
+        let here = || async {
+            let call = Call::new(0, request.clone(), tokens);
+            check_unaltered(&call, fingerprint)?;
+            self.call_host(context, call).await
+        };
+        let there = |hop| self.call_peer(hop, &context.account, request.clone(), fingerprint);
+        let shard = tokens.shard_at(request.token());
+        match self.at_leader(&self.forwarder, context, membership, shard, here, there).await {
+            Err(Error::Interrupted) if matches!(request, Request::Read(_)) => {
+                Err(Error::DeadlinePassed)
+            }
+            result => result,
+        }
+    }
+
+    pub async fn call_host(&self, context: &Context, call: Call) -> Result<Response, Error> {
+        self.host.check_running()?;
+        let admitted = context.account.admit(call.operation.cost()).map_err(refuse)?;
+        let mailbox = Mailbox::for_call(&context.buffers);
+        match self.host.call(call, admitted, context.deadline, mailbox).await? {
+            Reply::Written(written) => Ok(Response::Written(written)),
+            Reply::Answer(answer) => Ok(Response::Answer(answer)),
+            Reply::Failed(error) => Err(error),
+        }
+    }
+
+    async fn call_peer(
+        &self,
+        mut hop: Hop,
+        account: &Account,
+        request: Request,
+        fingerprint: Option<u32>,
+    ) -> Result<Response, Status> {
+        let bytes = match &request {
+            Request::Write(write) => write.byte_count() + size_of_val(&write.mutations[..]),
+            Request::Read(_) => 0,
+        };
+        let _held = hold(account, hop.node, bytes)?;
+        let mut request = hop.headers.on(request);
+        if let Some(fingerprint) = fingerprint {
+            request.metadata_mut().insert(FINGERPRINT, fingerprint.into());
+        }
+        let result = call_unary(&mut hop.client, request).await?;
+        result.try_into().map_err(flotilla_proto::status_from_error)
+    }
+}
+
+/// The refusal is one that clients retry, from their own copy.
+fn check_unaltered(call: &Call, fingerprint: Option<u32>) -> Result<(), Error> {
+    match &call.operation {
+        Operation::Write(command) if Some(command.fingerprint().into()) != fingerprint => {
+            tracing::warn!("a write was altered in memory, here or on the node that forwarded it");
+            Err(Error::NoQuorum)
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Admits a call that is on its way to another node, since it takes memory here too.
+pub(super) fn hold(account: &Account, leader: NodeId, bytes: usize) -> Result<[Permit; 2], Status> {
+    let admitted = account.forward(leader, OVERHEAD_BYTES + bytes);
+    admitted.map_err(|limit| flotilla_proto::status_from_error(refuse(limit)))
+}

@@ -1,0 +1,101 @@
+//! A gRPC connection to another node, for the calls that are forwarded to it.
+//!
+//! A task of its own dials, pings and dials again, so silence is noticed however short the calls are.
+//! No call is sent to a node that has yet to speak on the connection, and none waits for a lost one.
+
+use std::io;
+use std::time::{Duration, Instant};
+
+use flotilla_security::{Channel, Dialer, Liveness};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+use tonic::transport::Endpoint;
+
+/// A node that takes this long to answer a ping is lost.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// Dialling again beats TCP's own backoff after an outage.
+const DIAL_PATIENCE: Duration = Duration::from_secs(3);
+/// After this, calls no longer wait for the first dial.
+const FIRST_DIAL_WITHIN: Duration = Duration::from_millis(300);
+const REDIAL_PAUSE: Duration = Duration::from_millis(100);
+
+enum State {
+    FirstDial(Instant),
+    Up(Channel),
+    Lost,
+}
+
+pub struct Upstream {
+    state: watch::Receiver<State>,
+    /// When a call last succeeded, and when the last was sent that found neither leader nor hint.
+    served_and_failed: Mutex<(Option<Instant>, Option<Instant>)>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl Upstream {
+    /// `window_bytes` is how much of each call's answer may arrive before it is wanted.
+    pub fn dial(dialer: Dialer, address: &str, window_bytes: u32) -> Upstream {
+        let (report, state) = watch::channel(State::FirstDial(Instant::now()));
+        let address = address.to_string();
+        let task = tokio::spawn(async move {
+            loop {
+                if let Ok((channel, liveness)) = connect(&dialer, &address, window_bytes).await {
+                    report.send_replace(State::Up(channel));
+                    liveness.ended().await;
+                }
+                report.send_replace(State::Lost);
+                sleep(REDIAL_PAUSE).await;
+            }
+        });
+        Upstream { state, served_and_failed: Mutex::default(), _task: AbortOnDropHandle::new(task) }
+    }
+
+    /// `None` if the node is not answering. A first dial is waited for, at most for `patience`.
+    pub async fn channel(&self, patience: Duration) -> Option<Channel> {
+        let wait = match &*self.state.borrow() {
+            State::Up(channel) => return Some(channel.clone()),
+            State::Lost => return None,
+            State::FirstDial(began) => FIRST_DIAL_WITHIN.checked_sub(began.elapsed())?,
+        };
+        let mut state = self.state.clone();
+        let dialled = state.wait_for(|state| !matches!(state, State::FirstDial(_)));
+        match &*timeout(wait.min(patience), dialled).await.ok()?.ok()? {
+            State::Up(channel) => Some(channel.clone()),
+            _ => None,
+        }
+    }
+
+    pub fn note_served(&self) {
+        self.served_and_failed.lock().0 = Some(Instant::now());
+    }
+
+    pub fn note_failed(&self, sent: Instant) {
+        let failed = &mut self.served_and_failed.lock().1;
+        *failed = Some(sent).max(*failed);
+    }
+
+    /// It has served nothing since it was sent a call that failed, so it may be cut off from its peers.
+    pub fn is_failing(&self) -> bool {
+        let (served, failed) = *self.served_and_failed.lock();
+        failed > served
+    }
+}
+
+async fn connect(
+    dialer: &Dialer,
+    address: &str,
+    window_bytes: u32,
+) -> io::Result<(Channel, Liveness)> {
+    let endpoint = Endpoint::from_shared(format!("http://{address}"))
+        .map_err(io::Error::other)?
+        .connect_timeout(DIAL_PATIENCE)
+        // Room for every stream's window, so that a follower that stops reading holds up no other.
+        .initial_stream_window_size(window_bytes)
+        .initial_connection_window_size(i32::MAX as u32)
+        .http2_keep_alive_interval(PATIENCE / 4)
+        .keep_alive_timeout(PATIENCE)
+        .keep_alive_while_idle(true);
+    timeout(DIAL_PATIENCE, dialer.connect_watched(endpoint)).await?
+}

@@ -1,0 +1,205 @@
+//! The host thread's record of who is waiting for which replies.
+//!
+//! There is one entry for each submission, not for each request. A ticket names the entry and
+//! carries the request's charge, so that admission can be repaid without looking the request up.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::Waker;
+use std::time::Instant;
+
+use flotilla_multiraft::admission::{Admitted, Charge, Ledger, OVERHEAD_BYTES};
+use flotilla_multiraft::{Input, Reply, Request, Ticket};
+use flotilla_types::{Error, Limit, Moment};
+use foldhash::HashMap;
+
+use super::handle::HostHandle;
+use super::mailbox::Mailbox;
+use super::submission::{Call, Calls, Submission};
+use super::subscribers::Subscribers;
+use crate::server::limits::refusals::{self, refuse};
+
+/// The low bits of `Ticket::caller` are the charge, and the rest the entry's number.
+fn ticket_for(number: u64, charge: Charge, tag: u64) -> Ticket {
+    Ticket { caller: number << Charge::BITS | charge.to_bits(), tag }
+}
+
+pub fn charge_of(ticket: Ticket) -> Charge {
+    Charge::from_bits(ticket.caller)
+}
+
+pub struct Callers {
+    pub ledger: Ledger,
+    pub subscribers: Subscribers,
+    /// Since the last `deliver`.
+    dropped: u64,
+    entries: HashMap<u64, Entry>,
+    last_number: u64,
+    /// The entries with replies that are not yet delivered.
+    touched: Vec<u64>,
+}
+
+struct Entry {
+    mailbox: Arc<Mailbox>,
+    admitted: Admitted,
+    submitted: Instant,
+    /// Whether `replies` ends a write that has waited in the log.
+    has_waited: bool,
+    unanswered: usize,
+    replies: Vec<(u64, Reply)>,
+}
+
+impl Callers {
+    pub fn new(ledger: Ledger) -> Callers {
+        Callers {
+            ledger,
+            subscribers: Subscribers::default(),
+            dropped: 0,
+            entries: HashMap::default(),
+            last_number: 0,
+            touched: Vec::new(),
+        }
+    }
+
+    /// Gives each admitted call a ticket, and passes it to `host`. Returns what they all cost.
+    ///
+    /// Calls whose time is up, or whose caller has left, are not even parsed.
+    pub fn enter(
+        &mut self,
+        submission: Submission,
+        submitted: Instant,
+        now: Moment,
+        mut host: impl FnMut(Input),
+    ) -> usize {
+        let Submission { calls, admitted, deadline, reply_to: mailbox } = submission;
+        let number = self.next_number();
+        let (replies, mut total_bytes) = (Vec::new(), 0);
+        let is_dropped = deadline <= now || Arc::strong_count(&mailbox) == 1;
+        let mut entry =
+            Entry { mailbox, admitted, submitted, has_waited: false, unanswered: 0, replies };
+        let calls = if is_dropped { self.drop_calls(calls, &mut entry) } else { calls };
+        calls.for_each(|call| {
+            let charged = call.and_then(|call| {
+                match self.ledger.enter(&mut entry.admitted, call.shard, &call.operation) {
+                    Ok(charge) => Ok((call, charge)),
+                    Err(limit) => Err((call.tag, refuse(limit))),
+                }
+            });
+            match charged {
+                Ok((Call { tag, shard, operation }, charge)) => {
+                    let ticket = ticket_for(number, charge, tag);
+                    entry.unanswered += 1;
+                    total_bytes += charge.amount();
+                    host(Input::Request(Request { ticket, shard, deadline, operation }));
+                }
+                Err((tag, error)) => {
+                    entry.replies.push((tag, Reply::Failed(error)));
+                    total_bytes += OVERHEAD_BYTES;
+                }
+            }
+        });
+        if entry.admitted.has_spare_requests() {
+            entry.admitted.settle();
+        }
+        if !entry.replies.is_empty() {
+            self.touched.push(number);
+        }
+        self.entries.insert(number, entry);
+        total_bytes
+    }
+
+    /// None of them has been proposed, so none will be applied. Returns what is left: nothing.
+    #[cold]
+    fn drop_calls(&mut self, calls: Calls, entry: &mut Entry) -> Calls {
+        let tags = match calls {
+            Calls::Checked(calls) => Vec::from_iter(calls.iter().map(|call| call.tag)),
+            Calls::Plain { mut message, .. } => message.split_off(0).collect(),
+        };
+        self.dropped += tags.len() as u64;
+        self.ledger.record_wait(&entry.admitted, entry.submitted.elapsed());
+        entry
+            .replies
+            .extend(tags.into_iter().map(|tag| (tag, Reply::Failed(Error::DeadlinePassed))));
+        Calls::Checked(Vec::new())
+    }
+
+    /// The host keeps the top bit of a caller for itself, and the caller of all ones.
+    fn next_number(&mut self) -> u64 {
+        loop {
+            self.last_number = (self.last_number + 1) % (Ticket::PROBE >> (Charge::BITS + 1));
+            if !self.entries.contains_key(&self.last_number) {
+                return self.last_number;
+            }
+        }
+    }
+
+    /// Charges a read for the disk, and gives it a new ticket. Returns false if it is refused instead.
+    pub fn look_up(&mut self, ticket: &mut Ticket) -> bool {
+        let number = ticket.caller >> Charge::BITS;
+        let entry = self.entries.get_mut(&number).expect("it is unanswered");
+        let moved = self.ledger.look_up(&mut entry.admitted, charge_of(*ticket));
+        let outcome = moved.and_then(|charge| {
+            entry.admitted.settle();
+            *ticket = ticket_for(number, charge, ticket.tag);
+            // Refusing it once it has been read would cost as much as answering it.
+            let is_wasted = charge.is_large_read() && entry.mailbox.is_backed_up();
+            if is_wasted { Err(Limit::Buffers) } else { Ok(()) }
+        });
+        outcome
+            .map_err(|limit| self.reply(*ticket, Reply::Failed(Error::Overloaded(limit))))
+            .is_ok()
+    }
+
+    /// Keeps a reply for the next `deliver`.
+    pub fn reply(&mut self, ticket: Ticket, reply: Reply) {
+        let (ticket, is_retry) = ticket.split_retry();
+        if is_retry {
+            self.ledger.on_retry_answered();
+        }
+        if let Reply::Failed(Error::Overloaded(limit)) = reply {
+            refusals::count(limit, 1);
+        }
+        let number = ticket.caller >> Charge::BITS;
+        let entry = self.entries.get_mut(&number).expect("it is unanswered");
+        if entry.replies.is_empty() {
+            self.touched.push(number);
+            entry.replies.reserve(entry.unanswered);
+        }
+        entry.unanswered -= 1;
+        self.ledger.finish(&mut entry.admitted, charge_of(ticket), &reply);
+        entry.has_waited |= !is_retry && reply.ends_a_proposal();
+        entry.replies.push((ticket.tag, reply));
+    }
+
+    /// Whether `deliver` has anything to do.
+    pub fn are_owed(&self) -> bool {
+        !self.touched.is_empty()
+    }
+
+    /// Wakes nobody until all is delivered, so that each client's replies leave together.
+    pub fn deliver(&mut self, handle: &HostHandle) {
+        if self.dropped > 0 {
+            handle.dropped.fetch_add(std::mem::take(&mut self.dropped), Relaxed);
+        }
+        let (now, mut to_wake) = (Instant::now(), Vec::new());
+        for number in self.touched.drain(..) {
+            let Some(Entry {
+                mailbox, submitted, has_waited, unanswered, replies, admitted, ..
+            }) = self.entries.get_mut(&number)
+            else {
+                continue;
+            };
+            handle.latencies.record(replies, now - *submitted);
+            if std::mem::take(has_waited) {
+                self.ledger.record_wait(admitted, now - *submitted);
+            }
+            admitted.settle();
+            to_wake.extend(mailbox.deliver(std::mem::take(replies)));
+            if *unanswered == 0 {
+                self.entries.remove(&number);
+            }
+        }
+        to_wake.into_iter().for_each(Waker::wake);
+        handle.front_pause.end();
+    }
+}

@@ -1,0 +1,26 @@
+//! A Flotilla node: the threads, sockets and disks around the pure Multi-Raft host.
+//!
+//! ```text
+//!            async runtime                host thread                  other threads
+//! clients ─► listener ─► front ─────────► inbox ─► turn ─► batch ────► log: write and sync
+//!               │      (admission)  ◄─── replies   │ ▲  └─► lookups ─► reads, scans
+//!               │                                  ▼ │  └─► jobs ────► fetches, checkpoint, background
+//!   peers ──────┴─► handshake ─── socket ────────► links
+//! ```
+//!
+//! A write is acknowledged only by the host, which counts this node's copy only when the log
+//! thread reports its sync. Start reading at `node`, and then `host`.
+
+mod api;
+mod config;
+mod driver;
+mod lifecycle;
+mod os;
+mod server;
+mod subscribe;
+mod telemetry;
+mod transport;
+
+pub use config::{Config, ConfigError};
+pub use lifecycle::{Options, run};
+pub use os::process::raise_file_limit;

@@ -1,0 +1,178 @@
+//! Where a node keeps the stamp that outlives its process, and not its machine's boot.
+//!
+//! ```text
+//! $RUNTIME_DIRECTORY or /dev/shm / flotilla-USER / HASH.stamp, of the node's address and directories
+//! ```
+//!
+//! Deleting the file is always safe. The next start then counts as a reboot.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use flotilla_disk::{RealDisk, claim_folder, private_folder};
+use flotilla_witness::{Place, STAMP_FILE_BYTES};
+use rustix::fs::FallocateFlags;
+
+/// `TMPFS_MAGIC` in statfs(2).
+const TMPFS: u64 = 0x0102_1994;
+/// No node can know that another's is of no more use, so the oldest beyond these are deleted.
+const KEPT_FILES: usize = 256;
+/// How much of a file's name stands for the address and the data directory.
+const NODE_DIGITS: usize = 16;
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "cannot keep a stamp in memory, in {}: {cause}. Unless `stamp_dir` is set, each restart of this node \
+     counts as a reboot, and waits for both peers of each shard. Set RUNTIME_DIRECTORY to a folder on a \
+     tmpfs that outlives the process",
+    folder.display()
+)]
+pub struct Nowhere {
+    folder: PathBuf,
+    cause: io::Error,
+}
+
+/// No other process can use the stamp for as long as this value lives.
+pub struct MemoryStamp {
+    pub place: Place,
+    _lock: File,
+}
+
+impl MemoryStamp {
+    pub fn claim(
+        addr: &str,
+        data_dir: &Path,
+        stamp_dir: Option<&Path>,
+    ) -> Result<MemoryStamp, Nowhere> {
+        let folder = private_folder("RUNTIME_DIRECTORY", "/dev/shm");
+        let claimed =
+            file_name(addr, data_dir, stamp_dir).and_then(|it| MemoryStamp::claim_in(&folder, it));
+        claimed.map_err(|cause| Nowhere { folder, cause })
+    }
+
+    fn claim_in(folder: &Path, name: String) -> io::Result<MemoryStamp> {
+        claim_folder(folder)?;
+        // On a disk it could be rolled back together with the log.
+        if rustix::fs::statfs(folder)?.f_type as u64 != TMPFS {
+            return Err(io::Error::other("it is not on a tmpfs"));
+        }
+        let path = folder.join(&name);
+        if !path.exists() {
+            remove_earlier(folder, &name)?;
+            make_room(folder)?;
+        }
+        let lock = File::options().create(true).append(true).open(path)?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => io::Error::other(format!("another process holds {name}")),
+            TryLockError::Error(error) => error,
+        })?;
+        // So that no later write can fail, however full the tmpfs gets.
+        rustix::fs::fallocate(&lock, FallocateFlags::empty(), 0, STAMP_FILE_BYTES)?;
+        Ok(MemoryStamp {
+            place: Place { disk: Arc::new(RealDisk::new(folder)?), name },
+            _lock: lock,
+        })
+    }
+}
+
+/// A `stamp_dir` that is given up goes on proving the disk as it was then. So that start must find no
+/// proof here, and have its peers fence that disk off.
+fn file_name(addr: &str, data_dir: &Path, stamp_dir: Option<&Path>) -> io::Result<String> {
+    let mut name = format!("{:08x}", crc32fast::hash(addr.as_bytes()));
+    for directory in [data_dir].into_iter().chain(stamp_dir) {
+        let directory = PathBuf::from_iter(&std::path::absolute(directory)?);
+        name += &format!("{:08x}", crc32fast::hash(directory.as_os_str().as_bytes()));
+    }
+    Ok(name + ".stamp")
+}
+
+/// A stamp from under another `stamp_dir` would go on proving the disk as it was then, and a vouch
+/// fences nothing off.
+fn remove_earlier(folder: &Path, name: &str) -> io::Result<()> {
+    let Some(node) = name.get(..NODE_DIGITS) else { return Ok(()) };
+    for entry in fs::read_dir(folder)?.flatten() {
+        let is_earlier = entry.file_name().as_bytes().starts_with(node.as_bytes());
+        if is_earlier && File::open(entry.path()).is_ok_and(|file| file.try_lock().is_ok()) {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(())
+}
+
+/// Spares those of running nodes. Other nodes may be doing the same.
+fn make_room(folder: &Path) -> io::Result<()> {
+    let dated = |entry: fs::DirEntry| Some((entry.metadata().ok()?.modified().ok()?, entry.path()));
+    let mut files: Vec<_> = fs::read_dir(folder)?.flatten().filter_map(dated).collect();
+    files.retain(|(_, path)| path.extension().is_some_and(|it| it == "stamp"));
+    files.sort();
+    for (_, path) in files.iter().rev().skip(KEPT_FILES - 1) {
+        if File::open(path).is_ok_and(|file| file.try_lock().is_ok()) {
+            _ = fs::remove_file(path);
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::{PermissionsExt, symlink};
+    use std::time::SystemTime;
+
+    use super::*;
+
+    fn refusal(folder: &Path) -> String {
+        MemoryStamp::claim_in(folder, "a.stamp".into()).err().expect("it is refused").to_string()
+    }
+
+    #[test]
+    fn a_stamp_is_not_kept_in_a_folder_that_others_could_write() {
+        let root = tempfile::tempdir_in("/dev/shm").unwrap();
+        let [folder, link] = ["folder", "link"].map(|name| root.path().join(name));
+        MemoryStamp::claim_in(&folder, "a.stamp".into()).unwrap();
+        symlink(&folder, &link).unwrap();
+        assert!(refusal(&link).contains("not private"));
+        fs::set_permissions(&folder, fs::Permissions::from_mode(0o777)).unwrap();
+        assert!(refusal(&folder).contains("not private"));
+    }
+
+    #[test]
+    fn a_stamp_is_not_kept_on_a_disk() {
+        let beside_the_build = std::env::current_exe().unwrap();
+        let root = tempfile::tempdir_in(beside_the_build.parent().unwrap()).unwrap();
+        assert!(refusal(&root.path().join("folder")).contains("not on a tmpfs"));
+    }
+
+    #[test]
+    fn a_change_of_stamp_dir_leaves_no_earlier_stamp_of_that_node() {
+        let root = tempfile::tempdir_in("/dev/shm").unwrap();
+        let folder = root.path().join("folder");
+        let name = |addr, stamp_dir| file_name(addr, Path::new("/data"), stamp_dir).unwrap();
+        let names = [name("a", None), name("b", None), name("a", Some(Path::new("/stamps")))];
+        names.iter().for_each(|it| drop(MemoryStamp::claim_in(&folder, it.clone()).unwrap()));
+        assert_eq!(names.map(|it| folder.join(it).exists()), [false, true, true]);
+    }
+
+    #[test]
+    fn two_processes_do_not_share_a_stamp() {
+        let root = tempfile::tempdir_in("/dev/shm").unwrap();
+        let folder = root.path().join("folder");
+        let _first = MemoryStamp::claim_in(&folder, "a.stamp".into()).unwrap();
+        assert!(refusal(&folder).contains("another process"));
+    }
+
+    #[test]
+    fn the_oldest_stamps_make_room_for_new_ones_unless_their_nodes_run() {
+        let root = tempfile::tempdir_in("/dev/shm").unwrap();
+        let folder = root.path().join("folder");
+        let _running = MemoryStamp::claim_in(&folder, "running.stamp".into()).unwrap();
+        for name in ["running.stamp", "stopped.stamp"] {
+            File::create(folder.join(name)).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        }
+        (1..KEPT_FILES).for_each(|n| _ = File::create(folder.join(format!("{n}.stamp"))).unwrap());
+        MemoryStamp::claim_in(&folder, "newest.stamp".into()).unwrap();
+        assert!(folder.join("running.stamp").exists() && !folder.join("stopped.stamp").exists());
+    }
+}

@@ -1,0 +1,124 @@
+//! The front end's threads, which under load work in rounds instead of waking for each message.
+//!
+//! A busy host takes requests only once in a while, so reading one the moment it arrives gains
+//! nothing, and costs a wake-up. Instead a thread that runs out of work pauses where no socket can
+//! wake it. It goes on when the host has delivered replies, or just before the host next
+//! takes requests, and then reads all the sockets that have become ready. A quiet host allows no time at all.
+//!
+//! Each thread is a runtime of its own, and a connection stays on one. Threads that share their
+//! tasks spend more on waking each other, and on moving a connection between caches, than they save.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex};
+use tokio::runtime::{Builder, Runtime};
+
+use crate::os::process;
+
+/// Unless the host renews it, pausing stops after this many pauses, so that an idle node sleeps.
+const PAUSES_PER_RENEWAL: u32 = 8;
+/// A thread that has read its sockets this recently is not woken to read them again for the host.
+const FRESH: Duration = Duration::from_micros(500);
+/// It is woken ahead of the host by this part of the batching period.
+const LEADS_PER_PERIOD: u32 = 10;
+
+/// At least one. The first also runs whatever belongs to no connection.
+pub fn start(pause: &Arc<Pause>) -> io::Result<Vec<Runtime>> {
+    let threads = (process::cores() + 2).div_ceil(4).min(4);
+    (0..threads).map(|_| start_one(pause.clone())).collect()
+}
+
+fn start_one(pause: Arc<Pause>) -> io::Result<Runtime> {
+    let deliveries_seen = AtomicU64::new(0);
+    // Unlike a current-thread runtime, this takes a wake-up without a system call unless it is parked.
+    Builder::new_multi_thread()
+        .worker_threads(1)
+        .max_blocking_threads(4)
+        .thread_name("front")
+        .on_thread_park(move || {
+            if let Some(deliveries) = pause.wait(deliveries_seen.load(Relaxed)) {
+                deliveries_seen.store(deliveries, Relaxed);
+                // A task that yields makes Tokio poll the sockets before this thread next pauses.
+                tokio::spawn(tokio::task::yield_now());
+            }
+        })
+        .enable_all()
+        .build()
+}
+
+/// How the host's thread tells the front end's when to work.
+#[derive(Default)]
+pub struct Pause {
+    state: Mutex<State>,
+    ended: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    longest: Duration,
+    allowed_until: Option<Instant>,
+    read_at: Option<Instant>,
+    /// Counted, so that a thread cannot miss one that comes just before it pauses.
+    deliveries: u64,
+}
+
+impl Pause {
+    /// Call it in each turn. Zero has the front end read each message as it comes.
+    pub fn allow(&self, longest: Duration, until_requests: Duration) {
+        let (now, mut state) = (Instant::now(), self.state.lock());
+        state.longest = longest;
+        state.allowed_until = Some(now + PAUSES_PER_RENEWAL * longest);
+        state.read_at = until_requests.checked_sub(longest / LEADS_PER_PERIOD).map(|it| now + it);
+    }
+
+    /// Call it after waking the tasks that have replies to send.
+    pub fn end(&self) {
+        self.state.lock().deliveries += 1;
+        self.ended.notify_all();
+    }
+
+    /// Returns the deliveries so far, or `None` at once if no pause is allowed.
+    fn wait(&self, deliveries_seen: u64) -> Option<u64> {
+        let (now, mut state) = (Instant::now(), self.state.lock());
+        let longest = (Some(now) < state.allowed_until).then_some(state.longest)?;
+        let end = state.read_at.filter(|&read_at| read_at > now + FRESH).unwrap_or(now + longest);
+        self.ended.wait_while_until(&mut state, |state| state.deliveries == deliveries_seen, end);
+        Some(state.deliveries)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::sync::mpsc;
+
+    use tokio::io::AsyncReadExt;
+    use tokio::net::UnixStream;
+
+    use super::*;
+
+    #[test]
+    fn sockets_are_read_in_each_round_however_long_a_pause_is_allowed() {
+        let pause = Arc::new(Pause::default());
+        pause.allow(Duration::from_secs(3600), Duration::ZERO);
+        let runtime = start_one(pause.clone()).unwrap();
+        let (mut client, server) = std::os::unix::net::UnixStream::pair().unwrap();
+        server.set_nonblocking(true).unwrap();
+        let (echo, echoed) = mpsc::channel();
+        runtime.spawn(async move {
+            let mut server = UnixStream::from_std(server).unwrap();
+            while let Ok(byte) = server.read_u8().await {
+                echo.send(byte).unwrap();
+            }
+        });
+        for byte in 0..100 {
+            client.write_all(&[byte]).unwrap();
+            pause.end();
+            assert_eq!(echoed.recv_timeout(Duration::from_secs(60)), Ok(byte));
+        }
+        runtime.shutdown_background();
+    }
+}

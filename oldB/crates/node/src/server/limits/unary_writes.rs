@@ -1,0 +1,89 @@
+//! Refuses a unary write before it is routed or decoded, if it could not be answered within its timeout.
+//!
+//! Only its request id is read, to let the retry of a write that was taken go through.
+//!
+//! A timeout counts from when the node reads the call. So a node that cannot keep up with a socket would
+//! work for callers who have left, and never know. It refuses every write there until it has caught up.
+
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::LazyLock;
+use std::task::Poll;
+use std::time::Duration;
+
+use flotilla_http2::Incoming;
+use flotilla_multiraft::admission::{Account, Permit};
+use flotilla_proto::status_from_error;
+use flotilla_security::{Need, Role};
+use flotilla_types::{Error, Limit};
+use hyper::{HeaderMap, Request, Response};
+use tokio::time::{Sleep, sleep};
+use tonic::body::Body;
+
+use super::buffers::PREFIX_BYTES;
+use super::refusals;
+use crate::api::grpc::paced_refusals::delay_for;
+use crate::api::grpc::shedding::request_id;
+use crate::api::{DEFAULT_TIMEOUT, parse_timeout};
+
+const NOT_BEHIND: Duration = Duration::from_millis(25);
+
+static REFUSAL: LazyLock<HeaderMap> = LazyLock::new(|| {
+    let status = status_from_error(Error::Overloaded(Limit::Requests));
+    status.into_http::<Body>().into_parts().0.headers
+});
+
+pub struct NoRoom {
+    /// Boxed, so that other calls do not carry a timer.
+    delay: Pin<Box<Sleep>>,
+}
+
+/// Hold the permit until the call has been answered. Only a write gets one.
+pub async fn admit(
+    request: &Request<Incoming>,
+    account: &Account,
+    is_forwarded: bool,
+) -> Result<Option<Permit>, NoRoom> {
+    let path = request.uri().path();
+    if !path.starts_with("/flotilla.v1.Store/") || Need::of_grpc(path) != Need::Role(Role::Write) {
+        return Ok(None);
+    }
+    let behind_for = request.body().behind_for();
+    let header = (account.limits_waits() || behind_for > NOT_BEHIND)
+        .then(|| request.headers().get("grpc-timeout"))
+        .flatten();
+    let timeout = header.and_then(|it| parse_timeout(it.to_str().ok()?)).unwrap_or(DEFAULT_TIMEOUT);
+    // Another node has already spent work on it, so it goes before those that come directly.
+    let allowed = if is_forwarded { timeout + timeout / 2 } else { timeout };
+    let is_stale = behind_for > NOT_BEHIND.max(timeout / 2);
+    if is_stale || account.room_for_writes(allowed) == 0 {
+        let mut delay = Box::pin(sleep(delay_for(timeout)));
+        let is_retry = poll_fn(|context| match is_retry(request.body(), account) {
+            Some(is_retry) => Poll::Ready(is_retry),
+            None => delay.as_mut().poll(context).map(|()| false),
+        });
+        if is_stale || !is_retry.await {
+            account.on_refused_writes();
+            refusals::count(Limit::Requests, 1);
+            return Err(NoRoom { delay });
+        }
+    }
+    Ok(Some(account.count_unary_write()))
+}
+
+/// `None` until some of the message has come.
+fn is_retry(body: &Incoming, account: &Account) -> Option<bool> {
+    body.peek(|bytes| {
+        let message = bytes.get(PREFIX_BYTES..).filter(|it| !it.is_empty())?;
+        Some(request_id(message).is_some_and(|id| account.let_retry_pass(id)))
+    })
+}
+
+impl NoRoom {
+    pub async fn respond(self) -> Response<Body> {
+        self.delay.await;
+        let mut response = Response::new(Body::default());
+        response.headers_mut().clone_from(&REFUSAL);
+        response
+    }
+}

@@ -1,0 +1,207 @@
+//! The `Subscribe` call: checks what a client adds, and puts deliveries on the wire.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{self, Poll, ready};
+
+use flotilla_control::Membership;
+use flotilla_multiraft::admission::{Load, Permit};
+use flotilla_multiraft::subscribe::{Delivery, Session};
+use flotilla_placement::ClusterMap;
+use flotilla_proto::{status_from_error, v1};
+use flotilla_security::{Pass, Role};
+use flotilla_types::{ClusterId, Cursor, Error, Start, Subscription, Target};
+use futures::Stream;
+use tonic::Status;
+
+use super::direct::Direct;
+use super::forwarding::Forwarding;
+use crate::api::grpc::framing::Messages;
+use crate::api::{Context, Front};
+use crate::server::limits::connections::Class;
+use crate::server::limits::refusals::refuse;
+
+/// Their refusals must fit in memory too.
+const WISHES_PER_MESSAGE: usize = 100_000;
+
+pub struct Subscribing {
+    front: Arc<Front>,
+    pass: Option<Arc<Pass>>,
+    /// `None` once the client has finished sending.
+    requests: Option<Messages>,
+    last_id: u64,
+    /// For the subscriptions' memory.
+    permit: Permit,
+    server: Server,
+    has_replied: bool,
+}
+
+enum Server {
+    Direct(Direct),
+    Forwarding(Box<(Forwarding, Permit)>),
+}
+
+impl Front {
+    pub(crate) async fn subscribe(
+        self: &Arc<Self>,
+        context: &Context,
+        membership: &Membership,
+        requests: Messages,
+    ) -> Result<Subscribing, Error> {
+        let acquire =
+            |class| self.connections.acquire(class, context.pass.as_ref()).map_err(refuse);
+        let server = if context.may_forward {
+            let permit = acquire(Class::RELAY)?;
+            Server::Forwarding(
+                (Forwarding::new(&self.own_client, membership).await?, permit).into(),
+            )
+        } else {
+            Server::Direct(Direct::new(self.clone(), context)?)
+        };
+        Ok(Subscribing {
+            front: self.clone(),
+            pass: context.pass.clone(),
+            requests: Some(requests),
+            last_id: 0,
+            permit: self.connections.empty_permit(context.pass.as_ref()),
+            server,
+            has_replied: false,
+        })
+    }
+}
+
+impl Stream for Subscribing {
+    type Item = Result<v1::SubscribeReply, Status>;
+
+    fn poll_next(
+        mut self: Pin<&mut Self>,
+        context: &mut task::Context,
+    ) -> Poll<Option<Self::Item>> {
+        let Delivery { events, progress, .. } = ready!(self.poll_delivery(context))?;
+        let map = self.front.membership().map_err(status_from_error)?.map;
+        let progress =
+            progress.into_iter().map(|(shard, through)| v1::Progress { shard: shard.0, through });
+        Poll::Ready(Some(Ok(v1::SubscribeReply {
+            events: events.into_iter().map(|(id, event)| v1::Event::new(id, event)).collect(),
+            progress: progress.collect(),
+            cluster_id: map.cluster().0,
+            epoch_start: map.epoch_start().0,
+        })))
+    }
+}
+
+impl Subscribing {
+    fn poll_delivery(&mut self, context: &mut task::Context) -> Poll<Result<Delivery, Status>> {
+        if !std::mem::replace(&mut self.has_replied, true) {
+            return Poll::Ready(Ok(Delivery::default()));
+        }
+        loop {
+            let was_busy = self.server.is_busy();
+            let has_read = !was_busy && self.poll_request(context)?.is_ready();
+            let delivery = self.server.poll_next(context).map_err(status_from_error)?;
+            self.permit.resize(Load::bytes(self.server.held_bytes()));
+            if let Poll::Ready(delivery) = delivery {
+                self.front.metrics.subscriptions.count_refusals(&delivery);
+                return Poll::Ready(Ok(delivery));
+            }
+            if !has_read && (!was_busy || self.server.is_busy()) {
+                return Poll::Pending;
+            }
+        }
+    }
+
+    fn poll_request(&mut self, context: &mut task::Context) -> Poll<Result<(), Status>> {
+        let Some(requests) = &mut self.requests else { return Poll::Pending };
+        match ready!(requests.poll_next(context))? {
+            Some(message) => {
+                self.on_request(flotilla_proto::decode(message)?).map_err(status_from_error)?
+            }
+            None => self.requests = None,
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    fn on_request(
+        &mut self,
+        v1::SubscribeRequest { add, cancel }: v1::SubscribeRequest,
+    ) -> Result<(), Error> {
+        if add.len() + cancel.len() > WISHES_PER_MESSAGE {
+            return Err(Error::Invalid(format!(
+                "a message adds and cancels over {WISHES_PER_MESSAGE} subscriptions"
+            )));
+        }
+        let map = self.front.membership()?.map;
+        for wanted in add {
+            let (id, last) = (wanted.id, std::mem::replace(&mut self.last_id, wanted.id));
+            if id <= last {
+                return Err(Error::Invalid(format!(
+                    "subscription ids must rise from 1, but {id} follows {last}"
+                )));
+            }
+            match (self.admit(wanted, &map), &mut self.server) {
+                (Ok(wanted), Server::Direct(it)) => {
+                    it.add(id, map.tokens().shard_of(&wanted.partition), wanted)
+                }
+                (Ok(wanted), Server::Forwarding(it)) => it.0.add(id, wanted),
+                (Err(error), Server::Direct(it)) => it.with_session(|it| it.refuse(id, error)),
+                (Err(error), Server::Forwarding(it)) => it.0.refuse(id, error),
+            }
+        }
+        for id in cancel {
+            match &mut self.server {
+                Server::Direct(it) => it.with_session(|it| it.cancel(id)),
+                Server::Forwarding(it) => it.0.cancel(id),
+            }
+        }
+        Ok(())
+    }
+
+    /// Before any forwarding, since the leader then sees only this node's certificate.
+    fn admit(&mut self, wanted: v1::Subscription, map: &ClusterMap) -> Result<Subscription, Error> {
+        let mut wanted = Subscription::try_from(wanted)?;
+        self.pass.as_ref().map_or(Ok(()), |pass| pass.check(Role::Read, &wanted.partition))?;
+        if let Start::After(Cursor { cluster, epoch_start, .. }) = wanted.start {
+            if ![ClusterId(0), map.cluster()].contains(&cluster) {
+                return Err(Error::Invalid(format!(
+                    "the cursor is of cluster {cluster}, and this is {}",
+                    map.cluster()
+                )));
+            }
+            map.check_history(epoch_start)?;
+            // A recovery may have undone changes that the watch has seen.
+            if !matches!(wanted.target, Target::Log { .. }) && epoch_start != map.epoch_start() {
+                wanted.start = Start::Beginning;
+            }
+        }
+        let bytes = wanted.partition.len()
+            + wanted.name.len()
+            + match self.server {
+                Server::Direct(_) => Session::SUBSCRIPTION_BYTES,
+                Server::Forwarding(_) => Forwarding::SUBSCRIPTION_BYTES,
+            };
+        let connections = &self.front.connections;
+        connections.check(Class::subscription(bytes), self.pass.as_ref()).map_err(refuse)?;
+        self.permit.resize(self.permit.load() + Load::bytes(bytes));
+        Ok(wanted)
+    }
+}
+
+impl Server {
+    fn is_busy(&self) -> bool {
+        matches!(self, Server::Direct(it) if it.with_session(|it| it.is_busy()))
+    }
+
+    fn held_bytes(&self) -> usize {
+        match self {
+            Server::Direct(it) => it.with_session(|it| it.held_bytes()),
+            Server::Forwarding(it) => it.0.held_bytes,
+        }
+    }
+
+    fn poll_next(&mut self, context: &mut task::Context) -> Poll<Result<Delivery, Error>> {
+        match self {
+            Server::Direct(it) => it.poll_next(context),
+            Server::Forwarding(it) => it.0.poll_next(context).map(Ok),
+        }
+    }
+}

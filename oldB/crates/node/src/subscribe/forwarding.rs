@@ -1,0 +1,129 @@
+//! Serves a stream's subscriptions whoever leads their shards, by being a client of the cluster.
+//!
+//! Each stream has its own streams to the leaders, so that one that is not read holds up no other.
+//! They share the connections of one client, which the node keeps only while a stream uses it.
+
+use std::sync::{Arc, Weak};
+use std::task::{self, Poll, ready};
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_client::{Client, Key, Options, Subscriptions};
+use flotilla_control::Membership;
+use flotilla_multiraft::subscribe::{Delivery, LONGEST_WAIT};
+use flotilla_security::Dialer;
+use flotilla_types::{Error, Event, Subscription};
+use foldhash::HashMap;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
+
+/// With the client's own slack, a subscription that finds no leader is ended within 5 s.
+const LONGEST_SEARCH: Duration = Duration::from_millis(3500);
+const HEARTBEAT: Duration = Duration::from_secs(1);
+
+pub struct OwnClient {
+    dialer: Dialer,
+    client: Mutex<Weak<Client>>,
+}
+
+impl OwnClient {
+    pub fn new(dialer: Dialer) -> OwnClient {
+        OwnClient { dialer, client: Mutex::default() }
+    }
+
+    async fn get(&self, Membership { node, map, .. }: &Membership) -> Result<Arc<Client>, Error> {
+        let mut shared = self.client.lock().await;
+        if let Some(client) = shared.upgrade() {
+            return Ok(client);
+        }
+        let (cluster, dialer) = (Some(map.cluster()), self.dialer.clone());
+        let options = Options { timeout: LONGEST_SEARCH, cluster, dialer, ..Options::default() };
+        let ourselves = &map.node(*node).ok_or(Error::NoQuorum)?.addr;
+        let client =
+            Arc::new(Client::connect(&[ourselves], options).await.or(Err(Error::NoQuorum))?);
+        *shared = Arc::downgrade(&client);
+        Ok(client)
+    }
+}
+
+pub struct Forwarding {
+    _client: Arc<Client>,
+    /// Each with its id, and what it is charged.
+    subscriptions: Subscriptions<(u64, usize)>,
+    keys: HashMap<u64, Key>,
+    refusals: Vec<(u64, Event)>,
+    pub held_bytes: usize,
+    /// Whatever the leaders have sent since then may have waited in their streams.
+    behind_since: Option<Instant>,
+    heartbeat: Interval,
+}
+
+impl Forwarding {
+    /// What a subscription takes of this node's memory, besides its names.
+    pub const SUBSCRIPTION_BYTES: usize = 320;
+
+    pub async fn new(client: &OwnClient, membership: &Membership) -> Result<Forwarding, Error> {
+        let client = client.get(membership).await?;
+        let mut heartbeat = interval_at(Instant::now() + HEARTBEAT, HEARTBEAT);
+        heartbeat.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        Ok(Forwarding {
+            subscriptions: client.subscriptions().only_at_leaders(),
+            _client: client,
+            keys: HashMap::default(),
+            refusals: Vec::new(),
+            held_bytes: 0,
+            behind_since: None,
+            heartbeat,
+        })
+    }
+
+    pub fn add(&mut self, id: u64, wanted: Subscription) {
+        let [partition, name] =
+            [&wanted.partition, &wanted.name].map(|it| Bytes::copy_from_slice(it));
+        let bytes = Self::SUBSCRIPTION_BYTES + partition.len() + name.len();
+        self.held_bytes += bytes;
+        let key = self.subscriptions.add(Subscription { partition, name, ..wanted }, (id, bytes));
+        self.keys.insert(id, key);
+    }
+
+    pub fn refuse(&mut self, id: u64, error: Error) {
+        self.refusals.push((id, Event::Ended(error)));
+    }
+
+    pub fn cancel(&mut self, id: u64) {
+        if let Some(key) = self.keys.remove(&id) {
+            self.held_bytes -= self.subscriptions.remove(key).1.1;
+        }
+    }
+
+    /// Call it only when the client can take a message.
+    pub fn poll_next(&mut self, context: &mut task::Context) -> Poll<Delivery> {
+        let mut events = std::mem::take(&mut self.refusals);
+        while events.is_empty() {
+            let now = Instant::now();
+            let is_stale = self.behind_since.is_some_and(|since| now > since + LONGEST_WAIT);
+            let mut discarded = Vec::new();
+            let polled = self.subscriptions.poll(context, |key, &mut (id, _), event| {
+                let is_kept = !(is_stale && matches!(event, Event::Record(_)));
+                if is_kept {
+                    events.push((id, event))
+                } else {
+                    discarded.push(key)
+                }
+                is_kept
+            });
+            discarded.into_iter().for_each(|key| self.subscriptions.resume(key));
+            if polled.is_pending() {
+                self.behind_since = None;
+                ready!(self.heartbeat.poll_tick(context));
+                break;
+            }
+        }
+        self.behind_since.get_or_insert_with(Instant::now);
+        self.heartbeat.reset();
+        for (id, _) in events.iter().filter(|(_, event)| matches!(event, Event::Ended(_))) {
+            self.cancel(*id);
+        }
+        Poll::Ready(Delivery { events, ..Delivery::default() })
+    }
+}

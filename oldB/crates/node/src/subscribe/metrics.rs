@@ -1,0 +1,23 @@
+//! What a node counts of its subscriptions.
+
+use flotilla_multiraft::subscribe::Delivery;
+use flotilla_types::{Error, Event};
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+
+#[derive(Default)]
+pub struct SubscriptionMetrics {
+    pub joining: Gauge,
+    pub reads: Counter,
+    /// Subscriptions and whole calls that ended as overloaded.
+    pub refused: Counter,
+}
+
+impl SubscriptionMetrics {
+    pub fn count_refusals(&self, delivery: &Delivery) {
+        let is_refusal = |(_, event): &&(_, _)| matches!(event, Event::Ended(Error::Overloaded(_)));
+        if let count @ 1.. = delivery.events.iter().filter(is_refusal).count() {
+            self.refused.inc_by(count as u64);
+        }
+    }
+}

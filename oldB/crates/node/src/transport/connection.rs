@@ -1,0 +1,234 @@
+//! One non-blocking socket that carries frames, and the queue of those waiting to go out.
+//!
+//! An idle node's main cost would be waking for each neighbour's heartbeat. So a socket only wakes its
+//! reader once `WAKE_BYTES` are unread, and a frame that cannot wait is followed by that much
+//! padding. While any of such a frame is unread so is all of its padding, however TCP cuts them up.
+//! Under TLS the padding starts a new record, since no part of a record can be read before its end.
+
+use std::collections::VecDeque;
+use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
+use std::sync::LazyLock;
+use std::time::{Duration, Instant};
+
+use bytes::{Buf, Bytes};
+use flotilla_security::Session as Tls;
+use mio::event::Event;
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+
+use super::connector::Established;
+use super::frame::{self, Splitter};
+use super::socket_options;
+
+/// The most pieces that Linux takes in one write.
+const PIECES_PER_WRITE: usize = 1024;
+/// More than a few heartbeats.
+const WAKE_BYTES: usize = 256;
+
+/// How much is encrypted ahead of the socket.
+const SEALED_BYTES: usize = 256 << 10;
+
+/// Empty frames.
+static PADDING: LazyLock<Vec<u8>> = LazyLock::new(|| {
+    let empty = frame::header(&[]);
+    empty.repeat(WAKE_BYTES.div_ceil(empty.len()))
+});
+
+/// Frames that no socket has taken yet. When it is full, new frames are dropped whole.
+pub struct Outbox {
+    pieces: VecDeque<Bytes>,
+    bytes: usize,
+    limit_bytes: usize,
+}
+
+impl Outbox {
+    pub fn new(limit_bytes: usize) -> Outbox {
+        Outbox { pieces: VecDeque::new(), bytes: 0, limit_bytes }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.pieces.is_empty()
+    }
+
+    /// Returns whether there was room. One frame may overshoot, so that any size can be sent.
+    pub fn push(&mut self, parts: Vec<Bytes>, can_wait: bool) -> bool {
+        if self.bytes >= self.limit_bytes {
+            return false;
+        }
+        let padding = Bytes::from_static(if can_wait { &[] } else { &PADDING });
+        let pieces = [frame::header(&parts)].into_iter().chain(parts).chain([padding]);
+        for piece in pieces.filter(|piece| !piece.is_empty()) {
+            self.bytes += piece.len();
+            self.pieces.push_back(piece);
+        }
+        true
+    }
+
+    /// Moves as much into `tls` as it takes.
+    fn seal(&mut self, tls: &mut Tls) -> io::Result<()> {
+        while let Some(first) = self.pieces.front() {
+            let rest = self.pieces.iter().skip(1).take_while(|p| p.as_ptr() != PADDING.as_ptr());
+            let pieces = [first].into_iter().chain(rest).take(PIECES_PER_WRITE);
+            let pieces: Vec<_> = pieces.map(|piece| IoSlice::new(piece)).collect();
+            match tls.writer().write_vectored(&pieces)? {
+                0 => break,
+                length => self.consume(length),
+            }
+        }
+        Ok(())
+    }
+
+    fn consume(&mut self, mut bytes: usize) {
+        self.bytes -= bytes;
+        while let Some(piece) = self.pieces.pop_front_if(|piece| piece.len() <= bytes) {
+            bytes -= piece.len();
+        }
+        if let Some(piece) = self.pieces.front_mut() {
+            piece.advance(bytes);
+        }
+    }
+}
+
+/// Readiness is edge-triggered, so the connection remembers it. Any error ends the connection.
+pub struct Connection {
+    socket: TcpStream,
+    tls: Option<Box<Tls>>,
+    splitter: Splitter,
+    readable: bool,
+    writable: bool,
+    hung_up: bool,
+    pub last_read: Instant,
+    pub last_written: Instant,
+}
+
+impl Connection {
+    pub fn open(
+        Established { socket, mut tls, .. }: Established,
+        registry: &Registry,
+        token: Token,
+        now: Instant,
+    ) -> io::Result<Connection> {
+        let mut socket = TcpStream::from_std(socket);
+        socket_options::set_low_water_mark(&socket, WAKE_BYTES)?;
+        registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
+        if let Some(tls) = &mut tls {
+            tls.set_buffer_limit(Some(SEALED_BYTES));
+        }
+        Ok(Connection {
+            socket,
+            tls,
+            splitter: Splitter::default(),
+            readable: true,
+            writable: true,
+            hung_up: false,
+            last_read: now,
+            last_written: now,
+        })
+    }
+
+    pub fn note(&mut self, event: &Event) {
+        self.hung_up |= event.is_read_closed() || event.is_error();
+        self.readable |= event.is_readable() || self.hung_up;
+        self.writable |= event.is_writable();
+    }
+
+    /// How much has come of a large frame, if the read at `now` brought more of it but not its end.
+    pub fn receiving(&self, now: Instant) -> Option<usize> {
+        self.splitter.large_part().filter(|_| self.last_read == now)
+    }
+
+    pub fn round_trip(&self) -> io::Result<Duration> {
+        socket_options::round_trip(&self.socket)
+    }
+
+    /// Has the next read look for frames that were too small to be announced.
+    pub fn assume_unread(&mut self) {
+        self.readable = true;
+    }
+
+    /// Whether bytes may be waiting that no further event will announce.
+    pub fn has_unread(&self) -> bool {
+        self.readable
+    }
+
+    /// Reads at most `budget_bytes`, by way of `scratch`, and delivers the frames that this completes.
+    pub fn read(
+        &mut self,
+        scratch: &mut [u8],
+        budget_bytes: usize,
+        now: Instant,
+        mut deliver: impl FnMut(Bytes),
+    ) -> io::Result<()> {
+        if self.readable && self.tls.is_some() {
+            // Frames may have come with the end of the handshake.
+            self.take_in(&[], &mut deliver)?;
+        }
+        let mut total = 0;
+        while self.readable && total < budget_bytes {
+            match self.socket.read(scratch) {
+                Ok(0) => {
+                    return Err(io::Error::new(ErrorKind::UnexpectedEof, "closed by the peer"));
+                }
+                Ok(length) => {
+                    // A short read emptied the socket, and asking again would double the system
+                    // calls. But a hang-up that came with the data is announced only once.
+                    self.readable = length == scratch.len() || self.hung_up;
+                    self.last_read = now;
+                    total += length;
+                    self.take_in(&scratch[..length], &mut deliver)?;
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => self.readable = false,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    /// Leaves nothing in the TLS session but an incomplete record.
+    fn take_in(&mut self, mut bytes: &[u8], deliver: &mut impl FnMut(Bytes)) -> io::Result<()> {
+        let mut feed = |plain: &[u8]| {
+            let fed = self.splitter.feed(plain, &mut *deliver);
+            fed.map_err(|error| io::Error::new(ErrorKind::InvalidData, error))
+        };
+        let Some(tls) = &mut self.tls else { return feed(bytes) };
+        loop {
+            let state = tls.process_new_packets().map_err(io::Error::other)?;
+            let (mut reader, mut unread) = (tls.reader(), state.plaintext_bytes_to_read());
+            while unread > 0 {
+                let plain = reader.fill_buf()?;
+                let length = plain.len();
+                feed(plain)?;
+                reader.consume(length);
+                unread -= length;
+            }
+            if bytes.is_empty() {
+                return Ok(());
+            }
+            if tls.read_tls(&mut bytes)? == 0 {
+                return Err(io::Error::new(ErrorKind::UnexpectedEof, "closed by the peer"));
+            }
+        }
+    }
+
+    /// Writes as much of `outbox` as the socket takes.
+    pub fn write(&mut self, outbox: &mut Outbox, now: Instant) -> io::Result<()> {
+        while self.writable
+            && (!outbox.is_empty() || self.tls.as_ref().is_some_and(|tls| tls.wants_write()))
+        {
+            let written = if let Some(tls) = &mut self.tls {
+                outbox.seal(tls)?;
+                tls.write_tls(&mut self.socket)
+            } else {
+                let pieces: Vec<_> =
+                    outbox.pieces.iter().take(PIECES_PER_WRITE).map(|p| IoSlice::new(p)).collect();
+                self.socket.write_vectored(&pieces).inspect(|&length| outbox.consume(length))
+            };
+            match written {
+                Ok(_) => self.last_written = now,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => self.writable = false,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,34 @@
+//! Socket options that no library wraps.
+
+use std::io;
+use std::os::fd::AsRawFd;
+use std::time::Duration;
+
+use libc::c_int;
+
+/// The socket wakes no reader until this much is unread.
+#[expect(unsafe_code, reason = "no library wraps this option")]
+pub fn set_low_water_mark(socket: &impl AsRawFd, bytes: usize) -> io::Result<()> {
+    let (level, option, bytes) = (libc::SOL_SOCKET, libc::SO_RCVLOWAT, bytes as c_int);
+    let (value, size) = ((&raw const bytes).cast(), size_of_val(&bytes) as libc::socklen_t);
+    // SAFETY: the socket is open, and `value` points to `size` bytes that outlive the call.
+    let status = unsafe { libc::setsockopt(socket.as_raw_fd(), level, option, value, size) };
+    if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+/// What the kernel has measured of late.
+#[expect(unsafe_code, reason = "no library wraps this option")]
+pub fn round_trip(socket: &impl AsRawFd) -> io::Result<Duration> {
+    /// `struct tcp_info`, as far as `tcpi_rtt`.
+    type Info = [u32; 18];
+    let (level, option, mut info) = (libc::IPPROTO_TCP, libc::TCP_INFO, Info::default());
+    let (value, mut size) = ((&raw mut info).cast(), size_of::<Info>() as libc::socklen_t);
+    // SAFETY: the socket is open, and `value` points to `size` bytes that outlive the call.
+    let status = unsafe { libc::getsockopt(socket.as_raw_fd(), level, option, value, &mut size) };
+    let [.., micros] = info;
+    if status == 0 {
+        Ok(Duration::from_micros(micros.into()))
+    } else {
+        Err(io::Error::last_os_error())
+    }
+}

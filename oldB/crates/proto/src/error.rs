@@ -1,0 +1,186 @@
+//! Errors, as replies on the stream and as gRPC statuses.
+
+use flotilla_types::{Error, Limit, NodeId};
+use prost::Message;
+use tonic::metadata::MetadataValue;
+use tonic::{Code, Status};
+
+use crate::v1::error::{Outcome, Reason};
+use crate::{metadata, v1};
+
+impl From<Error> for v1::Error {
+    fn from(error: Error) -> v1::Error {
+        let mut wire = v1::Error::default();
+        if !error.is_outcome_unknown() {
+            wire.set_outcome(Outcome::NotApplied);
+        }
+        let reason = match error {
+            Error::NotLeader { leader } => {
+                wire.leader = leader.unwrap_or_default().0;
+                Reason::NotLeader
+            }
+            Error::GuardFailed { guard, version } => {
+                wire.guard = guard;
+                wire.version = version.unwrap_or(0);
+                Reason::GuardFailed
+            }
+            Error::Invalid(message) => {
+                wire.message = message;
+                Reason::Invalid
+            }
+            Error::NoSuchRecord => Reason::NoSuchRecord,
+            Error::TimeOutOfOrder => Reason::TimeOutOfOrder,
+            Error::NoQuorum | Error::Unreachable { in_doubt: false, .. } => Reason::NoQuorum,
+            Error::Unconfirmed { node, absent } => {
+                (wire.unconfirmed_node, wire.absent_node) = (node.0, absent.0);
+                wire.message = error.to_string().replacen("not applied: ", "", 1);
+                Reason::NoQuorum
+            }
+            Error::Overloaded(limit) => {
+                wire.limit = limit as i32;
+                Reason::Overloaded
+            }
+            Error::DiskFull => Reason::DiskFull,
+            Error::DeadlinePassed => Reason::DeadlinePassed,
+            Error::FutureRequestId => Reason::FutureRequestId,
+            Error::NotACounter => Reason::NotACounter,
+            Error::CounterOverflow => Reason::CounterOverflow,
+            Error::Unauthenticated => Reason::Unauthenticated,
+            Error::Denied => Reason::Denied,
+            Error::Interrupted | Error::Unreachable { in_doubt: true, .. } => Reason::Interrupted,
+            Error::ExpiredRequestId => Reason::ExpiredRequestId,
+        };
+        wire.set_reason(reason);
+        wire
+    }
+}
+
+impl From<v1::Error> for Error {
+    fn from(wire: v1::Error) -> Error {
+        match wire.reason() {
+            Reason::NotLeader => {
+                Error::NotLeader { leader: (wire.leader != 0).then_some(NodeId(wire.leader)) }
+            }
+            Reason::GuardFailed => Error::GuardFailed {
+                guard: wire.guard,
+                version: (wire.version != 0).then_some(wire.version),
+            },
+            Reason::Invalid => Error::Invalid(wire.message),
+            Reason::NoQuorum if wire.absent_node != 0 => Error::Unconfirmed {
+                node: NodeId(wire.unconfirmed_node),
+                absent: NodeId(wire.absent_node),
+            },
+            Reason::NoQuorum => Error::NoQuorum,
+            Reason::Overloaded => Error::Overloaded(Limit::ALL[wire.limit() as usize]),
+            Reason::DiskFull => Error::DiskFull,
+            Reason::DeadlinePassed => Error::DeadlinePassed,
+            Reason::FutureRequestId => Error::FutureRequestId,
+            Reason::NoSuchRecord => Error::NoSuchRecord,
+            Reason::TimeOutOfOrder => Error::TimeOutOfOrder,
+            Reason::NotACounter => Error::NotACounter,
+            Reason::CounterOverflow => Error::CounterOverflow,
+            Reason::Unauthenticated => Error::Unauthenticated,
+            Reason::Denied => Error::Denied,
+            Reason::Interrupted => Error::Interrupted,
+            Reason::ExpiredRequestId => Error::ExpiredRequestId,
+            // A reason from a newer node: the outcome is all that can be relied on.
+            Reason::Unspecified => match wire.outcome() {
+                Outcome::NotApplied => Error::Invalid(wire.message),
+                Outcome::Unknown => Error::Interrupted,
+            },
+        }
+    }
+}
+
+/// The status of a call that failed with `error`.
+pub fn status_from_error(error: Error) -> Status {
+    let mut status = Status::new(code(&error), error.to_string());
+    let trailers = status.metadata_mut();
+    if let Error::Overloaded(limit) = error {
+        trailers.insert(metadata::LIMIT, MetadataValue::from_static(limit.name()));
+    }
+    let wire = v1::Error::from(error);
+    trailers.insert(metadata::OUTCOME, MetadataValue::from_static(wire.outcome().as_str_name()));
+    trailers.insert(metadata::REASON, MetadataValue::from_static(wire.reason().as_str_name()));
+    if wire.leader != 0 {
+        trailers.insert(metadata::LEADER, wire.leader.into());
+    }
+    trailers.insert_bin(metadata::ERROR, MetadataValue::from_bytes(&wire.encode_to_vec()));
+    status
+}
+
+/// The error that a node put in `status`. `None` if the transport failed instead, which leaves the
+/// outcome of a write unknown.
+pub fn error_from_status(status: &Status) -> Option<Error> {
+    let encoded = status.metadata().get_bin(metadata::ERROR)?.to_bytes().ok()?;
+    Some(v1::Error::decode(encoded).ok()?.into())
+}
+
+fn code(error: &Error) -> Code {
+    match error {
+        Error::NotLeader { .. }
+        | Error::NoQuorum
+        | Error::Unconfirmed { .. }
+        | Error::Interrupted
+        | Error::Unreachable { .. } => Code::Unavailable,
+        Error::Overloaded(_) | Error::DiskFull => Code::ResourceExhausted,
+        Error::DeadlinePassed => Code::DeadlineExceeded,
+        Error::NoSuchRecord => Code::NotFound,
+        Error::Invalid(_) | Error::FutureRequestId => Code::InvalidArgument,
+        Error::GuardFailed { .. } | Error::NotACounter | Error::TimeOutOfOrder => {
+            Code::FailedPrecondition
+        }
+        Error::CounterOverflow => Code::OutOfRange,
+        Error::Unauthenticated => Code::Unauthenticated,
+        Error::Denied => Code::PermissionDenied,
+        Error::ExpiredRequestId => Code::Unknown,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_limit_has_the_same_name_on_the_wire_and_a_newer_one_is_unknown() {
+        for limit in Limit::ALL {
+            let name = v1::Error::from(Error::Overloaded(limit)).limit().as_str_name();
+            assert_eq!(name, format!("LIMIT_{}", limit.name().to_uppercase()));
+        }
+        let known = v1::Error::from(Error::Overloaded(Limit::Shard));
+        let newer = v1::Error { limit: Limit::ALL.len() as i32, ..known };
+        assert_eq!(Error::from(newer), Error::Overloaded(Limit::Unknown));
+    }
+
+    #[test]
+    fn every_error_survives_a_status_and_names_its_outcome() {
+        use Error::*;
+        for error in [
+            NotLeader { leader: Some(NodeId(7)) },
+            NotLeader { leader: None },
+            NoQuorum,
+            Unconfirmed { node: NodeId(2), absent: NodeId(3) },
+            Overloaded(Limit::Copyset),
+            DiskFull,
+            DeadlinePassed,
+            FutureRequestId,
+            Invalid("why".into()),
+            GuardFailed { guard: 2, version: Some(9) },
+            GuardFailed { guard: 0, version: None },
+            NotACounter,
+            NoSuchRecord,
+            TimeOutOfOrder,
+            CounterOverflow,
+            Unauthenticated,
+            Denied,
+            Interrupted,
+            ExpiredRequestId,
+        ] {
+            let status = status_from_error(error.clone());
+            let outcome = status.metadata().get(metadata::OUTCOME).unwrap();
+            assert_eq!(outcome == "OUTCOME_UNKNOWN", error.is_outcome_unknown());
+            assert_eq!(error_from_status(&status), Some(error));
+        }
+        assert_eq!(error_from_status(&Status::unavailable("connection reset")), None);
+    }
+}

@@ -1,0 +1,33 @@
+//! Who is calling, and what they may do. `docs/operating/security.md` is the operator's view.
+//!
+//! ```text
+//! connection ─► Security::accept ─► Peer ─┐
+//!                                         ├─► Security::admit ─► Pass ─► Pass::check
+//! request ─► its method's Need, its token ┘                          (each call's partition)
+//! ```
+//!
+//! A [`Dialer`] is the other end, for clients and nodes alike, and an [`Authority`] makes the
+//! certificates. No error here quotes a file or a header, and no type prints a secret.
+
+mod access;
+mod authority;
+mod dialer;
+mod files;
+pub mod names;
+mod policy;
+mod server;
+mod source;
+mod tls;
+mod token;
+
+pub use access::{AccessFile, Pass, Role, User};
+pub use authority::Authority;
+pub use dialer::{Channel, Dialer, Liveness, root_cause};
+pub use files::{ACCESS_FILE, CA_CERT, SetupError, client_files};
+pub use policy::Need;
+pub use server::{Port, Security};
+pub use tls::{NODE_NAME, Peer, Stream, expiry, into_parts, is_link};
+pub use token::Token;
+
+/// The state of one TLS connection, without its socket.
+pub type Session = rustls::Connection;

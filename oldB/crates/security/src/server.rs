@@ -1,0 +1,144 @@
+//! A node's side: its certificate directory, and the decision to let a request in.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use flotilla_types::Error;
+use parking_lot::{Mutex, RwLock};
+use rustls::{ClientConfig, ServerConfig};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsAcceptor;
+use tonic::codegen::http::{HeaderMap, header};
+
+use crate::access::{Credential, Passes};
+use crate::files::{ACCESS_FILE, CA_CERT, File, NODE_CERT, NODE_KEY, SetupError};
+use crate::{AccessFile, Dialer, Need, Pass, Peer, Role, Stream, Token, tls};
+
+/// The first byte of every TLS connection.
+const HANDSHAKE_RECORD: u8 = 22;
+
+#[derive(Clone, Copy)]
+pub enum Port {
+    /// gRPC and links.
+    Main,
+    Http,
+}
+
+pub struct Security {
+    dir: PathBuf,
+    dialer: Dialer,
+    /// For each [`Port`].
+    acceptors: RwLock<[TlsAcceptor; 2]>,
+    passes: RwLock<Passes>,
+    node_pass: Arc<Pass>,
+    /// What the settings in use were made from.
+    tls_files: Mutex<[File; 3]>,
+    access_file: Mutex<Option<File>>,
+}
+
+impl Security {
+    pub fn open(dir: &Path) -> Result<Security, SetupError> {
+        let files = read_tls_files(dir)?;
+        let (acceptors, client) = configure(&files)?;
+        let security = Security {
+            dir: dir.into(),
+            dialer: Dialer::new(client),
+            acceptors: RwLock::new(acceptors),
+            passes: RwLock::default(),
+            node_pass: Pass::new("", Role::Node, vec![String::new()]),
+            tls_files: Mutex::new(files),
+            access_file: Mutex::default(),
+        };
+        security.reload_users()?;
+        Ok(security)
+    }
+
+    /// Returns whether the files had changed. New connections use them, and open ones carry on.
+    /// After an error, nothing has changed.
+    pub fn reload_certificates(&self) -> Result<bool, SetupError> {
+        let mut in_use = self.tls_files.lock();
+        let files = read_tls_files(&self.dir)?;
+        if files == *in_use {
+            return Ok(false);
+        }
+        let (acceptors, client) = configure(&files)?;
+        *self.acceptors.write() = acceptors;
+        self.dialer.replace(client);
+        *in_use = files;
+        Ok(true)
+    }
+
+    /// Likewise, but passes that have been given out are revoked if they no longer hold.
+    pub fn reload_users(&self) -> Result<bool, SetupError> {
+        let mut in_use = self.access_file.lock();
+        let file = File::read(&self.dir.join(ACCESS_FILE))?;
+        if in_use.as_ref() == Some(&file) {
+            return Ok(false);
+        }
+        let access = AccessFile::parse(&file)?;
+        self.passes.write().update(access);
+        *in_use = Some(file);
+        Ok(true)
+    }
+
+    /// Dials other nodes as this one.
+    pub fn dialer(&self) -> Dialer {
+        self.dialer.clone()
+    }
+
+    /// Waits for the connection's first byte, and leaves it unread.
+    pub async fn wants_tls(socket: &TcpStream) -> io::Result<bool> {
+        let mut first = [0];
+        socket.peek(&mut first).await?;
+        Ok(first == [HANDSHAKE_RECORD])
+    }
+
+    /// The caller must limit the time and the CPU that this takes.
+    pub async fn accept(&self, socket: TcpStream, port: Port) -> io::Result<(Stream, Peer)> {
+        let acceptor = self.acceptors.read()[port as usize].clone();
+        let stream = acceptor.accept(socket).await?;
+        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let peer = certificate.map_or(Peer::Anonymous, Peer::of);
+        Ok((Stream::Right(Box::new(stream.into())), peer))
+    }
+
+    /// Returns the caller's pass, unless nothing is needed. A token counts before a certificate.
+    pub fn admit(
+        &self,
+        peer: &Peer,
+        headers: &HeaderMap,
+        need: Need,
+    ) -> Result<Option<Arc<Pass>>, Error> {
+        let Need::Role(role) = need else { return Ok(None) };
+        let find = |credential| self.passes.read().find(&credential);
+        let pass = match (peer, headers.get(header::AUTHORIZATION)) {
+            (Peer::Plaintext, _) | (Peer::Anonymous, None) => None,
+            (_, Some(header)) => {
+                Token::from_header(header).and_then(|token| find(Credential::Token(token.hash())))
+            }
+            (Peer::Client(name), None) => find(Credential::Certificate { name: name.clone() }),
+            (Peer::Node, None) => Some(self.node_pass.clone()),
+        };
+        let pass = pass.ok_or(Error::Unauthenticated)?;
+        if pass.role >= role { Ok(Some(pass)) } else { Err(Error::Denied) }
+    }
+
+    /// The pass of a user's certificate, which every user has.
+    pub fn pass_of(&self, user: &str) -> Option<Arc<Pass>> {
+        self.passes.read().find(&Credential::Certificate { name: user.into() })
+    }
+}
+
+fn read_tls_files(dir: &Path) -> Result<[File; 3], SetupError> {
+    let read = |name| File::read(&dir.join(name));
+    Ok([read(CA_CERT)?, read(NODE_CERT)?, read(NODE_KEY)?])
+}
+
+fn configure([ca, node, key]: &[File; 3]) -> Result<([TlsAcceptor; 2], ClientConfig), SetupError> {
+    let http = tls::server_config(ca, node, key)?;
+    let mut main = http.clone();
+    main.alpn_protocols = vec![tls::GRPC.into(), tls::LINK.into()];
+    let acceptor = |config: ServerConfig| TlsAcceptor::from(Arc::new(config));
+    Ok(([main, http].map(acceptor), tls::client_config(ca, Some((node, key)))?))
+}

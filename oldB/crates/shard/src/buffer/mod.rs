@@ -1,0 +1,321 @@
+//! A shard's changes since a checkpoint: pages of entries, and a hash index over them.
+//!
+//! A write is one copy and one probe. The index finds a key's last entry and a log's last record,
+//! which links to the one before. Nothing is kept in key order: a reader that needs order shares
+//! the full pages, copies what it wants from the last one, and merges them on its own thread. So no
+//! call here takes time in proportion to the buffer's contents.
+
+mod overlay;
+mod page;
+
+use std::cmp::Reverse;
+use std::hash::BuildHasher;
+use std::mem;
+use std::ops::Range;
+use std::sync::{Arc, LazyLock};
+
+use flotilla_types::prefetch::prefetch;
+use foldhash::fast::RandomState;
+use hashbrown::{HashTable, hash_table};
+
+pub(crate) use self::overlay::Overlay;
+pub(crate) use self::page::Entry;
+use self::page::{Page, Place};
+use crate::drops::Drops;
+use crate::keys::{self, Key, Space};
+
+/// Up to this size a buffer is one page, which moves as it grows. Then it adds pages.
+const FIRST_PAGE_BYTES: usize = 8 << 10;
+/// Bounds what a scan looks through on the caller's thread.
+const LARGEST_PAGE_BYTES: usize = 128 << 10;
+/// So that a page's end, which is too short for the next entry, wastes little.
+const LEAST_ENTRIES_PER_PAGE: usize = 4;
+/// Room for an entry's preamble, its leading numbers and its checksum.
+const ENTRY_OVERHEAD: usize = 36;
+
+/// Random, so that clients cannot choose colliding keys. No result depends on the index's order.
+static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::default);
+
+#[derive(Debug, Default)]
+pub(crate) struct Buffer {
+    index: HashTable<Indexed>,
+    pub filter: GroupFilter,
+    open: Page,
+    full: Vec<Arc<Page>>,
+    full_bytes: usize,
+    /// The marks of dropped keys once more, in order, since a reader knows no mark's prefix.
+    pub drops: Drops,
+    /// Records came from a snapshot, newest first, so their links run the wrong way.
+    pub installed: bool,
+}
+
+/// A Bloom filter of a buffer's groups, with one bit for each. Most buffers have about ten.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct GroupFilter([u64; 2]);
+
+#[derive(Clone, Copy)]
+pub(crate) struct GroupHash(u32);
+
+impl GroupFilter {
+    #[inline]
+    pub fn may_hold(self, GroupHash(hash): GroupHash) -> bool {
+        self.0[(hash >> 22 & 1) as usize] >> (hash >> 16 & 63) & 1 == 1
+    }
+
+    #[inline]
+    fn add(&mut self, GroupHash(hash): GroupHash) {
+        self.0[(hash >> 22 & 1) as usize] |= 1 << (hash >> 16 & 63);
+    }
+}
+
+impl GroupHash {
+    #[inline]
+    pub fn of(group: &[u8]) -> GroupHash {
+        GroupHash(HASHER.hash_one(group) as u32)
+    }
+}
+
+/// The memory in which entries are sorted.
+pub(crate) type Sorting<'a> = Vec<(u64, Entry<'a>, Reverse<usize>)>;
+
+/// The last entry whose [group](group_of) has this hash. Groups that collide share a chain, and
+/// readers tell them apart, so a write never has to look at an older entry.
+#[derive(Clone, Copy, Debug)]
+struct Indexed {
+    hash: u32,
+    place: Place,
+}
+
+impl Buffer {
+    /// Makes room for about `entries` of `bytes` in all, up to the first page.
+    pub fn reserve(&mut self, entries: usize, bytes: usize) {
+        self.index.reserve(entries, |indexed| widen(indexed.hash));
+        self.open.reserve(bytes.min(FIRST_PAGE_BYTES));
+    }
+
+    pub fn has_memory(&self) -> bool {
+        self.open.len() + self.open.room() > 0
+    }
+
+    /// Whether it is one page, of which little would lie unused if it were filled again.
+    pub fn is_small(&self) -> bool {
+        self.full.is_empty() && self.open.len() <= FIRST_PAGE_BYTES
+    }
+
+    /// An empty buffer in the same memory, unless that is far more than the `expected_bytes`.
+    pub fn recycle(self, expected_bytes: usize) -> Buffer {
+        let Buffer { mut index, open, .. } = self;
+        if open.len() + open.room() > expected_bytes * 3 / 2 + 256 {
+            return Buffer::default();
+        }
+        index.clear();
+        Buffer { index, open: open.recycle(), ..Buffer::default() }
+    }
+
+    /// Gets ready for [`entries`](Buffer::entries). The processor sees the rest of a long page coming.
+    #[inline]
+    pub fn prefetch_entries(&self) {
+        self.open.prefetch_start(2 << 10);
+    }
+
+    /// The page that is being filled, for [`crate::bad_memory`].
+    pub fn open_bytes(&mut self) -> &mut [u8] {
+        self.open.bytes_mut()
+    }
+
+    pub fn groups(&self) -> usize {
+        self.index.len()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.full_bytes + self.open.len() + self.index.len() * size_of::<Indexed>()
+    }
+
+    #[inline]
+    pub fn prefetch_end(&self) {
+        self.open.prefetch();
+    }
+
+    #[inline]
+    pub fn prefetch_index(&self) {
+        // A small index fits in a line or two. In a large one this is the wrong line, but cheap.
+        if let Some(last) = self.index.get_bucket(self.index.num_buckets() - 1) {
+            prefetch(last);
+        }
+    }
+
+    /// `write_value` adds a few numbers to `value_bytes`.
+    #[inline]
+    pub fn put_sized(
+        &mut self,
+        key: &[u8],
+        value_bytes: usize,
+        write_value: impl FnOnce(&mut Vec<u8>),
+    ) {
+        self.push(key, value_bytes, Some(write_value));
+    }
+
+    pub fn put(&mut self, key: &[u8], write_value: impl FnOnce(&mut Vec<u8>)) {
+        self.put_sized(key, 0, write_value);
+    }
+
+    /// Stores a mark beside its partition's items, and its copy.
+    pub fn put_mark(&mut self, key: &[u8], write_value: impl Fn(&mut Vec<u8>)) {
+        self.put(key, &write_value);
+        self.put(&Space::Marks.twin(key), &write_value);
+    }
+
+    pub fn delete(&mut self, key: &[u8]) {
+        self.push(key, 0, None::<fn(&mut Vec<u8>)>);
+    }
+
+    /// The entries of `group`, newest first.
+    #[inline]
+    pub fn history(
+        &self,
+        group: impl AsRef<[u8]>,
+        GroupHash(hash): GroupHash,
+    ) -> impl Iterator<Item = Entry<'_>> {
+        let last = self.index.find(widen(hash), |indexed| indexed.hash == hash);
+        let mut next = last.map_or(Place::NOWHERE, |indexed| indexed.place);
+        let chain = std::iter::from_fn(move || {
+            let Place { page, offset } = Some(next).filter(|&place| place != Place::NOWHERE)?;
+            let page = self.full.get(page as usize).map_or(&self.open, |page| page);
+            next = page.previous(offset);
+            Some(page.entry(offset))
+        });
+        chain.filter(move |entry| group_of(entry.key) == group.as_ref())
+    }
+
+    /// Every entry, oldest first.
+    pub fn entries(&self) -> impl Iterator<Item = Entry<'_>> {
+        let pages = self.full.iter().map(|page| &**page).chain([&self.open]);
+        pages.flat_map(Page::entries).map(|(_, entry)| entry)
+    }
+
+    /// Each key's last entry, in order.
+    #[inline]
+    pub fn sorted<'a>(&'a self, entries: &mut Sorting<'a>) -> impl Iterator<Item = Entry<'a>> {
+        let numbered = self.entries().enumerate();
+        entries.extend(numbered.map(|(age, it)| (keys::rank(it.key), it, Reverse(age))));
+        // A key's last change comes first, and `dedup` keeps it.
+        entries.sort_unstable_by_key(|&(rank, entry, age)| (rank, entry.key, age));
+        entries.dedup_by_key(|&mut (rank, entry, _)| (rank, entry.key));
+        entries.drain(..).map(|(_, entry, _)| entry)
+    }
+
+    /// Lays at least the entries within `ranges` over what `overlay` already has.
+    pub fn share(&self, ranges: &[Range<Key>], overlay: &mut Overlay) {
+        overlay.pages.extend(self.full.iter().cloned());
+        let extract = self.open.extract(ranges);
+        if extract.len() > 0 {
+            overlay.copied_bytes += extract.len();
+            overlay.pages.push(Arc::new(extract));
+        }
+    }
+
+    #[inline]
+    fn push(&mut self, key: &[u8], value_bytes: usize, write: Option<impl FnOnce(&mut Vec<u8>)>) {
+        let bytes = ENTRY_OVERHEAD + key.len() + value_bytes;
+        if bytes > self.open.room() {
+            self.make_room(bytes);
+        }
+        let place = Place { page: self.full.len() as u32, offset: self.open.len() as u32 };
+        let group @ GroupHash(hash) = GroupHash::of(group_of(key));
+        self.filter.add(group);
+        let matches = |indexed: &Indexed| indexed.hash == hash;
+        let previous = match self.index.entry(widen(hash), matches, |indexed| widen(indexed.hash)) {
+            hash_table::Entry::Occupied(last) => mem::replace(&mut last.into_mut().place, place),
+            hash_table::Entry::Vacant(vacant) => {
+                vacant.insert(Indexed { hash, place });
+                Place::NOWHERE
+            }
+        };
+        self.open.push(key, previous, write);
+    }
+
+    /// Takes memory in small steps, since no gauge counts what is taken and not yet used.
+    #[inline(never)]
+    fn make_room(&mut self, bytes: usize) {
+        let used = self.open.len();
+        if self.full.is_empty() && used + bytes <= FIRST_PAGE_BYTES {
+            return self.open.reserve((bytes + used / 4).min(FIRST_PAGE_BYTES - used));
+        }
+        let page = mem::take(&mut self.open);
+        self.full.extend((used > 0).then(|| Arc::new(page)));
+        self.full_bytes += used;
+        let wanted = (self.full_bytes / 4).next_power_of_two().max(FIRST_PAGE_BYTES);
+        // A buffer's first large entry may well be its last.
+        let for_more = (LEAST_ENTRIES_PER_PAGE * bytes).min(self.full_bytes);
+        self.open.reserve(wanted.max(for_more).min(LARGEST_PAGE_BYTES).max(bytes));
+    }
+}
+
+/// A log's records are one group, and any other key is a group by itself.
+#[inline]
+fn group_of(key: &[u8]) -> &[u8] {
+    if Space::of(key) == Some(Space::Records) { keys::without_position(key) } else { key }
+}
+
+/// The table takes its buckets from a hash's low bits and its tags from the high ones.
+#[inline]
+pub(crate) fn widen(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::keys::Partition;
+    use crate::{Shard, Slot};
+
+    #[test]
+    fn a_buffer_takes_little_more_memory_than_its_entries() {
+        for value_bytes in [30, 200, 1000, 4096, 50_000, 200_000] {
+            let (mut buffer, value) = (super::Buffer::default(), vec![0; value_bytes]);
+            for number in 0..200u32 {
+                let key = Partition::new(Slot(1), b"room").item(&number.to_be_bytes());
+                buffer.put_sized(&key, value_bytes, |out| out.extend(&value));
+                let pages = buffer.full.iter().map(|page| &**page).chain([&buffer.open]);
+                let unused: usize = pages.map(|page| page.room()).sum();
+                assert!(
+                    unused <= buffer.bytes() + super::FIRST_PAGE_BYTES,
+                    "{number} of {value_bytes} bytes"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn a_busy_shard_fills_the_same_two_pages_in_turn() {
+        let mut shard = Shard::new(Slot(1));
+        let key = |number: u8| Partition::new(Slot(1), b"room").item(&[number]);
+        let pages = [0, 1, 2, 3].map(|number| {
+            shard.change().active.delete(&key(number));
+            shard.checkpointed();
+            let held = [0, 1, 2, 3].map(|other| shard.buffered_item(&key(other)).is_some());
+            assert_eq!(held, [0, 1, 2, 3].map(|other| other == number));
+            shard.freeze().unwrap().buffer.entries().next().unwrap().key.as_ptr()
+        });
+        assert_eq!(pages[..2], pages[2..]);
+    }
+
+    #[test]
+    fn only_a_shard_that_is_still_busy_sets_aside_as_much_as_it_last_took() {
+        let room_after_a_burst = |has_gone_quiet| {
+            let mut shard = Shard::new(Slot(1));
+            for number in 0..1000u32 {
+                shard
+                    .change()
+                    .active
+                    .delete(&Partition::new(Slot(1), b"room").item(&number.to_be_bytes()));
+            }
+            shard.freeze();
+            if has_gone_quiet {
+                shard.checkpointed();
+            }
+            shard.change().active.index.capacity()
+        };
+        assert!(room_after_a_burst(false) >= 1000);
+        assert!(room_after_a_burst(true) < 16);
+    }
+}

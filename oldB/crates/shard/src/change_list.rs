@@ -1,0 +1,178 @@
+//! Which partitions the latest checkpoints changed, so that a quiet subscription resumes with no read.
+//!
+//! Each checkpoint leaves one list, in memory only. Every replica has them, since any may lead next.
+//! They can only spare a read: whatever they do not reach back to counts as changed.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use flotilla_types::{Error, LogPage, Token};
+
+use crate::buffer::Entry;
+use crate::keys::{self, Partition};
+use crate::lifetimes::OwnLifetimes;
+use crate::values::StoredItem;
+use crate::{Shard, Slot, View};
+
+/// A counter moves further than this only by a jump, so a cursor from before may be of a lost history.
+const LONGEST_QUIET: u64 = 1 << 32;
+
+/// What one checkpoint changed.
+#[derive(Debug, Default)]
+pub struct ChangeList {
+    /// In order of slot.
+    shards: Vec<Listed>,
+    /// Each shard's are in order.
+    tokens: Vec<Token>,
+}
+
+#[derive(Debug)]
+struct Listed {
+    slot: Slot,
+    /// The shard's, at the checkpoint before and at this one.
+    counters: Range<u64>,
+    tokens: Range<u32>,
+}
+
+impl ChangeList {
+    /// `entries` are in key order. Shards come in order of slot.
+    pub(crate) fn add(&mut self, slot: Slot, counters: Range<u64>, entries: &[Entry]) {
+        let first = self.tokens.len();
+        let of_partitions = entries.iter().filter_map(|entry| keys::token_of(entry.key).ok());
+        for token in of_partitions {
+            if self.tokens[first..].last() != Some(&token) {
+                self.tokens.push(token);
+            }
+        }
+        self.tokens[first..].sort_unstable();
+        self.shards.push(Listed { slot, counters, tokens: first as u32..self.tokens.len() as u32 });
+    }
+
+    pub(crate) fn finish(mut self) -> Arc<ChangeList> {
+        self.shards.shrink_to_fit();
+        self.tokens.shrink_to_fit();
+        Arc::new(self)
+    }
+
+    fn bytes(&self) -> usize {
+        size_of::<ChangeList>() + size_of_val(&*self.shards) + size_of_val(&*self.tokens)
+    }
+}
+
+/// The latest lists, newest first.
+#[derive(Clone, Debug, Default)]
+pub struct ChangeLists(VecDeque<Arc<ChangeList>>);
+
+impl ChangeLists {
+    /// Bounds the work of a search, where checkpoints are small.
+    const MOST: usize = 64;
+
+    /// These and a newer one, less the oldest that do not fit.
+    pub fn with(&self, newest: Arc<ChangeList>, most_bytes: usize) -> ChangeLists {
+        let mut bytes = 0;
+        let all = [&newest].into_iter().chain(&self.0).take(Self::MOST);
+        let fitting = all.take_while(|list| {
+            bytes += list.bytes();
+            bytes <= most_bytes
+        });
+        ChangeLists(fitting.cloned().collect())
+    }
+
+    /// Whether they show that `token` had no change with a version in `after + 1..=through`.
+    fn is_quiet(&self, slot: Slot, token: Token, after: u64, mut through: u64) -> bool {
+        for list in &self.0 {
+            if through <= after {
+                break;
+            }
+            let Ok(at) = list.shards.binary_search_by_key(&slot, |it| it.slot) else { continue };
+            let Listed { counters, tokens, .. } = &list.shards[at];
+            if counters.end > through {
+                continue;
+            }
+            let tokens = &list.tokens[tokens.start as usize..tokens.end as usize];
+            if counters.end < through || tokens.binary_search(&token).is_ok() {
+                return false;
+            }
+            through = counters.start;
+        }
+        through <= after
+    }
+}
+
+impl Shard {
+    /// The last version or position handed out. A blank shard says 0 in any epoch, since a restore
+    /// may yet give it records from below that epoch's start.
+    pub fn counter(&self) -> u64 {
+        if self.header.is_blank() { 0 } else { self.header.counter }
+    }
+
+    /// All of a log's records after a position, with its markers, if memory has them and they are few.
+    /// Unless it `may_copy`, that means none.
+    pub fn recent_records(
+        &self,
+        partition: &[u8],
+        log: &[u8],
+        after: u64,
+        may_copy: bool,
+        lists: &ChangeLists,
+        view: &Arc<dyn View>,
+    ) -> Result<Option<LogPage>, Error> {
+        const FEW: u32 = 100;
+        let partition = self.served(partition)?;
+        self.header.check_cursor(after.saturating_add(1), self.header.counter + 1)?;
+        if after >= self.counter() {
+            return Ok(Some(LogPage::default()));
+        }
+        if !self.is_stored_quiet(partition, after, lists) {
+            return Ok(None);
+        }
+        let log = partition.log(log);
+        let newest = self.buffered_records(&log).and_then(|mut records| records.next());
+        if !may_copy && newest.is_some_and(|it| it.position > after) {
+            return Ok(None);
+        }
+        let from = after.max(self.stored_counter).saturating_add(1);
+        Ok(self.read_buffered(partition, log, from, FEW, view).filter(|page| !page.more))
+    }
+
+    /// Whether memory shows that a key, or else each key of the partition, is as it was at `after`.
+    pub fn is_unchanged(
+        &self,
+        partition: &[u8],
+        key: Option<&Bytes>,
+        after: Option<u64>,
+        lists: &ChangeLists,
+    ) -> Result<bool, Error> {
+        let partition = self.served(partition)?;
+        let (counter, lifetimes) = (self.header.counter, self.header.lifetimes.as_deref());
+        let Some(after) = after.filter(|&it| it <= counter && counter - it < LONGEST_QUIET) else {
+            return Ok(false);
+        };
+        // Expiry writes nothing.
+        if lifetimes.is_some_and(OwnLifetimes::has_ttls) {
+            return Ok(false);
+        }
+        let is_buffered_quiet = after == counter
+            || self.stored_counter == counter
+            || key.is_some_and(|key| match self.buffered_item(&partition.item(key)) {
+                None => true,
+                Some(None) => false,
+                Some(Some(item)) => StoredItem::decode(item).is_ok_and(|it| it.version <= after),
+            });
+        Ok(is_buffered_quiet && self.is_stored_quiet(partition, after, lists))
+    }
+
+    fn served<'a>(&self, partition: &'a [u8]) -> Result<Partition<'a>, Error> {
+        let partition = Partition::new(self.slot, partition);
+        self.check_serving()?;
+        self.check_owns(partition.token).map(|()| partition)
+    }
+
+    /// Whether the engine is known to have nothing of the partition that is newer than `after`.
+    fn is_stored_quiet(&self, partition: Partition, after: u64, lists: &ChangeLists) -> bool {
+        self.stored_counter.saturating_sub(after) < LONGEST_QUIET
+            && lists.is_quiet(self.slot, partition.token, after, self.stored_counter)
+    }
+}

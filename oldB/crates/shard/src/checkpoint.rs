@@ -1,0 +1,298 @@
+//! What goes into an engine, as one sorted run of changes, and what comes back out at a restart.
+
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use flotilla_types::WallTime;
+use flotilla_types::codec::{Decoder, Encode};
+use flotilla_types::prefetch::{Reach, prefetch};
+
+use crate::buffer::{Buffer, Entry};
+use crate::header::Header;
+use crate::keys::{self, Key, Space};
+use crate::max_ages::MaxAges;
+use crate::pack::Joiner;
+use crate::request_ids::{AHEAD, HORIZON, IdSet, IdSets, JOIN, RecentIds, packs};
+use crate::{
+    ChangeList, Direction, Engine, EngineError, Shard, Slot, SlotRange, TailSegment, View,
+};
+
+/// How many shards or entries ahead their memory is fetched.
+const LOOK_AHEAD: usize = 4;
+
+/// What one shard changed between two freezes.
+#[derive(Debug)]
+pub struct Frozen {
+    pub(crate) slot: Slot,
+    /// Among its replica's freezes.
+    pub(crate) number: u32,
+    /// The shard's counter at the freeze before. `None` for a snapshot, in which deletes have left no trace.
+    pub(crate) stored_counter: Option<u64>,
+    pub(crate) header: Header,
+    /// The wall time of its first change.
+    pub(crate) changed_at: WallTime,
+    /// If they changed.
+    pub(crate) max_ages: Option<Arc<MaxAges>>,
+    pub(crate) buffer: Arc<Buffer>,
+    pub(crate) ids: IdSets,
+}
+
+/// Everything that one commit saves, in any order.
+#[derive(Debug, Default)]
+pub struct Checkpoint {
+    /// At most one for each replica.
+    pub shards: Vec<Frozen>,
+    /// The host's own records, each number at most once. `None` deletes.
+    pub records: Vec<(u64, Option<Vec<u8>>)>,
+    pub tails: Vec<TailSegment>,
+    /// Data that goes for good, even if it is in `shards` too. Request ids go only with a whole
+    /// slot, and otherwise when they are next compacted.
+    pub dropped: Vec<SlotRange>,
+    /// Replicas that keep their state, and lose their tail. None has a segment in `tails`.
+    pub dropped_tails: Vec<SlotRange>,
+    /// Nothing waits for it, so it may take much of the time until the next is due.
+    pub is_unhurried: bool,
+    /// Set while it is written, since that has each key in the processor's cache anyway.
+    pub list: Arc<OnceLock<Arc<ChangeList>>>,
+}
+
+/// Counts a checkpoint's work, and lets the engine [give way](Engine::give_way) between steps.
+pub(crate) struct Pacer<'a> {
+    engine: Option<&'a dyn Engine>,
+    bytes: usize,
+}
+
+impl Pacer<'_> {
+    /// Takes a tenth of a millisecond or two.
+    const STEP_BYTES: usize = 48 << 10;
+    /// What the work for a key counts as, besides its value's bytes.
+    const KEY_BYTES: usize = 32;
+
+    #[inline]
+    pub fn count(&mut self, value: Option<&[u8]>) {
+        self.bytes += Self::KEY_BYTES + value.map_or(0, <[u8]>::len);
+        if self.bytes >= Self::STEP_BYTES {
+            let bytes = std::mem::take(&mut self.bytes);
+            self.engine.inspect(|engine| engine.give_way(bytes));
+        }
+    }
+}
+
+/// Takes a key and its value, or `None` to delete it.
+pub(crate) type Store<'a> = dyn FnMut(&[u8], Option<&[u8]>) -> Result<(), EngineError> + 'a;
+
+impl Checkpoint {
+    pub fn join(parts: Vec<Checkpoint>) -> Checkpoint {
+        let mut whole = Checkpoint::default();
+        whole.shards.reserve(parts.iter().map(|part| part.shards.len()).sum());
+        for Checkpoint { shards, records, tails, dropped, dropped_tails, is_unhurried, .. } in parts
+        {
+            whole.is_unhurried |= is_unhurried;
+            whole.shards.extend(shards);
+            whole.records.extend(records);
+            whole.tails.extend(tails);
+            whole.dropped.extend(dropped);
+            whole.dropped_tails.extend(dropped_tails);
+        }
+        whole
+    }
+
+    pub(crate) fn pacer<'a>(&self, engine: &'a dyn Engine) -> Pacer<'a> {
+        Pacer { engine: self.is_unhurried.then_some(engine), bytes: 0 }
+    }
+
+    /// The keys to delete. No change lies within them.
+    pub(crate) fn dropped_ranges(&self) -> impl Iterator<Item = Range<Key>> {
+        let tails = self.dropped_tails.iter().map(|replica| replica.keys(Space::Tails));
+        self.dropped.iter().flat_map(|dropped| dropped.key_ranges()).chain(tails)
+    }
+
+    /// Hands `store` the last change to each key, in order within each space. It visits each shard's
+    /// memory just once.
+    pub(crate) fn write(&mut self, store: &mut Store) -> Result<(), EngineError> {
+        self.write_host_records(store)?;
+        let (mut value, mut sorting, mut scratch, mut joiner) = Default::default();
+        let (mut entries, mut list) = (Vec::new(), ChangeList::default());
+        let mut ahead = prefetched(&self.shards, |frozen, reach| {
+            frozen.prefetch_ids(reach);
+            frozen.prefetch_entries(reach);
+        });
+        for shards in self.shards.chunk_by(|a, b| a.slot == b.slot) {
+            for frozen in ahead.by_ref().take(shards.len()) {
+                frozen.write_header(&mut value, store)?;
+                entries.extend(frozen.buffer.sorted(&mut sorting));
+                let first_record = entries.partition_point(|it| it.key[0] < Space::Records as u8);
+                let (others, records) = entries.split_at(first_record);
+                others.iter().try_for_each(|entry| store(entry.key, entry.value))?;
+                write_records(records, &mut joiner, store)?;
+                if let Some(before) = frozen.stored_counter {
+                    list.add(frozen.slot, before..frozen.header.counter, &entries);
+                }
+                entries.clear();
+            }
+            // The replicas of a slot share its packs.
+            let sets = shards.iter().flat_map(|frozen| &frozen.ids);
+            let Frozen { slot, changed_at, ref header, .. } = shards[0];
+            let during = changed_at..header.ids.wall();
+            packs::write(slot, during, sets, &mut scratch, |key, pack| store(key, Some(pack)))?;
+        }
+        self.list.get_or_init(|| list.finish());
+        self.write_tails(store)
+    }
+
+    fn write_tails(&self, store: &mut Store) -> Result<(), EngineError> {
+        self.tails.iter().try_for_each(|segment| store(&segment.key(), Some(&segment.bytes)))
+    }
+
+    /// Also puts the shards in order, and leaves out those that are dropped.
+    fn write_host_records(&mut self, store: &mut Store) -> Result<(), EngineError> {
+        self.records.sort_unstable_by_key(|&(number, _)| number);
+        self.dropped.sort_unstable();
+        self.shards.retain(|frozen| !is_dropped(frozen.slot_range(), &self.dropped));
+        self.shards.sort_by_cached_key(|frozen| (frozen.slot, frozen.header.tokens.first));
+        self.tails.retain(|segment| !is_dropped(segment.replica, &self.dropped));
+        self.tails.sort_unstable_by_key(|segment| (segment.replica, segment.first_index));
+        let mut records = self.records.iter();
+        records.try_for_each(|(number, record)| store(&keys::host(*number), record.as_deref()))
+    }
+}
+
+/// `dropped` is in order.
+fn is_dropped(replica: SlotRange, dropped: &[SlotRange]) -> bool {
+    let from_its_slot = &dropped[dropped.partition_point(|it| it.slot < replica.slot)..];
+    let mut in_its_slot = from_its_slot.iter().take_while(|it| it.slot == replica.slot);
+    in_its_slot.any(|it| it.tokens.contains(replica.tokens.first))
+}
+
+/// Packs each log's records together.
+fn write_records(
+    records: &[Entry],
+    joiner: &mut Joiner,
+    store: &mut Store,
+) -> Result<(), EngineError> {
+    let mut ahead = prefetched(records, Entry::prefetch);
+    let of_one_log = |a: &Entry, b: &Entry| {
+        keys::rank(a.key) == keys::rank(b.key)
+            && keys::without_position(a.key) == keys::without_position(b.key)
+    };
+    for records in records.chunk_by(of_one_log) {
+        for &Entry { key, value } in ahead.by_ref().take(records.len()) {
+            match value {
+                Some(pack) if records.len() > 1 => joiner.push(key, pack, store)?,
+                _ => store(key, value)?,
+            }
+        }
+        joiner.flush(store)?;
+    }
+    Ok(())
+}
+
+impl Frozen {
+    fn slot_range(&self) -> SlotRange {
+        SlotRange { slot: self.slot, tokens: self.header.tokens }
+    }
+
+    fn write_header(&self, value: &mut Vec<u8>, store: &mut Store) -> Result<(), EngineError> {
+        value.clear();
+        self.header.encode(value);
+        value.varint(self.number.into());
+        store(&self.slot_range().header(), Some(value))?;
+        let Some(max_ages) = &self.max_ages else { return Ok(()) };
+        value.clear();
+        max_ages.encode(value);
+        store(&self.slot_range().max_ages(), Some(value))
+    }
+
+    pub(crate) fn prefetch_entries(&self, reach: Reach) {
+        match reach {
+            Reach::Near => prefetch(&*self.buffer),
+            Reach::Far => self.buffer.prefetch_entries(),
+        }
+    }
+
+    fn prefetch_ids(&self, reach: Reach) {
+        self.ids.iter().for_each(|set| match reach {
+            Reach::Near => prefetch(&**set),
+            Reach::Far => set.prefetch_oldest(),
+        });
+    }
+}
+
+/// Goes through `items`, whose memory is scattered and cold, and has it fetched a little ahead.
+pub(crate) fn prefetched<T>(items: &[T], fetch: impl Fn(&T, Reach)) -> impl Iterator<Item = &T> {
+    items.iter().enumerate().map(move |(index, item)| {
+        if let Some(later) = items.get(index + 2 * LOOK_AHEAD) {
+            fetch(later, Reach::Near);
+        }
+        if let Some(sooner) = items.get(index + LOOK_AHEAD) {
+            fetch(sooner, Reach::Far);
+        }
+        item
+    })
+}
+
+/// The last checkpoint.
+#[derive(Debug, Default)]
+pub struct Stored {
+    /// In order.
+    pub records: Vec<(u64, Bytes)>,
+    /// Every replica that was ever frozen and not dropped, in order.
+    pub shards: Vec<Shard>,
+}
+
+/// Takes time in proportion to the number of shards, however much data they hold.
+pub fn load(view: &Arc<dyn View>) -> Result<Stored, EngineError> {
+    let mut stored = Stored::default();
+    view.scan(&Space::Host.range(), Direction::Forward, &mut |key, record| {
+        let number = u64::from_be_bytes(keys::suffix(key)?);
+        stored.records.push((number, Bytes::copy_from_slice(record)));
+        Ok(true)
+    })?;
+    view.scan(&Space::Headers.range(), Direction::Forward, &mut |key, value| {
+        if keys::is_header(key) {
+            let (header, freezes) = Header::decode_stored(value)?;
+            let shard = load_shard(&**view, keys::slot_of(key)?, header)?;
+            stored.shards.push(Shard { freezes, ..shard });
+        } else if let Some(shard) = stored.shards.last_mut() {
+            shard.max_ages = Some(Arc::new(MaxAges::decode(&mut Decoder(value))?));
+        }
+        Ok(true)
+    })?;
+    Ok(stored)
+}
+
+fn load_shard(view: &dyn View, slot: Slot, header: Header) -> Result<Shard, EngineError> {
+    let (wall, dates) = (header.ids.wall(), header.ids.remembered());
+    let mut shard = Shard { stored_counter: header.counter, ..Shard::new(slot) };
+    let has_ahead = dates.within(wall + AHEAD..wall + HORIZON).next().is_some();
+    let ahead = match has_ahead.then(|| load_ids(view, slot, wall..wall + HORIZON)) {
+        // They only save reads. The write that needs this block will stop this replica, and no other.
+        Some(Err(EngineError::Damaged(_) | EngineError::Unreadable(_))) => None,
+        loaded => loaded.transpose()?,
+    };
+    if let Some(ahead) = ahead {
+        shard.memory.get_or_insert_default().ids = RecentIds::from_stored(ahead, wall, header.time);
+        let rest =
+            dates.within(WallTime(0)..wall).chain(dates.within(wall + HORIZON..WallTime::END));
+        rest.for_each(|dates| shard.evicted_ids.insert(dates, JOIN, wall));
+    } else {
+        shard.evicted_ids = dates.clone();
+    }
+    Ok(Shard { header, ..shard })
+}
+
+fn load_ids(view: &dyn View, slot: Slot, dates: Range<WallTime>) -> Result<IdSet, EngineError> {
+    let mut ids = IdSet::default();
+    let end = keys::id_period_start(dates.end + keys::ID_PERIOD);
+    let range = keys::first_id_pack(slot, dates.start)..keys::first_id_pack(slot, end);
+    view.scan(&range, Direction::Forward, &mut |key, pack| {
+        packs::for_each(key, pack, |id, outcome| {
+            if dates.contains(&id.time()) {
+                ids.insert_stored(id, outcome);
+            }
+        })?;
+        Ok(true)
+    })?;
+    Ok(ids)
+}

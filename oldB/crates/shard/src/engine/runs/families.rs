@@ -1,0 +1,63 @@
+//! How each key space is stored.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use flotilla_engine::{Family, Result, Rewriter, Sink};
+use flotilla_types::WallTime;
+
+use super::through_store;
+use super::view::RunsView;
+use crate::garbage::Compaction;
+use crate::keys::{self, Space};
+
+pub(super) fn all() -> Vec<Family> {
+    // Read whole at a start, and mostly rewritten by each checkpoint. Votes are here.
+    let own = |space: Space| Family {
+        group: None,
+        block_bytes: 8 << 10,
+        fan_in: 6,
+        compressed: true,
+        mirrored: true,
+        ..Family::new(space as u8)
+    };
+    let of_shards = |space: Space| Family {
+        group: Some(keys::group),
+        compressed: true,
+        rule: Some(|snapshot| Box::new(Compaction::new(Arc::new(RunsView(snapshot))))),
+        ..Family::new(space as u8)
+    };
+    vec![
+        own(Space::Host),
+        own(Space::Headers),
+        // Seldom read, and most expire before they could be rewritten a second time.
+        Family {
+            block_bytes: 16 << 10,
+            fan_in: 32,
+            overwrites: false,
+            date: Some(|key, _| keys::id_date(key).unwrap_or(WallTime::END).0),
+            ..of_shards(Space::Ids)
+        },
+        Family { fan_in: 6, ..of_shards(Space::Marks) },
+        Family { fan_in: 8, ..of_shards(Space::Items) },
+        // Most of the bytes, so the fewest rewrites.
+        Family { fan_in: 24, overwrites: false, ..of_shards(Space::Records) },
+        // Usually dropped within minutes, and unread.
+        Family { group: None, fan_in: 32, overwrites: false, ..Family::new(Space::Tails as u8) },
+    ]
+}
+
+impl Rewriter for Compaction {
+    fn push(&mut self, key: &[u8], value: Option<&[u8]>, output: &mut Sink) -> Result<()> {
+        through_store(|store| Compaction::push(self, key, value, store), output)
+    }
+
+    /// Only request ids are dated.
+    fn condemns_all(&self, keys: Range<&[u8]>, date: u64) -> bool {
+        self.has_forgotten_ids(keys, WallTime(date)).unwrap_or(false)
+    }
+
+    fn finish(self: Box<Self>, output: &mut Sink) -> Result<()> {
+        through_store(|store| Compaction::finish(*self, store), output)
+    }
+}

@@ -1,0 +1,179 @@
+//! The engine of immutable runs, told what a shard stores. docs/internals/engine.md has its design.
+
+mod families;
+mod threads;
+mod view;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use flotilla_disk::{Disk, IoClass, IoScheduler};
+use flotilla_engine::{Batch, Error, Options, Store};
+
+use self::threads::Threads;
+use self::view::RunsView;
+use crate::keys::Space;
+use crate::{Checkpoint, Damage, Debt, Engine, EngineError, EngineStats, Slot, View};
+
+/// How long a checkpoint waits for room before it tries again.
+const FULL_DISK_PAUSE: Duration = Duration::from_millis(500);
+
+#[derive(Debug)]
+pub struct RunsEngine {
+    store: Store,
+    scheduler: Arc<IoScheduler>,
+    threads: Option<Threads>,
+}
+
+#[derive(Clone, Debug)]
+pub struct RunsOptions {
+    pub store: Options,
+    /// With none, the caller must run the [store](RunsEngine::store)'s jobs, and a commit that finds
+    /// the disk full fails. Otherwise it waits for room.
+    pub threads: usize,
+    pub scheduler: Arc<IoScheduler>,
+}
+
+impl RunsOptions {
+    /// Filters and indexes take no more than `memory_bytes`.
+    pub fn new(memory_bytes: usize) -> RunsOptions {
+        let (filter_bytes, cache_bytes) = (memory_bytes / 5 * 3, memory_bytes / 5 * 2);
+        let store =
+            Options { families: families::all(), filter_bytes, cache_bytes, ..Options::default() };
+        RunsOptions { store, threads: 1, scheduler: Arc::default() }
+    }
+}
+
+impl RunsEngine {
+    /// Opens the engine in the directory `dir`, or creates one if nothing was ever committed there.
+    pub fn open(disk: Arc<dyn Disk>, dir: &str, options: RunsOptions) -> Result<Self, EngineError> {
+        let RunsOptions { store, threads, scheduler } = options;
+        let store = Store::open(disk, dir, store)?;
+        let threads = (threads > 0).then(|| Threads::start(threads, &store, &scheduler));
+        Ok(RunsEngine { store, scheduler, threads: threads.transpose()? })
+    }
+
+    pub fn store(&self) -> &Store {
+        &self.store
+    }
+
+    fn try_commit(&self, checkpoint: &mut Checkpoint) -> Result<Arc<dyn View>, Error> {
+        let (mut batch, mut admitted_bytes) = (self.store.batch(), 0);
+        checkpoint.dropped_ranges().for_each(|range| batch.drop_range(&range.start..&range.end));
+        promise_prepended(checkpoint, &mut batch);
+        let mut pacer = checkpoint.pacer(self);
+        through_store(|store| checkpoint.write(store), &mut |key, value| {
+            batch.put(key, value)?;
+            pacer.count(value);
+            let bytes = batch.written_bytes()
+                - std::mem::replace(&mut admitted_bytes, batch.written_bytes());
+            if bytes > 0 {
+                self.scheduler.admit(IoClass::Checkpoint, bytes as usize);
+            }
+            Ok(())
+        })?;
+        Ok(Arc::new(RunsView(batch.commit()?)))
+    }
+}
+
+impl Engine for RunsEngine {
+    fn view(&self) -> Arc<dyn View> {
+        Arc::new(RunsView(self.store.snapshot()))
+    }
+
+    fn commit(&self, mut checkpoint: Checkpoint) -> Result<Arc<dyn View>, EngineError> {
+        let Some(threads) = &self.threads else { return Ok(self.try_commit(&mut checkpoint)?) };
+        loop {
+            threads.check()?;
+            let outcome = self.try_commit(&mut checkpoint);
+            threads.wake();
+            match outcome {
+                // Storage pressure has stopped the writers, and compaction may yet make room.
+                Err(Error::Full) => thread::sleep(FULL_DISK_PAUSE),
+                outcome => return Ok(outcome?),
+            }
+        }
+    }
+
+    fn give_way(&self, bytes: usize) {
+        self.scheduler.give_way(IoClass::Checkpoint, bytes);
+    }
+
+    fn debt(&self) -> Debt {
+        let stats = self.store.stats();
+        Debt { compaction: stats.debt, reusable_bytes: stats.spare_bytes + stats.borrowed_bytes }
+    }
+
+    fn damage(&self) -> Vec<Damage> {
+        self.store.damage().into_iter().map(locate).collect()
+    }
+
+    fn purge(&self, within: Duration) {
+        self.store.purge(within);
+    }
+
+    fn is_purging(&self) -> bool {
+        self.store.is_purging()
+    }
+
+    fn stats(&self) -> EngineStats {
+        let stats = self.store.stats();
+        EngineStats {
+            disk_bytes: stats.used_bytes + stats.spare_bytes,
+            sorted_runs: stats.most_runs as u64,
+            compaction_debt_bytes: stats.due_bytes,
+            cache_bytes: stats.filter_bytes + stats.cache_bytes,
+        }
+    }
+}
+
+/// Records are keyed newest first, and only a snapshot brings older ones after newer.
+fn promise_prepended(checkpoint: &Checkpoint, batch: &mut Batch) {
+    let installed = checkpoint.shards.iter().filter(|frozen| frozen.buffer.installed);
+    let mut slots: Vec<Slot> = installed.map(|frozen| frozen.slot).collect();
+    slots.sort_unstable();
+    let Range { mut start, end } = Space::Records.range();
+    for excepted in slots.into_iter().map(|slot| Space::Records.slot_range(slot)) {
+        batch.promise_prepended(&start..&excepted.start);
+        start = excepted.end;
+    }
+    batch.promise_prepended(&start..&end);
+}
+
+/// Lets code that writes to one of our [`Store`](crate::checkpoint::Store)s write to the engine's
+/// `sink`, whose errors come back as they were.
+fn through_store(
+    write: impl FnOnce(&mut crate::checkpoint::Store) -> Result<(), EngineError>,
+    sink: &mut (impl FnMut(&[u8], Option<&[u8]>) -> Result<(), Error> + ?Sized),
+) -> Result<(), Error> {
+    let mut failure = None;
+    let outcome = write(&mut |key, value| {
+        sink(key, value).map_err(|error| failure.insert(error).clone().into())
+    });
+    outcome.map_err(|error| match (failure, error) {
+        (Some(failure), _) => failure,
+        (None, EngineError::Malformed(malformed)) => malformed.into(),
+        (None, error) => Error::Io(error.to_string()),
+    })
+}
+
+fn locate(flotilla_engine::Damage { keys, detail, .. }: flotilla_engine::Damage) -> Damage {
+    match keys {
+        Some(keys) => Damage::within(&keys.start..&keys.end, detail),
+        None => Damage::everywhere(detail),
+    }
+}
+
+impl From<Error> for EngineError {
+    fn from(error: Error) -> EngineError {
+        match error {
+            Error::Damaged(it) if it.is_unreadable => EngineError::Unreadable(locate(*it).into()),
+            Error::Damaged(damage) => EngineError::Damaged(locate(*damage).into()),
+            Error::Malformed(malformed) => EngineError::Malformed(malformed),
+            Error::WouldBlock => EngineError::WouldBlock,
+            Error::Full | Error::Io(_) => EngineError::Io(error.to_string()),
+        }
+    }
+}

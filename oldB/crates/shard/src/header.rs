@@ -1,0 +1,212 @@
+//! The few numbers of a shard's replicated state that are always in memory.
+//!
+//! Stored as varints, in the order of the fields (format 5). The origin is a backup's id or 0, and
+//! after an id, `chunks taken << 1 | finished`. A byte says whether lifetimes (1) and spans (2) follow it.
+//! In the engine, the number of the freeze follows.
+
+use std::time::Duration;
+
+use flotilla_types::codec::{Decoder, Encode, Malformed};
+use flotilla_types::{Epoch, EpochStart, Error, ShardTime, TokenRange, WallTime};
+
+use crate::lifetimes::{Lifetimes, OwnLifetimes, Writes};
+use crate::pack::Times;
+use crate::request_ids::IdExpiry;
+use crate::restore::Origin;
+use crate::scoped_id::ScopedId;
+use crate::spans::Spans;
+
+/// The least that a shard skips when it has lost some history. The epoch normally takes it further,
+/// but this holds even for a shard that has used up an epoch.
+pub(crate) const LEAP: u64 = 1 << 40;
+/// Jumps stop here, which leaves more versions than any shard will use and a spare bit above them.
+pub(crate) const LONGEST_JUMP: u64 = 1 << 61;
+/// No position reaches this, so a cursor from here on means the end.
+const LARGEST_COUNTER: u64 = 1 << 62;
+const START_OF_2026: WallTime = WallTime(1_767_225_600_000);
+/// Clocks in good order differ by less. Records' dates stand still through so small a step back.
+const CLOCK_JITTER: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Header {
+    /// Those of the partitions that the shard holds.
+    pub tokens: TokenRange,
+    /// The last version or position handed out.
+    pub counter: u64,
+    /// The sum of the time that commands have counted.
+    pub time: ShardTime,
+    pub ids: IdExpiry,
+    /// The version of the last drop of keys or of a partition. No mark hides anything newer.
+    pub last_drop: u64,
+    pub appends: Writes,
+    /// The date and era of the newest record.
+    pub last_date: WallTime,
+    pub era: u32,
+    /// Most shards have none.
+    pub lifetimes: Option<Box<OwnLifetimes>>,
+    /// None until a recovery or a restore.
+    pub spans: Option<Box<Spans>>,
+    pub origin: Origin,
+}
+
+impl Header {
+    pub fn new(tokens: TokenRange) -> Header {
+        Header {
+            tokens,
+            counter: 0,
+            time: ShardTime(0),
+            ids: IdExpiry::default(),
+            last_drop: 0,
+            appends: Writes::default(),
+            last_date: WallTime::UNKNOWN,
+            era: 0,
+            lifetimes: None,
+            spans: None,
+            origin: Origin::NONE,
+        }
+    }
+
+    /// Skips `count` versions, and any more that lie before `epoch`.
+    pub fn jump(&mut self, count: u64, epoch: Epoch) {
+        let start = epoch.base() + u64::from(!self.is_unused());
+        let target = self.counter.saturating_add(count).max(start);
+        self.counter = self.counter.max(target.min(LONGEST_JUMP));
+    }
+
+    /// Goes on in a new span from `start`, having skipped at least `count` versions.
+    pub fn start_epoch(&mut self, count: u64, start: EpochStart) {
+        let start = self.counter.saturating_add(count).max(start.0).min(LONGEST_JUMP);
+        if start > self.counter {
+            self.spans = Some(self.spans_then(start));
+            self.counter = start;
+        }
+    }
+
+    /// The spans of a history that goes on from this one at `start`.
+    pub fn spans_then(&self, start: u64) -> Box<Spans> {
+        Box::new(match &self.spans {
+            Some(spans) => spans.then(self.counter, start),
+            None if self.is_unused() => Spans::first(self.counter, self.counter, start),
+            None => Spans::first(0, self.counter, start),
+        })
+    }
+
+    /// Refuses a cursor or a trim that could pass over records which its sender has not seen.
+    #[inline]
+    pub fn check_cursor(&self, cursor: u64, next_position: u64) -> Result<(), Error> {
+        let is_ours = self.spans.as_ref().is_none_or(|it| it.admit(cursor, next_position));
+        if is_ours || cursor >= LARGEST_COUNTER {
+            Ok(())
+        } else {
+            Err(Error::from_another_history())
+        }
+    }
+
+    /// Format 4 began an epoch at its base, and its first write then skipped 8,000 versions for each second
+    /// since 2026. Its logs must replay so. An epoch with a random start is already past the base.
+    #[inline]
+    pub fn enter_epoch(&mut self, date: WallTime) {
+        let base = Epoch::of(self.counter).base();
+        if base > 0 && self.counter <= base + 1 {
+            let skipped = date.0.saturating_sub(START_OF_2026.0).saturating_mul(8);
+            self.counter += skipped.min(Epoch(1).base() / 2);
+        }
+    }
+
+    /// Whether no version has been handed out. Without spans, only then does a jump end at an epoch's very base.
+    pub fn is_unused(&self) -> bool {
+        self.counter == self.spans.as_ref().map_or(Epoch::of(self.counter).base(), |it| it.floor())
+    }
+
+    /// Whether it has been neither written to nor claimed by a restore.
+    pub fn is_blank(&self) -> bool {
+        self.origin == Origin::NONE && self.is_unused()
+    }
+
+    /// Whether the id, if it was ever applied, is this shard's and must still be kept.
+    pub fn keeps(&self, id: ScopedId) -> bool {
+        self.tokens.contains(id.token()) && self.ids.keeps(id.time())
+    }
+
+    /// Those of a record that is appended now. It is dated by the latest reading, so that a clock that
+    /// was wrong leaves no mark.
+    #[inline]
+    pub fn times(&self) -> Times {
+        let reading = self.ids.wall();
+        match reading + CLOCK_JITTER < self.last_date {
+            true => Times { shard: self.time, wall: reading, era: self.era.saturating_add(1) },
+            false => Times { shard: self.time, wall: self.last_date.max(reading), era: self.era },
+        }
+    }
+
+    #[inline]
+    pub fn note_append(&mut self) -> Times {
+        let times = self.times();
+        (self.last_date, self.era) = (times.wall, times.era);
+        self.appends.note(self.time);
+        times
+    }
+
+    #[inline]
+    pub fn own_ages(&self) -> Lifetimes {
+        self.lifetimes.as_ref().map_or(Lifetimes::NONE, |own| own.ages)
+    }
+
+    /// When what is written now has certainly lasted for `ttl`. Times are rounded down.
+    pub fn expiry_after(&self, ttl: Duration) -> ShardTime {
+        self.time + ttl + Duration::from_millis(1)
+    }
+
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        self.tokens.encode(out);
+        out.varint(self.counter);
+        out.varint(self.time.0);
+        self.ids.encode(out);
+        out.varint(self.last_drop);
+        self.appends.encode(out);
+        out.varint(self.last_date.0);
+        out.varint(self.era.into());
+        out.push(u8::from(self.lifetimes.is_some()) | u8::from(self.spans.is_some()) << 1);
+        if let Some(lifetimes) = &self.lifetimes {
+            lifetimes.encode(out);
+        }
+        if let Some(spans) = &self.spans {
+            spans.encode(out);
+        }
+        self.origin.encode(out);
+    }
+
+    pub fn decode(decoder: &mut Decoder) -> Result<Header, Malformed> {
+        let mut header = Header {
+            tokens: TokenRange::decode(decoder)?,
+            counter: decoder.varint()?,
+            time: ShardTime(decoder.varint()?),
+            ids: IdExpiry::decode(decoder)?,
+            last_drop: decoder.varint()?,
+            appends: Writes::decode(decoder)?,
+            last_date: WallTime(decoder.varint()?),
+            era: decoder.varint32()?,
+            lifetimes: None,
+            spans: None,
+            origin: Origin::NONE,
+        };
+        let parts = decoder.byte()?;
+        if parts & 1 != 0 {
+            header.lifetimes = Some(OwnLifetimes::decode(decoder)?.into());
+        }
+        if parts & 2 != 0 {
+            header.spans = Some(Spans::decode(decoder, header.counter)?.into());
+        }
+        header.origin = Origin::decode(decoder)?;
+        if header.counter > LARGEST_COUNTER || header.last_drop > header.counter {
+            return Err(Malformed("a shard's counter is out of range"));
+        }
+        Ok(header)
+    }
+
+    /// As the engine holds it, with the number of the [freeze](crate::Shard::freeze) that saved it.
+    pub fn decode_stored(stored: &[u8]) -> Result<(Header, u32), Malformed> {
+        let decoder = &mut Decoder(stored);
+        Ok((Header::decode(decoder)?, decoder.varint32()?))
+    }
+}

@@ -1,0 +1,217 @@
+//! Finds one log's records among its packs in a view. All of it may wait for the disk.
+//!
+//! It knows nothing of marks or ages, so it also finds the garbage that the view still holds.
+
+use std::ops::Range;
+
+use flotilla_types::limits::PAGE_BYTES;
+use flotilla_types::{RecordKind, ShardTime, WallTime};
+use smallvec::SmallVec;
+
+use crate::keys::{self, Key};
+use crate::pack::{self, Packed, Times};
+use crate::values::Erasure;
+use crate::{Direction, EngineError, View};
+
+#[derive(Clone, Copy)]
+pub(crate) struct Log<'a> {
+    pub view: &'a dyn View,
+    /// That of its state.
+    pub key: &'a [u8],
+}
+
+/// A record without its value.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Found {
+    pub position: u64,
+    pub times: Times,
+    pub kind: RecordKind,
+}
+
+impl From<Packed<'_>> for Found {
+    fn from(Packed { position, times, kind, .. }: Packed) -> Found {
+        Found { position, times, kind }
+    }
+}
+
+/// Some of a log's erasures, as they are stored, by position.
+pub(crate) struct Erasures {
+    stored: Vec<(u64, Key)>,
+    /// It lacks none of these positions' that were asked for.
+    pub covered: Range<u64>,
+}
+
+impl Erasures {
+    #[inline]
+    pub fn of(&self, position: u64) -> Option<Erasure<'_>> {
+        let at = self.stored.binary_search_by_key(&position, |it| it.0).ok()?;
+        Some(Erasure::decode(&self.stored[at].1).expect("it was checked"))
+    }
+}
+
+impl Log<'_> {
+    /// Visits the records at `positions` until `visit` returns false.
+    pub fn newest_first(
+        self,
+        Range { start, mut end }: Range<u64>,
+        mut visit: impl FnMut(Packed) -> bool,
+    ) -> Result<(), EngineError> {
+        let mut going = start < end;
+        // A pack is keyed by its newest record, so the one that `end` cuts lies beyond the range.
+        let scans = [(end..u64::MAX, Direction::Backward), (start..end, Direction::Forward)];
+        for (newest, direction) in scans {
+            if !going || newest.is_empty() {
+                continue;
+            }
+            self.view.scan(&keys::records(self.key, newest), direction, &mut |key, pack| {
+                for record in pack::records(keys::position_of(key)?, pack) {
+                    let record = record?;
+                    if record.position < end {
+                        end = record.position;
+                        going = record.position >= start && visit(record);
+                        if !going {
+                            break;
+                        }
+                    }
+                }
+                Ok(going && direction == Direction::Forward)
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Visits the records from `start` on until `visit` returns false.
+    pub fn oldest_first(
+        self,
+        start: u64,
+        mut visit: impl FnMut(Packed) -> bool,
+    ) -> Result<(), EngineError> {
+        let packs = keys::records(self.key, start..u64::MAX);
+        self.view.scan(&packs, Direction::Backward, &mut |key, pack| {
+            let records = pack::records(keys::position_of(key)?, pack);
+            let records: SmallVec<[Packed; 16]> = records.collect::<Result<_, _>>()?;
+            Ok(records.into_iter().rev().filter(|it| it.position >= start).all(&mut visit))
+        })
+    }
+
+    /// The newest record at `positions`.
+    pub fn last(self, positions: Range<u64>) -> Result<Option<Found>, EngineError> {
+        let mut found = None;
+        self.newest_first(positions, |record| {
+            found = Some(record.into());
+            false
+        })?;
+        Ok(found)
+    }
+
+    /// The erasures at `positions`, in the order of `direction`'s keys, until it has `limit` of them or
+    /// their replacements would fill a page.
+    pub fn erasures(
+        self,
+        positions: Range<u64>,
+        direction: Direction,
+        limit: usize,
+    ) -> Result<Erasures, EngineError> {
+        let (mut stored, mut covered, mut bytes) = (Vec::new(), 0..u64::MAX, 0);
+        if !positions.is_empty() {
+            self.view.scan(
+                &keys::erasures(self.key, positions),
+                direction,
+                &mut |key, value| {
+                    let position = keys::position_of(key)?;
+                    bytes += Erasure::decode(value)?.replacement.map_or(0, |it| it.0.len());
+                    stored.push((position, Key::from_slice(value)));
+                    let has_room = stored.len() < limit && bytes <= PAGE_BYTES;
+                    match direction {
+                        _ if has_room => {}
+                        Direction::Forward => covered.start = position,
+                        Direction::Backward => covered.end = position + 1,
+                    }
+                    Ok(has_room)
+                },
+            )?;
+        }
+        stored.sort_unstable_by_key(|it| it.0);
+        Ok(Erasures { stored, covered })
+    }
+
+    /// The first position from `start` on above all the records that were appended before `time`.
+    pub fn after_expired(self, start: u64, time: ShardTime) -> Result<u64, EngineError> {
+        let newest = self.search(start..u64::MAX, |record| record.times.shard < time)?;
+        Ok(newest.map_or(start, |record| record.position + 1))
+    }
+
+    /// The record, from `start` on, that comes just before the first one dated `time` or later.
+    ///
+    /// Dates rise only within an era, so each era is searched in turn. A clock that has since been set
+    /// back may have been ahead. So a record of an earlier era does not count if the newest record's
+    /// date, less the shard's time between them, shows that it really came before `time`. The first
+    /// record of the newest era must show that too, since a later one may have brought an old date.
+    pub fn last_before_date(
+        self,
+        start: u64,
+        time: WallTime,
+    ) -> Result<Option<Found>, EngineError> {
+        let Some(Found { times: newest, .. }) = self.last(start..u64::MAX)? else {
+            return Ok(None);
+        };
+        let mut passed = None;
+        if newest.era > 0
+            && let Some(older) = self.search(start..u64::MAX, |it| it.times.era < newest.era)?
+            && let Some(Found { times: first, .. }) = self.first(older.position + 1)?
+        {
+            let is_misdated = |Packed { times, .. }: &Packed| {
+                let shows_it = |later: Times| later.wall - (later.shard - times.shard) < time;
+                times.era < newest.era && shows_it(newest) && shows_it(first)
+            };
+            passed = self.search(start..u64::MAX, is_misdated)?;
+        }
+        while let Some(next) = self.first(passed.map_or(start, |it| it.position + 1))?
+            && next.times.wall < time
+        {
+            let is_earlier = |it: &Packed| (it.times.era, it.times.wall) < (next.times.era, time);
+            passed = self.search(next.position..u64::MAX, is_earlier)?.or(Some(next));
+        }
+        Ok(passed)
+    }
+
+    fn first(self, start: u64) -> Result<Option<Found>, EngineError> {
+        let mut found = None;
+        self.oldest_first(start, |record| {
+            found = Some(record.into());
+            false
+        })?;
+        Ok(found)
+    }
+
+    /// The newest record at `positions` that `is_old`, as all before it must be. It bisects the
+    /// positions, and reads one pack at each step.
+    fn search(
+        self,
+        mut unsearched: Range<u64>,
+        is_old: impl Fn(&Packed) -> bool,
+    ) -> Result<Option<Found>, EngineError> {
+        let (first, mut best, mut end) = (unsearched.start, None, unsearched.end);
+        while !unsearched.is_empty() {
+            let mut left = end..unsearched.end;
+            let packs = keys::records(self.key, unsearched.start..end);
+            self.view.scan(&packs, Direction::Forward, &mut |key, pack| {
+                let newest = keys::position_of(key)?;
+                for record in pack::records(newest, pack) {
+                    let record = record?;
+                    if is_old(&record) {
+                        best = Some(Found::from(record));
+                        // Nothing lies between two records of a pack.
+                        left = if record.position == newest { left.clone() } else { 0..0 };
+                        break;
+                    }
+                    left = unsearched.start..record.position;
+                }
+                Ok(false)
+            })?;
+            unsearched = left;
+            end = unsearched.start + unsearched.end.saturating_sub(unsearched.start).div_ceil(2);
+        }
+        Ok(best.filter(|record| record.position >= first))
+    }
+}

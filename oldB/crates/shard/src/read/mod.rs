@@ -1,0 +1,296 @@
+//! Answers queries from the buffers and cached rows where they suffice, and otherwise prepares
+//! a lookup.
+
+mod list;
+mod records;
+mod scan;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use flotilla_disk::ReadBatch;
+use flotilla_types::limits::{PAGE_BYTES, PAGE_ITEMS};
+use flotilla_types::prefetch::Reach;
+use flotilla_types::{Answer, Error, Item, LogPage, LogRange, Query, Record, ShardTime};
+
+use self::list::{Lister, Listing};
+use self::records::{LogRead, Wanted};
+use self::scan::ItemScan;
+use crate::batch::{Task, through};
+use crate::cache::items::{self, Asker};
+use crate::keys::{self, Key, Partition, Space};
+use crate::max_ages::Expiry;
+use crate::values::StoredItem;
+use crate::{Access, Blocks, Damage, Direction, EngineError, Shard, View, stored};
+
+#[derive(Debug)]
+pub enum Read {
+    Ready(Answer),
+    Deferred(Lookup),
+}
+
+/// The rest of a read. Whenever it runs, it answers as of the call to [`Shard::read`].
+#[derive(Debug)]
+pub struct Lookup {
+    view: Arc<dyn View>,
+    now: ShardTime,
+    last_drop: u64,
+    plan: Plan,
+}
+
+#[derive(Clone, Debug)]
+enum Plan {
+    Get {
+        key: Key,
+        name: Bytes,
+    },
+    Scan(Box<ItemScan>),
+    Log(Box<LogRead>),
+    Latest {
+        read: Box<LogRead>,
+        capacity: u8,
+    },
+    List {
+        listing: Box<Listing>,
+        expiry: Expiry,
+        room: Room,
+    },
+    /// Damage in memory is reported as that on the disk is, by a lookup that fails.
+    Fail(EngineError),
+}
+
+impl Shard {
+    /// Never waits for the disk, and does a bounded amount of work however large the buffers are.
+    pub fn read(&self, query: Query, view: &Arc<dyn View>) -> Result<Read, Error> {
+        let partition =
+            Partition { slot: self.slot, token: query.token(), name: query.partition() };
+        self.check_serving()?;
+        self.check_owns(partition.token)?;
+        self.check_cursor(&query)?;
+        Ok(match &query {
+            Query::Get { key: name, .. } => {
+                let key = partition.item(name);
+                // Cloning the name would cost an allocation, to count its owners.
+                let Query::Get { key: name, .. } = query else {
+                    unreachable!("it has just matched")
+                };
+                self.get(key, name, view)
+            }
+            Query::Scan { start, end, limit, .. }
+            | Query::ReverseScan { start, end, limit, .. } => {
+                let all = keys::starting_with(partition.item(&[]));
+                let end = end.as_ref().map_or(all.end, |end| partition.item(end));
+                let range = partition.item(start)..end;
+                let view = self.overlay(&[stored::drop_marks(partition), range.clone()], view);
+                let (name_at, room) = (all.start.len(), Room::new(*limit));
+                let is_forward = matches!(query, Query::Scan { .. });
+                let direction = if is_forward { Direction::Forward } else { Direction::Backward };
+                self.defer(view, Plan::Scan(ItemScan { range, name_at, direction, room }.into()))
+            }
+            &Query::Read { ref log, range, limit, .. } => {
+                let wanted = Wanted { range, limit, edits: false, end: range == LogRange::LATEST };
+                self.read_log(partition, partition.log(log), wanted, view)
+            }
+            &Query::ReadLog { ref log, range, limit, edits, .. } => {
+                let wanted = Wanted { range, limit, edits, end: true };
+                self.read_log(partition, partition.log(log), wanted, view)
+            }
+            Query::ListLogs { after, limit, .. } => {
+                self.list(Listing::logs(partition, after.as_deref()), *limit, view)
+            }
+            Query::ListPartitions { prefixes, cursor, limit } => {
+                let listing = Listing::partitions(self.slot_range(), prefixes.clone(), cursor)?;
+                self.list(listing, *limit, view)
+            }
+        })
+    }
+
+    #[inline]
+    fn check_cursor(&self, query: &Query) -> Result<(), Error> {
+        let (Query::Read { range, .. } | Query::ReadLog { range, .. }) = *query else {
+            return Ok(());
+        };
+        let next_position = self.header.counter + 1;
+        match range {
+            LogRange::From(cursor) => self.header.check_cursor(cursor, next_position),
+            // From beyond the end it gives the latest records, and so passes over none.
+            LogRange::Before(end) => {
+                self.header.check_cursor(end.min(next_position), next_position)
+            }
+            LogRange::Since(_) => Ok(()),
+        }
+    }
+
+    /// A log's records and markers from a position that is above all in the engine, unless that takes a lookup.
+    pub(crate) fn read_buffered(
+        &self,
+        partition: Partition,
+        log: Key,
+        from: u64,
+        limit: u32,
+        view: &Arc<dyn View>,
+    ) -> Option<LogPage> {
+        let wanted = Wanted { range: LogRange::From(from), limit, edits: true, end: false };
+        let Read::Ready(Answer::Log(page)) = self.read_log(partition, log, wanted, view) else {
+            return None;
+        };
+        Some(page)
+    }
+
+    /// Gets ready the cached row that `query` is about to look for.
+    #[inline]
+    pub fn prefetch_row(&self, query: &Query, view: &dyn View, reach: Reach) {
+        let partition = Partition::new(self.slot, query.partition());
+        let row_key = match query {
+            Query::Get { .. } => partition.prefix(Space::Items),
+            Query::Read { log, range: LogRange::LATEST, .. }
+            | Query::ReadLog { log, range: LogRange::LATEST, .. } => partition.log(log),
+            _ => return,
+        };
+        view.rows().inspect(|rows| rows.prefetch(&row_key, reach));
+    }
+
+    fn list(&self, listing: Listing, limit: u32, view: &Arc<dyn View>) -> Read {
+        let view = self.overlay(&listing.ranges(), view);
+        let (listing, expiry, room) = (listing.into(), self.expiry(), Room::new(limit));
+        self.defer(view, Plan::List { listing, expiry, room })
+    }
+
+    #[inline]
+    fn get(&self, key: Key, name: Bytes, view: &Arc<dyn View>) -> Read {
+        let copy = |stored: Option<&[u8]>| stored.map(Bytes::copy_from_slice);
+        let stored = if let Some(stored) = self.buffered_item(&key) {
+            copy(stored)
+        } else if let Some(stored) = items::recall(&**view, &key, Asker::Read, copy) {
+            stored
+        } else {
+            return self.defer(view.clone(), Plan::Get { key, name });
+        };
+        self.ready(item(&key, name, stored, self.header.time), view)
+    }
+
+    #[inline]
+    fn ready(&self, answer: Result<Answer, Box<Damage>>, view: &Arc<dyn View>) -> Read {
+        match answer {
+            Ok(answer) => Read::Ready(answer),
+            Err(damage) => self.defer(view.clone(), Plan::Fail(damage.forget_rows(&**view))),
+        }
+    }
+
+    fn defer(&self, view: Arc<dyn View>, plan: Plan) -> Read {
+        Read::Deferred(Lookup {
+            view,
+            now: self.header.time,
+            last_drop: self.header.last_drop,
+            plan,
+        })
+    }
+}
+
+impl Read {
+    /// The stored data that it has copied so far.
+    pub fn copied_bytes(&self) -> usize {
+        match self {
+            Read::Ready(answer) => Lookup::bytes_of(answer),
+            Read::Deferred(Lookup { view, plan, .. }) => match plan {
+                Plan::Log(read) | Plan::Latest { read, .. } => {
+                    view.copied_bytes() + bytes_of_records(&read.records)
+                }
+                _ => view.copied_bytes(),
+            },
+        }
+    }
+}
+
+impl Lookup {
+    /// May wait for the disk.
+    pub fn run(mut self) -> Result<Answer, EngineError> {
+        self.attempt(None)
+    }
+}
+
+impl Task for Lookup {
+    type Output = Answer;
+
+    fn attempt(&mut self, batch: Option<&mut ReadBatch>) -> Result<Answer, EngineError> {
+        let leaves_a_row = matches!(self.plan, Plan::Get { .. } | Plan::Latest { .. });
+        let blocks = self.view.blocks().map(|it| if leaves_a_row { it.only_large() } else { it });
+        let expected_bytes = match &self.plan {
+            Plan::Scan(scan) => scan.expected_bytes(),
+            _ => 0,
+        };
+        let access = Access { batch, blocks: blocks.as_ref().map(|it| it as _), expected_bytes };
+        let run = |view: &dyn View| self.plan.clone().run(view, self.now, self.last_drop);
+        let answer = through(&*self.view, access, run)?;
+        blocks.into_iter().for_each(Blocks::admit);
+        Ok(answer)
+    }
+
+    fn bytes_of(answer: &Answer) -> usize {
+        match answer {
+            Answer::Item(item) => item.as_ref().map_or(0, |item| item.value.len()),
+            Answer::Scan(page) => page.items.iter().map(|it| it.value.len()).sum(),
+            Answer::Log(page) => bytes_of_records(&page.records),
+            Answer::Names(page) => page.names.iter().map(Bytes::len).sum(),
+        }
+    }
+}
+
+fn bytes_of_records(records: &[Record]) -> usize {
+    records.iter().map(|record| record.value.len()).sum()
+}
+
+impl Plan {
+    fn run(self, view: &dyn View, now: ShardTime, last_drop: u64) -> Result<Answer, EngineError> {
+        match self {
+            Plan::Get { key, name } => {
+                let stored = items::read(view, &key, last_drop)?;
+                Ok(item(&key, name, stored, now)?)
+            }
+            Plan::Fail(error) => Err(error),
+            Plan::Scan(scan) => scan.run(view, now, last_drop).map(Answer::Scan),
+            Plan::Log(read) => read.scan(view, last_drop),
+            Plan::Latest { read, capacity } => read.read_tail(view, last_drop, capacity),
+            Plan::List { listing, expiry, room } => {
+                Lister::new(view, &expiry, last_drop, room).page(*listing).map(Answer::Names)
+            }
+        }
+    }
+}
+
+#[inline]
+fn item(
+    key: &[u8],
+    name: Bytes,
+    stored: Option<Bytes>,
+    now: ShardTime,
+) -> Result<Answer, Box<Damage>> {
+    let Some(mut stored) = stored else { return Ok(Answer::Item(None)) };
+    let StoredItem { version, expiry, value, .. } = StoredItem::checked(key, &stored)?;
+    let number_bytes = stored.len() - value.len();
+    bytes::Buf::advance(&mut stored, number_bytes);
+    Ok(Answer::Item((expiry > now).then_some(Item { key: name, value: stored, version, expiry })))
+}
+
+/// What a page may still take.
+#[derive(Clone, Debug)]
+struct Room {
+    items: usize,
+    bytes: usize,
+}
+
+impl Room {
+    fn new(limit: u32) -> Room {
+        let items = if limit == 0 { PAGE_ITEMS } else { limit.min(PAGE_ITEMS) };
+        Room { items: items as usize, bytes: 0 }
+    }
+
+    fn spend(&mut self, bytes: usize) {
+        self.items -= 1;
+        self.bytes += bytes;
+    }
+
+    fn is_spent(&self) -> bool {
+        self.items == 0 || self.bytes > PAGE_BYTES
+    }
+}

@@ -1,0 +1,387 @@
+//! Reads a page of a log: from the buffers, then from a cached tail, then from the engine.
+//!
+//! A log begins at its trim mark, or just after its newest expired record if that is later. Only the
+//! first is stored, so the second is found while reading.
+//!
+//! A reader that wants no edits passes over erased records and markers, however many they are: an
+//! empty page would look like the end of the log to it.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use flotilla_types::{Answer, LogPage, LogRange, Record, RecordKind, ShardTime, WallTime};
+use smallvec::SmallVec;
+
+use super::{Plan, Read, Room};
+use crate::cache::tail::{self, Tail};
+use crate::keys::{self, Key, Partition};
+use crate::log::{Erasures, Log};
+use crate::max_ages::Expiry;
+use crate::pack::Packed;
+use crate::shard::LONGEST_WALK;
+use crate::values::{Erasure, LogState};
+use crate::{Damage, Direction, EngineError, Shard, View, stored};
+
+/// A read of up to this many of a log's latest records leaves them cached.
+const LONGEST_TAIL: u32 = 100;
+/// Records share their row's allocation, unless a few of them could hold on to much.
+const LARGEST_SHARED_ROW_BYTES: usize = 4 << 10;
+
+/// Erasures that are read at a time, once a page's worth has not been enough.
+const FURTHER_ERASURES: usize = 1024;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Wanted {
+    pub range: LogRange,
+    pub limit: u32,
+    /// Erased records and markers.
+    pub edits: bool,
+    /// The position of the log's last record.
+    pub end: bool,
+}
+
+/// A page of a log in the making.
+#[derive(Clone, Debug)]
+pub(super) struct LogRead {
+    log: Key,
+    range: LogRange,
+    wants_edits: bool,
+    wants_end: bool,
+    expiry: Expiry,
+    /// `None` while only the engine knows.
+    state: Option<LogState>,
+    expired_before: ShardTime,
+    /// Where the log is so far known to begin.
+    mark: u64,
+    /// The last position that has been dealt with.
+    passed: Option<u64>,
+    end: Option<u64>,
+    /// In the order of reading.
+    pub records: Vec<Record>,
+    room: Room,
+    /// One of them has failed its checksum.
+    damage: Option<Box<Damage>>,
+}
+
+impl Shard {
+    pub(super) fn read_log(
+        &self,
+        partition: Partition,
+        log: Key,
+        wanted: Wanted,
+        view: &Arc<dyn View>,
+    ) -> Read {
+        let Wanted { range, limit, .. } = wanted;
+        let mut read = LogRead::new(log, wanted, self.expiry());
+        if let Some(state) = self.buffered_log_state(partition, &read.log) {
+            read.learn(state);
+        }
+        // Erasing rewrites a log's state, so while that is in the engine, so is every erasure.
+        let has_erasures = read.state.is_some_and(|state| state.last_erased > 0);
+        let erasure =
+            |log: &[u8], at| has_erasures.then(|| self.buffered_erasure(log, at)).flatten();
+        let shows_the_end = |page: &SmallVec<_>| match range {
+            LogRange::From(_) => !page.is_empty(),
+            _ => range == LogRange::LATEST,
+        };
+        let buffered = self.buffered_page(&read).filter(|page| !wanted.end || shows_the_end(page));
+        let Some(buffered) = buffered else {
+            let positions = read.mark.max(1)..u64::MAX;
+            let ranges = [keys::erasures, keys::records].map(|of| of(&read.log, positions.clone()));
+            return self.defer(self.overlay(&ranges, view), Plan::Log(read.into()));
+        };
+        if matches!(range, LogRange::From(_)) {
+            read.end = buffered.last().map(|last| last.position);
+        }
+        let is_full =
+            !buffered.into_iter().all(|it| read.push(it, erasure(&read.log, it.position)));
+        if is_full || matches!(range, LogRange::From(_)) || read.mark > self.stored_counter {
+            return self.ready(read.finish(), view);
+        }
+        let wants_tail = range == LogRange::LATEST && (1..=LONGEST_TAIL).contains(&limit);
+        let capacity = limit as u8;
+        let row = wants_tail.then(|| tail::recall(&**view, &read.log, capacity)).flatten();
+        if row.as_ref().is_some_and(|row| read.take_tail(row, erasure)) {
+            return self.ready(read.finish(), view);
+        }
+        if has_erasures {
+            let view = self.overlay(&[keys::erasures(&read.log, 1..u64::MAX)], view);
+            self.defer(view, Plan::Log(read.into()))
+        } else if wants_tail && row.is_none_or(|row| Tail::decode(&row).capacity < capacity) {
+            self.defer(view.clone(), Plan::Latest { read: read.into(), capacity })
+        } else {
+            self.defer(view.clone(), Plan::Log(read.into()))
+        }
+    }
+
+    /// The buffered records that begin the page, in the order of reading. `None` if the page does not
+    /// begin in the buffers, or finding it would take long, or it is unclear which have expired.
+    fn buffered_page(&self, read: &LogRead) -> Option<SmallVec<[Packed<'_>; 16]>> {
+        // A mark that only the engine knows is no higher than this, so it hides no buffered record.
+        let first_buffered = self.stored_counter + 1;
+        let wanted = read.positions();
+        let enough = match read.range {
+            LogRange::From(_) if wanted.start >= first_buffered => usize::MAX,
+            LogRange::Before(_) => read.room.items,
+            LogRange::From(_) | LogRange::Since(_) => return None,
+        };
+        let (mut page, mut oldest) = (SmallVec::<[Packed; 16]>::new(), ShardTime::NEVER);
+        let (history, mut hidden) = (self.buffered_records(&read.log)?, 0);
+        for (step, record) in history.take_while(|it| it.position >= wanted.start).enumerate() {
+            if step == LONGEST_WALK {
+                return None;
+            }
+            oldest = record.times.shard;
+            if record.position < wanted.end {
+                page.push(record);
+            }
+            // Neither a marker nor the record that it may hide would count.
+            hidden += 2 * usize::from(!read.wants_edits && record.kind != RecordKind::Data);
+            if page.len().saturating_sub(hidden) == enough {
+                break;
+            }
+        }
+        let may_have_expired = match read.state {
+            _ if oldest == ShardTime::NEVER => false,
+            Some(_) => oldest < read.expired_before,
+            None => {
+                self.header.own_ages().may_have_ended(oldest, self.header.time)
+                    || oldest < read.expiry.expired_before(&read.log, &LogState::default())
+            }
+        };
+        if matches!(read.range, LogRange::From(_)) {
+            page.reverse();
+        }
+        (!may_have_expired).then_some(page)
+    }
+}
+
+impl LogRead {
+    fn new(log: Key, wanted: Wanted, expiry: Expiry) -> LogRead {
+        LogRead {
+            log,
+            range: wanted.range,
+            wants_edits: wanted.edits,
+            wants_end: wanted.end,
+            expiry,
+            state: None,
+            expired_before: ShardTime(0),
+            mark: 0,
+            passed: None,
+            end: None,
+            records: Vec::new(),
+            room: Room::new(wanted.limit),
+            damage: None,
+        }
+    }
+
+    fn learn(&mut self, state: LogState) {
+        if self.state.is_none() {
+            self.expired_before = self.expiry.expired_before(&self.log, &state);
+            (self.state, self.mark) = (Some(state), state.mark);
+        }
+    }
+
+    /// Those that are left to read.
+    fn positions(&self) -> Range<u64> {
+        let first = self.mark.max(1);
+        match self.range {
+            LogRange::From(position) => {
+                position.max(first).max(self.passed.map_or(0, |it| it + 1))..u64::MAX
+            }
+            LogRange::Since(_) => first..u64::MAX,
+            LogRange::Before(end) => first..self.passed.unwrap_or(end),
+        }
+    }
+
+    /// Takes what it wants from a tail's `row`, and returns whether that was all.
+    fn take_tail<'a>(
+        &mut self,
+        row: &Bytes,
+        erasure: impl Fn(&[u8], u64) -> Option<Erasure<'a>>,
+    ) -> bool {
+        let tail = Tail::decode(row);
+        let own = |value: &[u8]| match row.len() <= LARGEST_SHARED_ROW_BYTES {
+            true => row.slice_ref(value),
+            false => Bytes::copy_from_slice(value),
+        };
+        self.learn(tail.state);
+        let wanted = self.positions();
+        let mut records = tail.records().skip_while(|record| record.position >= wanted.end);
+        let wants_more = records.all(|it| {
+            it.position >= wanted.start
+                && self.is_live(it)
+                && match erasure(&self.log, it.position) {
+                    None => self.push_with(it, own),
+                    erasure => self.push(it, erasure),
+                }
+        });
+        !wants_more || tail.whole
+    }
+
+    pub fn read_tail(
+        mut self,
+        view: &dyn View,
+        last_drop: u64,
+        capacity: u8,
+    ) -> Result<Answer, EngineError> {
+        let row = tail::read(view, &self.log, last_drop, capacity)?;
+        let is_done = self.take_tail(&row, |_, _| None);
+        if is_done { Ok(self.finish()?) } else { self.scan(view, last_drop) }
+    }
+
+    pub fn scan(mut self, view: &dyn View, last_drop: u64) -> Result<Answer, EngineError> {
+        if self.state.is_none() {
+            self.learn(stored::log_state(view, &self.log, last_drop)?);
+        }
+        let key = self.log.clone();
+        let log = Log { view, key: &key };
+        match self.range {
+            LogRange::From(_) => self.scan_on(log)?,
+            LogRange::Before(_) => self.scan_back(log)?,
+            LogRange::Since(time) => {
+                self.range = LogRange::From(self.position_at(log, time)?);
+                self.scan_on(log)?;
+            }
+        }
+        if self.wants_end && self.end.is_none() && self.range != LogRange::LATEST {
+            let last = log.last(self.mark.max(1)..u64::MAX)?;
+            self.end =
+                last.filter(|it| it.times.shard >= self.expired_before).map(|it| it.position);
+        }
+        Ok(self.finish()?)
+    }
+
+    /// 0 if records of that time may have gone.
+    fn position_at(&mut self, log: Log, time: WallTime) -> Result<u64, EngineError> {
+        self.skip_expired(log)?;
+        let mut before = log.last_before_date(self.mark, time)?;
+        // The newest expired record keeps its date, which may show that none was missed. It is not
+        // searched with the others, since records that were imported after it may be dated earlier.
+        if before.is_none() && self.state.is_some_and(|state| state.mark < self.mark) {
+            before =
+                log.last_before_date(self.mark - 1, time)?.filter(|it| it.position < self.mark);
+        }
+        Ok(before.map_or(0, |record| record.position + 1))
+    }
+
+    fn scan_on(&mut self, log: Log) -> Result<(), EngineError> {
+        let mut count = self.room.items;
+        loop {
+            let erasures = self.erasures(log, Direction::Backward, count)?;
+            let (mut has_expired, mut needs_erasures) = (false, false);
+            log.oldest_first(self.positions().start, |it| {
+                has_expired = !self.is_live(it);
+                needs_erasures = it.position >= erasures.covered.end;
+                !has_expired && !needs_erasures && self.push(it, erasures.of(it.position))
+            })?;
+            if has_expired {
+                self.skip_expired(log)?;
+            } else if needs_erasures {
+                (self.passed, count) = (Some(erasures.covered.end - 1), FURTHER_ERASURES);
+            } else {
+                return Ok(());
+            }
+        }
+    }
+
+    fn scan_back(&mut self, log: Log) -> Result<(), EngineError> {
+        let mut count = self.room.items;
+        loop {
+            let (erasures, wanted) =
+                (self.erasures(log, Direction::Forward, count)?, self.positions());
+            // Starting at the log's end saves looking for the pack that `wanted.end` cuts.
+            let is_near_the_end = self.range == LogRange::LATEST && count == self.room.items;
+            let end = if is_near_the_end { u64::MAX } else { wanted.end };
+            let mut needs_erasures = false;
+            log.newest_first(wanted.start..end, |it| {
+                if it.position >= wanted.end {
+                    return true;
+                } else if !self.is_live(it) {
+                    return false;
+                }
+                needs_erasures = it.position < erasures.covered.start;
+                !needs_erasures && self.push(it, erasures.of(it.position))
+            })?;
+            if !needs_erasures {
+                break;
+            }
+            (self.passed, count) = (Some(erasures.covered.start), FURTHER_ERASURES);
+        }
+        // The range lay before every live record, so newer ones may have expired too.
+        if self.passed.is_none() && self.range != LogRange::LATEST {
+            self.skip_expired(log)?;
+        }
+        Ok(())
+    }
+
+    /// Raises the mark past every expired record, without stepping over each.
+    fn skip_expired(&mut self, log: Log) -> Result<(), EngineError> {
+        if self.expired_before > ShardTime(0) {
+            self.mark = log.after_expired(self.mark, self.expired_before)?;
+        }
+        Ok(())
+    }
+
+    /// The next `count` erasures that the page could reach.
+    fn erasures(
+        &self,
+        log: Log,
+        direction: Direction,
+        count: usize,
+    ) -> Result<Erasures, EngineError> {
+        let (wanted, last) = (self.positions(), self.state.map_or(0, |state| state.last_erased));
+        log.erasures(wanted.start..wanted.end.min(last + 1), direction, count)
+    }
+
+    /// If it is not, the log begins after it.
+    fn is_live(&mut self, record: Packed) -> bool {
+        if record.times.shard < self.expired_before {
+            self.mark = record.position + 1;
+            return false;
+        }
+        true
+    }
+
+    /// Returns whether there is room for another.
+    fn push(&mut self, record: Packed, erasure: Option<Erasure>) -> bool {
+        self.push_with(record.after(erasure), Bytes::copy_from_slice)
+    }
+
+    #[inline]
+    fn push_with(&mut self, record: Packed, own: impl FnOnce(&[u8]) -> Bytes) -> bool {
+        let Packed { position, times, kind, value, .. } = record;
+        if self.passed.replace(position).is_none() {
+            self.records.reserve(self.room.items.min(16));
+            if self.range == LogRange::LATEST {
+                self.end = Some(position);
+            }
+        }
+        if self.wants_edits || kind == RecordKind::Data {
+            self.room.spend(value.len());
+            let value = own(value);
+            if let Err(damage) = (Packed { value: &value, ..record }).check(&self.log) {
+                self.damage = Some(damage);
+            }
+            self.records.push(Record { position, time: times.wall, kind, value });
+        }
+        !self.room.is_spent()
+    }
+
+    fn finish(mut self) -> Result<Answer, Box<Damage>> {
+        self.damage.take().map_or(Ok(()), Err)?;
+        let more = self.room.is_spent();
+        let lowest_wanted = match self.range {
+            LogRange::From(position) => Some(position.max(1)),
+            LogRange::Since(_) => unreachable!("a time is first turned into a position"),
+            LogRange::Before(_) => {
+                self.records.reverse();
+                (!more).then_some(1)
+            }
+        };
+        let trimmed_before = lowest_wanted.is_some_and(|low| low < self.mark).then_some(self.mark);
+        let end = self.wants_end.then(|| self.end.unwrap_or(0));
+        Ok(Answer::Log(LogPage { records: self.records, trimmed_before, more, end }))
+    }
+}

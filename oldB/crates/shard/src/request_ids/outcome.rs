@@ -1,0 +1,183 @@
+//! A write's outcome, as it is remembered (format 5).
+//!
+//! ```text
+//! 1 │ fingerprint u32 │ outcome       formats 3 and 4 have only the outcome
+//!
+//! varint 2 × version                  one effect and no counter: nearly every write
+//! varint 2 × length + 1 │ details     anything else
+//!
+//! details   0 │ (version │ 0, or 1 │ counter)*     effects
+//!           1 │ guard │ version, or 0 if absent    a guard failed
+//!           2                                      not a counter
+//!           3                                      the counter would overflow
+//!           4                                      it would read too much
+//!           5                                      no such record
+//!           6                                      a time is out of order (format 5)
+//!           7                                      a trim is from another history (format 5)
+//! ```
+
+use flotilla_types::codec::{Decoder, Encode, Malformed};
+use flotilla_types::{Effect, Effects, Error, limits};
+
+use crate::seal::Fingerprint;
+
+/// Comes before a fingerprint. As an outcome it would be [`Encoded::IN_ENGINE`], which is never stored.
+const FINGERPRINTED: u8 = 1;
+
+pub(crate) type Outcome = Result<Effects, Error>;
+
+/// The write that first used a request id.
+#[derive(Clone, Debug)]
+pub(crate) struct FirstWrite {
+    fingerprint: Option<Fingerprint>,
+    outcome: Outcome,
+}
+
+impl FirstWrite {
+    /// Of a later write with the same id. One of format 3 or 4 has no fingerprint, and matches any.
+    pub fn is_repeated_by(&self, later: Option<Fingerprint>) -> bool {
+        self.fingerprint.zip(later).is_none_or(|(first, later)| first == later)
+    }
+
+    pub fn answer(self, later: Option<Fingerprint>) -> Outcome {
+        if self.is_repeated_by(later) { self.outcome } else { Err(Error::reused_request_id()) }
+    }
+}
+
+/// A [`FirstWrite`] as it is kept.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Remembered<'a> {
+    pub fingerprint: Option<Fingerprint>,
+    pub outcome: Encoded<'a>,
+}
+
+impl<'a> Remembered<'a> {
+    pub fn first_write(self) -> Result<FirstWrite, Malformed> {
+        Ok(FirstWrite { fingerprint: self.fingerprint, outcome: self.outcome.outcome()? })
+    }
+
+    #[inline]
+    pub fn encode(self, out: &mut Vec<u8>) {
+        if let Some(fingerprint) = self.fingerprint {
+            let [a, b, c, d] = fingerprint.to_bytes();
+            out.extend_from_slice(&[FINGERPRINTED, a, b, c, d]);
+        }
+        self.outcome.encode(out);
+    }
+
+    #[inline]
+    pub fn decode(decoder: &mut Decoder<'a>) -> Result<Remembered<'a>, Malformed> {
+        let mut fingerprint = None;
+        if let [FINGERPRINTED, rest @ ..] = decoder.0 {
+            decoder.0 = rest;
+            fingerprint = Some(Fingerprint::decode(decoder)?);
+        }
+        Ok(Remembered { fingerprint, outcome: Encoded::decode(decoder)? })
+    }
+}
+
+/// An [`Outcome`] as it is kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Encoded<'a> {
+    Version(u64),
+    Details(&'a [u8]),
+}
+
+impl<'a> Encoded<'a> {
+    /// Stands in memory for an outcome that only the engine has. No real one is empty.
+    pub const IN_ENGINE: Self = Encoded::Details(&[]);
+
+    /// `scratch` holds the details, if there are any.
+    #[inline]
+    pub fn new(outcome: &Outcome, scratch: &'a mut Vec<u8>) -> Encoded<'a> {
+        match outcome.as_deref() {
+            Ok(&[Effect { version, counter: None }]) => return Encoded::Version(version),
+            Ok(effects) => {
+                scratch.push(0);
+                for effect in effects {
+                    scratch.varint(effect.version);
+                    scratch.push(effect.counter.is_some().into());
+                    if let Some(counter) = effect.counter {
+                        scratch.varint(counter as u64);
+                    }
+                }
+            }
+            Err(&Error::GuardFailed { guard, version }) => {
+                scratch.push(1);
+                scratch.varint(guard.into());
+                scratch.varint(version.unwrap_or(0));
+            }
+            Err(Error::NotACounter) => scratch.push(2),
+            Err(Error::CounterOverflow) => scratch.push(3),
+            Err(error) if *error == reads_too_much() => scratch.push(4),
+            Err(Error::NoSuchRecord) => scratch.push(5),
+            Err(Error::TimeOutOfOrder) => scratch.push(6),
+            Err(error) if *error == Error::from_another_history() => scratch.push(7),
+            Err(other) => unreachable!("running a batch cannot fail with {other:?}"),
+        }
+        Encoded::Details(scratch)
+    }
+
+    fn outcome(self) -> Result<Outcome, Malformed> {
+        let mut decoder = match self {
+            Encoded::Version(version) => {
+                return Ok(Ok([Effect { version, counter: None }].into()));
+            }
+            Encoded::Details(details) => Decoder(details),
+        };
+        Ok(match decoder.byte()? {
+            0 => Ok(decode_effects(decoder)?),
+            1 => Err(Error::GuardFailed {
+                guard: decoder.varint32()?,
+                version: Some(decoder.varint()?).filter(|&version| version > 0),
+            }),
+            2 => Err(Error::NotACounter),
+            3 => Err(Error::CounterOverflow),
+            4 => Err(reads_too_much()),
+            5 => Err(Error::NoSuchRecord),
+            6 => Err(Error::TimeOutOfOrder),
+            7 => Err(Error::from_another_history()),
+            _ => return Err(Malformed("unknown kind of outcome")),
+        })
+    }
+
+    #[inline]
+    pub fn details_bytes(self) -> usize {
+        if let Encoded::Details(details) = self { details.len() } else { 0 }
+    }
+
+    #[inline]
+    pub fn encode(self, out: &mut Vec<u8>) {
+        match self {
+            Encoded::Version(version) => out.varint(version << 1),
+            Encoded::Details(details) => {
+                out.varint((details.len() as u64) << 1 | 1);
+                out.extend_from_slice(details);
+            }
+        }
+    }
+
+    #[inline]
+    pub fn decode(decoder: &mut Decoder<'a>) -> Result<Encoded<'a>, Malformed> {
+        let code = decoder.varint()?;
+        Ok(match code & 1 {
+            0 => Encoded::Version(code >> 1),
+            _ => Encoded::Details(decoder.take((code >> 1) as usize)?),
+        })
+    }
+}
+
+pub(crate) fn reads_too_much() -> Error {
+    let limit = limits::BATCH_READ_BYTES;
+    Error::Invalid(format!("the keys that the batch guards or increments hold over {limit} bytes"))
+}
+
+fn decode_effects(mut decoder: Decoder) -> Result<Effects, Malformed> {
+    let mut effects = Effects::new();
+    while !decoder.is_empty() {
+        let version = decoder.varint()?;
+        let counter = if decoder.byte()? == 0 { None } else { Some(decoder.varint()? as i64) };
+        effects.push(Effect { version, counter });
+    }
+    Ok(effects)
+}

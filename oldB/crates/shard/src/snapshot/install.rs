@@ -1,0 +1,199 @@
+//! The receiving side of a snapshot. It admits only what commands could have made, since the rest of
+//! the crate trusts the buffers.
+
+use bytes::Bytes;
+use flotilla_types::Token;
+use flotilla_types::codec::{Decoder, Malformed};
+
+use super::FORMAT;
+use crate::header::Header;
+use crate::keys::{self, Key, Kind, Parts, Space};
+use crate::max_ages::{Lapsed, MaxAges};
+use crate::pack::{self, Origin, Packed, Times};
+use crate::request_ids::Remembered;
+use crate::scoped_id::ScopedId;
+use crate::values::{self, Erasure, LogState, StoredItem};
+use crate::{Shard, Slot};
+
+const IMPOSSIBLE: Malformed = Malformed("a chunk holds an entry that no command makes");
+const ALTERED: Malformed = Malformed("a value in a chunk fails its checksum");
+
+/// A chunk that has passed its checksum.
+pub(crate) struct Chunk<'a> {
+    pub number: u32,
+    pub header: Header,
+    pub max_ages: Option<MaxAges>,
+    entries: Decoder<'a>,
+}
+
+enum Entry<'a> {
+    Stored(Kind, Key, &'a [u8]),
+    Id(ScopedId, Remembered<'a>),
+    Lapsed(Lapsed),
+}
+
+impl Shard {
+    /// Takes a snapshot's chunks, in order, into a new shard. A chunk that is refused changes
+    /// nothing.
+    pub fn install(&mut self, chunk: &Bytes) -> Result<(), Malformed> {
+        let chunk = Chunk::open(chunk)?;
+        let (number, header) = (chunk.number, chunk.header.clone());
+        let header_so_far = if number == 0 { &Header::new(self.header.tokens) } else { &header };
+        if number != self.chunks_installed || self.header != *header_so_far {
+            return Err(Malformed("a chunk is out of order, or from another snapshot"));
+        }
+        self.absorb(chunk, header)?;
+        self.chunks_installed += 1;
+        Ok(())
+    }
+
+    /// Takes `header` and all of the chunk's entries that are within its tokens, or else changes
+    /// nothing.
+    pub(crate) fn absorb(&mut self, mut chunk: Chunk, header: Header) -> Result<(), Malformed> {
+        let mut entries = Vec::new();
+        chunk.decode_entries(self.slot, |token, entry| {
+            if token.is_none_or(|token| header.tokens.contains(token)) {
+                entries.push(entry);
+            }
+        })?;
+
+        self.header = header;
+        if let Some(max_ages) = chunk.max_ages {
+            self.set_rules(max_ages);
+        }
+        self.change().active.installed = true;
+        for entry in entries {
+            let memory = self.change();
+            match entry {
+                Entry::Lapsed(lapsed) => self.add_lapsed_rule(lapsed),
+                Entry::Id(id, outcome) => memory.ids.insert(id, outcome),
+                Entry::Stored(Kind::Pack, key, pack) => {
+                    memory.active.put_sized(&key, pack.len(), |out| {
+                        out.push(pack[0] | Origin::Installed as u8);
+                        out.extend_from_slice(&pack[1..]);
+                    });
+                }
+                Entry::Stored(Kind::Item | Kind::Erasure, key, item) => {
+                    memory.active.put_sized(&key, item.len(), |out| out.extend_from_slice(item));
+                }
+                Entry::Stored(_, key, mark) => memory.active.put_mark(&key, |out| out.extend(mark)),
+            }
+        }
+        Ok(())
+    }
+}
+
+impl<'a> Chunk<'a> {
+    pub fn open(chunk: &[u8]) -> Result<Chunk<'_>, Malformed> {
+        let (content, checksum) = chunk.split_last_chunk().ok_or(Malformed("a chunk is empty"))?;
+        if crc32fast::hash(content) != u32::from_le_bytes(*checksum) {
+            return Err(Malformed("a chunk fails its checksum"));
+        }
+        let mut decoder = Decoder(content);
+        if decoder.byte()? != FORMAT {
+            return Err(Malformed("a chunk is in an unknown format"));
+        }
+        let (number, header) = (decoder.varint32()?, Header::decode(&mut decoder)?);
+        let max_ages = (number == 0).then(|| MaxAges::decode(&mut decoder)).transpose()?;
+        if max_ages.as_ref().is_some_and(|it| it.is_ahead_of(header.time)) {
+            return Err(IMPOSSIBLE);
+        }
+        Ok(Chunk { number, header, max_ages, entries: decoder })
+    }
+
+    /// Checks each entry, as [`Shard::absorb`] does.
+    pub fn check_entries(mut self) -> Result<(), Malformed> {
+        self.decode_entries(Slot(0), |_, _| {})
+    }
+
+    fn decode_entries(
+        &mut self,
+        slot: Slot,
+        mut take: impl FnMut(Option<Token>, Entry<'a>),
+    ) -> Result<(), Malformed> {
+        // Keys rise, and a pack takes up the keys of all its records.
+        let mut last_key = Key::new();
+        while !self.entries.is_empty() {
+            let space = Space::of(self.entries.take(1)?).ok_or(IMPOSSIBLE)?;
+            if space == Space::Ids {
+                let id = ScopedId(self.entries.array()?);
+                let outcome = Remembered::decode(&mut self.entries)?;
+                require(outcome.first_write().is_ok() && self.header.keeps(id))?;
+                take(Some(id.token()), Entry::Id(id, outcome));
+                continue;
+            }
+            if space == Space::Headers {
+                let lapsed = Lapsed::decode(&mut self.entries)?;
+                require(lapsed.expired_before <= self.header.time)?;
+                take(None, Entry::Lapsed(lapsed));
+                continue;
+            }
+            let mut key = space.head(slot);
+            key.extend_from_slice(self.entries.blob()?);
+            require(key > last_key)?;
+            last_key.clone_from(&key);
+            let value = self.entries.blob()?;
+            let (token, kind) = self.check(&mut last_key, value)?;
+            take(Some(token), Entry::Stored(kind, key, value));
+        }
+        Ok(())
+    }
+
+    /// Moves a pack's `key` to that of its oldest record.
+    fn check(&self, key: &mut Key, value: &[u8]) -> Result<(Token, Kind), Malformed> {
+        let Header { tokens, counter, last_drop, time, .. } = self.header;
+        let own_ages = self.header.own_ages();
+        let Parts { partition, kind, name } = Parts::of(key)?;
+        let token = partition.token;
+        require(token == Token::of(partition.name) && tokens.contains(token))?;
+        let (canonical, is_possible) = match kind {
+            Kind::Item => {
+                let item = StoredItem::checked(key, value).or(Err(ALTERED))?;
+                (partition.item(name), (1..=counter).contains(&item.version))
+            }
+            Kind::LogsDropped => (partition.logs_dropped(), values::number(value)? <= last_drop),
+            Kind::Log => {
+                let state = LogState::decode(value)?;
+                let is_issued = state.version.max(state.last_erased) <= counter
+                    && state.mark <= counter + 1
+                    && state.expired_before <= time;
+                let is_noted = state.max_age.is_none_or(|age| own_ages.with(age) == own_ages);
+                (partition.log(name), is_issued && is_noted)
+            }
+            Kind::Pack => {
+                let (log, newest) = (partition.log(name), keys::position_of(key)?);
+                require(*key == keys::record(&log, newest))?;
+                *key = keys::record(&log, self.check_pack(&log, newest, value)?);
+                return Ok((token, kind));
+            }
+            Kind::Erasure => {
+                let (erasure, position) = (Erasure::decode(value)?, keys::position_of(key)?);
+                erasure.check(key).or(Err(ALTERED))?;
+                let is_issued = (1..=counter).contains(&position) && erasure.appended_at <= time;
+                let canonical = keys::erasure(&partition.log(name), position);
+                (canonical, is_issued && erasure.replacement.is_some())
+            }
+            Kind::KeysDropped => return Err(IMPOSSIBLE),
+        };
+        require(is_possible && canonical == *key).map(|()| (token, kind))
+    }
+
+    /// Returns the position of its oldest record.
+    fn check_pack(&self, log: &[u8], newest: u64, pack: &[u8]) -> Result<u64, Malformed> {
+        require(newest <= self.header.counter && !pack.is_empty())?;
+        let Header { time: shard, last_date: wall, era, .. } = self.header;
+        let (mut oldest, mut later) = (newest, Times { shard, wall, era });
+        for record in pack::records(newest, pack) {
+            let record @ Packed { position, times, kind, .. } = record?;
+            record.check(log).or(Err(ALTERED))?;
+            let is_in_order = times.shard <= later.shard && times.era <= later.era;
+            require(is_in_order && kind.target().is_none_or(|at| at < position))?;
+            (oldest, later) = (position, times);
+        }
+        require(oldest > 0).map(|()| oldest)
+    }
+}
+
+fn require(is_possible: bool) -> Result<(), Malformed> {
+    is_possible.then_some(()).ok_or(IMPOSSIBLE)
+}

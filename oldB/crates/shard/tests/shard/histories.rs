@@ -1,0 +1,181 @@
+//! Histories that part at a recovery or a restore know nothing of each other, and no clock orders them.
+//! What a client holds from one must do no harm in another.
+
+use flotilla_shard::{ChangeLists, Command, MemEngine, RestoreStep};
+use flotilla_types::{Condition, Epoch, EpochStart, Error, Guard, LogRange, Mutation, Write};
+
+use crate::replica::*;
+
+type Shard = Replica<MemEngine>;
+
+/// Where two epochs of one number start. Each history is tried as the lower and as the higher.
+const DRAWS: [[u64; 2]; 2] = [[1 << 33, 1 << 41], [1 << 41, 1 << 33]];
+
+fn with_records(count: usize) -> Shard {
+    let mut shard = Replica::in_memory();
+    (0..count).for_each(|_| _ = shard.write(append(1)));
+    shard
+}
+
+fn recover(mut shard: Shard, epoch: u16, random: u64) -> Shard {
+    let start = EpochStart::drawn(Epoch(epoch), random);
+    shard.propose(Command::start_epoch_after_loss(start)).unwrap();
+    shard
+}
+
+fn blank_in(epoch: u16, random: u64) -> Shard {
+    let mut shard = Replica::in_memory();
+    shard.propose(Command::start_epoch(EpochStart::drawn(Epoch(epoch), random))).unwrap();
+    shard
+}
+
+fn restore(original: Shard, epoch: u16, random: u64) -> Shard {
+    restore_into(blank_in(epoch, random), original, epoch)
+}
+
+fn restore_into(mut copy: Shard, mut original: Shard, epoch: u16) -> Shard {
+    let chunks = chunks(original.shard.snapshot(&original.view), 100);
+    copy.now = original.now;
+    let loads = chunks.iter().map(|chunk| RestoreStep::Chunk(chunk));
+    let finish = RestoreStep::Finish { chunks: chunks.len() as u32 };
+    for step in [RestoreStep::Claim(Epoch(epoch))].into_iter().chain(loads).chain([finish]) {
+        copy.propose(Command::restore(7, step)).unwrap();
+    }
+    copy
+}
+
+const WAYS: [fn(Shard, u16, u64) -> Shard; 2] = [recover, restore];
+
+/// A write whose id no other copy has used.
+fn new_write(shard: &mut Shard, mutation: Mutation) -> Write {
+    Write { id: flotilla_types::RequestId::NONE, ..shard.new_write(shard.now, mutation) }
+}
+
+fn write(shard: &mut Shard, mutation: Mutation) -> Outcome {
+    let write = new_write(shard, mutation);
+    shard.send(&write)
+}
+
+fn append_to(shard: &mut Shard) -> u64 {
+    write(shard, append(1)).unwrap()[0].version
+}
+
+fn takes_cursor(shard: &Shard, range: LogRange) -> bool {
+    let refusal = shard.shard.read(read_log(range, 0), &shard.view).err();
+    refusal.inspect(|it| assert_eq!(*it, Error::from_another_history())).is_none()
+}
+
+#[test]
+fn a_guard_from_another_history_does_not_pass_though_both_had_the_same_clock() {
+    for (way, draws) in WAYS.into_iter().flat_map(|way| DRAWS.map(|draws| (way, draws))) {
+        let [mut one, mut other] = draws.map(|random| way(with_records(3), 1, random));
+        let [stale, own] = [&mut one, &mut other].map(|it| write(it, put("key", 1)).unwrap()[0]);
+        for (version, passes) in [(stale.version, false), (own.version, true)] {
+            let guards = vec![Guard { key: "key".into(), condition: Condition::Version(version) }];
+            let guarded = Write { guards, ..new_write(&mut other, put("key", 2)) };
+            assert_eq!(other.send(&guarded).is_ok(), passes);
+        }
+    }
+}
+
+/// The other went on from a longer copy, so even a cursor below its new positions would skip records.
+#[test]
+fn a_cursor_or_trim_from_another_history_is_refused_wherever_it_falls() {
+    for (way, draws) in WAYS.into_iter().flat_map(|way| DRAWS.map(|draws| (way, draws))) {
+        let cursor = append_to(&mut way(with_records(3), 1, draws[0])) + 1;
+        let mut other = way(with_records(5), 1, draws[1]);
+        for later_epoch in 2..5 {
+            append_to(&mut other);
+            other.reload();
+            let records = other.positions();
+            assert!(!takes_cursor(&other, LogRange::From(cursor)));
+            let trim = write(&mut other, Mutation::Trim { log: LOG, before: cursor });
+            assert_eq!((trim, other.positions()), (Err(Error::from_another_history()), records));
+            other = way(other, later_epoch, draws[0]);
+            assert!(!takes_cursor(&other, LogRange::Before(cursor)));
+        }
+    }
+}
+
+#[test]
+fn cursors_of_a_shards_own_past_and_of_writes_that_it_lost_stay_good() {
+    for way in WAYS {
+        let mut shard = with_records(3);
+        let mut cursors = vec![0, 1, 4, 1 << 43, i64::MAX as u64, u64::MAX];
+        for epoch in 1..80 {
+            shard = way(shard, epoch, 1 << 35);
+            let position = append_to(&mut shard);
+            for &cursor in cursors.iter().chain(&[position, position + 1]) {
+                assert!(takes_cursor(&shard, LogRange::From(cursor)), "{cursor} in epoch {epoch}");
+                assert!(takes_cursor(&shard, LogRange::Before(cursor)));
+            }
+            assert!(!takes_cursor(&shard, LogRange::From(position + 2)));
+            assert!(takes_cursor(&shard, LogRange::Before(position + 2)), "it skips nothing");
+            cursors.extend([position, position + 1, position + 1_000_000]);
+            shard.reload();
+        }
+        write(&mut shard, Mutation::Trim { log: LOG, before: u64::MAX }).unwrap();
+        assert_eq!(shard.positions(), []);
+    }
+}
+
+#[test]
+fn a_shard_that_was_never_recovered_takes_any_cursor() {
+    let mut shard = with_records(3);
+    assert!(takes_cursor(&shard, LogRange::From(1 << 50)));
+    write(&mut shard, Mutation::Trim { log: LOG, before: 1 << 50 }).unwrap();
+}
+
+#[test]
+fn a_shard_that_began_again_empty_takes_every_earlier_cursor() {
+    let cursor = append_to(&mut recover(with_records(3), 1, 1 << 35)) + 1;
+    let mut empty = recover(with_records(0), 2, 1 << 35);
+    append_to(&mut empty);
+    assert!(takes_cursor(&empty, LogRange::From(cursor)));
+}
+
+/// A subscriber resumes from there, whether or not it has been sent anything.
+#[test]
+fn the_progress_of_a_blank_shard_passes_over_nothing_that_is_then_restored() {
+    let (mut blank, lists) = (blank_in(32, 1 << 35), ChangeLists::default());
+    blank.reload();
+    let through = blank.shard.counter();
+    let rest = |it: &Shard| it.shard.recent_records(&ROOM, &LOG, through, true, &lists, &it.view);
+    assert!(rest(&blank).unwrap().is_some(), "a follower can never catch up");
+
+    let copy = restore_into(blank, with_records(3), 32);
+    assert!(through < copy.positions()[0], "a follower skips the restored records");
+    assert!(takes_cursor(&copy, LogRange::From(through + 1)));
+    assert_eq!(copy.shard.is_unchanged(&ROOM, None, Some(through), &lists), Ok(false));
+}
+
+#[test]
+fn a_trim_that_was_refused_is_refused_again_once_the_shard_has_passed_it() {
+    let mut shard = recover(with_records(0), 1, 1 << 35);
+    let before = append_to(&mut shard) + 3;
+    let trim = shard.new_write(shard.now, Mutation::Trim { log: LOG, before });
+    for _ in 0..5 {
+        assert_eq!(shard.send(&trim), Err(Error::from_another_history()));
+        append_to(&mut shard);
+        shard.reload();
+    }
+}
+
+/// The copy missed the claim, and the map that rescued it is in no later epoch.
+#[test]
+fn a_blank_shard_can_still_be_restored_after_any_rescue_and_a_used_one_cannot() {
+    for (records, is_blank) in [(0, true), (1, false)] {
+        let mut shard = Replica::in_memory();
+        (0..records).for_each(|_| _ = append_to(&mut shard));
+        let mut shard = recover(recover(shard, 32, 1 << 35), 2, 1 << 35);
+        shard.reload();
+        let claim = shard.propose(Command::restore(7, RestoreStep::Claim(Epoch(33))));
+        assert_eq!(claim.is_ok(), is_blank);
+    }
+}
+
+#[test]
+fn positions_stay_below_two_to_the_53_until_epoch_512() {
+    let mut shard = recover(with_records(1), 511, u64::MAX);
+    assert!(append_to(&mut shard) + (1 << 43) <= 1 << 53);
+}

@@ -1,0 +1,25 @@
+//! The judges. A broken promise is a panic whose message says which.
+
+mod deliveries;
+#[cfg(test)]
+mod doctored;
+mod durability;
+mod edits;
+mod group_model;
+mod history;
+mod invariants;
+mod liveness;
+mod log_cap;
+mod model;
+mod order;
+pub mod stalls;
+mod verdict;
+mod wal_model;
+
+pub(crate) use durability::Pledges;
+pub use history::WriteNo;
+pub(crate) use history::{Followed, History, ReadRecord, Stream, Tick, is_decision};
+pub(crate) use invariants::Groups;
+pub(crate) use log_cap::OrdersToKeep;
+pub(crate) use order::LEDGER;
+pub(crate) use wal_model::WalModel;

@@ -1,0 +1,69 @@
+//! A node that has rebooted while a peer is away: its shards wait, unless it has a stamp file.
+
+use flotilla_multiraft::Input;
+use flotilla_types::{NodeId, ShardId};
+
+use crate::dice::{ms, secs};
+use crate::sim::Sim;
+use crate::trace::trace;
+
+/// Makes two tests of `fn story(stamp_file: bool)`, which calls [`Sim::vouch_after_refusal`].
+#[macro_export]
+macro_rules! with_and_without_a_stamp_file {
+    ($(#[$mark:meta])* $story:ident) => {
+        mod $story {
+            #[test]
+            $(#[$mark])*
+            fn with_a_stamp_file() {
+                super::$story(true);
+            }
+
+            #[test]
+            $(#[$mark])*
+            fn refused_until_vouched_for() {
+                super::$story(false);
+            }
+        }
+    };
+}
+
+impl Sim {
+    /// As `flotilla vouch` does. The node counts toward majorities from now on, and is owed the 5 s.
+    pub fn vouch(&mut self, node: NodeId) {
+        trace!(self, Story, "n{node} is vouched for");
+        self.disturbed_at = self.now();
+        self.machines[node].data.suspected = false;
+        self.give(node, Input::Vouch);
+    }
+
+    /// Checks that, for longer than any failover takes, `shard` answers no read and takes no write.
+    pub fn expect_refusal(&mut self, shard: ShardId) {
+        let (probe, began) = (self.new_probe(shard), self.now());
+        while self.now() - began < secs(6) {
+            self.nodes().into_iter().for_each(|node| self.send_to(node, probe));
+            self.run_for(ms(500));
+        }
+        assert!(self.read(self.whole_log(shard)).is_err(), "shard {shard} answered too soon");
+        assert!(!self.is_acknowledged(probe), "shard {shard} took a write too soon");
+    }
+
+    /// Without stamp files, checks that `shard` waits, and then vouches for every node that is in doubt.
+    pub fn vouch_after_refusal(&mut self, shard: ShardId) {
+        if !self.shape.stamp_file {
+            self.expect_refusal(shard);
+            assert!(self.vouch_for_honest_nodes(), "no node waits to be confirmed");
+        }
+    }
+
+    /// Returns whether any running node was in doubt, though its disk is current.
+    pub(crate) fn vouch_for_honest_nodes(&mut self) -> bool {
+        let mut nodes = self.nodes();
+        nodes.retain(|&node| {
+            let machine = &self.machines[node];
+            let is_running = machine.process.is_some() && !machine.paused;
+            is_running && machine.data.suspected && !machine.data.tainted
+        });
+        nodes.iter().for_each(|&node| self.vouch(node));
+        !nodes.is_empty()
+    }
+}

@@ -1,0 +1,193 @@
+//! Damage to a shard's own data, and when the node that has it may be refilled.
+
+use flotilla_multiraft::StopReason::{Damaged, Malformed};
+use flotilla_sim::{Fault, Rare, Shape, Sim, ms, secs};
+use flotilla_types::{Error, Mutation, NodeId, Query, ShardId};
+
+use crate::{ROOM, append, cast, tell};
+
+/// Leaves a record of every shard where only the engine has it.
+fn fill(sim: &mut Sim) {
+    for shard in sim.map().clone().shards() {
+        append(sim, shard, "old");
+    }
+    sim.run_for(secs(40));
+}
+
+fn refills(sim: &Sim) -> u64 {
+    sim.coverage().count(Rare::RefilledForDamage)
+}
+
+fn stopped_on(sim: &Sim, node: NodeId) -> u64 {
+    sim.host(node).unwrap().counters().stopped
+}
+
+#[test]
+fn damage_that_a_neighbours_refill_meets_takes_no_shard_down() {
+    tell(Shape::plain(3, 6), |sim| {
+        fill(sim);
+        let [leader, _, wiped] = cast(sim, ROOM);
+        sim.spoil(leader, ROOM, Damaged);
+        let wipe = sim.inject(Fault::Wipe(wiped));
+        sim.heal(&wipe);
+
+        assert!(sim.run_until(ms(100), secs(30), |sim| refills(sim) == 1));
+        assert!(sim.coverage().count(Rare::ReadFailedDuringRefill) > 0);
+        for shard in sim.map().clone().shards() {
+            assert_eq!(sim.read_log(shard), ["old"]);
+        }
+    });
+}
+
+#[test]
+fn a_snapshot_is_not_failed_by_damage_to_another_shard() {
+    tell(Shape::plain(3, 6), |sim| {
+        let last = ShardId(5);
+        let trim = Mutation::Trim { log: "chat".into(), before: 2 };
+        append(sim, last, "trimmed");
+        let trim = sim.new_write(sim.partition_in(last), Vec::new(), vec![trim]);
+        sim.call(trim).unwrap();
+        fill(sim);
+        let [_, follower, wiped] = cast(sim, last);
+        sim.spoil(follower, last, Damaged);
+        let wipe = sim.inject(Fault::Wipe(wiped));
+        sim.heal(&wipe);
+        sim.wait_until_settled();
+        assert_eq!(sim.coverage().count(Rare::ReadFailed), 0);
+    });
+}
+
+#[test]
+fn a_damaged_node_keeps_its_data_while_a_neighbour_is_down() {
+    tell(Shape::plain(3, 6), |sim| {
+        fill(sim);
+        let [leader, _, absent] = cast(sim, ROOM);
+        let absence = sim.inject(Fault::Kill(absent));
+        sim.spoil(leader, ROOM, Damaged);
+        assert_eq!(sim.read_log(ROOM), ["old"]);
+        sim.run_for(secs(30));
+        assert!(refills(sim) == 0 && sim.host(leader).unwrap().condition().damaged);
+        for shard in sim.map().clone().shards() {
+            append(sim, shard, "with the damaged node");
+        }
+
+        sim.heal(&absence);
+        assert!(sim.run_until(ms(100), secs(30), |sim| refills(sim) == 1));
+    });
+}
+
+#[test]
+fn damage_is_met_by_a_write_that_reads_and_by_the_scrub() {
+    let mut shape = Shape::plain(3, 2);
+    tell(shape.clone(), |sim| {
+        let (room, key) = (sim.partition_in(ROOM), bytes::Bytes::from("count"));
+        for _ in 0..2 {
+            let increment = Mutation::Increment { key: key.clone(), delta: 1 };
+            let write = sim.new_write(room.clone(), Vec::new(), vec![increment]);
+            sim.call(write).unwrap();
+            sim.run_for(secs(40));
+            if refills(sim) == 0 {
+                sim.spoil(cast(sim, ROOM)[1], ROOM, Damaged);
+            }
+        }
+        assert_eq!(refills(sim), 1);
+        sim.read(Query::Get { partition: room, key }).unwrap();
+    });
+    shape.config.scrub_interval = Some(secs(30));
+    tell(shape, |sim| {
+        fill(sim);
+        sim.spoil(cast(sim, ROOM)[1], ROOM, Damaged);
+        assert!(sim.run_until(ms(100), secs(60), |sim| refills(sim) == 1));
+    });
+}
+
+#[test]
+fn neighbours_that_find_damage_at_the_same_instant_are_refilled_in_turn() {
+    for damaged in [2, 3] {
+        tell(Shape::plain(3, 6), |sim| {
+            fill(sim);
+            for (node, shard) in sim.nodes().into_iter().zip(0..damaged) {
+                sim.spoil(node, ShardId(shard), Damaged);
+                sim.stop_replica(node, ShardId(shard), Damaged);
+            }
+            assert!(sim.run_until(ms(100), secs(120), |sim| refills(sim) == damaged.into()));
+        });
+    }
+}
+
+#[test]
+fn one_good_copy_repairs_two_damaged_ones() {
+    tell(Shape::plain(3, 2), |sim| {
+        fill(sim);
+        for node in cast(sim, ROOM).into_iter().take(2) {
+            sim.spoil(node, ROOM, Damaged);
+            sim.stop_replica(node, ROOM, Damaged);
+        }
+        assert!(sim.run_until(ms(100), secs(120), |sim| refills(sim) == 2));
+        assert_eq!(sim.read_log(ROOM), ["old"]);
+    });
+}
+
+#[test]
+fn a_shard_that_no_replica_can_read_costs_no_node_its_data() {
+    for reason in [Malformed, Damaged] {
+        let mut sim = Sim::new(flotilla_sim::Seed(0), Shape::plain(3, 2));
+        fill(&mut sim);
+        sim.nodes().into_iter().for_each(|node| sim.spoil(node, ROOM, reason));
+        if reason == Damaged {
+            sim.nodes().into_iter().for_each(|node| sim.stop_replica(node, ROOM, reason));
+        }
+        for _ in 0..3 {
+            let refusal = sim.read(sim.whole_log(ROOM));
+            assert!(matches!(refusal, Err(Error::NotLeader { .. } | Error::DeadlinePassed)));
+        }
+        sim.run_for(secs(60));
+
+        assert!(sim.nodes().into_iter().all(|node| stopped_on(&sim, node) == 1));
+        assert_eq!((refills(&sim), sim.coverage().count(Rare::SnapshotInstalled)), (0, 0));
+        assert_eq!(sim.read_log(ShardId(1)), ["old"]);
+    }
+}
+
+#[test]
+fn one_bad_block_costs_only_its_own_shards_and_no_restart() {
+    // Nothing that compression could shorten.
+    let noise = |shard: ShardId| -> Vec<u8> {
+        let mut state = u64::from(shard.0) + 1;
+        let next = |_| {
+            state = state.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+            (state >> 56) as u8
+        };
+        (0..6000).map(next).collect()
+    };
+    let mut shape = Shape::plain(3, 8);
+    shape.config.scrub_interval = Some(secs(30));
+    for (place, is_unreadable) in [(0, false), (1, false), (0, true), (1, true)] {
+        tell(shape.clone(), |sim| {
+            for shard in sim.map().clone().shards() {
+                let write = sim.new_append(shard, noise(shard));
+                sim.call(write).unwrap();
+            }
+            sim.run_for(secs(40));
+            let victim = cast(sim, ROOM)[place];
+            // Or the engine might have the block in its cache.
+            let stop = sim.inject(Fault::Kill(victim));
+            sim.damage_block(victim, &noise(ROOM)[3000..3020], is_unreadable);
+            sim.heal(&stop);
+            sim.run_for(secs(10));
+            assert_eq!(sim.read_log(ROOM), [noise(ROOM)]);
+            let installed = |sim: &Sim| sim.host(victim).unwrap().counters().snapshots_installed;
+            assert!(sim.run_until(ms(100), secs(60), |sim| installed(sim) > 0));
+            sim.run_for(secs(3));
+            let at_first = installed(sim);
+            sim.run_for(secs(27));
+
+            let counters = sim.host(victim).unwrap().counters();
+            assert_eq!(counters.snapshots_installed, at_first, "a replica was refilled twice");
+            assert_eq!((counters.bad_blocks, counters.stopped, refills(sim)), (1, 0, 0));
+            assert!((1..=2).contains(&counters.snapshots_installed), "{counters:?}");
+            sim.expect_engine_mended(victim);
+            sim.run_for(secs(60));
+        });
+    }
+}

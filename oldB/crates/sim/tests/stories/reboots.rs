@@ -1,0 +1,171 @@
+//! A machine that has rebooted cannot tell itself from an old image, and a process that has restarted can.
+
+use flotilla_sim::{Fault, Rare, Restore, Shape, Sim, ms, secs};
+use flotilla_types::NodeId;
+
+use crate::disks::bounce;
+use crate::{ROOM, append, cast, tell};
+
+/// Every node suffers `crash` under load, and all but `absent` return.
+fn two_return(sim: &mut Sim, crash: fn(NodeId) -> Fault, absent: NodeId) {
+    sim.burst(100, ms(500));
+    sim.run_for(ms(400));
+    sim.nodes().into_iter().for_each(|node| _ = sim.inject(crash(node)));
+    sim.nodes().into_iter().filter(|&it| it != absent).for_each(|node| sim.heal(&crash(node)));
+}
+
+#[test]
+fn any_two_replicas_resume_after_every_process_is_killed() {
+    for absent in (1..=3).map(NodeId) {
+        tell(Shape::plain(3, 6), |sim| {
+            two_return(sim, Fault::Kill, absent);
+            assert!(sim.expect_progress());
+        });
+    }
+}
+
+#[test]
+fn after_a_power_loss_on_all_two_replicas_refuse_until_the_third_returns() {
+    for absent in (1..=3).map(NodeId) {
+        tell(Shape::plain(3, 6), |sim| {
+            two_return(sim, Fault::PowerLoss, absent);
+            sim.expect_refusal(ROOM);
+            sim.heal(&Fault::PowerLoss(absent));
+            assert!(sim.expect_progress());
+        });
+    }
+}
+
+#[test]
+fn a_node_that_has_been_vouched_for_restarts_without_waiting_again() {
+    tell(Shape::plain(3, 6), |sim| {
+        two_return(sim, Fault::PowerLoss, NodeId(3));
+        sim.vouch_after_refusal(ROOM);
+        sim.run_for(ms(100));
+        [1, 2].into_iter().for_each(|node| bounce(sim, Fault::Kill(NodeId(node))));
+        assert!(sim.expect_progress());
+    });
+}
+
+#[test]
+fn a_node_that_has_been_confirmed_restarts_without_its_third_peer() {
+    tell(Shape::plain(3, 6), |sim| {
+        let [a, b, _] = cast(sim, ROOM);
+        bounce(sim, Fault::PowerLoss(a));
+        let is_confirmed = |sim: &mut Sim| sim.coverage().count(Rare::RejoinedStrictly) == 1;
+        assert!(sim.run_until(ms(10), secs(2), is_confirmed));
+        sim.inject(Fault::Kill(b));
+        bounce(sim, Fault::Kill(a));
+        assert!(sim.expect_progress());
+    });
+}
+
+/// C misses a write, A stops, and B goes back to before it. Returns B.
+fn lose_a_write_that_c_missed(sim: &mut Sim, how: Restore) -> NodeId {
+    let [a, b, c] = cast(sim, ROOM);
+    let absence = sim.inject(Fault::Kill(c));
+    sim.run_for(secs(2));
+    sim.back_up(b);
+    append(sim, ROOM, "on a and b");
+    sim.inject(Fault::Kill(a));
+    bounce(sim, Fault::Restore(b, how));
+    sim.heal(&absence);
+    sim.run_for(secs(2));
+    b
+}
+
+#[test]
+fn an_image_does_not_become_trusted_by_a_restart_of_its_process() {
+    tell(Shape::plain(3, 1), |sim| {
+        let image = lose_a_write_that_c_missed(sim, Restore::Blocks);
+        bounce(sim, Fault::Kill(image));
+        sim.expect_refusal(ROOM);
+    });
+}
+
+#[test]
+fn vouching_does_nothing_for_a_node_that_knows_its_disk_to_be_old() {
+    tell(Shape::plain(3, 1), |sim| {
+        let restored = lose_a_write_that_c_missed(sim, Restore::Files);
+        sim.vouch(restored);
+        sim.expect_refusal(ROOM);
+        sim.heal_all();
+        sim.run_for(secs(5));
+        assert_eq!(sim.read_log(ROOM), ["on a and b"]);
+    });
+}
+
+#[test]
+fn a_rebooted_node_does_not_wait_for_a_peer_that_is_back_with_an_empty_disk() {
+    tell(Shape::plain(3, 1), |sim| {
+        let [a, b, _] = cast(sim, ROOM);
+        append(sim, ROOM, "before");
+        sim.run_for(ms(500));
+        let faults = [Fault::PowerLoss(a), Fault::Wipe(b)].map(|it| sim.inject(it));
+        faults.iter().for_each(|fault| sim.heal(fault));
+        sim.run_for(secs(3));
+        assert!(sim.leader(ROOM).is_some());
+        assert_eq!(sim.read_log(ROOM), ["before"]);
+    });
+}
+
+/// The old process's last frames take many seconds to reach a neighbour outside the group.
+#[test]
+fn a_process_that_restarts_is_admitted_though_a_witness_on_a_crawling_link_still_hears_the_old_one()
+{
+    tell(Shape::plain(4, 24), |sim| {
+        let nodes @ [a, b, c] = cast(sim, ROOM);
+        let witness = sim.nodes().into_iter().find(|it| !nodes.contains(it)).unwrap();
+        let is_busy = |it: &_| sim.leader(*it) == Some(a) && !sim.map().replicas(*it).contains(&c);
+        let busy = sim.map().shards().find(is_busy).unwrap();
+        sim.inject(Fault::SlowLink(witness, 2048));
+        (0..60).for_each(|_| append(sim, busy, &"x".repeat(600)));
+        sim.inject(Fault::Kill(b));
+        bounce(sim, Fault::Kill(a));
+        // The gate and the cross-check may each wait a second for a node that is silent.
+        assert!(sim.run_until(ms(10), secs(3), |sim| sim.leader(ROOM).is_some()));
+        sim.expect_progress();
+    });
+}
+
+/// All lose power while only the leader, which is returned first, holds the last entry.
+fn lose_power_with_an_entry_on_the_leader_alone(sim: &mut Sim) -> [NodeId; 3] {
+    let nodes @ [a, b, c] = cast(sim, ROOM);
+    append(sim, ROOM, "on all three");
+    sim.run_for(ms(500));
+    let losses = [b, c].map(|node| sim.inject(Fault::PowerLoss(node)));
+    let write = sim.new_append(ROOM, "never acknowledged");
+    sim.send_to(a, write);
+    sim.run_for(ms(50));
+    sim.inject(Fault::PowerLoss(a));
+    losses.iter().for_each(|loss| sim.heal(loss));
+    nodes
+}
+
+#[test]
+fn rebooted_replicas_do_not_wait_to_match_a_log_whose_disk_has_since_been_lost() {
+    for moment in 0..10 {
+        tell(Shape::plain(3, 1), |sim| {
+            let [a, ..] = lose_power_with_an_entry_on_the_leader_alone(sim);
+            sim.heal(&Fault::PowerLoss(a));
+            sim.run_for(ms(2 * moment));
+            bounce(sim, Fault::Wipe(a));
+            sim.run_for(secs(3));
+            assert_eq!(sim.read_log(ROOM)[0], "on all three");
+        });
+    }
+}
+
+/// It would rather leave the shard to the others, but they vote only for a log as good as its own.
+#[test]
+fn a_replica_whose_disk_has_just_stalled_stands_if_rebooted_peers_must_match_its_log() {
+    tell(Shape::plain(3, 1), |sim| {
+        let [a, ..] = lose_power_with_an_entry_on_the_leader_alone(sim);
+        let hang = Fault::HungDisk(a);
+        sim.heal(&Fault::PowerLoss(a));
+        sim.inject(hang.clone());
+        sim.run_for(secs(2));
+        sim.heal(&hang);
+        assert!(sim.run_until(ms(10), secs(2), |sim| sim.leader(ROOM).is_some()));
+    });
+}

@@ -1,0 +1,200 @@
+//! Callers who give each attempt a short timeout, and retry with the same request id.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use flotilla_sim::{Fault, Seed, Shape, Sim, WriteNo, ms, secs};
+use flotilla_types::{Condition, Guard, Limit, Mutation, ShardId};
+
+use crate::{ROOM, append, cast, tell};
+
+const CLIENT: u64 = 1;
+const SHARDS: u32 = 6;
+const RECORD_BYTES: usize = 100;
+/// Each node applies every write.
+const CAPACITY_PER_S: usize = 400;
+
+fn append_of(sim: &mut Sim, shard: ShardId) -> WriteNo {
+    sim.new_append(shard, vec![7; RECORD_BYTES])
+}
+
+fn guarded_put_of(sim: &mut Sim, shard: ShardId) -> WriteNo {
+    let key = bytes::Bytes::from(sim.now().0.to_string());
+    let guard = Guard { key: key.clone(), condition: Condition::Absent };
+    let put = Mutation::Put { key, value: vec![7; RECORD_BYTES].into() };
+    sim.new_write(sim.partition_in(shard), vec![guard], vec![put])
+}
+
+/// Offers a share of the capacity for each second, and retries each write for 4 s. Returns, for each
+/// second and shard, the writes that were acknowledged within an attempt's timeout.
+fn storm(
+    sim: &mut Sim,
+    loads: &[f64],
+    timeout: Duration,
+    new_write: fn(&mut Sim, ShardId) -> WriteNo,
+) -> Vec<[usize; SHARDS as usize]> {
+    let (mut open, mut offered, mut made) = (BTreeMap::new(), 0.0, 0);
+    let mut run_second = |&load: &f64| {
+        let mut useful = [0; _];
+        for _ in 0..1000 {
+            let now = sim.now();
+            offered += load * CAPACITY_PER_S as f64 / 1000.0;
+            if f64::from(made) < offered {
+                let shard = ShardId(made % SHARDS);
+                open.insert(new_write(sim, shard), (shard, now, now + secs(4)));
+                made += 1;
+            }
+            open.retain(|_, (.., gives_up_at)| now < *gives_up_at);
+            for (&write, (shard, next_at, _)) in open.iter_mut().filter(|(_, it)| it.1 <= now) {
+                *next_at = now + timeout + ms(now.0 / 1000 % 37);
+                let leader = sim.leader(*shard).unwrap_or(sim.map().replicas(*shard)[0]);
+                sim.send_as_with_timeout(CLIENT, leader, write, timeout);
+            }
+            sim.run_for(ms(1));
+            let heard = sim.take_timely().into_iter().filter_map(|write| open.remove(&write));
+            heard.for_each(|(shard, ..)| useful[shard.0 as usize] += 1);
+        }
+        useful
+    };
+    loads.iter().map(&mut run_second).collect()
+}
+
+fn assert_useful_work_goes_on(timeout: Duration, new_write: fn(&mut Sim, ShardId) -> WriteNo) {
+    let (shape, apply_time) = (Shape::plain(3, SHARDS), secs(1) / CAPACITY_PER_S as u32);
+    let mut sim = Sim::new(Seed(0), Shape { apply_time, ..shape.with_checkpoints_of(16 << 20) });
+    let loads = [&[0.4; 2][..], &[2.0; 10], &[0.4; 10]].concat();
+    let seconds = storm(&mut sim, &loads, timeout, new_write);
+    let totals = Vec::from_iter(seconds.iter().map(|it| it.iter().sum::<usize>()));
+    let (surge, afterwards) = (2..12, &totals[19..]);
+    for two in totals[surge.clone()].chunks(2) {
+        assert!(
+            two[0] + two[1] >= 2 * CAPACITY_PER_S * 4 / 5,
+            "under 80% of the capacity: {totals:?}"
+        );
+    }
+    for shard in 0..SHARDS as usize {
+        let is_silent =
+            |three: &[[usize; _]]| three.iter().all(|it: &[usize; SHARDS as usize]| it[shard] == 0);
+        assert!(!seconds.windows(3).any(is_silent), "shard {shard} was silent: {seconds:?}");
+    }
+    assert!(
+        afterwards.iter().all(|total| total.abs_diff(totals[1]) < 10),
+        "not back to normal: {totals:?}"
+    );
+    let refusals = sim.refusals(Limit::Requests);
+    storm(&mut sim, &[0.4], timeout, new_write);
+    assert!(refusals > 0 && sim.refusals(Limit::Requests) == refusals);
+    sim.finish();
+}
+
+#[test]
+fn appends_with_attempts_of_100_ms_are_acknowledged_all_through_a_storm() {
+    assert_useful_work_goes_on(ms(100), append_of);
+}
+
+#[test]
+fn appends_with_attempts_of_a_second_are_acknowledged_all_through_a_storm() {
+    assert_useful_work_goes_on(secs(1), append_of);
+}
+
+#[test]
+fn guarded_writes_with_attempts_of_200_ms_are_acknowledged_all_through_a_storm() {
+    assert_useful_work_goes_on(ms(200), guarded_put_of);
+}
+
+#[test]
+fn attempts_that_are_shorter_than_a_commit_still_get_their_writes_acknowledged() {
+    let mut sim = Sim::new(Seed(0), Shape::plain(3, SHARDS).with_checkpoints_of(16 << 20));
+    for (a, b) in [(0, 1), (1, 2), (0, 2)] {
+        sim.inject(Fault::LongLink(sim.nodes()[a], sim.nodes()[b], ms(70)));
+    }
+    let seconds = storm(&mut sim, &[1.0; 8], ms(100), append_of);
+    let useful: usize = seconds[4..].iter().flatten().sum();
+    assert!(useful > 4 * CAPACITY_PER_S * 9 / 10, "{seconds:?}");
+    sim.finish();
+}
+
+/// Patient writes keep many in flight, so the node never sees what a write takes with no queue.
+#[test]
+fn a_slow_disk_beside_a_dead_node_is_not_taken_for_overload() {
+    tell(Shape::plain(3, SHARDS).with_checkpoints_of(16 << 20), |sim| {
+        let [_, slow, dead] = cast(sim, ROOM);
+        sim.inject(Fault::SlowDisk(slow, ms(700)));
+        sim.inject(Fault::Kill(dead));
+        sim.run_for(secs(6));
+        for step in 0..1500 {
+            let shard = ShardId(step / 2 % SHARDS);
+            let (write, client) = (append_of(sim, shard), step % 2);
+            if let Some(leader) = sim.leader(shard) {
+                sim.send_as_with_timeout(
+                    CLIENT + u64::from(client),
+                    leader,
+                    write,
+                    secs(2 + 8 * u64::from(client)),
+                );
+            }
+            sim.run_for(ms(5));
+        }
+        assert_eq!(sim.refusals(Limit::Requests), 0);
+        assert!(sim.take_timely().len() > 1000);
+    });
+}
+
+#[test]
+fn the_retry_of_a_finished_write_is_answered_without_the_log() {
+    tell(Shape::plain(3, 2), |sim| {
+        let (leader, write) = (sim.leader(ROOM).unwrap(), sim.new_append(ROOM, "once"));
+        let first = sim.call(write);
+        let proposed = sim.host(leader).unwrap().counters().proposed_bytes;
+        for pause in [ms(0), ms(300)] {
+            sim.run_for(pause);
+            assert_eq!(sim.call(write), first);
+        }
+        assert_eq!(sim.host(leader).unwrap().counters().proposed_bytes, proposed);
+        assert_eq!(sim.read_log(ROOM), ["once"]);
+    });
+}
+
+#[test]
+fn a_retry_joins_its_unfinished_write_and_outlasts_the_first_deadline() {
+    tell(Shape::plain(3, 2), |sim| {
+        let [leader, followers @ ..] = cast(sim, ROOM);
+        append(sim, ROOM, "before");
+        let pauses = followers.map(|node| sim.inject(Fault::Pause(node)));
+        let (write, later) = (sim.new_append(ROOM, "once"), sim.new_append(ROOM, "later"));
+        for write in [write, later] {
+            sim.send_as_with_timeout(CLIENT, leader, write, ms(50));
+            sim.run_for(ms(100));
+        }
+        let proposed = sim.host(leader).unwrap().counters().proposed_bytes;
+        sim.send_as_with_timeout(CLIENT, leader, write, secs(2));
+        sim.run_for(ms(200));
+        assert!(!sim.is_acknowledged(write), "it has no majority");
+        pauses.iter().for_each(|pause| sim.heal(pause));
+        sim.run_for(ms(500));
+        assert_eq!(sim.take_timely(), [write]);
+        assert_eq!(sim.host(leader).unwrap().counters().proposed_bytes, proposed);
+        assert_eq!(sim.read_log(ROOM), ["before", "once", "later"]);
+    });
+}
+
+#[test]
+fn a_retry_that_has_joined_a_write_which_is_then_overwritten_is_not_acknowledged() {
+    tell(Shape::plain(3, 2), |sim| {
+        let [leader, followers @ ..] = cast(sim, ROOM);
+        append(sim, ROOM, "before");
+        let cuts =
+            followers.map(|node| sim.inject(Fault::Cut(vec![(leader, node), (node, leader)])));
+        let write = sim.new_append(ROOM, "lost");
+        for _ in 0..2 {
+            sim.send_as(CLIENT, leader, write);
+            sim.run_for(ms(100));
+        }
+        assert_eq!(sim.host(leader).unwrap().counters().retries_joined, 1);
+        append(sim, ROOM, "after");
+        cuts.iter().for_each(|cut| sim.heal(cut));
+        sim.wait_until_settled();
+        assert!(!sim.is_acknowledged(write));
+        assert_eq!(sim.read_log(ROOM), ["before", "after"]);
+    });
+}

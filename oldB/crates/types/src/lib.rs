@@ -1,0 +1,32 @@
+//! The words that every other crate shares: ids, time, operations and errors.
+
+pub mod codec;
+mod epoch_start;
+mod error;
+mod ids;
+pub mod limits;
+mod max_age;
+pub mod prefetch;
+mod read;
+mod refusal;
+pub mod settings;
+mod subscription;
+mod time;
+mod token_map;
+mod tokens;
+mod write;
+
+pub use epoch_start::EpochStart;
+pub use error::Error;
+pub use ids::{BatchNo, ClusterId, Epoch, Incarnation, NodeId, RequestId, ShardId};
+pub use max_age::{MaxAgeRule, MaxAgeRules};
+pub use read::{
+    Answer, Item, LogPage, LogRange, NamePage, Query, Record, RecordKind, ScanPage,
+    common_prefixes, prefix_end,
+};
+pub use refusal::Limit;
+pub use subscription::{Cursor, Event, Start, Subscription, Target};
+pub use time::{Moment, Now, ShardTime, WallTime};
+pub use token_map::TokenMap;
+pub use tokens::{Token, TokenRange};
+pub use write::{Condition, Effect, Effects, Guard, Mutation, Write, Written};

@@ -1,0 +1,185 @@
+//! Writes. Every write is a batch; a plain put is a batch of one.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+
+use crate::limits::{self, check, check_name};
+use crate::{Error, NodeId, RequestId, ShardId, WallTime};
+
+/// Guards and mutations in one partition, applied all or nothing and at most once.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Write {
+    pub id: RequestId,
+    pub partition: Bytes,
+    /// All are checked against the state before the first mutation.
+    pub guards: Vec<Guard>,
+    pub mutations: SmallVec<[Mutation; 1]>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Guard {
+    /// Or the log's name.
+    pub key: Bytes,
+    pub condition: Condition,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Condition {
+    Absent,
+    Version(u64),
+    Exists,
+    /// The last record that can be read is at this position. 0 is a log with none.
+    LogEndsAt(u64),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Mutation {
+    Put {
+        key: Bytes,
+        value: Bytes,
+    },
+    /// The key reads as absent once `ttl` has passed. An increment keeps that time, a put does not.
+    PutWithTtl {
+        key: Bytes,
+        value: Bytes,
+        ttl: Duration,
+    },
+    Delete {
+        key: Bytes,
+    },
+    /// A counter is a key whose value is a decimal integer. An absent key counts as 0.
+    Increment {
+        key: Bytes,
+        delta: i64,
+    },
+    Append {
+        log: Bytes,
+        record: Bytes,
+    },
+    /// An append with the record's original time, which must be no earlier than that of the log's
+    /// last record, and not in the future. Its age counts from now.
+    AppendAt {
+        log: Bytes,
+        record: Bytes,
+        time: WallTime,
+    },
+    /// Drops the records at positions below `before`.
+    Trim {
+        log: Bytes,
+        before: u64,
+    },
+    /// Has records trimmed once they are older than `max_age`. `None` leaves them to the
+    /// [rules](crate::MaxAgeRule), if any applies.
+    SetMaxAge {
+        log: Bytes,
+        max_age: Option<Duration>,
+    },
+    /// Removes a record's bytes, and appends a marker that says so.
+    Erase {
+        log: Bytes,
+        position: u64,
+    },
+    /// Gives a record other bytes, and appends a marker that says so. It keeps its position and time.
+    Replace {
+        log: Bytes,
+        position: u64,
+        record: Bytes,
+    },
+    /// Trims all of a log's records, and forgets its own maximum age.
+    DropLog {
+        log: Bytes,
+    },
+    DropKeys {
+        prefix: Bytes,
+    },
+    /// Drops every key and every log.
+    DropPartition,
+}
+
+/// What one mutation did.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Effect {
+    /// The key's new version, the record's or marker's position, or the log's trim mark.
+    pub version: u64,
+    /// The result of an increment.
+    pub counter: Option<i64>,
+}
+
+/// One effect for each mutation, in order.
+pub type Effects = SmallVec<[Effect; 1]>;
+
+/// A write's acknowledgement.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Written {
+    pub effects: Effects,
+    pub shard: ShardId,
+    /// The term in which `leader` gave this reply. A retry may be answered in a later one.
+    pub term: u64,
+    pub leader: NodeId,
+}
+
+impl Write {
+    /// Checks the published limits.
+    pub fn validate(&self) -> Result<(), Error> {
+        if self.mutations.is_empty() {
+            return Err(Error::Invalid("a batch needs at least one write".into()));
+        }
+        let operations = self.guards.len() + self.mutations.len();
+        check("the number of operations in the batch", operations, limits::BATCH_OPERATIONS)?;
+        check_name("partition", &self.partition)?;
+        for guard in &self.guards {
+            check_name("key", &guard.key)?;
+        }
+        for mutation in &self.mutations {
+            let (name, value) = mutation.name_and_value();
+            check_name("key or log name", name)?;
+            check("the length of the value", value.len(), limits::VALUE_BYTES)?;
+            match mutation {
+                Mutation::PutWithTtl { ttl: Duration::ZERO, .. } => {
+                    return Err(Error::Invalid("a TTL must be above 0".into()));
+                }
+                Mutation::AppendAt { time: WallTime::UNKNOWN, .. } => {
+                    return Err(Error::Invalid("a record's time must be above 0".into()));
+                }
+                _ => {}
+            }
+        }
+        check("the length of the batch", self.byte_count(), limits::BATCH_BYTES)
+    }
+
+    /// Of all its names and values.
+    pub fn byte_count(&self) -> usize {
+        let mutations = self.mutations.iter().map(Mutation::name_and_value);
+        let guards = self.guards.iter().map(|guard| guard.key.len());
+        mutations.map(|(name, value)| name.len() + value.len()).chain(guards).sum()
+    }
+
+    /// Whether it only gives space back, and so is allowed on a nearly full disk.
+    pub fn only_frees_space(&self) -> bool {
+        use Mutation::*;
+        self.mutations.iter().all(|mutation| match mutation {
+            Put { .. } | PutWithTtl { .. } | Increment { .. } | Append { .. } => false,
+            AppendAt { .. } | Replace { .. } => false,
+            Delete { .. } | Trim { .. } | SetMaxAge { .. } | Erase { .. } => true,
+            DropLog { .. } | DropKeys { .. } | DropPartition => true,
+        })
+    }
+}
+
+impl Mutation {
+    fn name_and_value(&self) -> (&[u8], &[u8]) {
+        match self {
+            Mutation::Put { key, value } | Mutation::PutWithTtl { key, value, .. } => (key, value),
+            Mutation::Append { log, record }
+            | Mutation::AppendAt { log, record, .. }
+            | Mutation::Replace { log, record, .. } => (log, record),
+            Mutation::Delete { key } | Mutation::Increment { key, .. } => (key, &[]),
+            Mutation::Trim { log, .. } | Mutation::SetMaxAge { log, .. } => (log, &[]),
+            Mutation::Erase { log, .. } | Mutation::DropLog { log } => (log, &[]),
+            Mutation::DropKeys { prefix } => (prefix, &[]),
+            Mutation::DropPartition => (&[], &[]),
+        }
+    }
+}

@@ -1,0 +1,293 @@
+//! Whose a data directory is, whether it can be trusted, and what becomes of it if not.
+//!
+//! A directory that holds data but no legible identity must begin a new incarnation. So condemning it
+//! takes one rename, and beginning that incarnation can be interrupted anywhere and done again.
+//!
+//! ```text
+//! identity   | format: 4 | incarnation: 8 | unused: 8 | known to be old: 1 | unused: 8 | has a log: 1 |, checksummed
+//! stamp      see `stamp_file`
+//! ```
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use flotilla_disk::{Disk, read_checked, write_atomic};
+use flotilla_types::codec::{Decoder, Encode, Malformed};
+use flotilla_types::{BatchNo, Incarnation};
+
+use crate::stamp_file::{LogEnd, Place, StampFile, StampFiles};
+
+/// Of the whole directory.
+const FORMAT: u32 = 5;
+/// Every format from this one on is read. The number is raised before anything else is written, so
+/// that an earlier release refuses the directory from then on.
+const OLDEST_FORMAT: u32 = 3;
+const IDENTITY: &str = "identity";
+const CONDEMNED: &str = "identity.condemned";
+const STAMP: &str = "stamp";
+/// Formats 3 and 4 kept it, to notice restores by its date.
+const SEAL: &str = "seal";
+
+/// What can prove, at a start, that the disk is current.
+#[derive(Clone, Debug, Default)]
+pub struct Safeguards {
+    /// Accept no proof.
+    pub strict_rejoin: bool,
+    /// In memory that outlives the process, and not the machine's boot.
+    pub memory: Option<Place>,
+    /// On a disk that is never rolled back together with the data directory.
+    pub stamp_file: Option<Place>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum CustodyError {
+    #[error(
+        "it has format {0}, and this version reads only formats {OLDEST_FORMAT} to {FORMAT}. It was \
+         left untouched: run the version of Flotilla that wrote it"
+    )]
+    Format(u32),
+    #[error("it holds data, but its identity file is missing, damaged or condemned")]
+    Nameless,
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// Why a node's replicas count only once their peers have confirmed them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Suspicion {
+    /// As after any reboot. There is no sign of a restore.
+    #[error("no stamp proves that the data directory is current, as after a reboot")]
+    Unproved,
+    /// It does not convict, since an operator may have restored every node.
+    #[error("the data directory has been restored: this node has run on without it")]
+    Restored,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Identity {
+    format: u32,
+    incarnation: Incarnation,
+    /// It outlasts the evidence, until the node has rejoined.
+    is_restored: bool,
+    /// The stamp cannot say so for sure, since it is not synced.
+    has_log: bool,
+}
+
+#[derive(Debug)]
+pub struct Custody {
+    disk: Arc<dyn Disk>,
+    identity: Identity,
+    /// This process began the incarnation.
+    is_new: bool,
+    strict_rejoin: bool,
+    suspicion: Option<Suspicion>,
+    must_reach: BatchNo,
+    stamped: BatchNo,
+}
+
+impl Custody {
+    /// Begins an incarnation if the directory holds none of the names in `data`.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        data: &[&str],
+        safeguards: &Safeguards,
+    ) -> Result<(Custody, StampFiles), CustodyError> {
+        let recorded = Identity::read(&*disk, data)?;
+        Custody::take(disk, recorded, safeguards)
+    }
+
+    /// Begins a new incarnation in a directory that is [`Nameless`](CustodyError::Nameless). `salvage` hands
+    /// the old files over to that incarnation. Until it has succeeded, the directory stays condemned.
+    pub fn reincarnate<E: From<CustodyError>>(
+        disk: Arc<dyn Disk>,
+        safeguards: &Safeguards,
+        salvage: impl FnOnce(Incarnation) -> Result<(), E>,
+    ) -> Result<(Custody, StampFiles), E> {
+        condemn(&*disk).map_err(CustodyError::Io)?;
+        let (custody, stamps) = Custody::take(disk.clone(), None, safeguards)?;
+        salvage(custody.incarnation())?;
+        disk.remove(CONDEMNED).and_then(|()| disk.sync_dir("")).map_err(CustodyError::Io)?;
+        Ok((custody, stamps))
+    }
+
+    fn take(
+        disk: Arc<dyn Disk>,
+        recorded: Option<Identity>,
+        safeguards: &Safeguards,
+    ) -> Result<(Custody, StampFiles), CustodyError> {
+        let incarnation =
+            recorded.map_or_else(|| Incarnation(disk.salt()), |identity| identity.incarnation);
+        let open = |at: &Option<Place>| {
+            at.as_ref().map(|at| StampFile::open(&*at.disk, &at.name)).transpose()
+        };
+        let names = disk.list("")?;
+        let holds = |name| names.iter().any(|it| it == name);
+        let identity = match recorded {
+            // No crash takes the stamp away.
+            Some(it) => {
+                Identity { format: FORMAT, is_restored: it.is_restored || !holds(STAMP), ..it }
+            }
+            None => Identity { format: FORMAT, incarnation, is_restored: false, has_log: false },
+        };
+        if recorded.is_some_and(|it| it != identity) {
+            identity.write(&*disk)?;
+        }
+        if holds(SEAL) && recorded.is_some_and(|it| it.format <= 4) {
+            disk.remove(SEAL)?;
+        }
+        let is_new = recorded.is_none();
+        let mut stamps = StampFiles {
+            incarnation,
+            end: LogEnd::default(),
+            is_confirmed: false,
+            local: StampFile::open(&*disk, STAMP)?,
+            memory: open(&safeguards.memory)?,
+            elsewhere: open(&safeguards.stamp_file)?,
+        };
+        if is_new {
+            stamps.begin(LogEnd::default(), true)?;
+            identity.write(&*disk)?;
+        }
+        // What was read may have been in the page cache alone.
+        disk.sync_dir("")?;
+        let stamped = stamps.local.reach(incarnation).unwrap_or_default();
+        let elsewhere = stamps.elsewhere.as_ref().and_then(|it| it.reach(incarnation));
+        let custody = Custody {
+            disk,
+            identity,
+            is_new,
+            strict_rejoin: safeguards.strict_rejoin,
+            suspicion: identity.is_restored.then_some(Suspicion::Restored),
+            must_reach: stamped.max(elsewhere.unwrap_or_default()),
+            stamped,
+        };
+        Ok((custody, stamps))
+    }
+
+    pub fn incarnation(&self) -> Incarnation {
+        self.identity.incarnation
+    }
+
+    /// Until [`Custody::judge`], only what is known without the log.
+    pub fn suspicion(&self) -> Option<Suspicion> {
+        self.suspicion
+    }
+
+    /// A log that ends before this batch is damaged, or an old copy.
+    pub fn must_reach(&self) -> BatchNo {
+        self.must_reach
+    }
+
+    /// How far the log went by the directory's own stamp, which goes back with it if it is restored whole.
+    pub fn stamped(&self) -> BatchNo {
+        self.stamped
+    }
+
+    /// Whether this incarnation has made its log. If not, and there is none, nothing is missing.
+    pub fn has_log(&self) -> bool {
+        self.identity.has_log || self.must_reach > BatchNo(0)
+    }
+
+    /// Call once the log durably exists, and before anything is written to it.
+    pub fn note_log(&mut self) -> io::Result<()> {
+        if !self.has_log() {
+            self.identity.has_log = true;
+            self.identity.write(&*self.disk)?;
+        }
+        Ok(())
+    }
+
+    /// Decides whether the disk is known to be current, now that its log has been recovered. Call it
+    /// before any batch is written. After a suspicion `stamps` prove nothing, until they are
+    /// [confirmed](StampFiles::confirm).
+    pub fn judge(&mut self, end: LogEnd, stamps: &mut StampFiles) -> io::Result<Option<Suspicion>> {
+        let incarnation = self.incarnation();
+        if !self.identity.is_restored && stamps.outside().any(|it| it.has_outrun(incarnation, end))
+        {
+            self.identity.is_restored = true;
+            self.identity.write(&*self.disk)?;
+        }
+        // A `stamp_dir` that proves nothing may have replaced one that still proves the disk as it is
+        // now. Only the peers can fence that off, so the stamp in memory is then not enough.
+        let proof = stamps.elsewhere.as_ref().or(stamps.memory.as_ref());
+        let is_proved = !self.strict_rejoin && proof.is_some_and(|it| it.proves(incarnation, end));
+        self.suspicion = match self.identity.is_restored {
+            true => Some(Suspicion::Restored),
+            false => (!is_proved && !self.is_new).then_some(Suspicion::Unproved),
+        };
+        stamps.begin(end, self.suspicion.is_none())?;
+        Ok(self.suspicion)
+    }
+
+    /// Every group has been rejoined, durably.
+    pub fn rejoined(&mut self) -> io::Result<()> {
+        self.suspicion = None;
+        if std::mem::take(&mut self.identity.is_restored) {
+            self.identity.write(&*self.disk)?;
+        }
+        Ok(())
+    }
+}
+
+/// Fails if the directory says that it has another format. It changes nothing.
+pub fn check_format(disk: &dyn Disk) -> Result<(), CustodyError> {
+    match Identity::read(disk, &[]) {
+        Ok(_) | Err(CustodyError::Nameless) => Ok(()),
+        Err(error) => Err(error),
+    }
+}
+
+impl Identity {
+    fn read(disk: &dyn Disk, data: &[&str]) -> Result<Option<Identity>, CustodyError> {
+        let names = disk.list("")?;
+        // Another format's files are left alone even if they were condemned.
+        let is_condemned = names.iter().any(|name| name == CONDEMNED);
+        let bytes = match read_checked(disk, if is_condemned { CONDEMNED } else { IDENTITY }) {
+            Ok(Some(bytes)) => bytes,
+            Ok(None) if !names.iter().any(|name| data.contains(&name.as_str())) => return Ok(None),
+            Err(error) if error.kind() != ErrorKind::InvalidData => return Err(error.into()),
+            Ok(None) | Err(_) => return Err(CustodyError::Nameless),
+        };
+        let input = &mut Decoder(&bytes);
+        match input.array().map(u32::from_le_bytes) {
+            Ok(format) if !(OLDEST_FORMAT..=FORMAT).contains(&format) => {
+                Err(CustodyError::Format(format))
+            }
+            Ok(format) if !is_condemned => {
+                Identity::decode(format, input).map(Some).or(Err(CustodyError::Nameless))
+            }
+            _ => Err(CustodyError::Nameless),
+        }
+    }
+
+    fn decode(format: u32, input: &mut Decoder) -> Result<Identity, Malformed> {
+        let (incarnation, _unused) = (Incarnation(input.fixed()?), input.fixed()?);
+        let is_restored = input.byte()? != 0;
+        let _unused = if input.is_empty() { 0 } else { input.fixed()? };
+        let has_log = !input.is_empty() && input.byte()? != 0;
+        Ok(Identity { format, incarnation, is_restored, has_log })
+    }
+
+    fn write(self, disk: &dyn Disk) -> io::Result<()> {
+        let mut out = FORMAT.to_le_bytes().to_vec();
+        out.fixed(self.incarnation.0);
+        out.fixed(0);
+        out.push(self.is_restored.into());
+        out.fixed(0);
+        out.push(self.has_log.into());
+        write_atomic(disk, IDENTITY, &out)
+    }
+}
+
+/// Durably ends the directory's incarnation. Its files may still be open.
+pub fn condemn(disk: &dyn Disk) -> io::Result<()> {
+    match disk.rename(IDENTITY, CONDEMNED) {
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            if !disk.list("")?.iter().any(|name| name == CONDEMNED) {
+                disk.create(CONDEMNED)?;
+            }
+        }
+        renamed => renamed?,
+    }
+    disk.sync_dir("")
+}

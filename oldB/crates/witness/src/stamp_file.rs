@@ -1,0 +1,213 @@
+//! Files that say how far the log is synced. They are written after each sync, before anything
+//! relies on it, so they never lead the log and never trail an acknowledgement.
+//!
+//! | Where | Synced | What it is for |
+//! |---|---|---|
+//! | The data directory | Never | It tells a damaged last batch from a torn one |
+//! | A tmpfs | No need | It proves the disk current after a restart of the process. No image of a disk holds it |
+//! | `stamp_dir`, if set | Each time | It proves that after a reboot too |
+//!
+//! ```text
+//! two pages, written in turn so that a torn write spares one, all little-endian:
+//! | incarnation: 8 | batch: 8 | XXH3 of both: 8 | the batch's boot: 8 | the running boot: 8 | XXH3 of all: 8 |
+//! ```
+//!
+//! The second half is the proof. It is zero while the disk is in doubt, and formats 3 and 4 lack it.
+//! A batch's number alone would prove too much: a restored log writes the same numbers again, and a
+//! stamp stays behind when its volume moves to another machine.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use flotilla_disk::{Disk, File, PAGE_BYTES};
+use flotilla_types::{BatchNo, Incarnation};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::BootId;
+
+const HALF_BYTES: usize = 24;
+/// The most that a stamp file holds.
+pub const STAMP_FILE_BYTES: u64 = (PAGE_BYTES + 2 * HALF_BYTES) as u64;
+
+/// A file in the root of a disk.
+#[derive(Clone, Debug)]
+pub struct Place {
+    pub disk: Arc<dyn Disk>,
+    pub name: String,
+}
+
+/// Where a log ends. The default is that of an incarnation that has yet to make one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LogEnd {
+    pub batch: BatchNo,
+    pub written_by: BootId,
+    /// The boot that writes any later batch.
+    pub continued_by: BootId,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Page {
+    incarnation: Incarnation,
+    batch: BatchNo,
+    /// Those of a [`LogEnd`], if the disk was known to be current.
+    boots: Option<[BootId; 2]>,
+}
+
+/// All of a node's stamp files. They belong to whoever syncs the log.
+#[derive(Debug)]
+pub struct StampFiles {
+    pub(crate) incarnation: Incarnation,
+    pub(crate) end: LogEnd,
+    pub(crate) is_confirmed: bool,
+    pub(crate) local: StampFile,
+    pub(crate) memory: Option<StampFile>,
+    pub(crate) elsewhere: Option<StampFile>,
+}
+
+impl StampFiles {
+    /// Call it when the log has synced `batch`, and tell nobody so until it has returned.
+    pub fn record(&mut self, batch: BatchNo) -> io::Result<()> {
+        self.end = LogEnd { batch, written_by: self.end.continued_by, ..self.end };
+        self.write()
+    }
+
+    /// The disk is known to be current, so from now on the stamps prove it.
+    pub fn confirm(&mut self) -> io::Result<()> {
+        if std::mem::replace(&mut self.is_confirmed, true) { Ok(()) } else { self.write() }
+    }
+
+    /// The boot that last held the stamp in memory, and so has ended. Ask before the disk is judged.
+    pub fn predecessor(&self) -> Option<BootId> {
+        let pages = self.memory.iter().flat_map(|it| it.pages).flatten();
+        let boots = pages.filter_map(|it| Some((it.batch, it.boots?)));
+        // A boot that has written nothing is later than the one that wrote the batch.
+        Some(boots.max_by_key(|&(batch, [writer, running])| (batch, writer != running))?.1[1])
+    }
+
+    /// Those that no copy of the data directory holds.
+    pub(crate) fn outside(&self) -> impl Iterator<Item = &StampFile> {
+        self.memory.iter().chain(&self.elsewhere)
+    }
+
+    /// Makes every file say that the log ends so, whatever it said before.
+    pub(crate) fn begin(&mut self, end: LogEnd, is_confirmed: bool) -> io::Result<()> {
+        (self.end, self.is_confirmed) = (end, is_confirmed);
+        for file in [&mut self.local].into_iter().chain(&mut self.memory).chain(&mut self.elsewhere)
+        {
+            file.set_back(self.incarnation, end.batch)?;
+        }
+        self.write()
+    }
+
+    fn write(&mut self) -> io::Result<()> {
+        let LogEnd { batch, written_by, continued_by } = self.end;
+        let boots = self.is_confirmed.then_some([written_by, continued_by]);
+        let page = Page { incarnation: self.incarnation, batch, boots };
+        self.local.write(page)?;
+        self.memory.iter_mut().try_for_each(|it| it.write(page))?;
+        self.elsewhere.iter_mut().try_for_each(|it| it.write(page).and_then(|()| it.file.sync()))
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct StampFile {
+    file: Arc<dyn File>,
+    pages: [Option<Page>; 2],
+    next_page: usize,
+}
+
+impl StampFile {
+    /// Creates it, durably and blank, if it is missing.
+    pub fn open(disk: &dyn Disk, name: &str) -> io::Result<StampFile> {
+        let file = match disk.open(name) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                let file = disk.create(name)?;
+                file.write_at(0, &[0; STAMP_FILE_BYTES as usize])?;
+                file.sync()?;
+                disk.sync_dir("")?;
+                file
+            }
+            file => file?,
+        };
+        let pages = [Page::read(&*file, 0)?, Page::read(&*file, 1)?];
+        let [first, second] = pages.map(|page| page.map(|it| it.batch));
+        Ok(StampFile { file, pages, next_page: usize::from(first >= second) })
+    }
+
+    /// How far it says that the log of `incarnation` is synced.
+    pub fn reach(&self, incarnation: Incarnation) -> Option<BatchNo> {
+        self.pages
+            .iter()
+            .flatten()
+            .filter(|it| it.incarnation == incarnation)
+            .map(|it| it.batch)
+            .max()
+    }
+
+    /// Whether a log of `incarnation` that ends so holds everything that the node has acknowledged.
+    pub fn proves(&self, incarnation: Incarnation, end: LogEnd) -> bool {
+        let newest =
+            |it: &&Page| it.incarnation == incarnation && Some(it.batch) == self.reach(incarnation);
+        // A crash may have come between a sync and its stamp.
+        let is_met = |it: &Page| {
+            it.batch <= end.batch && it.boots.is_some_and(|it| it.contains(&end.written_by))
+        };
+        self.pages.iter().flatten().filter(newest).any(is_met)
+    }
+
+    /// Whether the node has run on without the log of `incarnation` that ends so.
+    pub fn has_outrun(&self, incarnation: Incarnation, end: LogEnd) -> bool {
+        self.pages.iter().flatten().any(|it| match it.incarnation == incarnation {
+            true => it.batch > end.batch,
+            // A new incarnation finds its predecessor's stamp, and replaces that before its first batch.
+            false => end.batch > BatchNo(0),
+        })
+    }
+
+    /// Erases it if it speaks of another incarnation, or of a batch after `last`. The older page goes
+    /// first, since alone it would prove an old copy.
+    fn set_back(&mut self, incarnation: Incarnation, last: BatchNo) -> io::Result<()> {
+        if self.pages.iter().flatten().any(|it| it.incarnation != incarnation || it.batch > last) {
+            for number in [self.next_page, 1 - self.next_page] {
+                self.pages[number] = None;
+                self.file.write_at((number * PAGE_BYTES) as u64, &[0; 2 * HALF_BYTES])?;
+                self.file.sync()?;
+            }
+        }
+        Ok(())
+    }
+
+    fn write(&mut self, page: Page) -> io::Result<()> {
+        let number = self.next_page;
+        (self.pages[number], self.next_page) = (Some(page), 1 - number);
+        self.file.write_at((number * PAGE_BYTES) as u64, page.encode().as_flattened())
+    }
+}
+
+impl Page {
+    fn encode(self) -> [[u8; 8]; 6] {
+        let mut fields = [self.incarnation.0, self.batch.0, 0, 0, 0, 0].map(u64::to_le_bytes);
+        fields[2] = xxh3_64(fields[..2].as_flattened()).to_le_bytes();
+        if let Some(boots) = self.boots {
+            [fields[3], fields[4]] = boots.map(|boot| boot.0.to_le_bytes());
+            fields[5] = xxh3_64(fields[..5].as_flattened()).to_le_bytes();
+        }
+        fields
+    }
+
+    /// `None` if it is not legible.
+    fn read(file: &dyn File, number: usize) -> io::Result<Option<Page>> {
+        let mut fields = [[0; 8]; 6];
+        for (half, start) in fields.as_flattened_mut().chunks_mut(HALF_BYTES).zip([0, HALF_BYTES]) {
+            match file.read_at((number * PAGE_BYTES + start) as u64, half) {
+                Err(error) if error.kind() == ErrorKind::UnexpectedEof => half.fill(0),
+                read => read?,
+            }
+        }
+        let [incarnation, batch, _, first, second, _] = fields.map(u64::from_le_bytes);
+        let page =
+            Page { incarnation: Incarnation(incarnation), batch: BatchNo(batch), boots: None };
+        let proof = Page { boots: Some([first, second].map(BootId)), ..page };
+        Ok([proof, page].into_iter().find(|it| it.encode() == fields))
+    }
+}

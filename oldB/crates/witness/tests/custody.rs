@@ -1,0 +1,272 @@
+//! What a data directory says about itself after restarts, restores, power cuts and convictions.
+
+use std::sync::Arc;
+
+use flotilla_disk::{Disk, PAGE_BYTES, SimDisk, read_checked, write_atomic};
+use flotilla_types::BatchNo;
+use flotilla_witness::Suspicion::{Restored, Unproved};
+use flotilla_witness::{
+    BootId, Custody, CustodyError, LogEnd, Place, Safeguards, StampFiles, Suspicion, set_aside,
+};
+
+const DATA: &[&str] = &["log", "state"];
+
+fn open(disk: &Arc<SimDisk>) -> Result<(Custody, StampFiles), CustodyError> {
+    Custody::open(disk.clone(), DATA, &Safeguards::default())
+}
+
+fn place(disk: &Arc<SimDisk>) -> Option<Place> {
+    Some(Place { disk: disk.clone(), name: "stamp".into() })
+}
+
+/// A data directory, with where its log ends and which boot wrote that.
+struct Volume {
+    disk: Arc<SimDisk>,
+    log: (u64, u64),
+}
+
+impl Volume {
+    fn copy(&self) -> Volume {
+        Volume { disk: Arc::new(self.disk.image()), log: self.log }
+    }
+}
+
+struct Machine {
+    volume: Volume,
+    safeguards: Safeguards,
+    boot: u64,
+    process: Option<(Custody, StampFiles)>,
+}
+
+impl Machine {
+    /// One that has written two batches.
+    fn new(seed: u64, stamp_dir: Option<&Arc<SimDisk>>) -> Machine {
+        let volume = Volume { disk: Arc::new(SimDisk::new(seed)), log: (0, 0) };
+        let safeguards = Safeguards { stamp_file: stamp_dir.and_then(place), ..Default::default() };
+        let mut machine = Machine { volume, safeguards, boot: 0, process: None };
+        machine.reboot();
+        assert_eq!(machine.start(), None);
+        (0..2).for_each(|_| machine.write().unwrap());
+        machine
+    }
+
+    fn reboot(&mut self) {
+        self.volume.disk.power_loss();
+        self.safeguards.memory = place(&Arc::new(SimDisk::new(0)));
+    }
+
+    fn try_start(&mut self) -> Result<Option<Suspicion>, CustodyError> {
+        self.boot += 1;
+        let Volume { disk, log: (batch, writer) } = &self.volume;
+        let (batch, written_by, continued_by) =
+            (BatchNo(*batch), BootId(*writer), BootId(self.boot));
+        let (custody, stamps) =
+            self.process.insert(Custody::open(disk.clone(), DATA, &self.safeguards)?);
+        Ok(custody.judge(LogEnd { batch, written_by, continued_by }, stamps)?)
+    }
+
+    fn start(&mut self) -> Option<Suspicion> {
+        self.try_start().unwrap()
+    }
+
+    fn sync_log(&mut self) {
+        self.volume.log = (self.volume.log.0 + 1, self.boot);
+    }
+
+    fn write(&mut self) -> std::io::Result<()> {
+        self.sync_log();
+        self.process.as_mut().unwrap().1.record(BatchNo(self.volume.log.0))
+    }
+
+    fn rejoin(&mut self) {
+        self.write().unwrap();
+        let (custody, stamps) = self.process.as_mut().unwrap();
+        stamps.confirm().and(custody.rejoined()).unwrap();
+    }
+
+    fn must_reach(&self) -> u64 {
+        self.process.as_ref().unwrap().0.must_reach().0
+    }
+}
+
+#[test]
+fn a_restart_of_the_process_is_proved_even_between_a_sync_and_its_stamp() {
+    let mut machine = Machine::new(1, None);
+    for _ in 0..3 {
+        assert_eq!([machine.start(), machine.start()], [None; 2]);
+        machine.sync_log();
+    }
+    machine.safeguards.strict_rejoin = true;
+    assert_eq!(machine.start(), Some(Unproved));
+}
+
+#[test]
+fn after_a_reboot_the_stamp_proves_nothing_until_the_node_has_rejoined() {
+    let mut machine = Machine::new(1, None);
+    machine.reboot();
+    assert_eq!(machine.start(), Some(Unproved));
+    machine.write().unwrap();
+    assert_eq!(machine.start(), Some(Unproved));
+    machine.rejoin();
+    assert_eq!(machine.start(), None);
+}
+
+#[test]
+fn a_volume_that_lacks_one_batch_is_never_proved_however_often_it_is_restored() {
+    let mut machine = Machine::new(1, None);
+    let copy = machine.volume.copy();
+    machine.write().unwrap();
+    machine.volume = copy.copy();
+    assert_eq!(machine.start(), Some(Restored));
+    machine.volume = copy;
+    assert_eq!(machine.start(), Some(Unproved));
+}
+
+#[test]
+fn a_longer_log_from_before_a_restore_is_not_proved() {
+    let mut machine = Machine::new(1, None);
+    let earlier = machine.volume.copy();
+    (0..9).for_each(|_| machine.write().unwrap());
+    let longer = std::mem::replace(&mut machine.volume, earlier);
+    machine.start();
+    machine.rejoin();
+    machine.volume = longer;
+    assert_eq!(machine.start(), Some(Unproved));
+}
+
+#[test]
+fn a_stamp_that_stayed_behind_does_not_prove_a_volume_that_has_run_elsewhere() {
+    let mut machine = Machine::new(1, None);
+    let left_behind = machine.safeguards.memory.clone();
+    machine.reboot();
+    machine.start();
+    machine.rejoin();
+    machine.safeguards.memory = left_behind;
+    assert_eq!(machine.start(), Some(Unproved));
+}
+
+#[test]
+fn an_earlier_incarnations_volume_counts_as_restored() {
+    let mut machine = Machine::new(1, None);
+    let empty = Volume { disk: Arc::new(SimDisk::new(2)), log: (0, 0) };
+    let earlier = std::mem::replace(&mut machine.volume, empty);
+    assert_eq!([machine.start(), machine.start()], [None; 2]);
+    machine.volume = earlier;
+    assert_eq!(machine.start(), Some(Restored));
+}
+
+#[test]
+fn with_a_stamp_file_a_power_cut_at_any_step_raises_no_suspicion_and_claims_no_unsynced_batch() {
+    for (seed, step) in (0..30).flat_map(|seed| (0..30).map(move |step| (seed, step))) {
+        let other = Arc::new(SimDisk::new(!seed));
+        let mut machine = Machine::new(seed, Some(&other));
+        other.cut_power_after(step);
+        while machine.try_start().is_ok() && machine.write().is_ok() {}
+        machine.reboot();
+        other.power_loss();
+
+        assert_eq!(machine.start(), None, "seed {seed}, step {step}");
+        let last = machine.volume.log.0;
+        assert!((last - 1..=last).contains(&machine.must_reach()));
+    }
+}
+
+#[test]
+fn a_restore_that_was_noticed_is_remembered_through_any_power_cut_until_the_node_has_rejoined() {
+    for (seed, step) in (0..30).flat_map(|seed| (0..20).map(move |step| (seed, step))) {
+        let mut machine = Machine::new(seed, None);
+        machine.volume.log.0 -= 1;
+        machine.volume.disk.cut_power_after(step);
+        machine.try_start().ok();
+        machine.volume.disk.power_loss();
+
+        assert_eq!(machine.start(), Some(Restored), "seed {seed}, step {step}");
+        machine.reboot();
+        assert_eq!(machine.start(), Some(Restored));
+        machine.rejoin();
+        assert_eq!(machine.start(), None);
+    }
+}
+
+#[test]
+fn a_stamp_file_exposes_an_image_of_the_machine_and_without_it_nothing_is_proved() {
+    let other = Arc::new(SimDisk::new(2));
+    let mut machine = Machine::new(1, Some(&other));
+    let image = machine.volume.copy();
+    machine.write().unwrap();
+
+    machine.volume = image.copy();
+    machine.reboot();
+    assert_eq!((machine.start(), machine.must_reach()), (Some(Restored), 3));
+    other.remove("stamp").unwrap();
+    machine.volume = image;
+    machine.reboot();
+    assert_eq!(machine.start(), Some(Unproved));
+}
+
+/// The old device goes on proving the disk as it was then, so the peers must fence that off.
+#[test]
+fn a_restart_onto_another_device_for_the_stamp_file_is_not_proved_by_the_stamp_in_memory() {
+    let mut machine = Machine::new(1, Some(&Arc::new(SimDisk::new(2))));
+    assert_eq!(machine.start(), None);
+    machine.safeguards.stamp_file = place(&Arc::new(SimDisk::new(3)));
+    assert_eq!(machine.start(), Some(Unproved));
+    machine.rejoin();
+    assert_eq!(machine.start(), None);
+}
+
+#[test]
+fn a_stamp_file_of_format_4_still_says_how_far_the_log_must_reach_and_proves_nothing() {
+    let other = Arc::new(SimDisk::new(2));
+    let mut machine = Machine::new(1, Some(&other));
+    other.open("stamp").unwrap().write_at(24, &[0; 24]).unwrap();
+    other.truncate("stamp", PAGE_BYTES as u64 + 24);
+    machine.volume.disk.truncate("stamp", 0);
+    machine.reboot();
+    assert_eq!((machine.start(), machine.must_reach()), (Some(Unproved), 2));
+}
+
+#[test]
+fn a_new_incarnation_begins_only_once_the_old_files_are_salvaged_whenever_the_power_is_cut() {
+    for (seed, step) in (0..30).flat_map(|seed| (0..40).map(move |step| (seed, step))) {
+        let disk = Arc::new(SimDisk::new(seed));
+        let old = open(&disk).unwrap().0.incarnation();
+        for name in ["log", "state"] {
+            write_atomic(&*disk, name, b"precious").unwrap();
+        }
+        let reincarnate = || {
+            Custody::reincarnate(disk.clone(), &Safeguards::default(), |incarnation| {
+                set_aside::put(&*disk, "log")?;
+                Ok::<_, CustodyError>(write_atomic(&*disk, "owner", &incarnation.0.to_le_bytes())?)
+            })
+        };
+        flotilla_witness::condemn(&*disk).unwrap();
+        disk.cut_power_after(step);
+        reincarnate().ok();
+        disk.power_loss();
+        if let Err(CustodyError::Nameless) = open(&disk) {
+            reincarnate().unwrap();
+        }
+
+        let (custody, _) = open(&disk).unwrap();
+        assert!(
+            custody.incarnation() != old && custody.suspicion().is_none(),
+            "seed {seed}, step {step}"
+        );
+        assert_eq!(
+            read_checked(&*disk, "owner").unwrap().unwrap(),
+            custody.incarnation().0.to_le_bytes()
+        );
+        let exists = |path: &str| disk.open(path).is_ok();
+        assert!(exists("state") && !exists("log") && exists("set-aside/1-log"));
+    }
+}
+
+#[test]
+fn data_is_never_given_a_new_identity_and_a_later_format_is_refused() {
+    let disk = Arc::new(SimDisk::new(1));
+    disk.create_dir("state").unwrap();
+    assert!(matches!(open(&disk), Err(CustodyError::Nameless)));
+    write_atomic(&*disk, "identity", &[6, 0, 0, 0, 9]).unwrap();
+    assert!(matches!(open(&disk), Err(CustodyError::Format(6))));
+}

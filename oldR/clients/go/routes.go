@@ -1,0 +1,203 @@
+package flotilla
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"flotilla/clients/go/internal/pb"
+)
+
+const (
+	replicasPerShard = 3
+	refreshPause     = 200 * time.Millisecond
+	fetchLimit       = 3 * time.Second
+	// stagger is the head start that each seed has over the next.
+	stagger = 50 * time.Millisecond
+	// Each seed is then asked on a second connection, which a load balancer may send elsewhere.
+	secondTryAfter = time.Second
+)
+
+// routes say where the shards are. They are hints: stale ones cost a redirect, never a wrong answer.
+type routes struct {
+	*pb.RoutesReply
+	addrs  map[uint32]string // By node id.
+	starts []start           // In order of token. Empty if all ranges are equal.
+}
+
+// A start is where a shard's range of tokens begins.
+type start struct{ token, shard uint32 }
+
+func newRoutes(reply *pb.RoutesReply) (*routes, error) {
+	count, equal := int(reply.ShardCount), uint64(reply.EqualShards)
+	if equal == 0 || count != int(equal)+len(reply.FirstTokens) {
+		return nil, errors.New("the routes lack token ranges; is the server an older version?")
+	}
+	if len(reply.Replicas) != replicasPerShard*count {
+		return nil, fmt.Errorf("the routes have %d replicas for %d shards", len(reply.Replicas), count)
+	}
+	r := &routes{RoutesReply: reply, addrs: map[uint32]string{}}
+	for _, node := range reply.Nodes {
+		r.addrs[node.Id] = node.Addr
+	}
+	if len(reply.FirstTokens) > 0 {
+		for id := range equal {
+			r.starts = append(r.starts, start{uint32((id<<32 + equal - 1) / equal), uint32(id)})
+		}
+		for _, token := range reply.FirstTokens {
+			r.starts = append(r.starts, start{token, uint32(len(r.starts))})
+		}
+		slices.SortFunc(r.starts, func(a, b start) int { return cmp.Compare(a.token, b.token) })
+	}
+	return r, nil
+}
+
+func (r *routes) shardOf(partition string) int {
+	token := xxh3.HashString(partition) >> 32
+	if len(r.starts) == 0 {
+		return int(token * uint64(r.EqualShards) >> 32)
+	}
+	next := sort.Search(len(r.starts), func(i int) bool { return uint64(r.starts[i].token) > token })
+	return int(r.starts[next-1].shard)
+}
+
+func (r *routes) preferredLeader(shard int) string {
+	return r.addrs[r.Replicas[shard*replicasPerShard]]
+}
+
+// replicas returns the address of the preferred leader, and then those of its successors.
+func (r *routes) replicas(shard int) (addrs []string) {
+	for _, node := range r.Replicas[shard*replicasPerShard:][:replicasPerShard] {
+		if addr, known := r.addrs[node]; known {
+			addrs = append(addrs, addr)
+		}
+	}
+	return addrs
+}
+
+// namesRemovedNode reports whether a replica has no address. The shard is then somewhere that the routes do not say.
+func (r *routes) namesRemovedNode(shard int) bool {
+	return slices.ContainsFunc(r.Replicas[shard*replicasPerShard:][:replicasPerShard], func(node uint32) bool {
+		return node != 0 && r.addrs[node] == ""
+	})
+}
+
+func (r *routes) advertises(addr string) bool {
+	return slices.ContainsFunc(r.Nodes, func(node *pb.NodeAddress) bool { return node.Addr == addr })
+}
+
+// discover asks all the seeds until one answers, time runs out, or all have refused for good.
+func (c *Client) discover(ctx context.Context) (*routes, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
+	defer cancel()
+	found, failed := make(chan *routes, 2*len(c.seeds)), make(chan error, len(c.seeds))
+	keepAsking := func(seed string, pause time.Duration) error {
+		last := unanswered(errSilent)
+		for ; !isFinal(last) && sleep(ctx, pause); pause = refreshPause {
+			fresh, failure := c.fetchRoutes(ctx, seed)
+			if failure == nil {
+				found <- fresh
+				<-ctx.Done()
+			} else if ctx.Err() == nil {
+				last = failure
+			}
+		}
+		return errorFrom(seed, last)
+	}
+	for i, seed := range c.seeds {
+		go func() { failed <- keepAsking(seed, stagger*time.Duration(i)) }()
+		go keepAsking(seed, stagger*time.Duration(i)+secondTryAfter)
+	}
+	var errs []error
+	for range c.seeds {
+		select {
+		case fresh := <-found:
+			return fresh, nil
+		case err := <-failed:
+			errs = append(errs, err)
+		}
+	}
+	return nil, fmt.Errorf("flotilla: connecting: %w", errors.Join(errs...))
+}
+
+// keepRoutesFresh ignores failures: routes that stay stale are noted again.
+func (c *Client) keepRoutesFresh() {
+	for sleep(c.ctx, refreshPause) {
+		select {
+		case <-c.staleRoutes:
+		case <-c.ctx.Done():
+			return
+		}
+		var source string
+		c.locked(func() {
+			addrs := slices.AppendSeq(slices.Clone(c.seeds), maps.Values(c.routes.addrs))
+			source = addrs[rand.IntN(len(addrs))]
+			if l := pick(c.answering()); l != nil {
+				source = l.addr
+			}
+		})
+		if fresh, failure := c.fetchRoutes(c.ctx, source); failure == nil {
+			c.locked(func() { c.adopt(fresh) })
+		}
+	}
+}
+
+func (c *Client) fetchRoutes(ctx context.Context, addr string) (*routes, *pb.Error) {
+	conn, err := c.dial(addr, new(atomic.Int64))
+	if err != nil {
+		return nil, unanswered(err)
+	}
+	defer conn.Close()
+	ctx, cancel := context.WithTimeout(c.withHeaders(ctx), fetchLimit)
+	defer cancel()
+	var trailer metadata.MD
+	reply, err := pb.NewStoreClient(conn).Routes(ctx, &pb.RoutesRequest{}, grpc.Trailer(&trailer))
+	if err != nil {
+		return nil, failureOf(err, trailer)
+	}
+	fresh, err := newRoutes(reply)
+	if err != nil {
+		return nil, &pb.Error{Outcome: pb.Error_NOT_APPLIED, Reason: pb.Error_INVALID, Message: err.Error()}
+	}
+	return fresh, nil
+}
+
+// adopt takes routes if they are newer. They say where a shard is going: its leader serves until it
+// gets there, and then redirects, so the guesses stay.
+func (c *Client) adopt(fresh *routes) {
+	old := c.routes
+	if c.admitEpoch(fresh.Epoch) != nil || fresh.Version <= old.Version {
+		return
+	}
+	c.routes = fresh
+	for addr, l := range c.links {
+		if !fresh.advertises(addr) && !slices.Contains(c.seeds, addr) {
+			delete(c.links, addr)
+			l.close()
+		}
+	}
+	maps.DeleteFunc(c.leaders, func(_ int, addr string) bool { return c.links[addr] == nil })
+
+	// If the shards have changed, the calls of one search may now have different leaders.
+	if fresh.EqualShards != old.EqualShards || !slices.Equal(fresh.FirstTokens, old.FirstTokens) {
+		for _, k := range c.calls {
+			k.shard = fresh.shardOf(k.partition)
+		}
+		searches := c.searches
+		c.searches = map[int]*search{}
+		for _, s := range searches {
+			c.release(s)
+		}
+	}
+}

@@ -1,0 +1,173 @@
+"""The same operations, for threads that block."""
+
+import asyncio
+import functools
+import os
+import threading
+import weakref
+from collections.abc import AsyncGenerator, Callable, Coroutine, Generator, Sequence
+from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
+
+from .async_client import AsyncClient
+from .batch import Data
+from .errors import CLOSED, Error
+from .results import Item, Record, Trimmed
+from .rpc import File
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+
+class Job(Generic[T]):
+    """Work that a thread waits for. It costs a quarter less than `run_coroutine_threadsafe`."""
+
+    task: asyncio.Task[T]
+
+    def __init__(self, work: Coroutine[Any, Any, T]):
+        self.work, self.running = work, threading.Lock()
+        self.running.acquire()
+
+    def start(self, loop: asyncio.AbstractEventLoop) -> None:
+        self.task = loop.create_task(self.work)
+        self.task.add_done_callback(lambda _: self.running.release())
+
+
+class Runner:
+    """An event loop on a thread of its own, and the client that lives on it."""
+
+    def __init__(self, client: AsyncClient):
+        self.client, self.loop = client, asyncio.new_event_loop()
+        self.lock, self.closing = threading.Lock(), self.loop.create_future()
+        self.is_closed, self.jobs = False, list[Job[Any]]()
+        self.pid = os.getpid()  # The child of a fork lacks the thread, and may find the lock held.
+        self.thread = threading.Thread(target=self.serve, name="flotilla", daemon=True)
+        self.thread.start()
+
+    def serve(self) -> None:
+        self.loop.run_until_complete(self.closing)
+        self.loop.run_until_complete(self.client.close())
+        if callers := asyncio.all_tasks(self.loop):  # Each is about to hear of the closing.
+            self.loop.run_until_complete(asyncio.wait(callers))
+        self.loop.run_until_complete(self.loop.shutdown_asyncgens())
+        self.loop.close()
+
+    def start_jobs(self) -> None:
+        with self.lock:
+            jobs, self.jobs = self.jobs, []
+        for job in jobs:
+            job.start(self.loop)
+
+    def run(self, work: Coroutine[Any, Any, T]) -> T:
+        if os.getpid() != self.pid:
+            work.close()
+            raise Error(CLOSED[0], "the client was made before a fork; make another")
+        job = Job(work)
+        with self.lock:
+            if self.is_closed:
+                work.close()
+                raise Error(*CLOSED)
+            self.jobs.append(job)
+            if len(self.jobs) == 1:
+                self.loop.call_soon_threadsafe(self.start_jobs)
+        try:
+            job.running.acquire()
+        except BaseException:  # Ctrl-C, say.
+            with self.lock:
+                if not self.is_closed:
+                    self.loop.call_soon_threadsafe(lambda: job.task.cancel())
+            raise
+        return job.task.result()
+
+    def iterate(self, source: AsyncGenerator[T, None]) -> Generator[T, None, None]:
+        """Once it is dropped, the loop closes `source`."""
+
+        async def advance() -> T | None:
+            return await anext(source, None)
+
+        while (item := self.run(advance())) is not None:
+            yield item
+
+    def close(self) -> None:
+        if os.getpid() != self.pid:
+            return
+        with self.lock:
+            was_closed, self.is_closed = self.is_closed, True
+        if not was_closed:
+            self.loop.call_soon_threadsafe(self.closing.set_result, None)
+
+
+def blocking(
+    method: Callable[Concatenate[AsyncClient, P], Coroutine[Any, Any, T]],
+) -> Callable[Concatenate["Client", P], T]:
+    @functools.wraps(method)
+    def wait(self: "Client", /, *args: P.args, **options: P.kwargs) -> T:
+        return self._runner.run(method(self._runner.client, *args, **options))
+
+    return wait
+
+
+class Client:
+    """An `AsyncClient`, with the same arguments, on a background thread. It connects at once.
+
+    Safe to share among threads, whose calls then share messages.
+    """
+
+    def __init__(
+        self,
+        addrs: str | Sequence[str] = "127.0.0.1:7400",
+        *,
+        timeout: float = 10,
+        tls_ca: File = None,
+        tls_cert: File = None,
+        tls_key: File = None,
+        token: str | None = None,
+    ):
+        client = AsyncClient(
+            addrs, timeout=timeout, tls_ca=tls_ca, tls_cert=tls_cert, tls_key=tls_key, token=token
+        )
+        self._runner = Runner(client)
+        weakref.finalize(self, self._runner.close)
+        try:
+            self._runner.run(client.connect())
+        except BaseException:
+            self.close()
+            raise
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Calls in progress, and later ones, raise an `Error` whose reason is "CLOSED"."""
+        self._runner.close()
+        self._runner.thread.join()
+
+    write = blocking(AsyncClient.write)
+    put = blocking(AsyncClient.put)
+    delete = blocking(AsyncClient.delete)
+    increment = blocking(AsyncClient.increment)
+    append = blocking(AsyncClient.append)
+    trim = blocking(AsyncClient.trim)
+    set_max_age = blocking(AsyncClient.set_max_age)
+    get = blocking(AsyncClient.get)
+    read = blocking(AsyncClient.read)
+
+    # These cross between the threads a page at a time.
+
+    def scan(
+        self, partition: Data, prefix: Data = b"", *, start: Data = b"", end: Data | None = None
+    ) -> Generator[Item, None, None]:
+        """See `AsyncClient.scan`."""
+        for page in self._runner.iterate(self._runner.client._pages(partition, prefix, start, end)):
+            yield from page
+
+    def follow(
+        self, partition: Data, log: Data, start: int = 0, *, heartbeats: bool = False
+    ) -> Generator[Record | Trimmed | None, None, None]:
+        """See `AsyncClient.follow`."""
+        for batch in self._runner.iterate(self._runner.client._batches(partition, log, start)):
+            yield from batch
+            if heartbeats and not batch:
+                yield None

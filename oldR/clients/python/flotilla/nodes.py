@@ -1,0 +1,93 @@
+"""What the client knows of the cluster: the routes, each shard's likely leader, and the links."""
+
+import random
+from collections.abc import Sequence
+from time import monotonic
+
+from .call import PATIENCE
+from .link import Link, Owner
+from .routes import Routes
+from .rpc import Dialer
+
+
+class Nodes:
+    def __init__(self, routes: Routes, seeds: Sequence[str], dialer: Dialer, owner: Owner):
+        self.routes, self.seeds, self.dialer, self.owner = routes, list(seeds), dialer, owner
+        self.leaders: dict[int, str] = {}  # The address that last served each shard.
+        self.links: dict[str, Link] = {}  # Dialled on first use.
+
+    def leader(self, shard: int) -> str:
+        """The best guess, or "" if the routes give no address."""
+        if not (addr := self.leaders.get(shard)):
+            addr = self.leaders[shard] = next(iter(self.routes.replicas(shard)), "")
+        return addr
+
+    def usable(self, addr: str) -> Link | None:
+        """The link to an address, dialled if need be, unless the node is lost."""
+        if not (link := self.links.get(addr)):
+            if not addr:
+                return None
+            link = self.links[addr] = Link(addr, self.dialer, self.owner)
+        if link.lost:
+            link.wanted.set()
+            return None
+        return link
+
+    def answering(self) -> list[Link]:
+        return [link for link in self.links.values() if link.is_answering]
+
+    def has_replica_out_of_reach(self, shard: int, now: float) -> bool:
+        """Whether the shard may have a leader that only other nodes can reach."""
+        links = map(self.links.get, self.routes.replicas(shard))
+        is_out = any(link and link.is_out_of_reach(now) for link in links)
+        return is_out or self.routes.names_removed_node(shard)
+
+    def next_stop(self, shard: int, turn: int) -> tuple[Link | None, int]:
+        """Whom a search asks after `turn`: the replicas in a circle, and last a gateway."""
+        # All are dialled at once, so that the silent ones are waited for together.
+        usable = [self.usable(addr) for addr in self.routes.replicas(shard)]
+        for _ in range(len(usable) + 1):
+            turn = (turn + 1) % (len(usable) + 1)
+            if stop := usable[turn] if turn < len(usable) else self.gateway(shard):
+                return stop, turn
+        return None, turn
+
+    def gateway(self, shard: int) -> Link | None:
+        """A node or seed that holds no replica and could forward the calls, if that may help."""
+        if not self.has_replica_out_of_reach(shard, monotonic()):
+            return None
+        replicas = self.routes.replicas(shard)
+        answering = [link for link in self.answering() if link.addr not in replicas]
+        if sound := [link for link in answering if not link.is_failing]:
+            return random.choice(sound)
+        for addr in *self.seeds, self.any_addr():
+            self.usable(addr)
+        return random.choice(answering) if answering else None
+
+    def any_addr(self) -> str:
+        return random.choice([*self.seeds, *self.routes.advertised])
+
+    def on_failed(self, link: Link, now: float) -> None:
+        """A call found no majority there, or was left unanswered."""
+        link.failed = now
+        # An address that no node advertises may lead to many, and a new connection may do better.
+        if now >= link.served + PATIENCE / 2 and link.addr not in self.routes.advertised:
+            link.served = now
+            link.hang_up("it serves no shard")
+
+    def describe_lost(self, shard: int) -> str:
+        """Names the shard's replicas and the seeds that cannot be reached, for an error's text."""
+        links = map(self.links.get, dict.fromkeys(self.routes.replicas(shard) + self.seeds[:3]))
+        tried = ", ".join(f"{link.addr} ({link.lost})" for link in links if link and link.lost)
+        return tried and f"cannot reach {tried}"
+
+    def adopt(self, routes: Routes) -> list[Link]:
+        """Returns the links to addresses that have left the cluster.
+
+        Routes say where a shard is going. Its leader serves until it gets there, and then
+        redirects, so the guesses stay.
+        """
+        self.routes = routes
+        known = routes.advertised.union(self.seeds)
+        self.leaders = {shard: addr for shard, addr in self.leaders.items() if addr in known}
+        return [self.links.pop(addr) for addr in self.links.keys() - known]

@@ -1,0 +1,161 @@
+//! `flotilla cert`: works on a directory of files, and never talks to a cluster.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use flotilla_security::{ACCESS_FILE, AccessFile, Authority, Role, User, client_files};
+
+use crate::exit::Failure;
+use crate::options::parse_duration;
+
+pub const EXAMPLE: &str = "\
+Example:
+  flotilla cert ca
+  flotilla cert client ops --role admin
+  flotilla cert token chat --role write --prefix chat/ > chat.token
+  flotilla cert node --host db1.example.com --out db1
+
+Start each node with `--certs db1` and so on. When access.toml changes, copy it to every node.";
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make the authority that signs the others: ca.crt, ca.key and an empty access.toml
+    Ca {
+        #[command(flatten)]
+        home: Home,
+        #[arg(long, default_value = "10years", value_parser = parse_duration)]
+        lifetime: Duration,
+    },
+    /// Make or renew a node's certificate: node.crt and node.key
+    Node {
+        /// The node's names and IP addresses, which browsers and other gRPC clients check
+        #[arg(long, value_name = "HOST,...", value_delimiter = ',', required = true)]
+        host: Vec<String>,
+        /// Write all that the node needs to this directory, and so leave ca.key behind
+        #[arg(long, value_name = "DIR")]
+        out: Option<PathBuf>,
+        #[command(flatten)]
+        home: Home,
+        #[arg(long, default_value = "2years", value_parser = parse_duration)]
+        lifetime: Duration,
+    },
+    /// Make or renew a user's certificate: client.NAME.crt and client.NAME.key
+    Client {
+        #[command(flatten)]
+        user: UserArgs,
+        #[arg(long, default_value = "1year", value_parser = parse_duration)]
+        lifetime: Duration,
+    },
+    /// Print a new token for a user. Only its hash is kept
+    Token(UserArgs),
+    /// Remove a user, and so shut out all of its tokens and certificates
+    Revoke {
+        name: String,
+        #[command(flatten)]
+        home: Home,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Home {
+    /// Where the authority and access.toml are
+    #[arg(long, env = "FLOTILLA_CERTS", default_value = "certs")]
+    dir: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct UserArgs {
+    #[arg(value_parser = parse_name)]
+    name: String,
+    /// For a new user: read, write or admin. Each includes those before it
+    #[arg(long)]
+    role: Option<Role>,
+    /// Limit the role to partitions that start with this. May be repeated
+    #[arg(long, requires = "role")]
+    prefix: Vec<String>,
+    /// Allow no partition at all, as for a user that only watches status and metrics
+    #[arg(long, requires = "role", conflicts_with = "prefix")]
+    no_data: bool,
+    #[command(flatten)]
+    home: Home,
+}
+
+pub fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Ca { home: Home { dir }, lifetime } => {
+            Authority::create(&dir, lifetime)?;
+            eprintln!("made an authority in {}; keep its ca.key off the nodes", dir.display());
+        }
+        Command::Node { host, out, home: Home { dir }, lifetime } => {
+            let out = out.as_deref().unwrap_or(&dir);
+            open_authority(&dir)?.issue_node(out, &host, lifetime)?;
+            if out != dir {
+                AccessFile::load(&dir)?.save(out)?;
+            }
+            eprintln!("start the node with --certs {}", out.display());
+        }
+        Command::Client { user, lifetime } => {
+            let (dir, name) = (&user.home.dir, &user.name);
+            let authority = open_authority(dir)?;
+            user.enrol(|_| ())?;
+            authority.issue_client(dir, name, lifetime)?;
+            let (certificate, key) = client_files(dir, name);
+            eprintln!("use --tls-cert {} --tls-key {}", certificate.display(), key.display());
+        }
+        Command::Token(user) => println!("{}", user.enrol(User::add_token)?.reveal()),
+        Command::Revoke { name, home: Home { dir } } => {
+            let unknown = || Failure::NotFound("there is no such user".into());
+            edit_users(&dir, |access| Ok(access.users.remove(&name).ok_or_else(unknown)?))?;
+            let file = dir.join(ACCESS_FILE);
+            eprintln!("each node shuts {name} out once it has a copy of {}", file.display());
+        }
+    }
+    Ok(())
+}
+
+fn open_authority(dir: &Path) -> anyhow::Result<Authority> {
+    Authority::open(dir).context("no usable authority (see --dir, and `flotilla cert ca`)")
+}
+
+impl UserArgs {
+    /// Adds the user if it is new. It never changes the rights of one that is not.
+    fn enrol<T>(&self, change: impl FnOnce(&mut User) -> T) -> anyhow::Result<T> {
+        let everything = self.prefix.is_empty() && !self.no_data;
+        let prefixes = if everything { vec![String::new()] } else { self.prefix.clone() };
+        let name = &self.name;
+        edit_users(&self.home.dir, |access| {
+            if let Some(role) = self.role {
+                let new = || User::new(role, prefixes.clone());
+                let user = access.users.entry(name.clone()).or_insert_with(new);
+                if (user.role, &user.prefixes) != (role, &prefixes) {
+                    bail!(Failure::Usage(format!(
+                        "{name} has other rights already. Leave out --role, or edit {ACCESS_FILE}"
+                    )));
+                }
+            }
+            let unknown = || Failure::Usage(format!("{name} is a new user, and needs a --role"));
+            Ok(change(access.users.get_mut(name).ok_or_else(unknown)?))
+        })
+    }
+}
+
+/// Under a lock, so that of two commands at once neither undoes the other's revocation.
+fn edit_users<T>(
+    dir: &Path,
+    edit: impl FnOnce(&mut AccessFile) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    let lock = std::fs::File::open(dir).and_then(|dir| dir.lock().map(|()| dir));
+    let _lock = lock.with_context(|| format!("cannot use {}", dir.display()))?;
+    let mut access = AccessFile::load(dir)?;
+    let result = edit(&mut access)?;
+    access.save(dir)?;
+    Ok(result)
+}
+
+/// It becomes part of a file's name.
+fn parse_name(name: &str) -> Result<String, &'static str> {
+    let plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "-_.@".contains(c));
+    let sound = plain && (1..=64).contains(&name.len());
+    sound.then(|| name.into()).ok_or("a name is 1 to 64 letters, digits and the signs -_.@")
+}

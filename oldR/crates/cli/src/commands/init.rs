@@ -1,0 +1,37 @@
+//! `flotilla init`: founds a cluster on nodes that are running and belong to none.
+
+use flotilla_control::InitOptions;
+use flotilla_placement::{DEFAULT_NEIGHBOURS, MAX_SHARDS};
+use serde_json::json;
+
+use crate::ClientOptions;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// How many shards the cluster has, for ever
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=i64::from(MAX_SHARDS)))]
+    shards: u32,
+
+    /// Wait until this many nodes have been found
+    #[arg(long, default_value_t = 1)]
+    nodes: usize,
+
+    /// How many other nodes each node shares shards with
+    #[arg(long, default_value_t = DEFAULT_NEIGHBOURS)]
+    neighbours: usize,
+
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let Args { shards, nodes, neighbours: max_neighbours, client } = args;
+    let (addrs, timeout) = (client.addr.clone(), client.timeout);
+    let options =
+        InitOptions { addrs, shards, nodes, max_neighbours, timeout, dialer: client.dialer() };
+    let flotilla_control::Founded { cluster, nodes } = flotilla_control::init(&options).await?;
+    client.print(
+        &json!({ "cluster": cluster.to_string(), "shards": shards, "nodes": nodes }),
+        format_args!("founded cluster {cluster}: {shards} shards on {nodes} nodes"),
+    )
+}

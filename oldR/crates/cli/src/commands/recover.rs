@@ -1,0 +1,199 @@
+//! `flotilla recover`: gives up on lost replicas, so that their shards can serve again.
+
+use std::collections::BTreeSet;
+use std::fmt::Write;
+
+use flotilla_control::{Recovery, Rescue};
+use flotilla_types::{Epoch, NodeId, ShardId};
+use serde_json::{Value, json};
+
+use crate::ClientOptions;
+use crate::exit::Failure;
+
+/// More shards than this are only counted. `--json` lists them all.
+const LISTED_SHARDS: usize = 20;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Ids of nodes that are gone for good. Not needed for a node that is back with an empty, old or damaged disk
+    #[arg(long, value_name = "NODE,...", value_delimiter = ',')]
+    lost: Vec<u32>,
+
+    /// Only say what would be done, and what may be lost
+    #[arg(long, conflicts_with = "accept_data_loss")]
+    dry_run: bool,
+
+    /// Do it. Acknowledged writes may be lost
+    #[arg(long)]
+    accept_data_loss: bool,
+
+    /// Also rescue a shard whose later entries another node holds, but has failed to hand over within
+    /// the timeout. The writes in them are lost
+    #[arg(long)]
+    abandon_later_entries: bool,
+
+    /// Begin this epoch or a later one. If the nodes were restored from copies that are older than an
+    /// earlier recovery, give one above the epoch that that one printed
+    #[arg(long, default_value_t = 0, hide_default_value = true)]
+    epoch: u16,
+
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    if !args.dry_run && !args.accept_data_loss {
+        let advice =
+            "recover can lose acknowledged writes: pass --dry-run, and then --accept-data-loss";
+        return Err(Failure::Usage(advice.into()).into());
+    }
+    let lost = args.lost.into_iter().map(NodeId).collect();
+    let mut recovery = Recovery::plan(&args.client.dialer(), &args.client.addr, lost).await?;
+    recovery.may_abandon_loans = args.abandon_later_entries;
+    let epoch = match args.accept_data_loss {
+        true => Some(recovery.carry_out(Epoch(args.epoch), args.client.timeout).await?),
+        false => None,
+    };
+    let outcome = match epoch {
+        Some(epoch) => {
+            let end = if recovery.waiting.is_empty() { "\nDone." } else { "" };
+            format!("new versions and positions are in epoch {epoch}{end}")
+        }
+        None => "This was a dry run: nothing has changed.".into(),
+    };
+    let waiting =
+        recovery.waiting.iter().map(|(shard, nodes)| json!({ "shard": shard, "nodes": nodes }));
+    let resumed =
+        recovery.excused.iter().map(|(shard, nodes)| json!({ "shard": shard, "nodes": nodes }));
+    let value = json!({
+        "dry_run": args.dry_run,
+        "epoch": epoch,
+        "removed": recovery.lost,
+        "rescued": recovery.rescues.iter().map(to_json).collect::<Vec<_>>(),
+        "resumed": resumed.collect::<Vec<_>>(),
+        "waiting": waiting.collect::<Vec<_>>(),
+        "unreadable": recovery.unreadable,
+    });
+    // What was lost must be told even if some shards are left down.
+    let printed = args.client.print(&value, describe(&recovery)? + &outcome);
+    let awaited: BTreeSet<_> =
+        recovery.waiting.iter().flat_map(|it| &it.1).map(|it| it.0).collect();
+    anyhow::ensure!(
+        args.dry_run || awaited.is_empty(),
+        "{} shards were left down, since nodes {:?} did not answer. Bring those back, or switch them \
+         off for good and add them to --lost. Then run this again: the shards may not resume without it",
+        recovery.waiting.len(),
+        Vec::from_iter(awaited)
+    );
+    printed
+}
+
+fn to_json(&Rescue { shard, node, survivor }: &Rescue) -> Value {
+    json!({
+        "shard": if shard == ShardId::DIRECTORY { json!("directory") } else { json!(shard) },
+        "node": node,
+        "empty": survivor.is_none(),
+        "last_term": survivor.map(|end| end.last_term),
+        "last_index": survivor.map(|end| end.last_index),
+        "quarantined": survivor.map(|it| it.quarantined),
+        "diverged": survivor.map(|it| it.diverged),
+        "passed_over": survivor.and_then(|it| it.passed_over),
+    })
+}
+
+fn describe(recovery: &Recovery) -> Result<String, std::fmt::Error> {
+    let mut text = String::new();
+    for node in &recovery.lost {
+        writeln!(text, "node {node} is removed from the cluster, and its disk must never return")?;
+    }
+    let (directory, shards): (Vec<&Rescue>, Vec<_>) =
+        recovery.rescues.iter().partition(|rescue| rescue.shard == ShardId::DIRECTORY);
+    for Rescue { node, .. } in directory {
+        writeln!(
+            text,
+            "the directory carries on at node {node}, from the newest map that any node has"
+        )?;
+    }
+    for Rescue { shard, node, survivor } in shards.iter().take(LISTED_SHARDS) {
+        match survivor {
+            Some(end) => writeln!(
+                text,
+                "shard {shard} carries on from node {node}: writes after entry {} of term {} are lost, if any",
+                end.last_index, end.last_term
+            )?,
+            None => writeln!(text, "shard {shard} has no replica left: ALL its data is lost")?,
+        }
+    }
+    if shards.len() > LISTED_SHARDS {
+        writeln!(text, "and {} more, which --json lists", shards.len() - LISTED_SHARDS)?;
+    }
+    for (shard, nodes) in recovery.excused.iter().take(LISTED_SHARDS) {
+        writeln!(
+            text,
+            "shard {shard} resumes with the replicas that are left, as node {} stops waiting for the \
+             others: writes are lost only if one of these disks is an old copy",
+            nodes[0]
+        )?;
+    }
+    if recovery.excused.len() > LISTED_SHARDS {
+        writeln!(text, "and {} more, which --json lists", recovery.excused.len() - LISTED_SHARDS)?;
+    }
+    describe_doubts(recovery, &mut text)?;
+    let emptied = shards.iter().filter(|rescue| rescue.survivor.is_none()).count();
+    let survived = shards.len() - emptied + recovery.excused.len();
+    writeln!(
+        text,
+        "in all, {survived} shards may lose their latest writes, and {emptied} lose everything"
+    )?;
+    if let Some((shard, nodes)) = recovery.waiting.first() {
+        let (count, node) = (recovery.waiting.len(), nodes[0]);
+        writeln!(
+            text,
+            "{count} shards are left waiting for nodes that may return, as shard {shard} is for node {node}"
+        )?;
+    }
+    Ok(text)
+}
+
+/// What the operator may want to copy away first.
+fn describe_doubts(recovery: &Recovery, text: &mut String) -> std::fmt::Result {
+    let proviso = if recovery.may_abandon_loans { " and can be fetched" } else { "" };
+    for Rescue { shard, survivor, .. } in &recovery.rescues {
+        if survivor.is_some_and(|it| it.diverged) {
+            writeln!(
+                text,
+                "shard {shard} has only a copy that the scrub found to differ: some of its data is wrong"
+            )?;
+        }
+        if let Some(other) = recovery.lenders[shard].last().map(|it| it.node) {
+            writeln!(
+                text,
+                "shard {shard} has a later log on node {other}, which is damaged or lacks committed \
+                 entries: what only that one holds is kept if it follows on{proviso}, and is otherwise lost"
+            )?;
+        } else if let Some(other) = survivor.and_then(|it| it.passed_over) {
+            writeln!(
+                text,
+                "shard {shard} has a later log on node {other}, which is damaged or lacks committed \
+                 entries: what only that one holds is lost"
+            )?;
+        }
+    }
+    let survivors = recovery.rescues.iter().filter_map(|rescue| rescue.survivor);
+    let quarantined = survivors.filter(|it| it.quarantined).count();
+    if quarantined > 0 {
+        writeln!(
+            text,
+            "{quarantined} of these replicas are on disks that are old or damaged. If such a node served \
+             clients before it was found out, a replica that is passed over may hold other writes, \
+             which are lost"
+        )?;
+    }
+    for node in recovery.unreadable.iter().filter(|_| !recovery.rescues.is_empty()) {
+        writeln!(
+            text,
+            "node {node} has files that could not be read: they are not used, and stay in its set-aside/"
+        )?;
+    }
+    Ok(())
+}

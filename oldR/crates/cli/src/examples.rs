@@ -1,0 +1,47 @@
+//! The examples that end each command's `--help`. A test parses every one.
+
+use clap::Command;
+
+/// The commands that are not here have examples of their own, within a longer explanation.
+#[rustfmt::skip]
+const EXAMPLES: &[(&str, &[&str])] = &[
+    ("put", &["lobby topic 'Small boats'", "lobby owner ada --if-absent", "lobby topic Ships --if-version 7"]),
+    ("get", &["lobby topic", "lobby topic --json --addr 10.0.0.1:7400,10.0.0.2:7400"]),
+    ("delete", &["lobby topic", "lobby owner --if-version 8"]),
+    ("scan", &["lobby --prefix member/", "lobby --start a --end n --limit 100"]),
+    ("increment", &["lobby visitors", "lobby credit 25"]),
+    ("append", &["lobby messages 'ada: hello'"]),
+    ("read", &["lobby messages --latest 10", "lobby messages --from 120 --limit 50"]),
+    ("follow", &["lobby messages --latest 10", "lobby messages --from 120 --json"]),
+    ("trim", &["lobby messages --before 120"]),
+    ("max-age", &["lobby messages 7days", "--prefix room/ messages 30days", "--prefix room/"]),
+    ("local", &["--dir /tmp/three", "--dir /tmp/nine --nodes 9 --racks 3 --shards 390"]),
+    ("init", &["--shards 64", "--shards 4000 --nodes 30 --addr 10.0.0.1:7400 --timeout 2m"]),
+    ("status", &["--addr 10.0.0.1:7400", "--json"]),
+    ("locate", &["lobby"]),
+    ("drain", &["7", "10.0.0.4:7400 10.0.0.5:7400"]),
+    ("resume", &["7"]),
+    ("decommission", &["4 5 6", "4 --no-wait"]),
+    ("recover", &["--lost 4,9 --dry-run", "--lost 4,9 --accept-data-loss"]),
+    ("backup", &["/backups/monday", "/backups/monday --rate 200MiB"]),
+    ("restore", &["/backups/monday --verify-only", "/backups/monday --addr 10.0.1.1:7400"]),
+    ("inspect", &["/var/lib/flotilla", "/var/lib/flotilla --records --from 1200"]),
+    ("bench", &["--workload chat --rate 20000 --report chat.html", "--workload puts --find-rate"]),
+    ("completions", &[
+        "bash > ~/.local/share/bash-completion/completions/flotilla",
+        "zsh > ~/.zfunc/_flotilla",
+        "fish > ~/.config/fish/completions/flotilla.fish",
+    ]),
+];
+
+pub fn add_to(cli: Command) -> Command {
+    cli.mut_subcommands(|command| {
+        let Some((name, examples)) = EXAMPLES.iter().find(|it| it.0 == command.get_name()) else {
+            return command;
+        };
+        let mut help = command.get_after_help().map_or(String::new(), |it| format!("{it}\n\n"));
+        help += if examples.len() == 1 { "Example:" } else { "Examples:" };
+        help.extend(examples.iter().map(|arguments| format!("\n  flotilla {name} {arguments}")));
+        command.after_help(help)
+    })
+}

@@ -1,0 +1,157 @@
+//! No position is handed out twice, whatever `recover` and `restore` follow each other.
+
+use std::time::Duration;
+
+use flotilla_client::{Client, Error, Options};
+use flotilla_known_issue::known_issue;
+use flotilla_proto::v1::store_client::StoreClient;
+use flotilla_proto::{error_from_status, metadata, v1};
+use tempfile::TempDir;
+
+use crate::greedy::endpoint;
+use crate::harness::{Cluster, append, eventually};
+
+async fn one_shard_on(nodes: usize) -> Cluster {
+    let mut cluster = Cluster::stopped(nodes, "");
+    cluster.found(nodes, 1).await;
+    cluster
+}
+
+async fn back_up(cluster: &Cluster) -> TempDir {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    cluster.run(&format!("backup {}", directory.path().display())).await.text();
+    directory
+}
+
+async fn next_position(cluster: &Cluster) -> u64 {
+    cluster.client().await.write(append("room", "record")).await.unwrap().effects[0].version
+}
+
+async fn lose(cluster: &mut Cluster, ids: &[usize]) {
+    cluster.kill(ids.iter().map(|id| id - 1));
+    let ids: Vec<_> = ids.iter().map(usize::to_string).collect();
+    let recover = format!("recover --lost {}", ids.join(","));
+    let is_possible = async || cluster.run(&format!("{recover} --dry-run")).await.status == Some(0);
+    eventually("the nodes are missed", is_possible).await;
+    cluster.run(&format!("{recover} --accept-data-loss")).await.text();
+}
+
+#[tokio::test]
+async fn a_restore_begins_above_what_the_old_cluster_handed_out_after_a_recovery() {
+    let mut old = one_shard_on(3).await;
+    next_position(&old).await;
+    let backup = back_up(&old).await;
+    lose(&mut old, &[1, 2]).await;
+    let recovered = next_position(&old).await;
+
+    let restore = format!("restore {} --json", backup.path().display());
+    let first = one_shard_on(1).await;
+    let report = first.run(&restore).await.json();
+    let restored = next_position(&first).await;
+    assert!(restored > recovered, "{restored} follows {recovered}");
+
+    // Only the operator knows that this backup has been used before.
+    let second = one_shard_on(1).await;
+    second
+        .run(&format!("{restore} --epoch {}", report["epoch"].as_u64().unwrap() + 1))
+        .await
+        .text();
+    let restored_again = next_position(&second).await;
+    assert!(restored_again > restored, "{restored_again} follows {restored}");
+}
+
+#[tokio::test]
+async fn a_restored_shard_that_twice_loses_every_replica_begins_higher_each_time() {
+    let old = one_shard_on(1).await;
+    let backup = back_up(&old).await;
+    let mut cluster = one_shard_on(7).await;
+    cluster.run(&format!("restore {}", backup.path().display())).await.text();
+
+    let mut positions = vec![next_position(&cluster).await];
+    for _ in 0..2 {
+        cluster.await_whole().await;
+        eventually("no shard moves", async || cluster.status().await.moving == 0).await;
+        let replicas = cluster.run("locate room --json").await.json()["replicas"].take();
+        lose(&mut cluster, &serde_json::from_value::<Vec<usize>>(replicas).unwrap()).await;
+        positions.push(next_position(&cluster).await);
+    }
+    let (backup, last) = (back_up(&cluster).await, one_shard_on(1).await);
+    last.run(&format!("restore {}", backup.path().display())).await.text();
+    positions.push(next_position(&last).await);
+    assert!(positions.is_sorted_by(|earlier, later| earlier < later), "{positions:?}");
+}
+
+/// No copy convicts another, so every shard keeps its majority. Some are still empty in the copies.
+#[tokio::test]
+async fn after_every_node_is_restored_recover_moves_every_shard_past_what_it_handed_out() {
+    let mut cluster = Cluster::stopped(3, "");
+    cluster.found(3, 4).await;
+    next_position(&cluster).await;
+    cluster.kill(cluster.nodes());
+    cluster.shell("for n in 0 1 2; do cp -a node-$n copy-$n; done").await;
+    cluster.restart_all();
+    let next_positions = async |cluster: &Cluster| {
+        let (client, mut positions) = (cluster.client().await, Vec::new());
+        for room in 0..20 {
+            let written = client.write(append(&format!("room-{room}"), "record")).await.unwrap();
+            positions.push(written.effects[0].version);
+        }
+        positions
+    };
+    let mut highest = next_positions(&cluster).await.into_iter().max();
+
+    // The second time, the map too has forgotten the first recovery.
+    for flags in ["", " --epoch 2"] {
+        cluster.kill(cluster.nodes());
+        cluster.shell("for n in 0 1 2; do rm -r node-$n; cp -a copy-$n node-$n; done").await;
+        cluster.restart_all();
+        cluster.await_whole().await;
+        cluster.run(&format!("recover --accept-data-loss{flags}")).await.text();
+        let positions = next_positions(&cluster).await;
+        assert!(positions.iter().copied().min() > highest, "{positions:?} follow {highest:?}");
+        highest = positions.into_iter().max();
+    }
+}
+
+#[tokio::test]
+async fn lost_nodes_that_return_cannot_serve_a_client_that_has_met_the_survivor() {
+    let mut cluster = one_shard_on(3).await;
+    let options = Options { timeout: Duration::from_secs(4), ..Options::default() };
+    let client = Client::connect(&cluster.addrs(), options).await.unwrap();
+    cluster.run("put room key old").await.text();
+    lose(&mut cluster, &[1, 2]).await;
+    let put = async || client.put("room", "key", "new").await.is_ok();
+    eventually("the survivor takes a write", put).await;
+
+    cluster.kill([2]);
+    [0, 1].into_iter().for_each(|node| cluster.restart(node));
+    // They cannot know, and nor can a client that is new.
+    let newcomer = cluster.client().await;
+    assert_eq!(newcomer.get("room", "key").await.unwrap().unwrap().value, "old");
+
+    let (read, small, large) = tokio::join!(
+        client.get("room", "key"),
+        client.put("room", "key", "forked"),
+        client.put("room", "key", vec![0; 200_000]),
+    );
+    assert!(read.is_err() && small.is_err() && large.is_err(), "{read:?}, {small:?}, {large:?}");
+    assert_eq!(newcomer.get("room", "key").await.unwrap().unwrap().value, "old");
+
+    let mut get =
+        tonic::Request::new(v1::GetRequest { partition: "room".into(), key: "key".into() });
+    get.metadata_mut().insert(metadata::EPOCH, 1.into());
+    let mut stub = StoreClient::new(endpoint(&cluster, 0).connect().await.unwrap());
+    assert_eq!(error_from_status(&stub.get(get).await.unwrap_err()), Some(Error::NoQuorum));
+}
+
+#[tokio::test]
+#[known_issue("Lost nodes that return and reach only each other act as the old group")]
+async fn lost_nodes_that_return_serve_no_new_client_either() {
+    let mut cluster = one_shard_on(3).await;
+    cluster.run("put room key old").await.text();
+    lose(&mut cluster, &[1, 2]).await;
+    cluster.run("put room key new").await.text();
+    cluster.kill([2]);
+    [0, 1].into_iter().for_each(|node| cluster.restart(node));
+    assert_ne!(cluster.run("get room key --timeout 20s").await.stdout.trim(), "old");
+}

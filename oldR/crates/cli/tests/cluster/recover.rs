@@ -1,0 +1,152 @@
+//! `flotilla recover` brings back shards that have lost their majority for good.
+
+use flotilla_control::stored_map;
+use flotilla_disk::RealDisk;
+use flotilla_types::{NodeId, ShardId};
+
+use crate::harness::{Cluster, Load, append, eventually, read_all};
+
+#[tokio::test]
+async fn a_lone_survivor_carries_on_and_reuses_no_position() {
+    let mut cluster = Cluster::stopped(5, "");
+    cluster.found(3, 8).await;
+    let load = Load::start(&cluster, 200).await;
+    load.progress(20).await;
+    // One more write that the survivor must acknowledge shows that it has all before it.
+    cluster.kill([1]);
+    load.progress(2).await;
+    let known = load.stop().await;
+
+    cluster.kill([2]);
+    cluster.restart(1);
+    let doomed = cluster.client().await.write(append("room-0", "doomed")).await.unwrap();
+    cluster.kill([0, 1]);
+    cluster.restart(2);
+
+    cluster.run("recover --lost 1,2").await.fails(2, "--accept-data-loss");
+    eventually("the survivor is up", async || cluster.status().await.nodes[2].up).await;
+    cluster.run("recover --lost 1,3 --dry-run").await.fails(1, "node 3 is alive");
+    cluster.run("recover --lost 1 --dry-run").await.fails(1, "waits for nodes [2]");
+    let plan = cluster.run("recover --lost 1,2 --dry-run --json").await.json();
+    assert_eq!(plan["rescued"].as_array().unwrap().len(), 8 + 1);
+    assert_eq!(cluster.status().await.leaderless, 8);
+
+    cluster.run("recover --lost 1,2 --accept-data-loss").await.text();
+    known.verify(&cluster).await;
+    cluster.kill([2]);
+    cluster.restart(2);
+    let next = cluster.client().await.write(append("room-0", "next")).await.unwrap();
+    assert!(next.effects[0].version > doomed.effects[0].version && next.term > doomed.term);
+
+    // Together they would be a majority of the old groups.
+    for lost in [0, 1] {
+        cluster.restart(lost);
+    }
+    for lost in [0, 1] {
+        cluster.await_removal(lost).await;
+    }
+    cluster.restart(3);
+    cluster.restart(4);
+    eventually("every shard has three replicas", async || {
+        let status = cluster.status().await;
+        status.nodes.len() == 3 && status.moving == 0 && status.under_replicated == 0
+    })
+    .await;
+    cluster.kill([2]);
+    let records = read_all(&cluster.client().await, "room-0").await;
+    assert_eq!(
+        (records.len(), &records.last().unwrap().value),
+        (known.0[0].len() + 1, &"next".into())
+    );
+}
+
+#[tokio::test]
+async fn shards_with_no_replica_left_begin_again_and_the_others_lose_only_what_they_must() {
+    let mut cluster = Cluster::stopped(6, "");
+    cluster.found(6, 64).await;
+    let load = Load::start(&cluster, 200).await;
+    load.progress(20).await;
+    let before = load.stop().await;
+    let mut homes = Vec::new();
+    for room in 0..before.0.len() {
+        let replicas =
+            cluster.run(&format!("locate room-{room} --json")).await.json()["replicas"].take();
+        homes.push(serde_json::from_value::<Vec<usize>>(replicas).unwrap());
+    }
+    let lost = homes[0].clone();
+    cluster.kill(lost.iter().map(|id| id - 1));
+    let command = format!("recover --lost {},{},{} --accept-data-loss", lost[0], lost[1], lost[2]);
+    let report = cluster.run(&command).await.text();
+    assert!(
+        report.contains("which --json lists") && report.contains("lose everything"),
+        "{report}"
+    );
+    cluster.await_whole().await;
+
+    let client = cluster.client().await;
+    for (room, (home, written)) in homes.iter().zip(&before.0).enumerate() {
+        let room = format!("room-{room}");
+        let found = read_all(&client, &room).await;
+        match home.iter().filter(|id| lost.contains(id)).count() {
+            3 => assert_eq!(found, []),
+            2 => assert!(written.starts_with(&found) && !found.is_empty()),
+            _ => assert_eq!(found, *written),
+        }
+        let next = client.write(append(&room, "next")).await.unwrap();
+        assert!(next.effects[0].version > written.last().unwrap().position);
+    }
+}
+
+/// Of the shard's three nodes two are lost, and the third is silent. The directory keeps its majority.
+#[tokio::test]
+async fn recover_fails_if_it_leaves_a_shard_down_for_a_survivor_that_is_silent() {
+    let mut cluster = Cluster::stopped(6, "");
+    cluster.found(6, 64).await;
+    cluster.await_whole().await;
+    let map = stored_map(&RealDisk::new(cluster.data_dir(0)).unwrap()).unwrap().unwrap();
+    let directory = map.replicas(ShardId::DIRECTORY);
+    let spares_directory =
+        |nodes: &&[NodeId]| nodes.iter().filter(|it| directory.contains(it)).count() < 2;
+    let nodes = map.shards().map(|shard| map.replicas(shard)).find(spares_directory).unwrap();
+    let [a, b, silent] = [0, 1, 2].map(|at| nodes[at].0 as usize);
+    cluster.kill([a - 1, b - 1, silent - 1]);
+    let recover = format!("recover --lost {a},{b}");
+    let is_possible = async || cluster.run(&format!("{recover} --dry-run")).await.status == Some(0);
+    eventually("the nodes are missed", is_possible).await;
+
+    let recover = format!("{recover} --accept-data-loss");
+    let outcome = cluster.run(&recover).await;
+    assert!(outcome.status == Some(1) && !outcome.stdout.contains("Done"), "{outcome:?}");
+    assert!(outcome.stdout.contains("may lose their latest writes"), "{outcome:?}");
+    assert!(outcome.stderr.contains(&format!("nodes [{silent}] did not answer")), "{outcome:?}");
+
+    cluster.restart(silent - 1);
+    eventually("it is up", async || cluster.status().await.nodes[silent - 1].up).await;
+    assert!(cluster.run(&recover).await.text().contains("Done."));
+    eventually("every shard is led", async || cluster.status().await.leaderless == 0).await;
+}
+
+#[tokio::test]
+async fn two_emptied_disks_are_refilled_from_the_third_only_on_an_operators_word() {
+    let mut cluster = Cluster::start().await;
+    cluster.kill([1]);
+    let load = Load::start(&cluster, 200).await;
+    load.progress(20).await;
+    let acknowledged = load.stop().await;
+    cluster.kill([0]);
+    for node in [0, 1] {
+        cluster.wipe(node);
+        cluster.restart(node);
+    }
+    eventually("all are up, and none leads", async || {
+        let status = cluster.status().await;
+        status.leaderless == 8 && status.nodes.iter().all(|n| n.up)
+    })
+    .await;
+    cluster.run("get room-0 key --timeout 1s").await.fails(1, "");
+
+    cluster.run("recover --accept-data-loss").await.text();
+    cluster.await_whole().await;
+    cluster.kill([2]);
+    acknowledged.verify(&cluster).await;
+}

@@ -1,0 +1,290 @@
+//! The convenient interface: a handle to a task that drives a pipeline.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_proto::{Request, Response, prefix_end};
+use flotilla_types::{
+    Answer, ClusterId, Condition, Effect, Error, Guard, Item, LogPage, LogRange, Mutation, Query,
+    RequestId, ScanPage, Write, Written,
+};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::link::Attachment;
+use crate::options::LONGEST_TIMEOUT;
+use crate::{Completion, ConnectError, Follower, Options, Pipeline, Routes};
+
+/// When it is full, callers wait.
+const COMMAND_QUEUE: usize = 1024;
+
+/// A connection to a cluster. Clones are cheap, and share it.
+///
+/// The methods for single writes make their own request ids. To retry a write whose outcome is
+/// unknown, or to learn who acknowledged it, use [`write`](Self::write). Dropping a write's future
+/// leaves its outcome unknown.
+#[derive(Clone, Debug)]
+pub struct Client {
+    cluster: ClusterId,
+    timeout: Duration,
+    commands: mpsc::Sender<Command>,
+}
+
+type Caller = oneshot::Sender<Result<Response, Error>>;
+
+enum Command {
+    Call(Request, Caller),
+    Attach(Bytes, oneshot::Sender<Option<Attachment>>),
+}
+
+impl Client {
+    /// `addrs` are any of the cluster's nodes, as `HOST:PORT`.
+    pub async fn connect(
+        addrs: &[impl AsRef<str>],
+        options: Options,
+    ) -> Result<Client, ConnectError> {
+        Ok(Client::new(Routes::discover(addrs, &options).await?, options))
+    }
+
+    /// Starts from routes that are already known. Use it within a Tokio runtime.
+    pub fn new(routes: Routes, options: Options) -> Client {
+        let options = Options { timeout: options.timeout.min(LONGEST_TIMEOUT), ..options };
+        let (cluster, timeout) = (routes.cluster(), options.timeout);
+        let (commands, queue) = mpsc::channel(COMMAND_QUEUE);
+        tokio::spawn(serve(Pipeline::new(routes, options), queue));
+        Client { cluster, timeout, commands }
+    }
+
+    pub fn cluster(&self) -> ClusterId {
+        self.cluster
+    }
+
+    pub async fn get(
+        &self,
+        partition: impl Into<Bytes>,
+        key: impl Into<Bytes>,
+    ) -> Result<Option<Item>, Error> {
+        let key: Bytes = key.into();
+        match self.query(Query::Get { partition: partition.into(), key: key.clone() }).await? {
+            Answer::Item(item) => Ok(item.map(|item| Item { key, ..item })),
+            _ => Err(mismatch()),
+        }
+    }
+
+    /// One page of the keys from `start` up to but excluding `end`. A `limit` of 0 is a full page.
+    pub async fn scan(
+        &self,
+        partition: impl Into<Bytes>,
+        start: impl Into<Bytes>,
+        end: Option<Bytes>,
+        limit: u32,
+    ) -> Result<ScanPage, Error> {
+        let query = Query::Scan { partition: partition.into(), start: start.into(), end, limit };
+        match self.query(query).await? {
+            Answer::Scan(page) => Ok(page),
+            _ => Err(mismatch()),
+        }
+    }
+
+    /// Every key that starts with `prefix`. Each page of them comes from one moment.
+    pub async fn scan_prefix(
+        &self,
+        partition: impl Into<Bytes>,
+        prefix: impl Into<Bytes>,
+    ) -> Result<Vec<Item>, Error> {
+        let (partition, prefix): (Bytes, Bytes) = (partition.into(), prefix.into());
+        let end = prefix_end(&prefix);
+        let (mut items, mut next) = (Vec::new(), Some(prefix));
+        while let Some(start) = next {
+            let page = self.scan(partition.clone(), start, end.clone(), 0).await?;
+            items.extend(page.items);
+            next = page.next;
+        }
+        Ok(items)
+    }
+
+    /// Returns the key's new version.
+    pub async fn put(
+        &self,
+        partition: impl Into<Bytes>,
+        key: impl Into<Bytes>,
+        value: impl Into<Bytes>,
+    ) -> Result<u64, Error> {
+        let put = Mutation::Put { key: key.into(), value: value.into() };
+        Ok(self.mutate(partition.into(), None, put).await?.version)
+    }
+
+    /// Fails with [`Error::GuardFailed`] unless `condition` holds. The protocol has only `Absent` and
+    /// `Version`: any other fails with [`Error::Invalid`].
+    pub async fn put_if(
+        &self,
+        partition: impl Into<Bytes>,
+        key: impl Into<Bytes>,
+        value: impl Into<Bytes>,
+        condition: Condition,
+    ) -> Result<u64, Error> {
+        let guard = Guard { key: key.into(), condition };
+        let put = Mutation::Put { key: guard.key.clone(), value: value.into() };
+        Ok(self.mutate(partition.into(), Some(guard), put).await?.version)
+    }
+
+    pub async fn delete(
+        &self,
+        partition: impl Into<Bytes>,
+        key: impl Into<Bytes>,
+    ) -> Result<(), Error> {
+        self.mutate(partition.into(), None, Mutation::Delete { key: key.into() }).await.map(drop)
+    }
+
+    /// Fails with [`Error::GuardFailed`] unless the key is at `version`.
+    pub async fn delete_if(
+        &self,
+        partition: impl Into<Bytes>,
+        key: impl Into<Bytes>,
+        version: u64,
+    ) -> Result<(), Error> {
+        let guard = Guard { key: key.into(), condition: Condition::Version(version) };
+        let delete = Mutation::Delete { key: guard.key.clone() };
+        self.mutate(partition.into(), Some(guard), delete).await.map(drop)
+    }
+
+    /// Returns the counter's new value.
+    pub async fn increment(
+        &self,
+        partition: impl Into<Bytes>,
+        key: impl Into<Bytes>,
+        delta: i64,
+    ) -> Result<i64, Error> {
+        let increment = Mutation::Increment { key: key.into(), delta };
+        self.mutate(partition.into(), None, increment).await?.counter.ok_or(Error::Interrupted)
+    }
+
+    /// Returns the record's position.
+    pub async fn append(
+        &self,
+        partition: impl Into<Bytes>,
+        log: impl Into<Bytes>,
+        record: impl Into<Bytes>,
+    ) -> Result<u64, Error> {
+        let append = Mutation::Append { log: log.into(), record: record.into() };
+        Ok(self.mutate(partition.into(), None, append).await?.version)
+    }
+
+    /// One page of a log. A `limit` of 0 is a full page.
+    pub async fn read(
+        &self,
+        partition: impl Into<Bytes>,
+        log: impl Into<Bytes>,
+        range: LogRange,
+        limit: u32,
+    ) -> Result<LogPage, Error> {
+        let query = Query::Read { partition: partition.into(), log: log.into(), range, limit };
+        match self.query(query).await? {
+            Answer::Log(page) => Ok(page),
+            _ => Err(mismatch()),
+        }
+    }
+
+    /// Drops the records at positions below `before`. Returns the log's trim mark.
+    pub async fn trim(
+        &self,
+        partition: impl Into<Bytes>,
+        log: impl Into<Bytes>,
+        before: u64,
+    ) -> Result<u64, Error> {
+        let trim = Mutation::Trim { log: log.into(), before };
+        Ok(self.mutate(partition.into(), None, trim).await?.version)
+    }
+
+    /// With `None` the log falls back on the cluster's rules, which may trim it. To keep it whatever
+    /// they say, give it [`Duration::MAX`].
+    pub async fn set_max_age(
+        &self,
+        partition: impl Into<Bytes>,
+        log: impl Into<Bytes>,
+        max_age: Option<Duration>,
+    ) -> Result<(), Error> {
+        let set = Mutation::SetMaxAge { log: log.into(), max_age };
+        self.mutate(partition.into(), None, set).await.map(drop)
+    }
+
+    /// Streams a log's records at positions from `from` on.
+    pub fn follow(
+        &self,
+        partition: impl Into<Bytes>,
+        log: impl Into<Bytes>,
+        from: u64,
+    ) -> Follower {
+        Follower::new(self.clone(), partition.into(), log.into(), from)
+    }
+
+    /// Applies a batch, all or nothing, and at most once for its id.
+    pub async fn write(&self, write: Write) -> Result<Written, Error> {
+        match self.call(Request::Write(write)).await? {
+            Response::Written(written) => Ok(written),
+            Response::Answer(_) => Err(Error::Interrupted),
+        }
+    }
+
+    pub(crate) fn timeout(&self) -> Duration {
+        self.timeout
+    }
+
+    pub(crate) async fn attach(&self, partition: Bytes) -> Option<Attachment> {
+        let (caller, reply) = oneshot::channel();
+        self.commands.send(Command::Attach(partition, caller)).await.ok()?;
+        reply.await.ok()?
+    }
+
+    async fn mutate(
+        &self,
+        partition: Bytes,
+        guard: Option<Guard>,
+        mutation: Mutation,
+    ) -> Result<Effect, Error> {
+        let (id, guards) = (RequestId::generate(), Vec::from_iter(guard));
+        let written =
+            self.write(Write { id, partition, guards, mutations: [mutation].into() }).await?;
+        Ok(written.effects[0])
+    }
+
+    async fn query(&self, query: Query) -> Result<Answer, Error> {
+        match self.call(Request::Read(query)).await? {
+            Response::Answer(answer) => Ok(answer),
+            Response::Written(_) => Err(mismatch()),
+        }
+    }
+
+    async fn call(&self, request: Request) -> Result<Response, Error> {
+        let (caller, reply) = oneshot::channel();
+        let stopped = |_| Error::Invalid("the client's runtime has shut down".into());
+        self.commands.send(Command::Call(request, caller)).await.map_err(stopped)?;
+        reply.await.unwrap_or(Err(Error::Interrupted))
+    }
+}
+
+fn mismatch() -> Error {
+    Error::Invalid("the node's reply is of the wrong kind".into())
+}
+
+/// Runs until the last handle is dropped.
+async fn serve(mut pipeline: Pipeline<Caller>, mut queue: mpsc::Receiver<Command>) {
+    let (mut commands, mut completions) = (Vec::new(), Vec::new());
+    loop {
+        tokio::select! {
+            () = pipeline.drive(&mut completions) => {}
+            count = queue.recv_many(&mut commands, COMMAND_QUEUE) => if count == 0 { return },
+        }
+        // A caller that has gone away needs no answer.
+        for Completion { token, result } in completions.drain(..) {
+            let _ = token.send(result);
+        }
+        for command in commands.drain(..) {
+            match command {
+                Command::Call(request, caller) => pipeline.submit(request, caller),
+                Command::Attach(partition, caller) => {
+                    drop(caller.send(pipeline.attach(&partition)))
+                }
+            }
+        }
+    }
+}

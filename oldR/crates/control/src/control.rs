@@ -1,0 +1,261 @@
+//! The control plane of one node.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use flotilla_disk::Disk;
+use flotilla_placement::{ClusterMap, NodeState};
+use flotilla_proto::v1::admin_server::AdminServer;
+use flotilla_proto::{MAX_MESSAGE_BYTES, v1};
+use flotilla_security::Dialer;
+use flotilla_types::{ClusterId, Epoch, Life, NodeId};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::Instant;
+use tonic::Status;
+use tonic::service::Routes;
+
+use crate::controller::Inbox;
+use crate::seat::{Seat, SeatError};
+use crate::survey::Snapshot;
+use crate::throttle::{Coalescer, RateLimiter};
+use crate::wire::change::Kind;
+use crate::wire::control_server::ControlServer;
+use crate::{
+    LocalNode, Membership, blocking, controller, dispensable, join, routes, spread, upkeep, wire,
+};
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// Where other nodes and clients reach this one. Its seat is tied to it.
+    pub advertise: String,
+    /// Nodes to ask for a cluster. It may include this one.
+    pub join: Vec<String>,
+    /// Empty if none was given.
+    pub rack: String,
+    /// The operator means this node to be the first of its rack.
+    pub new_rack: bool,
+    /// How long a neighbour may be silent before its replicas are rebuilt elsewhere.
+    pub dead_after: Duration,
+    /// How fast this node can expect to be refilled.
+    pub refill_bytes_per_s: u64,
+    /// How much an admin's changes may have every shard keep of past and present rules for maximum ages.
+    pub max_age_history_bytes: usize,
+    /// How to call other nodes.
+    pub dialer: Dialer,
+    pub contents: Contents,
+}
+
+/// What the data directory held at the start. Nothing but the membership says which cluster that is of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Contents {
+    Nothing,
+    /// Only what is in quarantine or set aside.
+    Remains,
+    /// Replicas that vote, and would in any cluster that gave the node a seat.
+    Replicas,
+}
+
+/// Why the node cannot start, or must stop.
+#[derive(Debug, thiserror::Error)]
+pub enum ControlError {
+    #[error(
+        "this data directory belongs to node {node} at {owner}, but this node advertises \
+         {advertise}. A copy cannot join as a second node. It was left untouched, and may hold the \
+         last copy of its data: advertise {owner}, or see `When addresses change` in docs/operations.md"
+    )]
+    Moved { node: NodeId, owner: String, advertise: String },
+    #[error(
+        "node {0} has been removed from its cluster. To use the machine again, start it on another \
+         data directory. Deleting this one destroys any writes that a `recover` went on without"
+    )]
+    Removed(NodeId),
+    #[error(
+        "--join names nodes of two clusters: {} is in {}, and {} is in {}. Name those of only one",
+        .0.0, .0.1, .1.0, .1.1
+    )]
+    TwoClusters((String, ClusterId), (String, ClusterId)),
+    #[error(
+        "this data directory holds replicas, but has no membership file that can be read, and nothing shows that \
+         they are of cluster {0} at this address. It was left untouched: put that file back, or advertise its old address. \
+         Deleting `identity` lets the node join, and gives up its data for ever"
+    )]
+    Stray(ClusterId),
+    #[error("the cluster refused this node: {0}")]
+    JoinRefused(String),
+    #[error("the membership file is damaged: {0}")]
+    Damaged(String),
+    #[error("the membership file cannot be read: {0}")]
+    Io(io::Error),
+}
+
+/// A cheap handle. Nothing happens until [`run`](Control::run) is polled.
+pub struct Control<L>(pub(crate) Arc<Shared<L>>);
+
+pub(crate) struct Shared<L> {
+    pub settings: Settings,
+    pub life: Life,
+    pub local: L,
+    pub seat: Arc<Seat>,
+    pub inbox: Inbox,
+    /// Nodes that asked for a cluster before there was one, so that `init` can find them.
+    pub waiting: Mutex<BTreeSet<String>>,
+    pub started: Instant,
+    /// The last node to say that its cluster has a seat at this address.
+    pub invited_by: Mutex<Option<String>>,
+    /// The surveys that clients and the console ask for.
+    pub surveys: Coalescer<Snapshot>,
+    pub locate_limiter: RateLimiter,
+    pub routes_limiter: RateLimiter,
+}
+
+impl<L> Clone for Control<L> {
+    fn clone(&self) -> Self {
+        Control(self.0.clone())
+    }
+}
+
+impl<L: LocalNode> Control<L> {
+    /// Loads the node's membership, if it has one, from its data directory.
+    pub fn open(
+        settings: Settings,
+        life: Life,
+        disk: Arc<dyn Disk>,
+        local: L,
+    ) -> Result<Control<L>, ControlError> {
+        let seat = Arc::new(Seat::open(disk, &settings.advertise)?);
+        if let Some(membership) = seat.membership().filter(is_removed) {
+            return Err(ControlError::Removed(membership.node));
+        }
+        Ok(Control(Arc::new(Shared {
+            settings,
+            life,
+            local,
+            seat,
+            inbox: Default::default(),
+            waiting: Default::default(),
+            started: Instant::now(),
+            invited_by: Default::default(),
+            surveys: Default::default(),
+            locate_limiter: Default::default(),
+            routes_limiter: Default::default(),
+        })))
+    }
+
+    /// `None` until the node is founded or has joined. Each map is durable before it appears here.
+    pub fn membership(&self) -> watch::Receiver<Option<Membership>> {
+        self.0.seat.subscribe()
+    }
+
+    /// What a client that has version `since` of the routes needs. `None` without a membership.
+    pub async fn routes(&self, since: u64) -> Option<v1::RoutesReply> {
+        let map = self.0.in_good_standing()?.map;
+        let deltas = self.0.seat.deltas(since, map.version());
+        if let Some(cost) = routes::cost(&map, deltas.as_deref()) {
+            self.0.routes_limiter.acquire(cost).await;
+        }
+        Some(routes::reply(&map, deltas))
+    }
+
+    /// Returns once the map's epoch is durably at least `epoch`. The node must be a member.
+    pub async fn raise_epoch(&self, epoch: Epoch) -> Result<(), Status> {
+        if self.0.member().map.epoch() < epoch {
+            controller::submit(&self.0, Kind::Epoch(epoch.0.into())).await?;
+        }
+        Ok(())
+    }
+
+    /// Adds the public `Admin` service, and the internal one.
+    pub fn add_services(&self, routes: Routes) -> Routes {
+        let internal =
+            ControlServer::new(self.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES);
+        routes.add_service(internal).add_service(AdminServer::new(self.clone()))
+    }
+
+    /// Call before the host starts, or goes on after a pause. It takes half a second at most, and never needs the directory.
+    pub async fn confirm_seat(&self) -> Result<(), ControlError> {
+        spread::confirm_seat(&self.0).await;
+        let removed = self.0.seat.membership().filter(is_removed);
+        removed.map_or(Ok(()), |membership| Err(ControlError::Removed(membership.node)))
+    }
+
+    /// How many shards could lose writes if this node, which started with the map `held`, gave up its
+    /// replicas. It asks every other node, and needs no host.
+    pub async fn shards_in_need(&self, held: &ClusterMap) -> usize {
+        dispensable::shards_in_need(&self.0, held).await
+    }
+
+    /// Joins a cluster, and then plays this node's part in it. Ends only if the node must stop.
+    pub async fn run(&self) -> ControlError {
+        let node = &*self.0;
+        let mut membership = self.membership();
+        tokio::select! {
+            biased;
+            _ = membership.wait_for(Option::is_some) => {}
+            joined = join::keep_asking(node) => if let Err(error) = joined {
+                return error;
+            }
+        }
+        *node.waiting.lock() = BTreeSet::new();
+        let work =
+            async { tokio::join!(spread::run(node), upkeep::run(node), controller::run(node)) };
+        tokio::select! {
+            biased;
+            _ = membership.wait_for(|now| now.as_ref().is_some_and(is_removed)) => {}
+            _ = work => {}
+        }
+        ControlError::Removed(node.member().node)
+    }
+}
+
+fn is_removed(membership: &Membership) -> bool {
+    membership.state() == NodeState::Removed
+}
+
+impl Membership {
+    pub(crate) fn state(&self) -> NodeState {
+        self.map.node(self.node).expect("a member has a seat").state
+    }
+}
+
+impl<L> Shared<L> {
+    /// For work that only starts once the node is a member.
+    pub fn member(&self) -> Membership {
+        self.seat.membership().expect("a member stays a member")
+    }
+
+    /// A removed node is about to stop, and must not pass its last map on meanwhile.
+    pub fn in_good_standing(&self) -> Option<Membership> {
+        self.seat.membership().filter(|membership| !is_removed(membership))
+    }
+
+    pub fn describe(&self) -> wire::Newcomer
+    where
+        L: LocalNode,
+    {
+        wire::Newcomer {
+            addr: self.settings.advertise.clone(),
+            rack: self.settings.rack.clone(),
+            new_rack: self.settings.new_rack,
+            life: self.life.0,
+            disk: self.local.disk_usage(),
+        }
+    }
+
+    /// Runs a change of the seat where it may wait for the disk.
+    pub async fn change_seat(
+        &self,
+        change: impl FnOnce(&Seat) -> Result<(), SeatError> + Send + 'static,
+    ) -> Result<(), Status> {
+        let seat = self.seat.clone();
+        blocking(move || change(&seat)).await.map_err(|error| match error {
+            SeatError::Io(_) => {
+                tracing::error!("{error}");
+                Status::unavailable(error.to_string())
+            }
+            _ => Status::failed_precondition(error.to_string()),
+        })
+    }
+}

@@ -1,0 +1,224 @@
+//! The one writer of the map, which runs on whichever node leads the directory.
+//!
+//! It keeps no state of its own. For each batch of changes it reads the directory, decides, and
+//! commits one delta under a guard, so it can be interrupted or replaced at any point.
+//!
+//! Changes that move replicas can take seconds to plan, so they have a queue of their own, and the
+//! others pass them. A decision whose map has been overtaken is made again, with the same plan.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use flotilla_placement::{ClusterMap, Delta, Planner};
+use flotilla_proto::metadata::pinned;
+use flotilla_security::Dialer;
+use flotilla_types::{Error, Limit, NodeId, ShardId};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::sync::{Mutex, mpsc, oneshot};
+use tokio::time::sleep;
+use tonic::{Code, Status};
+
+use crate::control::Shared;
+use crate::dial::{call, is_refusal};
+use crate::directory::{self, Head};
+use crate::survey::Survey;
+use crate::wire::change::Kind;
+use crate::{LocalNode, blocking, capacity, policy, spread, wire};
+
+/// Beyond this, changes are turned away; their senders try again.
+const QUEUED_CHANGES: usize = 4096;
+/// Nodes that start together are planned for together, and many finished moves make one delta.
+const GATHER_FOR: Duration = Duration::from_millis(400);
+const CHECK_EVERY: Duration = Duration::from_secs(1);
+const SUBMIT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Answered with a version of the map that has the change.
+type Reply = oneshot::Sender<Result<u64, Status>>;
+
+#[derive(Default)]
+pub(crate) struct Inbox {
+    /// Changes that may move replicas.
+    moves: Queue,
+    others: Queue,
+    /// Held while the directory and this node's map are compared, or changed together.
+    in_step: Mutex<()>,
+}
+
+struct Queue {
+    sender: mpsc::Sender<(Kind, Reply)>,
+    receiver: Mutex<mpsc::Receiver<(Kind, Reply)>>,
+}
+
+impl Default for Queue {
+    fn default() -> Queue {
+        let (sender, receiver) = mpsc::channel(QUEUED_CHANGES);
+        Queue { sender, receiver: Mutex::new(receiver) }
+    }
+}
+
+/// Has the controller, wherever it is, make a change, and fetches the map that results.
+pub(crate) async fn submit<L: LocalNode>(node: &Shared<L>, change: Kind) -> Result<u64, Status> {
+    // The directory's leader may be a node that cannot be dialled, and must be able to say so.
+    if matches!(change, Kind::Undialable(_)) && applied_as_leader(node).await.is_some() {
+        return accept(node, change).await;
+    }
+    let (version, leader) =
+        submit_to(&node.settings.dialer, &node.member().map, None, change).await?;
+    if version > node.member().map.version() {
+        spread::fetch(node, &leader).await?;
+    }
+    Ok(version)
+}
+
+/// Offers a change to the nodes where `map` has the directory, and to `also`. Returns a version of
+/// the map that has the change, and the address of the node that made it.
+pub(crate) async fn submit_to(
+    dialer: &Dialer,
+    map: &ClusterMap,
+    also: Option<NodeId>,
+    change: Kind,
+) -> Result<(u64, String), Status> {
+    let candidates: BTreeSet<_> = map.possible_holders(ShardId::DIRECTORY).chain(also).collect();
+    // All are asked at once: those that do not lead say so at no cost, and a paused one delays nothing.
+    let mut answers = FuturesUnordered::new();
+    for seat in candidates.into_iter().filter_map(|id| map.node(id)) {
+        let request = pinned(wire::Change { kind: Some(change.clone()) }, map.cluster());
+        let answer = call(dialer, &seat.addr, SUBMIT_TIMEOUT, |mut peer| async move {
+            peer.submit(request).await
+        });
+        answers.push(async move { (answer.await, seat) });
+    }
+    while let Some((answer, seat)) = answers.next().await {
+        match answer {
+            Ok(wire::MapVersion { version }) => return Ok((version, seat.addr.clone())),
+            Err(status) if is_refusal(&status) || status.code() == Code::Aborted => {
+                return Err(status);
+            }
+            Err(_) => {}
+        }
+    }
+    Err(Status::unavailable(
+        "the directory has no leader, or has not decided on the change in time",
+    ))
+}
+
+/// Queues a change for this node's controller, and waits for its verdict.
+pub(crate) async fn accept<L: LocalNode>(node: &Shared<L>, change: Kind) -> Result<u64, Status> {
+    applied_as_leader(node).await.ok_or_else(|| unavailable(Error::NotLeader { leader: None }))?;
+    let (reply, verdict) = oneshot::channel();
+    let moves = policy::may_move_replicas(&node.member().map, &change);
+    let queue = if moves { &node.inbox.moves } else { &node.inbox.others };
+    queue
+        .sender
+        .try_send((change, reply))
+        .map_err(|_| unavailable(Error::Overloaded(Limit::Directory)))?;
+    verdict.await.map_err(|_| unavailable(Error::Interrupted))?
+}
+
+pub(crate) async fn run<L: LocalNode>(node: &Shared<L>) {
+    let Inbox { moves, others, .. } = &node.inbox;
+    tokio::join!(serve(node, moves), serve(node, others), watch_directory(node));
+}
+
+/// An earlier controller may have committed a delta and died before telling anyone.
+async fn watch_directory<L: LocalNode>(node: &Shared<L>) {
+    let mut read_at = None;
+    loop {
+        sleep(CHECK_EVERY).await;
+        let applied = applied_as_leader(node).await;
+        if applied.is_some() && applied != read_at && catch_up(node).await.is_ok() {
+            read_at = applied;
+        }
+    }
+}
+
+async fn serve<L: LocalNode>(node: &Shared<L>, queue: &Queue) {
+    let mut queue = queue.receiver.lock().await;
+    while let Some(first) = queue.recv().await {
+        sleep(GATHER_FOR).await;
+        let rest = std::iter::from_fn(|| queue.try_recv().ok()).take(QUEUED_CHANGES);
+        let (changes, replies): (Vec<_>, Vec<_>) = [first].into_iter().chain(rest).unzip();
+        let verdicts =
+            decide(node, changes).await.unwrap_or_else(|status| vec![Err(status); replies.len()]);
+        let version = node.member().map.version();
+        for (reply, verdict) in replies.into_iter().zip(verdicts) {
+            reply.send(verdict.map(|()| version)).ok();
+        }
+    }
+}
+
+/// How far the directory has applied, if this node leads it.
+async fn applied_as_leader<L: LocalNode>(node: &Shared<L>) -> Option<u64> {
+    let (_, report) = node.local.shard_reports(vec![ShardId::DIRECTORY]).await?.pop()?;
+    (report.leader == Some(node.member().node)).then_some(report.applied)
+}
+
+/// Brings this node's map up to the directory's, and returns it.
+async fn catch_up<L: LocalNode>(node: &Shared<L>) -> Result<(Head, Arc<ClusterMap>), Status> {
+    let _in_step = node.inbox.in_step.lock().await;
+    let head = directory::head(&node.local).await.map_err(unavailable)?;
+    if head.version > node.member().map.version() {
+        let (whole, deltas) = directory::history(&node.local).await.map_err(unavailable)?;
+        let advance = node.change_seat(move |seat| seat.advance(whole, deltas));
+        advance.await.map_err(|status| Status::unavailable(status.message()))?;
+    }
+    Ok((head, node.member().map))
+}
+
+/// Changes, and what it takes to decide on them.
+struct Batch {
+    changes: Vec<Kind>,
+    survey: Survey,
+    planner: Planner,
+}
+
+async fn decide<L: LocalNode>(
+    node: &Shared<L>,
+    changes: Vec<Kind>,
+) -> Result<Vec<Result<(), Status>>, Status> {
+    let (mut head, mut map) = catch_up(node).await?;
+    let survey = match changes.iter().any(|change| policy::needs_survey(&map, change)) {
+        true => Survey::take(&node.settings.dialer, &map).await,
+        false => Survey::default(),
+    };
+    let planner = Planner::new(capacity::capacities(&map, &survey));
+    let mut batch = Batch { changes, survey, planner };
+    loop {
+        let decision;
+        (decision, batch) = blocking(move || {
+            (policy::decide(&map, &batch.survey, &mut batch.planner, &batch.changes), batch)
+        })
+        .await;
+        let Some((delta, next)) = decision.outcome else { return Ok(decision.verdicts) };
+        if commit(node, head, delta, &next).await? {
+            return Ok(decision.verdicts);
+        }
+        (head, map) = catch_up(node).await?;
+    }
+}
+
+/// Returns false, and does nothing, if this node's map has moved on since `delta` was made.
+async fn commit<L: LocalNode>(
+    node: &Shared<L>,
+    head: Head,
+    delta: Delta,
+    next: &ClusterMap,
+) -> Result<bool, Status> {
+    let _in_step = node.inbox.in_step.lock().await;
+    if node.member().map.version() >= delta.version {
+        return Ok(false);
+    }
+    directory::commit(&node.local, head, &delta, next).await.map_err(unavailable)?;
+    for seat in &delta.nodes {
+        let state = seat.state.name();
+        tracing::info!(version = delta.version, "node {} at {} is {state}", seat.id, seat.addr);
+    }
+    node.change_seat(move |seat| seat.advance(None, vec![delta])).await?;
+    Ok(true)
+}
+
+fn unavailable(error: Error) -> Status {
+    Status::unavailable(format!("the directory: {error}"))
+}

@@ -1,0 +1,56 @@
+//! Control calls. They are rare, so each has a connection of its own and none is kept.
+
+use std::error::Error;
+use std::time::Duration;
+
+use flotilla_proto::MAX_MESSAGE_BYTES;
+use flotilla_security::{Channel, Dialer, root_cause};
+use tonic::transport::Endpoint;
+use tonic::{Code, Response, Status};
+
+use crate::wire::control_client::ControlClient;
+
+/// Calls that one node or command has under way at a time, well within the usual limit on files.
+pub(crate) const FAN_OUT: usize = 256;
+
+pub(crate) type Client = ControlClient<Channel>;
+
+/// Calls the internal service of the node at `addr`.
+pub(crate) async fn call<T, F: Future<Output = Result<Response<T>, Status>>>(
+    dialer: &Dialer,
+    addr: &str,
+    timeout: Duration,
+    call: impl FnOnce(Client) -> F,
+) -> Result<T, Status> {
+    let client = |channel| ControlClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
+    with_channel(dialer, addr, timeout, |channel| call(client(channel))).await
+}
+
+pub(crate) async fn with_channel<T, F: Future<Output = Result<Response<T>, Status>>>(
+    dialer: &Dialer,
+    addr: &str,
+    timeout: Duration,
+    call: impl FnOnce(Channel) -> F,
+) -> Result<T, Status> {
+    let attempt = async {
+        let endpoint = Endpoint::from_shared(format!("http://{addr}"))
+            .map_err(|_| Status::unavailable(format!("{addr} is not HOST:PORT")))?;
+        let channel = (dialer.connect(endpoint).await)
+            .map_err(|error| Status::unavailable(format!("{addr}: {}", root_cause(&error))))?;
+        call(channel).await.map(Response::into_inner).map_err(|status| match status.source() {
+            Some(error) => Status::new(status.code(), format!("{addr}: {}", root_cause(error))),
+            None => status,
+        })
+    };
+    (tokio::time::timeout(timeout, attempt).await)
+        .unwrap_or_else(|_| Err(Status::unavailable(format!("{addr} did not answer in time"))))
+}
+
+/// Whether the node understood the call and said no, so that asking again is pointless.
+pub(crate) fn is_refusal(status: &Status) -> bool {
+    use Code::*;
+    matches!(
+        status.code(),
+        FailedPrecondition | InvalidArgument | Unauthenticated | PermissionDenied
+    )
+}

@@ -1,0 +1,124 @@
+//! The map as it is kept in the directory, which is an ordinary shard.
+//!
+//! The key `head` holds the newest version, and every commit is guarded by it, so there is one
+//! line of versions however many nodes think that they lead. Without it the founding map stands.
+//! The guard also stands in for a request id, so no wall clock can stop a commit.
+//! The log `history` leads up to that version. Its records, joined, are:
+//!
+//! ```text
+//! history = (kind:u8 body:blob)...      kind 0: a whole map; kind 1: a delta
+//! ```
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_placement::{ClusterMap, Delta};
+use flotilla_types::codec::{Decoder, Encode, Malformed};
+use flotilla_types::{
+    Answer, Condition, Error, Guard, LogRange, Mutation, Query, RequestId, ShardId, Write, limits,
+};
+
+use crate::LocalNode;
+
+const PARTITION: Bytes = Bytes::from_static(b"directory");
+const HEAD: Bytes = Bytes::from_static(b"head");
+const HISTORY: Bytes = Bytes::from_static(b"history");
+const WHOLE: u8 = 0;
+const DELTA: u8 = 1;
+/// Every so many versions, the whole map takes the place of the history.
+const WHOLE_EVERY: u64 = 32;
+const TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Head {
+    pub version: u64,
+    unchanged: Condition,
+}
+
+pub(crate) async fn head(local: &impl LocalNode) -> Result<Head, Error> {
+    let query = Query::Get { partition: PARTITION, key: HEAD };
+    Ok(match local.read(ShardId::DIRECTORY, query, TIMEOUT).await? {
+        Answer::Item(Some(item)) => Head {
+            version: Decoder(&item.value).fixed().map_err(invalid)?,
+            unchanged: Condition::Version(item.version),
+        },
+        _ => Head { version: 1, unchanged: Condition::Absent },
+    })
+}
+
+/// The last whole map, if one has been written, and the deltas since.
+pub(crate) async fn history(
+    local: &impl LocalNode,
+) -> Result<(Option<ClusterMap>, Vec<Delta>), Error> {
+    let (mut bytes, mut from) = (Vec::new(), 0);
+    loop {
+        let query = Query::Read {
+            partition: PARTITION,
+            log: HISTORY,
+            range: LogRange::From(from),
+            limit: 0,
+        };
+        let Answer::Log(page) = local.read(ShardId::DIRECTORY, query, TIMEOUT).await? else {
+            return Err(invalid(Malformed("the history is not a log")));
+        };
+        if page.trimmed_before.is_some() {
+            bytes.clear();
+        }
+        for record in page.records {
+            bytes.extend_from_slice(&record.value);
+            from = record.position + 1;
+        }
+        if !page.more {
+            return parse(Decoder(&bytes)).map_err(invalid);
+        }
+    }
+}
+
+fn parse(mut input: Decoder) -> Result<(Option<ClusterMap>, Vec<Delta>), Malformed> {
+    let (mut whole, mut deltas) = (None, Vec::new());
+    while !input.is_empty() {
+        match input.byte()? {
+            WHOLE => whole = Some(ClusterMap::decode(input.blob()?)?),
+            DELTA => deltas.push(Delta::decode(input.blob()?)?),
+            _ => return Err(Malformed("the history holds something unknown")),
+        }
+    }
+    Ok((whole, deltas))
+}
+
+/// Makes `map`, which `delta` led to, the newest, unless the directory has moved on from `head`.
+pub(crate) async fn commit(
+    local: &impl LocalNode,
+    head: Head,
+    delta: &Delta,
+    map: &ClusterMap,
+) -> Result<(), Error> {
+    let mut mutations = Vec::new();
+    let mut bytes = Vec::new();
+    if map.version() == head.version + 1 && !map.version().is_multiple_of(WHOLE_EVERY) {
+        bytes.push(DELTA);
+        bytes.blob(&delta.encode());
+    } else {
+        mutations.push(Mutation::Trim { log: HISTORY, before: u64::MAX });
+        bytes.push(WHOLE);
+        bytes.blob(&map.encode());
+    }
+    let append = |chunk| Mutation::Append { log: HISTORY, record: Bytes::copy_from_slice(chunk) };
+    mutations.extend(bytes.chunks(limits::VALUE_BYTES).map(append));
+    mutations.push(Mutation::Put {
+        key: HEAD,
+        value: Bytes::copy_from_slice(&map.version().to_le_bytes()),
+    });
+    let write = Write {
+        id: RequestId::NONE,
+        partition: PARTITION,
+        guards: vec![Guard { key: HEAD, condition: head.unchanged }],
+        mutations: mutations.into(),
+    };
+    write.validate()?;
+    local.write(ShardId::DIRECTORY, write, TIMEOUT).await.map(drop)
+}
+
+fn invalid(error: Malformed) -> Error {
+    Error::Invalid(format!("the directory holds {error}"))
+}

@@ -1,0 +1,318 @@
+//! How the cluster is now, learnt by asking its nodes. It needs no directory, and a node that does
+//! not answer promptly counts as down.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use flotilla_multiraft::{Kept, Report, StopReason};
+use flotilla_placement::{ClusterMap, NodeInfo, NodeState, NodeSurvey};
+use flotilla_proto::metadata::pinned;
+use flotilla_proto::v1;
+use flotilla_security::Dialer;
+use flotilla_types::{Epoch, NodeId, ShardId, WallTime};
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, stream};
+
+use crate::control::Shared;
+use crate::dial::{Client, FAN_OUT, call};
+use crate::{LocalNode, overview, spread, wire};
+
+const PATIENCE: Duration = Duration::from_secs(1);
+/// Answers queue behind each other at the node that asks.
+const PATIENCE_PER_NODE: Duration = Duration::from_millis(2);
+/// Between the surveys that clients ask a node for, so that it makes at most 250 calls a second.
+const INTERVAL_PER_NODE: Duration = Duration::from_millis(4);
+const SHORTEST_INTERVAL: Duration = Duration::from_millis(50);
+/// When more than one node in this many has failed, it is an outage to wait out, not a death to mend.
+const OUTAGE_ONE_IN: usize = 4;
+
+pub(crate) fn is_outage(map: &ClusterMap, failed_nodes: usize) -> bool {
+    let holders = map.nodes().iter().filter(|node| node.state.holds_replicas());
+    failed_nodes > (holders.count() / OUTAGE_ONE_IN).max(1)
+}
+
+/// A survey, with the map that it followed.
+pub(crate) struct Snapshot {
+    pub map: Arc<ClusterMap>,
+    pub survey: Survey,
+    pub status: v1::ClusterStatus,
+}
+
+/// A survey that began after this call, and that other callers may share.
+pub(crate) async fn shared<L>(node: &Shared<L>) -> Arc<Snapshot> {
+    let nodes = present(&node.member().map).count() as u32;
+    let (dialer, seat) = (node.settings.dialer.clone(), node.seat.clone());
+    let take = async move {
+        let map = seat.membership().expect("a member stays a member").map;
+        let survey = Survey::take(&dialer, &map).await;
+        Snapshot { status: survey.status(&map), map, survey }
+    };
+    node.surveys.run((INTERVAL_PER_NODE * nodes).max(SHORTEST_INTERVAL), take).await
+}
+
+#[derive(Default)]
+pub(crate) struct Survey {
+    pub reports: BTreeMap<NodeId, wire::NodeReport>,
+}
+
+impl Survey {
+    pub async fn take(dialer: &Dialer, map: &ClusterMap) -> Survey {
+        let patience = PATIENCE + PATIENCE_PER_NODE * map.nodes().len() as u32;
+        let mut asks = Vec::new();
+        for seat in present(map) {
+            let request = pinned(wire::Empty {}, map.cluster());
+            let ask = |mut node: Client| async move { node.report(request).await };
+            asks.push(async move {
+                let report = call(dialer, &seat.addr, patience, ask).await.ok()?;
+                (report.id == seat.id.0).then_some((seat.id, report))
+            });
+        }
+        let answers: Vec<_> = stream::iter(asks).buffer_unordered(FAN_OUT).collect().await;
+        Survey { reports: answers.into_iter().flatten().collect() }
+    }
+
+    pub fn is_up(&self, node: NodeId) -> bool {
+        self.reports.contains_key(&node)
+    }
+
+    pub fn is_heard_by_a_neighbour(&self, node: NodeId) -> bool {
+        self.reports.values().any(|report| report.neighbours_up.contains(&node.0))
+    }
+
+    /// As their leaders see it.
+    pub fn under_replicated(&self) -> BTreeSet<ShardId> {
+        self.reports.values().flat_map(|r| &r.under_replicated).copied().map(ShardId).collect()
+    }
+
+    /// The leader of each shard that has one.
+    pub fn leaders(&self) -> BTreeMap<ShardId, NodeId> {
+        self.reports
+            .iter()
+            .flat_map(|(&node, r)| r.led.iter().map(move |&s| (ShardId(s), node)))
+            .collect()
+    }
+
+    /// The shards that could still hand out a position from before `epoch`. A leader that has the
+    /// map begins its epoch before any write, so a shard with no leader is safe if all its nodes have it.
+    pub fn not_in_epoch(&self, map: &ClusterMap, epoch: Epoch) -> Vec<ShardId> {
+        let knows = |report: &wire::NodeReport| report.epoch >= epoch.0.into();
+        let is_told =
+            |node| spread::is_removed(map, node) || self.reports.get(&node).is_some_and(knows);
+        let behind = self
+            .reports
+            .values()
+            .flat_map(|it| if knows(it) { &it.in_older_epoch } else { &it.led });
+        let (behind, leaders): (BTreeSet<_>, _) = (behind.collect(), self.leaders());
+        let is_behind = |shard: &ShardId| match leaders.contains_key(shard) {
+            true => behind.contains(&shard.0),
+            false => !map.possible_holders(*shard).all(is_told),
+        };
+        map.shards().filter(is_behind).collect()
+    }
+
+    /// The shards that lack a leader, or have a voter missing, down or catching up.
+    pub fn at_risk(&self, map: &ClusterMap, leaders: &BTreeMap<ShardId, NodeId>) -> Vec<ShardId> {
+        let lagging = self.under_replicated();
+        let is_short = |&shard: &ShardId| {
+            // A leader takes a moment to notice that a voter is down.
+            let lacks_a_node = map.replicas(shard).iter().any(|&node| !self.is_up(node));
+            lagging.contains(&shard) || !leaders.contains_key(&shard) || lacks_a_node
+        };
+        (0..map.shard_count()).map(ShardId).filter(is_short).collect()
+    }
+
+    pub fn status(&self, map: &ClusterMap) -> v1::ClusterStatus {
+        let leaders = self.leaders();
+        let count = |test: &dyn Fn(ShardId) -> bool| {
+            (0..map.shard_count()).filter(|&s| test(ShardId(s))).count() as u32
+        };
+        let mut moving_off = BTreeMap::<NodeId, Vec<ShardId>>::new();
+        for shard in map.moving() {
+            let losers =
+                map.previous_replicas(shard).iter().filter(|n| !map.replicas(shard).contains(n));
+            losers.for_each(|&node| moving_off.entry(node).or_default().push(shard));
+        }
+        let plans = map.survey();
+        let node_status = |seat: &NodeInfo| {
+            let moving_off = moving_off.get(&seat.id).map_or(&[][..], Vec::as_slice);
+            self.node_status(seat, &plans[seat.id.0 as usize - 1], moving_off)
+        };
+        v1::ClusterStatus {
+            cluster: map.cluster().to_string(),
+            map_version: map.version(),
+            shards: map.shard_count(),
+            leaderless: count(&|shard| !leaders.contains_key(&shard)),
+            under_replicated: self.at_risk(map, &leaders).len() as u32,
+            moving: count(&|shard| !map.previous_replicas(shard).is_empty()),
+            unplaced: map.unplaced(),
+            crowded: map.crowded(),
+            directory_leader: leaders.get(&ShardId::DIRECTORY).map(|node| node.0),
+            nodes: present(map).map(node_status).collect(),
+        }
+    }
+
+    fn node_status(
+        &self,
+        seat: &NodeInfo,
+        plan: &NodeSurvey,
+        moving_off: &[ShardId],
+    ) -> v1::NodeStatus {
+        // The disk of a node that is down is needed until its replicas have been rebuilt.
+        let unmoved = moving_off.iter().filter(|&&shard| shard != ShardId::DIRECTORY).count();
+        let planned = v1::NodeStatus {
+            id: seat.id.0,
+            addr: seat.addr.clone(),
+            rack: seat.rack.clone(),
+            state: seat.state.name().into(),
+            replicas: plan.replicas + unmoved as u32,
+            moving_off: moving_off.len() as u32,
+            neighbours: plan.neighbours.len() as u32,
+            target_replicas: plan.replicas,
+            ..Default::default()
+        };
+        let Some(report) = self.reports.get(&seat.id) else { return planned };
+        v1::NodeStatus {
+            up: true,
+            replicas: report.replicas,
+            leaders: report.led.iter().filter(|&&shard| shard != ShardId::DIRECTORY.0).count()
+                as u32,
+            map_version: report.map_version,
+            disk_full: report.disk_full,
+            disk_stalled: report.disk_stalled,
+            leadership: report.leadership.clone(),
+            disk_damaged: report.disk_damaged,
+            stopped_replicas: report.stopped_replicas,
+            log_only_replicas: report.log_only_replicas,
+            catch_up: report.catch_up,
+            quarantined_replicas: report.quarantined_replicas,
+            data_bytes: report.disk.unwrap_or_default().data_bytes,
+            free_bytes: report.disk.unwrap_or_default().free_bytes,
+            clock_ms: report.clock_ms,
+            clock_skew_ms: report.clock_skew_ms,
+            ..planned
+        }
+    }
+}
+
+fn present(map: &ClusterMap) -> impl Iterator<Item = &NodeInfo> {
+    map.nodes().iter().filter(|seat| seat.state != NodeState::Removed)
+}
+
+fn leadership(Report { counters, condition, .. }: &Report) -> v1::Leadership {
+    let changes = counters.leader_changes.since(Default::default());
+    v1::Leadership {
+        capacity_sixteenths: condition.capacity.0.into(),
+        limited_by: condition.limited_by.map(|reason| reason.name().into()),
+        changes: changes.map(|(reason, count)| (reason.name().into(), count)).collect(),
+    }
+}
+
+/// This node's answer to a survey.
+pub(crate) async fn own_report(local: &impl LocalNode, me: NodeId) -> Option<wire::NodeReport> {
+    let directory = local.shard_reports(vec![ShardId::DIRECTORY]).await?;
+    let report = local.report().await?;
+    let Report { counters, peers, condition, .. } = &report;
+    Some(wire::NodeReport {
+        id: me.0,
+        map_version: report.map_version,
+        replicas: (counters.replicas as u32).saturating_sub(directory.len() as u32),
+        led: report.led.iter().map(|shard| shard.0).collect(),
+        epoch: report.epoch.0.into(),
+        in_older_epoch: report.in_older_epoch.iter().map(|shard| shard.0).collect(),
+        under_replicated: report.under_replicated.iter().map(|shard| shard.0).collect(),
+        stale_max_ages: report.stale_max_ages.iter().map(|shard| shard.0).collect(),
+        neighbours_up: peers.iter().filter(|peer| peer.up).map(|peer| peer.node.0).collect(),
+        quarantined_replicas: counters.quarantined as u32,
+        hottest: overview::hottest(&report.loads),
+        activity: Some(local.activity()),
+        disk: local.disk_usage(),
+        clock_ms: WallTime::now().0,
+        clock_skew_ms: condition.clock_skew_ms,
+        disk_full: condition.disk_full,
+        disk_stalled: condition.disk_stalled,
+        leadership: Some(leadership(&report)),
+        disk_damaged: condition.damaged,
+        stopped_replicas: counters.stopped as u32,
+        log_only_replicas: counters.log_only as u32,
+        catch_up: condition.catch_up.map(|progress| v1::CatchUp {
+            shards_left: progress.shards_left,
+            bytes_left: progress.bytes_left,
+            bytes_per_s: progress.bytes_per_s,
+            seconds_left: progress.bytes_left.checked_div(progress.bytes_per_s),
+        }),
+    })
+}
+
+/// This node's view of those of `shards` that it has a replica of.
+pub(crate) async fn own_shard_reports(
+    local: &impl LocalNode,
+    shards: &[u32],
+) -> Option<Vec<wire::ShardReport>> {
+    let ids = |nodes: &[NodeId]| nodes.iter().map(|node| node.0).collect();
+    let reports = local.shard_reports(shards.iter().copied().map(ShardId).collect()).await?;
+    let reports = reports.into_iter().map(|(shard, report)| wire::ShardReport {
+        shard: shard.0,
+        leader: report.leader.unwrap_or_default().0,
+        term: report.term,
+        voters: ids(&report.voters),
+        learners: ids(&report.learners),
+        serial: report.serial,
+        membership: report.membership.to_entry().into(),
+        rejoining: report.rejoining,
+        quarantined: report.quarantined || report.fenced,
+        committed: report.committed,
+        damaged: report.stopped == Some(StopReason::Damaged),
+        diverged: report.diverged,
+        old_state_term: report.log_only.unwrap_or_default().0,
+        old_state_index: report.log_only.unwrap_or_default().1,
+        gap_filled_to: report.gap_filled_to.unwrap_or(0),
+        logged_from: report.logged_from,
+        beyond_log: ids(&report.beyond_log),
+        lender: report.loan.map_or(0, |it| it.lender.0),
+        is_loan_over: report.loan.is_some_and(|it| it.is_over),
+        is_kept: report.kept == Kept::Durably,
+        is_recycled: report.kept == Kept::Recycled,
+        last_term: report.last_term,
+        last_index: report.last_index,
+    });
+    Some(reports.collect())
+}
+
+/// Asks the nodes that may hold `shard` who leads it. A deposed leader may not know yet, so the
+/// search ends early only when a second node agrees.
+pub(crate) async fn locate(dialer: &Dialer, map: &ClusterMap, shard: ShardId) -> v1::Location {
+    let target = map.replicas(shard);
+    let holders: BTreeSet<_> = map.possible_holders(shard).collect();
+    let mut asks = FuturesUnordered::new();
+    for seat in holders.into_iter().filter_map(|id| map.node(id)) {
+        let request = pinned(wire::Shards { ids: vec![shard.0] }, map.cluster());
+        let ask = |mut node: Client| async move { node.report_shards(request).await };
+        let report = call(dialer, &seat.addr, PATIENCE, ask);
+        asks.push(async move {
+            (seat.id.0, report.await.unwrap_or_default().reports.pop().unwrap_or_default())
+        });
+    }
+    let mut reports = Vec::new();
+    let mut location = v1::Location {
+        shard: shard.0,
+        replicas: target.iter().map(|n| n.0).collect(),
+        ..Default::default()
+    };
+    while let Some((node, report)) = asks.next().await {
+        if report.leader == node && report.term >= location.term {
+            location.leader = Some(node);
+            location.term = report.term;
+            location.replicas = report.voters.clone();
+            location.learners = report.learners.clone();
+        }
+        reports.push(report);
+        let agrees = |it: &&wire::ShardReport| {
+            (Some(it.leader), it.term) == (location.leader, location.term)
+        };
+        if reports.iter().filter(agrees).count() > 1 {
+            break;
+        }
+    }
+    location
+}

@@ -1,0 +1,253 @@
+//! What each node tells the controller of its own accord, so that the controller need not poll:
+//! moves that have finished, neighbours that seem gone for good, that it cannot be dialled or has
+//! lost its replicas, its own return, shards that wait for room, and maximum ages that the map has lost.
+//!
+//! It also invites the nodes that it misses, in case they know nobody to ask.
+//!
+//! Each is worked out afresh from the present state, so anything lost is simply said again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use flotilla_placement::{NodeInfo, NodeState};
+use flotilla_types::ShardId;
+use futures::future::join_all;
+use rand::seq::IteratorRandom;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::control::Shared;
+use crate::dial::{Client, call, is_refusal};
+use crate::dial_back::{self, Reachability};
+use crate::wire::change::Kind;
+use crate::{LocalNode, Membership, controller, max_ages, spread, wire};
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// A refusal, as in an outage, costs the controller a survey, so silence is reported less often.
+const SILENCE_EVERY: Duration = Duration::from_secs(2);
+const INVITE_EVERY: Duration = Duration::from_millis(500);
+const INVITE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A node that a cluster misses is invited within this time, if it can be reached.
+pub(crate) const INVITED_WITHIN: Duration = Duration::from_millis(1250);
+/// How often, within `dead_after`, a node has others dial it, and room is sought for shards.
+const CHECKS: u32 = 5;
+
+pub(crate) async fn run<L: LocalNode>(node: &Shared<L>) {
+    tokio::join!(
+        report_progress(node),
+        report_silence(node),
+        report_reachability(node),
+        report_lack_of_room(node),
+        report_empty_disk(node),
+        report_lost_max_ages(node),
+        invite_the_missing(node),
+        invite_the_removed(node)
+    );
+}
+
+async fn report_progress<L: LocalNode>(node: &Shared<L>) {
+    loop {
+        sleep(LOOK_EVERY).await;
+        if let Some(settled) = finished_moves(node, &node.member()).await {
+            tell(node, Kind::Settled(settled)).await;
+        }
+    }
+}
+
+async fn finished_moves<L: LocalNode>(
+    node: &Shared<L>,
+    membership: &Membership,
+) -> Option<wire::Settled> {
+    let Membership { node: me, map } = membership;
+    let ours: BTreeSet<_> =
+        map.moving().filter(|&shard| map.replicas(shard).contains(me)).collect();
+    if ours.is_empty() {
+        return None;
+    }
+    let report = node.local.report().await?;
+    let unfinished: BTreeSet<_> = report.moving.iter().collect();
+    let finished =
+        report.led.iter().filter(|shard| ours.contains(shard) && !unfinished.contains(shard));
+    let shards: Vec<_> = finished.map(|shard| shard.0).collect();
+    (!shards.is_empty()).then_some(wire::Settled { map_version: report.map_version, shards })
+}
+
+/// A node that others cannot dial counts as dead, and only one that they can dial has returned.
+async fn report_reachability<L: LocalNode>(node: &Shared<L>) {
+    let dead_after = node.settings.dead_after;
+    let (mut checked_at, mut undialable_since) = (Instant::now(), None);
+    loop {
+        sleep(LOOK_EVERY).await;
+        let membership = node.member();
+        let (me, state) = (membership.node.0, membership.state());
+        if state != NodeState::Dead && checked_at.elapsed() < dead_after / CHECKS {
+            continue;
+        }
+        checked_at = Instant::now();
+        match dial_back::check_self(node).await {
+            Reachability::Undialable(reason) => {
+                if undialable_since.is_none() {
+                    tracing::warn!("{reason}");
+                }
+                let since = *undialable_since.get_or_insert(checked_at);
+                if state.holds_replicas() && checked_at - since >= dead_after {
+                    tell(node, Kind::Undialable(me)).await;
+                }
+            }
+            Reachability::Dialable => {
+                undialable_since = None;
+                // One whose host has yet to start would be given replicas that it cannot take.
+                if state == NodeState::Dead && node.local.shard_reports(Vec::new()).await.is_some()
+                {
+                    tell(node, Kind::Returned(me)).await;
+                }
+            }
+            Reachability::Unknown => {}
+        }
+    }
+}
+
+/// A disk is only ever emptied between two starts, so once the controller has decided, this ends.
+async fn report_empty_disk<L: LocalNode>(node: &Shared<L>) {
+    let seconds = node.settings.dead_after.as_secs_f64();
+    let refill_bytes = (seconds * node.settings.refill_bytes_per_s as f64) as u64;
+    loop {
+        sleep(LOOK_EVERY).await;
+        let Membership { node: me, map } = node.member();
+        let Some(report) = node.local.report().await else { continue };
+        let held = report.counters.replicas.saturating_sub(report.counters.quarantined);
+        let owed = map.shards_on(me).filter(|&shard| map.previous_replicas(shard).is_empty());
+        if held >= owed.count() as u64 {
+            return;
+        }
+        let emptied = Kind::Emptied(wire::Emptied { node: me.0, refill_bytes });
+        if controller::submit(node, emptied).await.err().is_none_or(|status| is_refusal(&status)) {
+            return;
+        }
+    }
+}
+
+/// Otherwise the next change of any rule would give every shard the ages that a recovered directory went back to.
+async fn report_lost_max_ages<L: LocalNode>(node: &Shared<L>) {
+    loop {
+        sleep(LOOK_EVERY).await;
+        let map = node.member().map;
+        if map.may_have_lost_max_ages()
+            && let Some(seen) = node.local.newest_max_ages().await
+            && let Some(change) = max_ages::reinstate(&map, &seen)
+        {
+            tell(node, Kind::MaxAges(change)).await;
+        } else if map.has_leapt()
+            && let Some(change) = max_ages::reinstate_held(&map, &node.local).await
+        {
+            tracing::warn!(
+                "a shard has longer maximum ages than the recovered directory: keeping them"
+            );
+            tell(node, Kind::MaxAges(change)).await;
+        }
+    }
+}
+
+/// One node speaks for the cluster: the one that should lead the directory.
+async fn report_lack_of_room<L: LocalNode>(node: &Shared<L>) {
+    loop {
+        sleep(LOOK_EVERY.max(node.settings.dead_after / CHECKS)).await;
+        let Membership { node: me, map } = node.member();
+        if map.replicas(ShardId::DIRECTORY)[0] != me {
+            continue;
+        }
+        let (unplaced, crowded) = (map.unplaced(), map.crowded());
+        if crowded > 0 {
+            tracing::warn!(
+                crowded,
+                "shards have too many replicas in one rack: the others lack room"
+            );
+        }
+        if unplaced > 0 {
+            tracing::warn!(
+                unplaced,
+                "no node has room for these shards' replicas: add nodes or disk"
+            );
+        }
+        if unplaced + crowded > 0 {
+            tell(node, Kind::Replan(wire::Empty {})).await;
+        }
+    }
+}
+
+async fn report_silence<L: LocalNode>(node: &Shared<L>) {
+    let (mut version, mut heard_at) = (0, BTreeMap::new());
+    loop {
+        sleep(SILENCE_EVERY).await;
+        let (Membership { node: me, map }, now) = (node.member(), Instant::now());
+        if version != map.version() {
+            version = map.version();
+            let neighbours = spread::neighbours(&map, me).into_iter();
+            heard_at = neighbours.map(|id| (id, *heard_at.get(&id).unwrap_or(&now))).collect();
+        }
+        for peer in node.local.peers().iter().filter(|peer| peer.up) {
+            heard_at.entry(peer.node).and_modify(|heard_at| *heard_at = now);
+        }
+        let silent = heard_at.iter().filter(|&(_, &heard_at)| heard_at < now);
+        let silent = silent.filter_map(|(&id, &heard_at)| Some((map.node(id)?, now - heard_at)));
+        join_all(silent.map(|(seat, span)| mind_silent(node, seat, span)).collect::<Vec<_>>())
+            .await;
+    }
+}
+
+/// A silent neighbour may have lost its disk. A dead node has no neighbours, and those that it remembers
+/// may all be gone, so the directory's nodes stand in for them.
+async fn invite_the_missing<L: LocalNode>(node: &Shared<L>) {
+    let (mut version, mut expected) = (0, BTreeSet::new());
+    let mut next_round = Instant::now() + INVITE_EVERY;
+    loop {
+        sleep_until(next_round).await;
+        next_round = Instant::now() + INVITE_EVERY;
+        let Membership { node: me, map } = node.member();
+        if version != map.version() {
+            (version, expected) = (map.version(), spread::neighbours(&map, me));
+            if map.replicas(ShardId::DIRECTORY).contains(&me) {
+                let dead = map.nodes().iter().filter(|seat| seat.state == NodeState::Dead);
+                expected.extend(dead.map(|seat| seat.id).filter(|&id| id != me));
+            }
+        }
+        let up: BTreeSet<_> =
+            node.local.peers().iter().filter(|it| it.up).map(|it| it.node).collect();
+        let missing = expected.difference(&up).filter_map(|&id| map.node(id));
+        join_all(missing.map(|seat| invite(node, seat)).collect::<Vec<_>>()).await;
+    }
+}
+
+/// A node that was removed while it was away may have nobody left to learn it from. Their number only
+/// grows, so one node tries one of them at a time.
+async fn invite_the_removed<L: LocalNode>(node: &Shared<L>) {
+    loop {
+        sleep(SILENCE_EVERY).await;
+        let Membership { node: me, map } = node.member();
+        let removed = map.nodes().iter().filter(|seat| seat.state == NodeState::Removed);
+        let seat = removed.choose(&mut rand::rng());
+        if let Some(seat) = seat.filter(|_| map.replicas(ShardId::DIRECTORY)[0] == me) {
+            invite(node, seat).await;
+        }
+    }
+}
+
+async fn invite<L>(node: &Shared<L>, seat: &NodeInfo) {
+    let is_removed = seat.state == NodeState::Removed;
+    let invitation = wire::Invitation { addr: node.settings.advertise.clone(), is_removed };
+    let invite = |mut peer: Client| async move { peer.invite(invitation).await };
+    call(&node.settings.dialer, &seat.addr, INVITE_TIMEOUT, invite).await.ok();
+}
+
+/// A neighbour may be silent because it is dead, or takes this node for removed.
+async fn mind_silent<L: LocalNode>(node: &Shared<L>, seat: &NodeInfo, silent_for: Duration) {
+    timeout(LOOK_EVERY, spread::ask_if_removed(node, &seat.addr)).await.ok();
+    if silent_for >= node.settings.dead_after && seat.state.holds_replicas() {
+        tell(node, Kind::Silent(seat.id.0)).await;
+    }
+}
+
+async fn tell<L: LocalNode>(node: &Shared<L>, change: Kind) {
+    if let Err(status) = controller::submit(node, change).await {
+        tracing::debug!("the directory did not take a report: {}", status.message());
+    }
+}

@@ -1,0 +1,82 @@
+//! One scheduler for all of a node's background I/O.
+//!
+//! Clients wait for the WAL's syncs, and for nothing else that the node writes. So all other work
+//! goes in small steps, spread evenly over time, and slows down when those syncs do. The `policy`
+//! decides; this file adds the clock and the waiting.
+
+mod policy;
+mod timetable;
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+use self::policy::Policy;
+
+/// Background work reads and writes about this much at a time. A sync of the WAL is up to three
+/// requests to the disk, and each may queue behind one step of every background thread.
+pub const STEP_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IoClass {
+    Checkpoint,
+    /// Reading a shard, to send it or to scrub it.
+    Snapshot,
+    Compaction,
+    /// Giving space back to a file system, which may discard it on the spot.
+    Deletion,
+}
+
+/// It holds nobody up until it is told of a sync.
+#[derive(Debug)]
+pub struct IoScheduler {
+    began: Instant,
+    policy: Mutex<Policy>,
+}
+
+impl Default for IoScheduler {
+    fn default() -> IoScheduler {
+        IoScheduler { began: Instant::now(), policy: Mutex::default() }
+    }
+}
+
+impl IoScheduler {
+    /// Waits for the turn of one step. Hold no lock meanwhile that a request could need.
+    pub fn admit(&self, class: IoClass, bytes: usize) {
+        let wait = self.policy.lock().admit(self.began.elapsed(), class, bytes);
+        thread::sleep(wait);
+    }
+
+    /// Call it after each tenth of a millisecond or so of work on `bytes`, and with no lock held that
+    /// a request could need. It lets other threads have the core, unless the work is behind.
+    pub fn give_way(&self, class: IoClass, bytes: usize) {
+        let is_ahead = self.policy.lock().is_ahead(self.began.elapsed(), class, bytes);
+        if is_ahead {
+            thread::yield_now();
+        }
+    }
+
+    /// The WAL has written and synced `bytes`.
+    pub fn on_sync(&self, bytes: usize, latency: Duration) {
+        self.policy.lock().on_sync(self.began.elapsed(), bytes, latency);
+    }
+
+    /// From 0, for work that is keeping up, to 1, for work that must go as fast as it can.
+    pub fn set_urgency(&self, class: IoClass, urgency: f64) {
+        self.policy.lock().set_urgency(class, urgency);
+    }
+
+    /// What the disk is believed to have to spare.
+    pub fn budget_bytes_per_s(&self) -> u64 {
+        self.policy.lock().budget_bytes_per_s() as u64
+    }
+}
+
+/// Leaves the calling thread a tenth of a contested core, so that it still gets on, and lets go of
+/// its locks. It is only a hint, so failure does not matter.
+pub fn lower_priority() {
+    // Elsewhere, a priority belongs to the whole process.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), 10);
+}

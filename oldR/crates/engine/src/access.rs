@@ -1,0 +1,42 @@
+//! How a caller wants one read to reach its blocks.
+
+use bytes::Bytes;
+use flotilla_disk::ReadBatch;
+
+/// By default it waits for the disk, and keeps nothing.
+#[derive(Default)]
+pub struct Access<'a> {
+    /// With one, a read never waits for the disk, and may fail with [`crate::Error::WouldBlock`].
+    pub batch: Option<&'a mut ReadBatch>,
+    pub blocks: Option<&'a dyn BlockCache>,
+    /// About how much a scan will visit, which it then reads in its first trip to the disk.
+    pub expected_bytes: usize,
+}
+
+/// Holds blocks that have been checked and expanded. The store has none of its own, since only its
+/// caller knows which reads are cached elsewhere.
+pub trait BlockCache: Sync {
+    fn get(&self, id: BlockId) -> Option<Bytes>;
+
+    /// `block` may lie in a much larger buffer.
+    fn offer(&self, id: BlockId, block: &Bytes);
+}
+
+/// No other contents ever have the same.
+#[derive(Clone, Copy, Debug)]
+pub struct BlockId {
+    pub blob: u64,
+    pub offset: u32,
+}
+
+impl Access<'_> {
+    pub fn reborrow(&mut self) -> Access<'_> {
+        Access { batch: self.batch.as_deref_mut(), ..*self }
+    }
+}
+
+impl<'a> From<Option<&'a mut ReadBatch>> for Access<'a> {
+    fn from(batch: Option<&'a mut ReadBatch>) -> Access<'a> {
+        Access { batch, ..Access::default() }
+    }
+}

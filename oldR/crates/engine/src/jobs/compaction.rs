@@ -1,0 +1,209 @@
+//! Merges some adjacent runs of one partition into one.
+//!
+//! Its memory does not grow with the data. It reads only so many runs at once, and where its output
+//! would have too many keys for one filter, it begins another run and splits the partition there.
+//!
+//! A bad block does not stop it. The block's keys are recorded as lost, in the same step that
+//! replaces the runs, so that older entries under them are never taken for the newest.
+
+use std::ops::Range;
+use std::sync::{Arc, Weak};
+
+use rangemap::RangeSet;
+
+use super::policy;
+use crate::heap::Purpose;
+use crate::key::{borrowed, intersection, owned};
+use crate::merge::Merge;
+use crate::partition::Partition;
+use crate::run::{ReadAhead, Run, RunWriter};
+use crate::storage::Reader;
+use crate::store::Shared;
+use crate::{Direction, Error, Key, Result, Rewriter, Rule, Snapshot};
+
+/// A step of small entries would otherwise hold its core for milliseconds.
+const STEP_ENTRIES: usize = 512;
+
+pub(super) struct Compaction {
+    /// Of the partition.
+    keys: Range<Key>,
+    inputs: Range<usize>,
+    input_bytes: u64,
+    prepends: bool,
+    /// The last checkpoint when it began, and that of its output.
+    began_at: u64,
+    output_checkpoint: u64,
+    merge: Merge,
+    rule: Option<Rule>,
+    rewriter: Option<Box<dyn Rewriter>>,
+    /// What the rewriter judges by.
+    judged_by: Weak<Snapshot>,
+    writer: RunWriter,
+    /// Those that were full.
+    outputs: Vec<Run>,
+    lost: RangeSet<Key>,
+    /// The checkpoint of the run with a block that it has given up on for now.
+    pub unreadable_run: Option<u64>,
+}
+
+impl Compaction {
+    /// Nothing else may compact, split or join the partition that begins at `start` until this ends.
+    /// If `runs` are too many for one compaction, it takes the smallest stretch of them.
+    pub fn new(shared: &Shared, start: &[u8], runs: Range<usize>) -> Compaction {
+        let (version, most) = (shared.version(), shared.context.options.most_inputs());
+        let all = &version.partitions[version.position(start)].runs;
+        let len = runs.len().min(most);
+        let stretches = (runs.start..=runs.end - len).map(|first| first..first + len);
+        let bytes = |it: &Range<usize>| all[it.clone()].iter().map(|run| run.bytes).sum::<u64>();
+        Compaction::of_all(shared, start, stretches.min_by_key(bytes).expect("there is one"))
+    }
+
+    fn of_all(shared: &Shared, start: &[u8], inputs: Range<usize>) -> Compaction {
+        let family = *shared.context.family_of(start).expect("a partition has a family");
+        // First, so that it dates its output no later than what it knows of garbage.
+        let mut writer = shared.context.run_writer(family, Purpose::Compaction);
+        let version = shared.version();
+        let partition = &version.partitions[version.position(start)];
+        // What other runs have overwritten stays in its output, so that does not count for a purge.
+        if inputs.len() < partition.runs.len() {
+            partition.runs[inputs.clone()].iter().for_each(|run| writer.backdate(run.epoch()));
+        }
+        let keys = borrowed(&partition.keys);
+        let cursor = |run| partition.cursor(run, keys.clone(), Direction::Forward, ReadAhead::Full);
+        Compaction {
+            keys: partition.keys.clone(),
+            input_bytes: partition.runs[inputs.clone()].iter().map(|run| run.bytes).sum(),
+            prepends: partition.runs[inputs.clone()].iter().all(|run| run.prepends),
+            began_at: version.checkpoint,
+            // It applies every tombstone so far, so its output can be dated as late as order allows.
+            output_checkpoint: partition
+                .runs
+                .get(inputs.end)
+                .map_or(version.checkpoint, |it| it.checkpoint),
+            merge: Merge::new(inputs.clone().map(cursor).collect(), Direction::Forward),
+            rule: family.rule,
+            rewriter: None,
+            judged_by: Weak::new(),
+            inputs,
+            writer,
+            outputs: Vec::new(),
+            lost: RangeSet::new(),
+            unreadable_run: None,
+        }
+    }
+
+    /// The same for the oldest runs, if there are some whose dates show that they are all garbage.
+    /// It reads none of them. Nothing lies beneath them, so they need leave no tombstone.
+    pub fn of_expired(shared: &Shared, start: &[u8]) -> Option<Compaction> {
+        let family = shared.context.family_of(start).filter(|it| it.date.is_some())?;
+        let snapshot = shared.snapshot();
+        let rewriter = family.rule?(snapshot.clone());
+        let has_expired = |run: &&Arc<Run>| {
+            run.date.is_some_and(|date| rewriter.condemns_all(borrowed(&run.keys), date))
+        };
+        let count =
+            snapshot.version.partition_of(start)?.runs.iter().take_while(has_expired).count();
+        let merge = Merge::new(Vec::new(), Direction::Forward);
+        (count > 0).then(|| Compaction { merge, ..Compaction::of_all(shared, start, 0..count) })
+    }
+
+    pub fn written_bytes(&self) -> u64 {
+        self.writer.written_bytes()
+    }
+
+    /// Returns how many bytes it has freed, once it has ended.
+    pub fn step(&mut self, shared: &Shared, reader: &mut Reader) -> Result<Option<u64>> {
+        let is_bottom = self.inputs.start == 0;
+        let (writer, outputs) = (&mut self.writer, &mut self.outputs);
+        let (checkpoint, most_hashes) =
+            (self.output_checkpoint, shared.context.options.most_hashes());
+        let mut push = |key: &[u8], value: Option<&[u8]>| {
+            if writer.is_full(most_hashes) {
+                let run = writer.finish(checkpoint)?.expect("it is not empty");
+                // It is loaded again once it is in use, if the budget allows.
+                run.filter.iter().for_each(|filter| filter.evict());
+                outputs.push(run);
+            }
+            writer.push(key, value)
+        };
+        let mut output = |key: &[u8], value: Option<&[u8]>| match value {
+            None if is_bottom => Ok(()),
+            _ => push(key, value),
+        };
+        // A rewriter's snapshot would keep every run of its time from being freed, so none is kept long.
+        let snapshot = shared.snapshot();
+        if self.judged_by.as_ptr() != Arc::as_ptr(&snapshot) {
+            self.judged_by = Arc::downgrade(&snapshot);
+            self.rewriter.take().map_or(Ok(()), |it| it.finish(&mut output))?;
+            self.rewriter = self.rule.map(|rule| rule(snapshot));
+        }
+        for _ in 0..STEP_ENTRIES {
+            if reader.read_bytes > shared.context.options.segment_bytes as u64 / 4 {
+                break;
+            }
+            match self.merge.advance(reader) {
+                Ok(true) => match &mut self.rewriter {
+                    Some(rewriter) => {
+                        rewriter.push(self.merge.key(), self.merge.value(), &mut output)?
+                    }
+                    None => output(self.merge.key(), self.merge.value())?,
+                },
+                Ok(false) => {
+                    self.rewriter.take().map_or(Ok(()), |it| it.finish(&mut output))?;
+                    return self.install(shared).map(Some);
+                }
+                Err(Error::Damaged(damage)) if shared.context.waits_for(&damage, self.began_at) => {
+                    self.unreadable_run = Some(self.merge.failed().run().checkpoint);
+                    return Err(Error::Damaged(damage));
+                }
+                Err(Error::Damaged(damage)) => {
+                    // Keys that were dropped from that run are no loss.
+                    let span = self.merge.failed().span();
+                    let keys = damage.keys.as_ref().unwrap_or(span);
+                    self.lost.extend(intersection(borrowed(keys), borrowed(span)).map(owned));
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(None)
+    }
+
+    fn install(&mut self, shared: &Shared) -> Result<u64> {
+        self.outputs.extend(self.writer.finish(self.output_checkpoint)?);
+        let output = self.outputs.drain(..).map(|run| Run { prepends: self.prepends, ..run });
+        let output: Vec<_> = output.map(Arc::new).collect();
+        for run in &output {
+            assert!(self.keys.start <= run.keys.start && run.keys.end <= self.keys.end);
+        }
+        assert!(output.is_sorted_by(|a, b| a.keys.end <= b.keys.start), "outputs overlap");
+        let freed = self.input_bytes.saturating_sub(output.iter().map(|run| run.bytes).sum());
+        let cuts = output.iter().skip(1).map(|run| &run.keys.start);
+        let bounds: Vec<Key> =
+            [&self.keys.start].into_iter().chain(cuts).chain([&self.keys.end]).cloned().collect();
+        let is_cut = output.len() > 1;
+        // The planner counts on partitions keeping their places while it works.
+        let _planner = is_cut.then(|| shared.planner.lock());
+        shared.rearrange(|version, partitions| {
+            let at = version.position(&self.keys.start);
+            let mut partition = Partition::clone(&partitions[at]);
+            assert_eq!(
+                partition.keys, self.keys,
+                "a partition was reshaped while it was compacted"
+            );
+            let lost = std::mem::take(&mut self.lost);
+            if freed > self.input_bytes / 2 {
+                let (family, now) = (shared.context.family(&partition), version.checkpoint);
+                let age = now - partition.runs[self.inputs.end - 1].checkpoint;
+                partition.lifetime = policy::lifetime(partition.lifetime, age, now, family);
+            }
+            partition.replace(self.inputs.clone(), output, lost, self.began_at);
+            if is_cut {
+                let part = |ends: &[Key]| partition.clip(ends[0].clone()..ends[1].clone()).seal();
+                partitions.splice(at..=at, bounds.windows(2).map(part));
+            } else {
+                partitions[at] = partition.seal();
+            }
+        });
+        Ok(freed)
+    }
+}

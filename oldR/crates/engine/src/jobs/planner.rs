@@ -1,0 +1,399 @@
+//! Decides what background work comes next. Nothing that it knows needs to outlast a restart.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use foldhash::HashSet;
+
+use super::compaction::Compaction;
+use super::policy::Due;
+use super::room::Room;
+use super::survey::Survey;
+use super::{Job, Task, filters, policy};
+use crate::Key;
+use crate::partition::Partition;
+use crate::store::Shared;
+use crate::version::Version;
+
+/// Tiers that are this far overdue come before garbage and purges.
+const OVERDUE: f64 = 1.5;
+/// Where room is scarce, surveys and shrinking come this many times as often.
+const SCARCE_HASTE: u32 = 8;
+/// A routine survey leaves its partition alone if another is known to be this much richer.
+const RICHER: f64 = 1.3;
+
+#[derive(Debug, Default)]
+pub(crate) struct Planner {
+    now: Duration,
+    /// By the partition's first key.
+    statuses: BTreeMap<Key, Status>,
+    is_upkeep_running: bool,
+    /// The last that it has seen.
+    checkpoint: u64,
+    unsaved_since: Option<Duration>,
+    shrunk_at: Duration,
+    /// Surveys are spread evenly over time, and so then are the compactions that they call for.
+    next_survey_at: Duration,
+    /// The last version whose filters all were where they should be.
+    fitted: Weak<Version>,
+    /// When a job last found the disk full.
+    full_at: Option<Duration>,
+    room: Room,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Status {
+    is_busy: bool,
+    /// No job starts before this, except to merge the runs after `unreadable_run`.
+    resume_at: Duration,
+    /// While it waits for a block to become readable: the checkpoint of the newest run with one.
+    unreadable_run: Option<u64>,
+    garbage_bytes: u64,
+    /// The time and the checkpoint of the last survey.
+    surveyed: Option<(Duration, u64)>,
+    /// The share of garbage in the runs that the last survey would have compacted.
+    best_share: f64,
+    /// How often in a row its garbage could not be collected for want of room.
+    setbacks: u32,
+}
+
+/// What a job has to itself.
+#[derive(Clone, Debug)]
+pub(super) enum Claim {
+    Partition(Key),
+    /// The work that concerns the whole store.
+    Upkeep,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Outcome {
+    /// If a survey ended: the partition's garbage, and the share of it in the best runs.
+    pub surveyed: Option<(u64, f64)>,
+    /// If a compaction ended.
+    pub freed_bytes: Option<u64>,
+    pub met_full_disk: bool,
+    pub met_bad_sector: bool,
+    /// The checkpoint of the run that a compaction met it in.
+    pub unreadable_run: Option<u64>,
+}
+
+impl Planner {
+    pub fn next_job(&mut self, shared: &Arc<Shared>, now: Duration) -> Option<Job> {
+        self.now = self.now.max(now);
+        shared.context.holders.narrow_excerpts(&shared.version());
+        self.room = Room::measure(shared);
+        while self.reshape(shared) {}
+        let version = shared.version();
+        self.sum_garbage(shared, &version);
+        let may_lend = self.make_room(shared, &version);
+        let (claim, task) = match self.upkeep(shared, &version) {
+            Some(task) => (Claim::Upkeep, task),
+            None if !may_lend => return None,
+            None => self.partition_task(shared, &version)?,
+        };
+        match &claim {
+            Claim::Partition(start) => self.status(start).is_busy = true,
+            Claim::Upkeep => self.is_upkeep_running = true,
+        }
+        Some(Job { shared: shared.clone(), claim, task: Some(task), outcome: Outcome::default() })
+    }
+
+    pub(super) fn on_job_ended(&mut self, shared: &Shared, claim: &Claim, outcome: &Outcome) {
+        let (now, interval) = (self.now, shared.context.options.survey_interval);
+        if outcome.met_full_disk {
+            self.full_at = Some(now);
+        }
+        let Claim::Partition(start) = claim else {
+            self.is_upkeep_running = false;
+            return;
+        };
+        let status = self.status(start);
+        status.is_busy = false;
+        if let Some((bytes, best_share)) = outcome.surveyed {
+            // After a compaction it is worth looking again only if that did some good, and left some.
+            let may_have_more = |freed| (bytes / 8..bytes / 4 * 3).contains(&freed);
+            status.best_share =
+                if outcome.freed_bytes.is_none_or(may_have_more) { best_share } else { 0.0 };
+            status.garbage_bytes = bytes;
+            status.setbacks = if outcome.met_full_disk { status.setbacks + 1 } else { 0 };
+        }
+        status.garbage_bytes =
+            status.garbage_bytes.saturating_sub(outcome.freed_bytes.unwrap_or(0));
+        if outcome.met_full_disk || outcome.met_bad_sector {
+            status.resume_at = now + interval / 4;
+            status.unreadable_run =
+                outcome.unreadable_run.and(outcome.unreadable_run.max(status.unreadable_run));
+        }
+    }
+
+    /// Returns whether a compaction may begin. Slow readers must not be why none can.
+    fn make_room(&self, shared: &Shared, version: &Version) -> bool {
+        let allowed_bytes = always_lent(shared);
+        self.room.may_lend(allowed_bytes) || {
+            let most_bytes = self.room.most_held_bytes(allowed_bytes);
+            let held_bytes = shared.context.holders.limit(version, most_bytes);
+            Room::measure(shared).without(held_bytes).may_lend(allowed_bytes)
+        }
+    }
+
+    fn sum_garbage(&mut self, shared: &Shared, version: &Version) {
+        let mut total = 0;
+        for partition in &version.partitions {
+            // It may have shrunk since it was surveyed, perhaps too far to be surveyed again.
+            let bytes = Some(partition.bytes()).filter(|&bytes| bytes >= least_surveyed(shared));
+            let status = self.status(&partition.keys.start);
+            status.garbage_bytes = status.garbage_bytes.min(bytes.unwrap_or(0));
+            total += status.garbage_bytes;
+        }
+        shared.signals.garbage_bytes.store(total, Relaxed);
+    }
+
+    fn status(&mut self, start: &Key) -> &mut Status {
+        self.statuses.entry(start.clone()).or_default()
+    }
+
+    fn survey_interval(&self, shared: &Shared) -> Duration {
+        shared.context.options.survey_interval
+            / if self.room.is_scarce() { SCARCE_HASTE } else { 1 }
+    }
+
+    fn has_met_full_disk(&self, within: Duration) -> bool {
+        self.full_at.is_some_and(|at| self.now < at + within)
+    }
+
+    /// Splits one partition or joins two, if any should be, and returns whether it did.
+    fn reshape(&mut self, shared: &Shared) -> bool {
+        let (version, options) = (shared.version(), &shared.context.options);
+        let sizes: Vec<u64> = version.partitions.iter().map(|it| it.bytes()).collect();
+        let target = policy::partition_bytes(sizes.iter().sum(), self.room, options);
+        let may_join = !self.has_met_full_disk(4 * options.survey_interval);
+        for (at, partition) in version.partitions.iter().enumerate() {
+            let status = self.status(&partition.keys.start);
+            if status.is_busy {
+                continue;
+            }
+            // Half of it would need half as much room.
+            let is_large = status.setbacks > 1 || sizes[at] > target / 2 * 3;
+            if is_large && policy::split(partition).is_some() && self.split(shared, at) {
+                return true;
+            }
+            if let Some(next) = version.partitions.get(at + 1)
+                && next.keys.start[0] == partition.keys.start[0]
+                && may_join
+                && sizes[at] + sizes[at + 1] < target / 2
+                && !policy::have_many_keys(&version.partitions[at..at + 2], options)
+                && !self.status(&next.keys.start).is_busy
+                // A batch has a run for each of the two, and those might share a group.
+                && let Some(_no_batch) = shared.committing.try_lock()
+                && !policy::share_a_group(&shared.version().partitions[at..], shared.context.family(next))
+            {
+                self.join(shared, at);
+                return true;
+            }
+        }
+        false
+    }
+
+    fn split(&mut self, shared: &Shared, at: usize) -> bool {
+        let mut has_split = false;
+        shared.rearrange(|_, partitions| {
+            let Some(halves) = policy::split(&partitions[at]) else { return };
+            let status = self.status(&halves[0].keys.start);
+            (status.garbage_bytes, status.setbacks) = (status.garbage_bytes / 2, 0);
+            let status = status.clone();
+            self.statuses.insert(halves[1].keys.start.clone(), status);
+            partitions.splice(at..=at, halves.map(Partition::seal));
+            has_split = true;
+        });
+        has_split
+    }
+
+    fn join(&mut self, shared: &Shared, at: usize) {
+        shared.rearrange(|_, partitions| {
+            let next = partitions.remove(at + 1);
+            let garbage_bytes =
+                self.statuses.remove(&next.keys.start).map_or(0, |it| it.garbage_bytes);
+            let status = self.status(&partitions[at].keys.start);
+            (status.garbage_bytes, status.surveyed) = (status.garbage_bytes + garbage_bytes, None);
+            partitions[at] = partitions[at].join(&next).seal();
+        });
+    }
+
+    fn upkeep(&mut self, shared: &Shared, version: &Arc<Version>) -> Option<Task> {
+        let (heap, interval) =
+            (&shared.context.storage.heap, shared.context.options.survey_interval);
+        if self.is_upkeep_running {
+            return None;
+        }
+        if self.is_save_due(shared, version) {
+            return Some(Task::Save);
+        }
+        if !self.fitted.ptr_eq(&Arc::downgrade(version)) {
+            let (resident_bytes, wanted) = filters::fit(shared, version);
+            shared.signals.filter_bytes.store(resident_bytes, Relaxed);
+            if !wanted.is_empty() {
+                return Some(Task::LoadFilters(wanted));
+            }
+            self.fitted = Arc::downgrade(version);
+        }
+        let epochs: Vec<u32> = shared.signals.purges.lock().iter().map(|it| it.epoch).collect();
+        if let Some(&epoch) = epochs.iter().rfind(|epoch| !heap.has_extents_before(**epoch))
+            && !self.has_met_full_disk(interval / 16)
+        {
+            return Some(Task::Wipe(epoch));
+        }
+        if self.now < self.shrunk_at + self.survey_interval(shared) {
+            return None;
+        }
+        self.shrunk_at = self.now;
+        let blobs: HashSet<u64> =
+            version.runs().flat_map(|run| run.blobs()).map(|it| it.id).collect();
+        shared.context.storage.cache_only(|blob| blobs.contains(&blob));
+        Some(heap.take_surplus(!self.room.is_scarce())).filter(|&bytes| bytes > 0).map(Task::Shrink)
+    }
+
+    /// Commits save the manifest too, but the runs of a large compaction do not wait for one.
+    fn is_save_due(&mut self, shared: &Shared, version: &Arc<Version>) -> bool {
+        let interval = shared.context.options.survey_interval;
+        let newest_purge = shared.signals.purges.lock().last().map_or(0, |purge| purge.epoch);
+        // If it is locked, it is being saved.
+        let is_unsaved = shared.manifest.try_lock().is_some_and(|manifest| {
+            let is_new = !Arc::ptr_eq(manifest.version(), version) && version.checkpoint > 0;
+            is_new || manifest.epoch() < newest_purge
+        });
+        if !is_unsaved
+            || version.checkpoint != std::mem::replace(&mut self.checkpoint, version.checkpoint)
+        {
+            self.unsaved_since = None;
+        }
+        let is_pressing = !self.has_met_full_disk(interval / 8)
+            && self.room.is_repayment_due(always_lent(shared), shared.signals.data_bytes());
+        let delay = if is_pressing { Duration::ZERO } else { interval / 8 };
+        if !is_unsaved || self.now < *self.unsaved_since.get_or_insert(self.now) + delay {
+            return false;
+        }
+        self.unsaved_since = None;
+        true
+    }
+
+    fn partition_task(&mut self, shared: &Shared, version: &Version) -> Option<(Claim, Task)> {
+        let context = &shared.context;
+        let is_free = |it: &&Arc<Partition>| {
+            self.statuses
+                .get(&it.keys.start)
+                .is_none_or(|it| !it.is_busy && it.resume_at <= self.now)
+        };
+        let free: Vec<&Arc<Partition>> = version.partitions.iter().filter(is_free).collect();
+        let due = free
+            .iter()
+            .filter_map(|&it| Some((it, policy::due(it, context.family(it), &context.options)?)));
+        let waiting = version.partitions.iter();
+        let due =
+            due.chain(waiting.filter_map(|it| Some((it, self.due_while_waiting(shared, it)?))));
+        let due = due.max_by(|a, b| a.1.urgency.total_cmp(&b.1.urgency));
+        let compact = |partition: &Partition, runs| {
+            let compaction = Compaction::new(shared, &partition.keys.start, runs);
+            (Claim::Partition(partition.keys.start.clone()), Task::Compact(Box::new(compaction)))
+        };
+        if due.as_ref().is_none_or(|(_, due)| due.urgency < OVERDUE) {
+            if let Some(partition) = self.next_to_purge(shared, version, &free) {
+                return Some(compact(partition, 0..partition.runs.len()));
+            }
+            if let Some(survey) = self.next_survey(shared, version, &free) {
+                return Some(survey);
+            }
+        }
+        due.map(|(partition, due)| compact(partition, due.runs))
+    }
+
+    /// Each checkpoint adds a run, and those must not pile up behind one that cannot be read.
+    fn due_while_waiting(&self, shared: &Shared, partition: &Partition) -> Option<Due> {
+        let status = self.statuses.get(&partition.keys.start)?;
+        let unreadable =
+            status.unreadable_run.filter(|_| !status.is_busy && self.now < status.resume_at)?;
+        let first = partition.runs.partition_point(|run| run.checkpoint <= unreadable);
+        let mut later = Partition::new(partition.keys.clone());
+        later.runs = partition.runs[first..].to_vec();
+        let due = policy::due(&later, shared.context.family(partition), &shared.context.options)?;
+        Some(Due { runs: first + due.runs.start..first + due.runs.end, ..due })
+    }
+
+    /// A purge is spread over half of its time. Compactions that were due anyway do some of it.
+    fn next_to_purge<'a>(
+        &self,
+        shared: &Shared,
+        version: &Version,
+        free: &[&'a Arc<Partition>],
+    ) -> Option<&'a Arc<Partition>> {
+        shared.signals.purges.lock().iter_mut().find_map(|purge| {
+            let elapsed = self.now - *purge.began.get_or_insert(self.now);
+            let is_old =
+                |partition: &Partition| partition.runs.iter().any(|run| run.epoch() < purge.epoch);
+            let old = version.partitions.iter().filter(|it| is_old(it)).count();
+            let allowed =
+                (purge.within / 2).mul_f64(1.0 - old as f64 / version.partitions.len() as f64);
+            free.iter().copied().find(|it| elapsed >= allowed && is_old(it))
+        })
+    }
+
+    fn next_survey(
+        &mut self,
+        shared: &Shared,
+        version: &Version,
+        free: &[&Arc<Partition>],
+    ) -> Option<(Claim, Task)> {
+        let (interval, now) = (self.survey_interval(shared), self.now);
+        let garbage_bytes = shared.signals.garbage_bytes.load(Relaxed);
+        let garbage = garbage_bytes as f64 / shared.signals.data_bytes().max(1) as f64;
+        let usual = policy::least_share(garbage, self.room.scarcity);
+        let bar = |it: &Partition, status: &Status| match shared.context.family(it).date {
+            Some(_) => {
+                policy::least_share_if_dated(usual, status.garbage_bytes as f64 / it.bytes() as f64)
+            }
+            None => usual,
+        };
+        let candidates =
+            free.iter().filter(|partition| partition.bytes() >= least_surveyed(shared));
+        let candidates =
+            candidates.filter_map(|&it| Some((it, self.statuses.get(&it.keys.start)?)));
+        // Without a commit nothing can have become garbage.
+        let is_stale = |status: &Status| {
+            self.next_survey_at <= now
+                && status
+                    .surveyed
+                    .is_none_or(|(at, of)| of < version.checkpoint && at + interval <= now)
+        };
+        let stalest = candidates.clone().filter(|it| is_stale(it.1)).min_by_key(|it| it.1.surveyed);
+        let richest = candidates.filter(|(it, status)| status.best_share >= bar(it, status));
+        let richest = richest.max_by(|a, b| a.1.best_share.total_cmp(&b.1.best_share));
+        let ((partition, status), is_routine) = (stalest.or(richest)?, stalest.is_some());
+        let mut least_share = bar(partition, status);
+        if is_routine {
+            least_share =
+                richest.map_or(least_share, |it| least_share.max(it.1.best_share / RICHER));
+            let gap = interval / version.partitions.len() as u32;
+            self.next_survey_at = self.next_survey_at.max(now.saturating_sub(interval)) + gap;
+            // How fast garbage is collected depends on how much is known of, so surveys that have
+            // fallen behind only look.
+            if self.next_survey_at + interval / 8 < now {
+                least_share = f64::INFINITY;
+            }
+        }
+        self.status(&partition.keys.start).surveyed = Some((now, version.checkpoint));
+        let expects_garbage = !is_routine || partition.lifetime.is_some();
+        let survey = Survey::new(partition.clone(), version.checkpoint, expects_garbage);
+        Some((Claim::Partition(partition.keys.start.clone()), Task::Survey { survey, least_share }))
+    }
+}
+
+/// Padding and the manifest may come to this, with no compaction under way.
+fn always_lent(shared: &Shared) -> u64 {
+    16 * shared.context.options.segment_bytes as u64 + shared.signals.data_bytes() / 256
+}
+
+/// A smaller partition is mostly padding.
+fn least_surveyed(shared: &Shared) -> u64 {
+    shared.context.options.segment_bytes as u64 / 16
+}

@@ -1,0 +1,185 @@
+//! One record of the manifest.
+//!
+//! ```text
+//! record      [run, blob] │ checkpoint │ [partition]
+//! partition   keys │ [number of a run] │ [keys dropped │ checkpoint] │ [keys lost]
+//! run         checkpoint │ 1 if it prepends + 2 if a date follows, u8 │ date │ keys │ [filter] │ [segment]
+//! filter      whether it holds whole keys u8 │ handle
+//! segment     keys │ offset of its index │ handle
+//! keys        start, blob │ end, blob
+//! ```
+//!
+//! `[x]` is a count and that many of `x`. Runs are numbered from 0 through the whole chain.
+
+use std::collections::hash_map::Entry;
+use std::ops::Range;
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use flotilla_types::codec::{Decoder, Encode, Malformed};
+use foldhash::HashMap;
+
+use crate::blob::{CHECKSUM_BYTES, Handle};
+use crate::heap::Heap;
+use crate::partition::Partition;
+use crate::run::{Filter, Run, Segment};
+use crate::version::Version;
+use crate::{Key, Result};
+
+const PREPENDS: u8 = 1;
+const DATED: u8 = 2;
+
+/// The number of each run, by its address. The weak pointer keeps that from being reused.
+pub(super) type Definitions = HashMap<usize, (u64, Weak<Run>)>;
+
+pub(super) fn encode(version: &Version, defined: &mut Definitions) -> Vec<u8> {
+    let mut new = Vec::new();
+    for run in version.runs() {
+        let number = defined.len() as u64;
+        if let Entry::Vacant(entry) = defined.entry(Arc::as_ptr(run).addr()) {
+            entry.insert((number, Arc::downgrade(run)));
+            new.push(run);
+        }
+    }
+    let (mut out, mut definition) = (Vec::new(), Vec::new());
+    list(&mut out, new, |out, run| {
+        definition.clear();
+        encode_run(&mut definition, run);
+        out.blob(&definition);
+    });
+    out.varint(version.checkpoint);
+    list(&mut out, &version.partitions, |out, partition| {
+        encode_keys(out, &partition.keys);
+        list(out, &partition.runs, |out, run| out.varint(defined[&Arc::as_ptr(run).addr()].0));
+        list(out, Vec::from_iter(partition.dropped.iter()), |out, (keys, checkpoint)| {
+            encode_keys(out, keys);
+            out.varint(*checkpoint);
+        });
+        list(out, Vec::from_iter(partition.lost.iter()), encode_keys);
+    });
+    out
+}
+
+fn encode_run(out: &mut Vec<u8>, run: &Run) {
+    out.varint(run.checkpoint);
+    out.push(u8::from(run.prepends) * PREPENDS + u8::from(run.date.is_some()) * DATED);
+    run.date.into_iter().for_each(|date| out.varint(date));
+    encode_keys(out, &run.keys);
+    list(out, &run.filter, |out, filter| {
+        out.push(filter.has_keys.into());
+        filter.blob.encode(out);
+    });
+    list(out, &run.segments, |out, segment| {
+        encode_keys(out, &segment.keys);
+        out.varint(segment.index_offset as u64);
+        segment.blob.encode(out);
+    });
+}
+
+fn encode_keys(out: &mut Vec<u8>, keys: &Range<Key>) {
+    out.blob(&keys.start);
+    out.blob(&keys.end);
+}
+
+fn list<T>(
+    out: &mut Vec<u8>,
+    items: impl IntoIterator<Item = T, IntoIter: ExactSizeIterator>,
+    mut encode: impl FnMut(&mut Vec<u8>, T),
+) {
+    let items = items.into_iter();
+    out.varint(items.len() as u64);
+    items.for_each(|item| encode(out, item));
+}
+
+/// The version that a chain of records ends with. Claims the extents of its runs.
+pub(super) fn decode(records: &[Bytes], heap: &Arc<Heap>) -> Result<Arc<Version>> {
+    let (definitions, segments, filters) = Default::default();
+    let mut loader = Loader { heap, definitions, segments, filters };
+    let mut last = None;
+    for record in records {
+        let decoder = last.insert(Decoder(record));
+        loader.definitions.extend(unlist(decoder, |decoder| Ok(decoder.blob()?))?);
+    }
+    let Some(decoder) = &mut last else { return Ok(Arc::default()) };
+    let checkpoint = decoder.varint()?;
+    let partitions = unlist(decoder, |decoder| loader.partition(decoder))?;
+    check_order(partitions.iter().map(|partition| &partition.keys))?;
+    Ok(Version::new(checkpoint, partitions))
+}
+
+struct Loader<'a> {
+    heap: &'a Arc<Heap>,
+    definitions: Vec<&'a [u8]>,
+    /// By the id of the blob, since runs may share them.
+    segments: HashMap<u64, Arc<Segment>>,
+    filters: HashMap<u64, Arc<Filter>>,
+}
+
+impl Loader<'_> {
+    fn partition(&mut self, decoder: &mut Decoder) -> Result<Arc<Partition>> {
+        let mut partition = Partition::new(decode_keys(decoder)?);
+        partition.runs = unlist(decoder, |decoder| {
+            let definition = self.definitions.get(decoder.varint()? as usize);
+            self.run(&mut Decoder(definition.ok_or(Malformed("a run is not defined"))?))
+        })?;
+        partition.dropped.extend(unlist(decoder, |it| Ok((decode_keys(it)?, it.varint()?)))?);
+        partition.lost.extend(unlist(decoder, decode_keys)?);
+        Ok(partition.seal())
+    }
+
+    fn run(&mut self, decoder: &mut Decoder) -> Result<Arc<Run>> {
+        let (checkpoint, flags) = (decoder.varint()?, decoder.byte()?);
+        let prepends = flags & PREPENDS != 0;
+        let date = (flags & DATED != 0).then(|| decoder.varint()).transpose()?;
+        let keys = decode_keys(decoder)?;
+        let filter = unlist(decoder, |decoder| self.filter(decoder))?.pop();
+        let segments = unlist(decoder, |decoder| self.segment(decoder))?;
+        check_order(segments.iter().map(|segment| &segment.keys))?;
+        Ok(Arc::new(Run { prepends, date, ..Run::new(checkpoint, keys, segments, filter) }))
+    }
+
+    fn filter(&mut self, decoder: &mut Decoder) -> Result<Arc<Filter>> {
+        let (has_keys, handle) = (decoder.byte()? == 1, Handle::decode(decoder)?);
+        Ok(match self.filters.entry(handle.id) {
+            Entry::Occupied(known) => known.get().clone(),
+            Entry::Vacant(new) => {
+                new.insert(Arc::new(Filter::open(handle.claim(self.heap)?, has_keys)?)).clone()
+            }
+        })
+    }
+
+    fn segment(&mut self, decoder: &mut Decoder) -> Result<Arc<Segment>> {
+        let (keys, index_offset) = (decode_keys(decoder)?, decoder.varint32()? as usize);
+        let handle = Handle::decode(decoder)?;
+        match self.segments.entry(handle.id) {
+            Entry::Occupied(known) => Ok(known.get().clone()),
+            Entry::Vacant(new) => {
+                let blob = handle.claim(self.heap)?;
+                if index_offset + CHECKSUM_BYTES > blob.len {
+                    return Err(Malformed("an index is outside its segment").into());
+                }
+                Ok(new.insert(Arc::new(Segment { keys, blob, index_offset })).clone())
+            }
+        }
+    }
+}
+
+fn decode_keys(decoder: &mut Decoder) -> Result<Range<Key>> {
+    let keys = Key::from_slice(decoder.blob()?)..Key::from_slice(decoder.blob()?);
+    if keys.start.is_empty() || keys.is_empty() {
+        return Err(Malformed("a range of keys is empty").into());
+    }
+    Ok(keys)
+}
+
+fn check_order<'a>(ranges: impl Iterator<Item = &'a Range<Key>>) -> Result<(), Malformed> {
+    let is_sorted = ranges.is_sorted_by(|a, b| a.end <= b.start);
+    is_sorted.then_some(()).ok_or(Malformed("ranges of keys are out of order"))
+}
+
+fn unlist<'a, T>(
+    decoder: &mut Decoder<'a>,
+    mut decode: impl FnMut(&mut Decoder<'a>) -> Result<T>,
+) -> Result<Vec<T>> {
+    (0..decoder.varint()?).map(|_| decode(decoder)).collect()
+}

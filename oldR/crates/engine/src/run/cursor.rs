@@ -1,0 +1,258 @@
+//! Goes through one run's entries in some ranges of keys, in either direction.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+
+use super::segment::Index;
+use super::{BlockCursor, Run, expand};
+use crate::key::{borrowed, intersection, owned};
+use crate::storage::{Cached, Reader, WINDOW_BYTES};
+use crate::{BlockId, Direction, Error, Key, Result};
+
+/// [`ReadAhead::Shared`] caches together the blocks that begin in one stretch of a segment.
+const LONGEST_STRETCH_BYTES: usize = WINDOW_BYTES * 3 / 4;
+const SHORTEST_STRETCH_BYTES: usize = LONGEST_STRETCH_BYTES / 32;
+/// A small shard has a short range in each of this many families, and the next shard wants them all again.
+const FAMILIES_IN_TURN: usize = 4;
+
+/// Ranges of keys that do not overlap, in order.
+pub(crate) type Spans = SmallVec<[Range<Key>; 1]>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ReadAhead {
+    /// This many bytes or one block at first, and then more each time, since the caller may stop early.
+    Growing(usize),
+    /// Fixed stretches, through the cache, of which the run may take about this much. So a series of scans
+    /// of neighbouring ranges, or one that stops and is opened again, reads the disk like one long scan.
+    Shared(usize),
+    /// As much as possible.
+    Full,
+}
+
+/// There are few lengths, so that scans agree on them.
+fn stretch_within(bytes: usize) -> usize {
+    let divisor = LONGEST_STRETCH_BYTES.div_ceil(bytes.max(1)).next_power_of_two();
+    SHORTEST_STRETCH_BYTES.max(LONGEST_STRETCH_BYTES / divisor)
+}
+
+/// Starts before the first entry. It works through what remains at each of four levels.
+#[derive(Debug)]
+pub(crate) struct Cursor {
+    run: Arc<Run>,
+    direction: Direction,
+    read_ahead: ReadAhead,
+    /// The next is last.
+    spans: Spans,
+    span: Range<Key>,
+    segments: Range<usize>,
+    segment: usize,
+    index: Index,
+    blocks: Range<usize>,
+    /// Whether the block may hold keys that come before the span, or after it.
+    may_start_early: bool,
+    may_end_late: bool,
+    entries: BlockCursor,
+    /// Some blocks of the segment, as they were read.
+    window: Bytes,
+    window_blocks: Range<usize>,
+    reads: u32,
+}
+
+fn take_next(range: &mut Range<usize>, direction: Direction) -> Option<usize> {
+    match direction {
+        Direction::Forward => range.next(),
+        Direction::Backward => range.next_back(),
+    }
+}
+
+impl Cursor {
+    pub fn new(
+        run: Arc<Run>,
+        mut spans: Spans,
+        direction: Direction,
+        read_ahead: ReadAhead,
+    ) -> Cursor {
+        if direction == Direction::Forward {
+            spans.reverse();
+        }
+        Cursor {
+            run,
+            direction,
+            read_ahead,
+            spans,
+            span: Range::default(),
+            segments: 0..0,
+            segment: 0,
+            index: Index::default(),
+            blocks: 0..0,
+            may_start_early: false,
+            may_end_late: false,
+            entries: BlockCursor::default(),
+            window: Bytes::new(),
+            window_blocks: 0..0,
+            reads: 0,
+        }
+    }
+
+    #[inline]
+    pub fn key(&self) -> &[u8] {
+        self.entries.key()
+    }
+
+    #[inline]
+    pub fn value(&self) -> Option<&[u8]> {
+        self.entries.value()
+    }
+
+    pub fn run(&self) -> &Run {
+        &self.run
+    }
+
+    /// The range that it is in.
+    pub fn span(&self) -> &Range<Key> {
+        &self.span
+    }
+
+    /// Returns whether there was another entry. After damage it can go on, past the keys named.
+    #[inline]
+    pub fn advance(&mut self, reader: &mut Reader) -> Result<bool> {
+        loop {
+            if !self.entries.advance()? {
+                if !self.next_block(reader)? {
+                    return Ok(false);
+                }
+            } else if self.may_start_early && self.is_outside(Direction::Backward) {
+                continue;
+            } else if self.may_end_late && self.is_outside(Direction::Forward) {
+                self.entries.reset(Bytes::new());
+            } else {
+                self.may_start_early = false;
+                return Ok(true);
+            }
+        }
+    }
+
+    /// Whether the entry is past the span (`Forward`) or short of it, as the cursor moves.
+    #[inline]
+    fn is_outside(&self, side: Direction) -> bool {
+        match side == self.direction {
+            true => self.key() >= &self.span.end[..],
+            false => self.key() < &self.span.start[..],
+        }
+    }
+
+    fn next_block(&mut self, reader: &mut Reader) -> Result<bool> {
+        loop {
+            if let Some(block) = take_next(&mut self.blocks, self.direction) {
+                self.may_end_late = self.blocks.is_empty() && self.segments.is_empty();
+                return self.load_block(block, reader).map(|()| true);
+            } else if let Some(segment) = take_next(&mut self.segments, self.direction) {
+                self.load_segment(segment, reader)?;
+            } else if let Some(span) = self.spans.pop() {
+                self.segments = self.run.segments_within(borrowed(&span));
+                (self.span, self.may_start_early) = (span, true);
+            } else {
+                return Ok(false);
+            }
+        }
+    }
+
+    fn load_segment(&mut self, number: usize, reader: &mut Reader) -> Result<()> {
+        if std::mem::replace(&mut self.segment, number) != number {
+            self.window_blocks = 0..0;
+        }
+        let segment = &self.run.segments[number];
+        self.index = segment.index(reader).map_err(|error| self.blame(error, &segment.keys))?;
+        self.blocks = segment.blocks_within(&self.index, borrowed(&self.span));
+        Ok(())
+    }
+
+    fn load_block(&mut self, block: usize, reader: &mut Reader) -> Result<()> {
+        let offset = self.index.place_of(block..block + 1).start as u32;
+        let id = BlockId { blob: self.run.segments[self.segment].blob.id, offset };
+        let entries = match reader.blocks.and_then(|cache| cache.get(id)) {
+            Some(entries) => entries,
+            None => {
+                let entries = self.read_block(block, reader)?;
+                reader.blocks.inspect(|cache| cache.offer(id, &entries));
+                entries
+            }
+        };
+        self.entries.reset(entries);
+        if self.direction == Direction::Backward {
+            self.entries.reverse()?;
+        } else if self.may_start_early {
+            self.entries.seek(&self.span.start)?;
+        }
+        Ok(())
+    }
+
+    fn read_block(&mut self, block: usize, reader: &mut Reader) -> Result<Bytes> {
+        if !self.window_blocks.contains(&block) {
+            self.read_window(block, reader)?;
+        }
+        let segment = &self.run.segments[self.segment];
+        let window = (self.index.place_of(self.window_blocks.clone()).start, &self.window);
+        match segment.blob.check(self.index.place_of(block..block + 1), window, reader) {
+            Ok(contents) => Ok(expand(contents)?),
+            Err(error) => Err(self.blame(error, &segment.keys_of(&self.index, block))),
+        }
+    }
+
+    fn read_window(&mut self, block: usize, reader: &mut Reader) -> Result<()> {
+        let blob = &self.run.segments[self.segment].blob;
+        let stretch = self
+            .stretch_of(block)
+            .filter(|it| self.index.place_of(it.clone()).len() <= WINDOW_BYTES);
+        (self.window, self.window_blocks) = if let Some(blocks) = stretch {
+            let place = self.index.place_of(blocks.clone());
+            let load = |reader: &mut Reader| blob.read_unchecked(place.clone(), reader);
+            (reader.cached(Cached::ReadAhead, blob, place.clone(), load)?, blocks)
+        } else {
+            let blocks = self.blocks_ahead(block);
+            (blob.read_unchecked(self.index.place_of(blocks.clone()), reader)?, blocks)
+        };
+        self.reads += 1;
+        Ok(())
+    }
+
+    fn stretch_of(&self, block: usize) -> Option<Range<usize>> {
+        let ReadAhead::Shared(bytes) = self.read_ahead else { return None };
+        let short_bytes = stretch_within(bytes / FAMILIES_IN_TURN);
+        let is_short = self.segments.is_empty()
+            && self.index.place_of(self.blocks.clone()).len() < short_bytes;
+        let stretch_bytes = if is_short { short_bytes } else { stretch_within(bytes) };
+        let number = |block| self.index.place_of(block..block).start / stretch_bytes;
+        let own = number(block);
+        let first = self.index.count_while(|it| number(it) < own);
+        Some(first..self.index.count_while(|it| number(it) <= own))
+    }
+
+    /// `block`, and as many of those that remain as are worth reading with it.
+    fn blocks_ahead(&self, block: usize) -> Range<usize> {
+        let most_bytes = match (self.read_ahead, self.reads) {
+            (ReadAhead::Growing(first), 0) => first.min(WINDOW_BYTES),
+            (ReadAhead::Growing(first), 1) => (2 * first).clamp(WINDOW_BYTES / 16, WINDOW_BYTES),
+            (ReadAhead::Growing(first), 2) => (4 * first).clamp(WINDOW_BYTES / 4, WINDOW_BYTES),
+            _ => WINDOW_BYTES,
+        };
+        let (mut chosen, mut remaining) = (block..block + 1, self.blocks.clone());
+        while let Some(next) = take_next(&mut remaining, self.direction) {
+            let wider = chosen.start.min(next)..chosen.end.max(next + 1);
+            if self.index.place_of(wider.clone()).len() > most_bytes {
+                break;
+            }
+            chosen = wider;
+        }
+        chosen
+    }
+
+    /// Names the keys of the run that were lost with a block or a segment.
+    fn blame(&self, error: Error, keys: &Range<Key>) -> Error {
+        let own = intersection(borrowed(keys), borrowed(&self.run.keys));
+        error.within(own.map_or_else(|| self.span.clone(), owned))
+    }
+}

@@ -1,0 +1,148 @@
+//! Writes runs, a segment at a time.
+
+use std::sync::Arc;
+
+use flotilla_types::codec::Malformed;
+
+use super::block::encode_entry;
+use super::compression::Compressor;
+use super::filter::FilterBuilder;
+use super::segment::IndexBuilder;
+use super::{Run, Segment};
+use crate::blob::BlobWriter;
+use crate::heap::Purpose;
+use crate::key::{common_prefix_len, successor};
+use crate::storage::Storage;
+use crate::{Family, Key, Result};
+
+#[derive(Debug)]
+pub(crate) struct RunWriter {
+    family: Family,
+    segment_bytes: usize,
+    blob: BlobWriter,
+    block: Vec<u8>,
+    compressor: Compressor,
+    index: IndexBuilder,
+    /// Empty before the first entry.
+    last_key: Vec<u8>,
+    last_group_len: usize,
+    date: Option<u64>,
+    segment_start: Key,
+    segments: Vec<Arc<Segment>>,
+    filter: FilterBuilder,
+}
+
+impl RunWriter {
+    pub fn new(
+        storage: Arc<Storage>,
+        family: Family,
+        segment_bytes: usize,
+        purpose: Purpose,
+    ) -> RunWriter {
+        RunWriter {
+            family,
+            segment_bytes,
+            blob: BlobWriter::new(storage, purpose),
+            block: Vec::new(),
+            compressor: Compressor::default(),
+            index: IndexBuilder::default(),
+            last_key: Vec::new(),
+            last_group_len: 0,
+            date: None,
+            segment_start: Key::new(),
+            segments: Vec::new(),
+            filter: FilterBuilder::default(),
+        }
+    }
+
+    /// Says that it will be given bytes from as long ago as `epoch`.
+    pub fn backdate(&mut self, epoch: u32) {
+        self.blob.epoch = self.blob.epoch.min(epoch);
+    }
+
+    pub fn written_bytes(&self) -> u64 {
+        self.blob.written_bytes
+    }
+
+    #[inline]
+    pub fn push(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
+        let mut shared = common_prefix_len(key, &self.last_key);
+        if key.get(shared) <= self.last_key.get(shared) {
+            return Err(Malformed("keys are out of order").into());
+        }
+        let group = self.family.group.map_or(key, |group| group(key));
+        let is_new_group = group.len() != self.last_group_len || shared < group.len();
+        if is_new_group && self.family.group.is_some() {
+            self.filter.add_group(group);
+        }
+        if self.family.overwrites && self.family.group.is_some() {
+            self.filter.add_key(key);
+        }
+        if let Some(date) = self.family.date {
+            self.date = self.date.max(Some(date(key, value)));
+        }
+        // A group that stays in one block takes one read, and a large value is not read with others.
+        let limit = self.family.block_bytes * if is_new_group { 1 } else { 2 };
+        if self.last_key.is_empty() {
+            self.segment_start = Key::from_slice(key);
+        } else if self.block.len() + value.map_or(0, <[u8]>::len) / 2 >= limit {
+            self.end_block(&key[..=shared], false)?;
+            shared = 0;
+        }
+        encode_entry(&mut self.block, key, shared, value);
+        self.last_key.clear();
+        self.last_key.extend_from_slice(key);
+        self.last_group_len = group.len();
+        Ok(())
+    }
+
+    /// Whether the run should end here, so that its filter is made of no more than `most_hashes`.
+    #[inline]
+    pub fn is_full(&mut self, most_hashes: usize) -> bool {
+        if self.filter.hashes() >= most_hashes {
+            self.filter.weigh_keys(self.entry_bytes());
+        }
+        self.filter.hashes() >= most_hashes
+    }
+
+    fn entry_bytes(&self) -> u64 {
+        let earlier: usize = self.segments.iter().map(|segment| segment.index_offset).sum();
+        (earlier + self.blob.len()) as u64
+    }
+
+    /// Returns the run, unless it is empty, and is ready for another.
+    pub fn finish(&mut self, checkpoint: u64) -> Result<Option<Run>> {
+        if self.last_key.is_empty() {
+            return Ok(None);
+        }
+        let end = successor(&self.last_key);
+        self.end_block(&end, true)?;
+        let bytes = self.entry_bytes();
+        let filter = self.family.group.map(|_| self.filter.finish(bytes, &mut self.blob));
+        let filter = filter.transpose()?.map(Arc::new);
+        self.last_key.clear();
+        let segments = std::mem::take(&mut self.segments);
+        let run = Run::new(checkpoint, segments[0].keys.start.clone()..end, segments, filter);
+        Ok(Some(Run { date: self.date.take(), ..run }))
+    }
+
+    fn end_block(&mut self, fence: &[u8], is_last: bool) -> Result<()> {
+        self.compressor.store(&mut self.block, self.family.compressed);
+        self.blob.push_block(&self.block);
+        self.block.clear();
+        self.index.push(self.blob.len(), fence);
+        let with_another = self.blob.len() + self.index.bytes() + self.family.block_bytes;
+        if !is_last && with_another < self.segment_bytes {
+            return Ok(());
+        }
+        let end = Key::from_slice(fence);
+        let keys = std::mem::replace(&mut self.segment_start, end.clone())..end;
+        let index_offset = self.blob.len();
+        self.index.finish(&keys, &mut self.block);
+        self.blob.push_block(&self.block);
+        self.block.clear();
+        let blob = self.blob.finish(self.family.mirrored)?;
+        self.segments.push(Arc::new(Segment { keys, blob, index_offset }));
+        Ok(())
+    }
+}

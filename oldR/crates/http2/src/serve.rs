@@ -1,0 +1,205 @@
+//! The task of one connection: it reads, runs the calls that are due, and writes.
+
+use std::io::{self, ErrorKind};
+use std::mem::MaybeUninit;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll, Wake, Waker, ready};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::task::coop::unconstrained;
+use tokio::time::{Instant, Sleep, sleep};
+
+use crate::agenda::{CONNECTION, Slot};
+use crate::frame::Splitter;
+use crate::session::Session;
+use crate::{Limits, Service};
+
+const READ_BYTES: usize = 64 << 10;
+/// After this many reads or writes, the thread's other connections get their turn.
+const ROUNDS_PER_POLL: usize = 8;
+const CALLS_PER_ROUND: usize = 128;
+const TICK: Duration = Duration::from_secs(20);
+/// A client is pinged at this tick since it was last heard, and hung up on at the next.
+const PING_AT_TICK: u32 = 4;
+/// A client that has been sending for so long is shown that it is heard. On a slow link its pings wait
+/// behind its own data, and it would take us for lost.
+const SIGN_OF_LIFE_AFTER: Duration = Duration::from_millis(50);
+/// A shorter read may be only a ping, and must not hide that its call cannot answer.
+const SIGN_OF_LIFE_BYTES: usize = 256;
+
+/// Serves calls until the client leaves. Once `closing` is ready, it asks the client to, and returns
+/// when the calls that were begun have ended.
+pub async fn serve(
+    socket: impl AsyncRead + AsyncWrite + Unpin,
+    limits: Limits,
+    service: impl Service,
+    closing: impl Future<Output = ()>,
+) -> io::Result<()> {
+    let session = Session::new(limits, service);
+    let slot = Slot::new(CONNECTION, session.agenda.clone());
+    slot.wake_by_ref();
+    let mut connection = Connection {
+        socket,
+        splitter: Splitter::default(),
+        backlog: None,
+        session,
+        is_flushed: true,
+        silent_ticks: 0,
+        unanswered_since: None,
+        slot,
+        tick: pin!(sleep(TICK)),
+        closing: Some(pin!(closing)),
+    };
+    std::future::poll_fn(|context| connection.poll(context)).await
+}
+
+struct Connection<'a, T, S: Service, C> {
+    socket: T,
+    splitter: Splitter,
+    /// What is left of the last read, if the session could not take it all.
+    backlog: Option<Bytes>,
+    session: Session<S>,
+    /// TLS may hold back what it was given.
+    is_flushed: bool,
+    silent_ticks: u32,
+    /// The first read since anything was written.
+    unanswered_since: Option<Instant>,
+    /// Wakes for `tick` and `closing`, so that a call pays for polling neither.
+    slot: Arc<Slot>,
+    tick: Pin<&'a mut Sleep>,
+    closing: Option<Pin<&'a mut C>>,
+}
+
+impl<T, S, C> Connection<'_, T, S, C>
+where
+    T: AsyncRead + AsyncWrite + Unpin,
+    S: Service,
+    C: Future<Output = ()>,
+{
+    fn poll(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        for _ in 0..ROUNDS_PER_POLL {
+            let was_behind = !self.session.takes_frames();
+            let read = if was_behind { Poll::Pending } else { self.poll_read(context)? };
+            if read == Poll::Ready(0) {
+                return Poll::Ready(Ok(()));
+            }
+            if self.session.collect_woken() {
+                self.tend()?;
+            }
+            self.run_calls(context);
+            let is_blocked = self.poll_write(context)?.is_pending();
+            let is_blocked = match read {
+                Poll::Ready(bytes) if !is_blocked => self.show_life(context, bytes)?.is_pending(),
+                _ => is_blocked,
+            };
+            // TLS may have to wait for room to say goodbye, and the timer must still be heard.
+            if !is_blocked
+                && self.session.is_finished()
+                && Pin::new(&mut self.socket).poll_shutdown(context)?.is_ready()
+            {
+                return Poll::Ready(Ok(()));
+            }
+
+            let can_read = (read.is_ready() || was_behind) && self.session.takes_frames();
+            let can_run = self.session.has_calls_to_run() && !self.session.out.is_full();
+            if !can_read && !can_run && self.session.agenda.prepare_to_sleep(context.waker()) {
+                return Poll::Pending;
+            }
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    }
+
+    /// Tokio's budget is meant for one call. Shared, it would run out, and have the rest polled in vain.
+    fn run_calls(&mut self, context: &mut Context) {
+        _ = pin!(unconstrained(async { self.session.run_calls(CALLS_PER_ROUND) })).poll(context);
+    }
+
+    fn poll_read(&mut self, context: &mut Context) -> Poll<io::Result<usize>> {
+        if let Some(backlog) = self.backlog.take() {
+            let rest = self.feed(context, &backlog)?;
+            self.backlog = (!rest.is_empty()).then(|| backlog.slice_ref(rest));
+            return Poll::Ready(Ok(backlog.len()));
+        }
+        let mut buffer = [MaybeUninit::uninit(); READ_BYTES];
+        let mut buffer = ReadBuf::uninit(&mut buffer);
+        ready!(Pin::new(&mut self.socket).poll_read(context, &mut buffer))?;
+        let rest = self.feed(context, buffer.filled())?;
+        self.backlog = (!rest.is_empty()).then(|| Bytes::copy_from_slice(rest));
+        Poll::Ready(Ok(buffer.filled().len()))
+    }
+
+    /// Returns what the session has no room for yet.
+    fn feed<'b>(&mut self, context: &mut Context, bytes: &'b [u8]) -> io::Result<&'b [u8]> {
+        self.silent_ticks = 0;
+        let session = &mut self.session;
+        let fed = self
+            .splitter
+            .feed(bytes, |frame| session.on_frame(frame).map(|()| session.takes_frames()));
+        fed.map_err(|violation| {
+            self.session.fail(violation.0);
+            // It is told why only if that takes no waiting.
+            _ = self.poll_write(context);
+            io::Error::new(ErrorKind::InvalidData, violation)
+        })
+    }
+
+    /// After a read that has left nothing to write.
+    fn show_life(&mut self, context: &mut Context, read_bytes: usize) -> Poll<io::Result<()>> {
+        let now = Instant::now();
+        if now < *self.unanswered_since.get_or_insert(now) + SIGN_OF_LIFE_AFTER
+            || read_bytes < SIGN_OF_LIFE_BYTES
+        {
+            return Poll::Ready(Ok(()));
+        }
+        self.session.give_sign_of_life();
+        let written = self.poll_write(context);
+        self.unanswered_since = Some(now);
+        written
+    }
+
+    fn poll_write(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        let (out, mut written) = (&mut self.session.out, 0);
+        while let unsent @ [_, ..] = &out.bytes()[written..] {
+            match Pin::new(&mut self.socket).poll_write(context, unsent)? {
+                Poll::Ready(0) => return Poll::Ready(Err(ErrorKind::WriteZero.into())),
+                Poll::Ready(bytes) => written += bytes,
+                Poll::Pending => break,
+            }
+        }
+        if written > 0 {
+            out.consume(written);
+            (self.is_flushed, self.unanswered_since) = (false, None);
+        }
+        if !out.bytes().is_empty() {
+            return Poll::Pending;
+        }
+        if !self.is_flushed {
+            ready!(Pin::new(&mut self.socket).poll_flush(context))?;
+            self.is_flushed = true;
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    fn tend(&mut self) -> io::Result<()> {
+        self.slot.begin_poll();
+        let waker = Waker::from(self.slot.clone());
+        let context = &mut Context::from_waker(&waker);
+        if self.closing.take_if(|closing| closing.as_mut().poll(context).is_ready()).is_some() {
+            self.session.close();
+        }
+        while self.tick.as_mut().poll(context).is_ready() {
+            self.tick.as_mut().reset(Instant::now() + TICK);
+            self.silent_ticks += 1;
+            match self.silent_ticks {
+                ..PING_AT_TICK => {}
+                PING_AT_TICK => self.session.out.ping(&[0; 8]),
+                _ => return Err(io::Error::new(ErrorKind::TimedOut, "the client is silent")),
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,383 @@
+//! A connection's state, with no socket or clock: frames come in, calls run, and frames go out.
+//!
+//! Whatever breaks a rule ends the connection, except that a bad request only ends its call. However
+//! a call ends, its future is dropped there and then, so resets can leave no work behind.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Buf;
+use foldhash::HashMap;
+
+use crate::agenda::{Agenda, CONNECTION, Slot};
+use crate::call::{Call, Stop};
+use crate::frame::{self, Code, Frame, LARGEST, Output, Violation, setting};
+use crate::head::{self, Head};
+use crate::window::{self, ReceiveWindow, SendWindows};
+use crate::{Incoming, Limits, Service, hpack};
+
+/// Well over the limit on headers, so that a request that is merely too large fails alone.
+const BLOCK_BYTES: usize = 4 * head::MOST_BYTES;
+/// A few bytes can stand for the largest headers, so a round is bounded in calls as well as in bytes.
+const BLOCKS_PER_ROUND: usize = 128;
+/// A block counts as one more for each this much that it stands for.
+const BYTES_PER_BLOCK: usize = 1 << 10;
+/// The service may charge nothing for a call that it means to refuse, so few may wait for their first run.
+const MOST_NEW_CALLS: usize = 1024;
+/// The ping that follows the first GOAWAY.
+const FAREWELL: &[u8; 8] = b"farewell";
+
+pub struct Session<S: Service> {
+    pub out: Output,
+    pub agenda: Arc<Agenda>,
+    calls: HashMap<u32, Call<S>>,
+    /// Calls to run. Like `starved`, it may still name some that have ended.
+    queue: VecDeque<u32>,
+    /// Calls that wait for the connection's window.
+    starved: VecDeque<u32>,
+    send_windows: SendWindows,
+    /// Whether `send_windows.initial` has grown since the calls last ran.
+    have_windows_grown: bool,
+    window: ReceiveWindow,
+    last_stream: u32,
+    /// The highest stream that we have reset. Frames up to it may have crossed their call's end.
+    last_reset: u32,
+    /// Those that have yet to run.
+    new_calls: usize,
+    /// Decoded since the calls last ran.
+    blocks: usize,
+    phase: Phase,
+    block: Option<Block>,
+    decoder: hpack::Decoder,
+    limits: Limits,
+    service: S,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Open,
+    /// The client is told to go, but calls that it began before it heard are still taken.
+    Warned,
+    Draining,
+}
+
+/// Headers that have yet to be continued.
+struct Block {
+    stream: u32,
+    ends: bool,
+    bytes: Vec<u8>,
+    frames: usize,
+}
+
+impl<S: Service> Session<S> {
+    pub fn new(limits: Limits, service: S) -> Session<S> {
+        let mut out = Output::default();
+        out.settings(&[
+            (setting::MAX_CONCURRENT_STREAMS, limits.calls),
+            (setting::INITIAL_WINDOW_SIZE, limits.call_window_bytes),
+            (setting::MAX_FRAME_SIZE, frame::MOST_BYTES as u32),
+            (setting::MAX_HEADER_LIST_SIZE, head::MOST_BYTES as u32),
+        ]);
+        if let more @ 1.. = limits.connection_window_bytes - window::DEFAULT_BYTES {
+            out.window_update(CONNECTION, more);
+        }
+        Session {
+            out,
+            agenda: Arc::default(),
+            calls: HashMap::default(),
+            queue: VecDeque::new(),
+            starved: VecDeque::new(),
+            send_windows: SendWindows::default(),
+            have_windows_grown: false,
+            window: ReceiveWindow::new(limits.connection_window_bytes),
+            last_stream: 0,
+            last_reset: 0,
+            new_calls: 0,
+            blocks: 0,
+            phase: Phase::Open,
+            block: None,
+            decoder: hpack::Decoder::default(),
+            limits,
+            service,
+        }
+    }
+
+    /// Asks the client to finish its calls and go.
+    pub fn close(&mut self) {
+        self.out.go_away(LARGEST, Code::NoError);
+        self.out.ping(FAREWELL);
+        self.phase = Phase::Warned;
+    }
+
+    pub fn give_sign_of_life(&mut self) {
+        self.window.advance(CONNECTION, &mut self.out);
+    }
+
+    pub fn fail(&mut self, code: Code) {
+        self.out.go_away(self.last_stream, code);
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.phase == Phase::Draining && self.calls.is_empty()
+    }
+
+    /// If not, the calls must run or the output be written first.
+    pub fn takes_frames(&self) -> bool {
+        self.blocks < BLOCKS_PER_ROUND && self.new_calls < MOST_NEW_CALLS && !self.out.is_flooded()
+    }
+
+    pub fn on_frame(&mut self, frame: Frame) -> Result<(), Violation> {
+        let broken = |rule| Err(Violation(Code::Protocol, rule));
+        match (frame, self.block.take()) {
+            (Frame::Data { stream, data, padding, ends }, None) => {
+                return self.on_data(stream, data, padding, ends);
+            }
+            (Frame::Headers { stream, fragment, is_whole: true, ends }, None) => {
+                check_block(fragment.len())?;
+                return self.on_headers(stream, fragment, ends);
+            }
+            (Frame::Headers { stream, fragment, ends, .. }, None) => {
+                let block = Block { stream, ends, bytes: Vec::new(), frames: 0 };
+                return self.extend(block, fragment, false);
+            }
+            (Frame::Continuation { stream, fragment, is_last }, Some(block))
+                if stream == block.stream =>
+            {
+                return self.extend(block, fragment, is_last);
+            }
+            (Frame::Continuation { .. }, None) => return broken("no headers were to be continued"),
+            (_, Some(_)) => return broken("a frame interrupts a block of headers"),
+            (Frame::Reset { stream }, None) => {
+                self.check_begun(stream)?;
+                self.remove(stream);
+            }
+            (Frame::WindowUpdate { stream, bytes }, None) => self.on_window(stream, bytes)?,
+            (Frame::Settings(settings), None) => self.on_settings(settings)?,
+            (Frame::Ping(payload), None) => self.out.pong(payload),
+            (Frame::Pong(payload), None) if payload == FAREWELL && self.phase == Phase::Warned => {
+                self.out.go_away(self.last_stream, Code::NoError);
+                self.phase = Phase::Draining;
+            }
+            (Frame::Pong(_) | Frame::Other, None) => {}
+        }
+        Ok(())
+    }
+
+    fn check_begun(&self, stream: u32) -> Result<(), Violation> {
+        let has_begun = stream % 2 == 1 && stream <= self.last_stream;
+        has_begun.then_some(()).ok_or(Violation(Code::Protocol, "a call has not begun"))
+    }
+
+    fn extend(
+        &mut self,
+        mut block: Block,
+        fragment: &[u8],
+        is_last: bool,
+    ) -> Result<(), Violation> {
+        // Empty frames count too, or they could go on for ever.
+        block.frames += 1;
+        check_block(block.bytes.len() + fragment.len() + block.frames * frame::HEADER_BYTES)?;
+        block.bytes.extend_from_slice(fragment);
+        if is_last {
+            return self.on_headers(block.stream, &block.bytes, block.ends);
+        }
+        self.block = Some(block);
+        Ok(())
+    }
+
+    fn on_headers(&mut self, stream: u32, block: &[u8], ends: bool) -> Result<(), Violation> {
+        let (head, bytes) = head::decode(&mut self.decoder, block)?;
+        self.blocks += 1 + bytes / BYTES_PER_BLOCK;
+        if !self.service.charge_headers(bytes) {
+            return Err(Violation(Code::EnhanceYourCalm, "too many headers were sent"));
+        }
+        if stream <= self.last_stream {
+            return self.on_trailers(stream, head, ends);
+        }
+        self.last_stream = stream;
+        self.check_begun(stream)?;
+        let has_room = self.phase != Phase::Draining && self.calls.len() < self.limits.calls as _;
+        let bytes_due = head.as_ref().and_then(|head| head.content_length);
+        match head.and_then(Head::into_request).filter(|_| !ends || bytes_due.unwrap_or(0) == 0) {
+            None => self.reset(stream, Code::Protocol),
+            Some(_) if !has_room => self.reset(stream, Code::RefusedStream),
+            Some(request) => {
+                let slot = Slot::new(stream, self.agenda.clone());
+                slot.inbox.lock().deliver(&[], 0, ends);
+                self.queue.extend(slot.make_due().then_some(stream));
+                let window = (!ends).then(|| ReceiveWindow::new(self.limits.call_window_bytes));
+                let answer = self.service.call(request.map(|()| Incoming(slot.clone())));
+                self.calls.insert(stream, Call::new(slot, window, bytes_due, answer));
+                self.new_calls += 1;
+            }
+        }
+        Ok(())
+    }
+
+    fn on_trailers(
+        &mut self,
+        stream: u32,
+        head: Option<Head>,
+        ends: bool,
+    ) -> Result<(), Violation> {
+        self.check_begun(stream)?;
+        let call = self.calls.get(&stream);
+        if !ends || call.is_none() && stream > self.last_reset {
+            return Err(Violation(Code::Protocol, "a call was begun twice, or out of order"));
+        }
+        let is_open = call.is_some_and(|call| call.window.is_some());
+        if is_open && !head.is_some_and(|head| head.are_trailers()) {
+            self.reset(stream, Code::Protocol);
+        }
+        self.on_data(stream, &[], 0, true)
+    }
+
+    fn on_data(
+        &mut self,
+        stream: u32,
+        data: &[u8],
+        padding: usize,
+        ends: bool,
+    ) -> Result<(), Violation> {
+        self.check_begun(stream)?;
+        let bytes = data.len() + padding;
+        self.window.charge(bytes)?;
+        let Some(call) = self.calls.get_mut(&stream) else {
+            self.window.release(bytes, CONNECTION, &mut self.out);
+            if stream > self.last_reset {
+                self.reset(stream, Code::StreamClosed);
+            }
+            return Ok(());
+        };
+        let ended = Violation(Code::StreamClosed, "a request goes on after its end");
+        call.window.as_mut().ok_or(ended)?.charge(bytes)?;
+        call.window.take_if(|_| ends);
+        if !call.count_received(data.len(), ends) {
+            self.window.release(bytes, CONNECTION, &mut self.out);
+            self.reset(stream, Code::Protocol);
+            return Ok(());
+        }
+        call.slot.inbox.lock().deliver(data, padding, ends);
+        self.queue.extend(call.slot.make_due().then_some(stream));
+        Ok(())
+    }
+
+    fn on_window(&mut self, stream: u32, bytes: u32) -> Result<(), Violation> {
+        let SendWindows { connection, initial } = &mut self.send_windows;
+        if stream == CONNECTION {
+            *connection += window::check_update(*connection, bytes)?;
+            return Ok(());
+        }
+        if let Some(call) = self.calls.get_mut(&stream) {
+            match window::check_update(*initial + call.credit, bytes) {
+                Ok(bytes) => {
+                    call.credit += bytes;
+                    let is_due = call.is_held_back() && call.slot.make_due();
+                    self.queue.extend(is_due.then_some(stream));
+                }
+                Err(Violation(code, _)) => self.reset(stream, code),
+            }
+        }
+        self.check_begun(stream)
+    }
+
+    fn on_settings(&mut self, settings: &[[u8; 6]]) -> Result<(), Violation> {
+        for mut setting in settings.iter().map(|setting| &setting[..]) {
+            match (setting.get_u16(), setting.get_u32()) {
+                (setting::INITIAL_WINDOW_SIZE, bytes @ ..=LARGEST) => {
+                    self.have_windows_grown |= self.send_windows.initial < bytes.into();
+                    self.send_windows.initial = bytes.into();
+                }
+                (setting::INITIAL_WINDOW_SIZE, _) => {
+                    return Err(Violation(Code::FlowControl, "a window is too wide"));
+                }
+                (setting::ENABLE_PUSH, 2..)
+                | (setting::MAX_FRAME_SIZE, ..0x4000 | 0x100_0000..) => {
+                    return Err(Violation(Code::Protocol, "a setting is out of range"));
+                }
+                _ => {}
+            }
+        }
+        self.out.acknowledge_settings();
+        Ok(())
+    }
+
+    /// Queues the calls that have been woken. Returns whether the connection itself was.
+    pub fn collect_woken(&mut self) -> bool {
+        if std::mem::take(&mut self.have_windows_grown) {
+            let held_back = self.calls.iter().filter(|(_, call)| call.is_held_back());
+            self.queue.extend(held_back.filter(|(_, call)| call.slot.make_due()).map(|it| it.0));
+        }
+        self.agenda.collect(&mut self.queue)
+    }
+
+    pub fn has_calls_to_run(&self) -> bool {
+        !self.queue.is_empty() || (!self.starved.is_empty() && self.send_windows.connection > 0)
+    }
+
+    /// Runs so many of the queued calls in turn, or fewer if the output fills.
+    pub fn run_calls(&mut self, most: usize) {
+        self.blocks = 0;
+        for _ in 0..most {
+            if self.out.is_full() {
+                break;
+            }
+            let starved = self.starved.pop_front_if(|_| self.send_windows.connection > 0);
+            let Some(stream) = starved.or_else(|| self.queue.pop_front()) else { break };
+            let Some(call) = self.calls.get_mut(&stream) else { continue };
+            self.new_calls -= usize::from(!std::mem::replace(&mut call.has_run, true));
+            match starved {
+                Some(_) => call.is_starved = false,
+                None => call.slot.begin_poll(),
+            }
+            match call.run(stream, &mut self.send_windows, &mut self.out) {
+                Stop::Waiting => {}
+                Stop::Starved if std::mem::replace(&mut call.is_starved, true) => {}
+                Stop::Starved => self.starved.push_back(stream),
+                Stop::OutputFull => self.queue.extend(call.slot.make_due().then_some(stream)),
+                Stop::Ended(code) => {
+                    match (code, &call.window) {
+                        (Code::NoError, None) => self.remove(stream),
+                        _ => self.reset(stream, code),
+                    }
+                    continue;
+                }
+            }
+            let read_bytes = call.slot.inbox.lock().take_read_bytes();
+            self.window.release(read_bytes, CONNECTION, &mut self.out);
+            if let Some(window) = &mut call.window {
+                window.release(read_bytes, stream, &mut self.out);
+            }
+        }
+    }
+
+    fn reset(&mut self, stream: u32, code: Code) {
+        self.out.reset(stream, code);
+        self.last_reset = self.last_reset.max(stream);
+        self.remove(stream);
+    }
+
+    fn remove(&mut self, stream: u32) {
+        let Some(call) = self.calls.remove(&stream) else { return };
+        self.new_calls -= usize::from(!call.has_run);
+        let slot = call.slot.clone();
+        drop(call);
+        self.window.release(slot.inbox.lock().take_read_bytes(), CONNECTION, &mut self.out);
+
+        // Neither a burst of calls nor their cancellation may leave much behind.
+        let ample = 4 * self.calls.len() + 64;
+        if self.calls.capacity() > ample {
+            self.calls.shrink_to(ample / 2);
+        }
+        for line in [&mut self.queue, &mut self.starved] {
+            if line.len() > ample {
+                line.retain(|stream| self.calls.contains_key(stream));
+            }
+        }
+    }
+}
+
+fn check_block(bytes: usize) -> Result<(), Violation> {
+    let too_long = Violation(Code::EnhanceYourCalm, "a block of headers is too long");
+    (bytes <= BLOCK_BYTES).then_some(()).ok_or(too_long)
+}

@@ -1,0 +1,337 @@
+//! Moves each admitted request's charge to the budget of what it waits for, until it is answered.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use flotilla_placement::ClusterMap;
+use flotilla_shard::{Lookup, Task};
+use flotilla_types::{Limit, NodeId, Query, ShardId};
+
+use super::budget::{Budget, Load};
+use super::copysets::Copysets;
+use super::queue_limit::QueueLimit;
+use super::{Account, Admission, Admitted, LARGE_READ_BYTES};
+use crate::{Operation, Reply};
+
+/// A read that may return more than this many items is a scan.
+const SCAN_ITEMS: u32 = 100;
+/// On the disk, a read counts as one more request for each this much that it is expected to return.
+const READ_UNIT_BYTES: usize = 8 << 10;
+/// Expected until a connection has had an answer, so that it cannot begin with gigabytes of reading.
+const UNKNOWN_ANSWER_BYTES: usize = 256 << 10;
+/// The mean is of about this many answers, so one large value among small ones changes little.
+const ANSWERS_AVERAGED: usize = 32;
+/// After this many large reads of the disk in a row, a connection's next read is taken to be another.
+/// It is charged as one on arrival, so a flood is refused before anything is spent on it.
+const LARGE_STREAK: usize = 32;
+
+/// What one request is charged, and to which budget. It is small enough to ride in the ticket.
+///
+/// ```text
+/// | is looked up: 1 bit | is a scan: 1 | payer: 2 | copyset: 8 | amount: 23 |
+/// ```
+#[derive(Clone, Copy, Debug)]
+pub struct Charge(u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Payer {
+    Node,
+    Copyset,
+    ColdReads,
+    LargeReads,
+}
+
+impl Charge {
+    pub const BITS: u32 = 35;
+    const LOOKED_UP: u64 = 1 << 34;
+    const SCAN: u64 = 1 << 33;
+
+    #[inline]
+    pub fn to_bits(self) -> u64 {
+        self.0
+    }
+
+    /// Ignores the higher bits.
+    #[inline]
+    pub fn from_bits(bits: u64) -> Charge {
+        Charge(bits % (1 << Charge::BITS))
+    }
+
+    /// Whether its lookup must be kept off the threads of the short ones.
+    pub fn is_large_read(self) -> bool {
+        self.has(Charge::SCAN) || self.payer() == Payer::LargeReads
+    }
+
+    /// Bytes, or for a read of the disk the requests that it counts as.
+    #[inline]
+    pub fn amount(self) -> usize {
+        self.0 as usize % (1 << 23)
+    }
+
+    fn has(self, flag: u64) -> bool {
+        self.0 & flag != 0
+    }
+
+    fn payer(self) -> Payer {
+        [Payer::Node, Payer::Copyset, Payer::ColdReads, Payer::LargeReads]
+            [self.0 as usize >> 31 & 3]
+    }
+
+    fn copyset(self) -> u8 {
+        (self.0 >> 23) as u8
+    }
+
+    fn moved_to(self, payer: Payer, amount: usize) -> Charge {
+        Charge(self.0 & !(3 << 31 | ((1 << 23) - 1)) | (payer as u64) << 31 | amount as u64)
+    }
+}
+
+/// Belongs to the thread that drives the host.
+pub struct Ledger {
+    admission: Arc<Admission>,
+    copysets: Copysets,
+    /// The slow copysets' part of the node's memory for requests.
+    slow_bytes: Arc<Budget>,
+    requests: Queue,
+    reads: [Queue; 2],
+}
+
+#[derive(Clone, Copy)]
+struct Queue {
+    limit: QueueLimit,
+    /// With success, since the last `adapt`.
+    finished: usize,
+}
+
+impl Queue {
+    /// `excused` requests hold room that is not counted against the others.
+    fn adapt(&mut self, budget: &Budget, excused: usize, elapsed: Duration) {
+        let in_flight = budget.used().requests.saturating_sub(excused);
+        let limit = self.limit.adapt(in_flight, std::mem::take(&mut self.finished), elapsed);
+        budget.set_request_capacity(limit + excused);
+    }
+}
+
+impl Ledger {
+    pub fn new(admission: Arc<Admission>, me: NodeId) -> Ledger {
+        let queue = Queue { limit: admission.first_limit, finished: 0 };
+        Ledger {
+            copysets: Copysets::new(me, admission.first_limit),
+            slow_bytes: admission.requests.share(1),
+            requests: queue,
+            reads: [queue; 2],
+            admission,
+        }
+    }
+
+    /// For a request that is about to go to the host.
+    #[inline]
+    pub fn enter(
+        &mut self,
+        admitted: &mut Admitted,
+        shard: ShardId,
+        operation: &Operation,
+    ) -> Result<Charge, Limit> {
+        let (cost, place) = (operation.cost(), self.copysets.place_of(shard));
+        assert!(cost.bytes < 1 << 23, "a request is within the published limits");
+        let flags = if is_scan(operation) { Charge::SCAN } else { 0 };
+        let charge = Charge(flags | u64::from(place) << 23 | cost.bytes as u64);
+        let Some(account) = &admitted.account else { return Ok(charge) };
+        if self.copysets.at(place).is_slow() {
+            return self.charge_copyset(charge);
+        }
+        if account.large_streak.load(Relaxed) >= LARGE_STREAK
+            && matches!(operation, Operation::Read(_))
+        {
+            return self.charge_for_disk(account, charge);
+        }
+        let held = admitted.held + cost;
+        if !held.fits_in(admitted.taken) {
+            admitted.add(held.beyond(admitted.taken))?;
+        }
+        admitted.held = held;
+        self.copysets.at(place).on_node += 1;
+        Ok(charge)
+    }
+
+    /// For a read that the host has confirmed, and that needs the disk. If it is refused, `charge` stands.
+    pub fn look_up(&mut self, admitted: &mut Admitted, charge: Charge) -> Result<Charge, Limit> {
+        let Some(account) = &admitted.account else { return Ok(charge) };
+        let is_paid = matches!(charge.payer(), Payer::ColdReads | Payer::LargeReads);
+        let moved = if is_paid { Ok(charge) } else { self.charge_for_disk(account, charge) };
+        let is_large = moved.map_or_else(|limit| limit == Limit::LargeReads, Charge::is_large_read);
+        let streak = if is_large { account.large_streak.load(Relaxed) + 1 } else { 0 };
+        account.large_streak.store(streak, Relaxed);
+        let moved = moved?;
+        if !is_paid {
+            self.release(admitted, charge, true);
+        }
+        Ok(Charge(moved.0 | Charge::LOOKED_UP))
+    }
+
+    /// For a request's last reply. [Settle](Admitted::settle) before the client hears of it.
+    #[inline]
+    pub fn finish(&mut self, admitted: &mut Admitted, charge: Charge, reply: &Reply) {
+        let Some(account) = &admitted.account else { return };
+        match reply {
+            Reply::Answer(answer) if charge.has(Charge::LOOKED_UP) => {
+                let mean = &account.answer_bytes[usize::from(charge.has(Charge::SCAN))];
+                let (old, bytes) = (mean.load(Relaxed), Lookup::bytes_of(answer));
+                let new = (old * (ANSWERS_AVERAGED - 1) + bytes) / ANSWERS_AVERAGED;
+                mean.store(if old == 0 { bytes } else { new }.max(1), Relaxed);
+            }
+            Reply::Answer(_) => account.large_streak.store(0, Relaxed),
+            _ => {}
+        }
+        self.release(admitted, charge, !matches!(reply, Reply::Failed(_)));
+    }
+
+    #[cold]
+    fn charge_copyset(&mut self, charge: Charge) -> Result<Charge, Limit> {
+        let (budget, one) = (&self.copysets.at(charge.copyset()).budget, Load::requests(1));
+        budget.check(one)?;
+        self.slow_bytes.take(Load::bytes(charge.amount())).or(Err(Limit::Copyset))?;
+        budget.take(one).map(|()| charge.moved_to(Payer::Copyset, charge.amount()))
+    }
+
+    /// Nobody knows a read's size beforehand, so it is taken to be like the connection's last ones.
+    fn charge_for_disk(&self, account: &Account, charge: Charge) -> Result<Charge, Limit> {
+        let is_scan = charge.has(Charge::SCAN);
+        let mean_bytes = account.answer_bytes[usize::from(is_scan)].load(Relaxed);
+        let is_large = is_scan || mean_bytes >= LARGE_READ_BYTES;
+        let bytes = if mean_bytes == 0 { UNKNOWN_ANSWER_BYTES } else { mean_bytes };
+        // One that could never fit would never correct the mean.
+        let amount = 1 + (bytes / READ_UNIT_BYTES).min(self.admission.least_requests / 4);
+        account.reads[usize::from(is_large)].take(Load::requests(amount))?;
+        Ok(charge.moved_to(if is_large { Payer::LargeReads } else { Payer::ColdReads }, amount))
+    }
+
+    #[inline]
+    fn release(&mut self, admitted: &mut Admitted, charge: Charge, has_succeeded: bool) {
+        let (copyset, done) = (self.copysets.at(charge.copyset()), usize::from(has_succeeded));
+        match charge.payer() {
+            Payer::Node => {
+                admitted.held -= Load::one(charge.amount());
+                copyset.on_node -= 1;
+                copyset.finished += done;
+                self.requests.finished += done;
+            }
+            Payer::Copyset => {
+                self.slow_bytes.give_back(Load::bytes(charge.amount()));
+                copyset.budget.give_back(Load::requests(1));
+                copyset.finished += done;
+            }
+            payer => {
+                let account = admitted.account.as_ref().expect("somebody was charged");
+                let kind = usize::from(payer == Payer::LargeReads);
+                account.reads[kind].give_back(Load::requests(charge.amount()));
+                self.reads[kind].finished += done * charge.amount();
+            }
+        }
+    }
+
+    /// Fits the limits to what happened in the `elapsed` since the last call, about ten times a second.
+    pub fn adapt(&mut self, elapsed: Duration, map: Option<&Arc<ClusterMap>>) {
+        map.inspect(|map| self.copysets.follow(map));
+        let stuck = self.copysets.adapt(elapsed);
+        self.requests.adapt(&self.admission.requests, stuck, elapsed);
+        for (queue, budget) in self.reads.iter_mut().zip(&self.admission.reads) {
+            queue.adapt(budget, 0, elapsed);
+        }
+    }
+
+    /// Whether every budget has all of its room back.
+    pub fn is_clear(&self) -> bool {
+        let mut budgets = self.admission.reads.iter().chain([&self.admission.requests]);
+        budgets.all(|budget| budget.used() == Load::default()) && self.copysets.in_flight() == 0
+    }
+}
+
+#[inline]
+fn is_scan(operation: &Operation) -> bool {
+    matches!(operation, Operation::Read(Query::Scan { limit, .. } | Query::Read { limit, .. })
+        if !(1..=SCAN_ITEMS).contains(limit))
+}
+
+#[cfg(test)]
+mod tests {
+    use flotilla_types::{Answer, Item};
+
+    use super::*;
+
+    struct Node {
+        ledger: Ledger,
+        account: Arc<Account>,
+    }
+
+    impl Node {
+        fn new() -> Node {
+            let admission = Arc::new(Admission::new(Load { requests: 1000, bytes: 64 << 20 }));
+            Node { account: admission.open_account(), ledger: Ledger::new(admission, NodeId(1)) }
+        }
+
+        fn enter(&mut self, limit: u32) -> Result<(Admitted, Charge), Limit> {
+            let (partition, start) = Default::default();
+            let read = Operation::Read(Query::Scan { partition, start, end: None, limit });
+            let mut admitted = self.account.admit(Load::default())?;
+            self.ledger.enter(&mut admitted, ShardId(0), &read).map(|charge| (admitted, charge))
+        }
+
+        fn cold_read(&mut self, limit: u32) -> Result<(Admitted, Charge), Limit> {
+            let (mut admitted, charge) = self.enter(limit)?;
+            let moved = self.ledger.look_up(&mut admitted, Charge::from_bits(charge.to_bits()));
+            moved.inspect_err(|_| self.ledger.release(&mut admitted, charge, false))?;
+            admitted.settle();
+            moved.map(|charge| (admitted, Charge::from_bits(charge.to_bits())))
+        }
+
+        fn answer(&mut self, (mut admitted, charge): (Admitted, Charge), bytes: usize) {
+            let item = Item { key: "".into(), value: vec![0; bytes].into(), version: 1 };
+            self.ledger.finish(&mut admitted, charge, &Reply::Answer(Answer::Item(Some(item))));
+        }
+    }
+
+    #[test]
+    fn a_flood_of_large_reads_is_refused_on_arrival_until_one_is_answered_from_memory() {
+        let mut node = Node::new();
+        let first = node.cold_read(1).unwrap();
+        node.answer(first, 1 << 20);
+        let mut flood = Vec::from_iter(std::iter::from_fn(|| node.cold_read(1).ok()));
+        assert_eq!(node.enter(1).err(), Some(Limit::LargeReads));
+
+        node.answer(flood.pop().unwrap(), 1 << 20);
+        let from_memory = node.enter(1).unwrap();
+        node.answer(from_memory, 100);
+        assert!((0..1000).all(|_| node.enter(1).is_ok()));
+    }
+
+    #[test]
+    fn cold_reads_are_admitted_by_what_they_cost_and_take_no_room_from_writes() {
+        const MIB: usize = 1 << 20;
+        // The items asked for and the earlier answers; how many more get in, and what stops them.
+        let cases: [(u32, &[usize], usize, Limit); 7] = [
+            (1, &[], 242, Limit::ColdReads),
+            (1, &[100], 8000, Limit::ColdReads),
+            (1, &[32 << 10], 1600, Limit::ColdReads),
+            (1, &[MIB], 62, Limit::LargeReads),
+            (1, &[100, MIB], 1600, Limit::ColdReads),
+            (1, &[100, MIB, MIB, MIB], 666, Limit::LargeReads),
+            (0, &[MIB / 8], 470, Limit::LargeReads),
+        ];
+        for (items, answers, count, limit) in cases {
+            let mut node = Node::new();
+            let room = node.account.room();
+            for &bytes in answers {
+                let read = node.cold_read(items).unwrap();
+                node.answer(read, bytes);
+            }
+            let reads = Vec::from_iter(std::iter::from_fn(|| node.cold_read(items).ok()));
+            let refusal = node.cold_read(items).err();
+            assert_eq!((reads.len(), refusal), (count, Some(limit)), "{answers:?}");
+            assert_eq!(node.account.room(), room);
+            reads.into_iter().for_each(|read| node.answer(read, 0));
+            assert!(node.ledger.is_clear());
+        }
+    }
+}

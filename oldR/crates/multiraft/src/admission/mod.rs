@@ -1,0 +1,217 @@
+//! Decides which requests a node takes on. Each is charged to the [`Budget`] of what it waits for,
+//! so a full budget refuses only the requests that would wait for the same thing.
+//!
+//! ```text
+//!            requests ──── its copyset is slow ────► that copyset's
+//! arrives ─► (the node's)                               │
+//!                └──────── a read needs the disk ───────┴─► cold_reads, or large_reads
+//!
+//! is passed on to its leader ─► forwards, of which each leader has a share, and each connection a share of that
+//! ```
+//!
+//! The front end admits whole messages through a connection's [`Account`], on any thread. The host's
+//! driver then follows each request in the [`Ledger`]. Nothing here reads a clock, so the simulator
+//! runs it too.
+
+mod budget;
+mod copysets;
+mod ledger;
+mod queue_limit;
+
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicUsize;
+use std::sync::{Arc, Mutex};
+
+use flotilla_types::{Limit, NodeId};
+
+pub use self::budget::{Budget, Load, Permit};
+pub use self::ledger::{Charge, Ledger};
+use self::queue_limit::QueueLimit;
+use crate::Operation;
+
+/// About what a request, reply, item or record takes beyond its own bytes.
+pub const OVERHEAD_BYTES: usize = 128;
+/// A read that is expected to return this much is large. A scan always is.
+pub const LARGE_READ_BYTES: usize = 64 << 10;
+/// Lets an idle node take a sudden load.
+pub const LEAST_REQUEST_LIMIT: usize = 4096;
+/// A connection alone gets four fifths of each budget.
+const HELD_PER_FREE: usize = 4;
+/// Of the limit on requests' bytes. It lets a node forward about half the calls that it has room for.
+const BYTES_PER_FORWARD: usize = 6 << 10;
+
+impl Operation {
+    /// What it holds in memory while it waits.
+    #[inline]
+    pub fn cost(&self) -> Load {
+        match self {
+            Operation::Write(command) => Load::one(OVERHEAD_BYTES + command.footprint()),
+            Operation::Read(_) | Operation::Watch { .. } => Load::one(OVERHEAD_BYTES),
+        }
+    }
+}
+
+/// For the count of forwarded calls, and for their bytes.
+type SharesByLeader = Mutex<BTreeMap<NodeId, [Arc<Budget>; 2]>>;
+
+/// The budgets that a node's connections share.
+pub struct Admission {
+    requests: Arc<Budget>,
+    /// Cold, then large.
+    reads: [Arc<Budget>; 2],
+    /// Its limit is fixed: one that fell below what waits for a slow leader would refuse all the others.
+    forwards: Arc<Budget>,
+    /// Each leader's shares of `forwards`, and of the bytes of `requests`.
+    by_leader: SharesByLeader,
+    /// How each limit on requests begins.
+    first_limit: QueueLimit,
+    least_requests: usize,
+}
+
+impl Admission {
+    /// Takes the least limit on the requests in flight, and the limit on their bytes.
+    pub fn new(Load { requests: least_requests, bytes }: Load) -> Admission {
+        // On its way through, a request is queued in several places, and copied for each follower.
+        let first_limit = QueueLimit::new(least_requests, bytes / (4 * OVERHEAD_BYTES));
+        let requests = first_limit.get();
+        let forwards = least_requests.max(bytes / BYTES_PER_FORWARD);
+        let for_reads = |limit| Budget::new(limit, Load::requests(requests));
+        Admission {
+            requests: Budget::new(Limit::Requests, Load { requests, bytes }),
+            reads: [Limit::ColdReads, Limit::LargeReads].map(for_reads),
+            forwards: Budget::new(Limit::Copyset, Load::requests(forwards)),
+            by_leader: Mutex::default(),
+            first_limit,
+            least_requests,
+        }
+    }
+
+    /// What is charged to the node itself.
+    pub fn in_flight(&self) -> Load {
+        self.requests.used()
+    }
+
+    pub fn open_account(self: &Arc<Self>) -> Arc<Account> {
+        Arc::new(Account {
+            requests: self.requests.share(HELD_PER_FREE),
+            reads: self.reads.each_ref().map(|budget| budget.share(HELD_PER_FREE)),
+            node: self.clone(),
+            forwards_by_leader: Mutex::default(),
+            answer_bytes: Default::default(),
+            large_streak: AtomicUsize::new(0),
+        })
+    }
+}
+
+/// One connection's shares.
+pub struct Account {
+    requests: Arc<Budget>,
+    reads: [Arc<Budget>; 2],
+    node: Arc<Admission>,
+    /// Shares of the leaders' shares. Were it the other way round, what a connection has waiting for a
+    /// silent leader would count against its calls to sound ones.
+    forwards_by_leader: SharesByLeader,
+    /// The recent mean of what the disk has given its short reads, and its scans. 0 until it has.
+    answer_bytes: [AtomicUsize; 2],
+    /// How many of its reads in a row were large, and needed the disk.
+    large_streak: AtomicUsize,
+}
+
+impl Account {
+    pub fn room(&self) -> Load {
+        self.requests.room()
+    }
+
+    pub fn check(&self, load: Load) -> Result<(), Limit> {
+        self.requests.check(load)
+    }
+
+    /// `load` may be a guess. The ledger asks for more if it is too low, and gives back the rest.
+    pub fn admit(self: &Arc<Self>, load: Load) -> Result<Admitted, Limit> {
+        self.requests.take(load)?;
+        Ok(Admitted { account: Some(self.clone()), taken: load, held: Load::default() })
+    }
+
+    /// For a request that is passed on to `leader`. It waits for that node and not for this one, so
+    /// only its memory is charged here.
+    pub fn forward(&self, leader: NodeId, bytes: usize) -> Result<[Permit; 2], Limit> {
+        let Admission { by_leader, forwards, requests, .. } = &*self.node;
+        let of_node = || share_for(leader, by_leader, || [forwards.clone(), requests.clone()]);
+        let [calls, memory] = share_for(leader, &self.forwards_by_leader, of_node);
+        Ok([calls.acquire(Load::requests(1))?, memory.acquire(Load::bytes(bytes))?])
+    }
+}
+
+fn share_for(
+    leader: NodeId,
+    shares: &SharesByLeader,
+    wholes: impl FnOnce() -> [Arc<Budget>; 2],
+) -> [Arc<Budget>; 2] {
+    let mut shares = shares.lock().expect("nothing panics under it");
+    shares.entry(leader).or_insert_with(|| wholes().map(|it| it.share(HELD_PER_FREE))).clone()
+}
+
+/// Requests that were admitted together. The default is for those that are exempt.
+#[derive(Default)]
+pub struct Admitted {
+    account: Option<Arc<Account>>,
+    /// From the account's share of the node's budget.
+    taken: Load,
+    /// By those of the requests that are charged to the node now.
+    held: Load,
+}
+
+impl Admitted {
+    /// Admits more.
+    pub fn add(&mut self, load: Load) -> Result<(), Limit> {
+        let Some(account) = &self.account else { return Ok(()) };
+        account.requests.take(load).map(|()| self.taken += load)
+    }
+
+    /// Whether some of the requests are no longer charged to the node, or never were.
+    pub fn has_spare_requests(&self) -> bool {
+        self.held.requests < self.taken.requests
+    }
+
+    /// Gives back what is no longer held. It touches shared counters, so do it once for many requests.
+    pub fn settle(&mut self) {
+        if let Some(account) = &self.account {
+            account.requests.change(std::mem::replace(&mut self.taken, self.held), self.held);
+        }
+    }
+}
+
+impl Drop for Admitted {
+    fn drop(&mut self) {
+        self.held = Load::default();
+        self.settle();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn calls_of_two_connections_to_a_silent_leader_leave_room_for_another() {
+        let admission =
+            Arc::new(Admission::new(Load { requests: LEAST_REQUEST_LIMIT, bytes: 16 << 20 }));
+        let (silent, sound) = (NodeId(1), NodeId(2));
+        let accounts = [(); 2].map(|()| admission.open_account());
+        let calls = accounts.iter().flat_map(|it| std::iter::repeat_n(it, 3000));
+        let _held: Vec<_> = calls.map(|it| it.forward(silent, OVERHEAD_BYTES)).collect();
+        let refusals = accounts.each_ref().map(|it| it.forward(sound, OVERHEAD_BYTES).err());
+        assert_eq!(refusals, [None; 2]);
+    }
+
+    #[test]
+    fn large_writes_to_a_silent_leader_leave_room_for_the_connections_other_calls() {
+        let admission =
+            Arc::new(Admission::new(Load { requests: LEAST_REQUEST_LIMIT, bytes: 64 << 20 }));
+        let (account, bytes) = (admission.open_account(), 1 << 20);
+        let _held = Vec::from_iter(std::iter::from_fn(|| account.forward(NodeId(1), bytes).ok()));
+        assert!(
+            account.forward(NodeId(2), bytes).is_ok() && account.admit(Load::one(bytes)).is_ok()
+        );
+    }
+}

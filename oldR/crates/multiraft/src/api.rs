@@ -1,0 +1,219 @@
+//! What goes into the host and what comes out.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use flotilla_placement::ClusterMap;
+use flotilla_shard::{Command, Lookup};
+use flotilla_types::codec::Malformed;
+use flotilla_types::{
+    Answer, BatchNo, Epoch, Error, Life, Moment, NodeId, Query, Record, ShardId, Written,
+};
+
+use crate::Storage;
+use crate::{Done, HighWater, Job, ReadFailure};
+
+/// No frame is larger. Most are a few kilobytes.
+pub const MAX_FRAME_BYTES: usize = 256 << 20;
+/// A live frame of this size may keep a narrow link from carrying beats for a while.
+pub const LARGE_FRAME_BYTES: usize = 64 << 10;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Identity {
+    pub node: NodeId,
+    pub life: Life,
+}
+
+/// Runs the lanes of a big turn. They share nothing mutable, so any order or overlap will do.
+pub trait Cores {
+    /// More than `worth_threads` would cost more to wake than they saved.
+    fn for_each<T: Send>(
+        &self,
+        items: &mut [T],
+        worth_threads: usize,
+        work: impl Fn(&mut T) + Sync,
+    );
+}
+
+/// Runs everything on the caller's thread.
+pub struct OneCore;
+
+impl Cores for OneCore {
+    fn for_each<T: Send>(&self, items: &mut [T], _: usize, work: impl Fn(&mut T) + Sync) {
+        items.iter_mut().for_each(work);
+    }
+}
+
+pub enum Input {
+    Request(Request),
+    /// Ends a watch. No reply follows.
+    Unwatch {
+        shard: ShardId,
+        ticket: Ticket,
+    },
+    /// A session with `peer` begins. No live frame of an earlier session may follow.
+    LinkUp {
+        peer: NodeId,
+        life: Life,
+    },
+    LinkDown {
+        peer: NodeId,
+    },
+    /// More has come of a live frame of at least [`LARGE_FRAME_BYTES`], which is not yet whole.
+    Receiving {
+        peer: NodeId,
+        /// How much of it has come in all.
+        bytes: usize,
+    },
+    /// Each channel is ordered, but may drop frames. A malformed frame is counted and ignored.
+    Frame {
+        peer: NodeId,
+        channel: Channel,
+        payload: Bytes,
+    },
+    /// Every batch up to this one is durable.
+    Synced(BatchNo),
+    Done(Done),
+    /// Give the founding map, version 1, first at every start: only it creates replicas from nothing.
+    Map(Arc<ClusterMap>),
+    /// The share of its cores that the process has used lately, from 0 to 1.
+    CpuUsed {
+        share: f64,
+        /// The share of the time that the host has spent in turns.
+        host_share: f64,
+    },
+    /// Wanted every second or so, and more often while there are writes.
+    Storage(Storage),
+    /// Hand all leadership over and take no more, for the node is about to stop.
+    Retire,
+    /// A lookup or a backup could not read a shard's state, so its replica here must stop.
+    ReadFailed(ReadFailure),
+    /// An operator's order, for a group that has lost its majority for good: the replica here
+    /// carries on alone. Writes that it lacks are lost. Ignored if it has a leader.
+    Rescue(ShardId, HighWater, Epoch),
+    /// An operator's order, for a shard that has lost every replica: it begins again here, empty.
+    StartAfresh(ShardId, Epoch),
+    /// An operator's order: a replica that rejoins strictly waits for no peer that has yet to report.
+    Excuse(ShardId),
+    /// An operator's order: this replica is about to be passed over, and must take no further part.
+    Fence(ShardId),
+    /// An operator's order: this replica is about to be rescued, and should first take
+    /// the entries that follow its own from the replica with this node and serial.
+    /// Last comes the term of the rescue's [`HighWater`].
+    Borrow(ShardId, NodeId, u32, u64),
+    /// An operator's order: this replica's entries have yet to be borrowed, so the WAL must keep them.
+    KeepLog(ShardId),
+}
+
+/// Why a replica has stopped applying and answering. It keeps its vote and its log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StopReason {
+    /// Some of its stored state fails a checksum. Its leader sends it a snapshot.
+    Damaged,
+    /// Something passed its checksum and cannot be decoded. That is a bug or a newer version, which
+    /// every replica may meet alike, so nothing is replaced.
+    Malformed,
+    /// It skipped to its leader's log, because its group could not wait for it. Its leader sends it
+    /// a snapshot.
+    Behind,
+    /// It was log-only, and has its snapshot. It is applying the entries that it stored meanwhile.
+    Replaying,
+}
+
+/// A committed command that has stopped its replica here.
+#[derive(Debug)]
+pub struct MalformedCommand {
+    pub shard: ShardId,
+    pub index: u64,
+    pub error: Malformed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Channel {
+    Live,
+    /// Catch-up, on a connection of its own so that it cannot delay live frames.
+    Bulk,
+}
+
+/// Says where a reply goes. The host never looks inside.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket {
+    pub caller: u64,
+    pub tag: u64,
+}
+
+pub struct Request {
+    pub ticket: Ticket,
+    pub shard: ShardId,
+    pub deadline: Moment,
+    pub operation: Operation,
+}
+
+/// A write or a read gets exactly one reply, though it may come after the deadline.
+pub enum Operation {
+    Write(Command),
+    Read(Query),
+    /// Replies `Watching`, then `Appended` for each record applied to the log from then on, and
+    /// `Failed` when this node stops leading the shard.
+    Watch {
+        partition: Bytes,
+        log: Bytes,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub enum Reply {
+    Written(Written),
+    Answer(Answer),
+    Watching,
+    Appended(Record),
+    Failed(Error),
+}
+
+/// What the driver must do after a turn.
+#[derive(Default)]
+pub struct Output {
+    /// To send at once. What must wait for the disk is held back until [`Input::Synced`].
+    pub frames: Vec<Frame>,
+    /// To append to the shared log and sync, once it is [writable](crate::Host::writable_through).
+    pub batch: Option<(BatchNo, Vec<Bytes>)>,
+    pub release: Option<Release>,
+    pub replies: Vec<(Ticket, Reply)>,
+    /// Confirmed reads that need the engine: run them elsewhere and reply with their answers. If
+    /// one fails, reply `NotLeader` and give [`Input::ReadFailed`].
+    pub lookups: Vec<(Ticket, ShardId, Lookup)>,
+    pub jobs: Vec<Job>,
+    /// For the operator's log.
+    pub malformed: Vec<MalformedCommand>,
+    /// [`Host::neighbours`](crate::Host::neighbours) has a new answer.
+    pub neighbours_changed: bool,
+    /// A peer has proved that the disk is an old copy. The host does nothing more: the node must
+    /// begin a new life.
+    pub convicted: Option<crate::Conviction>,
+    /// The engine is damaged, and every group here can do without this node. It must set the engine
+    /// aside and begin a new life.
+    pub refill_due: bool,
+    /// Said once in each boot: the node is durably a full member of all its groups. A strict rejoin
+    /// is then over, and the files of an earlier life are no longer needed.
+    pub healed: bool,
+}
+
+pub struct Frame {
+    pub peer: NodeId,
+    pub channel: Channel,
+    /// The payload is these, joined.
+    pub parts: Vec<Bytes>,
+    /// A mere beat. The peer need not wake for it, as long as its next turn is given it.
+    pub can_wait: bool,
+}
+
+/// How much of the shared log is still of use.
+#[derive(Clone, Copy, Debug)]
+pub struct Release {
+    /// A restart replays from here, so these batches must stay.
+    pub needed: BatchNo,
+    /// A follower may catch up from here, so these should stay while there is room.
+    pub wanted: BatchNo,
+    /// Those may hold the last copy of some writes, so they stay even beyond the WAL's cap.
+    pub lifts_cap: bool,
+}

@@ -1,0 +1,64 @@
+//! Bringing followers up to date without live traffic noticing.
+//!
+//! ```text
+//! sender                                            receiver
+//!   Feed ── Want: how much, how urgent ──(live)──►  Intake
+//!        ◄─ Grant: up to this many bytes ─(live)──
+//!        ── multi-appends, snapshots ─────(bulk)──► replicas, staged shards
+//! ```
+//!
+//! Each end slows down for its own clients: the sender in what it reads, and the receiver in what it
+//! grants to all its senders together. Neither goes below the floor at which the catch-up ends.
+
+mod budget;
+mod feed;
+mod intake;
+mod io_urgency;
+mod log;
+mod read;
+mod scan;
+mod snapshots;
+mod stream;
+
+use flotilla_shard::Slot;
+use flotilla_types::BatchNo;
+
+pub use self::budget::Strain;
+pub use self::feed::{Feed, Surroundings};
+pub use self::intake::Intake;
+pub use self::io_urgency::{Clients, IoUrgency};
+pub use self::read::{CatchUpRead, CatchUpReadDone};
+pub use self::scan::Scanned;
+use crate::format::frame::Urgency;
+use crate::numbers::LogIndex;
+
+/// What one follower of one group lacks.
+#[derive(Clone, Copy, Debug)]
+pub struct Need {
+    pub source: Source,
+    pub urgency: Urgency,
+    /// An estimate.
+    pub bytes: u64,
+}
+
+/// A follower has one need of each kind at most. A log-only one may have both.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Kind {
+    Log,
+    Snapshot,
+}
+
+/// What a leader says of a follower's need.
+#[derive(Clone, Copy, Debug)]
+pub enum Notice {
+    Stands(Need),
+    Ended(Kind),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    /// The entries from `index` on, which lie at or after `batch`.
+    Log { index: LogIndex, batch: BatchNo },
+    /// Of the state in this slot.
+    Snapshot(Slot),
+}

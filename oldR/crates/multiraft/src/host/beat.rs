@@ -1,0 +1,107 @@
+//! The node's slow housekeeping, which shares the beat's wake-up.
+
+use std::hash::BuildHasher;
+use std::time::Duration;
+
+use flotilla_placement::NodeState;
+use flotilla_types::{Moment, NodeId, ShardId};
+
+use super::Host;
+use crate::format::lane_of;
+use crate::health::Health;
+use crate::pressure::of_majority;
+use crate::replica::Event;
+
+/// A tick is a visit, so a node with very many leaders has each tick less often.
+const ROUTINE_TICKS_PER_S: u64 = 1000;
+/// If the wall clock has leapt, any further scrubs that fell due are skipped.
+const MAX_SCRUBS_PER_BEAT: usize = 4;
+
+impl Host {
+    pub(super) fn beat(&mut self, awake: Moment) {
+        let now = self.vitals.now.moment;
+        self.next_beat_at = now + self.config.beat_interval;
+        let counters = self.counters();
+        let is_catching_up = self.intake.is_active() || self.is_feeding();
+        self.vitals.traffic.sample(now, counters, is_catching_up);
+        self.measure_capacity(counters, awake);
+        self.vitals.majority_pressure =
+            of_majority(self.vitals.slowing_pressure(), self.peers.pressures());
+        let strain = self.vitals.traffic.strain;
+        self.intake.on_beat(now, awake, self.config.beat_interval, strain, &self.peers);
+        self.entry_window.widen_if_roomy(counters.cached_bytes as usize);
+        if let Some(map) = &self.map {
+            let directory = self.lanes[lane_of(ShardId::DIRECTORY)].replica(ShardId::DIRECTORY);
+            let leads_directory = directory.is_some_and(|it| it.footprint().leads);
+            let active = map.nodes().iter().filter(|node| node.state == NodeState::Active).count();
+            self.vitals.leaders = counters.leaders - u64::from(leads_directory);
+            self.vitals.even_share = f64::from(map.shard_count()) / active.max(1) as f64;
+        }
+        let seconds = (counters.leaders / ROUTINE_TICKS_PER_S).clamp(1, 10);
+        self.vitals.routine_tick = Duration::from_secs(seconds);
+        self.vitals.lacks_leaders = counters.leaderless > 0;
+        if self.may_neighbour_be_behind() {
+            self.retention.hold();
+        }
+        self.transfer_budget.refill(self.config.beat_interval, self.vitals.traffic.requests_per_s);
+        self.begin_scrubs();
+        self.stoppable.on_beat(now, &mut self.lanes, &self.peers);
+        let random = foldhash::quality::FixedState::with_seed(self.seed).hash_one(now);
+        let are_copies_read = || self.copies.have_all_been_read(now, &mut self.lanes);
+        self.refill.on_beat(now, random, &mut self.stoppable, are_copies_read);
+    }
+
+    /// Where a replica knows no leader, nobody has found out yet what it lacks.
+    fn may_neighbour_be_behind(&self) -> bool {
+        let may_be_behind = |&node: &NodeId| {
+            self.peers.up(node).is_none_or(|peer| {
+                let Health { catching_up, congested, disk_stalled, disk_critical, .. } =
+                    peer.beat.health;
+                let is_left_out = congested || disk_critical || peer.beat.health.keeps_room;
+                peer.beat.lacks_leaders || catching_up || disk_stalled || is_left_out
+            })
+        };
+        self.vitals.lacks_leaders || self.is_feeding() || self.neighbours.iter().any(may_be_behind)
+    }
+
+    /// Shards take turns by the wall clock, so the cluster scrubs about one at a time, and no
+    /// restart or change of leader sends it back to the beginning.
+    fn begin_scrubs(&mut self) {
+        let since = std::mem::replace(&mut self.scrubbed_until, self.vitals.now.wall);
+        let (Some(interval), Some(map)) = (self.config.scrub_interval, &self.map) else { return };
+        // The directory's turn is the last.
+        let count = u64::from(map.shard_count());
+        let turn_millis = (interval.as_millis() as u64 / (count + 1)).max(1);
+        let turns = since.0 / turn_millis..self.scrubbed_until.0 / turn_millis;
+        for place in turns.take(MAX_SCRUBS_PER_BEAT).map(|turn| turn % (count + 1)) {
+            let shard = if place < count { ShardId(place as u32) } else { ShardId::DIRECTORY };
+            self.push(shard, Event::Scrub);
+        }
+    }
+}
+
+/// How many bytes of applied entries each replica may cache, so that together they fit the budget.
+pub struct EntryWindow {
+    pub bytes: usize,
+    budget_bytes: usize,
+}
+
+impl EntryWindow {
+    pub fn new(budget_bytes: usize) -> EntryWindow {
+        EntryWindow { bytes: budget_bytes, budget_bytes }
+    }
+
+    /// Call in every turn.
+    pub fn narrow_if_full(&mut self, cached_bytes: usize, replicas: impl FnOnce() -> usize) {
+        if cached_bytes > self.budget_bytes {
+            let fair_share = self.budget_bytes / replicas().max(1);
+            self.bytes = (self.bytes * 15 / 16).max(fair_share);
+        }
+    }
+
+    fn widen_if_roomy(&mut self, cached_bytes: usize) {
+        if cached_bytes < self.budget_bytes * 3 / 4 {
+            self.bytes = (self.bytes * 5 / 4 + 1).min(self.budget_bytes);
+        }
+    }
+}

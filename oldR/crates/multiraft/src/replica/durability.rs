@@ -1,0 +1,351 @@
+//! Write first, speak after: the rules that keep an acknowledged write from being lost.
+//!
+//! 1. Whatever Raft changed during a visit goes into that turn's batch of the shared log.
+//! 2. A vote, a request for one, or an acknowledgement is held until that batch is synced.
+//! 3. A leader sends entries while its own sync is under way, provided that its term is durable.
+//!    Its copy counts toward a majority only once synced.
+
+use flotilla_shard::Shard;
+use flotilla_types::prefetch::{Reach, prefetch};
+use flotilla_types::{BatchNo, Error, ShardId};
+use smallvec::SmallVec;
+
+use super::Replica;
+use super::doubts::Doubts;
+use crate::StopReason;
+use crate::balance::Reason;
+use crate::consensus::Consensus;
+use crate::entries::{Entries, EntryId};
+use crate::env::Env;
+use crate::format::frame::SnapshotHeader;
+use crate::format::message::{Ballot, Body, Message};
+use crate::format::record::{Image, ImageRef, RecordWriter, Saved, Vote};
+use crate::membership::{Membership, ReplicaId};
+use crate::numbers::{LogIndex, Term};
+use crate::outbox::{Outbox, Route};
+
+/// What a replica has handed to the shared log.
+pub struct Durability {
+    vote: Vote,
+    vote_batch: BatchNo,
+    last_batch: BatchNo,
+    /// The last entry of each batch that is not yet known to be synced.
+    unsynced: SmallVec<[(BatchNo, EntryId); 2]>,
+}
+
+/// Changes whenever [`Replica::save`] has something new to say that matters.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct SavedProgress {
+    last_batch: BatchNo,
+    pub applied: LogIndex,
+}
+
+impl Durability {
+    fn new(vote: Vote, batch: BatchNo) -> Durability {
+        Durability { vote, vote_batch: batch, last_batch: batch, unsynced: SmallVec::new() }
+    }
+
+    /// The last entry that has become durable since the last call.
+    #[inline]
+    pub fn take_synced(&mut self, synced: BatchNo) -> Option<EntryId> {
+        let done = self.unsynced.iter().take_while(|(batch, _)| *batch <= synced).count();
+        let (_, through) = *self.unsynced.get(done.checked_sub(1)?)?;
+        if done == self.unsynced.len() {
+            self.unsynced = SmallVec::new();
+        } else {
+            self.unsynced.drain(..done);
+        }
+        Some(through)
+    }
+}
+
+impl Replica {
+    /// A replica read back from the disk, whose last record was in batch `as_of`.
+    pub fn recovered(
+        shard: ShardId,
+        id: ReplicaId,
+        image: Image,
+        state: Shard,
+        as_of: BatchNo,
+    ) -> Self {
+        let disk = Durability::new(image.vote, as_of);
+        Replica::new(shard, id, image, state, disk)
+    }
+
+    /// One of a new cluster's first replicas. All of them begin after the same imaginary entry.
+    pub fn found(
+        shard: ShardId,
+        membership: Membership,
+        state: Shard,
+        env: &Env,
+        out: &mut Outbox,
+    ) -> Self {
+        let me = membership.members.iter().find(|member| member.id.node == env.me.node);
+        let id = me.expect("a node founds only its own replicas").id;
+        let entries = Entries::new(EntryId { term: Term::FIRST, index: LogIndex::FIRST });
+        let vote = Vote { term: Term::FIRST, candidate: None };
+        let image = Image {
+            slot: state.slot(),
+            tokens: state.tokens(),
+            vote,
+            commit: LogIndex::FIRST,
+            membership,
+            entries,
+            doubts: Vec::new(),
+            log_only: None,
+            fenced: false,
+            promoted_at: LogIndex::ZERO,
+        };
+        Replica::start(shard, id, image, state, env, out)
+    }
+
+    /// A replica made from a snapshot whose `state` is already durable. It takes the place of
+    /// `earlier`, and keeps that one's vote and later entries if it is the same member.
+    pub fn from_snapshot(
+        header: &SnapshotHeader,
+        state: Shard,
+        earlier: Option<&Replica>,
+        env: &Env,
+        out: &mut Outbox,
+    ) -> Self {
+        let same = earlier.filter(|it| it.id == header.to);
+        let earlier = same.map(|it| &it.consensus);
+        let vote = earlier.map(Consensus::vote).filter(|vote| vote.term >= header.term);
+        let mut image = Image {
+            slot: state.slot(),
+            tokens: state.tokens(),
+            vote: vote.unwrap_or(Vote { term: header.term, candidate: None }),
+            commit: header.applied.index,
+            membership: header.membership.clone(),
+            entries: Entries::new(header.applied),
+            doubts: Vec::new(),
+            log_only: None,
+            fenced: false,
+            promoted_at: LogIndex::ZERO,
+        };
+        if let Some(earlier) = earlier.filter(|it| it.holds(header.applied)) {
+            let later = earlier.entries().from(header.applied.index.next());
+            later.iter().for_each(|entry| image.entries.push(entry));
+            image.commit = image.commit.max(earlier.commit());
+        }
+        let mut replica = Replica::start(header.shard, header.to, image, state, env, out);
+        let doubts = same.map(Replica::doubts).filter(|doubts| !doubts.is_empty());
+        replica.doubts = doubts.map(|doubts| Doubts::of(doubts.to_vec(), false));
+        replica.doubt_if_promoted(same.is_some_and(Replica::is_full_voter));
+        if same.is_some_and(|it| it.stopped.is_some()) {
+            replica.announce_complete(env, out);
+        }
+        replica
+    }
+
+    /// A replica whose log reaches the snapshot has no need of it, unless its state is damaged.
+    pub fn is_superseded_by(&self, header: &SnapshotHeader) -> bool {
+        if self.quarantined {
+            return true;
+        }
+        if header.to != self.id {
+            return header.to.serial > self.id.serial;
+        }
+        if self.stop_reason() == Some(StopReason::Damaged) && self.log_only().is_none() {
+            return header.applied.index >= self.consensus.entries().applied();
+        }
+        header.applied.index > self.consensus.commit() && !self.consensus.holds(header.applied)
+    }
+
+    fn start(
+        shard: ShardId,
+        id: ReplicaId,
+        image: Image,
+        state: Shard,
+        env: &Env,
+        out: &mut Outbox,
+    ) -> Self {
+        let replica = Replica::recovered(shard, id, image, state, env.log.current);
+        replica.records(out).start(replica.image());
+        replica
+    }
+
+    /// Empties the log, which goes on after the committed entry `after`. The caller must record that.
+    pub(super) fn restart_log(
+        &mut self,
+        term: Term,
+        after: EntryId,
+        membership: &Membership,
+        env: &Env,
+        out: &mut Outbox,
+    ) {
+        let vote = Some(self.consensus.vote()).filter(|vote| vote.term >= term);
+        let vote = vote.unwrap_or(Vote { term, candidate: None });
+        self.consensus =
+            Consensus::new(self.id, vote, after.index, membership, Entries::new(after));
+        self.membership = membership.clone();
+        self.disk = Durability::new(vote, env.log.current);
+        self.records(out).vote(vote);
+    }
+
+    /// Gives up a log-only replica's tail, and makes its old state stand for all that is committed.
+    pub(super) fn return_to_old_state(&mut self, env: &Env, out: &mut Outbox) {
+        self.obey_membership_changes(env, out);
+        let (after, membership) = (self.committed_id(), self.membership.clone());
+        self.restart_log(self.consensus.term(), after, &membership, env, out);
+        self.end_log_only(out);
+        self.records(out).start(self.image());
+        if self.fenced {
+            self.records(out).fenced(true);
+        }
+    }
+
+    /// For a record that is neither a vote nor entries.
+    pub(super) fn note_recorded(&mut self, env: &Env) {
+        self.disk.last_batch = env.log.current;
+    }
+
+    /// Sends something once the disk holds all that this replica knows now.
+    pub(super) fn tell_synced(&mut self, to: ReplicaId, body: Body, env: &Env, out: &mut Outbox) {
+        self.record_changes(env, out);
+        self.record_doubts(env, out);
+        let route = if self.has_synced_all(env) { Route::Now } else { Route::AfterSync };
+        out.send(route, self.shard, &self.message(to, body));
+    }
+
+    /// Answers everyone who waits on this replica, before it is removed or replaced.
+    pub fn close(&mut self, env: &Env, out: &mut Outbox) {
+        self.step_down(Reason::Removed, env, out);
+        self.waiting.fail_all(Error::NotLeader { leader: None }, out);
+    }
+
+    pub fn records<'a>(&self, out: &'a mut Outbox) -> RecordWriter<'a> {
+        RecordWriter { out: &mut out.records, shard: self.shard, serial: self.id.serial }
+    }
+
+    #[inline]
+    pub fn prefetch_for_save(&self, reach: Reach) {
+        self.state.prefetch_for_freeze(reach);
+        if reach == Reach::Near {
+            prefetch(self.consensus.entries().marks());
+        }
+    }
+
+    /// This replica's record for a checkpoint. Call it between visits.
+    pub fn save(&self) -> Vec<u8> {
+        Saved::encode(self.id.serial, self.disk.last_batch, Some(self.image()))
+    }
+
+    #[inline]
+    pub fn progress(&self) -> SavedProgress {
+        let applied = self.consensus.entries().applied();
+        SavedProgress { last_batch: self.disk.last_batch, applied }
+    }
+
+    /// The batch whose sync would commit something. Any other sync can wait to be noticed at the
+    /// next visit: a leader's usually ends before its followers answer, and a follower's
+    /// acknowledgements are released by the link.
+    #[inline]
+    pub fn awaited_sync(&self) -> Option<BatchNo> {
+        let &(batch, _) = self.disk.unsynced.first().filter(|_| self.role.leads())?;
+        let commit = self.consensus.commit();
+        let is_any_ahead = self.consensus.followers().iter().any(|it| it.matched > commit);
+        if !is_any_ahead && self.membership.other_two_voters(self.id).is_some() {
+            return None;
+        }
+        let is_ahead = |id| id == self.id || self.consensus.follower(id).matched > commit;
+        self.membership.has_quorum(|voter| is_ahead(voter.id)).then_some(batch)
+    }
+
+    /// A rescue waits for this, so it must not be said of a fence that a crash could undo.
+    pub(super) fn is_durably_fenced(&self, synced: BatchNo) -> bool {
+        self.fenced && self.is_synced_by(synced)
+    }
+
+    pub(super) fn is_synced_by(&self, synced: BatchNo) -> bool {
+        self.disk.last_batch <= synced
+    }
+
+    pub(super) fn has_synced_vote(&self, env: &Env) -> bool {
+        self.disk.vote_batch <= env.synced
+    }
+
+    pub(super) fn has_synced_all(&self, env: &Env) -> bool {
+        self.disk.last_batch <= env.synced
+    }
+
+    /// Whether the disk has this very vote and log, counting changes made during this visit.
+    pub(super) fn is_all_durable(&self, env: &Env) -> bool {
+        self.has_synced_all(env)
+            && self.disk.vote == self.consensus.vote()
+            && self.consensus.unrecorded_bytes() == 0
+    }
+
+    fn image(&self) -> ImageRef<'_> {
+        ImageRef {
+            slot: self.state.slot(),
+            tokens: self.state.tokens(),
+            vote: self.disk.vote,
+            commit: self.consensus.commit(),
+            membership: self.stopped.as_ref().map_or(&self.membership, |it| &it.applied_membership),
+            entries: self.consensus.entries(),
+            doubts: self.doubts(),
+            log_only: self.log_only(),
+            fenced: self.fenced,
+        }
+    }
+
+    pub(super) fn note_synced(&mut self, synced: BatchNo) {
+        if let Some(through) = self.disk.take_synced(synced) {
+            self.consensus.on_durable(through);
+        }
+    }
+
+    #[inline]
+    pub(super) fn record_changes(&mut self, env: &Env, out: &mut Outbox) {
+        let batch = env.log.current;
+        let vote = self.consensus.vote();
+        if vote != self.disk.vote {
+            self.records(out).vote(vote);
+            self.disk.vote = vote;
+            self.disk.vote_batch = batch;
+            self.disk.last_batch = batch;
+        }
+        if let Some(first) = self.consensus.take_new_entries(env.log) {
+            // So that a salvage can tell whether they follow on, if a batch before them is lost.
+            let term_at = |index| self.consensus.entries().id_at(index).map(|it| it.term);
+            if let Some(term) = term_at(first.previous()).filter(|&it| Some(it) != term_at(first)) {
+                self.records(out).term_before(term, vote);
+            }
+            // The commit index goes with the entries. So a replica that holds one change of
+            // membership never forgets that the change before it committed.
+            let entries = self.consensus.entries().from(first);
+            self.records(out).entries(first, self.consensus.commit(), entries);
+            self.disk.last_batch = batch;
+            // An earlier sync says nothing about entries that have just been replaced.
+            let is_superseded = |it: &(BatchNo, EntryId)| it.0 == batch || it.1.index >= first;
+            while self.disk.unsynced.last().is_some_and(is_superseded) {
+                self.disk.unsynced.pop();
+            }
+            self.disk.unsynced.push((batch, self.consensus.last()));
+        }
+    }
+
+    pub(super) fn send_messages(&mut self, env: &Env, out: &mut Outbox) {
+        let (vote_synced, all_synced) = (self.has_synced_vote(env), self.has_synced_all(env));
+        let is_full = self.is_backlog_full(env);
+        let (is_stopped, mut answered) = (self.stopped.is_some() || is_full, Vec::new());
+        self.consensus.take_messages(self.replicated, |message, entries| {
+            if is_stopped && message.body.answers_a_leader() && !answered.contains(&message.to) {
+                answered.push(message.to);
+            }
+            let is_append = matches!(message, Message { body: Body::Append { .. }, .. });
+            // A pre-vote promises nothing, and nor does asking for one.
+            let is_trial = matches!(
+                message.body,
+                Body::Vote { ballot: Ballot::Trial, .. }
+                    | Body::Voted { ballot: Ballot::Trial, granted: true, .. }
+            );
+            let may_go = all_synced || (is_append && vote_synced);
+            let route = if may_go || is_trial { Route::Now } else { Route::AfterSync };
+            out.send_with(route, self.shard, message, entries);
+        });
+        let tell = if is_full { Self::tell_backlog_full } else { Self::tell_stopped };
+        answered.into_iter().for_each(|leader| tell(self, leader, env, out));
+    }
+}

@@ -1,0 +1,285 @@
+//! A leader's side of catching up one follower.
+//!
+//! When a follower needs an entry that is no longer cached, Raft stops sending to it and the
+//! replica files a [`Need`]. The host meets it, within the receiver's budget, from the shared log or
+//! with a snapshot. Toward the end the cache holds on to the newest entries, and Raft takes over again
+//! when the follower reaches them.
+
+use std::sync::Arc;
+
+use flotilla_shard::{SnapshotReader, View};
+
+use super::Replica;
+use super::followers::{Lag, LagStatus};
+use super::leadership::Leadership;
+use crate::catch_up::{Need, Notice, Source};
+use crate::entries::EntryId;
+use crate::env::Env;
+use crate::format::frame::{SnapshotHeader, Urgency};
+use crate::format::message::{Body, Message};
+use crate::format::multi_append::Append;
+use crate::format::run::Run;
+use crate::membership::{Member, ReplicaId};
+use crate::numbers::LogIndex;
+use crate::outbox::Outbox;
+
+/// Only for estimating the time left.
+const TYPICAL_ENTRY_BYTES: u64 = 200;
+
+impl Replica {
+    /// Starts or ends the follower's catch-up, as its position calls for.
+    pub(super) fn feed(
+        &mut self,
+        lead: &mut Leadership,
+        id: ReplicaId,
+        env: &Env,
+        out: &mut Outbox,
+    ) {
+        let entries = self.consensus.entries();
+        let (first_known, first_cached) = (entries.first_known(), entries.first_cached());
+        let matched = self.consensus.follower(id).matched;
+        if let Some(lag) = lead.followers.lag(id) {
+            let has_skipped = lead.followers.copied(id).flatten().is_some_and(|it| it <= matched);
+            match lag.status(matched, first_known, first_cached) {
+                LagStatus::Continues if !has_skipped => return,
+                LagStatus::LogGone => return self.on_catch_up_failed(lead, id, true, env, out),
+                LagStatus::Continues | LagStatus::CaughtUp => self.end_lag(lead, id, out),
+            }
+            if has_skipped || !lag.is_from_log() {
+                lead.followers.set_copied(id, None);
+            }
+        }
+        if matched.next() >= first_cached {
+            lead.followers.forget_copied(id);
+        }
+        let follower = self.consensus.follower(id);
+        if follower.next >= first_cached || follower.paused {
+            return;
+        }
+        let entries = self.consensus.entries();
+        let previous = entries.id_at(follower.next.previous());
+        match previous.filter(|_| entries.locate(follower.next).is_some()) {
+            None => self.begin_lag(lead, id, Lag::AwaitsSnapshot, env, out),
+            // Entries in flight may have been lost, so go back to what it has acknowledged.
+            Some(_) if follower.streaming && follower.matched.next() < follower.next => {
+                self.consensus.resume(id);
+                self.feed(lead, id, env, out);
+            }
+            Some(sent) if follower.matched == sent.index => {
+                self.begin_lag(lead, id, Lag::FromLog(sent), env, out);
+            }
+            // So far this is only a guess at where our logs part.
+            Some(guess) => {
+                self.tell(id, self.append_after(guess, Run::default()), out);
+                self.consensus.pause(id);
+            }
+        }
+    }
+
+    fn begin_lag(
+        &mut self,
+        lead: &mut Leadership,
+        id: ReplicaId,
+        lag: Lag,
+        env: &Env,
+        out: &mut Outbox,
+    ) {
+        if !lag.is_from_log() && self.stopped.is_some() {
+            return match self.log_only() {
+                Some(log_only) => self.send_tail(id, log_only.base, env, out),
+                None => self.withhold_snapshot(id),
+            };
+        }
+        // A refill that has begun goes on, or a large one might never end. Nor can the log wait for it.
+        if lead.followers.refill(id).flatten().is_none() {
+            self.end_refill(lead, id, out);
+        } else if !lag.is_from_log() {
+            return self.consensus.pause(id);
+        }
+        self.consensus.suspend(id);
+        lead.followers.set_lag(id, lag);
+        self.renew_lag(lead, id, lag, env, out);
+    }
+
+    fn renew_lag(&self, lead: &Leadership, id: ReplicaId, lag: Lag, env: &Env, out: &mut Outbox) {
+        let mut need = self.need(id, lag, env);
+        if lead.followers.refill(id).is_some() {
+            need.urgency = need.urgency.max(Urgency::AtRisk);
+        }
+        out.needs.push((self.shard, id, Notice::Stands(need)));
+    }
+
+    pub(super) fn end_lag(&mut self, lead: &mut Leadership, id: ReplicaId, out: &mut Outbox) {
+        if let Some(lag) = lead.followers.lag(id) {
+            lead.followers.end_lag(id);
+            out.needs.push((self.shard, id, Notice::Ended(lag.kind())));
+            self.consensus.resume(id);
+        }
+    }
+
+    pub(super) fn need(&self, id: ReplicaId, lag: Lag, env: &Env) -> Need {
+        let is_sound = |member: &_| self.is_sound(member, env);
+        // No write waits for a learner.
+        let votes = self.membership.get(id).is_some_and(Member::votes);
+        let urgency = if votes && !self.membership.has_quorum(is_sound) {
+            Urgency::Stalled
+        } else if !self.membership.voters().all(is_sound) {
+            Urgency::AtRisk
+        } else {
+            Urgency::Spare
+        };
+        let entries = self.consensus.entries();
+        let (source, first) = match lag {
+            Lag::FromLog(sent) | Lag::NearHead(sent) => {
+                let batch = entries.locate(sent.index.next()).unwrap_or_default();
+                (Source::Log { index: sent.index.next(), batch }, sent.index)
+            }
+            Lag::AwaitsSnapshot | Lag::FromSnapshot(_) => {
+                (Source::Snapshot(self.state.slot()), LogIndex::ZERO)
+            }
+        };
+        let missing = entries.last().distance_from(first).unwrap_or(0);
+        Need { source, urgency, bytes: missing * TYPICAL_ENTRY_BYTES }
+    }
+
+    /// Once writes wait for a catch-up, or no longer do, its need must not wait for a tick to say so.
+    pub(super) fn revise_urgency(&self, lead: &mut Leadership, env: &Env, out: &mut Outbox) {
+        let are_awaited = lead.followers.needs().next().is_some()
+            && !self.membership.has_quorum(|it| self.is_sound(it, env));
+        if std::mem::replace(&mut lead.followers.are_awaited, are_awaited) != are_awaited {
+            lead.followers.lags().for_each(|(id, lag)| self.renew_lag(lead, id, lag, env, out));
+            self.renew_refills(lead, env, out);
+        }
+    }
+
+    pub(super) fn append_after(&self, previous: EntryId, entries: Run) -> Body {
+        let (commit, replicated) = (self.consensus.commit(), self.replicated);
+        Body::Append { previous, commit, replicated, entries }
+    }
+
+    /// Refreshes each need, and asks again for an acknowledgement that may have been lost. Returns
+    /// whether any follower lags.
+    pub(super) fn nudge_lagging(&self, lead: &Leadership, env: &Env, out: &mut Outbox) -> bool {
+        for (id, lag) in lead.followers.lags() {
+            self.renew_lag(lead, id, lag, env, out);
+            // The answer is a visit, which brings the next tick forward, so ask only with cause.
+            let matched = self.consensus.follower(id).matched;
+            if let Some(sent) = lag.sent().filter(|sent| matched < sent.index) {
+                self.tell(id, self.append_after(sent, Run::default()), out);
+            }
+        }
+        lead.followers.lags().len() > 0
+    }
+
+    pub(super) fn on_absent(&mut self, message: &Message, env: &Env, out: &mut Outbox) {
+        let id = message.from;
+        self.stop_following(id);
+        let is_reachable = self
+            .membership
+            .get(id)
+            .is_some_and(|member| env.is_up(member) && !self.is_discarded(member));
+        self.as_leader(|this, lead| {
+            // A replica that has acknowledged something and is now gone must not be made again.
+            if is_reachable
+                && !lead.followers.is_lagging(id)
+                && this.consensus.follower(id).matched == LogIndex::ZERO
+            {
+                this.begin_lag(lead, id, Lag::AwaitsSnapshot, env, out);
+            }
+        });
+    }
+
+    /// Whether the catch-up of `id` goes on once it has the log up to `index`.
+    #[inline]
+    pub(super) fn still_lags_after(&self, id: ReplicaId, index: LogIndex) -> bool {
+        self.role.leader().and_then(|lead| lead.followers.lag(id)).is_some_and(Lag::is_from_log)
+            && index.next() < self.consensus.entries().first_cached()
+    }
+
+    /// Makes an append for `to` of what it lacks next, out of entries that a scan of the WAL found.
+    #[inline]
+    pub fn repack<'a>(
+        &mut self,
+        to: ReplicaId,
+        first: LogIndex,
+        found: Run<&'a [u8]>,
+        is_near_head: bool,
+    ) -> Option<Append<'a>> {
+        let Some(lag) = self.role.leader()?.followers.lag(to) else {
+            return self.repack_for_gap(to, first, found);
+        };
+        let previous = lag.sent().filter(|_| lag.is_from_log())?;
+        let (entries, last) = self.own_entries_after(previous, LogIndex::MAX, first, found)?;
+        let followers = &mut self.role.leader_mut()?.followers;
+        followers.set_lag(to, if is_near_head { Lag::NearHead(last) } else { Lag::FromLog(last) });
+        if is_near_head {
+            self.replicated = self.replicated.min(last.index);
+        }
+        // The follower that lags is the last to need these.
+        Some(Append { replicated: last.index, ..self.append(to, previous, entries, false) })
+    }
+
+    /// Those of `found`, which begins at `first`, that follow `previous` in this log, up to `through`.
+    /// With them, the last one's id.
+    ///
+    /// The WAL also holds entries that were later replaced. An index and a term identify an entry,
+    /// so those are the ones whose term is not ours.
+    #[inline]
+    pub(super) fn own_entries_after<'a>(
+        &self,
+        previous: EntryId,
+        through: LogIndex,
+        first: LogIndex,
+        found: Run<&'a [u8]>,
+    ) -> Option<(Run<&'a [u8]>, EntryId)> {
+        let (_, unsent) = found.split_at(previous.index.next().distance_from(first)? as usize);
+        let ids = unsent.iter().zip(previous.index.next().onwards());
+        let ids = ids.map(|(entry, index)| EntryId { term: entry.term, index });
+        let ids = ids.take_while(|id| id.index <= through);
+        let last = ids.take_while(|&id| self.consensus.holds(id)).last()?;
+        Some((unsent.split_at((last.index - previous.index) as usize).0, last))
+    }
+
+    pub(super) fn on_catch_up_failed(
+        &mut self,
+        lead: &mut Leadership,
+        to: ReplicaId,
+        log_gone: bool,
+        env: &Env,
+        out: &mut Outbox,
+    ) {
+        if let Some(feed) = lead.followers.gap_feed(to).filter(|_| log_gone) {
+            // Or the same scan would be tried again.
+            self.consensus.forget_marks_through(feed.sent.index.next());
+        }
+        self.end_refill(lead, to, out);
+        if lead.followers.is_lagging(to) {
+            self.end_lag(lead, to, out);
+            if log_gone {
+                self.begin_lag(lead, to, Lag::AwaitsSnapshot, env, out);
+            }
+        }
+    }
+
+    /// Captures the state for `to`, if it still waits for a snapshot.
+    pub fn take_snapshot(
+        &mut self,
+        to: ReplicaId,
+        view: &Arc<dyn View>,
+    ) -> Option<(SnapshotHeader, SnapshotReader)> {
+        let applied = self.consensus.entries().applied_id();
+        let followers = &mut self.role.leader_mut()?.followers;
+        if followers.refill(to).is_some() {
+            followers.set_refill(to, Some(applied.index));
+        } else {
+            followers.lag(to).filter(|lag| !lag.is_from_log())?;
+            followers.set_lag(to, Lag::FromSnapshot(applied));
+        }
+        // From now on the cache keeps what follows the snapshot.
+        self.replicated = LogIndex::ZERO;
+        let (shard, from, term) = (self.shard, self.id, self.consensus.term());
+        let membership = self.membership.clone();
+        let header = SnapshotHeader { shard, from, to, term, applied, membership };
+        Some((header, self.state.snapshot(view)))
+    }
+}

@@ -1,0 +1,67 @@
+//! Answering reads, and the messages that a leader's [`ReadIndex`](super::read_index::ReadIndex) needs.
+
+use flotilla_shard::Read;
+use flotilla_types::Query;
+
+use super::Replica;
+use super::leadership::Leadership;
+use crate::env::Env;
+use crate::format::message::{Body, Message};
+use crate::numbers::LogIndex;
+use crate::outbox::{Outbox, Route};
+use crate::{Reply, Ticket};
+
+impl Replica {
+    pub(super) fn serve_reads(&self, lead: &mut Leadership, env: &Env, out: &mut Outbox) {
+        lead.has_ready_reads = false;
+        if lead.reads.is_empty() || !self.consensus.has_committed_in_term() {
+            return;
+        }
+        if let Some(round) = lead.reads.begin_round(self.consensus.commit()) {
+            // Learners too: one may be a voter by the time that it answers.
+            self.others().for_each(|member| self.tell(member.id, Body::Confirm { round }, out));
+        }
+        let applied = self.consensus.entries().applied();
+        while !lead.has_ready_reads
+            && let Some(read) = lead.reads.pop_ready(self.id, &self.membership, applied)
+        {
+            self.run_read(read.ticket, read.query, env, out);
+            lead.has_ready_reads = out.has_read_enough();
+        }
+    }
+
+    /// The read must have been confirmed.
+    #[inline]
+    pub(super) fn run_read(&self, ticket: Ticket, query: Query, env: &Env, out: &mut Outbox) {
+        out.counters.reads += 1;
+        let read = match self.state.read(query, env.view) {
+            Ok(read) => read,
+            Err(error) => return out.fail(ticket, error),
+        };
+        out.read_bytes += read.copied_bytes();
+        match read {
+            Read::Ready(answer) => out.replies.push((ticket, Reply::Answer(answer))),
+            Read::Deferred(lookup) => out.lookups.push((ticket, self.shard, lookup)),
+        }
+    }
+
+    /// Needs no sync: any vote that this replica has cast is for a term that it still knows.
+    pub(super) fn on_confirm(&self, message: &Message, round: u64, out: &mut Outbox) {
+        if message.term >= self.consensus.term() {
+            let confirmed = message.reply(message.term, Body::Confirmed { round });
+            out.send(Route::Now, self.shard, &confirmed);
+        } else {
+            // Any answer in a later term deposes the asker.
+            self.tell(message.from, Body::Pong { commit: LogIndex::ZERO }, out);
+        }
+    }
+
+    pub(super) fn on_confirmed(&mut self, message: &Message, round: u64) {
+        if let Some(lead) = self.role.leader_mut()
+            && lead.term == message.term
+            && self.membership.get(message.from).is_some()
+        {
+            lead.reads.confirm(message.from, round);
+        }
+    }
+}

@@ -1,0 +1,287 @@
+//! Keeping followers in step with the leader, without heartbeats.
+
+use super::Replica;
+use super::followers::Lag;
+use super::leadership::Leadership;
+use crate::Channel;
+use crate::consensus::Standing;
+use crate::entries::EntryId;
+use crate::env::{Env, Review};
+use crate::format::message::{Body, Message};
+use crate::health::Health;
+use crate::membership::{Member, ReplicaId};
+use crate::numbers::LogIndex;
+use crate::outbox::Outbox;
+use crate::peers::Progress;
+
+impl Replica {
+    /// An append or a ping.
+    pub(super) fn on_leader(
+        &mut self,
+        message: Message,
+        channel: Channel,
+        env: &Env,
+        out: &mut Outbox,
+    ) {
+        let (replicated, has_entries) = match &message.body {
+            Body::Append { replicated, entries, .. } => (*replicated, entries.as_slice().len() > 0),
+            Body::Ping { replicated, .. } => (*replicated, false),
+            _ => return,
+        };
+        if has_entries && self.refuses_entries(env) {
+            return self.tell_stopped(message.from, env, out);
+        }
+        // What it dropped of a catch-up would never be sent again. Its answer ends that instead.
+        if has_entries && channel == Channel::Live && self.is_over_its_share(env) {
+            return self.tell_backlog_full(message.from, env, out);
+        }
+        // Bulk frames are bounded by our own grants.
+        if has_entries && channel == Channel::Live && !self.has_room_for_entries(env, out) {
+            // Otherwise the host resyncs when the congestion ends.
+            out.dropped_messages |= !env.health.congested;
+            return;
+        }
+        self.replicated = replicated;
+        self.answer_probe_early(&message, env, out);
+        if self.is_sounding_against(&message, env) {
+            return self.consensus.step_while_sounding(message);
+        }
+        if let Body::Append { previous, ref entries, .. } = message.body
+            && channel == Channel::Bulk
+            && self.consensus.follows(message.from, message.term)
+        {
+            self.take_into_gap(previous, entries.as_slice());
+        }
+        self.consensus.step(message);
+    }
+
+    /// A new leader sends nothing more until its first append is answered, which on a slow disk would
+    /// cost its clients two more syncs. So that is first told how far the logs agree already.
+    fn answer_probe_early(&self, message: &Message, env: &Env, out: &mut Outbox) {
+        if let Body::Append { previous, ref entries, .. } = message.body
+            && !env.config.is_prompt(env.beat.wait)
+            // The first may have been refused, if this log was shorter.
+            && (self.consensus.leader().is_none() || entries.as_slice().len() > 0)
+            && message.term == self.consensus.term()
+            && previous == self.consensus.last()
+            && self.is_all_durable(env)
+            && self.stopped.is_none()
+            && self.rejoin.is_none()
+        {
+            let body = Body::Appended { index: previous.index, commit: self.consensus.commit() };
+            self.tell(message.from, body, out);
+        }
+    }
+
+    /// Over a long link it would cost them a round trip. So a candidate that holds all of our log is told that
+    /// right after our vote, and can send its clients' writes at once. Its own log ends at `theirs`.
+    pub(super) fn answer_probe_with_vote(
+        &mut self,
+        to: ReplicaId,
+        theirs: EntryId,
+        env: &Env,
+        out: &mut Outbox,
+    ) {
+        let (ours, commit) = (self.consensus.last(), self.consensus.commit());
+        // Two logs that end in one term are both beginnings of the log of that term's leader.
+        let is_held = theirs.term == ours.term && theirs.index >= ours.index;
+        let is_far = env.peers.up(to.node).is_some_and(|peer| !peer.lag.is_zero());
+        let is_running = self.stopped.is_none() && self.rejoin.is_none();
+        if is_held && is_far && is_running && !self.is_backlog_full(env) {
+            let index = ours.index;
+            // The vote must go first, or the candidate would not lead yet.
+            self.record_changes(env, out);
+            self.send_messages(env, out);
+            self.tell_synced(to, Body::Appended { index, commit }, env, out);
+        }
+    }
+
+    #[inline]
+    pub(super) fn has_room_for_entries(&self, env: &Env, out: &Outbox) -> bool {
+        !env.health.congested && self.has_room_in_batch(env, out)
+    }
+
+    /// Congestion is judged between turns, so one turn must not overrun a small log by itself.
+    #[inline]
+    pub(super) fn has_room_in_batch(&self, env: &Env, out: &Outbox) -> bool {
+        out.records.len() + self.consensus.unrecorded_bytes() < env.config.checkpoint_bytes
+    }
+
+    /// An answer to an append or a ping.
+    pub(super) fn on_follower(&mut self, message: Message, out: &mut Outbox) {
+        let (from, term) = (message.from, message.term);
+        if let Some(lead) = self.role.leader_mut() {
+            // An `Appended` may stand for a multi-append's number, which says nothing of this.
+            if !matches!(message.body, Body::Appended { .. }) {
+                lead.followers.mark_running(from);
+            }
+            let is_rejection = matches!(message.body, Body::Rejected { .. });
+            if is_rejection && term == lead.term && lead.followers.is_lagging(from) {
+                // It answers an append from before the catch-up, or a nudge that overtook it.
+                return;
+            }
+        }
+        let lacks_base =
+            matches!(message.body, Body::Rejected { index, .. } if self.log_begins_after(index));
+        self.consensus.step(message);
+        if lacks_base
+            && self.consensus.standing() == Standing::Leader
+            && self.membership.get(from).is_some()
+        {
+            self.withhold_snapshot(from);
+        }
+        if !self.role.leads() && term <= self.consensus.term() {
+            // A late append may have made it believe in us again.
+            self.tell(from, Body::NotLeading, out);
+        }
+    }
+
+    /// `to` may be a member that we have not heard of, whose answer will bring a later term.
+    pub(super) fn ping(&self, to: ReplicaId, out: &mut Outbox) {
+        // Only its log up to `matched` is known to be ours.
+        let matched =
+            self.membership.get(to).map_or(LogIndex::ZERO, |_| self.consensus.follower(to).matched);
+        let commit = self.consensus.commit().min(matched);
+        self.tell(to, Body::Ping { commit, replicated: self.replicated }, out);
+    }
+
+    /// Whether `member` is in reach and keeping up.
+    pub(super) fn is_sound(&self, member: &Member, env: &Env) -> bool {
+        let keeps_up = || member.id == self.id || self.consensus.follower(member.id).streaming;
+        env.health_of(member).is_some_and(|health| !health.disk_stalled)
+            && keeps_up()
+            && !self.is_discarded(member)
+    }
+
+    /// A full disk is left behind while the others have room. Otherwise the group accepts only
+    /// writes that free space, and those it must get.
+    fn takes_entries(&self, health: Health, env: &Env) -> bool {
+        let is_left_behind = health.disk_critical && self.has_disk_room(env);
+        !health.congested && !is_left_behind && !self.is_spared(health, env)
+    }
+
+    /// So is a slow disk that has fallen behind, or it would be congested by the time it is needed.
+    #[inline]
+    fn is_spared(&self, health: Health, env: &Env) -> bool {
+        let can_commit = |it: &Member| {
+            env.health_of(it).is_some_and(|it| !(it.keeps_room || it.congested || it.disk_critical))
+                && self.is_sound(it, env)
+                && env.peers.holding(it).is_none_or(|it| it.progress != Progress::Stalled)
+        };
+        health.keeps_room && self.membership.has_quorum(can_commit)
+    }
+
+    /// Whether [`Self::tend_followers`] would leave `id` streaming.
+    #[inline]
+    pub(super) fn may_send_entries(&self, id: ReplicaId, env: &Env) -> bool {
+        let member = self.membership.get(id).filter(|member| !self.is_discarded(member));
+        let health = member.and_then(|member| env.health_of(member));
+        health.is_some_and(|health| self.takes_entries(health, env))
+    }
+
+    /// How far every follower in touch has the committed log.
+    #[inline]
+    pub(super) fn replicated_index(&self, lead: &Leadership, env: &Env) -> LogIndex {
+        let mut replicated = self.consensus.commit();
+        for follower in self.consensus.followers() {
+            // Entries that were kept for one that is spared would all reach it at once.
+            let is_in_touch = |member: &Member| {
+                env.health_of(member).is_some_and(|it| !self.is_spared(it, env))
+                    && !self.is_discarded(member)
+            };
+            if follower.matched < replicated
+                && self.membership.get(follower.id).is_some_and(is_in_touch)
+                && lead.followers.lag(follower.id).is_none_or(Lag::is_ending)
+            {
+                replicated = follower.matched;
+            }
+        }
+        replicated
+    }
+
+    /// Decides how each follower is fed: as entries are proposed, by catch-up, or not at all.
+    pub(super) fn tend_followers(&mut self, lead: &mut Leadership, env: &Env, out: &mut Outbox) {
+        for i in 0..self.membership.members.len() {
+            let member = self.membership.members[i];
+            if member.id == self.id {
+                continue;
+            }
+            let Some(health) = env.health_of(&member).filter(|_| !self.is_discarded(&member))
+            else {
+                self.end_lag(lead, member.id, out);
+                self.end_refill(lead, member.id, out);
+                self.consensus.pause(member.id);
+                continue;
+            };
+            if lead.followers.stopped(member.id).is_some_and(|it| it.is_full) {
+                self.end_lag(lead, member.id, out);
+                self.consensus.pause(member.id);
+            } else if lead.followers.is_lagging(member.id) || self.takes_entries(health, env) {
+                self.feed(lead, member.id, env, out);
+            } else {
+                self.consensus.pause(member.id);
+            }
+            self.tend_refill(lead, member.id, env, out);
+            // The fast path leaves out a follower that has not been sent all before.
+            self.consensus.send_unsent(member.id);
+        }
+        self.replicated = self.replicated_index(lead, env);
+        self.revise_urgency(lead, env, out);
+        self.rebase_if_stalled(lead, env, out);
+    }
+
+    pub(super) fn resync_followers(
+        &mut self,
+        lead: &Leadership,
+        review: &Review,
+        env: &Env,
+        out: &mut Outbox,
+    ) {
+        let open_round = lead.reads.open_round();
+        for member in self.membership.members.iter().filter(|member| member.id != self.id) {
+            if !env.is_up(member) {
+                continue;
+            }
+            let may_have_missed = review.resync.contains(&member.id.node);
+            if may_have_missed {
+                self.consensus.forget_expected_commit(member.id);
+            }
+            let is_idle = !self.consensus.follower(member.id).streaming
+                && !lead.followers.is_lagging(member.id);
+            if may_have_missed || is_idle {
+                self.ping(member.id, out);
+            }
+            if let Some(round) = open_round.filter(|_| may_have_missed) {
+                self.tell(member.id, Body::Confirm { round }, out);
+            }
+        }
+    }
+
+    /// Tells followers of the last commit once no further entry is going to, and restarts any that
+    /// are stuck. Returns whether one still has something to learn.
+    pub(super) fn settle_followers(
+        &self,
+        lead: &Leadership,
+        was_busy: bool,
+        env: &Env,
+        out: &mut Outbox,
+    ) -> bool {
+        let (last, commit) = (self.consensus.last().index, self.consensus.commit());
+        let mut unsettled = false;
+        for member in self.others().filter(|member| !lead.followers.is_lagging(member.id)) {
+            let follower = self.consensus.follower(member.id);
+            let listens = env.health_of(member).is_some_and(|it| self.takes_entries(it, env))
+                && lead
+                    .followers
+                    .stopped(member.id)
+                    .is_none_or(|it| !it.is_full || it.is_backlogged());
+            if listens && (follower.matched < last || follower.commit < commit) {
+                unsettled = true;
+                if !was_busy || follower.paused || !follower.streaming {
+                    self.ping(member.id, out);
+                }
+            }
+        }
+        unsettled
+    }
+}

@@ -1,0 +1,124 @@
+//! An operator's rescue of a group that has lost its majority for good. It may lose writes.
+//!
+//! The survivor commits its whole log by decree, followed by ordinary changes of membership that
+//! leave it the only member, and end its quarantine if it is in one. That is one record of the shared
+//! log, so a crash leaves all of it or none. It then elects itself and refills the group as any leader would.
+//!
+//! The lost replicas may have gone further than the survivor knows. So terms, replica ids, versions
+//! and positions all leap past anything that they can have used, and any of them that is heard from
+//! again is told that it has been removed.
+//!
+//! A group that kept its majority may have lost history too, if all its disks were restored, and
+//! nothing shows it. So every shard follows the epoch of the map, which each recovery raises.
+
+use flotilla_shard::{Command, Shard, Stamp};
+use flotilla_types::{Epoch, ShardId};
+
+use super::Replica;
+use super::leadership::Leadership;
+use crate::HighWater;
+use crate::env::Env;
+use crate::format::run::EntryKind;
+use crate::membership::{Membership, ReplicaId};
+use crate::numbers::Term;
+use crate::outbox::Outbox;
+
+/// How far each count leaps.
+struct Leap {
+    terms: u64,
+    serials: u32,
+}
+
+/// The terms of a log leap so far at each rescue, and nowhere else.
+pub const RESCUE_TERMS: u64 = 1 << 20;
+const PAST_A_SURVIVOR: Leap = Leap { terms: RESCUE_TERMS, serials: 1 << 16 };
+/// With nothing left to go by, it allows for 255 earlier rescues.
+const FROM_NOTHING: Leap = Leap { terms: 1 << 28, serials: 1 << 24 };
+
+impl Replica {
+    /// Does nothing to a group that has elected a leader since the rescue was planned, nor to a
+    /// replica that has become log-only since the last checkpoint.
+    pub(super) fn rescue(
+        &mut self,
+        high_water: HighWater,
+        epoch: Epoch,
+        env: &Env,
+        out: &mut Outbox,
+    ) {
+        if !high_water.leaves_room() {
+            return;
+        }
+        if self.has_elected_since(Term(high_water.term)) {
+            return;
+        }
+        if self.lacks_state() {
+            // The record of either way out says that the state is durable.
+            if !self.state.is_stored() || self.is_recovering_gap() {
+                return;
+            }
+            self.close(env, out);
+            match self.state_that_tail_follows() {
+                Some(state) => self.begin_replay(state, env, out),
+                None => self.return_to_old_state(env, out),
+            }
+        }
+        self.go_on_alone(&PAST_A_SURVIVOR, high_water, epoch, env);
+        // The peers that a strict rejoin waits for will never answer.
+        self.rejoin = None;
+        self.loan = None;
+        // Even if it had diverged, its state is the shard's from now on.
+        self.scrub = None;
+        self.set_fenced(false, env, out);
+        self.track_leadership(env, out);
+    }
+
+    pub(super) fn has_elected_since(&self, term: Term) -> bool {
+        self.consensus.leader().is_some() && self.consensus.term() > term
+    }
+
+    /// Even if writes are being refused, since the fast path will not look at the epoch.
+    pub(super) fn follow_epoch(&mut self, lead: &mut Leadership, env: &Env) {
+        if lead.epoch.max(self.state.epoch()) < env.epoch() {
+            lead.epoch = env.epoch();
+            self.propose_commands(lead, [Command::jump(0, lead.epoch)], self.wall_bounds(env), env);
+        }
+    }
+
+    /// An empty replica of a shard that has none left. `last_serial` is the last to have lived here.
+    pub fn afresh(
+        shard: ShardId,
+        last_serial: u32,
+        epoch: Epoch,
+        state: Shard,
+        env: &Env,
+        out: &mut Outbox,
+    ) -> Self {
+        let id = ReplicaId { node: env.me.node, serial: last_serial + FROM_NOTHING.serials };
+        let mut replica = Replica::found(shard, Membership::sole(id, env.me.life), state, env, out);
+        replica.go_on_alone(&FROM_NOTHING, HighWater::default(), epoch, env);
+        replica.record_changes(env, out);
+        replica
+    }
+
+    fn go_on_alone(&mut self, leap: &Leap, high_water: HighWater, epoch: Epoch, env: &Env) {
+        // An entry that is not known to be committed may still have been acknowledged, so all are
+        // kept. Any that would remove this very replica is passed over when it is applied.
+        let entries = self.consensus.entries();
+        let (kept, unapplied) = (entries.last(), entries.from(entries.applied().next()));
+        let changes = unapplied.iter().filter(|entry| entry.kind == EntryKind::Membership);
+        let changes = changes.map(|entry| Membership::from_entry(entry.data));
+        let latest = changes.filter(|next| !next.has_removed(self.id)).last();
+        let latest = latest.unwrap_or_else(|| self.membership.clone());
+        let next_serial = latest.next_serial().max(high_water.serial) + leap.serials;
+        let steps = latest.steps_to_only(self.id, env.me.life, next_serial);
+        let steps = steps.iter().map(|step| (EntryKind::Membership, step.to_entry()));
+        let jump = Command::begin_epoch(epoch).stamp(Stamp::default());
+        let entries: Vec<_> =
+            [(EntryKind::Command, jump.into())].into_iter().chain(steps).collect();
+        self.consensus.decree(
+            self.consensus.term().max(Term(high_water.term)) + leap.terms,
+            kept,
+            &entries,
+        );
+    }
+}

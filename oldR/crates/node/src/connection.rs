@@ -1,0 +1,142 @@
+//! One client's HTTP/2 connection. No call starts until it has shown its credentials and found room.
+
+use std::io;
+use std::sync::Arc;
+
+use flotilla_http2::{Incoming, Limits, Metered};
+use flotilla_multiraft::admission::{Account, Admission, Permit};
+use flotilla_proto::{metadata, status_from_error};
+use flotilla_security::{Need, Pass, Role, Stream};
+use flotilla_types::Error;
+use hyper::service::Service;
+use hyper::{Request, Response};
+use hyper_util::service::TowerToHyperService;
+use tokio_util::task::AbortOnDropHandle;
+use tonic::body::Body;
+use tonic::service::Routes;
+use tonic::transport::server::TcpConnectInfo;
+
+use crate::limits::buffers::{ConnectionBuffers, Leaving, Sheddable};
+use crate::limits::by_pass::ByPass;
+use crate::limits::read_limit::ReadLimited;
+use crate::limits::slot::ConnectionSlot;
+use crate::security::{Caller, RELAYED_FOR, Revocable};
+
+const STREAM: &str = "/flotilla.v1.Store/Stream";
+const FOLLOW: &str = "/flotilla.v1.Store/Follow";
+
+pub struct Connection {
+    pub routes: TowerToHyperService<Routes>,
+    pub slot: Arc<ConnectionSlot>,
+    pub admission: Arc<Admission>,
+    pub account: Arc<Account>,
+    /// For each user that another node calls for, as if it had a connection of its own.
+    pub relayed_accounts: ByPass<Arc<Account>>,
+    pub buffers: ConnectionBuffers,
+    /// A share apart, so that followers that are not read leave room for the connection's other calls.
+    pub follow_buffers: ConnectionBuffers,
+    pub addresses: TcpConnectInfo,
+    /// If the node is secured.
+    pub caller: Option<Caller>,
+}
+
+impl Connection {
+    pub async fn serve(self, stream: Stream) -> io::Result<()> {
+        let this = Arc::new(self);
+        // A task of its own, so that a call wakes none of the futures that may end the connection.
+        let serving = AbortOnDropHandle::new(tokio::spawn(this.clone().serve_calls(stream)));
+        let lapsed = async { Some(this.caller.as_ref()?.lapsed().await) };
+        tokio::select! {
+            ended = serving => ended?,
+            Some(why) = lapsed => Err(why),
+        }
+    }
+
+    async fn serve_calls(self: Arc<Self>, stream: Stream) -> io::Result<()> {
+        let limits = Limits {
+            calls: self.slot.stream_limit(),
+            call_window_bytes: 2 << 20,
+            connection_window_bytes: 4 << 20,
+        };
+        let (socket, closing) = (ReadLimited::new(stream, self.slot.clone()), &self.slot.closing);
+        let service =
+            Metered(|request| self.call(request), |bytes| self.slot.charge_headers(bytes));
+        flotilla_http2::serve(socket, limits, service, closing.cancelled()).await
+    }
+
+    fn call(
+        &self,
+        mut request: Request<Incoming>,
+    ) -> impl Future<Output = Response<Leaving<Revocable<Body>, Option<Permit>>>> + use<> {
+        let user = self.caller.as_ref().and_then(|caller| caller.relayed_for(&request));
+        let admitted = self.admit(&mut request, user.as_ref());
+        let pass = admitted.as_ref().ok().and_then(|(pass, _)| pass.clone());
+        let path = request.uri().path();
+        let shares = if path == FOLLOW { &self.follow_buffers } else { &self.buffers };
+        let buffers = shares.of(user.as_ref().or(pass.as_ref()));
+        let (sheddable, is_stream) = (Sheddable::of(path, pass.as_deref()), path == STREAM);
+        let call = admitted.map(|(_, permit)| {
+            request.extensions_mut().insert(self.account_of(user.as_ref()));
+            request.extensions_mut().insert(buffers.clone());
+            request.extensions_mut().insert(self.addresses.clone());
+            let guard =
+                |body| Revocable { body: buffers.receive(body, is_stream), pass: pass.clone() };
+            (self.routes.call(request.map(guard)), permit)
+        });
+        async move {
+            let (response, permit) = match call {
+                Ok((response, permit)) => {
+                    let Ok(response) = response.await;
+                    (response, Some(permit))
+                }
+                Err(error) => (status_from_error(error).into_http::<Body>(), None),
+            };
+            buffers.send(response.map(|body| Revocable { body, pass }), sheddable, permit)
+        }
+    }
+
+    fn account_of(&self, user: Option<&Arc<Pass>>) -> Arc<Account> {
+        match user {
+            Some(user) => self.relayed_accounts.get_or_make(user, || self.admission.open_account()),
+            None => self.account.clone(),
+        }
+    }
+
+    /// A node that is not secured takes anybody's word for it.
+    fn is_forwarded(&self, request: &Request<Incoming>) -> bool {
+        request.headers().contains_key(RELAYED_FOR)
+            && request.uri().path() != FOLLOW
+            && self.caller.as_ref().is_none_or(Caller::is_node)
+    }
+
+    /// `user` is whom another node has made the call for.
+    fn admit(
+        &self,
+        request: &mut Request<Incoming>,
+        user: Option<&Arc<Pass>>,
+    ) -> Result<(Option<Arc<Pass>>, Permit), Error> {
+        let need = Need::of_grpc(request.uri().path());
+        let pass = self.caller.as_ref().map_or(Ok(None), |caller| caller.admit(need, request));
+        let is_unauthenticated = match &pass {
+            Ok(Some(pass)) => !pass.covers_data(Role::Read),
+            Ok(None) => need == Need::Nothing,
+            Err(_) => true,
+        };
+        if !is_unauthenticated {
+            let pass = pass?;
+            let payer = user.or(pass.as_ref());
+            let permit = match self.is_forwarded(request) {
+                true => self.slot.admit_forwarded(pass.as_ref(), payer)?,
+                false => self.slot.admit(request.uri().path(), payer)?,
+            };
+            return Ok((pass, permit));
+        }
+        self.slot.note_unauthenticated();
+        // Its call can be kept open, and its headers would take more than it is charged.
+        let headers = std::mem::take(request.headers_mut());
+        if let Some(pin) = headers.get(metadata::CLUSTER_ID) {
+            request.headers_mut().insert(metadata::CLUSTER_ID, pin.clone());
+        }
+        Ok((pass?, self.slot.admit_unauthenticated(request.uri().path())?))
+    }
+}

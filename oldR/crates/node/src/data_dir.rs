@@ -1,0 +1,313 @@
+//! The data directory: whose it is, and that only one process uses it.
+//!
+//! ```text
+//! lock                    held by the running node
+//! identity, seal, stamp   its life and tripwires, in the witness's custody
+//! membership, seat        the node's seat and map, kept by the control plane
+//! wal/                    the shared log
+//! state/                  the engine
+//! set-aside/              files that could not be read, until the node is whole again
+//! ```
+
+use std::fs::{File, TryLockError};
+use std::io::{self, ErrorKind};
+use std::path::Path;
+use std::sync::Arc;
+
+use flotilla_control::{
+    Contents, ControlError, FOUNDING_FILE, MEMBERSHIP_FILE, founding_map, stored_map,
+};
+use flotilla_disk::{Disk, RealDisk};
+use flotilla_multiraft::SalvageError;
+use flotilla_placement::ClusterMap;
+use flotilla_shard::EngineError;
+use flotilla_types::{BatchNo, Life, ShardId};
+use flotilla_witness::set_aside::{self, Cleared};
+use flotilla_witness::{Custody, CustodyError, Safeguards, StampFiles, Suspicion};
+use parking_lot::Mutex;
+
+use crate::{Config, engine};
+
+pub const ENGINE: &str = "state";
+/// Marks an engine that the next life must not take over.
+const ENGINE_CONDEMNED: &str = "state/CONDEMNED";
+const DATA: [&str; 2] = [flotilla_wal::DIRECTORY, ENGINE];
+
+#[derive(Debug, thiserror::Error)]
+pub enum DataDirError {
+    #[error("it is in use by another process. Give each node a directory of its own")]
+    InUse,
+    #[error(
+        "its {ENGINE}/ was written by RocksDB, which this version cannot read. It was left untouched: \
+         run the version of Flotilla that wrote it"
+    )]
+    RocksDb,
+    #[error(
+        "it cannot be trusted, and a cluster of under three nodes has no majority to refill it. \
+         It was left untouched: restore a backup into a new cluster, which loses all later writes"
+    )]
+    Irreplaceable,
+    #[error(
+        "its {0}/ is missing or empty, and a cluster of under three nodes has no majority to refill it. \
+         It was left untouched: put that folder back. Restoring a backup instead loses all later writes"
+    )]
+    Incomplete(&'static str),
+    #[error(
+        "its `{MEMBERSHIP_FILE}` is damaged, and its cluster began with under three nodes. It was left \
+         untouched. If the cluster has another node, move that file away, and this node fetches it \
+         again. Otherwise restore a backup into a new cluster, which loses all later writes"
+    )]
+    Unplaced,
+    #[error(transparent)]
+    Custody(#[from] CustodyError),
+    #[error("cannot take over the files of its last life: {0}")]
+    Salvage(#[from] SalvageError),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// What is wrong with a directory that is condemned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Doubt {
+    /// It may have forgotten entries or votes. What it does hold is still a copy of its shards.
+    Log,
+    /// The engine is of no use either, though it may open.
+    Engine,
+}
+
+/// Locked for as long as this value lives.
+#[derive(Debug)]
+pub struct DataDir {
+    pub disk: Arc<RealDisk>,
+    pub life: Life,
+    pub must_reach: BatchNo,
+    /// See [`Custody::stamped`].
+    pub stamped: BatchNo,
+    /// A folder that this life has written to, and that is now missing or empty.
+    pub absent: Option<&'static str>,
+    /// How `membership` is damaged, if it is.
+    pub unplaced: Option<String>,
+    custody: Mutex<Custody>,
+    _lock: File,
+}
+
+impl DataDir {
+    /// Creates the directory if need be. If it was condemned, begins a new life in it.
+    pub fn open(
+        path: &Path,
+        safeguards: &Safeguards,
+        config: &Config,
+    ) -> Result<(DataDir, StampFiles), DataDirError> {
+        let disk = Arc::new(RealDisk::new(path)?);
+        let lock = File::options().create(true).append(true).open(path.join("lock"))?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => DataDirError::InUse,
+            TryLockError::Error(error) => error.into(),
+        })?;
+        check_format(&disk)?;
+        if path.join(ENGINE_CONDEMNED).try_exists()? {
+            condemn(&disk, Doubt::Engine)?;
+        }
+        let (custody, stamps) = match Custody::open(disk.clone(), &DATA, safeguards) {
+            Err(CustodyError::Nameless) => reincarnate(&disk, safeguards, config)?,
+            opened => opened?,
+        };
+        let life = custody.life();
+        let stamped = custody.stamped();
+        let absent = absent_folder(&disk, &custody)?;
+        // Whatever the stamp says, this life must not carry on with a fresh log.
+        let least = BatchNo((absent == Some(flotilla_wal::DIRECTORY)).into());
+        let must_reach = custody.must_reach().max(least);
+        let unplaced = match stored_map(&*disk) {
+            Err(ControlError::Damaged(damage)) => Some(damage),
+            _ => None,
+        };
+        let custody = Mutex::new(custody);
+        Ok((
+            DataDir { disk, life, must_reach, stamped, absent, unplaced, custody, _lock: lock },
+            stamps,
+        ))
+    }
+
+    /// Why the node must rejoin its groups strictly, now that its log is known to end at `last`.
+    pub fn suspicion(
+        &self,
+        last: BatchNo,
+        outside: Option<(Life, BatchNo)>,
+    ) -> io::Result<Option<Suspicion>> {
+        let mut custody = self.custody.lock();
+        custody.note_log()?;
+        // A founder had no predecessor in its cluster, so a stamp of another name is from later on.
+        let name = custody.outside_name();
+        let is_later = outside.is_some_and(|it| it.0 != name) && self.is_founder();
+        custody.check_log(last, if is_later { Some((name, last.next())) } else { outside })?;
+        Ok(custody.suspicion())
+    }
+
+    /// Only such a life makes voters out of an empty log.
+    fn is_founder(&self) -> bool {
+        let founded = founding_map(&*self.disk).ok().flatten();
+        founded.is_some_and(|map| map.nodes().iter().any(|seat| seat.life == self.life))
+    }
+
+    /// What the stamp outside must call this life, once [`DataDir::suspicion`] has been asked.
+    pub fn outside_name(&self) -> Life {
+        self.custody.lock().outside_name()
+    }
+
+    /// Call before the host starts. A new life has no log until then.
+    pub fn contents(&self) -> io::Result<Contents> {
+        let names = self.disk.list("")?;
+        let holds = |name| names.iter().any(|it| it == name);
+        Ok(if holds(flotilla_wal::DIRECTORY) {
+            Contents::Replicas
+        } else if holds(ENGINE) || holds(set_aside::DIRECTORY) {
+            Contents::Remains
+        } else {
+            Contents::Nothing
+        })
+    }
+
+    /// The node is a full member of all its groups. `refilled` says that this life took over a
+    /// seat: one that founded or joined afresh holds no copy of what was set aside.
+    pub fn on_healed(&self, refilled: bool) -> io::Result<()> {
+        if self.custody.lock().suspicion().is_some() {
+            self.custody.lock().rejoined()?;
+            tracing::info!("every group has been rejoined");
+        }
+        if refilled {
+            match set_aside::clear(&*self.disk)? {
+                Cleared::Nothing => {}
+                Cleared::Deleted => {
+                    tracing::info!("every shard is whole again, so the old files are deleted")
+                }
+                Cleared::Kept => tracing::warn!(
+                    "a recovery went on without the files in set-aside/, so they are kept until you delete them"
+                ),
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Another version's files would look damaged or empty to this one, which would then replace them.
+fn check_format(disk: &RealDisk) -> Result<(), DataDirError> {
+    flotilla_witness::check_format(disk)?;
+    let names = match disk.list(ENGINE) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+        listed => listed?,
+    };
+    let is_rocksdbs = |name: &String| name == "CURRENT" || name.ends_with(".sst");
+    if names.iter().any(is_rocksdbs) { Err(DataDirError::RocksDb) } else { Ok(()) }
+}
+
+/// A life makes its engine first and then its log, which never exists without a segment.
+fn absent_folder(disk: &RealDisk, custody: &Custody) -> io::Result<Option<&'static str>> {
+    let has_files = |folder| match disk.list(folder) {
+        Ok(names) => Ok(Some(names.iter().any(|name| name != "lost+found"))),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(error),
+    };
+    let (log, engine) = (has_files(flotilla_wal::DIRECTORY)?, has_files(ENGINE)?);
+    // The stamp may have gone with the log, or before it.
+    let is_disturbed = custody.suspicion().is_some_and(|it| it != Suspicion::Policy);
+    let has_run = log.is_some() || custody.has_log() || (is_disturbed && engine == Some(true));
+    let mut folders = DATA.into_iter().zip([log, engine]);
+    Ok(folders.find(|&(_, has_files)| has_run && has_files != Some(true)).map(|(name, _)| name))
+}
+
+/// Whether a node of this cluster can give up its replicas, and leave a majority to refill it.
+pub fn can_refill(map: &ClusterMap) -> bool {
+    map.replicas(ShardId::DIRECTORY).len() >= 3
+}
+
+/// Ends the directory's life, so that the next start begins another.
+pub fn condemn(disk: &RealDisk, doubt: Doubt) -> Result<(), DataDirError> {
+    let is_small = |map: Option<ClusterMap>| map.is_some_and(|map| !can_refill(&map));
+    match stored_map(disk).map(is_small) {
+        Ok(true) => return Err(DataDirError::Irreplaceable),
+        Err(_) if founding_map(disk).is_ok_and(is_small) => return Err(DataDirError::Unplaced),
+        _ => {}
+    }
+    if doubt == Doubt::Engine {
+        disk.create_dir(ENGINE)?;
+        disk.create(ENGINE_CONDEMNED)?;
+        disk.sync_dir(ENGINE)?;
+    }
+    Ok(flotilla_witness::condemn(disk)?)
+}
+
+/// Begins a new life, which keeps every replica that can be read, in quarantine.
+fn reincarnate(
+    disk: &Arc<RealDisk>,
+    safeguards: &Safeguards,
+    config: &Config,
+) -> Result<(Custody, StampFiles), DataDirError> {
+    condemn(disk, Doubt::Log)?;
+    let map = stored_map(&**disk);
+    if let Ok(None) = map {
+        // Nothing says which cluster this data belongs to.
+        DATA.into_iter().try_for_each(|name| set_aside::put(&**disk, name))?;
+    } else if disk.root().join(ENGINE_CONDEMNED).try_exists()? {
+        set_aside::put(&**disk, ENGINE)?;
+    }
+    // A new life founds nothing.
+    match disk.remove(FOUNDING_FILE) {
+        Err(error) if error.kind() == ErrorKind::NotFound => {}
+        removed => removed?,
+    }
+    let opened =
+        Custody::reincarnate(disk.clone(), safeguards, |life| match salvage(disk, config, life) {
+            Err(SalvageError::Engine(damage @ EngineError::Damaged(_))) => {
+                tracing::warn!("{damage}");
+                set_aside::put(&**disk, ENGINE)?;
+                Ok(salvage(disk, config, life)?)
+            }
+            salvaged => salvaged.map_err(DataDirError::from),
+        })?;
+    if let Err(ControlError::Damaged(_)) = map {
+        set_aside::put(&**disk, MEMBERSHIP_FILE)?;
+    }
+    tracing::warn!(
+        set_aside = set_aside::exists(&**disk)?,
+        "the old files cannot be trusted, so their replicas are quarantined until peers refill this node"
+    );
+    Ok(opened)
+}
+
+fn salvage(disk: &Arc<RealDisk>, config: &Config, life: Life) -> Result<(), SalvageError> {
+    let engine = engine::open(disk, config, Arc::default())?;
+    flotilla_multiraft::salvage(&**disk, &*engine, life)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn open(path: &Path) -> Result<DataDir, DataDirError> {
+        DataDir::open(path, &Safeguards::default(), &Config::default())
+            .map(|(data_dir, _)| data_dir)
+    }
+
+    #[test]
+    fn a_directory_keeps_its_life_and_admits_one_node_at_a_time() {
+        let path = tempfile::tempdir().unwrap();
+        let first = open(path.path()).unwrap();
+        assert!(matches!(open(path.path()), Err(DataDirError::InUse)));
+        let life = first.life;
+        drop(first);
+        assert_eq!(open(path.path()).unwrap().life, life);
+    }
+
+    #[test]
+    fn data_of_no_known_cluster_is_kept_until_it_has_been_refilled() {
+        let path = tempfile::tempdir().unwrap();
+        std::fs::create_dir(path.path().join(flotilla_wal::DIRECTORY)).unwrap();
+        let data_dir = open(path.path()).unwrap();
+        let kept = path.path().join("set-aside/1-wal");
+        data_dir.on_healed(false).unwrap();
+        assert!(kept.exists());
+        data_dir.on_healed(true).unwrap();
+        assert!(!kept.exists());
+    }
+}

@@ -1,0 +1,256 @@
+//! The replies that wait for one client.
+//!
+//! A stream's short replies are encoded as the host delivers them, so that all their objects are
+//! freed on the thread that made them, and the front end collects one buffer. Copying the long ones
+//! is left to the front end.
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::task::{Context, Poll, Waker, ready};
+
+use flotilla_multiraft::Reply;
+use flotilla_multiraft::admission::{Load, OVERHEAD_BYTES, Permit};
+use flotilla_proto::v1;
+use flotilla_types::{Answer, Error, Item, Limit, Record};
+use parking_lot::Mutex;
+
+use crate::encoded_replies::EncodedReplies;
+use crate::limits::buffers::{Buffers, FREE_BYTES};
+use crate::limits::refusals::refuse;
+
+/// While this much waits uncollected, data is turned away.
+const MAILBOX_BYTES: usize = 8 << 20;
+/// One collection ends with the reply that takes it past this size.
+const COLLECTION_BYTES: usize = 1 << 20;
+/// The longest reply that the host's thread encodes.
+const SHORT_REPLY_BYTES: usize = 8 << 10;
+
+/// The host never waits for a client to collect: once its mailbox is full, answers and records
+/// become `Overloaded`. The outcome of a write is always kept.
+#[derive(Default)]
+pub struct Mailbox {
+    waiting: Mutex<Waiting>,
+}
+
+#[derive(Default)]
+struct Waiting {
+    replies: VecDeque<(u64, Reply)>,
+    /// Of `replies`.
+    reply_bytes: usize,
+    /// Only for a stream.
+    encoded: Option<EncodedReplies>,
+    /// Those of its replies that say `Overloaded`, which the front end sends less often.
+    refusals: EncodedReplies,
+    /// For all that waits, since the front end or the client may be slow to collect it.
+    permit: Option<Permit>,
+    /// Only while the mailbox is empty.
+    collector: Option<Waker>,
+}
+
+struct Collection {
+    encoded: EncodedReplies,
+    refusals: EncodedReplies,
+    rest: Vec<(u64, Reply)>,
+}
+
+impl Mailbox {
+    /// It is also full as soon as its connection has no more room for buffers.
+    pub fn for_call(buffers: &Buffers) -> Mailbox {
+        let waiting = Mutex::new(Waiting { permit: Some(buffers.permit()), ..Waiting::default() });
+        Mailbox { waiting }
+    }
+
+    pub fn for_stream(buffers: &Buffers) -> Mailbox {
+        let mut mailbox = Mailbox::for_call(buffers);
+        mailbox.waiting.get_mut().encoded = Some(EncodedReplies::default());
+        mailbox
+    }
+
+    /// Whether its client is so far behind that a large answer would probably be turned away.
+    pub(super) fn is_backed_up(&self) -> bool {
+        let waiting = self.waiting.lock();
+        let room = waiting.permit.as_ref().map_or(usize::MAX, |permit| permit.room().bytes);
+        waiting.bytes() > (MAILBOX_BYTES / 2).min(room)
+    }
+
+    /// Returns whom to wake.
+    pub(super) fn deliver(&self, replies: impl IntoIterator<Item = (u64, Reply)>) -> Option<Waker> {
+        let mut waiting = self.waiting.lock();
+        let before = waiting.bytes();
+        let room = waiting.permit.as_ref().map_or(usize::MAX, |permit| permit.room().bytes);
+        let most_bytes = before.saturating_add(room).max(FREE_BYTES);
+        for (tag, mut reply) in replies {
+            let (held, mut bytes) = (waiting.bytes(), size_of_reply(&reply));
+            let is_full = held > MAILBOX_BYTES || held + bytes > most_bytes;
+            if is_full && matches!(reply, Reply::Answer(_) | Reply::Appended(_)) {
+                (reply, bytes) = (Reply::Failed(refuse(Limit::Buffers)), OVERHEAD_BYTES);
+            }
+            waiting.push(tag, reply, bytes);
+        }
+        waiting.update_permit();
+        waiting.collector.take()
+    }
+
+    /// Waits for at least one reply to calls that did not come on a stream. Cancelling it loses none.
+    pub async fn collect(&self) -> Vec<(u64, Reply)> {
+        poll_fn(|context| self.poll_take(context)).await.rest
+    }
+
+    /// The same for a stream, with its refusals apart.
+    pub fn poll_encoded(&self, context: &mut Context) -> Poll<(EncodedReplies, EncodedReplies)> {
+        let Collection { mut encoded, refusals, rest } = ready!(self.poll_take(context));
+        encoded.reserve(rest.iter().map(|(_, reply)| size_of_reply(reply)).sum());
+        rest.into_iter().for_each(|(tag, reply)| encoded.push(&to_wire(tag, reply)));
+        Poll::Ready((encoded, refusals))
+    }
+
+    fn poll_take(&self, context: &mut Context) -> Poll<Collection> {
+        let mut waiting = self.waiting.lock();
+        if let Some(taken) = waiting.take() {
+            return Poll::Ready(taken);
+        }
+        waiting.collector.get_or_insert_with(|| Waker::noop().clone()).clone_from(context.waker());
+        Poll::Pending
+    }
+}
+
+impl Waiting {
+    fn bytes(&self) -> usize {
+        let encoded = self.encoded.as_ref().map_or(0, EncodedReplies::byte_count);
+        self.reply_bytes + encoded + self.refusals.byte_count()
+    }
+
+    fn push(&mut self, tag: u64, reply: Reply, bytes: usize) {
+        if matches!(reply, Reply::Failed(Error::Overloaded(_)))
+            && self.encoded.is_some()
+            && self.refusals.byte_count() < COLLECTION_BYTES / 4
+        {
+            self.refusals.push(&to_wire(tag, reply));
+        } else if let Some(encoded) = &mut self.encoded
+            && bytes <= SHORT_REPLY_BYTES
+            && encoded.byte_count() < COLLECTION_BYTES / 2
+        {
+            encoded.push(&to_wire(tag, reply));
+        } else {
+            self.reply_bytes += bytes;
+            self.replies.push_back((tag, reply));
+        }
+    }
+
+    fn take(&mut self) -> Option<Collection> {
+        let stop_at =
+            Some(self.bytes()).filter(|&bytes| bytes > 0)?.saturating_sub(COLLECTION_BYTES);
+        let encoded = self.encoded.as_mut().map(std::mem::take);
+        let (refusals, mut replies) = (std::mem::take(&mut self.refusals), Vec::new());
+        while let Some(reply) = self.replies.pop_front_if(|_| self.reply_bytes > stop_at) {
+            self.reply_bytes -= size_of_reply(&reply.1);
+            replies.push(reply);
+        }
+        if self.replies.is_empty() {
+            self.replies = VecDeque::new();
+        }
+        self.update_permit();
+        Some(Collection { encoded: encoded.unwrap_or_default(), refusals, rest: replies })
+    }
+
+    fn update_permit(&mut self) {
+        let bytes = self.bytes();
+        self.permit.iter_mut().for_each(|permit| permit.resize(Load::bytes(bytes)));
+    }
+}
+
+fn to_wire(tag: u64, reply: Reply) -> v1::Reply {
+    match reply {
+        Reply::Written(written) => v1::Reply::new(tag, written),
+        Reply::Answer(answer) => v1::Reply::new(tag, answer),
+        Reply::Failed(error) => v1::Reply::new(tag, error),
+        Reply::Watching | Reply::Appended(_) => unreachable!("a stream has no watches"),
+    }
+}
+
+fn size_of_reply(reply: &Reply) -> usize {
+    let size_of_item = |item: &Item| OVERHEAD_BYTES + item.key.len() + item.value.len();
+    let size_of_record = |record: &Record| OVERHEAD_BYTES + record.value.len();
+    OVERHEAD_BYTES
+        + match reply {
+            Reply::Written(written) => size_of_val(&written.effects[..]),
+            Reply::Answer(Answer::Item(item)) => item.iter().map(size_of_item).sum(),
+            Reply::Answer(Answer::Scan(page)) => page.items.iter().map(size_of_item).sum(),
+            Reply::Answer(Answer::Names(page)) => page.names.iter().map(|name| name.len()).sum(),
+            Reply::Answer(Answer::Log(page)) => page.records.iter().map(size_of_record).sum(),
+            Reply::Appended(record) => record.value.len(),
+            Reply::Watching | Reply::Failed(_) => 0,
+        }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use flotilla_types::{NodeId, ShardId, Written};
+    use prost::Message;
+
+    use super::*;
+    use crate::limits::buffers::{BufferBudget, ConnectionBuffers, PREFIX_BYTES};
+
+    #[test]
+    fn answers_to_plain_calls_count_while_the_front_end_has_yet_to_collect_them() {
+        let buffers = ConnectionBuffers::new(Arc::new(BufferBudget::new(8 << 20))).of(None);
+        let item = Item { key: "".into(), value: vec![0; 1 << 20].into(), version: 1 };
+        let mailboxes: Vec<_> = (0..100).map(|_| Mailbox::for_call(&buffers)).collect();
+        for mailbox in &mailboxes {
+            let answer = Reply::Answer(Answer::Item(Some(item.clone())));
+            mailbox.deliver([(0, answer)]);
+        }
+        assert!(mailboxes.iter().map(|it| it.waiting.lock().bytes()).sum::<usize>() < 8 << 20);
+    }
+
+    #[tokio::test]
+    async fn a_stream_gets_each_reply_once_whichever_thread_encodes_it_and_then_holds_nothing() {
+        let buffers = ConnectionBuffers::new(Arc::new(BufferBudget::new(64 << 20))).of(None);
+        let (mailbox, room) = (Mailbox::for_stream(&buffers), buffers.permit().room());
+        let answer = |tag| {
+            let value = vec![7; tag as usize * 40].into();
+            (tag, Reply::Answer(Answer::Item(Some(Item { key: "".into(), value, version: 1 }))))
+        };
+        assert!(mailbox.poll_encoded(&mut Context::from_waker(Waker::noop())).is_pending());
+        assert!(mailbox.deliver((0..200).map(answer)).is_some());
+        assert!(mailbox.deliver((200..400).map(answer)).is_none());
+
+        let mut replies = Vec::new();
+        while replies.len() < 400 {
+            let message = poll_fn(|context| mailbox.poll_encoded(context)).await.0.finish(0, 0);
+            assert!(message.len() < 2 * COLLECTION_BYTES);
+            replies.extend(v1::StreamReply::decode(&message[PREFIX_BYTES..]).unwrap().replies);
+        }
+        replies.sort_by_key(|reply| reply.tag);
+        let wanted = (0..400).map(answer).map(|(tag, reply)| to_wire(tag, reply));
+        assert!(replies.into_iter().eq(wanted));
+        assert_eq!(buffers.permit().room(), room);
+    }
+
+    #[tokio::test]
+    async fn a_caller_that_stops_collecting_loses_answers_but_no_outcome_of_a_write() {
+        let item = Item { key: "key".into(), value: vec![0; 1 << 20].into(), version: 1 };
+        let answers = (0..99).map(|tag| (tag, Reply::Answer(Answer::Item(Some(item.clone())))));
+        let written = Written {
+            effects: [].into_iter().collect(),
+            shard: ShardId(0),
+            term: 1,
+            leader: NodeId(1),
+        };
+        let mailbox = Mailbox::default();
+        mailbox.deliver(answers.chain([(99, Reply::Written(written))]));
+
+        let mut replies = Vec::new();
+        while replies.len() < 100 {
+            replies.extend(mailbox.collect().await);
+        }
+        assert_eq!(
+            replies.iter().filter(|(_, reply)| matches!(reply, Reply::Answer(_))).count(),
+            8
+        );
+        assert!(matches!(replies[98], (98, Reply::Failed(Error::Overloaded(Limit::Buffers)))));
+        assert!(matches!(replies[99], (99, Reply::Written(_))));
+    }
+}

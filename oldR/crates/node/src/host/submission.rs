@@ -1,0 +1,87 @@
+//! How calls reach the host, and the checks that they pass on the way.
+
+use std::sync::Arc;
+
+use flotilla_multiraft::Operation;
+use flotilla_multiraft::admission::Admitted;
+use flotilla_proto::{PlainMessage, Request, v1};
+use flotilla_security::{Pass, Role};
+use flotilla_shard::Command;
+use flotilla_types::{Error, Moment, ShardId, TokenMap};
+
+use super::mailbox::Mailbox;
+
+/// At least one call.
+pub struct Submission {
+    pub calls: Calls,
+    pub admitted: Admitted,
+    pub deadline: Moment,
+    pub reply_to: Arc<Mailbox>,
+}
+
+impl Submission {
+    pub fn of(
+        call: Call,
+        admitted: Admitted,
+        deadline: Moment,
+        reply_to: Arc<Mailbox>,
+    ) -> Submission {
+        Submission { calls: Calls::Checked(vec![call]), admitted, deadline, reply_to }
+    }
+}
+
+pub enum Calls {
+    Checked(Vec<Call>),
+    /// To be parsed on the host's thread, which then makes and frees all of their objects itself.
+    Plain {
+        message: PlainMessage,
+        pass: Option<Arc<Pass>>,
+        tokens: TokenMap,
+    },
+}
+
+/// A call's tag, and why it goes no further.
+pub type Refusal = (u64, Error);
+
+impl Calls {
+    pub(super) fn for_each(self, mut take: impl FnMut(Result<Call, Refusal>)) {
+        match self {
+            Calls::Checked(calls) => calls.into_iter().map(Ok).for_each(take),
+            Calls::Plain { message, pass, tokens } => {
+                message.calls().for_each(|call| take(Call::check(call, pass.as_deref(), &tokens)));
+            }
+        }
+    }
+}
+
+/// One request. Its reply carries the same tag.
+pub struct Call {
+    pub tag: u64,
+    pub shard: ShardId,
+    pub operation: Operation,
+}
+
+impl Call {
+    pub fn new(tag: u64, request: Request, tokens: &TokenMap) -> Call {
+        let shard = tokens.shard_of(request.partition());
+        let operation = match request {
+            Request::Write(write) => Operation::Write(Command::write(&write)),
+            Request::Read(query) => Operation::Read(query),
+        };
+        Call { tag, shard, operation }
+    }
+
+    /// Every call on a stream comes through here, whichever parser read it. The request that is
+    /// authorised is the very value that becomes the call, so no other partition can be used.
+    pub fn check(call: v1::Call, pass: Option<&Pass>, tokens: &TokenMap) -> Result<Call, Refusal> {
+        let tag = call.tag;
+        let request = Request::try_from(call).map_err(|error| (tag, error))?;
+        authorise(pass, &request).map_err(|error| (tag, error))?;
+        Ok(Call::new(tag, request, tokens))
+    }
+}
+
+pub fn authorise(pass: Option<&Pass>, request: &Request) -> Result<(), Error> {
+    let role = if matches!(request, Request::Write(_)) { Role::Write } else { Role::Read };
+    pass.map_or(Ok(()), |pass| pass.check(role, request.partition()))
+}

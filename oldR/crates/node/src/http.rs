@@ -1,0 +1,137 @@
+//! The `--http` port: metrics, health checks and the console.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::Request;
+use axum::http::uri::Authority;
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::middleware::{Next, from_fn};
+use axum::response::IntoResponse;
+use axum::routing::get;
+use bytes::Bytes;
+use flotilla_control::{Coalescer, Control};
+use flotilla_security::Security;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use prometheus_client::registry::Registry;
+
+use crate::front::Front;
+use crate::host::HostHandle;
+use crate::limits::connections::ConnectionBudget;
+use crate::limits::handshakes::Handshakes;
+use crate::limits::provisional::ProvisionalPool;
+use crate::listener::Door;
+use crate::local::Local;
+use crate::security;
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+/// Each page has the host's thread walk every replica, and takes one of the few blocking threads.
+const METRICS_INTERVAL: Duration = Duration::from_millis(25);
+
+pub fn router(
+    registry: Registry,
+    front: Arc<Front>,
+    host: Arc<HostHandle>,
+    control: Control<Local>,
+) -> Router {
+    let (registry, pages) = (Arc::new(registry), Arc::default());
+    let survey = move || {
+        let control = control.clone();
+        async move { control.overview().await }
+    };
+    flotilla_console::router(survey)
+        .route("/metrics", get(move || metrics(registry, pages)))
+        .route("/healthz", get(async || "ok\n"))
+        .route("/readyz", get(move || readiness(front)))
+        .route("/stoppable", get(move || stoppable(host)))
+}
+
+/// For a node that trusts whoever can reach its loopback address. A web page can, under a name of its own
+/// that it points there.
+pub fn for_loopback_names_only(router: Router) -> Router {
+    router.layer(from_fn(async |request: Request, next: Next| {
+        match request.headers().get(header::HOST).is_none_or(is_ours) {
+            true => next.run(request).await,
+            false => {
+                let advice = "use localhost or an IP address, or secure the node\n";
+                (StatusCode::MISDIRECTED_REQUEST, advice).into_response()
+            }
+        }
+    }))
+}
+
+/// Nobody else can decide where these lead.
+fn is_ours(host: &HeaderValue) -> bool {
+    Authority::try_from(host.as_bytes()).is_ok_and(|authority| {
+        let name = authority.host();
+        name.eq_ignore_ascii_case("localhost")
+            || name.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
+    })
+}
+
+/// Every connection here is provisional, since none needs to last.
+pub async fn serve(
+    mut door: Door,
+    router: Router,
+    security: Option<Arc<Security>>,
+    handshakes: Arc<Handshakes>,
+    connections: Arc<ConnectionBudget>,
+) {
+    let pool = Arc::new(ProvisionalPool::for_http());
+    loop {
+        let (socket, from) = door.accept(&connections).await;
+        let handshake = handshakes.begin(from.ip());
+        let provisional = pool.add(0, handshake.source, handshake.has_right_of_way);
+        let (router, security) = (router.clone(), security.clone());
+        let visit = async move {
+            match security {
+                Some(security) => {
+                    _ = security::serve_http(socket, router, security, &handshake).await
+                }
+                None => {
+                    let service = TowerToHyperService::new(router);
+                    _ = server().serve_connection(TokioIo::new(socket), service).await;
+                }
+            }
+        };
+        tokio::spawn(async move { provisional.run(visit).await });
+    }
+}
+
+pub fn server() -> http1::Builder {
+    let mut server = http1::Builder::new();
+    server.timer(TokioTimer::new()).max_buf_size(32 << 10);
+    server
+}
+
+async fn metrics(
+    registry: Arc<Registry>,
+    pages: Arc<Coalescer<Option<Bytes>>>,
+) -> impl IntoResponse {
+    let encode = move || {
+        let mut page = String::new();
+        prometheus_client::encoding::text::encode(&mut page, &registry).map(|()| page.into()).ok()
+    };
+    let encode = async { tokio::task::spawn_blocking(encode).await.ok().flatten() };
+    let page = Option::clone(&*pages.run(METRICS_INTERVAL, encode).await);
+    page.map(|page| ([(header::CONTENT_TYPE, OPEN_METRICS)], page))
+        .ok_or(StatusCode::INTERNAL_SERVER_ERROR)
+}
+
+async fn readiness(front: Arc<Front>) -> impl IntoResponse {
+    match front.readiness() {
+        Ok(()) => (StatusCode::OK, "ready\n".to_owned()),
+        Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n")),
+    }
+}
+
+async fn stoppable(host: Arc<HostHandle>) -> impl IntoResponse {
+    match host.check_stoppable().await {
+        Ok(()) => (StatusCode::OK, "stoppable\n".to_owned()),
+        Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n")),
+    }
+}

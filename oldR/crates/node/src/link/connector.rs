@@ -1,0 +1,177 @@
+//! Makes and accepts connections on the async runtime, so that the host thread only ever sees
+//! sockets that have passed the handshake.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use flotilla_multiraft::Channel;
+use flotilla_placement::{NodeInfo, NodeState};
+use flotilla_security::{Dialer, Stream};
+use flotilla_types::NodeId;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::net::TcpStream;
+use tokio::runtime::Handle;
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::handshake::{self, Greeting, HandshakeError, Member};
+use crate::limits::handshakes::Handshakes;
+
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+/// About the longest that a restarted or healed peer waits for the next attempt.
+const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+/// For one attempt to connect, and again for its handshake. An idle path can take seconds to wake.
+pub const PATIENCE: Duration = Duration::from_secs(4);
+/// The longest round trip of a link.
+const LONGEST_PATIENCE: Duration = Duration::from_secs(30);
+
+/// A non-blocking socket whose next byte starts a frame.
+pub struct Established {
+    pub socket: std::net::TcpStream,
+    pub tls: Option<Box<flotilla_security::Session>>,
+    pub theirs: Greeting,
+    pub we_dialled: bool,
+    /// How long the handshake took.
+    pub round_trip: Duration,
+    /// Shortly before the peer's certificate ends. A later step of the wall clock does not move it.
+    pub expiry: Option<Instant>,
+}
+
+impl Established {
+    fn new(
+        stream: Stream,
+        theirs: Greeting,
+        we_dialled: bool,
+        began: Instant,
+    ) -> io::Result<Established> {
+        let expiry = flotilla_security::expiry(&stream).and_then(|end| {
+            let left = end.duration_since(SystemTime::now()).unwrap_or_default();
+            // Nodes' certificates end together, and every shard would hold an election if all links did.
+            Instant::now().checked_add(left.mul_f64(rand::random_range(0.99..1.0)))
+        });
+        let (socket, tls) = flotilla_security::into_parts(stream)?;
+        Ok(Established { socket, tls, theirs, we_dialled, round_trip: began.elapsed(), expiry })
+    }
+}
+
+/// Keeps trying until it succeeds or is dropped.
+pub type Dial = AbortOnDropHandle<()>;
+
+pub struct Connector {
+    pub us: Member,
+    pub dialer: Dialer,
+    pub runtime: Handle,
+    /// Looks a node up in the newest map.
+    pub seat_of: Box<dyn Fn(NodeId) -> Option<NodeInfo> + Send + Sync>,
+    /// Is told where each peer is dialled, so that its own dials do not wait behind strangers.
+    pub handshakes: Arc<Handshakes>,
+    pub deliver: Box<dyn Fn(Established) + Send + Sync>,
+}
+
+impl Connector {
+    /// On a secured node, the other end must have shown a node's certificate.
+    pub async fn accept(&self, mut stream: Stream) -> Result<(), HandshakeError> {
+        // A node that our map does not show yet is welcome: its own map is newer.
+        let is_removed =
+            |node| (self.seat_of)(node).is_some_and(|seat| seat.state == NodeState::Removed);
+        let began = Instant::now();
+        let answer = handshake::answer(&mut stream, self.us, PATIENCE, is_removed);
+        let answered = timeout(LONGEST_PATIENCE, answer).await;
+        let theirs = answered.map_err(io::Error::from)??;
+        (self.deliver)(Established::new(stream, theirs, false, began)?);
+        Ok(())
+    }
+
+    pub(super) fn dial(self: &Arc<Self>, to: NodeId, channel: Channel, session: u64) -> Dial {
+        let connector = self.clone();
+        let ours = Greeting { from: self.us, to, channel, session };
+        Dial::new(self.runtime.spawn(async move {
+            let established = tokio::select! {
+                it = connector.keep_trying(ours) => it,
+                it = connector.keep_trying_patiently(ours) => it,
+            };
+            (connector.deliver)(established)
+        }))
+    }
+
+    /// Whether dialling our own address reaches another process that claims our seat.
+    pub async fn finds_a_double(&self) -> bool {
+        let ours = Greeting { from: self.us, to: self.us.node, channel: Channel::Live, session: 0 };
+        let tried = self.try_once(ours, PATIENCE, LONGEST_PAUSE).await;
+        tried.is_ok_and(|found| found.theirs.from.process != self.us.process)
+    }
+
+    async fn keep_trying(&self, ours: Greeting) -> Established {
+        let (mut pause, mut warned) = (FIRST_PAUSE, false);
+        loop {
+            // Pausing first, and at random, keeps two nodes from dialling each other in step.
+            sleep(pause.mul_f64(rand::random_range(0.1..1.0))).await;
+            match self.try_once(ours, PATIENCE, LONGEST_PAUSE).await {
+                Ok(established) => return established,
+                // Invalid data is how TLS reports a certificate that either side distrusts.
+                Err(HandshakeError::Io(error)) if error.kind() != io::ErrorKind::InvalidData => {
+                    tracing::debug!(peer = %ours.to, %error, "no link")
+                }
+                Err(_) if warned => {}
+                Err(error) => {
+                    tracing::warn!(peer = %ours.to, %error, "link refused");
+                    warned = true;
+                }
+            }
+            pause = (pause * 2).min(LONGEST_PAUSE);
+        }
+    }
+
+    /// For a peer that is too far away for the other attempts. Those find one that has returned sooner.
+    async fn keep_trying_patiently(&self, ours: Greeting) -> Established {
+        loop {
+            sleep(PATIENCE).await;
+            if let Ok(established) = self.try_once(ours, LONGEST_PATIENCE, PATIENCE).await {
+                return established;
+            }
+        }
+    }
+
+    async fn try_once(
+        &self,
+        ours: Greeting,
+        patience: Duration,
+        stagger: Duration,
+    ) -> Result<Established, HandshakeError> {
+        let seat = (self.seat_of)(ours.to).ok_or(io::Error::other("not in the map"))?;
+        let socket = self.connect(&seat.addr, patience, stagger).await?;
+        let opened = timeout(patience, self.dialer.open_link(socket)).await;
+        let mut stream = opened.map_err(io::Error::from)??;
+        let began = Instant::now();
+        let offered = timeout(patience, handshake::offer(&mut stream, ours)).await;
+        let theirs = offered.map_err(io::Error::from)??;
+        Ok(Established::new(stream, theirs, true, began)?)
+    }
+
+    /// Overlaps attempts, since the kernel would wait a second or more before repeating a lost one.
+    async fn connect(
+        &self,
+        address: &str,
+        patience: Duration,
+        stagger: Duration,
+    ) -> io::Result<TcpStream> {
+        let targets: Vec<SocketAddr> = tokio::net::lookup_host(address).await?.collect();
+        targets.iter().for_each(|target| self.handshakes.note_known(target.ip()));
+        let mut attempts = FuturesUnordered::new();
+        let mut refusals = 0;
+        for &target in targets.iter().cycle() {
+            attempts.push(timeout(patience, self.dialer.connect_tcp(target)));
+            match timeout(stagger, attempts.next()).await {
+                Ok(Some(Ok(Ok(stream)))) => return Ok(stream),
+                Ok(Some(Ok(Err(error)))) if refusals + 1 >= targets.len() => return Err(error),
+                Ok(Some(Ok(Err(_)))) => refusals += 1,
+                Ok(_) => break,
+                Err(_still_waiting) => {}
+            }
+        }
+        Err(io::ErrorKind::TimedOut.into())
+    }
+}

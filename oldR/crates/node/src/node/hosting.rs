@@ -1,0 +1,258 @@
+//! A restart: the last checkpoint and the log become a host, and the host gets its thread.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use flotilla_control::{Control, ControlError, FOUNDING_FILE, Membership};
+use flotilla_multiraft::{Host, Identity, Input, Recovery};
+use flotilla_placement::ClusterMap;
+use flotilla_shard::Engine;
+use flotilla_wal::Wal;
+use flotilla_witness::StampFiles;
+use mio::Poll;
+use tokio::runtime::Handle;
+use tokio::time::{sleep, timeout};
+
+use super::Node;
+use crate::chronicle::Chronicle;
+use crate::config::Config;
+use crate::data_dir::{self, DataDirError};
+use crate::failure::{self, Failure};
+use crate::host::{Alarm, HostThread, Message};
+use crate::link::{Connector, Links, Member};
+use crate::local::Local;
+use crate::outside_stamp::{OutsideStamp, Stamper};
+use crate::workers::{Crew, Log, LogThread, Readers, Workers};
+use crate::{allocator, clock, engine, process};
+
+/// While a folder is absent, how often the node asks whether its shards can do without it, and says so.
+const ASK_EVERY: Duration = Duration::from_secs(1);
+const COMPLAIN_EVERY: Duration = Duration::from_secs(30);
+/// How long a node that founded its cluster alone, and has lost its map, waits to hear that there are others.
+const LONE_PATIENCE: Duration = Duration::from_secs(10);
+
+impl Node {
+    /// Starts the host thread with the first map, and passes each later one on to it.
+    pub(super) async fn host_when_member(
+        self: Arc<Self>,
+        control: Control<Local>,
+        poll: Poll,
+        stamps: StampFiles,
+    ) -> Option<()> {
+        let mut membership = self.membership.clone();
+        let founding = || flotilla_control::founding_map(&*self.data_dir.disk).ok().flatten();
+        if self.data_dir.unplaced.is_some()
+            && founding().is_some_and(|map| map.nodes().len() == 1)
+            && timeout(LONE_PATIENCE, membership.wait_for(Option::is_some)).await.is_err()
+        {
+            let path = self.data_dir.disk.root().into();
+            failure::stop(Failure::DataDir(path, DataDirError::Unplaced));
+        }
+        let first = membership.wait_for(Option::is_some).await.ok()?.clone()?;
+        if let Some(folder) = self.data_dir.absent {
+            if !data_dir::can_refill(&first.map) {
+                let path = self.data_dir.disk.root().into();
+                failure::stop(Failure::DataDir(path, DataDirError::Incomplete(folder)));
+            }
+            let trouble = format!("{folder}/ is missing or empty");
+            await_other_copies(&control, &first.map, &trouble).await;
+        }
+        // Only now is it known whether the node can be refilled. If not, it carries on with what it has.
+        if let Some(damage) = self.data_dir.unplaced.clone()
+            && data_dir::can_refill(&first.map)
+        {
+            failure::stop(ControlError::Damaged(damage));
+        }
+        let (node, runtime) = (self.clone(), Handle::current());
+        failure::spawn("host", move || {
+            let map = first.map.clone();
+            let error = match node.start_host(first, control.clone(), poll, stamps, runtime.clone())
+            {
+                Ok(thread) => thread.run(),
+                Err(error) => error,
+            };
+            if error.is_of_a_wrong_folder(node.data_dir.stamped) && data_dir::can_refill(&map) {
+                let trouble = format!("wal/ or state/ is old, or another node's ({error})");
+                runtime.block_on(await_other_copies(&control, &map, &trouble));
+            }
+            failure::stop(error)
+        });
+        loop {
+            membership.changed().await.ok()?;
+            self.host.input(Input::Map(membership.borrow_and_update().clone()?.map));
+        }
+    }
+
+    /// No other node hears from this one until recovery is complete.
+    fn start_host(
+        self: &Arc<Self>,
+        Membership { node, map, .. }: Membership,
+        control: Control<Local>,
+        poll: Poll,
+        mut stamps: StampFiles,
+        runtime: Handle,
+    ) -> Result<HostThread, Failure> {
+        let (began, life) = (Instant::now(), self.data_dir.life);
+        // With a thread on every core, one is often put aside in mid-lane, and the turn waits for it.
+        let crew = Crew::new((process::cores() * 3).div_ceil(4).min(8))?;
+        let replicas = map.shards_on(node).count();
+        let _huge_pages = allocator::prepare_for(replicas);
+        let config = self.config.beside(replicas);
+        let engine = self.open_engine(&config)?;
+        let addr = map.node(node).map_or("", |seat| &seat.addr);
+        let outside = OutsideStamp::open(map.cluster(), addr, self.data_dir.disk.root());
+        let (mut host, wal) =
+            self.recover(&config, Identity { node, life }, &*engine, &crew, outside.as_ref())?;
+        self.rows.get_or_init(|| host.row_cache().clone());
+        stamps.record(wal.last()).map_err(Failure::Stamp)?;
+        let outside = outside.and_then(|it| it.follow(self.data_dir.outside_name(), wal.last()));
+        let refilled = map.node(node).is_some_and(|seat| seat.life != life);
+
+        let us = Member { cluster: map.cluster(), node, life, process: rand::random() };
+        let connector = self.connector(us, runtime.clone());
+        let links = Links::new(connector, poll.registry().try_clone()?, self.config.links());
+        // It holds no vote and no entry. Leaders replace any voter that it has yet to create.
+        let founding = flotilla_control::founding_map(&*self.data_dir.disk).unwrap_or_else(|_| {
+            tracing::warn!("the file `{FOUNDING_FILE}` cannot be read, and is not needed");
+            None
+        });
+        for map in founding.map(Arc::new).into_iter().chain([map]) {
+            host.handle(clock::now(), Input::Map(map));
+        }
+
+        let workers = self.start_workers(wal, stamps, outside, engine);
+        tracing::info!(%node, took = ?began.elapsed(), "recovered");
+        Ok(HostThread {
+            handle: self.host.clone(),
+            cpu: process::CpuMeter::start(),
+            in_turns: Default::default(),
+            unwritten: Vec::new(),
+            alarm: Alarm::new(poll.registry())?,
+            admission: self.admission.clone(),
+            metrics: self.metrics.clone(),
+            chronicle: Chronicle::default(),
+            on_healed: self.clone().on_healed(refilled, runtime.clone()),
+            confirm_seat: Box::new(move || {
+                runtime
+                    .block_on(control.confirm_seat())
+                    .unwrap_or_else(|error| failure::stop(error))
+            }),
+            disk: self.data_dir.disk.clone(),
+            host,
+            poll,
+            links,
+            workers,
+            crew,
+        })
+    }
+
+    fn start_workers(
+        &self,
+        wal: Wal,
+        stamps: StampFiles,
+        outside: Option<Stamper>,
+        engine: Arc<dyn Engine>,
+    ) -> Workers {
+        let (reader, disk) = (wal.reader(), self.data_dir.disk.clone());
+        let log = Log::start(LogThread {
+            wal,
+            stamps,
+            outside,
+            disk,
+            engine: engine.clone(),
+            scheduler: self.scheduler.clone(),
+            host: self.host.clone(),
+            metrics: self.metrics.clone(),
+        });
+        let log = self.log.get_or_init(|| log).clone();
+        let method = self.config.read_method();
+        tracing::info!(?method, "cold reads");
+        let readers = Readers::new(method, &self.host, &self.metrics);
+        Workers::new(log, readers, reader, engine, self.scheduler.clone(), self.host.clone())
+    }
+
+    fn on_healed(self: Arc<Self>, refilled: bool, runtime: Handle) -> Box<dyn Fn()> {
+        Box::new(move || {
+            let node = self.clone();
+            runtime.spawn_blocking(move || {
+                if let Err(error) = node.data_dir.on_healed(refilled) {
+                    tracing::warn!(%error, "cannot tidy the data directory");
+                }
+            });
+        })
+    }
+
+    fn open_engine(&self, config: &Config) -> Result<Arc<dyn Engine>, Failure> {
+        let engine = engine::open(&self.data_dir.disk, config, self.scheduler.clone());
+        let engine = engine.map_err(Failure::OpenEngine)?;
+        Ok(self.engine.get_or_init(|| engine).clone())
+    }
+
+    /// The last checkpoint, and then the log from where that left off.
+    fn recover(
+        &self,
+        config: &Config,
+        identity: Identity,
+        engine: &dyn Engine,
+        crew: &Crew,
+        outside: Option<&OutsideStamp>,
+    ) -> Result<(Host, Wal), Failure> {
+        let mut recovery = Recovery::begin(config.host(), identity, rand::random(), engine.view())?;
+        let from = recovery.replay_from();
+        let must_reach = recovery.must_reach().max(self.data_dir.must_reach);
+        let (disk, lifts_cap) = (self.data_dir.disk.clone(), recovery.lifts_cap());
+        let replay = |number, payload| recovery.replay(number, payload);
+        let mut wal =
+            Wal::open_lifting_cap(disk, self.config.log(), lifts_cap, from, must_reach, replay)?;
+        let outside = outside.and_then(|it| it.found);
+        let suspicion = self.data_dir.suspicion(wal.last(), outside).map_err(Failure::Stamp)?;
+        if let Some(suspicion) = suspicion {
+            tracing::warn!("{suspicion}, so each replica waits to hear from its peers");
+            recovery.rejoin_strictly(suspicion);
+        }
+        recovery.set_replayed_bytes(wal.replayed_bytes());
+        wal.set_allowance(self.config.log_allowance());
+        wal.keep_house_in_background()?;
+        Ok((recovery.finish(wal.last(), clock::now(), crew)?, wal))
+    }
+
+    /// From this call on, the listener accepts links.
+    fn connector(&self, us: Member, runtime: Handle) -> Arc<Connector> {
+        let (membership, host) = (self.membership.clone(), self.host.clone());
+        let connector = Connector {
+            us,
+            dialer: self.dialer.clone(),
+            runtime,
+            seat_of: Box::new(move |peer| membership.borrow().as_ref()?.map.node(peer).cloned()),
+            handshakes: self.handshakes.clone(),
+            deliver: Box::new(move |connection| host.send(Message::Connected(connection))),
+        };
+        let connector = self.connector.get_or_init(|| Arc::new(connector)).clone();
+        let searcher = connector.clone();
+        connector.runtime.spawn(async move {
+            if searcher.finds_a_double().await {
+                failure::stop(Failure::Duplicate);
+            }
+        });
+        connector
+    }
+}
+
+/// Going on without the right folder cannot be undone, and one mistake may keep it from every node at
+/// once. So this returns only when other nodes are known to hold all that it held.
+async fn await_other_copies(control: &Control<Local>, map: &ClusterMap, trouble: &str) {
+    let mut next_complaint = Instant::now();
+    while let shards @ 1.. = control.shards_in_need(map).await {
+        if Instant::now() >= next_complaint {
+            next_complaint = Instant::now() + COMPLAIN_EVERY;
+            tracing::error!(
+                "{trouble}, and {shards} shards may need what it held, so this node waits. Bring the \
+                 other nodes back, or put the folder back and restart. If it is lost for good, or this is \
+                 a copy of a node that was running, delete `identity` and restart: that gives up the \
+                 right folder's data for ever, and leaves the rest to `flotilla recover`"
+            );
+        }
+        sleep(ASK_EVERY).await;
+    }
+    tracing::warn!("{trouble}, and every shard here is held by other nodes");
+}

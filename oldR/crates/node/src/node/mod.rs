@@ -1,0 +1,255 @@
+//! A node's life, from start-up to a graceful exit.
+//!
+//! It listens at once, so that `init` and health checks can reach it. It recovers its host as
+//! soon as it knows which cluster it belongs to, which after a restart is from its own disk.
+
+mod addresses;
+mod hosting;
+
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use flotilla_control::{Control, Membership, Settings};
+use flotilla_disk::IoScheduler;
+use flotilla_multiraft::admission::{Admission, LEAST_REQUEST_LIMIT, Load};
+use flotilla_multiraft::{Host, Input};
+use flotilla_security::{Dialer, Security};
+use flotilla_shard::{Engine, RowCache};
+use mio::Poll;
+use tokio::runtime::Handle;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use tokio_util::task::TaskTracker;
+
+use self::addresses::{Addresses, Doors};
+use crate::data_dir::DataDir;
+use crate::failure::{self, Failure};
+use crate::front::{self, Front};
+use crate::host::HostHandle;
+use crate::limits::buffers::BufferBudget;
+use crate::limits::connections::ConnectionBudget;
+use crate::limits::handshakes::Handshakes;
+use crate::link::Connector;
+use crate::listener::Listener;
+use crate::local::{Local, Storage};
+use crate::metrics::{Exporter, Metrics};
+use crate::runtime::{self, Pause};
+use crate::workers::Log;
+use crate::{Config, allocator, http, process, rebirth, security};
+
+/// The longest that a retiring node waits for others to take over its shards.
+const HAND_OVER: Duration = Duration::from_secs(5);
+/// How long it then keeps redirecting clients that have not heard.
+const REDIRECT: Duration = Duration::from_millis(250);
+/// The longest that it then waits for calls in flight, and again for its log.
+const DRAIN: Duration = Duration::from_secs(1);
+
+pub struct Options {
+    pub data_dir: PathBuf,
+    pub listen: String,
+    /// The same as `listen`, unless given.
+    pub advertise: Option<String>,
+    pub join: Vec<String>,
+    pub rack: String,
+    pub new_rack: bool,
+    pub http: Option<String>,
+    /// The directory of certificates and users. Without it, anyone who can connect is trusted.
+    pub certs: Option<PathBuf>,
+    pub insecure: bool,
+    pub config: Config,
+}
+
+/// What exists both before and after the host has recovered.
+struct Node {
+    config: Config,
+    data_dir: DataDir,
+    /// Makes every outgoing connection.
+    dialer: Dialer,
+    membership: watch::Receiver<Option<Membership>>,
+    host: Arc<HostHandle>,
+    admission: Arc<Admission>,
+    connections: Arc<ConnectionBudget>,
+    handshakes: Arc<Handshakes>,
+    metrics: Arc<Metrics>,
+    connector: Arc<OnceLock<Arc<Connector>>>,
+    engine: Arc<OnceLock<Arc<dyn Engine>>>,
+    scheduler: Arc<IoScheduler>,
+    rows: Arc<OnceLock<RowCache>>,
+    log: OnceLock<Log>,
+}
+
+/// Runs a node in this process, and ends the process when the node stops.
+pub fn run(options: Options) -> ! {
+    process::stop_on_panic();
+    process::raise_file_limit();
+    allocator::postpone_huge_pages();
+    allocator::tidy_seldom();
+    let logging = process::log_to_stderr();
+    let pause = Arc::new(Pause::default());
+    let runtimes = runtime::start(&pause).unwrap_or_else(|error| failure::stop(error));
+    let threads = runtimes.iter().map(|runtime| runtime.handle().clone()).collect();
+    runtimes[0]
+        .block_on(serve(options, threads, pause))
+        .unwrap_or_else(|error| failure::stop(error));
+    drop(logging);
+    process::exit(0)
+}
+
+/// Returns once the node has been asked to stop, and has retired.
+async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Result<(), Failure> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+
+    let security = options.certs.as_deref().map(security::start).transpose()?;
+    let addresses = Addresses::resolve(&options)?;
+    let dialer = security.as_deref().map(Security::dialer).unwrap_or_default();
+    let dialer = dialer.bound_to(addresses.source());
+    let Options { data_dir: path, join, rack, new_rack, config, .. } = options;
+    let safeguards = config.safeguards(&addresses.advertise).map_err(Failure::Stamp)?;
+    let (data_dir, stamps) = DataDir::open(&path, &safeguards, &config)
+        .map_err(|error| Failure::DataDir(path, error))?;
+    rebirth::prepare(data_dir.disk.clone());
+    let doors = addresses.bind()?;
+
+    let poll = Poll::new()?;
+    let host = Arc::new(HostHandle::new(poll.registry(), pause)?);
+    let advertise = addresses.advertise.clone();
+    let settings = Settings {
+        advertise,
+        join,
+        rack,
+        new_rack,
+        dead_after: config.dead_after,
+        refill_bytes_per_s: config.refill_bytes_per_s(),
+        max_age_history_bytes: config.max_age_history.as_u64() as usize,
+        dialer: dialer.clone(),
+        contents: data_dir
+            .contents()
+            .map_err(|error| Failure::DataDir(data_dir.disk.root().into(), error.into()))?,
+    };
+    let (disk, engine) = (data_dir.disk.clone(), Arc::default());
+    let reserve_bytes = config.host().disk_reserve_bytes;
+    let storage = Storage { disk: disk.clone(), engine: Arc::clone(&engine), reserve_bytes };
+    let control = Control::open(settings, data_dir.life, disk, Local(host.clone(), storage))?;
+    let node = Arc::new(Node {
+        admission: Arc::new(Admission::new(Load {
+            requests: LEAST_REQUEST_LIMIT,
+            bytes: config.request_bytes(),
+        })),
+        connections: Arc::new(ConnectionBudget::new(config.connection_bytes())),
+        handshakes: Arc::default(),
+        membership: control.membership(),
+        metrics: Arc::default(),
+        connector: Arc::default(),
+        engine,
+        scheduler: Arc::default(),
+        rows: Arc::default(),
+        log: OnceLock::new(),
+        config,
+        data_dir,
+        dialer,
+        host,
+    });
+
+    allocator::keep_within(node.config.memory.as_u64(), node.rows.clone());
+    let (front, clients) = node.open(doors, threads, &control, security);
+    control.confirm_seat().await?;
+    tokio::spawn(node.clone().host_when_member(control.clone(), poll, stamps));
+    tokio::spawn(async move { failure::stop(control.run().await) });
+    tracing::info!(address = %addresses.listen, life = %node.data_dir.life, "listening");
+
+    tokio::select! {
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+        () = rebirth::when_condemned() => {}
+    }
+    node.retire(&front, clients).await;
+    Ok(())
+}
+
+impl Node {
+    /// Begins to take calls. Returns the front end, and the connections that it is serving.
+    fn open(
+        &self,
+        doors: Doors,
+        threads: Vec<Handle>,
+        control: &Control<Local>,
+        security: Option<Arc<Security>>,
+    ) -> (Arc<Front>, TaskTracker) {
+        let front = Arc::new(Front::new(
+            self.host.clone(),
+            control.clone(),
+            self.metrics.clone(),
+            self.dialer.clone(),
+            self.connections.clone(),
+            self.config.tail_bytes(),
+        ));
+        let clients = TaskTracker::new();
+        let listener = Listener {
+            threads,
+            routes: control.add_services(front::services(front.clone())).prepare(),
+            admission: self.admission.clone(),
+            buffers: Arc::new(BufferBudget::new(self.config.buffer_bytes())),
+            connections: self.connections.clone(),
+            handshakes: self.handshakes.clone(),
+            metrics: self.metrics.clone(),
+            connector: self.connector.clone(),
+            closing: front.closing.clone(),
+            clients: clients.clone(),
+            security: security.clone(),
+        };
+        tokio::spawn(listener.run(doors.main));
+        if let Some(door) = doors.http {
+            let router = http::router(
+                self.exporter().into_registry(),
+                front.clone(),
+                self.host.clone(),
+                control.clone(),
+            );
+            let router =
+                if doors.may_expose { router } else { http::for_loopback_names_only(router) };
+            let (handshakes, connections) = (self.handshakes.clone(), self.connections.clone());
+            tokio::spawn(http::serve(door, router, security, handshakes, connections));
+        }
+        (front, clients)
+    }
+
+    fn exporter(&self) -> Exporter {
+        Exporter {
+            metrics: self.metrics.clone(),
+            host: self.host.clone(),
+            admission: self.admission.clone(),
+            connections: self.connections.clone(),
+            engine: self.engine.clone(),
+            rows: self.rows.clone(),
+        }
+    }
+
+    /// Only spares clients a stall: it is safe to stop at any point.
+    async fn retire(&self, front: &Front, clients: TaskTracker) {
+        tracing::info!("handing leadership over");
+        front.retire();
+        self.host.input(Input::Retire);
+        // When a whole cluster stops at once, there is nobody to wait for.
+        let can_hand_over = |host: &Host| {
+            host.counters().leaders > 0 && host.peers().iter().any(|peer| peer.up && !peer.retiring)
+        };
+        let hand_over = async {
+            while self.host.inspect(can_hand_over).await == Some(true) {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        timeout(HAND_OVER, hand_over).await.ok();
+        sleep(REDIRECT).await;
+
+        front.closing.cancel();
+        clients.close();
+        timeout(DRAIN, clients.wait()).await.ok();
+        if let Some(log) = self.log.get() {
+            timeout(DRAIN, log.seal()).await.ok();
+        }
+        tracing::info!("stopped");
+    }
+}

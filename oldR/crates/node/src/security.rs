@@ -1,0 +1,208 @@
+//! Where a secured node checks its callers: in front of every gRPC service and HTTP route at once,
+//! so that none can be added unguarded.
+//!
+//! Rights are not checked just once. No part of a request or an answer passes after its pass is
+//! revoked, and a connection ends, with all that it holds, once any credential that it showed lapses.
+
+use std::io;
+use std::path::Path;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::{Duration, SystemTime};
+
+use axum::Router;
+use axum::http::{Request, StatusCode, header};
+use axum::response::IntoResponse;
+use bytes::Bytes;
+use flotilla_security::{Need, Pass, Peer, Port, Role, Security, SetupError, Stream, expiry};
+use flotilla_types::Error;
+use hyper::body::{Body, Frame, Incoming};
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
+use parking_lot::Mutex;
+use tokio::net::TcpStream;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::time::{sleep, timeout};
+use tonic::Status;
+
+use crate::failure::Failure;
+use crate::limits::handshakes::Handshake;
+use crate::listener::OPENING;
+
+/// The header in which a node names the user whose call or follow it passes on. Empty if there is none.
+pub const RELAYED_FOR: &str = "flotilla-relayed-for";
+/// Polling works wherever the files come from, even when a whole directory is swapped.
+const RELOAD_EVERY: Duration = Duration::from_secs(1);
+const RIGHTS_CHANGED: &str = "the caller's rights have changed";
+
+/// Loads the certificate directory, and keeps up with changes to it.
+pub fn start(dir: &Path) -> Result<Arc<Security>, Failure> {
+    let security = Arc::new(Security::open(dir)?);
+    tokio::spawn(keep_reloading(security.clone(), signal(SignalKind::hangup())?));
+    Ok(security)
+}
+
+/// The two reloads are apart, so that a broken certificate cannot hold up a revocation.
+async fn keep_reloading(security: Arc<Security>, mut hang_up: Signal) {
+    let (mut certificates, mut users) = (None, None);
+    loop {
+        _ = timeout(RELOAD_EVERY, hang_up.recv()).await;
+        let security = security.clone();
+        let reload = move || (security.reload_certificates(), security.reload_users());
+        let Ok(outcomes) = tokio::task::spawn_blocking(reload).await else { return };
+        report("certificates", outcomes.0, &mut certificates);
+        report("users", outcomes.1, &mut users);
+    }
+}
+
+fn report(what: &str, outcome: Result<bool, SetupError>, last_error: &mut Option<SetupError>) {
+    match &outcome {
+        Ok(true) => tracing::info!("reloaded the {what}"),
+        Err(error) if last_error.as_ref() != Some(error) => {
+            tracing::warn!(%error, "keeping the old {what}")
+        }
+        _ => {}
+    }
+    *last_error = outcome.err();
+}
+
+/// Plaintext is let through as such, so that it can check health and be told what it lacks.
+pub async fn accept(
+    security: &Security,
+    socket: TcpStream,
+    port: Port,
+    handshake: &Handshake,
+) -> io::Result<(Stream, Peer)> {
+    match Security::wants_tls(&socket).await? {
+        true => handshake.run(security.accept(socket, port)).await,
+        false => Ok((Stream::Left(socket), Peer::Plaintext)),
+    }
+}
+
+/// The other end of a connection to a secured node.
+pub struct Caller {
+    security: Arc<Security>,
+    peer: Peer,
+    certificate_expiry: Option<SystemTime>,
+    /// Each that a call on this connection has been given.
+    passes: Mutex<Vec<Arc<Pass>>>,
+}
+
+impl Caller {
+    pub fn new(security: Arc<Security>, peer: Peer, stream: &Stream) -> Caller {
+        Caller { security, peer, certificate_expiry: expiry(stream), passes: Mutex::default() }
+    }
+
+    /// Returns once the caller's certificate has expired, or a pass that it used has been revoked.
+    /// Only hanging up then frees the answers that HTTP/2 holds for a client that does not read.
+    pub async fn lapsed(&self) -> io::Error {
+        loop {
+            sleep(RELOAD_EVERY).await;
+            if self.certificate_expiry.is_some_and(|expiry| expiry < SystemTime::now()) {
+                return io::Error::other("the caller's certificate has expired");
+            }
+            if self.passes.lock().iter().any(|pass| pass.is_revoked()) {
+                return io::Error::other(RIGHTS_CHANGED);
+            }
+        }
+    }
+
+    /// Gives the request its pass, or refuses it before its body is read. Takes the token out of
+    /// the request, so that nothing behind this can log it or pass it on.
+    pub fn admit<B>(
+        &self,
+        need: Need,
+        request: &mut Request<B>,
+    ) -> Result<Option<Arc<Pass>>, Error> {
+        let pass = self.security.admit(&self.peer, request.headers(), need)?;
+        request.headers_mut().remove(header::AUTHORIZATION);
+        if let Some(pass) = &pass {
+            request.extensions_mut().insert(pass.clone());
+            let mut passes = self.passes.lock();
+            if !passes.iter().any(|known| Arc::ptr_eq(known, pass)) {
+                passes.push(pass.clone());
+            }
+        }
+        Ok(pass)
+    }
+
+    pub fn is_node(&self) -> bool {
+        self.peer == Peer::Node
+    }
+
+    /// Whose room a call takes, if not its caller's. It lends the call no rights.
+    pub fn relayed_for<B>(&self, request: &Request<B>) -> Option<Arc<Pass>> {
+        let user = request.headers().get(RELAYED_FOR).filter(|_| self.is_node())?;
+        self.security.pass_of(str::from_utf8(user.as_bytes()).ok()?)
+    }
+}
+
+/// A request's or an answer's body, which fails as soon as it is read after its pass is revoked.
+pub struct Revocable<B> {
+    pub body: B,
+    /// `None` if the call needs no credentials.
+    pub pass: Option<Arc<Pass>>,
+}
+
+impl<B: Body<Data = Bytes, Error = Status> + Unpin> Body for Revocable<B> {
+    type Data = Bytes;
+    type Error = Status;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+    ) -> Poll<Option<Result<Frame<Bytes>, Status>>> {
+        if self.pass.as_deref().is_some_and(Pass::is_revoked) {
+            return Poll::Ready(Some(Err(Status::unavailable(RIGHTS_CHANGED))));
+        }
+        Pin::new(&mut self.body).poll_frame(context)
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+}
+
+/// Serves HTTPS, and on the same port the health checks in plain HTTP.
+pub async fn serve_http(
+    socket: TcpStream,
+    router: Router,
+    security: Arc<Security>,
+    handshake: &Handshake,
+) -> io::Result<()> {
+    let (stream, peer) =
+        timeout(OPENING, accept(&security, socket, Port::Http, handshake)).await??;
+    let (caller, router) =
+        (&Caller::new(security, peer, &stream), &TowerToHyperService::new(router));
+    let service = service_fn(|mut request: Request<Incoming>| async move {
+        match caller.admit(Need::of_http(request.method(), request.uri().path()), &mut request) {
+            Ok(pass) => {
+                if pass.is_some_and(|pass| pass.covers_data(Role::Read)) {
+                    handshake.vouch();
+                }
+                router.call(request).await
+            }
+            Err(error) => Ok(refusal(&caller.peer, error)),
+        }
+    });
+    let connection = crate::http::server().serve_connection(TokioIo::new(stream), service);
+    tokio::select! {
+        ended = connection => ended.map_err(io::Error::other),
+        why = caller.lapsed() => Err(why),
+    }
+}
+
+fn refusal(peer: &Peer, error: Error) -> axum::response::Response {
+    match (peer, error) {
+        // A challenge here would have a browser send its token in the clear.
+        (Peer::Plaintext, _) => (StatusCode::FORBIDDEN, "use https\n").into_response(),
+        (_, Error::Unauthenticated) => {
+            let challenge = [(header::WWW_AUTHENTICATE, "Basic realm=\"Flotilla\"")];
+            let advice = "give a token, as a bearer token or as the password\n";
+            (StatusCode::UNAUTHORIZED, challenge, advice).into_response()
+        }
+        _ => (StatusCode::FORBIDDEN, "permission denied\n").into_response(),
+    }
+}

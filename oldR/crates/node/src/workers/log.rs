@@ -1,0 +1,223 @@
+//! The log thread. All the batches that gather during one sync share the next.
+//!
+//! Its queue needs no bound of its own: the host stops taking writes when too much is unflushed.
+
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use flotilla_disk::{Disk, IoScheduler, Syncer};
+use flotilla_multiraft::{Input, Release, Storage};
+use flotilla_shard::Engine;
+use flotilla_types::BatchNo;
+use flotilla_wal::Wal;
+use flotilla_witness::StampFiles;
+use tokio::sync::oneshot;
+
+use crate::failure::{self, Failure};
+use crate::host::HostHandle;
+use crate::metrics::Metrics;
+use crate::outside_stamp::Stamper;
+
+/// Free space and the engine's debt are measured this often when idle, and ten times as often while writing.
+const SPACE_INTERVAL: Duration = Duration::from_secs(1);
+/// After a sync this slow, the thread waits a thirty-second as long again. What peers send in reply to
+/// it then shares the next sync, and does not wait for the one after.
+const SLOW_SYNC: Duration = Duration::from_millis(500);
+
+pub type Batch = (BatchNo, Vec<Bytes>);
+
+enum Order {
+    Append(Vec<Batch>),
+    Release(Release),
+    Seal(oneshot::Sender<()>),
+}
+
+#[derive(Clone)]
+pub struct Log(Sender<Order>);
+
+pub struct LogThread {
+    pub wal: Wal,
+    pub stamps: StampFiles,
+    pub outside: Option<Stamper>,
+    pub disk: Arc<dyn Disk>,
+    pub engine: Arc<dyn Engine>,
+    pub scheduler: Arc<IoScheduler>,
+    pub host: Arc<HostHandle>,
+    pub metrics: Arc<Metrics>,
+}
+
+impl Log {
+    pub fn start(thread: LogThread) -> Log {
+        // Crossbeam's channel would spin and yield before each sleep, which is once for each sync.
+        let (sender, orders) = mpsc::channel();
+        thread.measure_space();
+        failure::spawn("log", move || thread.run(orders));
+        Log(sender)
+    }
+
+    /// They share a sync. The host is told `Synced` once they are durable, and never otherwise.
+    pub fn append(&self, batches: Vec<Batch>) {
+        self.0.send(Order::Append(batches)).expect("the log thread outlives its queue");
+    }
+
+    pub fn release(&self, release: Release) {
+        self.0.send(Order::Release(release)).expect("the log thread outlives its queue");
+    }
+
+    /// Marks the last batch as complete, so that damage to it is not taken for a torn write.
+    pub async fn seal(&self) {
+        let (done, sealed) = oneshot::channel();
+        self.0.send(Order::Seal(done)).expect("the log thread outlives its queue");
+        sealed.await.ok();
+    }
+}
+
+impl LogThread {
+    fn run(mut self, orders: Receiver<Order>) {
+        Syncer::Log.take_this_thread();
+        let mut measured = Instant::now();
+        loop {
+            match orders.recv_timeout(SPACE_INTERVAL) {
+                Ok(first) => self.commit([first].into_iter().chain(orders.try_iter())),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
+            if measured.elapsed() > SPACE_INTERVAL / 10 {
+                self.measure_space();
+                measured = Instant::now();
+            }
+        }
+    }
+
+    fn commit(&mut self, orders: impl Iterator<Item = Order>) {
+        let mut appended_bytes = None;
+        for order in orders {
+            match order {
+                Order::Append(batches) => {
+                    for (number, parts) in batches {
+                        self.wal.append(number, &parts);
+                        let bytes: usize = parts.iter().map(Bytes::len).sum();
+                        *appended_bytes.get_or_insert(0) += bytes;
+                    }
+                }
+                Order::Release(Release { needed, wanted, lifts_cap }) => {
+                    self.wal.lift_cap(lifts_cap);
+                    self.wal.release(needed, wanted);
+                }
+                Order::Seal(done) => {
+                    self.wal.seal().unwrap_or_else(|error| failure::stop(error));
+                    done.send(()).ok();
+                }
+            }
+        }
+        if let Some(bytes) = appended_bytes {
+            let began = Instant::now();
+            let synced = self.wal.sync().unwrap_or_else(|error| failure::stop(error));
+            self.stamps.record(synced).unwrap_or_else(|error| failure::stop(Failure::Stamp(error)));
+            self.outside.iter().for_each(|outside| outside.record(synced));
+            self.host.input(Input::Synced(synced));
+            let latency = began.elapsed();
+            self.scheduler.on_sync(bytes, latency);
+            self.metrics.log_written_bytes.inc_by(bytes as u64);
+            self.metrics.fsyncs.inc();
+            self.metrics.fsync_seconds.observe(latency.as_secs_f64());
+            if latency > SLOW_SYNC {
+                std::thread::sleep(latency.min(4 * SLOW_SYNC) / 32);
+            }
+        }
+    }
+
+    fn measure_space(&self) {
+        self.wal.keep_house();
+        self.metrics.log_bytes.set(self.wal.disk_bytes() as i64);
+        self.metrics.background_budget.set(self.scheduler.budget_bytes_per_s() as i64);
+        match self.disk.free_bytes() {
+            Ok(free_bytes) => {
+                self.metrics.disk_free_bytes.set(free_bytes as i64);
+                let (debt, oldest_batch) = (self.engine.debt(), self.wal.reader().oldest());
+                let wal_cap_bytes = self.wal.cap_bytes(free_bytes);
+                let storage = Storage { free_bytes, debt, oldest_batch, wal_cap_bytes };
+                self.host.input(Input::Storage(storage));
+            }
+            Err(error) => tracing::debug!(%error, "cannot measure free space"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+
+    use flotilla_disk::{File, SimDisk, SyncTurns};
+    use flotilla_shard::MemEngine;
+    use flotilla_witness::Custody;
+    use parking_lot::Mutex;
+
+    use super::*;
+
+    /// The WAL's next sync waits this long for its turn.
+    #[derive(Debug)]
+    struct SlowDisk(SimDisk, Mutex<Duration>);
+
+    impl Disk for SlowDisk {
+        fn create(&self, path: &str) -> io::Result<Arc<dyn File>> {
+            self.0.create(path)
+        }
+        fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
+            self.0.open(path)
+        }
+        fn open_direct(&self, path: &str) -> io::Result<Arc<dyn File>> {
+            self.0.open_direct(path)
+        }
+        fn create_dir(&self, path: &str) -> io::Result<()> {
+            self.0.create_dir(path)
+        }
+        fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+            self.0.rename(from, to)
+        }
+        fn remove(&self, path: &str) -> io::Result<()> {
+            self.0.remove(path)
+        }
+        fn list(&self, dir: &str) -> io::Result<Vec<String>> {
+            self.0.list(dir)
+        }
+        fn sync_dir(&self, dir: &str) -> io::Result<()> {
+            self.0.sync_dir(dir)
+        }
+        fn free_bytes(&self) -> io::Result<u64> {
+            self.0.free_bytes()
+        }
+        fn salt(&self) -> u64 {
+            self.0.salt()
+        }
+        fn sync_turns(&self) -> Option<&SyncTurns> {
+            std::thread::sleep(std::mem::take(&mut self.1.lock()));
+            None
+        }
+    }
+
+    /// Or else each step of a failover just misses a sync, and takes two.
+    #[test]
+    fn after_a_very_slow_sync_the_next_waits_for_what_peers_send_in_reply() {
+        let disk = Arc::new(SlowDisk(SimDisk::new(0), Mutex::default()));
+        let (_, stamps) = Custody::open(disk.clone(), &[], &Default::default()).unwrap();
+        let wal = Wal::open(disk.clone(), Default::default(), BatchNo(1), BatchNo(0), |_, _| {});
+        let poll = mio::Poll::new().unwrap();
+        let mut thread = LogThread {
+            wal: wal.unwrap(),
+            stamps,
+            outside: None,
+            disk: disk.clone(),
+            engine: Arc::new(MemEngine::new()),
+            scheduler: Arc::default(),
+            host: Arc::new(HostHandle::new(poll.registry(), Arc::default()).unwrap()),
+            metrics: Arc::default(),
+        };
+        let (sync, began) = (Duration::from_millis(1200), Instant::now());
+        *disk.1.lock() = sync;
+        thread.commit([Order::Append(vec![(BatchNo(1), vec!["vote".into()])])].into_iter());
+        assert!(began.elapsed() >= sync + sync / 32);
+    }
+}

@@ -1,0 +1,92 @@
+//! The threads that wait for the disk, so that the host thread never does.
+//!
+//! Each kind of work has its own threads, so a slow kind cannot hold up a quick one. Results go
+//! back through the host's inbox, and any error but a shard's unreadable state stops the node.
+
+mod crew;
+mod log;
+mod pool;
+mod readers;
+
+use std::sync::Arc;
+
+use flotilla_disk::{IoClass, IoScheduler};
+use flotilla_multiraft::{Input, Job, JobKind, Ticket};
+use flotilla_shard::{Engine, Lookup};
+use flotilla_types::ShardId;
+
+pub use self::crew::Crew;
+pub use self::log::{Batch, Log, LogThread};
+use self::pool::{Pool, Settings};
+pub use self::readers::Readers;
+use crate::failure;
+use crate::host::HostHandle;
+
+/// Writers wait for a checkpoint that is late, and one that is not gives way of its own accord.
+const CHECKPOINTS: Settings =
+    Settings { name: "checkpoint", max_threads: 1, batch: 1, niceness: 0 };
+const BACKGROUND: Settings = Settings { name: "background", max_threads: 4, batch: 1, niceness: 5 };
+
+pub struct Workers {
+    pub log: Log,
+    pub scheduler: Arc<IoScheduler>,
+    readers: Readers,
+    jobs: [(JobKind, Pool<Job>); 3],
+}
+
+impl Workers {
+    pub fn new(
+        log: Log,
+        readers: Readers,
+        reader: flotilla_wal::Reader,
+        engine: Arc<dyn Engine>,
+        scheduler: Arc<IoScheduler>,
+        host: Arc<HostHandle>,
+    ) -> Workers {
+        let jobs = |settings| {
+            let (host, engine, reader) = (host.clone(), engine.clone(), reader.clone());
+            let scheduler = scheduler.clone();
+            let run = move |job: Job| {
+                job.snapshot_bytes().inspect(|&bytes| scheduler.admit(IoClass::Snapshot, bytes));
+                match job.run(&*engine, &reader) {
+                    Ok(done) => {
+                        done.failure.iter().for_each(failure::log_failed_read);
+                        host.input(Input::Done(done));
+                    }
+                    Err(error) => failure::stop(error),
+                }
+            };
+            Pool::new(settings, move || {
+                let run = run.clone();
+                Box::new(move |jobs| jobs.into_iter().for_each(&run))
+            })
+        };
+        Workers {
+            log,
+            readers,
+            jobs: [
+                (JobKind::Checkpoint, jobs(CHECKPOINTS)),
+                (JobKind::CatchUp, jobs(BACKGROUND)),
+                (JobKind::Scrub, jobs(BACKGROUND)),
+            ],
+            scheduler,
+        }
+    }
+
+    pub fn look_up(&self, lookups: impl Iterator<Item = (Ticket, ShardId, Lookup)>) {
+        self.readers.lookups.submit(lookups.map(|(ticket, shard, it)| ((ticket, shard), it)));
+    }
+
+    pub fn scan(&self, lookups: impl Iterator<Item = (Ticket, ShardId, Lookup)>) {
+        self.readers.scans.submit(lookups.map(|(ticket, shard, it)| ((ticket, shard), it)));
+    }
+
+    /// Takes all of `jobs`.
+    pub fn run(&self, jobs: &mut Vec<Job>) {
+        for (kind, pool) in &self.jobs {
+            pool.submit(jobs.extract_if(.., |job| job.kind() == *kind));
+        }
+        let fetches = jobs.drain(..).map(|job| job.into_fetch().expect("only fetches are left"));
+        self.readers.fetches.submit(fetches);
+    }
+}

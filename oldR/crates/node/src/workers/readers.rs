@@ -1,0 +1,88 @@
+//! The pools that read from the engine for the host: short lookups, long ones, and fetches.
+
+use std::sync::Arc;
+
+use flotilla_disk::ReadMethod;
+use flotilla_multiraft::{FetchFor, Input, Reply, Ticket};
+use flotilla_shard::{Batcher, EngineError, Fetch, Finished, Lookup, Task};
+use flotilla_types::{Answer, Error, ShardId};
+
+use super::pool::{Pool, Settings};
+use crate::failure;
+use crate::host::{HostHandle, Message};
+use crate::metrics::{Metrics, PoolMetrics};
+
+/// With io_uring, one thread keeps a whole batch's reads in flight.
+const BATCHED: Settings = Settings { name: "read", max_threads: 8, batch: 128, niceness: 0 };
+/// Otherwise only threads do. Each still takes a few, since waking it costs as much as a lookup.
+const THREADED: Settings = Settings { name: "read", max_threads: 32, batch: 4, niceness: 0 };
+const SCANS: Settings = Settings { name: "scan", max_threads: 4, batch: 1, niceness: 5 };
+
+type Caller = (Ticket, ShardId);
+
+pub struct Readers {
+    pub lookups: Pool<(Caller, Lookup)>,
+    pub scans: Pool<(Caller, Lookup)>,
+    pub fetches: Pool<(FetchFor, Fetch)>,
+}
+
+impl Readers {
+    pub fn new(method: ReadMethod, host: &Arc<HostHandle>, metrics: &Metrics) -> Readers {
+        let settings = match method {
+            ReadMethod::IoUring => BATCHED,
+            ReadMethod::Plain => THREADED,
+        };
+        let fetches = Settings { name: "fetch", ..settings };
+        let for_scans = host.clone();
+        Readers {
+            lookups: batching(settings, method, host, &metrics.lookups, answer),
+            fetches: batching(fetches, method, host, &metrics.fetches, supply),
+            scans: Pool::new(SCANS, move || {
+                let host = for_scans.clone();
+                let run = |(caller, lookup): (Caller, Lookup)| (caller, lookup.run());
+                Box::new(move |scans| answer(&host, scans.into_iter().map(run).collect()))
+            }),
+        }
+    }
+}
+
+fn batching<L: Send + 'static, T: Task + Send + 'static>(
+    settings: Settings,
+    method: ReadMethod,
+    host: &Arc<HostHandle>,
+    metrics: &PoolMetrics,
+    deliver: fn(&HostHandle, Vec<Finished<L, T>>),
+) -> Pool<(L, T)> {
+    let (host, metrics) = (host.clone(), metrics.clone());
+    Pool::new(settings, move || {
+        let (host, metrics, mut batcher) = (host.clone(), metrics.clone(), Batcher::new(method));
+        Box::new(move |tasks| {
+            metrics.tasks.inc_by(tasks.len() as u64);
+            let disk = batcher.run(tasks, |finished| deliver(&host, finished));
+            metrics.disk_reads.inc_by(disk.reads);
+            metrics.submissions.inc_by(disk.submissions);
+        })
+    })
+}
+
+/// Going by way of the host lets the answers share a message with the turn's others.
+fn answer(host: &HostHandle, finished: Vec<(Caller, Result<Answer, EngineError>)>) {
+    let bytes = finished.iter().flat_map(|(_, answer)| answer).map(Lookup::bytes_of).sum();
+    let replies = finished.into_iter().map(|((ticket, shard), outcome)| {
+        let reply = outcome.map(Reply::Answer).unwrap_or_else(|error| {
+            host.input(failure::survive_read(shard, error));
+            Reply::Failed(Error::NotLeader { leader: None })
+        });
+        (ticket, reply)
+    });
+    host.send_answers(replies.collect(), bytes);
+}
+
+fn supply(host: &HostHandle, finished: Vec<Finished<FetchFor, Fetch>>) {
+    let done = finished.into_iter().map(|(replica, outcome)| {
+        let done = replica.done(outcome).unwrap_or_else(|error| failure::stop(error));
+        done.failure.iter().for_each(failure::log_failed_read);
+        Message::Input(Input::Done(done))
+    });
+    host.send_all(done.collect());
+}

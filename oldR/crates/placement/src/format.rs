@@ -1,0 +1,184 @@
+//! The bytes of maps and deltas, on disk and on the wire. Integers are varints unless sized.
+//!
+//! ```text
+//! map    = format:u8(2) cluster:u64 version moves_version epoch max_neighbours
+//!          list(node) list(ids) list(shard ids)     nodes, targets (directory last), previous
+//!          list(token)                              splits: the first tokens of the last shards
+//!          rules                                    maximum ages: `types/src/max_age.rs`
+//! delta  = format:u8(2) version epoch
+//!          list(node) list(shard ids) list(shard)   nodes, targets, settled
+//!          list(token) list(rules)                  splits, maximum ages if they change
+//! node   = id addr:blob rack:blob life:u64 state:u8
+//! ids    = list(node id)
+//! list(x) = count x...
+//! ```
+
+use flotilla_types::codec::{Decoder, Encode, Malformed};
+use flotilla_types::{ClusterId, Epoch, Life, MaxAgeRules, NodeId, ShardId, Token, TokenMap};
+
+use crate::{ClusterMap, Delta, NodeInfo, NodeState, REPLICAS, Replicas};
+
+const FORMAT: u8 = 2;
+
+/// In the order of their codes.
+const STATES: [NodeState; 5] = {
+    use NodeState::*;
+    [Active, Drained, Leaving, Dead, Removed]
+};
+
+impl ClusterMap {
+    pub fn encode(&self) -> Vec<u8> {
+        let mut out = vec![FORMAT];
+        out.fixed(self.cluster.0);
+        out.varint(self.version);
+        out.varint(self.moves_version);
+        out.varint(self.epoch.0.into());
+        out.varint(self.max_neighbours as u64);
+        put_list(&mut out, &self.nodes, put_node);
+        put_list(&mut out, &self.targets, |out, target| put_ids(out, target));
+        put_list(&mut out, &self.previous, |out, (shard, nodes)| {
+            out.varint(shard.0.into());
+            put_ids(out, nodes);
+        });
+        put_tokens(&mut out, self.tokens.splits());
+        self.max_ages.encode(&mut out);
+        out
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<ClusterMap, Malformed> {
+        let input = &mut begin(bytes)?;
+        let cluster = ClusterId(input.fixed()?);
+        let (version, moves_version) = (input.varint()?, input.varint()?);
+        let (epoch, max_neighbours) = (input.varint32()?.try_into()?, input.varint()? as usize);
+        let nodes = list(input, node)?;
+        let targets: Vec<_> = list(input, replicas)?;
+        let previous = list(input, |input| Ok((shard(input)?, list(input, node_id)?)))?;
+        let splits: Vec<_> = list(input, token)?;
+        let equal_shards = targets.len().saturating_sub(splits.len() + 1) as u32;
+        let map = ClusterMap {
+            cluster,
+            version,
+            moves_version,
+            epoch,
+            max_neighbours,
+            nodes,
+            tokens: TokenMap::new(equal_shards, splits)?,
+            targets,
+            previous,
+            max_ages: MaxAgeRules::decode(input)?,
+        };
+        let named = map.targets.iter().flat_map(|target| target.iter());
+        let consistent = input.is_empty()
+            && map.nodes.iter().zip(1..).all(|(node, id)| node.id == NodeId(id))
+            && named.chain(map.previous.values().flatten()).all(|&id| map.node(id).is_some());
+        consistent.then_some(map).ok_or(Malformed("the map contradicts itself"))
+    }
+}
+
+impl Delta {
+    pub fn encode(&self) -> Vec<u8> {
+        let mut out = vec![FORMAT];
+        out.varint(self.version);
+        out.varint(self.epoch.0.into());
+        put_list(&mut out, &self.nodes, put_node);
+        put_list(&mut out, &self.targets, |out, (shard, target)| {
+            out.varint(shard.0.into());
+            put_ids(out, target);
+        });
+        put_list(&mut out, &self.settled, |out, shard| out.varint(shard.0.into()));
+        put_tokens(&mut out, &self.splits);
+        put_list(&mut out, &self.max_ages, |out, rules| {
+            MaxAgeRules { version: self.version, rules: rules.clone() }.encode(out)
+        });
+        out
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Delta, Malformed> {
+        let input = &mut begin(bytes)?;
+        let delta = Delta {
+            version: input.varint()?,
+            epoch: Epoch::try_from(input.varint32()?)?,
+            nodes: list(input, node)?,
+            targets: list(input, |input| Ok((shard(input)?, replicas(input)?)))?,
+            settled: list(input, shard)?,
+            splits: list(input, token)?,
+            max_ages: list::<_, Vec<_>>(input, MaxAgeRules::decode)?.pop().map(|it| it.rules),
+        };
+        input.is_empty().then_some(delta).ok_or(Malformed("bytes follow the delta"))
+    }
+}
+
+fn put_list<T>(
+    out: &mut Vec<u8>,
+    items: impl IntoIterator<Item = T, IntoIter: ExactSizeIterator>,
+    put: impl Fn(&mut Vec<u8>, T),
+) {
+    let items = items.into_iter();
+    out.varint(items.len() as u64);
+    items.for_each(|item| put(out, item));
+}
+
+fn put_ids(out: &mut Vec<u8>, nodes: &[NodeId]) {
+    put_list(out, nodes, |out, node| out.varint(node.0.into()));
+}
+
+fn put_tokens(out: &mut Vec<u8>, tokens: &[Token]) {
+    put_list(out, tokens, |out, token| out.varint(token.0.into()));
+}
+
+fn put_node(out: &mut Vec<u8>, node: &NodeInfo) {
+    out.varint(node.id.0.into());
+    out.blob(node.addr.as_bytes());
+    out.blob(node.rack.as_bytes());
+    out.fixed(node.life.0);
+    out.push(node.state as u8);
+}
+
+fn begin(bytes: &[u8]) -> Result<Decoder<'_>, Malformed> {
+    let mut input = Decoder(bytes);
+    (input.byte()? == FORMAT).then_some(input).ok_or(Malformed("the map's format is unknown"))
+}
+
+fn list<T, C: FromIterator<T>>(
+    input: &mut Decoder,
+    item: impl Fn(&mut Decoder) -> Result<T, Malformed>,
+) -> Result<C, Malformed> {
+    (0..input.varint()?).map(|_| item(input)).collect()
+}
+
+fn shard(input: &mut Decoder) -> Result<ShardId, Malformed> {
+    input.varint32().map(ShardId)
+}
+
+fn token(input: &mut Decoder) -> Result<Token, Malformed> {
+    input.varint32().map(Token)
+}
+
+fn node_id(input: &mut Decoder) -> Result<NodeId, Malformed> {
+    match input.varint32()? {
+        0 => Err(Malformed("a node's id is 0")),
+        id => Ok(NodeId(id)),
+    }
+}
+
+fn replicas(input: &mut Decoder) -> Result<Replicas, Malformed> {
+    let count = input.varint()?;
+    if !(1..=REPLICAS as u64).contains(&count) {
+        return Err(Malformed("a shard has too many replicas, or none"));
+    }
+    (0..count).map(|_| node_id(input)).collect()
+}
+
+fn node(input: &mut Decoder) -> Result<NodeInfo, Malformed> {
+    Ok(NodeInfo {
+        id: node_id(input)?,
+        addr: text(input)?,
+        rack: text(input)?,
+        life: Life(input.fixed()?),
+        state: *STATES.get(input.byte()? as usize).ok_or(Malformed("a node's state is unknown"))?,
+    })
+}
+
+fn text(input: &mut Decoder) -> Result<String, Malformed> {
+    str::from_utf8(input.blob()?).map(String::from).map_err(|_| Malformed("a name is not UTF-8"))
+}

@@ -1,0 +1,20 @@
+//! Where every shard lives: the cluster's map, and the planner that draws and redraws it.
+//!
+//! Everything here is a pure, deterministic function of its arguments.
+
+mod balance;
+mod budget;
+mod format;
+mod found;
+mod layout;
+mod leaders;
+mod map;
+mod plan;
+mod shares;
+mod survey;
+
+pub use found::{DEFAULT_NEIGHBOURS, FoundError, MAX_SHARDS, found};
+pub use map::{ClusterMap, Delta, DeltaError, NodeInfo, NodeState, REPLICAS, Replicas, is_leap};
+pub use plan::{Planner, plan};
+pub use shares::{Capacities, have_room, skews};
+pub use survey::NodeSurvey;

@@ -1,0 +1,341 @@
+//! The cluster's map, and the numbered deltas that lead from each version to the next.
+//!
+//! The map holds targets. Each group's leader drives its own membership to its target, so a stale
+//! map costs time and never a right answer.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Deref;
+
+use flotilla_types::{
+    ClusterId, Epoch, Life, MaxAgeRule, MaxAgeRules, NodeId, ShardId, Token, TokenMap, TokenRange,
+    WallTime,
+};
+
+/// Replicas of each shard. Only a cluster of fewer nodes has fewer.
+pub const REPLICAS: usize = 3;
+/// In versions.
+const LEAP: u64 = 1_000_000;
+const START_OF_2026: WallTime = WallTime(1_767_225_600_000);
+
+/// Whether a [leap](ClusterMap::leap) may lie between two versions. One that was lost is a little past its start.
+pub fn is_leap(earlier: u64, later: u64) -> bool {
+    later.saturating_sub(earlier) >= LEAP / 2
+}
+
+/// A seat in the cluster.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NodeInfo {
+    pub id: NodeId,
+    pub addr: String,
+    /// Empty if none was given: the node is then a rack of its own.
+    pub rack: String,
+    /// The data directory that took the seat. A later one may have replaced it.
+    pub life: Life,
+    pub state: NodeState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NodeState {
+    Active,
+    /// Keeps its replicas and leads nothing.
+    Drained,
+    /// Its replicas are moving off, and then it will be removed.
+    Leaving,
+    /// Its replicas are rebuilt elsewhere. It is active again if it returns.
+    Dead,
+    Removed,
+}
+
+impl NodeState {
+    /// Whether the node is meant to hold its share of the replicas.
+    pub fn holds_replicas(self) -> bool {
+        matches!(self, NodeState::Active | NodeState::Drained)
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            NodeState::Active => "active",
+            NodeState::Drained => "drained",
+            NodeState::Leaving => "leaving",
+            NodeState::Dead => "dead",
+            NodeState::Removed => "removed",
+        }
+    }
+}
+
+/// A shard's nodes: the preferred leader, then its successors by rank.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Replicas([NodeId; REPLICAS]);
+
+impl Replicas {
+    /// Whether both name the same nodes, in any order.
+    pub fn same_nodes(&self, other: &Replicas) -> bool {
+        self.len() == other.len() && self.iter().all(|node| other.contains(node))
+    }
+}
+
+impl Deref for Replicas {
+    type Target = [NodeId];
+
+    fn deref(&self) -> &[NodeId] {
+        // Node ids count from 1, so 0 marks the unused places at the end.
+        &self.0[..self.0.iter().take_while(|node| node.0 != 0).count()]
+    }
+}
+
+impl FromIterator<NodeId> for Replicas {
+    fn from_iter<I: IntoIterator<Item = NodeId>>(nodes: I) -> Replicas {
+        let mut replicas = Replicas::default();
+        for (place, node) in nodes.into_iter().enumerate() {
+            replicas.0[place] = node;
+        }
+        replicas
+    }
+}
+
+impl fmt::Debug for Replicas {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_list().entries(self.iter().map(|node| node.0)).finish()
+    }
+}
+
+/// The nodes of a cluster, and the tokens and the target of every shard.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ClusterMap {
+    pub(crate) cluster: ClusterId,
+    pub(crate) version: u64,
+    pub(crate) moves_version: u64,
+    pub(crate) epoch: Epoch,
+    pub(crate) max_neighbours: usize,
+    /// Node `n` is at index `n - 1`. Seats are never dropped.
+    pub(crate) nodes: Vec<NodeInfo>,
+    pub(crate) tokens: TokenMap,
+    /// Indexed by shard, with the directory last.
+    pub(crate) targets: Vec<Replicas>,
+    pub(crate) previous: BTreeMap<ShardId, Vec<NodeId>>,
+    pub(crate) max_ages: MaxAgeRules,
+}
+
+/// What changes between one version of the map and the next.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Delta {
+    /// The version that it leads to.
+    pub version: u64,
+    /// The map's epoch rises to this, and never falls.
+    pub epoch: Epoch,
+    /// Changed seats, and new ones in order of id.
+    pub nodes: Vec<NodeInfo>,
+    /// The first tokens of new shards, in order of id. Each starts on the nodes that had its tokens.
+    pub splits: Vec<Token>,
+    pub targets: Vec<(ShardId, Replicas)>,
+    /// Shards that are confirmed to have reached the target they had before this delta.
+    pub settled: Vec<ShardId>,
+    /// The whole list, if it gets a new version.
+    pub max_ages: Option<Vec<MaxAgeRule>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DeltaError {
+    #[error("a delta to version {delta} does not follow a map of version {map}")]
+    OutOfOrder { map: u64, delta: u64 },
+    #[error("a delta names a node or shard that the map does not have")]
+    Foreign,
+    #[error("a delta begins a shard where another begins")]
+    EmptyRange,
+}
+
+impl ClusterMap {
+    pub fn cluster(&self) -> ClusterId {
+        self.cluster
+    }
+
+    /// The founding map is version 1.
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    /// The last version that gave some shard other nodes. A leader with a map at least this new is
+    /// driving toward the present targets.
+    pub fn moves_version(&self) -> u64 {
+        self.moves_version
+    }
+
+    /// The latest that any shard has been told to begin.
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// Their version is that of the map that last changed them. Leaders pass them on to their shards.
+    pub fn max_ages(&self) -> &MaxAgeRules {
+        &self.max_ages
+    }
+
+    /// Not counting the directory.
+    pub fn shard_count(&self) -> u32 {
+        self.tokens.shard_count()
+    }
+
+    pub fn tokens(&self) -> &TokenMap {
+        &self.tokens
+    }
+
+    /// The tokens of a shard that the map has. The directory stands apart, and takes any partition.
+    pub fn range(&self, shard: ShardId) -> TokenRange {
+        if shard == ShardId::DIRECTORY { TokenRange::ALL } else { self.tokens.range(shard) }
+    }
+
+    /// How many other nodes a node should share shards with.
+    pub fn max_neighbours(&self) -> usize {
+        self.max_neighbours
+    }
+
+    /// Every seat there has ever been, in order of id.
+    pub fn nodes(&self) -> &[NodeInfo] {
+        &self.nodes
+    }
+
+    pub fn node(&self, id: NodeId) -> Option<&NodeInfo> {
+        self.nodes.get((id.0 as usize).checked_sub(1)?)
+    }
+
+    /// The seat that is tied to `addr`. A removed node gives up its address.
+    pub fn node_at(&self, addr: &str) -> Option<&NodeInfo> {
+        self.nodes.iter().find(|node| node.addr == addr && node.state != NodeState::Removed)
+    }
+
+    /// The id of the next node to join.
+    pub fn next_node_id(&self) -> NodeId {
+        NodeId(self.nodes.len() as u32 + 1)
+    }
+
+    /// Every shard, and last the directory.
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.shard_count()).map(ShardId).chain([ShardId::DIRECTORY])
+    }
+
+    /// The target: the preferred leader, then its ranked successors. Empty for an unknown shard.
+    pub fn replicas(&self, shard: ShardId) -> &[NodeId] {
+        self.index(shard).map_or(&[], |index| &self.targets[index])
+    }
+
+    /// Every node of the targets that a moving shard has had since it last settled.
+    pub fn previous_replicas(&self, shard: ShardId) -> &[NodeId] {
+        self.previous.get(&shard).map_or(&[], Vec::as_slice)
+    }
+
+    /// Every node that may hold the shard: its target, and then its previous ones. Some repeat.
+    pub fn possible_holders(&self, shard: ShardId) -> impl Iterator<Item = NodeId> {
+        self.replicas(shard).iter().chain(self.previous_replicas(shard)).copied()
+    }
+
+    /// The shards whose move is not yet confirmed.
+    pub fn moving(&self) -> impl ExactSizeIterator<Item = ShardId> {
+        self.previous.keys().copied()
+    }
+
+    /// The shards whose target includes `node`, the directory among them.
+    pub fn shards_on(&self, node: NodeId) -> impl Iterator<Item = ShardId> {
+        let targets = self.shards().zip(&self.targets);
+        targets.filter(move |(_, target)| target.contains(&node)).map(|(shard, _)| shard)
+    }
+
+    /// A delta to the next version that changes nothing yet.
+    pub fn next_delta(&self) -> Delta {
+        Delta { version: self.version + 1, ..Delta::default() }
+    }
+
+    /// Moves the version past any that a node out of reach may hold, for a directory that carries on
+    /// from this map after losing its majority. No delta crosses the gap, so all take the map whole.
+    ///
+    /// An earlier recovery that this map has missed has leapt too. Only `date` can put this one past it.
+    pub fn leap(&mut self, date: WallTime) {
+        let seconds = date.0.saturating_sub(START_OF_2026.0) / 1000;
+        self.version = LEAP + self.version.max(seconds.min(u32::MAX.into()) * LEAP);
+        self.moves_version = self.version;
+    }
+
+    /// Whether shards may have later maximum ages than the map, from versions that a leap passed over.
+    /// They keep those until the map's list changes.
+    pub fn may_have_lost_max_ages(&self) -> bool {
+        self.version.saturating_sub(self.max_ages.version) >= LEAP
+    }
+
+    /// Whether its directory may ever have been recovered.
+    pub fn has_leapt(&self) -> bool {
+        is_leap(0, self.version + 1)
+    }
+
+    /// Advances to the next version. After an error nothing has changed.
+    pub fn apply(&mut self, delta: &Delta) -> Result<(), DeltaError> {
+        self.check(delta)?;
+        self.split(&delta.splits)?;
+        self.version = delta.version;
+        self.epoch = self.epoch.max(delta.epoch);
+        if let Some(rules) = &delta.max_ages {
+            self.max_ages = MaxAgeRules { version: delta.version, rules: rules.clone() };
+        }
+        for node in &delta.nodes {
+            match self.nodes.get_mut(node.id.0 as usize - 1) {
+                Some(seat) => *seat = node.clone(),
+                None => self.nodes.push(node.clone()),
+            }
+        }
+        for shard in &delta.settled {
+            self.previous.remove(shard);
+        }
+        for &(shard, target) in &delta.targets {
+            let index = self.index(shard).expect("the delta was checked");
+            let old = std::mem::replace(&mut self.targets[index], target);
+            if !old.same_nodes(&target) {
+                self.moves_version = delta.version;
+                let previous = self.previous.entry(shard).or_default();
+                for node in old.iter() {
+                    if !previous.contains(node) {
+                        previous.push(*node);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn split(&mut self, splits: &[Token]) -> Result<(), DeltaError> {
+        let tokens = self.tokens.split_at(splits).or(Err(DeltaError::EmptyRange))?;
+        for (child, &token) in (self.shard_count()..).map(ShardId).zip(splits) {
+            let parent = self.tokens.shard_at(token);
+            self.targets.insert(child.0 as usize, self.targets[parent.0 as usize]);
+            if let Some(previous) = self.previous.get(&parent) {
+                self.previous.insert(child, previous.clone());
+            }
+        }
+        self.tokens = tokens;
+        Ok(())
+    }
+
+    fn check(&self, delta: &Delta) -> Result<(), DeltaError> {
+        if delta.version.checked_sub(1) != Some(self.version) {
+            return Err(DeltaError::OutOfOrder { map: self.version, delta: delta.version });
+        }
+        let mut seats = self.nodes.len() as u32;
+        for node in &delta.nodes {
+            if !(1..=seats + 1).contains(&node.id.0) {
+                return Err(DeltaError::Foreign);
+            }
+            seats = seats.max(node.id.0);
+        }
+        let known = |(shard, target): &(ShardId, Replicas)| {
+            self.index(*shard).is_some()
+                && !target.is_empty()
+                && target.iter().all(|node| node.0 <= seats)
+        };
+        delta.targets.iter().all(known).then_some(()).ok_or(DeltaError::Foreign)
+    }
+
+    fn index(&self, shard: ShardId) -> Option<usize> {
+        match shard {
+            ShardId::DIRECTORY => Some(self.targets.len() - 1),
+            _ => (shard.0 < self.shard_count()).then_some(shard.0 as usize),
+        }
+    }
+}

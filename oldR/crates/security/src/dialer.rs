@@ -1,0 +1,185 @@
+//! The calling end of every connection: from a client, from a command, or from another node.
+//!
+//! A dialer checks that it has reached *a node of the cluster*, by [`NODE_NAME`], and not which
+//! one. Nodes trust each other fully, so the host's name would add nothing but a way to fail.
+
+use std::net::{IpAddr, SocketAddr};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::{Context, Poll};
+use std::{fmt, io};
+
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::TokioIo;
+use parking_lot::RwLock;
+use rustls::ClientConfig;
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+use tokio_util::io::InspectReader;
+use tonic::body::Body;
+use tonic::codegen::http::{HeaderValue, Request, Uri, header};
+use tonic::codegen::{BoxFuture, Service, StdError};
+use tonic::transport::{self, Endpoint};
+
+use crate::files::{File, SetupError};
+use crate::{NODE_NAME, Stream, Token, source, tls};
+
+/// By default it speaks plaintext and proves nothing. A token only ever travels under TLS.
+#[derive(Clone, Default)]
+pub struct Dialer {
+    /// Shared by all clones, so that a reload reaches them.
+    tls: Option<Arc<RwLock<Arc<ClientConfig>>>>,
+    authorization: Option<HeaderValue>,
+    source: Option<IpAddr>,
+    received: Option<Arc<AtomicU64>>,
+}
+
+impl Dialer {
+    /// Trusts the nodes that `ca` has signed, and shows them `token`.
+    pub fn with_token(ca: &Path, token: &Token) -> Result<Dialer, SetupError> {
+        Ok(Dialer { authorization: Some(token.header()), ..Dialer::anonymous(ca)? })
+    }
+
+    /// Trusts the nodes that `ca` has signed, and shows them `certificate`.
+    pub fn with_certificate(
+        ca: &Path,
+        certificate: &Path,
+        key: &Path,
+    ) -> Result<Dialer, SetupError> {
+        let identity = (&File::read(certificate)?, &File::read(key)?);
+        tls::check_not_expired(identity.0)?;
+        tls::client_config(&File::read(ca)?, Some(identity)).map(Dialer::new)
+    }
+
+    /// Enough for health checks.
+    pub fn anonymous(ca: &Path) -> Result<Dialer, SetupError> {
+        tls::client_config(&File::read(ca)?, None).map(Dialer::new)
+    }
+
+    pub(crate) fn new(config: ClientConfig) -> Dialer {
+        Dialer { tls: Some(Arc::new(RwLock::new(config.into()))), ..Dialer::default() }
+    }
+
+    pub(crate) fn replace(&self, config: ClientConfig) {
+        *self.tls.as_ref().expect("only TLS is reloaded").write() = config.into();
+    }
+
+    /// Makes its connections come from `source`, so that a firewall can tell nodes apart.
+    pub fn bound_to(self, source: Option<IpAddr>) -> Dialer {
+        Dialer { source, ..self }
+    }
+
+    /// Makes its gRPC connections add the bytes that they read to `received`, so that a slow link can
+    /// be told from a silent one before a whole message has come.
+    pub fn counting(self, received: Arc<AtomicU64>) -> Dialer {
+        Dialer { received: Some(received), ..self }
+    }
+
+    /// `endpoint` is `http://HOST:PORT`, with TLS or without.
+    pub async fn connect(&self, endpoint: Endpoint) -> Result<Channel, transport::Error> {
+        let inner = endpoint.connect_with_connector(Connector(self.clone())).await?;
+        Ok(Channel { inner, authorization: self.authorization.clone() })
+    }
+
+    pub fn connect_lazy(&self, endpoint: Endpoint) -> Channel {
+        let inner = endpoint.connect_with_connector_lazy(Connector(self.clone()));
+        Channel { inner, authorization: self.authorization.clone() }
+    }
+
+    /// A bare connection, for [`open_link`](Dialer::open_link).
+    pub async fn connect_tcp(&self, target: SocketAddr) -> io::Result<TcpStream> {
+        source::connect(self.source, target).await
+    }
+
+    /// Starts a link from one node to another.
+    pub async fn open_link(&self, socket: TcpStream) -> io::Result<Stream> {
+        self.open(socket, tls::LINK).await
+    }
+
+    /// Starts a connection to a node's HTTP port. Its requests need [`Dialer::authorization`].
+    pub async fn open_http(&self, socket: TcpStream) -> io::Result<Stream> {
+        self.open(socket, b"http/1.1").await
+    }
+
+    /// The value of the header of that name.
+    pub fn authorization(&self) -> Option<&str> {
+        self.authorization.as_ref()?.to_str().ok()
+    }
+
+    async fn open(&self, socket: TcpStream, protocol: &[u8]) -> io::Result<Stream> {
+        let Some(config) = &self.tls else { return Ok(Stream::Left(socket)) };
+        let connector = TlsConnector::from(config.read().clone());
+        let name = NODE_NAME.try_into().expect("it is a DNS name");
+        let stream = connector.with_alpn(vec![protocol.into()]).connect(name, socket).await?;
+        Ok(Stream::Right(Box::new(stream.into())))
+    }
+}
+
+impl fmt::Debug for Dialer {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.debug_struct("Dialer").field("tls", &self.tls.is_some()).finish_non_exhaustive()
+    }
+}
+
+struct Connector(Dialer);
+
+impl Service<Uri> for Connector {
+    type Response = TokioIo<InspectReader<Stream, Box<dyn FnMut(&[u8]) + Send>>>;
+    type Error = StdError;
+    type Future = BoxFuture<Self::Response, StdError>;
+
+    fn poll_ready(&mut self, _: &mut Context) -> Poll<Result<(), StdError>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, uri: Uri) -> Self::Future {
+        let dialer = self.0.clone();
+        Box::pin(async move {
+            let socket = match dialer.source.zip(uri.authority()) {
+                Some((source, target)) => source::connect_by_name(source, target.as_str()).await?,
+                None => {
+                    let mut tcp = HttpConnector::new();
+                    tcp.set_nodelay(true);
+                    tcp.call(uri).await?.into_inner()
+                }
+            };
+            let stream = dialer.open(socket, tls::GRPC).await?;
+            let count = move |bytes: &[u8]| {
+                if let Some(received) = &dialer.received {
+                    received.fetch_add(bytes.len() as u64, Relaxed);
+                }
+            };
+            Ok(TokioIo::new(InspectReader::new(stream, Box::new(count) as _)))
+        })
+    }
+}
+
+/// A gRPC channel that adds its dialer's token to every call.
+#[derive(Clone, Debug)]
+pub struct Channel {
+    inner: transport::Channel,
+    authorization: Option<HeaderValue>,
+}
+
+impl Service<Request<Body>> for Channel {
+    type Response = <transport::Channel as Service<Request<Body>>>::Response;
+    type Error = transport::Error;
+    type Future = transport::channel::ResponseFuture;
+
+    fn poll_ready(&mut self, context: &mut Context) -> Poll<Result<(), Self::Error>> {
+        self.inner.poll_ready(context)
+    }
+
+    fn call(&mut self, mut request: Request<Body>) -> Self::Future {
+        if let Some(authorization) = &self.authorization {
+            request.headers_mut().insert(header::AUTHORIZATION, authorization.clone());
+        }
+        self.inner.call(request)
+    }
+}
+
+/// Why a connection failed. The outer errors say no more than "transport error".
+pub fn root_cause(error: &dyn std::error::Error) -> String {
+    error.source().map_or_else(|| error.to_string(), root_cause)
+}

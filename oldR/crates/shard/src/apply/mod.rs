@@ -1,0 +1,358 @@
+//! Runs commands: gather the facts, [decide](plan) the outcome, and only then [change](carry_out)
+//! anything.
+
+mod carry_out;
+mod plan;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use flotilla_types::codec::Malformed;
+use flotilla_types::{Condition, Effect, Effects, Error, MaxAgeRules, Record};
+
+use crate::cache::has_no_marks;
+use crate::cache::items::{self, Asker};
+use crate::command::{self, Batch, Body, Change, Command, Stamp};
+use crate::facts::{Facts, Need, for_each_need};
+use crate::fetch::Missing;
+use crate::keys::{Key, Partition};
+use crate::log::Found;
+use crate::pack::Packed;
+use crate::request_ids::packs::Search;
+use crate::request_ids::{Outcome, Remembered};
+use crate::scoped_id::ScopedId;
+use crate::shard::LONGEST_WALK;
+use crate::values::LogState;
+use crate::{Fetch, Fetched, Shard, View};
+
+/// The commands, and the keys, that one fetch reads ahead for.
+const READ_AHEAD: usize = 64;
+/// Looking through those commands takes the host's thread, so it ends at this many operations.
+const READ_AHEAD_OPERATIONS: usize = 1024;
+
+/// Told of each new record.
+type Listener<'a> = dyn FnMut(&Appended) + 'a;
+
+#[derive(Debug)]
+pub struct Appended<'a> {
+    pub partition: &'a [u8],
+    pub log: &'a [u8],
+    record: Packed<'a>,
+}
+
+impl Appended<'_> {
+    /// Copies its value.
+    pub fn record(&self) -> Record {
+        self.record.to_record()
+    }
+}
+
+#[derive(Debug)]
+pub enum Applied {
+    /// Only a write or a step of a restore has effects.
+    Done(Result<Effects, Error>),
+    /// Nothing has changed. Run the fetch, [supply](Shard::supply) its result, and apply the same
+    /// command again before any other. It may need several fetches.
+    Needs(Fetch),
+    /// Nothing has changed, and no later command may be applied: a replica that runs another
+    /// version may understand this one.
+    Malformed(Malformed),
+}
+
+impl Shard {
+    /// Runs a stamped command, and never waits for the disk.
+    pub fn apply(&mut self, command: &[u8], view: &Arc<dyn View>, tell: &mut Listener) -> Applied {
+        let (stamp, body) = match command::decode(command, &self.header.ids) {
+            Ok(decoded) => decoded,
+            Err(malformed) => return Applied::Malformed(malformed),
+        };
+        Applied::Done(match body {
+            Body::Write(ref batch) => match self.apply_write(command, stamp, batch, view, tell) {
+                Ok(outcome) => outcome,
+                Err(fetch) => return Applied::Needs(fetch),
+            },
+            Body::Restore(backup, step) => {
+                if let Err(malformed) = step.check() {
+                    return Applied::Malformed(malformed);
+                }
+                self.observe(stamp);
+                self.restore(backup, step)
+            }
+            Body::Jump(count, epoch) => {
+                self.observe(stamp);
+                self.header.jump(count, epoch);
+                Ok(Effects::new())
+            }
+            Body::SetMaxAges(list) => self.check_serving().map(|()| {
+                self.observe(stamp);
+                if list.version > self.max_ages().version {
+                    self.replace_max_ages(list);
+                }
+                Effects::new()
+            }),
+        })
+    }
+
+    /// Adds to `fetch` what the `later` commands will probably need. Otherwise each of them would
+    /// wait for a fetch of its own, and a burst would stall the shard for as many round trips.
+    pub fn read_ahead<'a>(&self, fetch: &mut Fetch, later: impl Iterator<Item = &'a [u8]>) {
+        let Missing { later_ids, later_needs, .. } = &mut *fetch.0;
+        let mut operations = 0;
+        let decode = |command| command::decode(command, &self.header.ids);
+        for (_, body) in later.take(READ_AHEAD).flat_map(decode) {
+            let Body::Write(batch) = body else { continue };
+            operations += batch.guards.len() + batch.changes.len();
+            if operations > READ_AHEAD_OPERATIONS {
+                break;
+            }
+            if let Some(id) = batch.id
+                && self.may_need_search(id)
+                && self.recent_outcome(id).is_none()
+            {
+                later_ids.push(id);
+            }
+            let partition = self.partition_of(&batch);
+            for_each_need(partition, &batch, |need| {
+                let is_stored = match &need {
+                    Need::Item(key) => self.buffered_item(key).is_none(),
+                    Need::Log(key) => self.buffered_log_state(partition, key).is_none(),
+                    Need::Record { .. } => false,
+                };
+                if is_stored && later_needs.len() < READ_AHEAD && !later_needs.contains(&need) {
+                    later_needs.push(need);
+                }
+            });
+        }
+        // A fetch begins at the end.
+        later_ids.reverse();
+        later_needs.reverse();
+    }
+
+    pub fn supply(&mut self, mut fetched: Fetched) {
+        if let Some(foreseen) = fetched.foreseen.take() {
+            self.memory.get_or_insert_default().foreseen = Some(foreseen);
+        }
+        self.fetched = Some(Box::new(fetched));
+    }
+
+    /// Whether `command` would leave a mark for a log that has neither a mark nor a record, and so take
+    /// space for good without freeing any. Replicas may differ on it, so it is for a leader to ask before
+    /// it proposes. A fetch is run and [supplied](Shard::supply) as for [`Shard::apply`].
+    pub fn cuts_absent_log(
+        &mut self,
+        command: &Command,
+        view: &Arc<dyn View>,
+    ) -> Result<bool, Fetch> {
+        let command = command.unstamped();
+        let Ok((_, Body::Write(batch))) = command::decode(command, &self.header.ids) else {
+            return Ok(false);
+        };
+        let cuts =
+            batch.changes.iter().filter(|it| matches!(it.1, Change::Trim(_) | Change::DropLog));
+        // Such guards need just the facts that are wanted. No stamped command begins as this does.
+        let guards = cuts.map(|&(log, _)| (log, Condition::LogEndsAt(0))).collect();
+        let question = Batch { id: None, guards, changes: Default::default(), ..batch };
+        let asked = [&[0], command].concat();
+        let mut facts = Facts::default();
+        match self.fetched.take_if(|fetched| fetched.command == asked) {
+            Some(fetched) if fetched.is_complete() => facts = *fetched.facts,
+            Some(fetched) => return Err(self.fetch(*fetched, view)),
+            None => self.gather(&question, &mut facts, &asked, view)?,
+        }
+        let mut logs = question.guards.iter().map(|it| self.partition_of(&question).log(it.0));
+        Ok(logs.any(|log| {
+            facts.logs[&log] == LogState::default() && facts.records[&(log, u64::MAX)].is_none()
+        }))
+    }
+
+    pub(crate) fn replace_max_ages(&mut self, list: MaxAgeRules) {
+        self.set_rules(self.rules().replaced(list, self.header.time));
+    }
+
+    #[inline]
+    fn apply_write(
+        &mut self,
+        command: &[u8],
+        stamp: Stamp,
+        batch: &Batch,
+        view: &Arc<dyn View>,
+        tell: &mut Listener,
+    ) -> Result<Outcome, Fetch> {
+        if let Err(error) = self.check_serving() {
+            return Ok(Err(error));
+        }
+        let supplied = self.fetched.take().filter(|fetched| fetched.command == command);
+        // Checked first: whether an expired id is still stored differs between replicas.
+        let time = self.header.time + stamp.elapsed();
+        let refusal = self.check_owns(batch.token).err().or_else(|| {
+            let is_expired = self.header.ids.refuses(batch.id?.time(), stamp, time);
+            is_expired.then_some(Error::ExpiredRequestId)
+        });
+        if let Some(error) = refusal {
+            self.observe(stamp);
+            return Ok(Err(error));
+        }
+        let first_outcome = batch.id.and_then(|id| self.recent_outcome(id));
+        let is_new = first_outcome.is_none() && batch.id.is_none_or(|id| !self.may_need_search(id));
+        if let Some((name, change)) = batch.blind_change().filter(|_| is_new) {
+            self.observe_write(stamp, batch);
+            let version = self.change_blindly(self.partition_of(batch), name, change, tell);
+            self.remember(batch, Remembered::Version(version));
+            return Ok(Ok([Effect { version, counter: None }].into()));
+        }
+        let mut facts = Facts::new(first_outcome, time);
+        match supplied {
+            Some(fetched) if fetched.is_complete() => {
+                facts = *fetched.facts;
+                if facts.has_large_values() {
+                    // A guard needs only the version, and the next would read the whole value again.
+                    let memory = self.memory.get_or_insert_default();
+                    memory.foreseen.get_or_insert_default().facts.learn_large_values(&facts);
+                }
+            }
+            Some(fetched) => return Err(self.fetch(*fetched, view)),
+            None => self.gather(batch, &mut facts, command, view)?,
+        }
+        self.observe_write(stamp, batch);
+        Ok(facts.first_outcome.take().unwrap_or_else(|| self.write(batch, &mut facts, tell)))
+    }
+
+    #[inline]
+    fn observe_write(&mut self, stamp: Stamp, batch: &Batch) {
+        self.observe(stamp);
+        if !batch.is_of_format_3 {
+            self.header.enter_epoch(stamp.wall);
+        }
+    }
+
+    #[inline]
+    fn observe(&mut self, stamp: Stamp) {
+        self.header.time = self.header.time + stamp.elapsed();
+        self.header.ids.observe(stamp, self.header.time);
+        self.change();
+    }
+
+    #[inline]
+    fn recent_outcome(&self, id: ScopedId) -> Option<Outcome> {
+        self.memory.as_ref()?.ids.get(id)
+    }
+
+    /// The most that applying `command` here may have to read.
+    #[inline]
+    pub fn most_read_mib(&self, command: &Command) -> u32 {
+        let is_old = command.id().is_some_and(|id| self.evicted_ids.contains(id.time()));
+        command.most_read_mib() + u32::from(is_old)
+    }
+
+    /// Whether the engine may have an outcome for `id` that memory lacks.
+    #[inline]
+    fn may_need_search(&self, id: ScopedId) -> bool {
+        self.evicted_ids.contains(id.time())
+            || self.memory.as_ref().is_some_and(|memory| memory.ids.lacks_outcome_of(id))
+    }
+
+    #[inline]
+    fn partition_of<'a>(&self, batch: &Batch<'a>) -> Partition<'a> {
+        Partition { slot: self.slot, token: batch.token, name: batch.partition }
+    }
+
+    #[inline]
+    fn gather(
+        &self,
+        batch: &Batch,
+        facts: &mut Facts,
+        command: &[u8],
+        view: &Arc<dyn View>,
+    ) -> Result<(), Fetch> {
+        if facts.first_outcome.is_some() {
+            return Ok(());
+        }
+        let foreseen = || self.memory.as_ref()?.foreseen.as_deref();
+        let mut id = batch.id.filter(|&id| self.may_need_search(id));
+        if let Some(outcome) = id.and_then(|id| foreseen()?.ids.get(&id)) {
+            id = None;
+            facts.first_outcome = outcome.clone();
+        }
+        let (partition, mut needs) = (self.partition_of(batch), Vec::new());
+        for_each_need(partition, batch, |need| {
+            let is_known = self.learn_from_buffers(partition, &need, facts).is_some()
+                || foreseen().is_some_and(|it| facts.learn_from(&it.facts, &need))
+                || learn_from_cache(&**view, &need, facts).is_some();
+            if !is_known {
+                needs.push(need);
+            }
+        });
+        if id.is_none() && needs.is_empty() {
+            return Ok(());
+        }
+        needs.sort_unstable();
+        needs.dedup();
+        let id = id.map(|id| Box::new(Search::new(self.slot, id)));
+        let (command, facts) = (Bytes::copy_from_slice(command), Box::new(std::mem::take(facts)));
+        Err(self.fetch(Fetched { command, facts, id, needs, foreseen: None }, view))
+    }
+
+    /// Gives `None` if they do not know.
+    fn learn_from_buffers(
+        &self,
+        partition: Partition,
+        need: &Need,
+        facts: &mut Facts,
+    ) -> Option<()> {
+        match need {
+            Need::Item(key) => {
+                let learned = facts.learn_item(key.clone(), self.buffered_item(key)?);
+                learned.expect("buffered values are well formed");
+            }
+            Need::Log(key) => {
+                facts.logs.insert(key.clone(), self.buffered_log_state(partition, key)?);
+            }
+            Need::Record { log, at_most } => {
+                let record = self.buffered_record(log, *at_most)?;
+                facts.records.insert((log.clone(), *at_most), Some(record));
+            }
+        }
+        Some(())
+    }
+
+    fn buffered_record(&self, log: &Key, at_most: u64) -> Option<Found> {
+        let mut recent = self.buffered_records(log)?.take(LONGEST_WALK);
+        let record = Found::from(recent.find(|record| record.position <= at_most)?);
+        Some(record.erased_if(self.is_erased_in_buffers(log, record.position)))
+    }
+
+    #[inline]
+    fn write(&mut self, batch: &Batch, facts: &mut Facts, tell: &mut Listener) -> Outcome {
+        let partition = self.partition_of(batch);
+        let mut steps = plan::Steps::new();
+        let outcome = self.plan(partition, batch, facts, &mut steps);
+        if let Ok(effects) = &outcome {
+            self.carry_out(partition, batch, effects, steps, tell);
+        }
+        self.remember(batch, Remembered::new(&outcome, &mut Vec::new()));
+        outcome
+    }
+
+    #[inline(always)]
+    fn remember(&mut self, batch: &Batch, outcome: Remembered) {
+        if let Some(id) = batch.id {
+            self.header.ids.remember(id.time(), batch.is_of_format_3);
+            self.change().ids.insert(id, outcome);
+        }
+    }
+}
+
+/// For a need that the buffers do not know. Gives `None` if the rows and filters do not either.
+fn learn_from_cache(view: &dyn View, need: &Need, facts: &mut Facts) -> Option<()> {
+    match need {
+        Need::Item(key) => {
+            let learn = |stored: Option<&[u8]>| facts.learn_item(key.clone(), stored);
+            items::recall(view, key, Asker::Write, learn)?.expect("cached values are well formed");
+        }
+        Need::Log(key) if has_no_marks(view, key) => {
+            facts.logs.insert(key.clone(), LogState::default());
+        }
+        Need::Log(_) | Need::Record { .. } => return None,
+    }
+    Some(())
+}

@@ -1,0 +1,163 @@
+//! An append-only run of changes, in the form that the engine stores them.
+//!
+//! ```text
+//! key length u16 │ value length u32, or all ones for a deletion │ previous Place │ key │ value
+//! ```
+//!
+//! Pages never leave memory. One that is shared never changes, and the first reader that needs it
+//! in key order sorts it, on that reader's thread.
+
+use std::ops::Range;
+use std::sync::OnceLock;
+
+use flotilla_types::prefetch::{Reach, prefetch, prefetch_end};
+
+use crate::keys::Key;
+
+const PREAMBLE: usize = 14;
+const DELETED: u32 = u32::MAX;
+
+/// Where an entry lies in a buffer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Place {
+    pub page: u32,
+    pub offset: u32,
+}
+
+impl Place {
+    pub const NOWHERE: Place = Place { page: u32::MAX, offset: u32::MAX };
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Entry<'a> {
+    pub key: &'a [u8],
+    /// `None` deletes the key.
+    pub value: Option<&'a [u8]>,
+}
+
+impl Entry<'_> {
+    #[inline]
+    pub fn prefetch(&self, reach: Reach) {
+        if reach == Reach::Near {
+            let value = self.value.unwrap_or_default();
+            prefetch(self.key);
+            prefetch(&value[..value.len().min(512)]);
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Page {
+    bytes: Vec<u8>,
+    /// The offset of each key's last entry, in key order.
+    sorted: OnceLock<Box<[u32]>>,
+}
+
+impl Page {
+    pub(super) fn len(&self) -> usize {
+        self.bytes.len()
+    }
+
+    #[inline]
+    pub(super) fn prefetch(&self) {
+        prefetch_end(&self.bytes, 3);
+    }
+
+    pub(super) fn reserve(&mut self, bytes: usize) {
+        self.bytes.reserve_exact(bytes);
+    }
+
+    pub(super) fn recycle(mut self) -> Page {
+        self.bytes.clear();
+        Page { bytes: self.bytes, sorted: OnceLock::new() }
+    }
+
+    #[inline]
+    pub(super) fn room(&self) -> usize {
+        self.bytes.capacity() - self.bytes.len()
+    }
+
+    #[inline]
+    pub(super) fn prefetch_start(&self, bytes: usize) {
+        prefetch(&self.bytes[..bytes.min(self.len())]);
+    }
+
+    /// Adds an entry, whose value is what `write_value` appends.
+    #[inline]
+    pub(super) fn push(
+        &mut self,
+        key: &[u8],
+        previous: Place,
+        write_value: Option<impl FnOnce(&mut Vec<u8>)>,
+    ) {
+        let start = self.bytes.len();
+        let key_length = u16::try_from(key.len()).expect("names are limited when decoded");
+        let mut preamble = [0; PREAMBLE];
+        preamble[..2].copy_from_slice(&key_length.to_le_bytes());
+        preamble[2..6].copy_from_slice(&DELETED.to_le_bytes());
+        preamble[6..10].copy_from_slice(&previous.page.to_le_bytes());
+        preamble[10..].copy_from_slice(&previous.offset.to_le_bytes());
+        self.bytes.extend_from_slice(&preamble);
+        self.bytes.extend_from_slice(key);
+        if let Some(write_value) = write_value {
+            write_value(&mut self.bytes);
+            let length = (self.bytes.len() - start - PREAMBLE - key.len()) as u32;
+            self.bytes[start + 2..start + 6].copy_from_slice(&length.to_le_bytes());
+        }
+    }
+
+    #[inline]
+    pub(super) fn entry(&self, offset: u32) -> Entry<'_> {
+        let bytes = &self.bytes[offset as usize..];
+        let key_length = u16::from_le_bytes([bytes[0], bytes[1]]);
+        let (key, rest) = bytes[PREAMBLE..].split_at(key_length.into());
+        let value_length = self.word(offset + 2);
+        Entry { key, value: (value_length != DELETED).then(|| &rest[..value_length as usize]) }
+    }
+
+    /// The entry of the same group that came before this one.
+    #[inline]
+    pub(super) fn previous(&self, offset: u32) -> Place {
+        Place { page: self.word(offset + 6), offset: self.word(offset + 10) }
+    }
+
+    /// Each entry with its offset, oldest first.
+    pub fn entries(&self) -> impl Iterator<Item = (u32, Entry<'_>)> {
+        let mut next = 0;
+        std::iter::from_fn(move || {
+            let offset = next as u32;
+            let entry = (next < self.bytes.len()).then(|| self.entry(offset))?;
+            next += PREAMBLE + entry.key.len() + entry.value.map_or(0, <[u8]>::len);
+            Some((offset, entry))
+        })
+    }
+
+    /// A copy of the entries within `ranges`.
+    pub(super) fn extract(&self, ranges: &[Range<Key>]) -> Page {
+        let mut page = Page::default();
+        for (_, Entry { key, value }) in self.entries() {
+            if ranges.iter().any(|range| (&range.start[..]..&range.end[..]).contains(&key)) {
+                let copy = value.map(|value| |out: &mut Vec<u8>| out.extend_from_slice(value));
+                page.push(key, Place::NOWHERE, copy);
+            }
+        }
+        page
+    }
+
+    /// The offsets of the last entry of each key from `start` up to `end`, in key order.
+    pub(super) fn sorted(&self, start: &[u8], end: &[u8]) -> &[u32] {
+        let sorted = self.sorted.get_or_init(|| {
+            let mut keys: Vec<_> = self.entries().map(|(at, entry)| (entry.key, !at)).collect();
+            keys.sort_unstable();
+            keys.dedup_by_key(|(key, _)| *key);
+            keys.into_iter().map(|(_, inverted)| !inverted).collect()
+        });
+        let sorted = &sorted[sorted.partition_point(|&at| self.entry(at).key < start)..];
+        &sorted[..sorted.partition_point(|&at| self.entry(at).key < end)]
+    }
+
+    #[inline]
+    fn word(&self, offset: u32) -> u32 {
+        u32::from_le_bytes(self.bytes[offset as usize..][..4].try_into().expect("four bytes"))
+    }
+}

@@ -1,0 +1,60 @@
+//! Work that time brings: letting request ids, records and keys expire.
+//!
+//! No replica acts on its own clock. The leader proposes a [tick](crate::Command::tick), and the
+//! shard's own time decides. A shard with nothing left to expire has no chores, and stays idle.
+
+use std::time::Duration;
+
+use flotilla_types::{MaxAgeRules, ShardTime, limits};
+
+use crate::header::Header;
+use crate::lifetimes::{Lifetimes, PAUSE};
+use crate::{MaxAgeHistory, Shard};
+
+impl Shard {
+    /// As of the last command.
+    pub fn time(&self) -> ShardTime {
+        self.header.time
+    }
+
+    /// The rules that were last [set](crate::Command::set_max_ages).
+    pub fn max_ages(&self) -> &MaxAgeRules {
+        &self.rules().list
+    }
+
+    /// Whether any log was ever given a maximum age of its own.
+    #[inline]
+    pub fn has_own_ages(&self) -> bool {
+        self.header.own_ages() != Lifetimes::NONE
+    }
+
+    pub fn max_age_history(&self) -> MaxAgeHistory {
+        MaxAgeHistory(self.expiry())
+    }
+
+    /// The time by which the shard wants another command, if only a tick. Any command may change it.
+    pub fn chores_due(&self) -> Option<ShardTime> {
+        self.check_serving().ok()?;
+        let Header { time, appends, ref lifetimes, .. } = self.header;
+        let of_rules = self.max_ages().rules.iter().map(|rule| Lifetimes::NONE.with(rule.max_age));
+        let ages_due =
+            of_rules.chain([self.header.own_ages()]).map(|ages| ages.tick_due(appends, time));
+        let ttls_due = lifetimes.as_ref().map_or(ShardTime::NEVER, |own| own.ttls_due(time));
+        let data_due = ages_due.fold(ttls_due, ShardTime::min);
+        Some(self.header.ids_due().min(data_due)).filter(|&due| due != ShardTime::NEVER)
+    }
+}
+
+impl Header {
+    fn ids_due(&self) -> ShardTime {
+        match self.ids.due_in() {
+            Some(Duration::ZERO) => self.time,
+            // Only the checkpoint after another command frees their memory.
+            Some(wait) if self.ids.has_far_ahead() => {
+                self.time + wait.min(limits::REQUEST_ID_LEAD) + PAUSE
+            }
+            Some(wait) => self.time + wait + PAUSE,
+            None => ShardTime::NEVER,
+        }
+    }
+}

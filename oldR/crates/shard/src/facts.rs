@@ -1,0 +1,140 @@
+//! What a command must know before it can run.
+
+use std::collections::HashMap;
+
+use flotilla_types::codec::Malformed;
+use flotilla_types::{Condition, ShardTime, limits};
+use foldhash::fast::RandomState;
+
+use crate::command::{Batch, Change};
+use crate::keys::{Key, Partition};
+use crate::log::Found;
+use crate::request_ids::Outcome;
+use crate::values::{self, LogState, StoredItem};
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Need {
+    Item(Key),
+    Log(Key),
+    /// The log's newest record up to a position.
+    Record {
+        log: Key,
+        at_most: u64,
+    },
+}
+
+/// What is known of a value this large is worth keeping for later commands, for so many keys.
+const LARGE_VALUE_BYTES: usize = 64 << 10;
+const MOST_LARGE_VALUES: usize = 256;
+
+/// The answers to one command's [needs](Need). Empty for a blind write. The hashes are random, so
+/// that clients cannot choose colliding keys. No result depends on the maps' order.
+#[derive(Debug, Default)]
+pub(crate) struct Facts {
+    pub items: HashMap<Key, Option<ItemState>, RandomState>,
+    pub logs: HashMap<Key, LogState, RandomState>,
+    /// Replicas differ in whether they still hold a trimmed or expired one.
+    pub records: HashMap<(Key, u64), Option<Found>, RandomState>,
+    /// If the request id has been applied before.
+    pub first_outcome: Option<Outcome>,
+    /// An item that has expired by this time is learned as absent.
+    now: ShardTime,
+    /// Of the values of `items`, as they were found.
+    value_bytes: usize,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ItemState {
+    pub version: u64,
+    pub expiry: ShardTime,
+    /// `None` if the value is not a number.
+    pub counter: Option<i64>,
+    /// What it took to read.
+    value_bytes: usize,
+}
+
+impl ItemState {
+    /// After the command itself has changed it.
+    pub fn written(version: u64, expiry: ShardTime, counter: Option<i64>) -> ItemState {
+        ItemState { version, expiry, counter, value_bytes: 0 }
+    }
+}
+
+impl Facts {
+    #[inline]
+    pub fn new(first_outcome: Option<Outcome>, now: ShardTime) -> Facts {
+        Facts { first_outcome, now, ..Facts::default() }
+    }
+
+    /// More facts cannot change this back, so replicas agree on it whichever keys they read first.
+    pub fn is_over_limit(&self) -> bool {
+        self.value_bytes > limits::BATCH_READ_BYTES
+    }
+
+    /// Returns false if `other` does not know.
+    pub fn learn_from(&mut self, other: &Facts, need: &Need) -> bool {
+        match need {
+            Need::Item(key) => other.items.get(key).map(|&it| self.add(key.clone(), it)).is_some(),
+            Need::Log(key) => {
+                other.logs.get(key).map(|&log| self.logs.insert(key.clone(), log)).is_some()
+            }
+            Need::Record { .. } => false,
+        }
+    }
+
+    pub fn has_large_values(&self) -> bool {
+        self.value_bytes >= LARGE_VALUE_BYTES
+    }
+
+    /// Copies what `other` knows of large values, while there is room.
+    pub fn learn_large_values(&mut self, other: &Facts) {
+        for (key, &item) in &other.items {
+            let is_large = item.is_some_and(|it| it.value_bytes >= LARGE_VALUE_BYTES);
+            if is_large && self.items.len() < MOST_LARGE_VALUES {
+                self.items.insert(key.clone(), item);
+            }
+        }
+    }
+
+    pub fn learn_item(&mut self, key: Key, stored: Option<&[u8]>) -> Result<(), Malformed> {
+        let state = |StoredItem { version, expiry, value }| ItemState {
+            version,
+            expiry,
+            counter: values::parse_counter(value),
+            value_bytes: value.len(),
+        };
+        self.add(key, stored.map(StoredItem::decode).transpose()?.map(state));
+        Ok(())
+    }
+
+    fn add(&mut self, key: Key, item: Option<ItemState>) {
+        let item = item.filter(|item| item.expiry > self.now);
+        if self.items.insert(key, item).is_none() {
+            self.value_bytes += item.map_or(0, |item| item.value_bytes);
+        }
+    }
+}
+
+/// Names what the batch's outcome depends on.
+#[inline]
+pub(crate) fn for_each_need(partition: Partition, batch: &Batch, mut need: impl FnMut(Need)) {
+    let record = |name, at_most| {
+        let log = partition.log(name);
+        [Need::Log(log.clone()), Need::Record { log, at_most }]
+    };
+    for &(name, condition) in &batch.guards {
+        match condition {
+            Condition::LogEndsAt(_) => record(name, u64::MAX).into_iter().for_each(&mut need),
+            _ => need(Need::Item(partition.item(name))),
+        }
+    }
+    for &(name, change) in &batch.changes {
+        match change {
+            Change::Put(..) | Change::Delete | Change::Append(_) => {}
+            Change::DropLog | Change::DropKeys | Change::DropPartition => {}
+            Change::Increment(_) => need(Need::Item(partition.item(name))),
+            Change::Trim(_) | Change::SetMaxAge(_) => need(Need::Log(partition.log(name))),
+            Change::Erase(position) => record(name, position).into_iter().for_each(&mut need),
+        }
+    }
+}

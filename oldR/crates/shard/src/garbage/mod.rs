@@ -1,0 +1,85 @@
+//! The rule by which every engine compacts: what to drop, what to rewrite, and what to join.
+//!
+//! It is given the newest value of each key among some runs, in key order. What condemns them is
+//! looked up in a view, so any run can shed its garbage by itself. That view must be no newer than
+//! any that will see the result. Marks and times only rise, so its garbage is garbage in all of them.
+
+mod lookahead;
+mod sieve;
+#[cfg(test)]
+mod tests;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use flotilla_types::WallTime;
+
+pub(crate) use self::sieve::{Sieve, Verdict};
+use crate::checkpoint::Store;
+use crate::header::Header;
+use crate::keys::{self, Space};
+use crate::pack::Joiner;
+use crate::{Direction, EngineError, View};
+
+/// A [`Sieve`] that also joins each log's packs. So the runs must be neighbours in age: none that
+/// was left out may have been written between two of them.
+#[derive(Debug)]
+pub(crate) struct Compaction {
+    view: Arc<dyn View>,
+    sieve: Sieve,
+    joiner: Joiner,
+}
+
+impl Compaction {
+    pub fn new(view: Arc<dyn View>) -> Compaction {
+        Compaction { view, sieve: Sieve::default(), joiner: Joiner::default() }
+    }
+
+    /// Hands `out` what is left, in key order, though perhaps only in a later call. `None` is a
+    /// tombstone, which only the engine knows when to drop.
+    #[inline]
+    pub fn push(
+        &mut self,
+        key: &[u8],
+        value: Option<&[u8]>,
+        out: &mut Store,
+    ) -> Result<(), EngineError> {
+        let left = match value.map(|value| self.sieve.judge(key, value, &*self.view)) {
+            // Keeping is always safe, and whoever needs the unreadable mark will report it.
+            None | Some(Ok(Verdict::Keep) | Err(_)) => value,
+            Some(Ok(Verdict::Drop)) => return Ok(()),
+            Some(Ok(Verdict::Delete)) => None,
+            Some(Ok(Verdict::Replace(value))) => Some(value),
+        };
+        match left {
+            Some(pack) if Space::of(key) == Some(Space::Records) => {
+                self.joiner.push(key, pack, out)
+            }
+            _ => self.joiner.flush(out).and_then(|()| out(key, left)),
+        }
+    }
+
+    /// Whether the replicas of all the slots that `packs` reaches have forgotten their ids of `date`
+    /// and before. A header is saved with its ids, so it covers every one that the view holds.
+    pub fn has_forgotten_ids(
+        &self,
+        packs: Range<&[u8]>,
+        date: WallTime,
+    ) -> Result<bool, EngineError> {
+        let headers_of = |pack| keys::slot_of(pack).map(|slot| Space::Headers.slot_range(slot));
+        let headers = headers_of(packs.start)?.start..headers_of(packs.end)?.end;
+        let mut has_forgotten = true;
+        self.view.scan(&headers, Direction::Forward, &mut |key, stored| {
+            if keys::is_header(key) {
+                let (header, _) = Header::decode_stored(stored)?;
+                has_forgotten = header.ids.remembered().first().is_none_or(|it| date < it.start);
+            }
+            Ok(has_forgotten)
+        })?;
+        Ok(has_forgotten)
+    }
+
+    pub fn finish(mut self, out: &mut Store) -> Result<(), EngineError> {
+        self.joiner.flush(out)
+    }
+}

@@ -1,0 +1,63 @@
+//! The state machine of a shard, and the engines that store it. It knows nothing of Raft.
+//!
+//! ```text
+//! Command ─apply─► Shard: active buffer ─freeze─► Frozen ─┐ one per changed shard
+//!                            │                      │     ▼
+//! Query ───read──────────────┴──────────────────────┴─► View ◄─commit─ Checkpoint
+//! ```
+//!
+//! A [`Shard`] never waits for a disk. Whatever needs the engine comes back as a value to run on
+//! another thread: a [`Fetch`], a [`Lookup`] or a [`SnapshotReader`].
+//!
+//! Outcomes, answers and digests depend only on the commands applied, never on when a replica
+//! checkpointed, compacted, restarted or took a snapshot.
+
+mod apply;
+mod batch;
+mod buffer;
+mod cache;
+mod checkpoint;
+mod chores;
+mod command;
+mod drops;
+mod engine;
+mod facts;
+mod fetch;
+mod garbage;
+mod header;
+mod keys;
+mod lifetimes;
+mod log;
+mod max_ages;
+mod pack;
+mod pool;
+mod read;
+mod request_ids;
+mod restore;
+mod scoped_id;
+mod shard;
+mod snapshot;
+mod spare;
+mod stored;
+mod tail;
+mod values;
+
+pub use flotilla_engine::Access;
+
+pub use apply::{Appended, Applied};
+pub use batch::{Batcher, DiskReads, Finished, Task};
+pub use cache::{Blocks, CacheStats, RowCache, Rows};
+pub use checkpoint::{Checkpoint, Frozen, Stored, load};
+pub use command::{Command, Stamp};
+pub use engine::memory::MemEngine;
+pub use engine::runs::{RunsEngine, RunsOptions};
+pub use engine::{Damage, Debt, Direction, Engine, EngineError, EngineStats, View, Visitor};
+pub use fetch::{Fetch, Fetched};
+pub use keys::{Slot, SlotRange, is_partition_key};
+pub use max_ages::MaxAgeHistory;
+pub use read::{Lookup, Read};
+pub use request_ids::FAR_AHEAD;
+pub use restore::{MAX_CHUNK_BYTES, RestoreProgress, RestoreStep, check_chunk, max_ages_of_chunk};
+pub use shard::Shard;
+pub use snapshot::SnapshotReader;
+pub use tail::TailSegment;

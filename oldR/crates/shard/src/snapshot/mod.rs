@@ -1,0 +1,21 @@
+//! Copies a shard's whole replicated state to another node, in chunks (format 4).
+//!
+//! ```text
+//! chunk   format u8 │ number, from 0 │ header │ [maximum ages] │ entries │ CRC-32 of all before it
+//! entry   space u8 │ key after its slot, blob │ value blob       a mark, an item or a pack
+//!         space u8 │ scoped id │ outcome                         a remembered request
+//!         space u8 │ lapsed rule                                 one of very many; since format 4
+//! ```
+//!
+//! Only the first chunk has the maximum ages. The first byte of a chunk is 3 in format 4 too.
+//! The entries are the logical state: no slot, no garbage,
+//! no other shard's ids, and no mark that only hides garbage. The order of the ids, and how records
+//! are packed, depend on the replica that sends them.
+
+mod install;
+mod reader;
+
+pub(crate) use self::install::Chunk;
+pub use self::reader::SnapshotReader;
+
+const FORMAT: u8 = 3;

@@ -1,0 +1,88 @@
+//! Reads items and logs' states from a view, less what drops have hidden. All may wait for the disk.
+//!
+//! `last_drop` is the [header's](crate::header::Header::last_drop). While it is 0, no mark is looked
+//! for. A mark is read before its items, since it may vanish from the view once they have.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use crate::drops::Drops;
+use crate::keys::{self, Key, Partition, Parts, Space};
+use crate::values::{self, LogState, StoredItem};
+use crate::{Direction, EngineError, View};
+
+/// As it is stored. It may have expired.
+pub(crate) fn item(
+    view: &dyn View,
+    key: &[u8],
+    last_drop: u64,
+) -> Result<Option<Bytes>, EngineError> {
+    let dropped_at = if last_drop == 0 { 0 } else { dropped_at(view, Parts::of(key)?)? };
+    let Some(stored) = view.get(key)? else { return Ok(None) };
+    Ok((StoredItem::decode(&stored)?.version >= dropped_at).then_some(stored))
+}
+
+/// Visits the items of one partition within `range`, in order, until `visit` returns false. They may
+/// have expired.
+pub(crate) fn items(
+    view: &dyn View,
+    range: &Range<Key>,
+    last_drop: u64,
+    mut visit: impl FnMut(&[u8], StoredItem) -> bool,
+) -> Result<(), EngineError> {
+    let mut drops = Drops::default();
+    if last_drop > 0 {
+        let partition = Parts::of(&range.start)?.partition;
+        view.scan(&drop_marks(partition), Direction::Forward, &mut |mark, version| {
+            drops.insert(partition.item(Parts::of(mark)?.name), values::number(version)?);
+            Ok(true)
+        })?;
+    }
+    view.scan(range, Direction::Forward, &mut |key, stored| {
+        let item = StoredItem::decode(stored)?;
+        Ok(drops.hide(key, item.version) || visit(key, item))
+    })
+}
+
+pub(crate) fn log_state(
+    view: &dyn View,
+    log: &[u8],
+    last_drop: u64,
+) -> Result<LogState, EngineError> {
+    // The copies are so few that a filter usually answers.
+    let mark = |key: &[u8]| view.get(&Space::Marks.twin(key));
+    let state = mark(log)?.map(|stored| LogState::decode(&stored)).transpose()?.unwrap_or_default();
+    if state.version >= last_drop {
+        return Ok(state);
+    }
+    let dropped = mark(&Parts::of(log)?.partition.logs_dropped())?;
+    Ok(state.after_drop(dropped.map_or(Ok(0), |version| values::number(&version))?))
+}
+
+/// The marks of the keys that `partition` has dropped.
+pub(crate) fn drop_marks(partition: Partition) -> Range<Key> {
+    keys::starting_with(Space::Marks.twin(&partition.keys_dropped(&[])))
+}
+
+/// The latest drop of any prefix of the item's key. It skips the marks of other prefixes.
+fn dropped_at(view: &dyn View, item: Parts) -> Result<u64, EngineError> {
+    let longest = Space::Marks.twin(&item.partition.keys_dropped(item.name));
+    let (mut latest, mut next) = (0, Some(drop_marks(item.partition).start));
+    while let Some(start) = next.take() {
+        view.scan(
+            &(start..keys::successor(&longest)),
+            Direction::Forward,
+            &mut |mark, version| {
+                let shared = keys::shared_length(mark, &longest);
+                if shared < mark.len() {
+                    next = Some(Key::from_slice(&longest[..=shared]));
+                    return Ok(false);
+                }
+                latest = latest.max(values::number(version)?);
+                Ok(true)
+            },
+        )?;
+    }
+    Ok(latest)
+}

@@ -1,0 +1,167 @@
+//! Stands in for the control plane: redraws the map with the real planner, and tells nodes of it late.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use flotilla_multiraft::Input;
+use flotilla_placement::{ClusterMap, DEFAULT_NEIGHBOURS, Delta, NodeInfo, NodeState, found, plan};
+use flotilla_types::{ClusterId, Epoch, MaxAgeRule, NodeId};
+
+use crate::coverage::Rare;
+use crate::dice::{ms, us};
+use crate::machine::{Ending, Machine, Machines};
+use crate::shape::Shape;
+use crate::sim::{Event, Sim};
+use crate::trace::trace;
+
+/// What an operator, or the directory's controller, can do to the map.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Change {
+    Join,
+    /// Its replicas move off, and then it is shut down for good.
+    Leave(NodeId),
+    /// Its replicas are rebuilt elsewhere.
+    Dead(NodeId),
+    Drain(NodeId),
+    Resume(NodeId),
+}
+
+pub(crate) fn founding_map(shape: &Shape, machines: &Machines) -> Arc<ClusterMap> {
+    let seats = machines.iter().map(|machine| seat(shape, machine)).collect();
+    Arc::new(
+        found(ClusterId(1), seats, shape.shards, DEFAULT_NEIGHBOURS).expect("the shape is valid"),
+    )
+}
+
+fn seat(shape: &Shape, machine: &Machine) -> NodeInfo {
+    let (id, life) = (machine.id, machine.data.life);
+    let rack = id.0.checked_rem(shape.racks).map(|rack| format!("rack-{rack}")).unwrap_or_default();
+    NodeInfo { id, addr: format!("node-{id}"), rack, life, state: NodeState::Active }
+}
+
+impl Sim {
+    /// Refuses, as the controller does, to leave fewer than three nodes for replicas or none to lead.
+    pub fn change(&mut self, change: Change) -> bool {
+        let (node, state) = match change {
+            Change::Join => {
+                let machine = Machine::new(self.map.next_node_id(), &self.shape, &mut self.dice);
+                let seat = seat(&self.shape, &machine);
+                self.machines.nodes.push(machine);
+                self.publish(plan(&self.map, vec![seat]));
+                return true;
+            }
+            Change::Leave(node) => (node, NodeState::Leaving),
+            Change::Dead(node) => (node, NodeState::Dead),
+            Change::Drain(node) => (node, NodeState::Drained),
+            Change::Resume(node) => (node, NodeState::Active),
+        };
+        let others = || self.map.nodes().iter().filter(|info| info.id != node);
+        let enough_hold = state.holds_replicas()
+            || others().filter(|info| info.state.holds_replicas()).count() >= 3;
+        let one_leads =
+            state == NodeState::Active || others().any(|info| info.state == NodeState::Active);
+        if enough_hold && one_leads {
+            self.set_state(node, state);
+        }
+        enough_hold && one_leads
+    }
+
+    /// The final check does not know of these, and would take what they expire for lost.
+    pub fn set_max_ages(&mut self, rules: Vec<MaxAgeRule>) {
+        self.publish(Delta { max_ages: Some(rules), ..self.map.next_delta() });
+    }
+
+    pub(crate) fn revive_dead_nodes(&mut self) {
+        for node in self.nodes_in(NodeState::Dead) {
+            self.set_state(node, NodeState::Active);
+        }
+    }
+
+    pub(crate) fn resume_drained_nodes(&mut self) {
+        for node in self.nodes_in(NodeState::Drained) {
+            self.set_state(node, NodeState::Active);
+        }
+    }
+
+    pub(crate) fn begin_epoch(&mut self) -> Epoch {
+        self.publish(Delta { epoch: self.map.epoch().plus(1), ..self.map.next_delta() });
+        self.map.epoch()
+    }
+
+    fn nodes_in(&self, state: NodeState) -> Vec<NodeId> {
+        self.map.nodes().iter().filter(|info| info.state == state).map(|info| info.id).collect()
+    }
+
+    fn set_state(&mut self, node: NodeId, state: NodeState) {
+        let seat = self.map.node(node).expect("the node has a seat").clone();
+        self.publish(plan(&self.map, vec![NodeInfo { state, ..seat }]));
+    }
+
+    fn publish(&mut self, delta: Delta) {
+        let states: Vec<_> = delta.nodes.iter().map(|info| (info.id, info.state)).collect();
+        trace!(
+            self,
+            Story,
+            "MAP {}: {states:?} {:?} settled {:?}",
+            delta.version,
+            delta.targets,
+            delta.settled
+        );
+        let is_moving = |(shard, _): &(_, _)| !self.map.previous_replicas(*shard).is_empty();
+        self.coverage.hit_if(delta.targets.iter().any(is_moving), Rare::MoveRedirected);
+        Arc::make_mut(&mut self.map).apply(&delta).expect("the delta follows the map");
+        self.spread_map(self.shape.map_delay);
+    }
+
+    pub(crate) fn spread_map(&mut self, longest_delay: Duration) {
+        for node in self.nodes() {
+            self.send_map(node, longest_delay);
+        }
+    }
+
+    pub(crate) fn send_map(&mut self, node: NodeId, longest_delay: Duration) {
+        let delay = self.dice.span(us(100), longest_delay);
+        self.agenda.after(delay, Event::Map(node, self.map.clone()));
+    }
+
+    pub(crate) fn on_map(&mut self, node: NodeId, map: Arc<ClusterMap>) {
+        let machine = &mut self.machines[node];
+        if machine.paused {
+            return self.agenda.after(ms(200), Event::Map(node, map));
+        }
+        if machine.data.map.as_ref().is_none_or(|known| known.version() < map.version()) {
+            machine.data.map = Some(map.clone());
+            if machine.process.is_some() {
+                self.give(node, Input::Map(map))
+            } else {
+                self.boot(node)
+            }
+        }
+    }
+
+    /// Takes leaders' word that their moves are done, and then shuts down the nodes that have left.
+    pub(crate) fn confirm_moves(&mut self) {
+        self.agenda.after(ms(500), Event::ConfirmMoves);
+        let has_arrived = |shard: &_| {
+            let Some(host) = self.leader(*shard).and_then(|node| self.host(node)) else {
+                return false;
+            };
+            let report = host.report();
+            report.map_version >= self.map.moves_version()
+                && report.led.contains(shard)
+                && !report.moving.contains(shard)
+        };
+        let settled: Vec<_> = self.map.moving().filter(has_arrived).collect();
+        if !settled.is_empty() {
+            self.coverage.add(Rare::ShardMoved, settled.len() as u64);
+            self.publish(Delta { settled, ..self.map.next_delta() });
+        }
+        for node in self.nodes_in(NodeState::Leaving) {
+            if self.map.moving().len() == 0 && self.map.shards_on(node).next().is_none() {
+                self.set_state(node, NodeState::Removed);
+                self.machines[node].removed = true;
+                self.end(node, Ending::Exit);
+            }
+        }
+    }
+}

@@ -1,0 +1,271 @@
+//! What a node does around its host: gives it inputs and turns, and carries out what it asks.
+
+use std::time::Duration;
+
+use flotilla_multiraft::{Done, Input, Job, OneCore, Output, Reply, Ticket};
+use flotilla_shard::Lookup;
+use flotilla_types::{BatchNo, Error, Moment, NodeId, Now, ShardId};
+
+use crate::check::Tick;
+use crate::clients::Attempt;
+use crate::coverage::Rare;
+use crate::dice::{ms, us};
+use crate::machine::Ending;
+use crate::sim::{Event, Sim};
+use crate::trace::{Detail, trace};
+
+/// Even a turn that does nothing takes this long, so a host that spins cannot stop the clock.
+const SHORTEST_TURN: Duration = us(20);
+const HOUSEKEEPING_INTERVAL: Duration = ms(100);
+
+pub(crate) enum ProcessEvent {
+    Turn,
+    /// Ten times a second: admission, links, free space, and exiting after SIGTERM.
+    Housekeeping,
+    Request(Attempt),
+    Sync,
+    Synced(BatchNo),
+    Job(Job),
+    Done(Done),
+    /// The next step of one of the engine's own jobs.
+    Background(Box<flotilla_engine::Job>),
+    Lookup {
+        ticket: Ticket,
+        shard: ShardId,
+        lookup: Lookup,
+        confirmed: Tick,
+    },
+}
+
+impl Sim {
+    /// Plans an event for the process that now runs on `node`.
+    pub(crate) fn plan(&mut self, node: NodeId, delay: Duration, event: ProcessEvent) {
+        let boot = self.machines[node].boots;
+        self.agenda.after(delay, Event::Process { node, boot, event });
+    }
+
+    pub(crate) fn on_process_event(&mut self, node: NodeId, boot: u64, event: ProcessEvent) {
+        use ProcessEvent::*;
+        let machine = &mut self.machines[node];
+        let Some(process) = machine.process.as_mut().filter(|_| machine.boots == boot) else {
+            return;
+        };
+        let needs_disk = matches!(event, Sync | Job(_) | Background(_) | Lookup { .. });
+        if machine.paused || (machine.hung_disk && needs_disk) {
+            return process.held.push_back(event);
+        }
+        match event {
+            Turn if process.turn_at <= self.agenda.now() => self.take_turn(node),
+            Turn => {}
+            Housekeeping => self.keep_house(node),
+            Request(attempt) => self.admit(node, attempt),
+            Sync => self.sync(node),
+            Synced(batch) => {
+                if process.host.awaits_sync() {
+                    process.rests_until = process.started;
+                }
+                self.give(node, Input::Synced(batch))
+            }
+            Job(job) => self.run_job(node, job),
+            Done(done) => self.give(node, Input::Done(done)),
+            Background(job) => self.step_background_job(node, job),
+            Lookup { ticket, shard, lookup, confirmed } => {
+                let reply = lookup.run().map(Reply::Answer).unwrap_or_else(|error| {
+                    assert!(self.spoiled_nodes().contains(&node), "an undamaged engine: {error}");
+                    self.fail_read(node, Some(shard), error);
+                    Reply::Failed(Error::NotLeader { leader: None })
+                });
+                self.on_reply(node, ticket, reply, confirmed);
+            }
+        }
+    }
+
+    /// Lets the events that were held happen, in any order: threads wake as they please.
+    pub(crate) fn release_held(&mut self, node: NodeId) {
+        let Some(process) = &mut self.machines[node].process else { return };
+        for event in std::mem::take(&mut process.held) {
+            let in_order = matches!(event, ProcessEvent::Synced(_));
+            let delay = if in_order { Duration::ZERO } else { self.dice.span(us(1), ms(2)) };
+            self.plan(node, delay, event);
+        }
+    }
+
+    pub(crate) fn host_clocks(&mut self, node: NodeId) -> Now {
+        let started = self.machines[node].running().started;
+        self.clocks(node, started)
+    }
+
+    pub(crate) fn give(&mut self, node: NodeId, mut input: Input) {
+        if let Input::Frame { peer, channel, payload } = &mut input {
+            self.note_received(node, *peer, *channel, payload);
+            *payload = self.as_received(node, std::mem::take(payload));
+        }
+        if let Input::Rescue(shard, ..) | Input::StartAfresh(shard, _) = input {
+            self.allow_divergence(shard);
+        }
+        if let Input::KeepLog(shard) = input {
+            self.machines[node].data.orders_to_keep.give(shard);
+        }
+        let now = self.read_beats(node);
+        let before = matches!(input, Input::Done(_)).then(|| self.lenders_checkpoints(node));
+        self.machines[node].running().host.handle(now, input);
+        if before.is_some_and(|before| before < self.lenders_checkpoints(node)) {
+            self.review_orders_to_keep(node);
+        }
+        let when = self.now() + self.dice.span(SHORTEST_TURN, self.shape.turn_time);
+        self.wake(node, when);
+    }
+
+    fn wake(&mut self, node: NodeId, when: Moment) {
+        let process = self.machines[node].running();
+        let when = when.max(process.rests_until);
+        if when < process.turn_at {
+            process.turn_at = when;
+            self.plan(node, when - self.now(), ProcessEvent::Turn);
+        }
+    }
+
+    fn read_beats(&mut self, node: NodeId) -> Now {
+        let now = self.host_clocks(node);
+        let process = self.machines[node].running();
+        process.unread.drain(..).for_each(|beat| process.host.handle(now, beat));
+        now
+    }
+
+    fn take_turn(&mut self, node: NodeId) {
+        let now = self.read_beats(node);
+        let mut out = Output::default();
+        let process = self.machines[node].running();
+        process.host.turn(now, &OneCore, &mut out);
+        process.turns += 1;
+        process.turn_at = Moment::NEVER;
+        process.rests_until = process.started + (process.host.rests_until() - Moment(0));
+        let idle = (process.host.next_turn() - now.moment).clamp(SHORTEST_TURN, ms(60_000));
+        let is_gathering = process.host.takes_requests_at() > now.moment;
+        self.coverage.hit_if(process.host.awaits_sync(), Rare::HeldFrames);
+        self.coverage.hit_if(is_gathering, Rare::Gathering);
+        self.wake(node, self.now() + idle);
+        self.trace.absorb((self.now(), node, out.replies.len(), out.lookups.len(), out.jobs.len()));
+        self.check_turn(node, &out);
+        if let Some(conviction) = out.convicted {
+            self.coverage.hit(Rare::Convicted);
+            return self.begin_new_life(node, conviction);
+        }
+        if out.refill_due {
+            return self.on_refill_due(node);
+        }
+        if out.healed {
+            self.on_healed(node);
+        }
+        self.count(node);
+        if self.trace.detail >= Detail::Story {
+            self.trace_replicas(node);
+        }
+
+        if out.neighbours_changed {
+            self.dial(node);
+        }
+        for frame in out.frames {
+            self.send_frame(node, frame);
+        }
+        if let Some((no, parts)) = out.batch {
+            self.append(node, no, parts);
+        }
+        self.start_sync(node);
+        if let Some(release) = out.release {
+            self.check_cap(node, release.lifts_cap);
+            self.machines[node].running().log.release(release);
+        }
+        for job in out.jobs {
+            self.start_job(node, job);
+        }
+        for (ticket, shard, lookup) in out.lookups {
+            self.coverage.hit(Rare::ColdRead);
+            let confirmed = self.history.tick(self.now());
+            if let Err(limit) = self.machines[node].running().front_end.look_up(ticket.tag) {
+                self.on_reply(node, ticket, Reply::Failed(Error::Overloaded(limit)), confirmed);
+                continue;
+            }
+            let longest = self.slow_read_time(node).unwrap_or(self.shape.job_time);
+            let delay = self.dice.span(us(10), longest);
+            self.plan(node, delay, ProcessEvent::Lookup { ticket, shard, lookup, confirmed });
+        }
+        for (ticket, reply) in out.replies {
+            let ended = self.history.tick(self.now());
+            self.on_reply(node, ticket, reply, ended);
+        }
+    }
+
+    fn count(&mut self, node: NodeId) {
+        let process = self.machines[node].running();
+        let new = process.host.counters();
+        let old = std::mem::replace(&mut process.counters, new);
+        assert_eq!(new.bad_frames, 0, "node {node} could not decode a frame that a peer made");
+        if new.elections > old.elections {
+            trace!(self, Story, "n{node} wins {} elections", new.elections - old.elections);
+        }
+        self.coverage.add(Rare::Election, new.elections - old.elections);
+        self.coverage.add(Rare::FastWrite, new.fast_writes - old.fast_writes);
+        self.coverage.add(Rare::FastRead, new.fast_reads - old.fast_reads);
+        self.coverage
+            .add(Rare::OrdinaryRead, (new.reads - new.fast_reads) - (old.reads - old.fast_reads));
+        self.coverage.add(Rare::Exception, new.exceptions - old.exceptions);
+        self.coverage.add(Rare::Scrubbed, new.scrubs - old.scrubs);
+        self.coverage.add(Rare::ScrubMismatch, new.scrub_mismatches - old.scrub_mismatches);
+        assert!(
+            new.scrub_mismatches == 0 || self.machines.iter().any(|it| it.garbled.is_some()),
+            "node {node} found that a shard's replicas differ"
+        );
+        self.coverage.add(Rare::Transfer, new.transfers - old.transfers);
+        self.coverage.add(Rare::Checkpoint, new.checkpoints - old.checkpoints);
+        self.coverage.add(Rare::Rebased, new.rebases - old.rebases);
+        self.coverage.add(Rare::GapFilled, new.gaps_filled - old.gaps_filled);
+        self.coverage
+            .add(Rare::SnapshotInstalled, new.snapshots_installed - old.snapshots_installed);
+        self.coverage
+            .hit_if(new.catch_up_bytes_received > old.catch_up_bytes_received, Rare::CatchUp);
+    }
+
+    fn keep_house(&mut self, node: NodeId) {
+        let (now, storage) = (self.now(), self.storage(node));
+        let process = self.machines[node].running();
+        if process.retire_by.is_some_and(|limit| now >= limit || process.counters.leaders == 0) {
+            return self.end(node, Ending::Exit);
+        }
+        process.front_end.adapt(HOUSEKEEPING_INTERVAL, process.host.map());
+        if (now - process.started).subsec_millis() < 100 {
+            self.give(node, Input::CpuUsed { share: self.shape.cpu_share, host_share: 0.0 });
+            self.give(node, Input::Storage(storage));
+            self.start_background_jobs(node);
+        }
+        self.time_out_links(node);
+        self.dial(node);
+        self.plan(node, HOUSEKEEPING_INTERVAL, ProcessEvent::Housekeeping);
+    }
+
+    fn trace_replicas(&mut self, node: NodeId) {
+        for shard in self.map.shards() {
+            let report = self.machines[node].running().host.shard_report(shard);
+            let view = report.as_ref().map(|report| {
+                let ids = |nodes: &[NodeId]| nodes.iter().map(|node| node.0).collect::<Vec<_>>();
+                let leader = report.leader.map(|node| node.0);
+                let voters = ids(&report.voters);
+                let learners = ids(&report.learners);
+                format!(
+                    "term {} leader {leader:?} voters {voters:?} learners {learners:?}",
+                    report.term
+                )
+            });
+            if self.trace.views.insert((node, shard), view.clone()).flatten() != view {
+                let log =
+                    report.map(|report| (report.applied, report.committed, report.last_index));
+                trace!(
+                    self,
+                    Story,
+                    "n{node} s{shard}: {} log {log:?}",
+                    view.as_deref().unwrap_or("gone")
+                );
+            }
+        }
+    }
+}

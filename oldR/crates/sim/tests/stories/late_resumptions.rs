@@ -1,0 +1,120 @@
+//! The faults after which large clusters of real nodes have resumed late, retold with few shards.
+
+use std::time::Duration;
+
+use flotilla_known_issue::known_issue;
+use flotilla_sim::{Fault, Rare, Shape, Sim, ms, secs};
+use flotilla_types::NodeId;
+
+use crate::{ROOM, cast, tell};
+
+/// How long a node that leads 40,000 shards waits before a rebase.
+const PATIENCE: Duration = secs(2);
+/// What 20,000 elections took on two cores. The simulator charges nothing for work.
+const ELECTIONS: Duration = ms(2600);
+
+fn shape() -> Shape {
+    Shape::plain(3, 12).with_checkpoints_of(1 << 20)
+}
+
+fn write_to_every_shard_within(sim: &mut Sim, limit: Duration) {
+    let shards: Vec<_> = sim.map().shards().collect();
+    let mut writes: Vec<_> =
+        shards.into_iter().map(|it| (it, sim.new_append(it, vec![7; 2000]))).collect();
+    let in_time = sim.run_until(ms(50), limit, |sim| {
+        writes.retain(|(_, write)| !sim.is_acknowledged(*write));
+        for &(shard, write) in &writes {
+            sim.leader(shard).into_iter().for_each(|leader| sim.send_to(leader, write));
+        }
+        writes.is_empty()
+    });
+    assert!(in_time, "{} shards took no write in time", writes.len());
+}
+
+/// `node` misses writes to every shard, and has been back for a second without catching up.
+fn leave_behind(sim: &mut Sim, node: NodeId) {
+    sim.inject(Fault::SlowCatchUp(node, secs(10_000)));
+    let absence = sim.inject(Fault::PowerLoss(node));
+    (0..5).for_each(|_| write_to_every_shard_within(sim, secs(5)));
+    sim.heal(&absence);
+    sim.run_for(secs(1));
+}
+
+fn lose_a_node_as_another_returns(patience: Duration, elections: Duration) {
+    let mut shape = shape();
+    shape.config.log_only_after = patience;
+    let silence = shape.config.suspect_after;
+    tell(shape, |sim| {
+        let [lost, survivor, behind] = cast(sim, ROOM);
+        leave_behind(sim, behind);
+        sim.inject(Fault::PowerLoss(lost));
+        sim.run_for(silence);
+        let busy = sim.inject(Fault::Pause(survivor));
+        sim.run_for(elections);
+        sim.heal(&busy);
+        write_to_every_shard_within(sim, secs(5) - silence - elections);
+        assert!(sim.coverage().count(Rare::Rebased) > 0);
+    });
+}
+
+#[test]
+fn a_survivor_that_is_either_patient_or_busy_stands_in_when_a_second_node_loses_power() {
+    lose_a_node_as_another_returns(PATIENCE, Duration::ZERO);
+    lose_a_node_as_another_returns(shape().config.log_only_after, ELECTIONS);
+}
+
+/// Its wait for the catch-up begins only once it has won the election.
+#[test]
+#[known_issue("A large node that has just returned is slow to stand in")]
+fn so_does_one_that_is_both() {
+    lose_a_node_as_another_returns(PATIENCE, ELECTIONS);
+}
+
+#[test]
+fn writes_resume_after_a_power_loss_on_all_whichever_node_stays_away_beside_a_log_only_voter() {
+    for away in [0, 2] {
+        tell(shape(), |sim| {
+            let nodes @ [lost, _, behind] = cast(sim, ROOM);
+            leave_behind(sim, behind);
+            let loss = sim.inject(Fault::PowerLoss(lost));
+            write_to_every_shard_within(sim, secs(5));
+            assert!(sim.coverage().count(Rare::Rebased) > 0);
+            sim.heal(&loss);
+
+            let losses = nodes.map(|node| sim.inject(Fault::PowerLoss(node)));
+            (0..3).filter(|it| *it != away).for_each(|it| sim.heal(&losses[it]));
+            write_to_every_shard_within(sim, secs(5));
+        });
+    }
+}
+
+/// The survivor and one that is behind return after a power loss on all, and take `start` to recover.
+fn all_lose_power_with_one_behind(start: Duration, sync: Duration) {
+    tell(shape(), |sim| {
+        let [away, survivor, behind] = cast(sim, ROOM);
+        sim.inject(Fault::SlowCatchUp(behind, secs(10_000)));
+        let absence = sim.inject(Fault::PowerLoss(behind));
+        (0..5).for_each(|_| write_to_every_shard_within(sim, secs(5)));
+        sim.run_for(secs(2));
+        sim.inject(Fault::PowerLoss(away));
+        let loss = sim.inject(Fault::PowerLoss(survivor));
+        sim.inject(Fault::SlowDisk(survivor, sync));
+        sim.inject(Fault::SlowDisk(behind, sync));
+        sim.run_for(start);
+        [absence, loss].iter().for_each(|fault| sim.heal(fault));
+        write_to_every_shard_within(sim, secs(5) - start);
+        assert!(sim.coverage().count(Rare::Rebased) > 0);
+    });
+}
+
+#[test]
+fn writes_resume_after_a_power_loss_on_all_though_one_is_behind_and_another_stays_away() {
+    all_lose_power_with_one_behind(secs(1), ms(100));
+}
+
+/// The start, the gate, an election and the wait for a rebase come one after another.
+#[test]
+#[known_issue("A restart of every node uses most of the 5 s")]
+fn so_they_do_on_slower_disks() {
+    all_lose_power_with_one_behind(secs(1), ms(700));
+}

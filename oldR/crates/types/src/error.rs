@@ -1,0 +1,64 @@
+//! Why a request did not succeed.
+
+use crate::{Limit, NodeId};
+
+/// Each error says that this attempt was not applied, or that its outcome is unknown.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error("not applied: this node does not lead the shard")]
+    NotLeader { leader: Option<NodeId> },
+    #[error("not applied: no majority of the shard's replicas can be reached")]
+    NoQuorum,
+    #[error("not applied: overloaded, at the {0}; retry after a pause")]
+    Overloaded(Limit),
+    #[error("not applied: the disk is nearly full; delete or trim data, or add space")]
+    DiskFull,
+    #[error("not applied: the deadline passed before the request could run")]
+    DeadlinePassed,
+    #[error("not applied: the request id is from the future; check the client's clock")]
+    FutureRequestId,
+    #[error("not applied: {0}")]
+    Invalid(String),
+    /// `guard` counts from 0. `version` is the key's, or the position of the log's last record.
+    #[error("not applied: guard {guard} failed")]
+    GuardFailed { guard: u32, version: Option<u64> },
+    #[error("not applied: the key's value is not a 64-bit decimal integer")]
+    NotACounter,
+    #[error("not applied: the counter would overflow")]
+    CounterOverflow,
+    #[error("not applied: the log has no record to erase at that position")]
+    NoSuchRecord,
+    #[error("not applied: the cluster needs TLS, and a token or client certificate that it knows")]
+    Unauthenticated,
+    #[error("not applied: permission denied; the user's role or prefixes do not allow this")]
+    Denied,
+    #[error("outcome unknown: the write was interrupted; retry with the same request id")]
+    Interrupted,
+    #[error("outcome unknown: the request id is too old for the shard to remember")]
+    ExpiredRequestId,
+    /// Made only by a client. `tried` gives each address, and what went wrong there.
+    #[error("{}: cannot reach {tried}", if *in_doubt { "outcome unknown" } else { "not applied" })]
+    Unreachable { tried: Box<str>, in_doubt: bool },
+}
+
+impl Error {
+    /// Whether the write may have taken effect.
+    pub fn is_outcome_unknown(&self) -> bool {
+        use Error::*;
+        matches!(self, Interrupted | ExpiredRequestId | Unreachable { in_doubt: true, .. })
+    }
+
+    /// Whether the same request, sent again soon or elsewhere, may get a different answer.
+    pub fn is_retryable(&self) -> bool {
+        use Error::*;
+        matches!(
+            self,
+            NotLeader { .. }
+                | NoQuorum
+                | Overloaded(_)
+                | DeadlinePassed
+                | Interrupted
+                | Unreachable { .. }
+        )
+    }
+}

@@ -1,0 +1,250 @@
+//! Finds out what the log holds, and clears away what a crash left half done.
+//!
+//! Nothing is changed until the whole log has been judged sound, and nothing that holds a needed
+//! batch is changed at all, so recovery may itself be interrupted anywhere. It reads the segments
+//! from the first needed batch on, and only the start of older ones.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use flotilla_disk::{Disk, PAGE_BYTES};
+use flotilla_types::BatchNo;
+
+use crate::cursor::{Cursor, Group, Scan};
+use crate::format::{GroupBuilder, PAGE};
+use crate::parity::{PAST_SLOTS, Rebuilt};
+use crate::pool::{Shelf, Used};
+use crate::segment::{self, DRAFT, Segment};
+use crate::{DIRECTORY, Damage, OpenError, Options, parity};
+
+/// The log up to, but without, its last intact group, which the caller must write again.
+pub struct Recovered {
+    pub shelf: Shelf,
+    pub tail: Group,
+    /// Where writing may resume, in the tail's segment.
+    pub offset: u64,
+    /// Whether parity may go to the slots of that segment.
+    pub has_slots: bool,
+    pub replayed_bytes: u64,
+}
+
+pub fn recover(
+    disk: &dyn Disk,
+    options: &Options,
+    from: BatchNo,
+    must_reach: BatchNo,
+    mut replay: impl FnMut(BatchNo, Bytes),
+) -> Result<Recovered, OpenError> {
+    if from == BatchNo(1)
+        && must_reach == BatchNo(0)
+        && !disk.list("")?.iter().any(|name| name == DIRECTORY)
+    {
+        create(disk, options)?;
+    }
+    let mut survey = Survey::take(disk)?;
+    let Some(start) = survey.used.iter().rposition(|used| used.first <= from) else {
+        return Err(survey.breach.unwrap_or(Damage::Lacks(from)).into());
+    };
+    let end = survey.walk(start, from, |no, batch| {
+        if no >= from {
+            replay(no, batch);
+        }
+    })?;
+    if end.next <= must_reach || end.next < from {
+        return Err(Damage::Lacks(end.next).into());
+    }
+
+    for leftover in &survey.leftovers {
+        disk.remove(leftover)?;
+    }
+    // The names that we saw may be only in the kernel's memory, like the tail.
+    disk.sync_dir(DIRECTORY)?;
+    disk.sync_dir("")?;
+    for torn in &end.torn {
+        // Were its header left, later writes that happened to match could make it whole.
+        torn.segment.file.write_at(torn.offset, &[0; PAGE_BYTES])?;
+        torn.segment.file.sync()?;
+    }
+    let shelf = Shelf {
+        used: survey.used.into(),
+        spares: survey.spares.into(),
+        synced: BatchNo(end.tail.header.first.0 - 1),
+        needed: from,
+        ..Shelf::default()
+    };
+    // The parity is part of the only copy of a tail that was rebuilt.
+    let offset = end.tail.end().max(end.rebuilt_from.map_or(0, |parity| parity + PAGE));
+    let has_slots = parity::has_slots(&end.tail)?;
+    Ok(Recovered { shelf, tail: end.tail, offset, has_slots, replayed_bytes: end.visited_bytes })
+}
+
+/// Builds an empty log aside and then renames it, so that a log is never there in part.
+fn create(disk: &dyn Disk, options: &Options) -> io::Result<()> {
+    let dir = format!("{DIRECTORY}.new");
+    disk.create_dir(&dir)?;
+    let first = Segment::create(disk, &dir, 1, options.smallest_segment(), 0, || true)?;
+    Segment::create(disk, &dir, 2, options.smallest_segment(), 0, || true)?;
+    let offset = first.header.first_offset();
+    let seed = first.header.seed(offset);
+    first.file.write_at(offset, GroupBuilder::new().finish(BatchNo(1), seed, 0))?;
+    first.file.sync()?;
+    disk.rename(&dir, DIRECTORY)
+}
+
+/// The newest unbroken run of segments.
+#[derive(Default)]
+pub struct Survey {
+    pub used: Vec<Used>,
+    pub spares: Vec<(Arc<Segment>, u64)>,
+    /// What ends the run at its old end, if there are older files.
+    pub breach: Option<Damage>,
+    /// Those older files, and any draft.
+    leftovers: Vec<String>,
+}
+
+pub struct End {
+    /// The last group that is intact, or could be rebuilt.
+    pub tail: Group,
+    /// The offset of its parity, if it had to be.
+    pub rebuilt_from: Option<u64>,
+    /// What follows it.
+    pub torn: Vec<Group>,
+    /// The first batch that the log does not hold.
+    pub next: BatchNo,
+    /// The size of the groups that hold batches from `from` on.
+    pub visited_bytes: u64,
+}
+
+impl Survey {
+    pub fn take(disk: &dyn Disk) -> Result<Survey, OpenError> {
+        let names = match disk.list(DIRECTORY) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                return Err(Damage::Missing(DIRECTORY.into()).into());
+            }
+            names => names?,
+        };
+        let mut survey = Survey::default();
+        if names.iter().any(|name| name == DRAFT) {
+            survey.leftovers.push(format!("{DIRECTORY}/{DRAFT}"));
+        }
+        let mut successor = None;
+        for sequence in names.iter().rev().filter_map(|name| segment::sequence_of(name)) {
+            if survey.breach.is_none() {
+                match survey.add_older(disk, sequence, successor.replace(sequence)) {
+                    Err(OpenError::Damaged(damage)) => survey.breach = Some(damage),
+                    other => other?,
+                }
+            }
+            if survey.breach.is_some() {
+                survey.leftovers.push(segment::path(sequence));
+            }
+        }
+        survey.used.reverse();
+        survey.spares.reverse();
+        Ok(survey)
+    }
+
+    fn add_older(
+        &mut self,
+        disk: &dyn Disk,
+        sequence: u64,
+        successor: Option<u64>,
+    ) -> Result<(), OpenError> {
+        let successor_missing = || Damage::Missing(segment::path(sequence + 1)).into();
+        if successor.is_some_and(|successor| successor != sequence + 1) {
+            return Err(successor_missing());
+        }
+        let (segment, bytes) = Segment::open(disk, sequence)?;
+        let segment = Arc::new(segment);
+        let mut scan = Scan::new(segment.clone(), PAGE)?;
+        let mut first = None;
+        while first.is_none()
+            && let Some(group) = scan.next_group()?
+        {
+            if successor.is_none() {
+                return Err(successor_missing());
+            }
+            first = group.batches.map(|_| group.header.first);
+        }
+        // A segment is empty between two others if its only group was lost and written again.
+        match first.or(self.used.last().map(|newer| newer.first)) {
+            Some(first) => self.used.push(Used { segment, first, bytes }),
+            None => self.spares.push((segment, bytes)),
+        }
+        Ok(())
+    }
+
+    /// Visits every batch from `used[start]` on, and searches all that follows for later groups.
+    /// Damage to batches before `from` is passed over.
+    pub fn walk(
+        &mut self,
+        start: usize,
+        from: BatchNo,
+        mut visit: impl FnMut(BatchNo, Bytes),
+    ) -> Result<End, OpenError> {
+        let used = self.used[start..].iter().map(|used| &used.segment);
+        let segments = used.chain(self.spares.iter().map(|(spare, _)| spare)).cloned().collect();
+        let mut cursor = Cursor::new(segments, PAGE, self.used[start].first, from)?;
+        let (mut tail, mut torn, mut visited_bytes) = (None, Vec::new(), 0);
+        while let Some(group) = cursor.advance(&mut visit)? {
+            if let Some(batches) = &group.batches {
+                if !batches.is_empty() && group.header.first.0 + batches.len() as u64 > from.0 {
+                    visited_bytes += group.end() - group.offset;
+                }
+                tail = Some(group);
+                torn.clear();
+            } else {
+                torn.push(group);
+            }
+        }
+        let mut next = cursor.expected;
+        let mut tail = tail.ok_or(Damage::Lacks(next))?;
+        let rebuilt = self.rebuild_after(&tail, next)?;
+        let rebuilt_from = rebuilt.as_ref().map(|rebuilt| rebuilt.parity);
+        if let Some(Rebuilt { group: rebuilt, .. }) = rebuilt {
+            for batch in rebuilt.batches.iter().flatten() {
+                visit(next, batch.clone());
+                next = next.next();
+            }
+            visited_bytes += rebuilt.end() - rebuilt.offset;
+            // Until it has been written again, it is the only copy.
+            torn.retain(|torn| torn.seed() != rebuilt.seed());
+            tail = rebuilt;
+        }
+        // Writing resumes behind the tail, so the damage that was passed over must lie before it.
+        let resumes = BatchNo(tail.header.first.0 + tail.batches.iter().flatten().count() as u64);
+        if resumes < next {
+            let (segment, offset) = (tail.segment.path(), tail.end());
+            return Err(Damage::Unreadable { batch: resumes, segment, offset }.into());
+        }
+        // A torn write may have spoilt its own header, and any parity that lay there.
+        for group in torn.iter().filter(|group| group.header.first == next) {
+            let later = parity::rebuild(&group.segment, group.end(), group)?.map(|it| it.group);
+            if let Some(later) = later.filter(|later| later.header.first > next) {
+                let (segment, offset) = (later.segment.path(), later.offset);
+                return Err(Damage::Unreadable { batch: next, segment, offset }.into());
+            }
+        }
+        Ok(End { tail, rebuilt_from, torn, next, visited_bytes })
+    }
+
+    /// The group that follows `tail` with batch `next`, if only one of its pages is bad. It lies
+    /// right behind, or else begins the first spare, which is then in use.
+    fn rebuild_after(&mut self, tail: &Group, next: BatchNo) -> io::Result<Option<Rebuilt>> {
+        let rebuild = |segment, offset| {
+            let rebuilt = parity::rebuild(segment, offset, tail)?;
+            io::Result::Ok(rebuilt.filter(|it| it.group.header.first == next))
+        };
+        if let Some(rebuilt) = rebuild(&tail.segment, tail.end())? {
+            return Ok(Some(rebuilt));
+        }
+        let [(spare, _), _successor, ..] = &self.spares[..] else { return Ok(None) };
+        let Some(rebuilt) = rebuild(spare, PAST_SLOTS)?.or(rebuild(spare, PAGE)?) else {
+            return Ok(None);
+        };
+        let (segment, bytes) = self.spares.remove(0);
+        self.used.push(Used { segment, first: next, bytes });
+        Ok(Some(rebuilt))
+    }
+}

@@ -1,0 +1,89 @@
+package main
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"flotilla/faults/check"
+	"flotilla/faults/history"
+)
+
+const (
+	recordFile = "history.jsonl.gz"
+	fewOfEach  = 3 // Violations printed for each promise, and rooms drawn.
+)
+
+// judge checks a record, prints the verdict, and leaves a report and pictures in dir.
+func judge(record *history.Record, options check.Options, dir string) (*check.Verdict, error) {
+	verdict := check.All(record, options)
+	summarize(os.Stdout, record, verdict, fewOfEach)
+	if !verdict.Passed() {
+		fmt.Printf("  NOT PASSED: the evidence is in %s\n", dir)
+	}
+
+	var errs []error
+	write := func(name string, fill func(io.Writer) error) {
+		var contents bytes.Buffer
+		errs = append(errs, fill(&contents), os.WriteFile(filepath.Join(dir, name), contents.Bytes(), 0o644))
+	}
+	write("report.txt", func(w io.Writer) error { summarize(w, record, verdict, 1000); return nil })
+	write("timeline.html", func(w io.Writer) error { return check.DrawTimeline(w, record, verdict) })
+	for _, room := range roomsToDraw(verdict) {
+		write(room+".html", func(w io.Writer) error { return check.DrawRoom(w, record, room, options.SearchTime) })
+	}
+	return verdict, errors.Join(errs...)
+}
+
+func roomsToDraw(verdict *check.Verdict) (rooms []string) {
+	for _, v := range verdict.Violations {
+		if v.Room != "" && len(rooms) < fewOfEach && !slices.Contains(rooms, v.Room) {
+			rooms = append(rooms, v.Room)
+		}
+	}
+	return rooms
+}
+
+func summarize(w io.Writer, record *history.Record, verdict *check.Verdict, most int) {
+	outcomes := map[history.Outcome]int{}
+	retried, followed := 0, 0
+	for _, op := range record.Operations {
+		retried += min(1, len(op.Attempts)-1)
+		for _, attempt := range op.Attempts {
+			outcomes[attempt.Outcome]++
+		}
+	}
+	for _, follow := range record.Follows {
+		for _, reply := range follow.Replies {
+			followed += len(reply.Records)
+		}
+	}
+	fmt.Fprintf(w, "  %d operations checked in %v from %s UTC; %d were retried; %d records followed; %d probes\n",
+		verdict.Checked, record.Ended.Sub(record.Began).Round(time.Second), record.Began.UTC().Format("15:04:05.000"),
+		retried, followed, len(record.Probes))
+	fmt.Fprintf(w, "  attempts: %d done, %d rejected, %d not applied, %d unknown\n",
+		outcomes[history.Done], outcomes[history.Rejected], outcomes[history.NotApplied], outcomes[history.Unknown])
+	if len(verdict.Stalls) > 0 {
+		stall := verdict.Stalls[0]
+		fmt.Fprintf(w, "  longest stall, with or without a majority: %v, in shard %d from %.1fs\n",
+			stall.Length().Round(time.Millisecond), stall.Shard, stall.From.Seconds())
+	}
+
+	counts := map[check.Promise]int{}
+	for _, v := range verdict.Violations {
+		if counts[v.Promise]++; counts[v.Promise] <= most {
+			fmt.Fprintln(w, "  VIOLATION", v)
+		}
+	}
+	if len(counts) > 0 {
+		fmt.Fprintln(w, "  violations in all:", counts)
+	}
+	if n := len(verdict.Undecided); n > 0 {
+		fmt.Fprintf(w, "  UNDECIDED: %d rooms, such as %v\n", n, verdict.Undecided[:min(n, most)])
+	}
+}

@@ -1,0 +1,147 @@
+// Package load is the workload: busy short-lived rooms, an auditor of old ones, retries that come
+// twice or late, and a probe for every shard.
+//
+// A room is retired after a few hundred operations, or sooner once a few outcomes are unknown.
+// That keeps each search for a linearization small, however long the run.
+package load
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"flotilla/faults/client"
+	"flotilla/faults/history"
+)
+
+// Options size the load.
+type Options struct {
+	Rooms         int           // Busy at once.
+	Rate          int           // Operations a second, at most.
+	ProbeInterval time.Duration // For each shard.
+	Bulky         bool          // Larger values, so that the nodes have much to merge.
+	// Probes keep a shard busy. With this, at least seven in eight get none, and so are mostly idle when a fault strikes.
+	LetShardsIdle bool
+}
+
+// A Load is a running workload.
+type Load struct {
+	*client.Client
+	options Options
+	prefix  string // Keeps this run's rooms apart from any other's.
+
+	stopRooms, releaseRetries, abandonRetries, stopProbes context.CancelFunc
+	roomsRun, retriesWait, retriesRun                     context.Context
+	rooms, retries, probes                                sync.WaitGroup
+
+	served  []atomic.Int64 // For each shard, when the newest acknowledged probe was sent.
+	opened  atomic.Int64
+	ids     sharedIDs
+	mu      sync.Mutex
+	retired []string
+}
+
+// Start loads the cluster until Stop.
+func Start(c *client.Client, options Options) *Load {
+	l := &Load{Client: c, options: options, served: make([]atomic.Int64, c.Shards())}
+	l.prefix = fmt.Sprintf("%08x", rand.Uint32())
+	l.roomsRun, l.stopRooms = context.WithCancel(context.Background())
+	l.retriesWait, l.releaseRetries = context.WithCancel(context.Background())
+	l.retriesRun, l.abandonRetries = context.WithCancel(context.Background())
+	l.startProbes()
+	for range options.Rooms {
+		l.rooms.Go(func() {
+			for l.roomsRun.Err() == nil {
+				l.runRoom(fmt.Sprintf("%s-room-%d", l.prefix, l.opened.Add(1)))
+			}
+		})
+	}
+	l.rooms.Go(l.auditAtRandom)
+	return l
+}
+
+// Stop ends the workload, sends the retries that are still held back, and reads every room back.
+// It gives the cluster `patience` for each answer.
+func (l *Load) Stop(patience time.Duration) {
+	l.stopRooms()
+	l.rooms.Wait()
+	l.releaseRetries()
+	defer time.AfterFunc(patience, l.abandonRetries).Stop()
+	l.retries.Wait()
+	l.auditAll(patience)
+	l.stopProbes()
+	l.probes.Wait()
+}
+
+// anyTarget is a plain call to any node, or a call on the stream to the likely leader.
+func (l *Load) anyTarget(shard uint32) client.Target {
+	if rand.IntN(3) == 0 {
+		return client.Target{Node: l.AnyNode()}
+	}
+	return client.Target{Node: l.Leader(shard), Streamed: true}
+}
+
+func (l *Load) auditAtRandom() {
+	for sleep(l.roomsRun, 20*time.Millisecond) {
+		l.mu.Lock()
+		retired := l.retired
+		l.mu.Unlock()
+		// A room is audited a few times on average, while there are few as when there are many.
+		if i := rand.IntN(len(retired) + 100); i < len(retired) {
+			l.audit(retired[i], 0)
+		}
+	}
+}
+
+func (l *Load) auditAll(patience time.Duration) {
+	var (
+		auditors sync.WaitGroup
+		next     atomic.Int64
+		failed   atomic.Bool
+	)
+	for range 2 * l.options.Rooms {
+		auditors.Go(func() {
+			for i := next.Add(1) - 1; int(i) < len(l.retired) && !failed.Load(); i = next.Add(1) - 1 {
+				if room := l.retired[i]; !l.audit(room, patience) && !failed.Swap(true) {
+					l.Lapse(fmt.Sprintf("%s in shard %d could not be read back within %v", room, l.ShardOf(room), patience))
+				}
+			}
+		})
+	}
+	auditors.Wait()
+}
+
+// audit reads all of a room, and reports whether it could.
+func (l *Load) audit(room string, patience time.Duration) bool {
+	requests := []history.Request{{Room: room, Kind: history.Scan}}
+	for _, log := range logs {
+		requests = append(requests, history.Request{Room: room, Kind: history.Read, Name: log, Forward: true})
+	}
+	for _, request := range requests {
+		deadline := time.Now().Add(patience)
+		for {
+			op := l.Begin(clientsPerRoom, request)
+			if l.Attempt(op, l.anyTarget(op.Shard), time.Second).Outcome == history.Done {
+				break
+			}
+			if time.Now().After(deadline) {
+				return false
+			}
+			time.Sleep(50 * time.Millisecond)
+		}
+	}
+	return true
+}
+
+// sleep reports whether it slept the whole time.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return ctx.Err() == nil
+	}
+}
