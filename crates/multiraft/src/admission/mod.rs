@@ -187,7 +187,7 @@ impl Account {
     /// Whether a write with this id has probably been taken already, so that this attempt may do
     /// without such room. Only a few attempts at each may.
     pub fn let_retry_pass(&self, id: RequestId) -> bool {
-        self.node.taken_ids.use_pass(id)
+        ({ static K: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("NOPASS").map_or(0, |v| v.parse().unwrap())); *K }) == 0 && self.node.taken_ids.use_pass(id)
     }
 
     /// For a unary write of which only the headers have come. It must still be [admitted](Self::admit).

@@ -53,7 +53,7 @@ impl WaitLimit {
     /// `None` if there is no limit for a write with that timeout.
     #[inline]
     pub fn most_in_flight(&self, timeout: Duration) -> Option<usize> {
-        (timeout < self.on_below()).then(|| {
+        (({ static K: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("NOWAIT").map_or(0, |v| v.parse().unwrap())); *K }) == 0 && timeout < self.on_below()).then(|| {
             let Pace { per_s, unqueued, least, share_of_timeout } =
                 *self.pace.lock().expect("nothing panics under it");
             let wait = timeout

@@ -46,6 +46,7 @@ impl Replica {
     pub fn take_retry(&mut self, request: &Request, env: &Env, out: &mut Outbox) -> bool {
         let Operation::Write(command) = &request.operation else { return false };
         let Some(id) = command.id() else { return false };
+        if ({ static K: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("NOMEM").map_or(0, |v| v.parse().unwrap())); *K }) > 0 { return false; }
         let was_seen = out.last_writes.insert(id, command.fingerprint());
         let is_fresh = (env.wall - FRESH..env.wall + FRESH).contains(&id.time());
         // An idle shard has not noticed that an id has expired, and its next entry will.
