@@ -1,6 +1,6 @@
 package flotilla
 
-// A call's life, which docs/using/api.md describes. Everything here but do runs under the client's lock.
+// A call's life, which docs/using/writing-a-client.md describes. Everything here but do runs under the client's lock.
 //
 //	do ──► queued ──► sent ──► done
 //	        ▲ ▲ ▲     │ │ │

@@ -60,7 +60,7 @@ func (e *GuardError) Unwrap() error { return ErrGuardFailed }
 
 // OverloadedError gives the details of [ErrOverloaded].
 type OverloadedError struct {
-	Limit string // What was full, as named in docs/using/api.md: "requests", say.
+	Limit string // What was full, as named in docs/using/overload.md: "requests", say.
 }
 
 func (e *OverloadedError) Error() string { return fmt.Sprintf("overloaded, at the limit %q", e.Limit) }

@@ -40,7 +40,7 @@ class GuardFailed(Error):
 
 
 class Overloaded(Error):
-    """`limit` is what was full, as named in docs/using/api.md: "requests", say."""
+    """`limit` is what was full, as named in docs/using/overload.md: "requests", say."""
 
     def __init__(self, limit: str, where: str = ""):
         super().__init__("OVERLOADED", joined(f"at the limit `{limit}`", where))
