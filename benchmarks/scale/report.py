@@ -62,26 +62,27 @@ def describe_nodes(files, began, ended):
     rates, memory = [], []
     for file in files:
         lines = (json.loads(line) for line in open(file) if line.endswith("}\n"))
-        samples = [sample for sample in lines if began <= sample["unix_s"] <= ended and "writes_total" in sample]
-        writes = [sample["writes_total"] for sample in samples]
+        samples = [sample | sample["metrics"] for sample in lines if began <= sample["time"] <= ended and sample["metrics"]]
+        writes = [sample.get("writes", 0) for sample in samples]
         if len(samples) > 1 and writes == sorted(writes):
             first, last = samples[0], samples[-1]
-            rates.append({name: (last[name] - first[name]) / (last["unix_s"] - first["unix_s"]) for name in first})
-            memory.append(max(sample["process_resident_memory_bytes"] for sample in samples) / 1e6)
+            names = [*last["metrics"], "cpu_s", "cores_busy_s"]
+            rates.append({name: (last[name] - first.get(name, 0)) / (last["time"] - first["time"]) for name in names})
+            memory.append(max(sample["resident_bytes"] for sample in samples) / 1e6)
 
     def total(name):
-        return sum(rate[name] for rate in rates)
+        return sum(rate.get(name, 0) for rate in rates)
 
-    writes = total("writes_total")
-    for label, name in ("process", "process_cpu_seconds_total"), ("machine", "machine_cpu_seconds"):
+    writes = total("writes")
+    for label, name in ("process", "cpu_s"), ("machine, stolen time included", "cores_busy_s"):
         cores = [rate[name] for rate in rates]
         print(f"{label}: {statistics.median(cores):.2f} cores on the median node, {max(cores):.2f} at most,",
               f"{1e6 * total(name) / writes:.0f} us a write")
-    stolen = [rate["machine_stolen_seconds"] for rate in rates]
-    print(f"stolen by the host: {statistics.median(stolen):.2f} cores on the median node, {max(stolen):.2f} at most")
-    print(f"a write: {total('frames_sent_total') / writes:.3f} frames, {total('fsyncs_total') / writes:.3f} fsyncs",
-          f"of {1e3 * total('fsync_seconds_sum') / total('fsyncs_total'):.2f} ms")
-    print(f"{len(rates)} nodes, at most {max(memory):.0f} MB, {total('elections_total') * (ended - began):.0f} elections")
+    print(f"a write: {total('frames_sent') / writes:.3f} frames, {total('fsyncs') / writes:.3f} fsyncs",
+          f"of {1e3 * total('fsync_seconds_sum') / total('fsyncs'):.2f} ms")
+    print(f"{len(rates)} nodes, at most {max(memory):.0f} MB, {total('elections') * (ended - began):.0f} elections")
+    refusals = {name for rate in rates for name in rate if name.startswith("refusals") and rate[name]}
+    print("refused each second:", {name: round(total(name)) for name in sorted(refusals)})
 
 
 def chart(seconds, title):
@@ -126,7 +127,7 @@ def chart(seconds, title):
 
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
 parser.add_argument("generators", type=Path, nargs="+", help="from `flotilla bench --json`")
-parser.add_argument("--nodes", type=Path, nargs="*", help="from watch.py")
+parser.add_argument("--nodes", type=Path, nargs="*", help="from ../compare/sampler.py")
 parser.add_argument("--chart", type=Path)
 parser.add_argument("--title", default="")
 parser.add_argument("--each-second", action="store_true", help="print each second's p99")

@@ -18,6 +18,7 @@ use crate::value::{LOG, Place, Slot, Stamp, room_name};
 
 /// When it is full, followers stop reading.
 const QUEUE: usize = 4096;
+const FIRST_READS_AT_ONCE: usize = 1024;
 
 /// A follower's number, and what it received.
 pub type Delivery = (usize, Result<Followed, Error>);
@@ -45,7 +46,10 @@ impl Followers {
             if rooms.is_empty() { None } else { PlainFollows::if_needed(routes, &options).await? };
         let client = Client::new(routes.clone(), options);
         let latest = |&room| client.read(room_name(room), LOG, LogRange::LATEST, 1);
-        let pages = try_join_all(rooms.iter().map(latest)).await?;
+        let mut pages = Vec::new();
+        for some in rooms.chunks(FIRST_READS_AT_ONCE) {
+            pages.extend(try_join_all(some.iter().map(latest)).await?);
+        }
         let (sender, deliveries) = mpsc::channel(QUEUE);
         let (mut audits, mut by_room, mut tasks) = (Vec::new(), HashMap::default(), JoinSet::new());
         for (&room, page) in rooms.iter().zip(pages) {

@@ -227,7 +227,7 @@ impl Workload {
         ensure!((0.0..=10.0).contains(&zipf), "rooms.zipf must be from 0 to 10");
         ensure!((0.0..1e12).contains(&offset), "rooms.offset must be 0 or more");
         let followers = u64::from(followed) * u64::from(followers_per_room);
-        ensure!(followers <= 100_000, "there can be at most 100,000 followers");
+        ensure!(followers <= 1_000_000, "there can be at most a million followers");
 
         ensure!(self.max_age != Some(Duration::ZERO), "max_age must be above 0");
         ensure!(!self.writes.is_empty(), "there must be at least one [[writes]]");
