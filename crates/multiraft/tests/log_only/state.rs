@@ -1,13 +1,13 @@
 //! One group, and what must hold of it. A, B and C are its voters, and D may take A's place.
-//! In some worlds it begins with fewer, and D joins them.
+//! In some worlds it begins with fewer, and D joins them. In others D becomes a fourth voter, and then one leaves.
 
 pub const NODES: usize = 4;
-pub const MAX_LOG: usize = 6;
+pub const MAX_LOG: usize = 8;
 
 /// A set of nodes.
 pub type Nodes = u8;
-/// The voters before the change of members, and after it.
-pub type Halves = [Nodes; 2];
+/// The voters at first, after one change of members, and after another. The last two are equal if there is only one.
+pub type Stages = [Nodes; 3];
 
 pub fn each(nodes: Nodes) -> impl Iterator<Item = usize> + Clone {
     (0..NODES).filter(move |node| nodes >> node & 1 == 1)
@@ -16,7 +16,7 @@ pub fn each(nodes: Nodes) -> impl Iterator<Item = usize> + Clone {
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub struct Entry {
     pub term: u8,
-    /// The first change enters the joint configuration, and the second leaves it.
+    /// Changes enter a joint configuration and leave it by turns.
     pub is_change: bool,
 }
 
@@ -28,21 +28,42 @@ pub enum Members {
     Old,
     Joint,
     New,
+    JointAgain,
+    Last,
 }
 
 impl Members {
     pub fn after(log: &Log, index: u8) -> Members {
         let changes = log[..=index as usize].iter().filter(|it| it.is_change).count();
-        [Members::Old, Members::Joint, Members::New][changes]
+        [Members::Old, Members::Joint, Members::New, Members::JointAgain, Members::Last][changes]
     }
 
-    pub fn voters(self, [old, new]: Halves) -> Nodes {
-        [old, old | new, new][self as usize]
+    pub fn is_joint(self) -> bool {
+        matches!(self, Members::Joint | Members::JointAgain)
     }
 
-    pub fn is_quorum(self, [old, new]: Halves, nodes: Nodes) -> bool {
+    /// The voters before this joint configuration, or else the present ones.
+    pub fn settled(self, stages: Stages) -> Nodes {
+        stages[self as usize / 2]
+    }
+
+    /// The voters once the present or the next change has ended.
+    pub fn goal(self, stages: Stages) -> Nodes {
+        stages[if self < Members::New { 1 } else { 2 }]
+    }
+
+    fn halves(self, stages: Stages) -> [Nodes; 2] {
+        [self.settled(stages), stages[(self as usize).div_ceil(2)]]
+    }
+
+    pub fn voters(self, stages: Stages) -> Nodes {
+        let [old, new] = self.halves(stages);
+        old | new
+    }
+
+    pub fn is_quorum(self, stages: Stages, nodes: Nodes) -> bool {
         let has = |half: Nodes| 2 * (nodes & half).count_ones() > half.count_ones();
-        (self == Members::New || has(old)) && (self == Members::Old || has(new))
+        self.halves(stages).into_iter().all(has)
     }
 }
 
@@ -132,28 +153,35 @@ pub struct State {
 pub const RESTORED: usize = 1;
 
 impl State {
-    fn voters(&self, [old, new]: Halves) -> impl Iterator<Item = usize> + Clone {
-        let is_new = Members::after(&self.committed, self.commit) == Members::New;
-        each(if is_new { new } else { old })
+    pub fn members(&self) -> Members {
+        Members::after(&self.committed, self.commit)
+    }
+
+    pub fn has_log_only_replica(&self) -> bool {
+        self.disks.iter().any(|it| !it.is_complete())
+    }
+
+    fn voters(&self, stages: Stages) -> impl Iterator<Item = usize> + Clone {
+        each(self.members().settled(stages))
     }
 
     /// Whether a log-only voter could get a state from either other disk, though it could read only
     /// the log there.
-    pub fn outlasts_a_bad_block(&self, halves: Halves, logs_fill_gaps: bool) -> bool {
+    pub fn outlasts_a_bad_block(&self, stages: Stages, logs_fill_gaps: bool) -> bool {
         let can_be_filled = |node: usize| {
             let me = &self.disks[node];
-            let mut others = self.voters(halves).filter(|&it| it != node).map(|it| &self.disks[it]);
+            let mut others = self.voters(stages).filter(|&it| it != node).map(|it| &self.disks[it]);
             logs_fill_gaps && others.all(|it| it.base <= me.saved && it.holds(&me.log, me.base))
         };
         self.lost.is_some()
-            || self.voters(halves).all(|it| self.disks[it].is_complete() || can_be_filled(it))
+            || self.voters(stages).all(|it| self.disks[it].is_complete() || can_be_filled(it))
     }
 
-    pub fn broken(&self, halves: Halves, has_couriers: bool) -> Option<&'static str> {
+    pub fn broken(&self, stages: Stages, has_couriers: bool) -> Option<&'static str> {
         if self.has_replaced {
             return Some("a committed entry was replaced");
         }
-        let voters = self.voters(halves);
+        let voters = self.voters(stages);
         // A disk that was lost may have had what the restored one lacks, and the other way round.
         let disks =
             |node| [self.disks[node]].into_iter().chain(self.lost.filter(|_| node == RESTORED));
