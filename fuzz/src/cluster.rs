@@ -19,7 +19,7 @@ const STEP: Duration = Duration::from_millis(40);
 pub const LOG: flotilla_wal::Options =
     flotilla_wal::Options { segment_bytes: 32 << 10, cap_bytes: 1 << 20 };
 
-static MAP: LazyLock<Arc<ClusterMap>> = LazyLock::new(|| {
+pub static MAP: LazyLock<Arc<ClusterMap>> = LazyLock::new(|| {
     let node = |id: u32| NodeInfo {
         id: NodeId(id),
         addr: id.to_string(),

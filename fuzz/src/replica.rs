@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use flotilla_shard::feed::{Page, PageRequest};
 use flotilla_shard::*;
 use flotilla_types::codec::Malformed;
 use flotilla_types::*;
@@ -101,6 +102,10 @@ impl Replica {
             Read::Ready(answer) => Ok(answer),
             Read::Deferred(lookup) => Ok(lookup.run().unwrap()),
         }
+    }
+
+    pub fn page(&self, request: PageRequest) -> Result<Page, Error> {
+        Ok(self.shard.walk(request, &Arc::default(), &self.view)?.run().unwrap())
     }
 
     /// Checkpoints, and keeps nothing but what the engine holds.
