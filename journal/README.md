@@ -130,6 +130,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Slow links and overload](bugs/slow-links-looked-like-overload.md) | Only long waits cut the limit on requests, and no cut lasts | The same for every budget: it failed two stories |
 | [A failure and a return](decisions/failures-and-returns.md) | A busy leader is replaced sooner, and a dead node's shards go first | Each change switched off in turn |
 | [Six untraced seeds](runs/seeds-with-loops.md) | None: what each was | |
+| [The last seeds, models and fuzzers](runs/last-seeds.md) | None: what each failure was | |
 | [A loop for each core](decisions/loops.md) | Fixed workers, and a supervisor that is a lock | A barrier, or a thread for the supervisor: on paper |
 | [Fault runs](decisions/fault-runs.md) | A judge written from the documents alone, and real ext4 on a drive that we can cut | Copied images, or our own file system: on paper |
 | [Judging reboots and edits](decisions/judging-reboots-and-edits.md) | A rebooted node counts when it says so, with two checks on its word, and a key expires only when a step needs it to | A fixed time, or sets of states: on paper |

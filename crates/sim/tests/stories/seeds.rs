@@ -52,6 +52,24 @@ fn a_leader_with_slow_checkpoints_and_a_distant_follower_is_replaced() {
 }
 
 #[test]
+#[known_issue("slow-checkpoints", stalls_up_to = 6, sometimes)]
+fn writes_resume_though_a_slow_checkpoint_fills_the_leaders_buffers_seconds_after_the_last_fault() {
+    run_seed(Seed(4_000_021_006_880), Detail::Nothing);
+}
+
+#[test]
+#[known_issue("borderline-leader", stalls_up_to = 7, sometimes)]
+fn writes_resume_though_one_follower_gives_up_on_a_distant_leader_as_the_other_returns_to_it() {
+    run_seed(Seed(4_000_014_003_210), Detail::Nothing);
+}
+
+#[test]
+#[known_issue("slow-reads-on-all", stalls_up_to = 12, sometimes)]
+fn writes_resume_though_every_replica_has_slow_reads_and_entries_to_apply() {
+    run_seed(Seed(4_000_013_010_573), Detail::Nothing);
+}
+
+#[test]
 #[known_issue("crawling-candidate", stalls_up_to = 8, sometimes)]
 fn two_sound_voters_elect_a_leader_though_the_last_one_holds_more_behind_a_crawling_link() {
     run_seed(Seed(6_619_342_197), Detail::Nothing);
