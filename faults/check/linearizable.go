@@ -44,9 +44,9 @@ func (r *room) steps() []porcupine.Operation {
 		seenAs[s.Value] = s.Version
 	}
 	var steps []porcupine.Operation
-	timesMs := r.times()
+	var all []*step
 	for _, op := range r.operations {
-		s := &step{Operation: op, answer: op.Answer(), versions: make([]uint64, len(op.Mutations)), timesMs: timesMs}
+		s := &step{Operation: op, answer: op.Answer(), versions: make([]uint64, len(op.Mutations))}
 		if s.answer == nil && (!op.IsWrite() || !mayHaveRun(op)) {
 			continue
 		}
@@ -60,7 +60,9 @@ func (r *room) steps() []porcupine.Operation {
 			}
 		}
 		steps = append(steps, porcupine.Operation{ClientId: op.Client, Input: s, Call: int64(op.Earliest()), Return: int64(s.end())})
+		all = append(all, s)
 	}
+	r.boundTimes(all)
 	return steps
 }
 

@@ -36,8 +36,9 @@ type step struct {
 	answer *history.Attempt // Nil if the outcome stayed unknown.
 	// The version of each mutation: from the answer, or else from a read, or else 0.
 	versions []uint64
-	// The times of the records that anyone saw, by position.
-	timesMs map[uint64]uint64
+	// The least time that each of the room's records can have, by position, and that any which this step dates can.
+	leastTimesMs map[uint64]uint64
+	leastMs      uint64
 }
 
 func (s *step) succeeded() bool { return s.answer != nil && s.answer.Outcome == history.Done }
@@ -143,7 +144,7 @@ func (s *state) explainsKeys(request *history.Request, page *history.Attempt) bo
 // explainsLogNames allows any page to be short, if it says that there is more.
 func (s *state) explainsLogNames(request *history.Request, page *history.Attempt) bool {
 	for i, name := range page.Names {
-		if log := s.log(name); len(log.records) == 0 && !log.hazy || slices.Contains(page.Names[:i], name) {
+		if log := s.log(name); len(log.records) == 0 && log.hazy == nil || slices.Contains(page.Names[:i], name) {
 			return false
 		}
 	}
@@ -179,7 +180,7 @@ func (s *state) write(step *step) (bool, *state) {
 			}
 			m.Value = strconv.FormatInt(sum, 10)
 		}
-		if !next.mutate(m, step.versions[i]) {
+		if !next.mutate(m, step.versions[i], step.leastMs) {
 			return false, s
 		}
 		if m.TTL != 0 {
@@ -240,7 +241,7 @@ func (s *state) remove(key string) {
 }
 
 // mutate reports whether the mutation can have been given this version, which is 0 if not known.
-func (s *state) mutate(m history.Mutation, version uint64) bool {
+func (s *state) mutate(m history.Mutation, version, leastMs uint64) bool {
 	if m.TakesVersion() && version != 0 {
 		if version <= s.last {
 			return false
@@ -257,9 +258,9 @@ func (s *state) mutate(m history.Mutation, version uint64) bool {
 	case history.Put, history.Increment:
 		s.keys[m.Name] = item
 	case history.Append, history.AppendAt:
-		s.logs[m.Name] = s.log(m.Name).with(item, m.TimeMs)
+		s.logs[m.Name] = s.log(m.Name).with(item, m.TimeMs, leastMs)
 	case history.Erase, history.Replace:
-		s.logs[m.Name] = s.log(m.Name).edited(m).with(m.Marker(version), 0)
+		s.logs[m.Name] = s.log(m.Name).edited(m).with(m.Marker(version), 0, leastMs)
 	case history.Trim:
 		return s.trim(m, version)
 	case history.DropLog:

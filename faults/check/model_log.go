@@ -3,6 +3,7 @@ package check
 // The model's logs.
 
 import (
+	"cmp"
 	"slices"
 
 	"flotilla/faults/client"
@@ -17,17 +18,27 @@ type logState struct {
 	mark    uint64
 	vague   bool // An unanswered trim past the end, or drop, left the mark somewhere at or above `mark`.
 	// The records may be followed by one that no reply ever showed, but as the log's end.
-	hazy       bool
+	hazy       *hazyRecord
 	lastTimeMs uint64 // If its last record brought its own. Such a log is never trimmed.
 }
 
+// A hazyRecord is all that its write tells of a record.
+type hazyRecord struct {
+	form    history.Form
+	leastMs uint64
+}
+
 func (l logState) equal(other logState) bool {
-	return l.mark == other.mark && l.vague == other.vague && l.hazy == other.hazy &&
+	isAsHazy := l.hazy == other.hazy || l.hazy != nil && other.hazy != nil && *l.hazy == *other.hazy
+	return l.mark == other.mark && l.vague == other.vague && isAsHazy &&
 		l.lastTimeMs == other.lastTimeMs && slices.Equal(l.records, other.records)
 }
 
-func (l logState) with(record history.Item, timeMs uint64) logState {
-	if l.hazy, l.lastTimeMs = record.Version == 0, timeMs; !l.hazy {
+func (l logState) with(record history.Item, timeMs, leastMs uint64) logState {
+	l.hazy, l.lastTimeMs = nil, timeMs
+	if record.Version == 0 {
+		l.hazy = &hazyRecord{record.Form, cmp.Or(timeMs, leastMs)}
+	} else {
 		l.records = append(slices.Clip(l.records), record)
 	}
 	return l
@@ -46,27 +57,38 @@ func (l logState) edited(m history.Mutation) logState {
 	return l
 }
 
-func (l logState) mayEndAt(position uint64) bool {
-	end := uint64(0)
-	if len(l.records) > 0 {
-		end = l.records[len(l.records)-1].Version
+func (l logState) knownEnd() uint64 {
+	if len(l.records) == 0 {
+		return 0
 	}
-	return position == end || l.hazy && position > end
+	return l.records[len(l.records)-1].Version
+}
+
+func (l logState) mayEndAt(position uint64) bool {
+	return position == l.knownEnd() || l.hazy != nil && position > l.knownEnd()
 }
 
 func (l logState) explainsRead(step *step) bool {
 	request, page := step.Request, step.answer
 	owesEnd := request.Kind == history.ReadLog
-	if page.End == nil && owesEnd || page.End != nil && !l.mayEndAt(*page.End) {
+	if page.End == nil && owesEnd || page.End != nil && !l.mayEndAt(*page.End) || l.hidesItsEnd(&request, page) {
 		return false
 	}
 	if request.SinceMs == 0 {
 		return l.explains(&request, page)
 	}
-	// It reads all that is dated then or later. A record whose time nobody saw is in no page, and may be older.
-	l.records = slices.DeleteFunc(slices.Clone(l.records), func(record history.Item) bool { return step.timesMs[record.Version] < request.SinceMs })
+	// It reads all that is dated then or later. A record whose time nobody saw is owed unless it may be older.
+	l.records = slices.DeleteFunc(slices.Clone(l.records), func(record history.Item) bool { return step.leastTimesMs[record.Version] < request.SinceMs })
 	request.Position = l.mark
 	return l.explains(&request, page)
+}
+
+// hidesItsEnd reports whether a last page names a hazy record as the log's end, and yet leaves it out.
+func (l logState) hidesItsEnd(request *history.Request, page *history.Attempt) bool {
+	if l.hazy == nil || page.End == nil || *page.End == l.knownEnd() || page.More {
+		return false
+	}
+	return asksForPosition(request, *page.End) && shows(request, history.Item{Form: l.hazy.form}) && l.hazy.leastMs >= request.SinceMs
 }
 
 func shows(request *history.Request, record history.Item) bool {

@@ -43,6 +43,36 @@ func (r *room) times() map[uint64]uint64 {
 	return timesMs
 }
 
+// boundTimes tells the steps the least time that each record can have. That is the one that was seen, or that it brought.
+// Otherwise, if the clocks were right, it is about when the record was sent, and no less than that of any before it in its log.
+func (r *room) boundTimes(steps []*step) {
+	leastMs, writers := r.times(), map[uint64]author{}
+	for _, s := range steps {
+		s.leastTimesMs = leastMs
+		if s.IsWrite() && len(r.record.Conditions) > 0 && clocksWereRight(r.record, history.Span{From: s.Earliest(), To: s.end()}) {
+			s.leastMs = uint64(max(0, r.record.Began.Add(s.Earliest()-clockSlack).UnixMilli()))
+		}
+		for i, m := range s.Mutations {
+			if position := s.versions[i]; position != 0 && (m.Appends() || m.Edits()) {
+				leastMs[position], writers[position] = cmp.Or(leastMs[position], m.TimeMs, s.leastMs), author{s.Operation, i}
+			}
+		}
+	}
+	seen, previous := r.times(), map[string]uint64{}
+	for _, position := range slices.Sorted(maps.Keys(writers)) {
+		by := writers[position]
+		m := by.mutation()
+		before, hasOne := previous[m.Name]
+		previous[m.Name] = position
+		if !hasOne || m.TimeMs != 0 || seen[position] != 0 {
+			continue
+		}
+		if clocksWereRight(r.record, history.Span{From: writers[before].op.Earliest(), To: by.acknowledged()}) {
+			leastMs[position] = max(leastMs[position], leastMs[before])
+		}
+	}
+}
+
 // checkTimes requires one time for each record, which is the one that it brought or else when it was appended.
 func (r *room) checkTimes(found *findings) {
 	dated := map[uint64]sighting{}
