@@ -120,6 +120,7 @@ func All(record *history.Record, options Options) *Verdict {
 	checkRetries(record, shared, &found)
 	checkListings(record, rooms, &found)
 	checkStreams(record, &found)
+	checkAgeingLogs(record, &found)
 	checkLeaders(record, &found)
 	checkPositions(record, &found)
 	checkResumption(record, verdict.Stalls, options.MaxStall, &found)

@@ -47,6 +47,7 @@ type Target struct {
 	Node      string
 	Streamed  bool
 	AmongMany bool // Only for a read.
+	IsGateway bool // Only for a request that SuitsGateway.
 }
 
 // Connect learns the cluster's routes from any of the addresses, and keeps them fresh until Close.
@@ -111,10 +112,12 @@ func (c *Client) Attempt(op *history.Operation, to Target, timeout time.Duration
 	defer cancel()
 	n, call := c.node(to.Node), encode(&op.Request)
 
-	attempt := history.Attempt{Node: to.Node, Streamed: to.Streamed, AmongMany: to.AmongMany, Sent: c.Now()}
+	attempt := history.Attempt{Node: to.Node, Streamed: to.Streamed, AmongMany: to.AmongMany, ByGateway: to.IsGateway, Sent: c.Now()}
 	var reply *api.Reply
 	leave, admitted := c.gate.enter(cancel)
-	if admitted && to.AmongMany {
+	if admitted && to.IsGateway {
+		reply = Gateway(to.Node).call(ctx, &op.Request)
+	} else if admitted && to.AmongMany {
 		reply = n.many.call(ctx, c, n.store, call)
 	} else if admitted && to.Streamed {
 		reply = n.stream.call(ctx, c, n.store, call)

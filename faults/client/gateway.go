@@ -1,6 +1,6 @@
 package client
 
-// The Durable Streams protocol, over plain HTTP. Every stream holds JSON, and every message is a string.
+// The Durable Streams protocol, over plain HTTP. Every stream that is made here holds JSON, and every message is a string.
 
 import (
 	"bufio"
@@ -25,7 +25,7 @@ var web = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 32}}
 type Gateway string
 
 func (g Gateway) send(ctx context.Context, method, path string, header http.Header, body []byte) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, method, "http://"+string(g)+"/v1/stream/"+path, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+string(g)+"/v1/"+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
@@ -44,7 +44,7 @@ func (c *Client) CreateStream(g Gateway, name string, timeout time.Duration) boo
 	if !admitted {
 		return false
 	}
-	reply, err := g.send(ctx, http.MethodPut, name, jsonHeader(), nil)
+	reply, err := g.send(ctx, http.MethodPut, "stream/"+name, jsonHeader(), nil)
 	if err != nil {
 		return false
 	}
@@ -69,7 +69,7 @@ func (c *Client) Post(g Gateway, stream string, post *history.Post, timeout time
 	}
 	body, _ := json.Marshal(post.Messages) // Strings cannot fail.
 	attempt := history.PostAttempt{Gateway: string(g), Sent: c.Now()}
-	if reply, err := g.send(ctx, http.MethodPost, stream, header, body); err == nil {
+	if reply, err := g.send(ctx, http.MethodPost, "stream/"+stream, header, body); err == nil {
 		attempt.Status, attempt.Next = reply.StatusCode, reply.Header.Get("Stream-Next-Offset")
 		if !attempt.IsRefused() {
 			c.noteIfBlamed(reply)
@@ -103,7 +103,7 @@ func (c *Client) ReadStream(ctx context.Context, g Gateway, stream, from, live s
 		query.Set("live", live)
 	}
 	read := history.StreamRead{Gateway: string(g), Live: live, Sent: c.Now(), From: from}
-	reply, err := g.send(ctx, http.MethodGet, stream+"?"+query.Encode(), http.Header{}, nil)
+	reply, err := g.send(ctx, http.MethodGet, "stream/"+stream+"?"+query.Encode(), http.Header{}, nil)
 	if err != nil {
 		return
 	}
@@ -118,6 +118,22 @@ func (c *Client) ReadStream(ctx context.Context, g Gateway, stream, from, live s
 		read.Next, read.UpToDate = reply.Header.Get("Stream-Next-Offset"), reply.Header.Get("Stream-Up-To-Date") == "true"
 		got(read)
 	}
+}
+
+// ReadBytes reads on in a log that another client began. An offset that is refused as too old has no next.
+func (c *Client) ReadBytes(g Gateway, stream, from string) (body, next string, isAnswered bool) {
+	ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+	defer cancel()
+	reply, err := g.send(ctx, http.MethodGet, "stream/"+stream+"?offset="+url.QueryEscape(from), http.Header{}, nil)
+	if err != nil {
+		return "", "", false
+	}
+	defer reply.Body.Close()
+	if reply.StatusCode != http.StatusOK {
+		return "", "", reply.StatusCode == http.StatusGone
+	}
+	read, err := io.ReadAll(reply.Body)
+	return string(read), reply.Header.Get("Stream-Next-Offset"), err == nil
 }
 
 func (c *Client) readEvents(body io.Reader, read history.StreamRead, got func(history.StreamRead)) {

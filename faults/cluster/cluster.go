@@ -141,10 +141,10 @@ func (c *Cluster) argv(addrs, args []string) []string {
 	return slices.Concat([]string{c.options.Binary}, args, []string{"--addr", strings.Join(addrs, ",")})
 }
 
-// FoundAnother starts an empty cluster of one node, with as many shards. The caller must Close it, even after an error.
-func (c *Cluster) FoundAnother() (*Cluster, error) {
+// FoundAnother starts an empty cluster of one node, with so many times the shards. The caller must Close it, even after an error.
+func (c *Cluster) FoundAnother(times int) (*Cluster, error) {
 	dir := filepath.Join(c.options.Dir, ScratchDir, fmt.Sprint("another-", rand.Uint32()))
-	return Start(Options{Binary: c.options.Binary, Dir: dir, Nodes: 1, Shards: c.options.Shards, Config: c.options.Config}, history.NewRecorder(0))
+	return Start(Options{Binary: c.options.Binary, Dir: dir, Nodes: 1, Shards: times * c.options.Shards, Config: c.options.Config}, history.NewRecorder(0))
 }
 
 // FoundTwin is FoundAnother with three nodes like this cluster's, any two of which resume after a power cut.

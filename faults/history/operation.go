@@ -151,6 +151,7 @@ const (
 type Attempt struct {
 	Node           string
 	Streamed       bool `json:",omitempty"`
+	ByGateway      bool `json:",omitempty"`
 	AmongMany      bool `json:",omitempty"` // In one ReadMany with other rooms' reads.
 	Sent, Received Time
 	Outcome        Outcome

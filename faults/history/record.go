@@ -20,6 +20,7 @@ type Record struct {
 	Listings      []Listing
 	Streams       []*Stream
 	Feeds         []*Feed
+	AgeingLogs    []*AgeingLog
 	WrongClocks   []Span      // When some node's wall clock was not the recorder's.
 	Conditions    []Condition // Empty if the faults came from outside.
 	Placements    []Placement

@@ -19,6 +19,7 @@ func (l *Load) AuditCopy(addrs []string, taken history.Span, patience time.Durat
 	}
 	defer connected.Close()
 	other := &Load{Client: connected, options: l.options}
+	other.options.Gateways = nil // They serve the original.
 	l.mu.Lock()
 	retired := l.retired
 	l.mu.Unlock()

@@ -116,7 +116,11 @@ func (l *Load) anyTarget(shard uint32) client.Target {
 }
 
 // anyWay also sends some reads together with other rooms'. They go to one node at a time, so that they meet.
+// Some calls go through a gateway, if there are any.
 func (l *Load) anyWay(op *history.Operation) client.Target {
+	if len(l.options.Gateways) > 0 && rand.IntN(8) == 0 && client.SuitsGateway(&op.Request) {
+		return client.Target{Node: string(l.anyGateway()), IsGateway: true}
+	}
 	if !op.IsWrite() && !l.options.Basic && rand.IntN(4) == 0 {
 		return client.Target{Node: l.NodeOfTheMoment(), AmongMany: true}
 	}

@@ -17,7 +17,7 @@ func backUpInSteps(t *turn) {
 	defer os.RemoveAll(chain)
 	last := t.backUpThroughFaults(chain, 3+t.dice.IntN(4))
 
-	restored, err := t.Cluster.FoundAnother()
+	restored, err := t.Cluster.FoundAnother(1)
 	defer restored.Close()
 	t.must(err)
 	_, err = restored.Command("restore", chain, "--timeout", "60s")

@@ -103,12 +103,16 @@ func (t *turn) change(action api.ChangeNodesRequest_Action, node *cluster.Node) 
 		if status == nil {
 			return "the cluster does not list it"
 		}
-		ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
-		defer cancel()
-		request := &api.ChangeNodesRequest{Action: action, Nodes: []uint32{status.Id}}
-		if _, err := t.Load.Admin(t.Load.AnyNode()).ChangeNodes(ctx, request); err != nil {
+		if err := t.askForChange(action, status.Id, t.Load.AnyNode()); err != nil {
 			return err.Error()
 		}
 		return ""
 	})
+}
+
+func (t *turn) askForChange(action api.ChangeNodesRequest_Action, id uint32, asked string) error {
+	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+	defer cancel()
+	_, err := t.Load.Admin(asked).ChangeNodes(ctx, &api.ChangeNodesRequest{Action: action, Nodes: []uint32{id}})
+	return err
 }

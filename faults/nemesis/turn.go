@@ -1,10 +1,12 @@
 package nemesis
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"flotilla/faults/check"
@@ -96,6 +98,24 @@ func (t *turn) hold() {
 			return
 		}
 	}
+}
+
+// amid does some work while the faults strike, one after another, each judged as usual.
+func (t *turn) amid(faults []func(*turn), work func()) {
+	striking, ended := t.newTurn(t.name, nil), make(chan error, 1)
+	var isDone atomic.Bool
+	go func() {
+		ended <- striking.play(func(t *turn) {
+			for !isDone.Load() {
+				t.victim = oneOf(t, t.Cluster.Members...)
+				oneOf(t, faults...)(t)
+				t.recover()
+			}
+		})
+	}()
+	err := t.play(func(*turn) { work() })
+	isDone.Store(true)
+	t.must(errors.Join(err, <-ended))
 }
 
 // waitingShards returns those that have a majority despite the harm, and have not served since the time given.

@@ -22,7 +22,7 @@ const (
 	retryBudget check.Promise = "retry-budget"
 
 	refusingShards = 400
-	// Of docs/using/api.md's rules, that for a search allows the most: a try for each shard every 0.5 to 1 s.
+	// Of docs/using/writing-a-client.md's rules, that for a search allows the most: a try for each shard every 0.5 to 1 s.
 	retriesPerSecond = 2 * refusingShards
 	// A client may hurry for as long as a failover takes, from when its last call first arrived.
 	hurry, counted = 4 * time.Second, 4 * time.Second

@@ -9,7 +9,7 @@ import (
 )
 
 func TestAMarkExcusesOnlyAStallAndFailsOnceTheRunPasses(t *testing.T) {
-	always, sometimes := knownIssue{title: "an-example"}, knownIssue{title: "An example", sometimes: true}
+	always, sometimes := knownIssue{id: "an-example"}, knownIssue{id: "An example", sometimes: true}
 	for _, c := range []struct {
 		mark    knownIssue
 		outcome error

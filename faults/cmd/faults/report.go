@@ -53,11 +53,13 @@ func roomsToDraw(verdict *check.Verdict) (rooms []string) {
 
 func summarize(w io.Writer, record *history.Record, verdict *check.Verdict, most int) {
 	outcomes := map[history.Outcome]int{}
-	retried, followed := 0, 0
+	retried, followed, byGateway := 0, 0, 0
 	for _, op := range record.Operations {
 		retried += min(1, len(op.Attempts)-1)
 		for _, attempt := range op.Attempts {
-			outcomes[attempt.Outcome]++
+			if outcomes[attempt.Outcome]++; attempt.ByGateway && attempt.IsAnswer() {
+				byGateway++
+			}
 		}
 	}
 	for _, follow := range record.Follows {
@@ -80,6 +82,10 @@ func summarize(w io.Writer, record *history.Record, verdict *check.Verdict, most
 	}
 	summarizeFeeds(w, record.Feeds)
 	summarizeStreams(w, record.Streams)
+	if byGateway > 0 {
+		fmt.Fprintf(w, "  %d calls for keys and batches were answered by gateways\n", byGateway)
+	}
+	summarizeAgeingLogs(w, record.AgeingLogs)
 	fmt.Fprintf(w, "  attempts: %d done, %d rejected, %d not applied, %d unknown\n",
 		outcomes[history.Done], outcomes[history.Rejected], outcomes[history.NotApplied], outcomes[history.Unknown])
 	if len(verdict.Stalls) > 0 {
@@ -116,6 +122,21 @@ func summarizeStreams(w io.Writer, streams []*history.Stream) {
 	}
 	if len(streams) > 0 {
 		fmt.Fprintf(w, "  %d streams; posts by status: %v; reads: %v\n", len(streams), statuses, reads)
+	}
+}
+
+func summarizeAgeingLogs(w io.Writer, logs []*history.AgeingLog) {
+	answers, reads, gone := 0, 0, 0
+	for _, log := range logs {
+		answers, reads = answers+len(log.Operations), reads+len(log.Reads)
+		for _, read := range log.Reads {
+			if read.Next == "" {
+				gone++
+			}
+		}
+	}
+	if len(logs) > 0 {
+		fmt.Fprintf(w, "  %d answers about %d ageing logs, and %d reads by gateways, of which %d got 410\n", answers, len(logs), reads, gone)
 	}
 }
 
