@@ -1,9 +1,10 @@
 """Times edits, drops, listings, pages and imports, through each interface, on small and large rooms.
 
-    python benchmarks/operations [--large 1000000] [--cpus 0-5]
+    python benchmarks/operations [--large 1000000] [--cpus 0-5] [--shards 64] [--rest 0]
 
-It needs the Python client, Go, and `flotilla` on the PATH or as $FLOTILLA_BIN. Each figure is a median
-in milliseconds, of calls that are made one at a time. Every answer is checked.
+It needs the Python client, Go, a build of the Rust client's examples, and `flotilla` on the PATH or as
+$FLOTILLA_BIN. Each figure is a median in milliseconds, of calls that are made one at a time. Drops, the
+reads after them and listings of partitions are timed once. Every answer is checked.
 """
 
 import argparse
@@ -19,11 +20,15 @@ from pathlib import Path
 from typing import Any
 
 import flotilla
+from flotilla import Batch
 from flotilla.testing import LocalCluster
 
 START_MS = 1_600_000_000_000
 SMALL = 200
-GO_CLIENT = Path(__file__).parents[2] / "clients" / "go"
+PAGE = 50
+INTERFACES = ["command", "stub", "rust", "go", "python"]
+ROOT = Path(__file__).resolve().parents[2]
+Calls = dict[str, Callable[[int], object]]
 
 
 def record(room: str, number: int) -> dict[str, Any]:
@@ -61,48 +66,98 @@ def median_ms(call: Callable[[int], object], count: int) -> str:
     return f"{statistics.median(times) * 1000:.2f}"
 
 
-def time_room(cluster: LocalCluster, client: flotilla.Client, room: str, size: int) -> None:
-    def some_ms() -> int:
-        return START_MS + random.randrange(size - 100)
+def report(title: str, count: int, repeated: Calls, once: Calls) -> None:
+    timed = [(it, count) for it in repeated.items()] + [(it, 1) for it in once.items()]
+    print(title, *(f"{name}={median_ms(call, count)}" for (name, call), count in timed), flush=True)
 
-    def since(_: int) -> bool:
-        ms = some_ms()
-        date = datetime.fromtimestamp(0, timezone.utc) + timedelta(milliseconds=ms)
-        return client.read_log(room, "log", since=date, limit=50).records[0].time_ms == ms
 
-    def run(*words: object) -> str:
-        return cluster.run(str(words[0]), room, *map(str, words[1:]))
+def time_python(client: flotilla.Client, room: str) -> None:
+    first = client.read_log(room, "log", start=0, limit=PAGE)
+    at, ends = [it.position for it in first.records], [first.end]
 
-    at = [it.position for it in client.read(room, "log", start=0, limit=60).records]
-    calls: dict[str, Callable[[int], object]] = {
+    def since(n: int) -> bool:
+        date = datetime.fromtimestamp(0, timezone.utc) + timedelta(milliseconds=START_MS + n)
+        return client.read_log(room, "log", since=date, limit=PAGE).records[0].position == at[n]
+
+    def append_at_end(_: int) -> bool:
+        [effect] = client.write(room, Batch().if_log_ends_at("log", ends[-1]).append("log", "new"))
+        ends.append(effect.version)
+        return True
+
+    repeated: Calls = {
+        "back": lambda _: len(list(client.scan(room, reverse=True, limit=PAGE))) == PAGE,
         "since": since,
-        "back": lambda _: len(list(client.scan(room, "key/", reverse=True, limit=50))) == 50,
         "logs": lambda _: list(client.logs(room)) == [b"log"],
         "ttl": lambda _: client.put(room, "online", "", ttl=timedelta(hours=1)),
+        "exists": lambda _: client.write(room, Batch().if_exists("online").put("online", "")),
+        "ends": append_at_end,
         "replace": lambda n: client.replace(room, "log", at[n], "new"),
         "erase": lambda n: client.erase(room, "log", at[n]),
     }
-    print("python", room, *(f"{name}={median_ms(call, 40)}" for name, call in calls.items()))
-    calls = {
-        "since": lambda _: run("read", "log", "--since", some_ms(), "--limit", 50),
-        "back": lambda _: run("scan", "--reverse", "--limit", 50),
-        "logs": lambda _: run("list"),
-        "replace": lambda n: run("replace", "log", at[40 + n], "new"),
-        "erase": lambda n: run("erase", "log", at[40 + n]),
+    once: Calls = {
+        "drop-keys": lambda _: client.write(room, Batch().drop_keys("")),
+        "then-scan": lambda _: not list(client.scan(room, limit=1)),
+        "drop-log": lambda _: client.write(room, Batch().drop_log("log")),
+        "then-read": lambda _: not client.read(room, "log").records,
+        "drop": lambda _: client.write(room, Batch().drop_partition()),
     }
-    print("command", room, *(f"{name}={median_ms(call, 15)}" for name, call in calls.items()))
+    report(room, 40, repeated, once)
 
 
-def time_drops(client: flotilla.Client, rooms: list[str]) -> None:
-    """What is timed is the first drop of all that a room holds, so each room gives one sample."""
-    keys = median_ms(lambda n: client.write(rooms[n], flotilla.Batch().drop_keys("")), len(rooms))
-    scan = median_ms(lambda n: not list(client.scan(rooms[n], limit=1)), len(rooms))
-    rest = median_ms(lambda n: client.write(rooms[n], flotilla.Batch().drop_partition()), len(rooms))
-    read = median_ms(lambda n: not client.read(rooms[n], "log").records, len(rooms))
-    print(f"drop {rooms[0]} keys={keys} then-scan={scan} partition={rest} then-read={read}")
+def time_command(cluster: LocalCluster, room: str) -> None:
+    def run(*words: object) -> Any:
+        return json.loads(cluster.run(str(words[0]), room, *map(str, words[1:]), "--json"))
+
+    first = run("read", "log", "--from", 0, "--limit", PAGE)
+    at, ends = [it["position"] for it in first["records"]], [first["end"]]
+
+    def since(n: int) -> object:
+        return run("read", "log", "--since", START_MS + n, "--limit", PAGE)["records"][0]["position"] == at[n]
+
+    def append_at_end(_: int) -> bool:
+        ends.append(run("append", "log", "new", "--if-ends-at", ends[-1])["position"])
+        return True
+
+    repeated: Calls = {
+        "back": lambda _: len(run("scan", "--reverse", "--limit", PAGE)["items"]) == PAGE,
+        "since": since,
+        "logs": lambda _: run("list")["logs"] == ["log"],
+        "ttl": lambda _: run("put", "online", "", "--ttl", "1h"),
+        "exists": lambda _: run("put", "online", "", "--if-exists"),
+        "ends": append_at_end,
+        "replace": lambda n: run("replace", "log", at[n], "new"),
+        "erase": lambda n: run("erase", "log", at[n]),
+    }
+    once: Calls = {
+        "drop-keys": lambda _: run("drop", "--prefix", ""),
+        "then-scan": lambda _: not run("scan", "--limit", 1)["items"],
+        "drop-log": lambda _: run("drop", "--log", "log"),
+        "then-read": lambda _: not run("read", "log")["records"],
+        "drop": lambda _: run("drop"),
+    }
+    report(room, 15, repeated, once)
 
 
-def measure(cluster: LocalCluster, client: flotilla.Client, large: int) -> None:
+def time_many_rooms(cluster: LocalCluster, client: flotilla.Client) -> None:
+    prefix = "room/1000/"
+    rooms = [f"{prefix}{rank}" for rank in range(200)]
+    queries = [flotilla.ReadLog(room, "log", limit=1) for room in rooms]
+
+    def sidebar(_: int) -> bool:
+        return all(isinstance(it, flotilla.Page) and it.records for it in client.read_many(queries))
+
+    def lines(*words: str) -> int:
+        return len(cluster.run(*words).splitlines())
+
+    listing: Calls = {"partitions": lambda _: len(list(client.partitions(prefix))) == 1000}
+    report("python", 40, {"sidebar": sidebar}, listing)
+    with tempfile.NamedTemporaryFile("w") as file:
+        print(*(f"{room}\tlog" for room in rooms), sep="\n", file=file, flush=True)
+        many: Calls = {"sidebar": lambda _: lines("read", "--many", file.name, "--latest", "1") == len(rooms)}
+        report("command", 15, many, {"partitions": lambda _: lines("list", "--prefix", prefix) == 1000})
+
+
+def measure(cluster: LocalCluster, client: flotilla.Client, large: int, rest_s: float) -> None:
     for rooms in 1_000, 100_000:
         names = [f"room/{rooms}/{rank}" for rank in range(rooms)]
         chosen = random.choices(names, [1 / (rank + 40) for rank in range(rooms)], k=2 * large)
@@ -110,31 +165,28 @@ def measure(cluster: LocalCluster, client: flotilla.Client, large: int) -> None:
         print(f"import into {rooms} rooms: {first:.0f} records/s, rerun {again:.0f}")
     sizes = {"small": SMALL, "large": large // 4}
     for name, size in sizes.items():
-        load(cluster, (it for copy in range(3) for it in room_of(f"{name}{copy}", size)))
-    for name, size in sizes.items():
-        time_room(cluster, client, f"{name}0", size)
-    sidebar = [flotilla.ReadLog(f"room/1000/{rank}", "log", limit=1) for rank in range(200)]
-
-    def read_sidebar(_: int) -> bool:
-        return all(isinstance(it, flotilla.Page) and it.records for it in client.read_many(sidebar))
-
-    listing = median_ms(lambda _: len(list(client.partitions("room/1000/"))) == 1000, 3)
-    print(f"python sidebar={median_ms(read_sidebar, 50)} list-1000-of-100000={listing}", flush=True)
-    timer = ["go", "run", "./internal/timing", cluster.addrs[0], "small1", "large1"]
-    subprocess.run(timer, cwd=GO_CLIENT, check=True)
+        load(cluster, (it for interface in INTERFACES for it in room_of(f"{interface}-{name}", size)))
+    time.sleep(rest_s)
     for name in sizes:
-        time_drops(client, [f"{name}{copy}" for copy in range(3)])
+        time_python(client, f"python-{name}")
+        time_command(cluster, f"command-{name}")
+    time_many_rooms(cluster, client)
+    addr = cluster.addrs[0]
+    subprocess.run(["go", "run", "./internal/timing", addr, *sizes], cwd=ROOT / "clients/go", check=True)
+    subprocess.run([ROOT / "target/release/examples/timing", addr, "rust-small", "rust-large"], check=True)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--large", type=int, default=1_000_000, help="half the records of an import")
     parser.add_argument("--cpus", default="0-5", help="shared among the three nodes")
+    parser.add_argument("--shards", type=int, default=64)
+    parser.add_argument("--rest", type=float, default=0, help="seconds; 35 let the rooms reach the engine")
     arguments = parser.parse_args()
-    cluster = LocalCluster("--cpus", arguments.cpus, shards=64)
+    cluster = LocalCluster("--cpus", arguments.cpus, shards=arguments.shards)
     try:
         with flotilla.Client(cluster.addrs) as client:
-            measure(cluster, client, arguments.large)
+            measure(cluster, client, arguments.large, arguments.rest)
     finally:
         cluster.close()
 
