@@ -26,6 +26,9 @@ use crate::{Map, Operation, Request, Ticket};
 
 const PROBE_AFTER: Duration = Duration::from_millis(1500);
 const PROBE_PATIENCE: Duration = Duration::from_secs(2);
+/// A poll's probes go in batches, one in each step and 32 at most, so that they hold up no call.
+const PROBE_BATCH: usize = 256;
+const PROBE_STEP: Duration = Duration::from_millis(16);
 /// With a poll each second, a subscription that is owed a change is ended within 5 s.
 const LONGEST_DOUBT: Duration = Duration::from_millis(1900);
 const CONFIRMED_FOR: Duration = Duration::from_millis(3500);
@@ -39,6 +42,8 @@ pub struct Registry {
     shards: Map<ShardId, Served>,
     taps: Taps,
     probes: Slab<Probe>,
+    /// Polls' probes, by when they are due.
+    unsent: BTreeMap<Moment, Vec<Request>>,
     pub lists: Arc<ChangeLists>,
     copied_bytes: usize,
 }
@@ -151,11 +156,12 @@ impl Registry {
         }
     }
 
-    /// Returns whether all the stream's shards have been confirmed lately.
-    pub fn poll(&mut self, id: StreamId, now: Moment, mut send: impl FnMut(Request)) -> bool {
+    /// Returns whether all the stream's shards have been confirmed lately. Its probes [come due](Self::due_probes).
+    pub fn poll(&mut self, id: StreamId, now: Moment) -> bool {
         let Some(stream) = self.streams.by_id.get_mut(&id) else { return true };
         let mut is_sure = true;
         let (had_notices, mut doubted) = (!stream.notices.is_empty(), Vec::new());
+        let mut probes = Vec::new();
         for (&shard, share) in &mut stream.shards {
             let served = self.shards.get_mut(&shard).expect("it has rows");
             if served.doubted_since.is_some_and(|since| now > since + LONGEST_DOUBT) {
@@ -167,7 +173,7 @@ impl Registry {
                 served.doubted_since.get_or_insert(now);
                 served.probed_at = now;
                 let probe = Probe { shard, sent_at: now, stream: id, adds: Vec::new(), ask: None };
-                send(request(&mut self.probes, probe));
+                probes.push(request(&mut self.probes, probe));
             }
             if std::mem::replace(&mut share.revision, served.revision) != served.revision {
                 let Served { counter: through, time, .. } = *served;
@@ -178,7 +184,20 @@ impl Registry {
             self.streams.told.push(id);
         }
         doubted.into_iter().for_each(|shard| self.end_shard(shard, Error::DeadlinePassed));
+        let batch = probes.len().div_ceil(32).max(PROBE_BATCH);
+        for (number, probe) in probes.into_iter().enumerate() {
+            self.unsent.entry(now + PROBE_STEP * (number / batch) as u32).or_default().push(probe);
+        }
         is_sure
+    }
+
+    pub fn probes_due_at(&self) -> Moment {
+        self.unsent.first_key_value().map_or(Moment::NEVER, |(&at, _)| at)
+    }
+
+    /// The caller must send them on their way.
+    pub fn due_probes(&mut self, now: Moment) -> impl Iterator<Item = Request> {
+        self.unsent.extract_if(..=now, |_, _| true).flat_map(|(_, probes)| probes)
     }
 
     /// A majority has confirmed the leader, whose `state` has all that was acknowledged before the probe.
@@ -416,4 +435,35 @@ fn request(probes: &mut Slab<Probe>, probe: Probe) -> Request {
     // It is never run.
     let operation = Operation::Read(Query::Get { partition: Bytes::new(), key: Bytes::new() });
     Request { ticket, shard, deadline, operation }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_poll_of_many_shards_probes_each_within_half_a_second_and_few_at_once() {
+        let (mut registry, mut stream) = (Registry::default(), Stream::default());
+        for shard in (0..16_000).map(ShardId) {
+            stream.shards.insert(shard, Share::default());
+            let served = Served {
+                tokens: TokenRange::ALL,
+                rows: 1,
+                revision: 0,
+                counter: 0,
+                time: ShardTime(0),
+                confirmed_at: Moment(0),
+                probed_at: Moment(0),
+                doubted_since: None,
+            };
+            registry.shards.insert(shard, served);
+        }
+        registry.streams.by_id.insert(StreamId(0), stream);
+        let (polled_at, mut batches) = (Moment(0) + PROBE_AFTER, Vec::new());
+        assert!(registry.poll(StreamId(0), polled_at));
+        while registry.probes_due_at() < polled_at + Duration::from_millis(500) {
+            batches.push(registry.due_probes(registry.probes_due_at()).count());
+        }
+        assert_eq!(batches, [500; 32]);
+    }
 }

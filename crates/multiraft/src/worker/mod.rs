@@ -105,6 +105,7 @@ impl Worker {
         self.mail = mail;
         self.throttle.workers = env.busy_workers.max(1);
         self.tend_throttle(env.now, brief.pressure);
+        self.queue_due_probes(env.now);
 
         let Worker { replicas, sender, receiver, .. } = self;
         replicas.continue_checkpoint(brief.checkpoint_stride, env);
@@ -175,6 +176,7 @@ impl Worker {
 
     /// When it needs a turn, apart from mail, reviews and the batching timer.
     pub(crate) fn wake_at(&self) -> Moment {
-        self.replicas.wake_at().min(self.throttle.wake_at())
+        let probes_at = self.replicas.out.subscriptions.probes_due_at();
+        self.replicas.wake_at().min(self.throttle.wake_at()).min(probes_at)
     }
 }

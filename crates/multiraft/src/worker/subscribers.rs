@@ -17,10 +17,14 @@ impl Worker {
             Wish::Cancel(id) => registry.cancel(stream, id),
             Wish::Close => registry.close(stream),
             Wish::Poll => {
-                let is_sure = registry.poll(stream, now, |probe| sender.queue(probe));
-                self.polled.push((stream, is_sure));
+                self.polled.push((stream, registry.poll(stream, now)));
+                self.queue_due_probes(now);
             }
         }
+    }
+
+    pub(super) fn queue_due_probes(&mut self, now: Moment) {
+        self.replicas.out.subscriptions.due_probes(now).for_each(|it| self.sender.queue(it));
     }
 
     /// Of a subscription that is live on this worker.
