@@ -80,12 +80,14 @@ impl v1::Event {
         v1::Event { id, kind: Some(kind), also: Vec::new() }
     }
 
-    /// One for each run of equal events.
-    pub fn shared(events: Vec<(u64, Event)>) -> Vec<v1::Event> {
+    /// One for each run of equal events. Each comes with at least one id.
+    pub fn shared(events: Vec<(impl AsRef<[u64]>, Event)>) -> Vec<v1::Event> {
         let (mut events, mut shared) = (events.into_iter().peekable(), Vec::new());
-        while let Some((id, event)) = events.next() {
-            let equal = std::iter::from_fn(|| events.next_if(|(_, next)| *next == event));
-            let also = equal.map(|(id, _)| id).collect();
+        while let Some((ids, event)) = events.next() {
+            let (id, mut also) = (ids.as_ref()[0], ids.as_ref()[1..].to_vec());
+            while let Some((more, _)) = events.next_if(|(_, next)| *next == event) {
+                also.extend(more.as_ref());
+            }
             shared.push(v1::Event { also, ..v1::Event::new(id, event) });
         }
         shared

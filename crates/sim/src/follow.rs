@@ -20,6 +20,9 @@ use crate::coverage::Rare;
 use crate::dice::{ms, secs};
 use crate::sim::{Event as SimEvent, Sim};
 
+/// In these, a stream follows its log several times over. Other seeds tell the stories that they always have.
+pub(crate) const CROWDED_SEEDS: std::ops::Range<u64> = 4_000_034_000_000..4_000_035_000_000;
+
 const SILENCE_LIMIT: Duration = secs(3);
 /// What a backlog may take. Little, so that it overflows.
 const ROOM_BYTES: [usize; 3] = [0, 64 << 10, usize::MAX];
@@ -59,11 +62,15 @@ struct Connection {
 impl Sim {
     /// Follows a log from its start until the run ends, and watches some of the room's keys.
     pub fn follow(&mut self, partition: Bytes, log: Bytes) {
-        let wanted = [
-            Subscription::log(partition.clone(), log, 0),
-            Subscription::key(partition.clone(), "a"),
-            Subscription::prefix(partition, "c"),
-        ];
+        self.follow_in_a_crowd(partition, log, 1);
+    }
+
+    /// Likewise, with so many subscriptions to the log on the one stream.
+    pub(crate) fn follow_in_a_crowd(&mut self, partition: Bytes, log: Bytes, count: usize) {
+        let crowd = std::iter::repeat_n(Subscription::log(partition.clone(), log, 0), count);
+        let watches =
+            [Subscription::key(partition.clone(), "a"), Subscription::prefix(partition, "c")];
+        let wanted = crowd.chain(watches);
         let subscriptions = wanted.map(|wanted| {
             self.history.streams.push(Stream { wanted: wanted.clone(), steps: Vec::new() });
             let (stream, keys, unconfirmed) =
@@ -79,7 +86,7 @@ impl Sim {
                 unconfirmed,
             }
         });
-        let (subscriptions, now) = (subscriptions.into(), self.now());
+        let (subscriptions, now) = (subscriptions.collect(), self.now());
         self.followers.push(Follower {
             subscriptions,
             connection: None,
@@ -291,10 +298,10 @@ impl Sim {
     }
 
     /// An error is one that ended a subscription, and calls for another node.
-    fn take_delivery(&mut self, follower: usize, delivery: Delivery) -> Result<(), Error> {
+    fn take_delivery(&mut self, follower: usize, mut delivery: Delivery) -> Result<(), Error> {
         let now = self.now();
         self.followers[follower].connection.as_mut().expect("it is connected").heard_at = now;
-        for (id, event) in delivery.events {
+        for (id, event) in delivery.unshared() {
             let subscriptions = &mut self.followers[follower].subscriptions;
             let at = subscriptions.iter().position(|it| it.id == id);
             let at = at.unwrap_or_else(|| panic!("a subscription that had ended got {event:?}"));

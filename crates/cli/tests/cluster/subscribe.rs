@@ -136,6 +136,31 @@ async fn a_record_crosses_a_stream_once_for_all_its_followers_only_if_the_client
 }
 
 #[tokio::test]
+async fn a_crowd_that_is_behind_shares_its_reads_and_each_of_it_gets_every_record() {
+    const CROWD: usize = 640;
+    let (cluster, client) = one_node("").await;
+    let append = async |_| client.append("room", "log", "Ahoy").await.unwrap();
+    let mut written: Vec<_> = stream::iter(0..250).map(append).buffered(50).collect().await;
+    let (mut crowd, mut heard) = (client.subscriptions(), vec![Vec::new(); CROWD]);
+    for member in 0..CROWD {
+        crowd.add(Subscription::log("room", "log", 0), member);
+    }
+    let listen = async {
+        while heard.iter().any(|it| it.len() < 300) {
+            for (_, member, event) in crowd.next().await {
+                heard[member].extend(positions(&[event]));
+            }
+        }
+    };
+    let more = stream::iter(0..50).then(append).collect::<Vec<_>>();
+    written.extend(timeout(PATIENCE, futures::future::join(listen, more)).await.unwrap().1);
+    written.sort();
+    assert!(heard.iter().all(|it| *it == written));
+    let reads = cluster.metric(0, "flotilla_subscription_reads_total").await;
+    assert!(reads as usize <= CROWD / 4, "{reads} reads");
+}
+
+#[tokio::test]
 async fn the_first_reply_of_follow_has_the_records_so_far_and_is_otherwise_empty() {
     let (cluster, client) = one_node("").await;
     let position = client.append("room", "log", "Ahoy").await.unwrap();

@@ -8,7 +8,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use flotilla_types::{Error, Event, Limit, Moment};
+use smallvec::smallvec;
 
+use super::Audience;
 use crate::Map;
 
 /// No record is kept waiting for longer. A watch's events may be, since they end at the latest anyway.
@@ -16,6 +18,7 @@ pub const LONGEST_WAIT: Duration = Duration::from_millis(500);
 const MOST_BYTES: usize = 16 << 20;
 /// A stream has this much however short of room its node is.
 const LEAST_BYTES: usize = 8 << 10;
+const ID_BYTES: usize = size_of::<u64>();
 const TOO_SLOW: Error = Error::Overloaded(Limit::Buffers);
 
 #[derive(Default)]
@@ -32,15 +35,19 @@ pub(super) struct Backlog {
 }
 
 struct Entry {
-    id: u64,
+    audience: Audience,
     since: Moment,
-    /// `None` follows the last that can come for `id`.
+    /// `None` follows the last that can come for its one subscription.
     event: Option<Event>,
 }
 
-/// What an event is counted as.
+/// What an event for one subscription is counted as.
 pub(super) fn weight(event: &Event) -> usize {
-    size_of::<Entry>() + event.bytes()
+    size_of::<(u64, Moment, Event)>() + event.bytes()
+}
+
+fn held_bytes(audience: &Audience, event: &Event) -> usize {
+    if event.is_change() { weight(event) + ID_BYTES * (audience.len() - 1) } else { 0 }
 }
 
 impl Backlog {
@@ -61,20 +68,21 @@ impl Backlog {
         self.ended.contains_key(&id)
     }
 
-    /// For a registered subscription. `most_bytes` is what the node has room for here.
+    /// For registered subscriptions. `most_bytes` is what the node has room for here.
     #[inline]
-    pub fn push(&mut self, id: u64, event: Event, now: Moment, most_bytes: usize) {
-        if self.has_ended(id) {
+    pub fn push(&mut self, mut audience: Audience, event: Event, now: Moment, most_bytes: usize) {
+        if !self.ended.is_empty() {
+            audience.retain(|id| !self.has_ended(*id));
+        }
+        if audience.is_empty() {
             return;
         }
-        if event.is_change() {
-            let bytes = self.bytes + weight(&event);
-            if bytes > most_bytes.clamp(LEAST_BYTES, MOST_BYTES) {
-                return self.end(id, TOO_SLOW);
-            }
-            self.bytes = bytes;
+        let bytes = self.bytes + held_bytes(&audience, &event);
+        if event.is_change() && bytes > most_bytes.clamp(LEAST_BYTES, MOST_BYTES) {
+            return audience.into_iter().for_each(|id| self.end(id, TOO_SLOW));
         }
-        self.queue.push_back(Entry { id, since: now, event: Some(event) });
+        self.bytes = bytes;
+        self.queue.push_back(Entry { audience, since: now, event: Some(event) });
     }
 
     pub fn note_edit(&mut self, id: u64, position: u64) {
@@ -99,39 +107,55 @@ impl Backlog {
         if let (None, Some(error)) = (self.ended.insert(id, ()), error) {
             self.refuse(id, error);
         }
-        self.queue.push_back(Entry { id, since: Moment::NEVER, event: None });
+        self.queue.push_back(Entry { audience: smallvec![id], since: Moment::NEVER, event: None });
     }
 
     /// Gives back the room of events that will be skipped, unless finding them would take long.
     pub fn free_discarded(&mut self) {
         if self.queue.len() <= 1024 {
-            self.queue.retain(|Entry { id, event, .. }| {
-                let freed =
-                    event.as_ref().filter(|it| it.is_change() && self.ended.contains_key(id));
-                freed.inspect(|event| self.bytes -= weight(event)).is_none()
+            self.queue.retain(|Entry { audience, event, .. }| {
+                let is_unwanted = audience.iter().all(|id| self.ended.contains_key(id));
+                let freed = event.as_ref().filter(|it| it.is_change() && is_unwanted);
+                freed.inspect(|event| self.bytes -= held_bytes(audience, event)).is_none()
             });
         }
     }
 
     /// Ends a subscription that is not registered, and so has nothing here.
     pub fn refuse(&mut self, id: u64, error: Error) {
-        self.queue.push_back(Entry { id, since: Moment::NEVER, event: Some(Event::Ended(error)) });
+        let event = Some(Event::Ended(error));
+        self.queue.push_back(Entry { audience: smallvec![id], since: Moment::NEVER, event });
     }
 
+    /// The next event, for as many of its subscriptions as could each be sent a copy in `room_bytes`, or for one.
     #[inline]
-    pub fn pop(&mut self, now: Moment) -> Option<(u64, Event)> {
-        while let Some(Entry { id, since, event }) = self.queue.pop_front() {
+    pub fn pop(&mut self, now: Moment, room_bytes: usize) -> Option<(Audience, Event)> {
+        while let Some(Entry { mut audience, since, event }) = self.queue.pop_front() {
             let Some(event) = event else {
-                self.ended.remove(&id);
+                self.ended.remove(&audience[0]);
                 continue;
             };
-            self.bytes -= if event.is_change() { weight(&event) } else { 0 };
+            self.bytes -= held_bytes(&audience, &event);
             if let Event::Record(record) = &event
-                && (now > since + LONGEST_WAIT || self.edited.contains(&(id, record.position)))
+                && (now > since + LONGEST_WAIT || !self.edited.is_empty())
             {
-                self.end(id, TOO_SLOW);
-            } else if matches!(event, Event::Ended(_)) || !self.has_ended(id) {
-                return Some((id, event));
+                for &id in &audience {
+                    if now > since + LONGEST_WAIT || self.edited.contains(&(id, record.position)) {
+                        self.end(id, TOO_SLOW);
+                    }
+                }
+            }
+            if !self.ended.is_empty() && !matches!(event, Event::Ended(_)) {
+                audience.retain(|id| !self.has_ended(*id));
+            }
+            let most = (room_bytes / weight(&event)).max(1);
+            if audience.len() > most {
+                let rest = Audience::from_iter(audience.drain(most..));
+                self.bytes += held_bytes(&rest, &event);
+                self.queue.push_front(Entry { audience: rest, since, event: Some(event.clone()) });
+            }
+            if !audience.is_empty() {
+                return Some((audience, event));
             }
         }
         self.edited.clear();

@@ -79,6 +79,11 @@ impl Joining {
         self.wanted.partition.len() + self.wanted.name.len()
     }
 
+    /// Whether one read can serve both, and would leave them equal.
+    pub fn is_abreast_of(&self, other: &Joining) -> bool {
+        self.state.is_none() && self.through == other.through && self.wanted == other.wanted
+    }
+
     pub fn query(&self) -> Query {
         let Subscription { partition, name, target, start } = self.wanted.clone();
         let range = LogRange::From(start.position());

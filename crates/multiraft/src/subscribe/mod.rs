@@ -17,8 +17,11 @@ mod joining;
 pub(crate) mod registry;
 mod session;
 mod table;
+#[cfg(test)]
+mod tests;
 
 use flotilla_types::{Error, Event, ShardId, ShardTime, Subscription};
+use smallvec::SmallVec;
 
 pub use self::backlog::LONGEST_WAIT;
 pub use self::session::{Delivery, Session};
@@ -27,6 +30,9 @@ use crate::feed;
 /// Never used twice on one host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct StreamId(pub u64);
+
+/// The subscriptions of one stream that get the same event. Never empty.
+pub type Audience = SmallVec<[u64; 2]>;
 
 /// What a session asks of the host.
 #[derive(Clone, Debug)]
@@ -72,7 +78,7 @@ pub enum Notice {
         id: u64,
         error: Error,
     },
-    Event(u64, ShardId, Event),
+    Event(Audience, ShardId, Event),
     /// The record at this position has been erased or replaced.
     Edited {
         id: u64,

@@ -17,9 +17,10 @@ use flotilla_types::{
     Target, TokenRange,
 };
 use slab::Slab;
+use smallvec::smallvec;
 
 use super::table::{Ids, Row, Table, Topic};
-use super::{Notice, StreamId};
+use super::{Audience, Notice, StreamId};
 use crate::feed::Ask;
 use crate::feed::taps::{Confirmed, Taps};
 use crate::{Map, Operation, Request, Ticket};
@@ -91,6 +92,14 @@ struct Probe {
     stream: StreamId,
     adds: Vec<(u64, Subscription)>,
     ask: Option<Ask>,
+}
+
+/// Whether a new subscription can be registered.
+#[derive(Clone)]
+enum Joins {
+    Now { needs_state: bool },
+    Later,
+    Never(Error),
 }
 
 impl Streams {
@@ -214,16 +223,28 @@ impl Registry {
             return self.taps.on_confirmed(stream, shard, ask, leader, &self.lists);
         }
         if self.streams.by_id.contains_key(&stream) {
-            for (id, wanted) in adds {
-                let notice = match self.bring_up_to_date(stream, id, &wanted, shard, state, view) {
-                    Ok(notice) => notice,
-                    Err(error) => Notice::Refused { id, error },
-                };
-                if matches!(notice, Notice::Joined { .. }) {
-                    let after = wanted.start.through().unwrap_or(0);
-                    self.insert(Row::new(stream, id, shard, &wanted, after), state, sent_at);
+            for mut alike in adds.chunk_by(|one, next| one.1 == next.1) {
+                while !alike.is_empty() {
+                    let (count, joins) = self.bring_up_to_date(stream, alike, shard, state, view);
+                    for &(id, ref wanted) in alike.split_off(..count).expect("they are among them")
+                    {
+                        let through = state.counter();
+                        let notice = match joins.clone() {
+                            Joins::Now { needs_state } => {
+                                let after = wanted.start.through().unwrap_or(0);
+                                self.insert(
+                                    Row::new(stream, id, shard, wanted, after),
+                                    state,
+                                    sent_at,
+                                );
+                                Notice::Joined { id, through, needs_state }
+                            }
+                            Joins::Later => Notice::Behind { id, through },
+                            Joins::Never(error) => Notice::Refused { id, error },
+                        };
+                        self.streams.tell(stream, notice);
+                    }
                 }
-                self.streams.tell(stream, notice);
             }
         }
         if let Some(served) = self.shards.get_mut(&shard) {
@@ -333,37 +354,43 @@ impl Registry {
         }
     }
 
-    /// Sends what memory has for a new subscription, and says whether it can be registered.
+    /// Sends what memory has to the first of some equal subscriptions, and to as many more as the turn has
+    /// room for. Returns how many it has dealt with.
     fn bring_up_to_date(
         &mut self,
         stream: StreamId,
-        id: u64,
-        Subscription { partition, name, target, start }: &Subscription,
+        alike: &[(u64, Subscription)],
         shard: ShardId,
         state: &Shard,
         view: &Arc<dyn View>,
-    ) -> Result<Notice, Error> {
+    ) -> (usize, Joins) {
+        let Subscription { partition, name, target, start } = &alike[0].1;
         let through = state.counter();
         let Target::Log { edits } = *target else {
             let key = (*target == Target::Key).then_some(name);
-            let is_unchanged = state.is_unchanged(partition, key, start.through(), &self.lists)?;
-            return Ok(Notice::Joined { id, through, needs_state: !is_unchanged });
+            let is_unchanged = state.is_unchanged(partition, key, start.through(), &self.lists);
+            let joins =
+                is_unchanged.map_or_else(Joins::Never, |is| Joins::Now { needs_state: !is });
+            return (alike.len(), joins);
         };
         let after = if *start == Start::Now { through } else { start.through().unwrap_or(0) };
-        let has_room = self.copied_bytes < COPIED_BYTES_PER_TURN;
-        let page = state.recent_records(partition, name, after, has_room, &self.lists, view)?;
-        let Some(page) = page else { return Ok(Notice::Behind { id, through }) };
+        let room = COPIED_BYTES_PER_TURN.saturating_sub(self.copied_bytes);
+        let page = match state.recent_records(partition, name, after, room > 0, &self.lists, view) {
+            Ok(Some(page)) => page,
+            Ok(None) => return (alike.len(), Joins::Later),
+            Err(error) => return (alike.len(), Joins::Never(error)),
+        };
         let records = page.records.into_iter().filter(|it| edits || it.kind == RecordKind::Data);
-        for event in page
-            .trimmed_before
-            .map(Event::TrimmedBefore)
-            .into_iter()
-            .chain(records.map(Event::Record))
-        {
-            self.copied_bytes += size_of::<Notice>() + event.bytes();
-            self.streams.tell(stream, Notice::Event(id, shard, event));
+        let trimmed = page.trimmed_before.map(Event::TrimmedBefore);
+        let events = Vec::from_iter(trimmed.into_iter().chain(records.map(Event::Record)));
+        let bytes: usize = events.iter().map(|it| size_of::<Notice>() + it.bytes()).sum();
+        let count = room.checked_div(bytes).map_or(alike.len(), |fit| fit.clamp(1, alike.len()));
+        self.copied_bytes += count * bytes;
+        for event in events {
+            let audience = Audience::from_iter(alike[..count].iter().map(|it| it.0));
+            self.streams.tell(stream, Notice::Event(audience, shard, event));
         }
-        Ok(Notice::Joined { id, through, needs_state: false })
+        (count, Joins::Now { needs_state: false })
     }
 
     fn insert(&mut self, row: Row, state: &Shard, confirmed_at: Moment) {
@@ -407,7 +434,7 @@ impl Registry {
 
 impl Streams {
     fn tell_event(&mut self, row: &Row, event: Event) {
-        self.tell(row.stream, Notice::Event(row.id, row.shard, event));
+        self.tell(row.stream, Notice::Event(smallvec![row.id], row.shard, event));
     }
 
     #[inline]
@@ -417,8 +444,17 @@ impl Streams {
         }
         let is_wanted =
             record.kind == RecordKind::Data || row.target == Target::Log { edits: true };
-        if is_wanted && record.position > row.after {
-            self.tell_event(row, Event::Record(record.clone()));
+        if !is_wanted || record.position <= row.after {
+            return;
+        }
+        // No two records of a shard share a position.
+        match self.by_id.get_mut(&row.stream).and_then(|it| it.notices.last_mut()) {
+            Some(Notice::Event(audience, shard, Event::Record(last)))
+                if (*shard, last.position) == (row.shard, record.position) =>
+            {
+                audience.push(row.id)
+            }
+            _ => self.tell_event(row, Event::Record(record.clone())),
         }
     }
 

@@ -13,14 +13,16 @@ use bytes::Bytes;
 use flotilla_types::{
     Answer, Error, Event, Limit, Moment, Query, ShardId, ShardTime, Subscription, Target,
 };
+use smallvec::smallvec;
 
 use super::backlog::{Backlog, weight};
 use super::expiries::Expiries;
 use super::joining::Joining;
-use super::{Notice, Wish};
+use super::{Audience, Notice, Wish};
 use crate::Map;
 
-/// A delivery ends with the event or page that takes it past this size.
+/// A delivery ends with the event or page that takes it past this size. An event counts once for each of
+/// its subscriptions, since a client, or a node that forwards it, may make so many copies.
 const DELIVERY_BYTES: usize = 1 << 20;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A host that takes longer over a poll may have been deposed.
@@ -30,6 +32,8 @@ const MOST_ASKED: usize = 4096;
 /// The host cannot call off a read that waits for a hung disk. With a poll each second, it is given up within 5 s.
 const READ_PATIENCE: Duration = Duration::from_secs(3);
 const MOST_READS: usize = 256;
+/// Of one read, beside the subscription that it is made for.
+const MOST_SHARERS: usize = 63;
 /// After an answer of this size, fewer reads run at once.
 const LARGE_ANSWER_BYTES: usize = 64 << 10;
 /// A page that may have waited this long for the client is read again.
@@ -44,11 +48,26 @@ const MOST_EXPIRY_BYTES: usize = 64 << 20;
 /// One message to the client.
 #[derive(Debug, Default)]
 pub struct Delivery {
-    pub events: Vec<(u64, Event)>,
+    pub events: Vec<(Audience, Event)>,
     pub progress: Vec<(ShardId, u64)>,
     pub is_heartbeat: bool,
     /// The longest that any of the changes waited here.
     pub waited: Duration,
+}
+
+impl Delivery {
+    /// How many subscriptions get an event of which `is_counted` holds, added up over the events.
+    pub fn count(&self, is_counted: impl Fn(&Event) -> bool) -> usize {
+        self.events.iter().filter(|it| is_counted(&it.1)).map(|it| it.0.len()).sum()
+    }
+
+    /// Takes each event once for each of its subscriptions.
+    pub fn unshared(&mut self) -> impl Iterator<Item = (u64, Event)> + use<> {
+        std::mem::take(&mut self.events).into_iter().flat_map(|(audience, event)| {
+            let copies = std::iter::repeat_n(event, audience.len());
+            audience.into_iter().zip(copies)
+        })
+    }
 }
 
 #[derive(Default)]
@@ -58,8 +77,8 @@ pub struct Session {
     to_ask: VecDeque<u64>,
     to_read: VecDeque<u64>,
     asked: usize,
-    /// The reads under way, with when each was begun.
-    reading: Map<u64, Moment>,
+    /// The reads under way, each with when it was begun and whom it is for.
+    reading: Map<u64, (Moment, Audience)>,
     answers: VecDeque<(u64, Result<Answer, Error>)>,
     /// Beyond the first.
     more_reads: usize,
@@ -136,7 +155,14 @@ impl Session {
         let mut has_left = false;
         for notice in notices {
             match notice {
-                Notice::Event(id, shard, event) => self.on_event(id, shard, event, now, most_bytes),
+                Notice::Event(audience, _, event @ Event::Record(_)) => {
+                    self.backlog.push(audience, event, now, most_bytes)
+                }
+                Notice::Event(audience, shard, event) => {
+                    for id in audience {
+                        self.on_event(id, shard, event.clone(), now, most_bytes);
+                    }
+                }
                 Notice::Edited { id, position } => self.backlog.note_edit(id, position),
                 Notice::Joined { id, through, needs_state } => {
                     self.on_joined(id, through, needs_state, now)
@@ -208,11 +234,12 @@ impl Session {
             Delivery { waited: self.backlog.longest_wait(now), ..Delivery::default() };
         let mut bytes = 0;
         while bytes < DELIVERY_BYTES {
-            if let Some((id, event)) = self.backlog.pop(now) {
-                bytes += weight(&event);
-                delivery.events.push((id, event));
+            let room_bytes = DELIVERY_BYTES - bytes;
+            if let Some((audience, event)) = self.backlog.pop(now, room_bytes) {
+                bytes += weight(&event) * audience.len();
+                delivery.events.push((audience, event));
             } else if let Some((id, answer)) = self.answers.pop_front() {
-                bytes += self.deliver_answer(id, answer, now, &mut delivery.events);
+                bytes += self.deliver_answer(id, answer, now, room_bytes, &mut delivery.events);
             } else {
                 delivery.progress.extend(std::mem::take(&mut self.progress));
                 break;
@@ -270,16 +297,14 @@ impl Session {
         self.poll_answers = if self.awaits_poll { (answers, sure) } else { (0, 0) };
     }
 
-    #[inline]
+    /// For any but a record.
     fn on_event(&mut self, id: u64, shard: ShardId, event: Event, now: Moment, most_bytes: usize) {
-        if !matches!(event, Event::Record(_)) {
-            self.expiries.note(id, shard, &event);
-            let state = self.joining.get_mut(&id).and_then(|it| it.state.as_mut());
-            if state.is_some_and(|it| !it.note(&event)) || self.expiries.bytes > MOST_EXPIRY_BYTES {
-                self.backlog.end(id, Error::Overloaded(Limit::Buffers));
-            }
+        self.expiries.note(id, shard, &event);
+        let state = self.joining.get_mut(&id).and_then(|it| it.state.as_mut());
+        if state.is_some_and(|it| !it.note(&event)) || self.expiries.bytes > MOST_EXPIRY_BYTES {
+            self.backlog.end(id, Error::Overloaded(Limit::Buffers));
         }
-        self.backlog.push(id, event, now, most_bytes);
+        self.backlog.push(smallvec![id], event, now, most_bytes);
     }
 
     fn answered(&mut self, id: u64) -> &mut Joining {
@@ -294,7 +319,7 @@ impl Session {
         if needs_state && !joining.is_cancelled {
             (joining.through, joining.state) = (through, Some(Box::default()));
             if joining.wanted.target == Target::Prefix {
-                self.backlog.push(id, Event::Reset, now, 0);
+                self.backlog.push(smallvec![id], Event::Reset, now, 0);
             }
             return self.to_read.push_back(id);
         }
@@ -302,7 +327,7 @@ impl Session {
         self.joining.remove(&id);
         match is_cancelled {
             true => self.backlog.discarded.push(id),
-            false => self.backlog.push(id, Event::CaughtUp { shard, through }, now, 0),
+            false => self.backlog.push(smallvec![id], Event::CaughtUp { shard, through }, now, 0),
         }
     }
 
@@ -346,7 +371,12 @@ impl Session {
             && let Some(id) = self.to_read.pop_front()
         {
             let Some(joining) = self.joining.get(&id) else { continue };
-            self.reading.insert(id, now);
+            // Those that fell behind together are added again together, so they are neighbours here.
+            let is_abreast =
+                |next: &mut u64| self.joining.get(next).is_some_and(|it| it.is_abreast_of(joining));
+            let sharers = std::iter::from_fn(|| self.to_read.pop_front_if(is_abreast));
+            let audience = std::iter::once(id).chain(sharers.take(MOST_SHARERS)).collect();
+            self.reading.insert(id, (now, audience));
             reads.push((id, joining.shard, joining.query()));
         }
     }
@@ -379,107 +409,81 @@ impl Session {
         id: u64,
         answer: Result<Answer, Error>,
         now: Moment,
-        events: &mut Vec<(u64, Event)>,
+        room_bytes: usize,
+        events: &mut Vec<(Audience, Event)>,
     ) -> usize {
-        let Some(began) = self.reading.remove(&id) else { return 0 };
-        let joining = self.joining.get_mut(&id).filter(|_| !self.backlog.has_ended(id));
-        let Some(joining) = joining else { return 0 };
-        let answer = match answer {
-            Ok(answer) if began >= self.unblocked_at => answer,
-            Ok(_) => return self.read_again(id),
-            Err(Error::Overloaded(limit)) if self.retries(id, limit, now) => {
-                return self.read_again(id);
+        let Some((began, mut audience)) = self.reading.remove(&id) else { return 0 };
+        audience.retain(|id| self.joining.contains_key(id) && !self.backlog.has_ended(*id));
+        match answer {
+            _ if audience.is_empty() => {}
+            Ok(answer) if began >= self.unblocked_at => {
+                return self.deliver_page(audience, answer, room_bytes, events);
             }
-            Err(error) => {
-                self.give_up(id, Some(error));
-                return 0;
-            }
-        };
-        let (shard, through, mut bytes) = (joining.shard, joining.through, 0);
-        joining.refused_since = Moment::NEVER;
-        let has_more = joining.on_answer(answer, |event| {
-            self.expiries.note(id, shard, &event);
-            bytes += weight(&event);
-            events.push((id, event));
-        });
+            Ok(_) => {}
+            Err(Error::Overloaded(limit)) => audience.retain(|id| self.retries(*id, limit, now)),
+            Err(error) => audience.drain(..).for_each(|id| self.give_up(id, Some(error.clone()))),
+        }
+        if !audience.is_empty() {
+            self.more_reads /= 2;
+        }
+        audience.into_iter().rev().for_each(|id| self.to_read.push_front(id));
+        0
+    }
+
+    /// Those beyond the first for which the delivery has no room read again.
+    fn deliver_page(
+        &mut self,
+        mut audience: Audience,
+        answer: Answer,
+        room_bytes: usize,
+        events: &mut Vec<(Audience, Event)>,
+    ) -> usize {
+        let (id, mut page) = (audience[0], Vec::new());
+        let first = self.joining.get_mut(&id).expect("the caller has seen it");
+        let has_more = first.on_answer(answer, |event| page.push(event));
+        let (shard, through, start) = (first.shard, first.through, first.wanted.start);
+        let (is_watch, bytes) = (first.state.is_some(), page.iter().map(weight).sum::<usize>());
+        let count = (room_bytes / bytes.max(1)).clamp(1, audience.len());
+        audience.drain(count..).rev().for_each(|id| self.to_read.push_front(id));
+        for id in &audience {
+            let joining = self.joining.get_mut(id).expect("the caller has seen it");
+            (joining.wanted.start, joining.refused_since) = (start, Moment::NEVER);
+        }
+        page.iter().for_each(|event| self.expiries.note(id, shard, event));
         let time = self.times.get(&shard).copied();
+        events.extend(page.into_iter().map(|event| (audience.clone(), event)));
         while let Some((id, key)) = time.and_then(|time| self.expiries.first_due(shard, time)) {
             let event = Event::Absent(key);
             self.expiries.note(id, shard, &event);
-            events.push((id, event));
+            events.push((smallvec![id], event));
         }
         if self.reading.is_empty() {
             self.times.clear();
         }
         self.more_reads = match bytes < LARGE_ANSWER_BYTES {
-            true => (self.more_reads + 1).min(MOST_READS),
+            true => (self.more_reads + 1).min(MOST_READS / count),
             false => self.more_reads / 2,
         };
-        if self.expiries.bytes > MOST_EXPIRY_BYTES && joining.state.is_some() {
+        if self.expiries.bytes > MOST_EXPIRY_BYTES && is_watch {
             self.give_up(id, Some(Error::Overloaded(Limit::Buffers)));
         } else if has_more {
-            self.to_read.push_back(id);
-        } else if joining.state.is_some() {
+            self.to_read.extend(audience);
+        } else if is_watch {
             self.joining.remove(&id);
-            events.push((id, Event::CaughtUp { shard, through }));
+            events.push((audience, Event::CaughtUp { shard, through }));
         } else {
-            self.to_ask.push_back(id);
+            self.to_ask.extend(audience);
         }
-        bytes
+        bytes * count
     }
 
     /// Those that wait for their turn go too, since each would wait as long again.
     fn end_hung_reads(&mut self, now: Moment) {
         let is_hung = |began: Moment| now >= began.max(self.unblocked_at) + READ_PATIENCE;
-        if self.answers.is_empty() && self.reading.values().any(|&began| is_hung(began)) {
-            let mut ids = Vec::from_iter(self.reading.drain().map(|(id, _)| id));
+        if self.answers.is_empty() && self.reading.values().any(|it| is_hung(it.0)) {
+            let mut ids = Vec::from_iter(self.reading.drain().flat_map(|(_, it)| it.1));
             ids.extend(self.to_read.drain(..));
             ids.into_iter().for_each(|id| self.give_up(id, Some(Error::DeadlinePassed)));
         }
-    }
-
-    fn read_again(&mut self, id: u64) -> usize {
-        self.more_reads /= 2;
-        self.to_read.push_front(id);
-        0
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use flotilla_types::LogPage;
-
-    use super::*;
-
-    #[test]
-    fn a_stream_is_reassured_only_if_every_worker_is_sure() {
-        for answers in [[true, true], [true, false], [false, true]] {
-            let mut session = Session::default();
-            let heartbeats = answers.map(|is_sure| {
-                session.on_notices(vec![Notice::Polled { is_sure, workers: 2 }], 0, Moment(0));
-                session.take(Moment(0)).unwrap().is_some_and(|it| it.is_heartbeat)
-            });
-            assert_eq!(heartbeats, [false, answers == [true, true]]);
-        }
-    }
-
-    #[test]
-    fn subscriptions_whose_reads_hang_are_ended_and_a_late_answer_is_ignored() {
-        let (mut session, mut reads) = (Session::default(), Vec::new());
-        for id in [1, 2] {
-            session.add(id, ShardId(0), Subscription::log("room", "log", 0));
-        }
-        session.start(Moment(0), Ok(()), &mut Vec::new(), &mut reads);
-        let behind = [1, 2].map(|id| Notice::Behind { id, through: 9 });
-        session.on_notices(behind.into(), 0, Moment(0));
-        session.start(Moment(0), Ok(()), &mut Vec::new(), &mut reads);
-        assert_eq!(reads.len(), 1);
-
-        let later = Moment(0) + Duration::from_secs(4);
-        let events = session.take(later).unwrap().map(|it| it.events);
-        assert_eq!(events, Some([1, 2].map(|id| (id, Event::Ended(Error::DeadlinePassed))).into()));
-        session.on_answer(1, Ok(Answer::Log(LogPage::default())));
-        assert!(session.take(later).unwrap().is_none());
-        assert_eq!((session.joining(), session.held_bytes()), (0, 0));
     }
 }

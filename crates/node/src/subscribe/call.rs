@@ -79,16 +79,18 @@ impl Stream for Subscribing {
         mut self: Pin<&mut Self>,
         context: &mut task::Context,
     ) -> Poll<Option<Self::Item>> {
-        let Delivery { events, progress, .. } = ready!(self.poll_delivery(context))?;
+        let mut delivery = ready!(self.poll_delivery(context))?;
         let map = self.front.membership().map_err(status_from_error)?.map;
-        let progress =
-            progress.into_iter().map(|(shard, through)| v1::Progress { shard: shard.0, through });
+        let events = match self.shares_events {
+            true => v1::Event::shared(delivery.events),
+            false => delivery.unshared().map(|(id, event)| v1::Event::new(id, event)).collect(),
+        };
+        let progress = delivery.progress.into_iter();
         Poll::Ready(Some(Ok(v1::SubscribeReply {
-            events: match self.shares_events {
-                true => v1::Event::shared(events),
-                false => events.into_iter().map(|(id, event)| v1::Event::new(id, event)).collect(),
-            },
-            progress: progress.collect(),
+            events,
+            progress: progress
+                .map(|(shard, through)| v1::Progress { shard: shard.0, through })
+                .collect(),
             cluster_id: map.cluster().0,
             epoch_start: map.epoch_start().0,
         })))

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use flotilla_multiraft::admission::{Account, Load, OVERHEAD_BYTES};
 use flotilla_multiraft::subscribe::{Delivery, Session, StreamId, Wish};
 use flotilla_multiraft::{Operation, Reply};
-use flotilla_types::{Error, Moment, Query, ShardId, Subscription};
+use flotilla_types::{Error, Event, Moment, Query, ShardId, Subscription};
 use parking_lot::Mutex;
 use tokio::time::{Instant, Sleep, sleep};
 
@@ -90,7 +90,7 @@ impl Direct {
             self.wish(wishes);
             may_have_more |= self.read(reads, now).is_err();
             if let Some(delivery) = delivery {
-                let changes = delivery.events.iter().filter(|(_, it)| it.is_change()).count();
+                let changes = delivery.count(Event::is_change);
                 self.front.host.latencies.deliveries.add(changes as u64, delivery.waited);
                 return Poll::Ready(Ok(delivery));
             }

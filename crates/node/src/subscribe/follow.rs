@@ -190,10 +190,10 @@ impl Follower {
     fn poll_reply(&mut self, context: &mut task::Context) -> Poll<Result<v1::FollowReply, Error>> {
         loop {
             self.failure.take().map_or(Ok(()), Err)?;
-            let delivery = ready!(self.direct.poll_next(context))?;
+            let mut delivery = ready!(self.direct.poll_next(context))?;
             let (mut reply, mut is_due) =
                 (v1::FollowReply::default(), delivery.events.is_empty() && delivery.is_heartbeat);
-            for (_, event) in delivery.events {
+            for (_, event) in delivery.unshared() {
                 is_due |= matches!(event, Event::CaughtUp { .. });
                 self.on_event(event, &mut reply);
             }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_client::{Client, Key, Options, Subscriptions};
 use flotilla_control::Membership;
-use flotilla_multiraft::subscribe::{Delivery, LONGEST_WAIT};
+use flotilla_multiraft::subscribe::{Audience, Delivery, LONGEST_WAIT};
 use flotilla_security::Dialer;
 use flotilla_types::{Error, Event, Subscription};
 use foldhash::HashMap;
@@ -125,6 +125,8 @@ impl Forwarding {
         for (id, _) in events.iter().filter(|(_, event)| matches!(event, Event::Ended(_))) {
             self.cancel(*id);
         }
+        let events =
+            events.into_iter().map(|(id, event)| (Audience::from_slice(&[id]), event)).collect();
         Poll::Ready(Delivery { events, ..Delivery::default() })
     }
 }

@@ -15,8 +15,8 @@ pub struct SubscriptionMetrics {
 
 impl SubscriptionMetrics {
     pub fn count_refusals(&self, delivery: &Delivery) {
-        let is_refusal = |(_, event): &&(_, _)| matches!(event, Event::Ended(Error::Overloaded(_)));
-        if let count @ 1.. = delivery.events.iter().filter(is_refusal).count() {
+        let is_refusal = |event: &Event| matches!(event, Event::Ended(Error::Overloaded(_)));
+        if let count @ 1.. = delivery.count(is_refusal) {
             self.refused.inc_by(count as u64);
         }
     }

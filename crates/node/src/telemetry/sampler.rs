@@ -52,10 +52,12 @@ impl Sampler {
         }
         for (stream, notices) in news {
             for notice in notices {
-                if let Notice::Event(id, _, event) = notice
+                if let Notice::Event(audience, _, event) = notice
                     && event.is_change()
                 {
-                    self.deliveries.offer(|| worker.subscribed_partition(*stream, *id));
+                    for &id in audience {
+                        self.deliveries.offer(|| worker.subscribed_partition(*stream, id));
+                    }
                 }
             }
         }

@@ -1,0 +1,120 @@
+//! A session, against a host that the tests play.
+
+use std::time::Duration;
+
+use flotilla_types::{
+    Answer, Error, Event, Limit, LogPage, LogRange, Moment, Query, Record, ShardId, Subscription,
+};
+
+use super::{Audience, Notice, Session, Wish};
+
+#[test]
+fn a_stream_is_reassured_only_if_every_worker_is_sure() {
+    for answers in [[true, true], [true, false], [false, true]] {
+        let mut session = Session::default();
+        let heartbeats = answers.map(|is_sure| {
+            session.on_notices(vec![Notice::Polled { is_sure, workers: 2 }], 0, Moment(0));
+            session.take(Moment(0)).unwrap().is_some_and(|it| it.is_heartbeat)
+        });
+        assert_eq!(heartbeats, [false, answers == [true, true]]);
+    }
+}
+
+#[test]
+fn subscriptions_whose_reads_hang_are_ended_and_a_late_answer_is_ignored() {
+    let (mut session, mut reads) = (Session::default(), Vec::new());
+    for id in [1, 2] {
+        session.add(id, ShardId(0), Subscription::log("room", "log", 0));
+    }
+    session.start(Moment(0), Ok(()), &mut Vec::new(), &mut reads);
+    let behind = [1, 2].map(|id| Notice::Behind { id, through: 9 });
+    session.on_notices(behind.into(), 0, Moment(0));
+    session.start(Moment(0), Ok(()), &mut Vec::new(), &mut reads);
+    assert_eq!(reads.len(), 1);
+
+    let later = Moment(0) + Duration::from_secs(4);
+    let events = session.take(later).unwrap().map(|mut it| Vec::from_iter(it.unshared()));
+    assert_eq!(events, Some([1, 2].map(|id| (id, Event::Ended(Error::DeadlinePassed))).into()));
+    session.on_answer(1, Ok(Answer::Log(LogPage::default())));
+    assert!(session.take(later).unwrap().is_none());
+    assert_eq!((session.joining(), session.held_bytes()), (0, 0));
+}
+
+fn record(position: u64, bytes: usize) -> Record {
+    Record::undated(position, vec![7; bytes].into())
+}
+
+/// Follows one log from each of `starts`, with ids from 0, and has the host `answer` each add.
+fn following(starts: &[u64], answer: impl Fn(u64) -> Notice) -> Session {
+    let mut session = Session::default();
+    for (id, &from) in (0..).zip(starts) {
+        session.add(id, ShardId(0), Subscription::log("room", "log", from));
+    }
+    assert_eq!(reads(&mut session), []);
+    session.on_notices((0..starts.len() as u64).map(answer).collect(), 0, Moment(0));
+    deliveries(&mut session);
+    session
+}
+
+/// The ids and first positions of those that it begins.
+fn reads(session: &mut Session) -> Vec<(u64, u64)> {
+    let mut reads = Vec::new();
+    session.start(Moment(0), Ok(()), &mut Vec::new(), &mut reads);
+    Vec::from_iter(reads.into_iter().map(|(id, _, query)| match query {
+        Query::Read { range: LogRange::From(from), .. } => (id, from),
+        other => panic!("{other:?}"),
+    }))
+}
+
+/// Each event with its audience.
+fn deliveries(session: &mut Session) -> Vec<Vec<(Vec<u64>, Event)>> {
+    let all = std::iter::from_fn(|| session.take(Moment(0)).unwrap());
+    all.map(|it| it.events.into_iter().map(|(ids, it)| (ids.to_vec(), it)).collect()).collect()
+}
+
+fn page(record: &Record, more: bool) -> Result<Answer, Error> {
+    Ok(Answer::Log(LogPage { records: vec![record.clone()], more, ..LogPage::default() }))
+}
+
+#[test]
+fn followers_at_one_position_share_a_read_even_if_the_first_is_cancelled() {
+    let mut session = following(&[3, 3, 3, 5], |id| Notice::Behind { id, through: 9 });
+    assert_eq!(reads(&mut session), [(0, 3)]);
+    session.cancel(0);
+    session.on_answer(0, page(&record(3, 10), true));
+    assert_eq!(deliveries(&mut session), [[(vec![1, 2], Event::Record(record(3, 10)))]]);
+    assert_eq!(reads(&mut session), [(3, 5), (1, 4)]);
+
+    session.on_answer(1, Err(Error::NoQuorum));
+    let ended = [1, 2].map(|id| (vec![id], Event::Ended(Error::NoQuorum)));
+    assert_eq!(deliveries(&mut session), [ended]);
+}
+
+#[test]
+fn followers_for_which_a_shared_page_is_too_large_read_it_again() {
+    let mut session = following(&[3; 5], |id| Notice::Behind { id, through: 9 });
+    let large = record(3, 400_000);
+    assert_eq!(reads(&mut session), [(0, 3)]);
+    session.on_answer(0, page(&large, true));
+    assert!(deliveries(&mut session) == [[(vec![0, 1], Event::Record(large))]]);
+    assert_eq!(reads(&mut session), [(2, 3)]);
+}
+
+#[test]
+fn a_record_waits_once_for_all_its_followers_and_those_still_owed_it_lose_it_when_it_is_edited() {
+    let mut session =
+        following(&[0; 5], |id| Notice::Joined { id, through: 0, needs_state: false });
+    let large = Event::Record(record(1, 400_000));
+    let notice = Notice::Event(Audience::from_iter(0..5), ShardId(0), large.clone());
+    session.on_notices(vec![notice], 500_000, Moment(0));
+    let mut first = session.take(Moment(0)).unwrap().unwrap();
+    assert!(first.unshared().eq([0, 1, 2].map(|id| (id, large.clone()))));
+
+    let edits = (0..5).map(|id| Notice::Edited { id, position: 1 });
+    session.on_notices(edits.collect(), 0, Moment(0));
+    let ended = [3, 4].map(|id| (vec![id], Event::Ended(Error::Overloaded(Limit::Buffers))));
+    assert!(deliveries(&mut session) == [ended]);
+    let cancelled = Vec::from_iter(session.cancellations());
+    assert!(matches!(cancelled[..], [Wish::Cancel(3), Wish::Cancel(4)]));
+    assert_eq!(session.backlog_bytes(), 0);
+}
