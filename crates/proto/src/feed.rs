@@ -5,51 +5,77 @@ use std::collections::HashMap;
 use bytes::Bytes;
 use flotilla_types::feed::{Change, Kept, Kind};
 use flotilla_types::limits::check_name;
-use flotilla_types::{ClusterId, Error, Token, TokenRange, WallTime};
+use flotilla_types::{ClusterId, Error, PackedChanges, Token, TokenRange, WallTime};
 use prost::Message;
 
 use crate::v1::change::Kind as Wire;
 use crate::v1::{self, ChangeScope, FeedCursor};
+use crate::wire::{Fields, Sink};
 
-impl From<Change> for v1::Change {
-    #[inline]
-    fn from(Change { kind, partition, token, name, version, value }: Change) -> v1::Change {
-        let of = |TokenRange { first, last }| ChangeScope {
-            first_token: first.0,
-            last_token: last.0,
-            ..ChangeScope::default()
-        };
-        let (kind, time_ms, scope) = match kind {
-            Kind::Put => (Wire::Put, 0, None),
-            Kind::Deleted => (Wire::Deleted, 0, None),
-            Kind::KeysDropped => (Wire::KeysDropped, 0, None),
-            Kind::KeysKept(kept) => {
-                let Kept { tokens, start: start_key, end, versions } = *kept;
-                let scope = ChangeScope {
-                    start_key,
-                    end_key: end.unwrap_or_default(),
-                    versions,
-                    ..of(tokens)
-                };
-                (Wire::KeysKept, 0, Some(scope.into()))
-            }
-            Kind::Record(time) => (Wire::Record, time.0, None),
-            Kind::Replaced => (Wire::Replaced, 0, None),
-            Kind::Erased => (Wire::Erased, 0, None),
-            Kind::Trimmed => (Wire::Trimmed, 0, None),
-            Kind::PartitionDropped => (Wire::PartitionDropped, 0, None),
-            Kind::Reset(tokens) => (Wire::Reset, 0, Some(of(tokens).into())),
-        };
-        v1::Change {
-            kind: kind.into(),
-            partition,
-            token: token.0,
-            name,
-            version,
-            value,
-            time_ms,
-            scope,
+/// Its kind on the wire, and its time.
+#[inline]
+fn parts_of(kind: &Kind) -> (Wire, u64) {
+    match kind {
+        Kind::Put => (Wire::Put, 0),
+        Kind::Deleted => (Wire::Deleted, 0),
+        Kind::KeysDropped => (Wire::KeysDropped, 0),
+        Kind::KeysKept(_) => (Wire::KeysKept, 0),
+        Kind::Record(time) => (Wire::Record, time.0),
+        Kind::Replaced => (Wire::Replaced, 0),
+        Kind::Erased => (Wire::Erased, 0),
+        Kind::Trimmed => (Wire::Trimmed, 0),
+        Kind::PartitionDropped => (Wire::PartitionDropped, 0),
+        Kind::Reset(_) => (Wire::Reset, 0),
+    }
+}
+
+#[inline]
+fn scope_of(kind: &Kind) -> Option<Box<ChangeScope>> {
+    let of = |TokenRange { first, last }| ChangeScope {
+        first_token: first.0,
+        last_token: last.0,
+        ..ChangeScope::default()
+    };
+    match kind {
+        Kind::KeysKept(kept) => {
+            let Kept { tokens, start: start_key, end, versions } = Kept::clone(kept);
+            let end_key = end.unwrap_or_default();
+            Some(ChangeScope { start_key, end_key, versions, ..of(tokens) }.into())
         }
+        Kind::Reset(tokens) => Some(of(*tokens).into()),
+        _ => None,
+    }
+}
+
+impl<B: AsRef<[u8]>> Fields for Change<B> {
+    #[inline]
+    fn put(&self, out: &mut impl Sink) {
+        let (kind, time_ms) = parts_of(&self.kind);
+        out.number(1, kind as u64);
+        out.blob(2, self.partition.as_ref());
+        out.fixed32(3, self.token.0);
+        out.blob(4, self.name.as_ref());
+        out.number(5, self.version);
+        out.blob(6, self.value.as_ref());
+        out.number(7, time_ms);
+        if let Some(scope) = scope_of(&self.kind) {
+            out.optional_blob(8, Some(&scope.encode_to_vec()));
+        }
+    }
+}
+
+/// The changes, and then a reply that has all else.
+impl Fields for (PackedChanges, v1::LedChangesReply) {
+    fn put(&self, out: &mut impl Sink) {
+        self.0.iter().for_each(|change| out.message(1, &change));
+        out.fields_of(&self.1);
+    }
+}
+
+impl Fields for (Vec<Change>, v1::ChangesReply) {
+    fn put(&self, out: &mut impl Sink) {
+        self.0.iter().for_each(|change| out.message(1, change));
+        out.fields_of(&self.1);
     }
 }
 
@@ -119,5 +145,36 @@ impl FeedCursor {
             .ok()
             .filter(|it| bytes.is_empty() || it.cluster_id != 0);
         cursor.ok_or_else(|| Error::Invalid("the cursor is not one that a feed returned".into()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_kind_of_change_is_written_as_prost_writes_it() {
+        let tokens = TokenRange { first: Token(0), last: Token(0) };
+        let kept =
+            Kept { tokens, start: "a".into(), end: Some("b".into()), versions: vec![1, 300] };
+        let mut changes =
+            Vec::from([Kind::Reset(tokens), Kind::KeysKept(kept.into())].map(Change::from));
+        let of_keys = [Kind::Put, Kind::Deleted, Kind::KeysDropped, Kind::PartitionDropped];
+        let of_logs =
+            [Kind::Record(WallTime(1 << 40)), Kind::Replaced, Kind::Erased, Kind::Trimmed];
+        for (n, kind) in (0..).zip(of_keys.into_iter().chain(of_logs)) {
+            let (partition, name) = ("room".into(), "name".into());
+            let (token, value) = (Token(n << 20), vec![7; 50 * n as usize].into());
+            changes.push(Change { kind, partition, token, name, version: n.into(), value });
+        }
+        let (mut packed, mut bytes) = (PackedChanges::default(), Vec::new());
+        changes.iter().for_each(|it| packed.push(it));
+        let reply = (packed, v1::LedChangesReply { shards_live: 3, ..Default::default() });
+        reply.put(&mut bytes);
+
+        let decoded = v1::LedChangesReply::decode(&*bytes).unwrap();
+        assert_eq!((reply.encoded_bytes(), decoded.shards_live), (bytes.len(), 3));
+        assert_eq!(decoded.encode_to_vec(), bytes);
+        assert!(decoded.changes.into_iter().filter_map(|it| it.into_change()).eq(changes));
     }
 }

@@ -3,10 +3,12 @@
 //! Prost needs a message of its own types to be built, and then walks it several times. These go
 //! straight between bytes and our types. Each use has a test that holds it equal to prost.
 
+use prost::Message;
 use prost::encoding::encoded_len_varint;
 
 const VARINT: u8 = 0;
 const DELIMITED: u8 = 2;
+const FIXED32: u8 = 5;
 
 pub(crate) enum Value<'a> {
     Varint(u64),
@@ -75,6 +77,15 @@ pub trait Sink {
         }
     }
 
+    /// Left out if it is 0.
+    #[inline(always)]
+    fn fixed32(&mut self, field: u8, number: u32) {
+        if number != 0 {
+            self.varint((field << 3 | FIXED32).into());
+            self.raw(&number.to_le_bytes());
+        }
+    }
+
     /// Left out if it is empty.
     #[inline(always)]
     fn blob(&mut self, field: u8, bytes: &[u8]) {
@@ -97,6 +108,9 @@ pub trait Sink {
     }
 
     fn message(&mut self, field: u8, message: &impl Fields);
+
+    /// Makes its fields this message's own.
+    fn fields_of(&mut self, message: &impl Message);
 }
 
 /// What can be written as a message.
@@ -132,6 +146,10 @@ impl Sink for Vec<u8> {
         self.begin(field, message.encoded_bytes());
         message.put(self);
     }
+
+    fn fields_of(&mut self, message: &impl Message) {
+        message.encode_raw(self);
+    }
 }
 
 struct Length(usize);
@@ -152,6 +170,10 @@ impl Sink for Length {
         let bytes = message.encoded_bytes();
         self.begin(field, bytes);
         self.0 += bytes;
+    }
+
+    fn fields_of(&mut self, message: &impl Message) {
+        self.0 += message.encoded_len();
     }
 }
 

@@ -196,7 +196,7 @@ impl Sim {
         if crashes {
             changes.truncate(self.dice.index(changes.len() + 1));
         }
-        changes.into_iter().for_each(|change| self.note_fed(node, change));
+        changes.unpack().for_each(|change| self.note_fed(node, change));
         if crashes {
             self.close_feed();
             let consumer = &mut self.consumer;

@@ -8,16 +8,16 @@ use crate::{Token, TokenRange, WallTime};
 
 /// It says what was so at one moment, so applying it twice does no harm.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Change {
+pub struct Change<B = Bytes> {
     pub kind: Kind,
     /// Empty, with a token of 0, for a kind that names tokens itself.
-    pub partition: Bytes,
+    pub partition: B,
     pub token: Token,
     /// The key, the log or the dropped prefix.
-    pub name: Bytes,
+    pub name: B,
     /// Of a key or a drop. For a log, a position.
     pub version: u64,
-    pub value: Bytes,
+    pub value: B,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -68,8 +68,18 @@ impl From<Kind> for Change {
     }
 }
 
-impl Change {
-    /// The memory that it takes, which is more than it takes on the wire.
+impl<B> Change<B> {
+    /// The same change, with its bytes held in another way.
+    #[inline]
+    pub fn map<'a, T>(&'a self, mut convert: impl FnMut(&'a B) -> T) -> Change<T> {
+        let Change { ref kind, token, version, .. } = *self;
+        let (partition, name) = (convert(&self.partition), convert(&self.name));
+        Change { kind: kind.clone(), partition, token, name, version, value: convert(&self.value) }
+    }
+}
+
+impl<B: AsRef<[u8]>> Change<B> {
+    /// The memory that it takes if it owns its bytes, which is more than it takes on the wire.
     #[inline]
     pub fn bytes(&self) -> usize {
         let kept = match &self.kind {
@@ -79,7 +89,8 @@ impl Change {
             }
             _ => 0,
         };
-        size_of::<Change>() + self.partition.len() + self.name.len() + self.value.len() + kept
+        let names = self.partition.as_ref().len() + self.name.as_ref().len();
+        size_of::<Change>() + names + self.value.as_ref().len() + kept
     }
 }
 

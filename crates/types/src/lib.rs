@@ -7,6 +7,7 @@ pub mod feed;
 mod ids;
 pub mod limits;
 mod max_age;
+mod packed_changes;
 pub mod prefetch;
 mod read;
 mod refusal;
@@ -23,6 +24,7 @@ pub use epoch_start::EpochStart;
 pub use error::{AwaitedPeer, Error};
 pub use ids::{BatchNo, ClusterId, Epoch, Incarnation, NodeId, RequestId, ShardId};
 pub use max_age::{MaxAgeRule, MaxAgeRules};
+pub use packed_changes::PackedChanges;
 pub use read::{
     Answer, Item, LogPage, LogRange, NamePage, Query, Record, RecordKind, ScanPage,
     common_prefixes, prefix_end,

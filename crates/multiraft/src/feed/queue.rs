@@ -6,8 +6,8 @@
 use std::collections::VecDeque;
 
 use flotilla_shard::feed::{Page, Position};
-use flotilla_types::Moment;
 use flotilla_types::feed::{Change, Kind};
+use flotilla_types::{Moment, PackedChanges};
 
 use crate::Map;
 
@@ -43,7 +43,7 @@ pub(super) struct Held {
 /// The changes of one delivery.
 #[derive(Default)]
 pub(super) struct Batch {
-    pub changes: Vec<Change>,
+    pub changes: PackedChanges,
     pub bytes: usize,
 }
 
@@ -99,7 +99,7 @@ impl Queue {
         let Some(at) = self.entries.iter().position(is_its) else { return false };
         self.has_page = page.is_some();
         let Some(page) = page else { return self.entries.remove(at).is_some() };
-        let bytes = size_of::<Page>() + page.changes.iter().map(Change::bytes).sum::<usize>();
+        let bytes = size_of::<Page>() + page.changes.iter().map(|it| it.bytes()).sum::<usize>();
         held.page_bytes += bytes;
         self.entries[at].1 = Entry::Page(page.into(), bytes);
         true
@@ -128,7 +128,7 @@ impl Queue {
         let push = |batch: &mut Batch, mut change: Change| {
             edits.iter().for_each(|edits| edit(&mut change, edits));
             batch.bytes += change.bytes();
-            batch.changes.push(change);
+            batch.changes.push(&change);
         };
         while batch.bytes < most_bytes && self.ready_since().is_some() {
             match self.entries.pop_front().expect("it is ready") {
@@ -142,16 +142,20 @@ impl Queue {
                 }
                 (_, Entry::Progress(counter)) => taken.has_moved |= position.raise(counter),
                 (since, Entry::Page(mut page, bytes)) => {
-                    let mut changes = std::mem::take(&mut page.changes).into_iter();
-                    batch.changes.reserve(changes.len());
-                    while batch.bytes < LARGEST_DELIVERY_BYTES
-                        && let Some(change) = changes.next()
-                    {
-                        push(batch, change);
+                    let changes = std::mem::take(&mut page.changes);
+                    if edits.is_none() && batch.bytes + bytes <= LARGEST_DELIVERY_BYTES {
+                        batch.bytes += bytes - size_of::<Page>();
+                        batch.changes.append(changes);
+                    } else {
+                        for change in changes.unpack() {
+                            match batch.bytes < LARGEST_DELIVERY_BYTES {
+                                true => push(batch, change),
+                                false => page.changes.push(&change),
+                            }
+                        }
                     }
                     taken.has_moved = true;
-                    if changes.len() > 0 {
-                        page.changes = changes.collect();
+                    if !page.changes.is_empty() {
                         self.entries.push_front((since, Entry::Page(page, bytes)));
                         break;
                     }

@@ -9,8 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_shard::feed::{Copier, Page, PageRequest, Position, Standing, Walk};
-use flotilla_types::feed::Change;
-use flotilla_types::{Error, Moment, ShardId};
+use flotilla_types::{Error, Moment, PackedChanges, ShardId};
 
 use super::queue::{Batch, Held, Queue};
 use super::{Ask, Notice};
@@ -49,7 +48,7 @@ pub struct Settings {
 /// One message to the consumer.
 #[derive(Debug, Default)]
 pub struct Delivery {
-    pub changes: Vec<Change>,
+    pub changes: PackedChanges,
     /// Encoded. It has every shard that any of the changes is of.
     pub positions: Vec<(ShardId, Bytes)>,
     pub ended: Vec<(ShardId, Error)>,

@@ -6,6 +6,7 @@ use std::task::{Poll, ready};
 use flotilla_client::{ChangeBatch, FeedOptions};
 use flotilla_control::Membership;
 use flotilla_proto::{status_from_error, v1};
+use flotilla_types::feed::Change;
 use flotilla_types::{Error, Limit, Slice};
 use futures::{Stream, stream};
 use tonic::Status;
@@ -25,7 +26,8 @@ impl Front {
         context: &Context,
         membership: &Membership,
         request: v1::ChangesRequest,
-    ) -> Result<impl Stream<Item = Result<v1::ChangesReply, Status>> + use<>, Error> {
+    ) -> Result<impl Stream<Item = Result<(Vec<Change>, v1::ChangesReply), Status>> + use<>, Error>
+    {
         let v1::ChangesRequest { cursor, prefix, slice, slices, awaits_expiry } = request;
         let (cursor, map) = (cursor.unwrap_or_default(), &membership.map);
         let slice = Slice::new(slice as usize, slices.max(1) as usize);
@@ -50,8 +52,8 @@ impl Front {
                 return Poll::Ready(Some(Err(status_from_error(refuse(Limit::Buffers)))));
             }
             let cursor = Some(feed.cursor().with_shards(moved));
-            let changes = changes.into_iter().map(Into::into).collect();
-            Poll::Ready(Some(Ok(v1::ChangesReply { changes, cursor, shards_behind })))
+            let rest = v1::ChangesReply { changes: Vec::new(), cursor, shards_behind };
+            Poll::Ready(Some(Ok((changes, rest))))
         }))
     }
 }

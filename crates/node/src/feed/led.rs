@@ -10,7 +10,7 @@ use flotilla_multiraft::admission::{Load, Permit};
 use flotilla_multiraft::feed::{Delivery, Session, Settings};
 use flotilla_proto::{status_from_error, v1};
 use flotilla_shard::feed::Position;
-use flotilla_types::{Error, ShardId};
+use flotilla_types::{Error, PackedChanges, ShardId};
 use futures::Stream;
 use tokio::time::{Instant, Sleep, sleep};
 use tonic::Status;
@@ -62,7 +62,7 @@ impl Front {
 }
 
 impl Stream for Led {
-    type Item = Result<v1::LedChangesReply, Status>;
+    type Item = Result<(PackedChanges, v1::LedChangesReply), Status>;
 
     fn poll_next(
         mut self: Pin<&mut Self>,
@@ -89,12 +89,13 @@ impl Stream for Led {
         }
         self.credits -= 1;
         self.front.metrics.feeds.changes.inc_by(changes.len() as u64);
-        Poll::Ready(Some(Ok(v1::LedChangesReply {
-            changes: changes.into_iter().map(Into::into).collect(),
+        let rest = v1::LedChangesReply {
+            changes: Vec::new(),
             shards: positions.into_iter().map(|(shard, position)| (shard.0, position)).collect(),
             ended: ended.into_iter().map(|(shard, error)| (shard.0, error.into())).collect(),
             shards_live: live_shards as u32,
-        })))
+        };
+        Poll::Ready(Some(Ok((changes, rest))))
     }
 }
 

@@ -3,9 +3,10 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use flotilla_types::feed::{Kept, Kind};
+use flotilla_types::feed::{Change, Kept, Kind};
 use flotilla_types::{Token, TokenRange};
 
+use super::Copier;
 use super::position::Place;
 use super::walker::{Flow, Search, Stop, Walker};
 use crate::EngineError;
@@ -83,7 +84,7 @@ impl Walker<'_> {
     ) -> Result<Option<Vec<u8>>, EngineError> {
         let (mut listing, mut found, first) =
             (Listing::new(search), Vec::new(), self.changes.len());
-        let (mut current, mut bytes) = (None, 0);
+        let (mut current, mut bytes, mut copier) = (None, 0, Copier::default());
         let keys = self.first_item(from.token)..self.first_item(from.token + 1);
         self.scan(keys, |this, parts @ Parts { partition, kind, name }, key, stored| {
             if current.as_deref() != Some(partition.name) {
@@ -105,12 +106,12 @@ impl Walker<'_> {
                 _ => return Ok(Flow::Seek(partition.keys_dropped(&[]))),
             }
             let version = listing.visit(this, parts, key, stored)?;
-            found.extend(version.map(|version| (this.copier.copy(name), version)));
+            found.extend(version.map(|version| (copier.copy(name), version)));
             Ok(Flow::Next)
         })?;
         // A later partition may have brought the end forward.
-        let is_within = |name: &Bytes| end.as_ref().is_none_or(|end| name < end);
-        self.changes.extract_if(first.., |it| !is_within(&it.name)).for_each(drop);
+        let is_within = |name: &[u8]| end.as_deref().is_none_or(|end| name < end);
+        self.changes.retain_from(first, is_within);
         let versions = found.iter().filter(|it| is_within(&it.0)).map(|it| it.1).collect();
         self.keep(search, from.token..from.token + 1, &from.name, end.as_deref(), versions);
         Ok(end)
@@ -133,7 +134,7 @@ impl Walker<'_> {
             let [first, last] = [tokens.start, tokens.end - 1].map(|it| Token(it as u32));
             let (start, end) = (Bytes::copy_from_slice(start), end.map(Bytes::copy_from_slice));
             let kept = Kept { tokens: TokenRange { first, last }, start, end, versions };
-            self.changes.push(Kind::KeysKept(kept.into()).into());
+            self.changes.push(&Change::from(Kind::KeysKept(kept.into())));
         }
     }
 }

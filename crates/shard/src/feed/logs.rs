@@ -82,7 +82,7 @@ impl Walker<'_> {
 
     fn finish(&mut self, log: &mut Current) {
         if !std::mem::replace(&mut log.is_done, true) {
-            self.changes[log.before.0..].reverse();
+            self.changes.reverse_from(log.before.0);
             log.before.2 = self.read_bytes;
         }
     }
@@ -137,7 +137,7 @@ impl Walker<'_> {
                 }
                 (from, self.read_bytes) = (position + 1, self.read_bytes + RECORD_BYTES);
                 match kind {
-                    RecordKind::Data => self.push_owned(parts, Kind::Record(time), position, value),
+                    RecordKind::Data => self.push(parts, Kind::Record(time), position, &value),
                     RecordKind::Erasure(target) if removals => {
                         self.push(parts, Kind::Erased, target, &[])
                     }
@@ -148,7 +148,7 @@ impl Walker<'_> {
                             present
                             && position == target
                         {
-                            self.push_owned(parts, Kind::Replaced, target, value);
+                            self.push(parts, Kind::Replaced, target, &value);
                         }
                     }
                     _ => {}

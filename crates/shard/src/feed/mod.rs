@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use flotilla_types::feed::{Change, Kind};
-use flotilla_types::{Epoch, Error, ShardTime};
+use flotilla_types::{Epoch, Error, PackedChanges, ShardTime};
 
 use self::changed::Recent;
 pub use self::copier::Copier;
@@ -52,7 +52,7 @@ pub struct Walk {
 
 #[derive(Debug)]
 pub struct Page {
-    pub changes: Vec<Change>,
+    pub changes: PackedChanges,
     /// The consumer's, once it has these and every change that was reported before their moment.
     pub position: Position,
     pub read_bytes: usize,
@@ -137,7 +137,7 @@ impl Walk {
     pub fn run(self) -> Result<Page, EngineError> {
         let (mut walker, mut position) = (Walker::new(&self), self.request.position.clone());
         if self.begins_with_reset {
-            walker.changes.push(Kind::Reset(self.header.tokens).into());
+            walker.changes.push(&Change::from(Kind::Reset(self.header.tokens)));
         }
         while let [Part { from, through }, later @ ..] = &mut position.rest[..] {
             let search = Search::Changes { since: *through, removals: !position.lacks_the_rest };

@@ -5,13 +5,12 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
 use flotilla_types::feed::{Change, Kind};
-use flotilla_types::{ShardTime, TokenRange};
+use flotilla_types::{PackedChanges, ShardTime, TokenRange};
 
 use super::changed::Changed;
 use super::position::{Place, Point};
-use super::{Copier, Standing, Walk};
+use super::{Standing, Walk};
 use crate::garbage::Sieve;
 use crate::keys::{self, Key, Parts, Space};
 use crate::values::{self, LogState};
@@ -47,18 +46,16 @@ pub(super) enum Flow {
 
 pub(super) struct Walker<'a> {
     pub walk: &'a Walk,
-    pub changes: Vec<Change>,
+    pub changes: PackedChanges,
     pub bytes: usize,
     pub read_bytes: usize,
-    pub copier: Copier,
     pub sieve: Sieve,
 }
 
 impl<'a> Walker<'a> {
     pub fn new(walk: &'a Walk) -> Walker<'a> {
         let sieve = Sieve::of_shard(walk.slot, walk.header.clone(), walk.expiry.clone());
-        let (changes, copier) = Default::default();
-        Walker { walk, changes, bytes: 0, read_bytes: 0, copier, sieve }
+        Walker { walk, changes: PackedChanges::default(), bytes: 0, read_bytes: 0, sieve }
     }
 
     pub fn walk(&mut self, search: Search, from: &Place, to: Option<&Place>) -> Stop {
@@ -214,15 +211,9 @@ impl<'a> Walker<'a> {
 
     #[inline]
     pub fn push(&mut self, parts: Parts, kind: Kind, version: u64, value: &[u8]) {
-        let value = self.copier.copy(value);
-        self.push_owned(parts, kind, version, value);
-    }
-
-    #[inline]
-    pub fn push_owned(&mut self, parts: Parts, kind: Kind, version: u64, value: Bytes) {
-        let [partition, name] = [parts.partition.name, parts.name].map(|it| self.copier.copy(it));
+        let (partition, name) = (parts.partition.name, parts.name);
         let change = Change { kind, partition, token: parts.partition.token, name, version, value };
         self.bytes += change.bytes();
-        self.changes.push(change);
+        self.changes.push(&change);
     }
 }

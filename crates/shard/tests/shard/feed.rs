@@ -55,7 +55,7 @@ fn pages(
 }
 
 fn kinds(pages: Vec<Page>) -> Vec<(Kind, u64)> {
-    pages.into_iter().flat_map(|it| it.changes).map(|it| (it.kind, it.version)).collect()
+    pages.into_iter().flat_map(|it| it.changes.unpack()).map(|it| (it.kind, it.version)).collect()
 }
 
 #[test]
@@ -160,7 +160,7 @@ fn a_walk_removes_what_was_overwritten_or_erased_even_if_that_write_has_since_ex
     pages(&replica, &lists, &mut cursor, "")
         .remove(0)
         .changes
-        .into_iter()
+        .unpack()
         .for_each(|it| mirror.apply(it));
     replica.write(Mutation::PutWithTtl { key: "lease".into(), value: Bytes::new(), ttl });
     replica.write(Mutation::Erase { log: LOG, position });
@@ -170,7 +170,7 @@ fn a_walk_removes_what_was_overwritten_or_erased_even_if_that_write_has_since_ex
     position.rewind();
     let request = PageRequest { position, prefix: Bytes::new(), page_bytes: 1 << 20 };
     let page = replica.shard.walk(request, &lists.into(), &replica.view).unwrap().run().unwrap();
-    page.changes.into_iter().for_each(|it| mirror.apply(it));
+    page.changes.unpack().for_each(|it| mirror.apply(it));
     assert_eq!(mirror, Mirror::default());
 }
 
@@ -193,7 +193,7 @@ fn a_cursor_from_another_history_gets_a_reset_and_one_from_a_later_epoch_gets_no
     let (lists, mut cursor, mut mirror) = (ChangeLists::default(), Vec::new(), Mirror::default());
     for (replica, key) in [(&old, "lost"), (&one, "one"), (&other, "other"), (&one, "one")] {
         let pages = pages(replica, &lists, &mut cursor, "");
-        pages.into_iter().flat_map(|it| it.changes).for_each(|it| mirror.apply(it));
+        pages.into_iter().flat_map(|it| it.changes.unpack()).for_each(|it| mirror.apply(it));
         assert_eq!(
             Vec::from_iter(mirror.partitions.values().flat_map(|it| it.keys.keys())),
             [key, "shared"]
@@ -241,7 +241,7 @@ fn an_altered_cursor_neither_stops_a_node_nor_reaches_beyond_its_prefix() {
             if Position::decode(&cursor).is_ok() {
                 let mut changes = pages(&replica, &lists, &mut cursor, "mine")
                     .into_iter()
-                    .flat_map(|it| it.changes);
+                    .flat_map(|it| it.changes.unpack());
                 assert!(changes.all(|it| it.partition != "secret"));
             }
         }

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep_until};
 use tonic::{Request, Status};
 
 use super::Replies;
-use super::framing::{Messages, encode};
+use super::framing::{Messages, encode, encode_fields};
 use crate::api::{Front, timeout_of};
 use crate::server::auth::RELAYED_FOR;
 
@@ -25,7 +25,7 @@ pub async fn follow(State(front): State<Arc<Front>>, call: Call) -> Result<Repli
     // A node that relays a follow gives only the time that it will wait for the beginning.
     let deadline = deadline_of(&call).filter(|_| !call.metadata().contains_key(RELAYED_FOR));
     let replies = front.follow(&context, &membership, only_message(call).await?).await;
-    serve(front, replies, deadline)
+    serve(front, replies, encode, deadline)
 }
 
 pub async fn subscribe(
@@ -36,7 +36,7 @@ pub async fn subscribe(
     let (context, membership) = front.context(&call).map_err(status_from_error)?;
     let deadline = deadline_of(&call);
     let replies = front.subscribe(&context, &membership, Messages::new(call.into_inner())).await;
-    serve(front, replies, deadline)
+    serve(front, replies, encode, deadline)
 }
 
 pub async fn changes(
@@ -47,7 +47,7 @@ pub async fn changes(
     let (context, membership) = front.context(&call).map_err(status_from_error)?;
     let deadline = deadline_of(&call);
     let replies = front.changes(&context, &membership, only_message(call).await?).await;
-    serve(front, replies, deadline)
+    serve(front, replies, encode_fields, deadline)
 }
 
 pub fn led_changes(State(front): State<Arc<Front>>, call: Call) -> Result<Replies<Bytes>, Status> {
@@ -55,7 +55,7 @@ pub fn led_changes(State(front): State<Arc<Front>>, call: Call) -> Result<Replie
     let (context, _) = front.context(&call).map_err(status_from_error)?;
     let deadline = deadline_of(&call);
     let replies = front.led_changes(context, Messages::new(call.into_inner()));
-    serve(front, replies, deadline)
+    serve(front, replies, encode_fields, deadline)
 }
 
 async fn only_message<M: Message + Default + 'static>(call: Request<Body>) -> Result<M, Status> {
@@ -71,9 +71,10 @@ fn deadline_of<T>(call: &Request<T>) -> Option<Instant> {
 }
 
 /// Sends `replies` until the deadline, or until the node closes and its clients must look elsewhere.
-fn serve(
+fn serve<Reply: 'static>(
     front: Arc<Front>,
-    replies: Result<impl Stream<Item = Result<impl Message, Status>> + Send + 'static, Error>,
+    replies: Result<impl Stream<Item = Result<Reply, Status>> + Send + 'static, Error>,
+    encode: fn(&Reply) -> Bytes,
     deadline: Option<Instant>,
 ) -> Result<Replies<Bytes>, Status> {
     let closing = front.closing.child_token();
@@ -95,5 +96,6 @@ fn serve(
             () = overdue => Error::DeadlinePassed,
         }))
     });
-    Ok(stream::select(replies.inspect_err(count_refusal).map_ok(|it| encode(&it)), end).boxed())
+    Ok(stream::select(replies.inspect_err(count_refusal).map_ok(move |it| encode(&it)), end)
+        .boxed())
 }

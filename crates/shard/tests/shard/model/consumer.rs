@@ -101,7 +101,7 @@ impl Consumer {
             // Its copy is no longer empty.
             self.saved.push(0);
         }
-        page.changes.into_iter().for_each(|it| self.apply(it));
+        page.changes.unpack().for_each(|it| self.apply(it));
         (self.request.position, self.is_listening) = (page.position, true);
     }
 
