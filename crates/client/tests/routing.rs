@@ -560,6 +560,16 @@ async fn a_watch_that_gets_nothing_but_resets_ends() {
 }
 
 #[tokio::test]
+async fn a_forwarded_subscription_that_gets_nothing_but_heartbeats_ends() {
+    let cluster = Cluster::start();
+    cluster.state().only_heartbeats = true;
+    let mut all = cluster.client(HASTY).await.subscriptions().only_at_leaders();
+    let key = all.add(flotilla_client::Subscription::key("room", "key"), ());
+    let events = timeout(PATIENT, all.next()).await.expect("it never ends");
+    assert_eq!(events, [(key, (), flotilla_client::Event::Ended(Error::DeadlinePassed))]);
+}
+
+#[tokio::test]
 async fn a_follower_that_is_not_served_says_so_however_often_its_wait_is_cancelled() {
     let run = async |(step, expected)| {
         let cluster = Cluster::start();

@@ -54,6 +54,8 @@ pub struct Subscriptions<T> {
     ticks: Interval,
     /// Doubles whenever it runs out, since a large reply on a slow link looks like silence.
     patience: u32,
+    /// No subscription has been unserved since before this.
+    longest_unserved: Option<Instant>,
 }
 
 struct Entry<T> {
@@ -106,10 +108,12 @@ impl<T> Subscriptions<T> {
             searches: FuturesUnordered::new(),
             ticks,
             patience: SILENT_TICKS,
+            longest_unserved: None,
         }
     }
 
-    /// Never asks a node to forward, though a leader may then be out of reach.
+    /// For a node that forwards. It never asks another to, though a leader may then be out of reach. It also
+    /// ends a subscription at the timeout while a leader is still trying, since their delays would add up.
     pub fn only_at_leaders(self) -> Self {
         Subscriptions { may_forward: false, ..self }
     }
@@ -138,6 +142,7 @@ impl<T> Subscriptions<T> {
         let entry = &mut self.entries[key.0 as usize];
         if entry.place == Place::Paused {
             (entry.failures, entry.unserved_since) = (0, Some(Instant::now()));
+            self.longest_unserved = self.longest_unserved.or(entry.unserved_since);
             self.route(key, None, Error::DeadlinePassed);
         }
     }
@@ -193,6 +198,8 @@ impl<T> Subscriptions<T> {
             self.tick(&mut accept);
             has_worked = true;
         }
+        // Only now, since what would serve them may have been waiting to be read.
+        has_worked = has_worked || (!self.may_forward && self.end_overdue(&mut accept));
         if has_worked { Poll::Ready(()) } else { Poll::Pending }
     }
 
@@ -319,6 +326,8 @@ impl<T> Subscriptions<T> {
         let entry = &mut self.entries[key.0 as usize];
         entry.failures = entry.failures.saturating_add(1);
         let give_up_at = *entry.unserved_since.get_or_insert(served_at) + self.client.timeout();
+        self.longest_unserved =
+            Some(self.longest_unserved.map_or(served_at, |it| it.min(served_at)));
         // A watch loses nothing by starting afresh, as it must in another history.
         let starts_afresh = matches!(error, Error::Invalid(_))
             && !matches!(entry.wanted.target, Target::Log { .. })
@@ -360,11 +369,44 @@ impl<T> Subscriptions<T> {
             }
             self.close(number, Error::DeadlinePassed, accept);
         }
-        // A search that is about to run out has a better account of why.
-        let overdue = Instant::now().checked_sub(self.client.timeout() + 2 * TICK);
         for shard in Vec::from_iter(self.waiting.keys().copied()) {
-            self.give_up(shard, overdue, accept);
+            self.give_up(shard, self.overdue(), accept);
         }
+    }
+
+    /// It leaves some slack, since a search that is about to run out has a better account of why.
+    fn overdue(&self) -> Option<Instant> {
+        Instant::now().checked_sub(self.client.timeout() + 2 * TICK)
+    }
+
+    /// Of those that are on a stream. Returns whether it has looked.
+    fn end_overdue(&mut self, accept: &mut Accept<T>) -> bool {
+        let Some(overdue) = self.overdue() else { return false };
+        if self.longest_unserved.take_if(|since| *since <= overdue).is_none() {
+            return false;
+        }
+        let mut ended = Vec::new();
+        for (number, entry) in &self.entries {
+            match (entry.unserved_since, entry.place) {
+                (None, _) | (_, Place::Paused) => {}
+                (Some(since), Place::Queued(_) | Place::Sent { .. }) if since <= overdue => {
+                    ended.push(Key(number as u32))
+                }
+                (Some(since), _) => {
+                    let since = self.longest_unserved.map_or(since, |it| it.min(since));
+                    self.longest_unserved = Some(since.max(overdue + TICK / 2));
+                }
+            }
+        }
+        for key in ended {
+            self.pause(key);
+            accept(
+                key,
+                &mut self.entries[key.0 as usize].token,
+                Event::Ended(Error::DeadlinePassed),
+            );
+        }
+        true
     }
 
     /// Ends those of a shard that have waited since before `overdue`.
@@ -423,6 +465,7 @@ impl<T> Subscriptions<T> {
                     trimmed.into_iter().chain(page.records.into_iter().map(Event::Record));
                 events.all(|event| self.offer(key, event, Cursor::default(), accept));
                 self.entries[key.0 as usize].unserved_since = Some(Instant::now());
+                self.longest_unserved.get_or_insert_with(Instant::now);
                 attachment
             }
             (Ok((attachment, _)), _) => attachment,

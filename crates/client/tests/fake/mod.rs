@@ -45,6 +45,8 @@ pub struct State {
     pub on_follow: Option<Step>,
     /// Every node begins each watch, and then loses its majority.
     pub only_resets: bool,
+    /// Streams get heartbeats and nothing else.
+    pub only_heartbeats: bool,
     /// Three for each shard.
     pub replicas: Vec<u32>,
     pub equal_shards: u32,
@@ -344,6 +346,9 @@ async fn next_records(
         }
         if state.leader != id {
             return Err(status_from_error(Error::NotLeader { leader: None }));
+        }
+        if state.only_heartbeats {
+            return Ok(Some((v1::SubscribeReply::default(), (requests, wanted))));
         }
         if state.only_resets && !wanted.is_empty() {
             let both =

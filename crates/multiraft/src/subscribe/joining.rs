@@ -27,6 +27,8 @@ pub(super) struct Joining {
     pub through: u64,
     /// Since when every attempt has been refused as overloaded.
     pub refused_since: Moment,
+    /// Since its first ask, or the last page that took it further. It is by the session's own clock.
+    pub unserved_since: Moment,
     /// Only for a watch that is registered.
     pub state: Option<Box<StateRead>>,
 }
@@ -71,6 +73,7 @@ impl Joining {
             is_cancelled: false,
             through: 0,
             refused_since,
+            unserved_since: Moment::NEVER,
             state: None,
         }
     }

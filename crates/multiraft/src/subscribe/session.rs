@@ -29,7 +29,9 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const POLL_PATIENCE: Duration = Duration::from_secs(3);
 /// Bounds what one stream adds to a turn.
 const MOST_ASKED: usize = 4096;
-/// The host cannot call off a read that waits for a hung disk. With a poll each second, it is given up within 5 s.
+/// For all of a subscription's asks, reads and retries together, so that it is served or ended within 5 s.
+const LONGEST_UNSERVED: Duration = Duration::from_millis(3500);
+/// The host cannot call off a read that waits for a hung disk.
 const READ_PATIENCE: Duration = Duration::from_secs(3);
 const MOST_READS: usize = 256;
 /// Of one read, beside the subscription that it is made for.
@@ -98,6 +100,10 @@ pub struct Session {
     delivered_at: Option<Moment>,
     /// When the client last asked after a long time.
     unblocked_at: Moment,
+    /// All the time that deliveries have waited for the client. The session's own clock leaves it out.
+    blocked: Duration,
+    /// By that clock, none that is joining is overdue before this.
+    overdue_at: Option<Moment>,
 }
 
 impl Session {
@@ -223,13 +229,16 @@ impl Session {
 
     /// Call it only when the client can take a message. An error ends the stream.
     pub fn take(&mut self, now: Moment) -> Result<Option<Delivery>, Error> {
-        if self.delivered_at.take().is_some_and(|then| now > then + PAGE_PATIENCE) {
+        let blocked = self.delivered_at.take().map_or(Duration::ZERO, |then| now.max(then) - then);
+        self.blocked += blocked;
+        if blocked > PAGE_PATIENCE {
             self.unblocked_at = now;
         }
         if self.awaits_poll && self.polled_at.is_some_and(|then| now >= then + POLL_PATIENCE) {
             return Err(Error::DeadlinePassed);
         }
         self.end_hung_reads(now);
+        self.end_unserved(now);
         let mut delivery =
             Delivery { waited: self.backlog.longest_wait(now), ..Delivery::default() };
         let mut bytes = 0;
@@ -263,7 +272,7 @@ impl Session {
         if now >= self.paused_until {
             match room {
                 Ok(()) => {
-                    self.ask(wishes);
+                    self.ask(self.own_time(now), wishes);
                     self.read(now, reads);
                 }
                 Err(limit) => {
@@ -288,7 +297,12 @@ impl Session {
     pub fn wake_at(&self, now: Moment) -> Moment {
         let wait = if self.awaits_poll { POLL_PATIENCE } else { POLL_INTERVAL };
         let resumes_at = if now < self.paused_until { self.paused_until } else { Moment::NEVER };
-        self.polled_at.map_or(now, |then| then + wait).min(resumes_at)
+        let overdue_at = self.overdue_at.map_or(Moment::NEVER, |it| it + self.blocked);
+        self.polled_at.map_or(now, |then| then + wait).min(resumes_at).min(overdue_at)
+    }
+
+    fn own_time(&self, now: Moment) -> Moment {
+        Moment(0) + (now - Moment(0)).saturating_sub(self.blocked)
     }
 
     fn on_polled(&mut self, is_sure: bool, workers: usize) {
@@ -340,21 +354,25 @@ impl Session {
         match (error, joining.state) {
             (Some(error), Some(_)) => self.backlog.end(id, error),
             (Some(error), None) => self.backlog.refuse(id, error),
+            (None, None) if self.backlog.has_ended(id) => self.backlog.on_left(id, None),
             (None, _) => {}
         }
     }
 
-    fn ask(&mut self, wishes: &mut Vec<Wish>) {
+    fn ask(&mut self, own_time: Moment, wishes: &mut Vec<Wish>) {
         let mut by_shard = BTreeMap::<ShardId, Vec<_>>::new();
         while self.asked < MOST_ASKED
             && let Some(id) = self.to_ask.pop_front()
         {
             let Some(joining) = self.joining.get_mut(&id) else { continue };
             (joining.is_asked, self.asked) = (true, self.asked + 1);
+            joining.unserved_since = joining.unserved_since.min(own_time);
+            self.overdue_at.get_or_insert(own_time + LONGEST_UNSERVED);
             by_shard.entry(joining.shard).or_default().push((id, joining.wanted.clone()));
         }
         wishes.extend(by_shard.into_iter().map(|(shard, adds)| Wish::Add(shard, adds)));
         if self.joining.is_empty() {
+            self.overdue_at = None;
             self.joining.shrink_to_fit();
             self.to_ask.shrink_to_fit();
             self.to_read.shrink_to_fit();
@@ -417,7 +435,7 @@ impl Session {
         match answer {
             _ if audience.is_empty() => {}
             Ok(answer) if began >= self.unblocked_at => {
-                return self.deliver_page(audience, answer, room_bytes, events);
+                return self.deliver_page(audience, answer, self.own_time(now), room_bytes, events);
             }
             Ok(_) => {}
             Err(Error::Overloaded(limit)) => audience.retain(|id| self.retries(*id, limit, now)),
@@ -435,6 +453,7 @@ impl Session {
         &mut self,
         mut audience: Audience,
         answer: Answer,
+        own_time: Moment,
         room_bytes: usize,
         events: &mut Vec<(Audience, Event)>,
     ) -> usize {
@@ -448,6 +467,9 @@ impl Session {
         for id in &audience {
             let joining = self.joining.get_mut(id).expect("the caller has seen it");
             (joining.wanted.start, joining.refused_since) = (start, Moment::NEVER);
+            if has_more || !page.is_empty() {
+                joining.unserved_since = own_time;
+            }
         }
         page.iter().for_each(|event| self.expiries.note(id, shard, event));
         let time = self.times.get(&shard).copied();
@@ -475,6 +497,29 @@ impl Session {
             self.to_ask.extend(audience);
         }
         bytes * count
+    }
+
+    fn end_unserved(&mut self, now: Moment) {
+        let own_time = self.own_time(now);
+        if self.overdue_at.is_none_or(|it| own_time < it) {
+            return;
+        }
+        let waiting = self
+            .joining
+            .iter()
+            .filter(|(_, it)| !it.is_cancelled && it.unserved_since < Moment::NEVER);
+        let deadlines = waiting.map(|(&id, it)| (it.unserved_since + LONGEST_UNSERVED, id));
+        let (overdue, rest): (Vec<_>, Vec<_>) = deadlines.partition(|it| it.0 <= own_time);
+        self.overdue_at = rest.iter().min().map(|it| it.0.max(own_time + PAUSE));
+        for (_, id) in overdue {
+            if self.joining[&id].is_asked {
+                // The host may yet register it, and send it events.
+                self.cancel(id);
+                self.backlog.end(id, Error::DeadlinePassed);
+            } else {
+                self.give_up(id, Some(Error::DeadlinePassed));
+            }
+        }
     }
 
     /// Those that wait for their turn go too, since each would wait as long again.

@@ -118,3 +118,54 @@ fn a_record_waits_once_for_all_its_followers_and_those_still_owed_it_lose_it_whe
     assert!(matches!(cancelled[..], [Wish::Cancel(3), Wish::Cancel(4)]));
     assert_eq!(session.backlog_bytes(), 0);
 }
+
+/// Runs the session at a time in milliseconds, for a client that takes all at once. Returns the events.
+fn run_at(session: &mut Session, ms: u64, notices: Vec<Notice>) -> Vec<Event> {
+    let (now, mut events, mut wishes) =
+        (Moment(0) + Duration::from_millis(ms), Vec::new(), Vec::new());
+    session.on_notices(notices, 0, now);
+    while let Some(mut delivery) = session.take(now).unwrap() {
+        events.extend(delivery.unshared().map(|it| it.1));
+    }
+    session.start(now, Ok(()), &mut wishes, &mut Vec::new());
+    if wishes.iter().any(|it| matches!(it, Wish::Poll)) {
+        session.on_notices(vec![Notice::Polled { is_sure: true, workers: 1 }], 0, now);
+    }
+    events
+}
+
+#[test]
+fn a_watch_whose_slow_probe_is_followed_by_a_slow_read_is_ended_in_time() {
+    let mut session = Session::default();
+    session.add(1, ShardId(0), Subscription::prefix("room", ""));
+    run_at(&mut session, 0, vec![]);
+    let joined = Notice::Joined { id: 1, through: 9, needs_state: true };
+    assert_eq!(run_at(&mut session, 3400, vec![joined]), [Event::Reset]);
+    assert_eq!(session.wake_at(Moment(0)), Moment(0) + Duration::from_millis(3500));
+    assert_eq!(run_at(&mut session, 3500, vec![]), [Event::Ended(Error::DeadlinePassed)]);
+}
+
+#[test]
+fn a_subscription_whose_add_goes_unanswered_is_ended_and_gets_nothing_after_that() {
+    let event = Notice::Event(Audience::from_iter([1]), ShardId(0), Event::Record(record(1, 1)));
+    let joined = Notice::Joined { id: 1, through: 9, needs_state: false };
+    let left = Notice::Left { id: 1, name_bytes: 7, error: None };
+    for late in [vec![event, joined, left], vec![Notice::Behind { id: 1, through: 9 }]] {
+        let mut session = Session::default();
+        session.add(1, ShardId(0), Subscription::log("room", "log", 0));
+        run_at(&mut session, 0, vec![]);
+        assert_eq!(run_at(&mut session, 3500, vec![]), [Event::Ended(Error::DeadlinePassed)]);
+        assert_eq!(run_at(&mut session, 3600, late), []);
+        assert_eq!((session.joining(), session.held_bytes()), (0, 0));
+    }
+}
+
+#[test]
+fn the_time_that_a_client_takes_over_a_page_does_not_end_its_subscription() {
+    let mut session = following(&[3], |id| Notice::Behind { id, through: 9 });
+    assert_eq!(reads(&mut session), [(0, 3)]);
+    session.on_answer(0, page(&record(3, 10), true));
+    assert!(session.take(Moment(0)).unwrap().is_some());
+    assert_eq!(run_at(&mut session, 60_000, vec![]), []);
+    assert_eq!(session.joining(), 1);
+}
