@@ -51,7 +51,7 @@ fn walk(replica: &Replica, mut position: Position, flags: u8, page_bytes: usize)
     }
     let (prefix, mut stops) = (if flags & ONE_ROOM != 0 { "room1" } else { "" }, Vec::new());
     while let Ok(page) = replica.page(PageRequest { position, prefix: prefix.into(), page_bytes }) {
-        for partition in page.changes.iter().map(|it| &it.partition).filter(|it| !it.is_empty()) {
+        for partition in page.changes.iter().map(|it| it.partition).filter(|it| !it.is_empty()) {
             assert!(partition.starts_with(prefix.as_bytes()), "{partition:?} was not asked for");
         }
         position = page.position;
