@@ -9,7 +9,10 @@ fn commit_on_threads(rig: &Rig, pieces: &[&[Vec<u8>]]) -> Result<()> {
     let mut parts = Vec::from_iter(pieces.iter().map(|_| batch.part()));
     std::thread::scope(|scope| {
         for (part, keys) in parts.iter_mut().zip(pieces) {
-            scope.spawn(|| keys.iter().for_each(|key| part.put(key, Some(b"new")).unwrap()));
+            scope.spawn(|| {
+                keys.iter().for_each(|key| part.put(key, Some(b"new")).unwrap());
+                part.flush().unwrap();
+            });
         }
     });
     parts.into_iter().try_for_each(|part| batch.join(part))?;

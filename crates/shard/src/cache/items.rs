@@ -30,7 +30,7 @@ const LARGE_ITEM_BYTES: usize = SMALL_BYTES / 8;
 /// After this many misses in a partition, the next reads all of it.
 const FEW_ITEMS: usize = 2;
 const LARGE: u8 = 0;
-const WHOLE: u8 = 1;
+pub(super) const WHOLE: u8 = 1;
 const FEW: u8 = 2;
 
 /// Who asks for an item.

@@ -71,10 +71,13 @@ impl Changes {
 }
 
 impl<'a> Update<'a> {
-    fn run(buffers: &[(Slot, Arc<Buffer>)], rows: Rows, before: &dyn View, pacer: Pacer) {
+    fn new(rows: Rows<'a>, before: &'a dyn View, pacer: Pacer<'a>) -> Update<'a> {
         let (sorting, entries, changes, items_row, tail_row) = Default::default();
-        let mut update =
-            Update { rows, before, pacer, sorting, entries, changes, items_row, tail_row };
+        Update { rows, before, pacer, sorting, entries, changes, items_row, tail_row }
+    }
+
+    fn run(buffers: &[(Slot, Arc<Buffer>)], rows: Rows, before: &dyn View, pacer: Pacer) {
+        let mut update = Update::new(rows, before, pacer);
         let fetch = |(_, buffer): &(Slot, Arc<Buffer>), reach| match reach {
             Reach::Near => prefetch(&**buffer),
             Reach::Far => buffer.prefetch_entries(),
@@ -181,5 +184,46 @@ fn has_marks(marks: &[Entry], key: &[u8]) -> bool {
     !marks.is_empty() && {
         let twin = Space::Marks.twin(key);
         marks.binary_search_by(|mark| keys::group(mark.key).cmp(keys::group(&twin))).is_ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::cache::store;
+    use crate::keys::Partition;
+    use crate::{Engine, MemEngine, RowCache};
+
+    #[test]
+    fn a_locked_stripe_holds_up_only_its_own_rows_whose_changes_keep_their_order() {
+        let (cache, engine) = (RowCache::new(64 << 20, 1), MemEngine::new());
+        let (rows, table) = (Rows { cache: &cache.0, number: 1 }, &cache.0.table);
+        let keys = Vec::from_iter((0..32).map(|room| Partition::new(Slot(1), &[room]).item(b"k")));
+        let entry = |room: usize| {
+            let row_key = items::split(&keys[room]).0;
+            table.entry(row_key, table.hash(row_key))
+        };
+        let stripe = |room: usize| table.stripe_number(table.hash(items::split(&keys[room]).0));
+        let holds = |room, value: &[u8]| entry(room).value().unwrap().ends_with(value);
+        (0..32).for_each(|room| store(entry(room), 0, &[&[items::WHOLE]]));
+        let buffers = [b"old", b"new"].map(|value| {
+            let mut buffer = Buffer::default();
+            keys.iter().for_each(|key| buffer.put(key, |out| out.extend(value)));
+            buffer
+        });
+        let before = engine.view();
+        let mut update = Update::new(rows, &*before, Checkpoint::default().pacer(&engine));
+
+        let locked = entry(0);
+        update.gather(Slot(1), &buffers[0]);
+        update.flush(true);
+        let (waiting, others): (Vec<_>, Vec<_>) = (0..32).partition(|&it| stripe(it) == stripe(0));
+        assert!(!others.is_empty() && others.into_iter().all(|room| holds(room, b"old")));
+        assert_eq!(update.changes.len(), waiting.len());
+
+        drop(locked);
+        update.gather(Slot(1), &buffers[1]);
+        update.flush(true);
+        assert!((0..32).all(|room| holds(room, b"new")));
     }
 }
