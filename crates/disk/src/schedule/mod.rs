@@ -38,6 +38,8 @@ pub struct IoScheduler {
     policy: Mutex<Policy>,
     logged_bytes: AtomicU64,
     is_urgent: [AtomicBool; 4],
+    /// Of each timetable.
+    due_at_micros: [AtomicU64; 4],
 }
 
 impl Default for IoScheduler {
@@ -47,6 +49,7 @@ impl Default for IoScheduler {
             policy: Mutex::default(),
             logged_bytes: 0.into(),
             is_urgent: Default::default(),
+            due_at_micros: Default::default(),
         }
     }
 }
@@ -61,7 +64,10 @@ impl IoScheduler {
     /// Call it after each tenth of a millisecond or so of work on `bytes`, and with no lock held that
     /// a request could need. It lets other threads have the core, unless the work is behind.
     pub fn give_way(&self, class: IoClass, bytes: usize) {
-        let is_ahead = self.policy.lock().is_ahead(self.began.elapsed(), class, bytes);
+        let mut policy = self.policy.lock();
+        let is_ahead = policy.is_ahead(self.began.elapsed(), class, bytes);
+        self.due_at_micros[class as usize].store(policy.due_at(class).as_micros() as u64, Relaxed);
+        drop(policy);
         if is_ahead {
             thread::yield_now();
         }
@@ -79,9 +85,10 @@ impl IoScheduler {
         self.policy.lock().set_urgency(class, urgency);
     }
 
-    /// Whether the class has fallen behind at all. It takes no lock.
-    pub fn is_urgent(&self, class: IoClass) -> bool {
-        self.is_urgent[class as usize].load(Relaxed)
+    /// Whether the class is at all urgent, or too late to [give way](Self::give_way). It takes no lock.
+    pub fn is_behind(&self, class: IoClass) -> bool {
+        let due_at = Duration::from_micros(self.due_at_micros[class as usize].load(Relaxed));
+        self.is_urgent[class as usize].load(Relaxed) || due_at < self.began.elapsed()
     }
 
     /// All that the WAL has synced.
@@ -101,4 +108,20 @@ pub fn lower_priority() {
     // Elsewhere, a priority belongs to the whole process.
     #[cfg(target_os = "linux")]
     let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), 10);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn work_that_has_stopped_is_behind_before_there_is_any_pressure() {
+        let mut scheduler = IoScheduler::default();
+        // The clock stands still until then.
+        scheduler.began += Duration::from_secs(3600);
+        scheduler.give_way(IoClass::Checkpoint, 1 << 20);
+        assert!(!scheduler.is_behind(IoClass::Checkpoint));
+        scheduler.began -= Duration::from_secs(3601);
+        assert!(scheduler.is_behind(IoClass::Checkpoint));
+    }
 }
