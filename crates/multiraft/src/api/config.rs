@@ -63,7 +63,9 @@ impl Config {
 
     /// Storage pressure goes from 0 to 1 as the room on the disk falls through this range.
     pub fn scarce_disk_bytes(&self) -> Range<u64> {
-        self.disk_reserve_bytes..self.disk_reserve_bytes + 32 * self.checkpoint_bytes as u64
+        let checkpoint_bytes = self.checkpoint_bytes as u64;
+        let width = (4 << 30).clamp(16 * checkpoint_bytes, 32 * checkpoint_bytes);
+        self.disk_reserve_bytes..self.disk_reserve_bytes + width
     }
 
     /// With less free than this, a node is left behind.
