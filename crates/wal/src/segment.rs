@@ -17,7 +17,8 @@ use crate::format::{PAGE, SegmentHeader, VERSION};
 /// A file that is being made into a segment. Only its name says that it is ours to replace.
 pub const DRAFT: &str = "segment.flotilla-draft";
 
-/// Zeros are synced in steps, so that the writer's sync never queues behind more than this.
+/// Zeros are synced in steps, so that the writer's sync never queues behind more than this,
+/// or than a recent group of its own. With smaller steps a busy log would outrun its housekeeper.
 const FILL_STEP_BYTES: u64 = 256 << 10;
 
 /// On a slow disk a sync takes as long whatever it writes, and small steps would take minutes.
@@ -85,9 +86,10 @@ impl Segment {
         let zeros = vec![0; FILL_STEP_BYTES.min(size) as usize];
         let slow_step = LEAST_SLOW_FILL_STEP_BYTES
             .max((GROUPS_PER_SLOW_FILL_STEP * group_bytes).next_multiple_of(FILL_STEP_BYTES));
+        let quick_step = group_bytes.max(1).next_multiple_of(FILL_STEP_BYTES);
         for offset in (0..size).step_by(zeros.len()) {
             let is_slow = disk.sync_turns().is_some_and(SyncTurns::is_slow);
-            let step = if is_slow { slow_step } else { FILL_STEP_BYTES };
+            let step = if is_slow { slow_step } else { quick_step };
             if offset > 0 && offset.is_multiple_of(step) {
                 if !is_awaited() {
                     file.sync()?;
@@ -201,6 +203,7 @@ mod tests {
         let (size, without_steps) = create(1, 0, true);
         assert_eq!(size, 16 * MIB);
         assert_eq!(create(2, 0, false), (16 * MIB, without_steps + 63));
+        assert_eq!(create(6, MIB, false), (16 * MIB, without_steps + 15), "beside large groups");
 
         disk.1.for_log(|| std::thread::sleep(Duration::from_millis(110)));
         assert_eq!(create(3, 0, false), (16 * MIB, without_steps + 3));
