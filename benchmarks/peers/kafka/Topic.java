@@ -2,6 +2,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,8 @@ final class Topic {
     record Stored(int partition, long offset, long seed) {}
 
     record ReadBack(int sampled, int intact) {}
+
+    private enum Finding { INTACT, WRONG, DELETED, PAST_THE_END }
 
     final int partitions;
     final List<KafkaProducer<byte[], byte[]>> producers = new ArrayList<>();
@@ -85,24 +88,38 @@ final class Topic {
         awaitReplicas();
         Map<String, Object> config = Map.of("auto.offset.reset", "none",
             "max.poll.records", 1, "max.partition.fetch.bytes", 1, "fetch.max.wait.ms", 0);
-        int sampled = sample.size(), intact = 0;
-        byte[] expected = new byte[VALUE_BYTES];
+        var findings = new HashMap<Stored, Finding>();
         try (var consumer = consumer(config)) {
             for (Stored write : sample) {
-                var partition = new TopicPartition(name, write.partition);
-                new SplittableRandom(write.seed).nextBytes(expected);
-                consumer.assign(List.of(partition));
-                consumer.seek(partition, write.offset);
-                try {
-                    for (var found : consumer.poll(PATIENCE)) {
-                        if (found.offset() == write.offset && Arrays.equals(found.value(), expected)) intact++;
-                    }
-                } catch (OffsetOutOfRangeException gone) {
-                    if (write.offset < consumer.beginningOffsets(List.of(partition)).get(partition)) sampled--;
-                }
+                // A broker that has just woken thinks that it still leads, and that the log ends where its own does.
+                await("the log to reach " + write, () -> {
+                    findings.put(write, find(consumer, write));
+                    return findings.get(write) != Finding.PAST_THE_END;
+                });
             }
         }
-        return new ReadBack(sampled, intact);
+        awaitReplicas(); // The first answer may have been that broker's too.
+        int deleted = Collections.frequency(findings.values(), Finding.DELETED);
+        return new ReadBack(findings.size() - deleted, Collections.frequency(findings.values(), Finding.INTACT));
+    }
+
+    private Finding find(KafkaConsumer<byte[], byte[]> consumer, Stored write) {
+        var partition = new TopicPartition(name, write.partition);
+        byte[] expected = new byte[VALUE_BYTES];
+        new SplittableRandom(write.seed).nextBytes(expected);
+        consumer.assign(List.of(partition));
+        consumer.seek(partition, write.offset);
+        try {
+            for (var found : consumer.poll(PATIENCE)) {
+                if (found.offset() == write.offset && Arrays.equals(found.value(), expected)) return Finding.INTACT;
+            }
+        } catch (OffsetOutOfRangeException outside) {
+            if (write.offset < consumer.beginningOffsets(List.of(partition)).get(partition)) return Finding.DELETED;
+            System.err.println(outside.getMessage());
+            return Finding.PAST_THE_END;
+        }
+        System.err.println("the log has another record, or none, in place of " + write);
+        return Finding.WRONG;
     }
 
     KafkaConsumer<byte[], byte[]> consumer(Map<String, Object> consumerSettings) {
