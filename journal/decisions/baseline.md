@@ -6,7 +6,7 @@ request ids, and a load generator that checks the answers. Every later measureme
 All figures are **measured**, on one 32-core virtual machine (AMD EPYC) with nothing else running:
 3 nodes of 4 cores each, the load generator on 4 others, loopback, one shared disk whose fsync took
 about 0.5 ms under load. The peers and Flotilla took turns, three times each. The steps of each search
-were only 3 s long, which flatters every system; [docs/performance.md](../../docs/performance.md) has
+were only 3 s long, which flatters every system; [performance-earlier.md](../runs/performance-earlier.md) has
 a later comparison.
 
 | System, workload, shards | Writes/s at p99 ≤ 25 ms | Peak writes/s | CPU µs per write at peak |

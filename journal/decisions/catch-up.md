@@ -16,7 +16,7 @@ It never falls below 1.5 times the shards' own growth, so catch-up always ends. 
 The only alternative that was run is no budget. A fixed rate was not tried, and the constants were not tuned.
 
 **Measured** with the four `catch-up-*` drills: `chat` at 75,000 writes/s, 3 nodes of 4 cores, 400 shards, one run each, in
-round C of [resilience.md](../../docs/operating/resilience.md). p99 is the mean of each second's.
+round C of [drills-earlier.md](../runs/drills-earlier.md). p99 is the mean of each second's.
 
 | | Budget | Moved | Took | p99 before | p99 during | Worst second |
 |---|---|---|---|---|---|---|

@@ -23,7 +23,7 @@ is that replay meets records that a replica's saved state already includes, and 
 ## How large
 
 **Measured** with `python3 benchmarks/drills checkpoints`: `chat` at 35,000 writes/s for 20 s, 3 nodes of 2 cores, 400 shards,
-one run each, in round B of [resilience.md](../../docs/operating/resilience.md). The node is killed when at least 85% of a checkpoint's
+one run each, in round B of [drills-earlier.md](../runs/drills-earlier.md). The node is killed when at least 85% of a checkpoint's
 worth awaits replay.
 
 | `checkpoint_bytes` | CPU per write, all nodes | Write p99 | Peak memory | Restart |

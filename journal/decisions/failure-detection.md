@@ -2,7 +2,7 @@
 
 A busy node is [now suspected sooner](failures-and-returns.md#the-failure).
 
-All figures are **measured**, with the drills and rounds of [resilience.md](../../docs/operating/resilience.md).
+All figures are **measured**, with the drills and rounds of [drills-earlier.md](../runs/drills-earlier.md).
 
 ## How long to wait
 

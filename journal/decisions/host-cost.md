@@ -43,7 +43,7 @@ The rest was 23,800 instructions, spread over many small things.
 | Profile-guided optimisation of the example, trained on itself | 15-20% less | It needs a build in two stages, so it belongs to a release |
 
 **A whole node showed little of this.** On a quiet machine at 140,000 writes/s it took 26 to 27 µs both before and after, though admission and
-the front end changed in between too. Under overload it may even serve less than it did: see [the runs](../../docs/performance.md).
+the front end changed in between too. Under overload it may even serve less than it did: see [the runs](../runs/performance-earlier.md).
 
 Late applying was meant to spare a follower two thirds of its cache misses. But each waiting entry is then written to a cold buffer of the
 replica's own, where before it borrowed a warm one, and is read back cold. It would also have made failover slower.

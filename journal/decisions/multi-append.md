@@ -4,7 +4,7 @@ At `d949b89` a `chat` write cost 31 µs outside the engine, and 14 of those ran 
 Frames and syncs were shared, but the work was not. [docs/internals/replication.md](../../docs/internals/replication.md) says what we built. This page says why.
 
 Figures are CPU for one write and its read on all three replicas, at 40,000 shards. They are **measured** unless marked, in single runs
-of 10 to 30 s on shared virtual machines, so compare them only within a table. [docs/performance.md](../../docs/performance.md) has the repeated runs.
+of 10 to 30 s on shared virtual machines, so compare them only within a table. [performance-earlier.md](../runs/performance-earlier.md) has the repeated runs.
 
 ## Shared state, or none
 

@@ -3,7 +3,7 @@
 [Storms of retries](retry-storms.md) adds a limit on how long writes wait.
 
 Past capacity a store should refuse early, keep its throughput, and be quick again as soon as the load drops. All figures are
-**measured**, one run each, with the drills and rounds of [resilience.md](../../docs/operating/resilience.md).
+**measured**, one run each, with the drills and rounds of [drills-earlier.md](../runs/drills-earlier.md).
 
 A node admits as many requests as it gets through in 50 ms, and more for the first second of a queue. A client retries refusals
 from a budget that its successes earn.

@@ -27,6 +27,6 @@ Thousands of small snapshots share one ingest. Memory is bounded by the receiver
 while half a checkpoint's worth of chunks is waiting.
 
 It costs a wait of up to 400 ms for the next checkpoint, and the snapshot's bytes go through the
-engine's merges like any others. [docs/operating/resilience.md](../../docs/operating/resilience.md) has the measurements.
+engine's merges like any others. [drills-earlier.md](../runs/drills-earlier.md) has the measurements.
 
 Snapshots have since been given commits of their own, by the same way into the engine: see [their speed](snapshot-speed.md).

@@ -59,7 +59,7 @@ disks were dealt. In three rounds, 227 faults and 1.36 million operations gave n
 | 2503, with a purge always under way | 49 of 200 to 492 MiB | One shard of 32 was still being refilled after 60 s, at 1.4 MB/s |
 
 The first two rounds have no log-only voter in their logs, and probably ran a build from before those. Seed 2501 was run again later for 100 s, with values as large but the usual partitions and a lower rate, and passed with a longest stall of 2.9 s.
-The slow refill is among the [known stalls](../../docs/operating/resilience.md#known-stalls).
+The slow refill is among the [known stalls](drills-earlier.md#known-stalls).
 
 A fourth round, with values twice as large, reached 568 MiB, but its drives used up the machine's memory before it was judged.
 

@@ -1,5 +1,7 @@
 # A first round beside Kafka and JetStream
 
+Superseded by [the last round](last-figures.md#the-rivals).
+
 **Kafka wins on 12 partitions: its peak is four times ours with fsync, and without fsync it holds six times our rate. On 400, we hold
 far more than it does, though without fsync its peak is still six times ours.** This round shows that [the harness](../decisions/one-search.md) works.
 It is one noisy run of each case, and not fit to publish.
@@ -44,9 +46,9 @@ The virtual cores waited 563 s for their host in the 581 s, against 13 to 30 s i
 | Kafka, with a session of 1 s | The run failed | | 2,174 |
 | JetStream †, one core a node | 6,713 | 160 | 6,520 |
 
-**Kafka's run failed its check: 203 of 204 sampled writes read back.** The cause is not traced, and the data was not kept. It is no evidence yet that Kafka lost a write.
-The frozen broker wakes just before the read-back, and each write is read only once, so we suspect a read that reached it while it still thought that it led.
-The check should print what it found, and for which write.
+**Kafka's run failed its check: 203 of 204 sampled writes read back.** The check was wrong, and Kafka lost nothing. The frozen broker wakes just before the read-back, and still thinks that it leads,
+with three replicas in sync. A new consumer that asks it is told that later offsets are out of range. Freezing each broker in turn showed that in 2 rounds of 15, each time from the woken broker.
+The check now reads again until the log reaches the write, and then compares it. It passed 21 rounds of 21, in which it met that answer twice.
 
 Beside Flotilla's run, the floor's p99 was 1.4 ms.
 
