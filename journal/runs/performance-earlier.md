@@ -165,7 +165,7 @@ v --rate 10000 --warmup 2 --duration 10 --workload workloads/chat-4k-records.tom
 taskset -c 0-7 python3 benchmarks/drills mass-failover idle restart --holds 40000 --runs 3
 ```
 
-The hot room and the large appends are [workload files](../../docs/operating/workloads.md#describing-your-own) with one `append`: of 200 B to one room, and of 262,144 B to 10,000.
+The hot room and the large appends are [workload files](../../workloads/README.md#describing-your-own) with one `append`: of 200 B to one room, and of 262,144 B to 10,000.
 
 ## The earlier design
 
