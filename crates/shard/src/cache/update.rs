@@ -15,6 +15,7 @@ use super::{Rows, items, tail};
 use crate::buffer::{Buffer, Entry, Sorting};
 use crate::checkpoint::{Pacer, prefetched};
 use crate::keys::{self, Key, Kind, Parts, Space};
+use crate::max_ages::Expiry;
 use crate::values::LogState;
 use crate::{Checkpoint, Slot, View, Writers};
 
@@ -25,16 +26,19 @@ const MOST_DEFERRED: usize = 2048;
 const WELL_FORMED: &str = "buffered entries are well formed";
 
 /// What a checkpoint changes, kept while the engine consumes it.
-pub(super) struct Changes(Vec<(Slot, Arc<Buffer>)>);
+pub(super) struct Changes(Vec<ShardChanges>);
+
+type ShardChanges = (Slot, Arc<Buffer>, Expiry);
 
 /// What becomes of one row.
 #[derive(Clone)]
-struct Change {
+struct Change<'a> {
     row_key: Key,
     kind: Kind,
     entries: Range<usize>,
     /// Whether to make the row, if its partition or log turns out to be new.
     may_add: bool,
+    expiry: &'a Expiry,
 }
 
 struct Update<'a> {
@@ -43,20 +47,21 @@ struct Update<'a> {
     pacer: Pacer<'a>,
     sorting: Sorting<'a>,
     entries: Vec<Entry<'a>>,
-    changes: Vec<Change>,
+    changes: Vec<Change<'a>>,
     items_row: Vec<u8>,
     tail_row: tail::Scratch,
 }
 
 impl Changes {
     pub fn of(checkpoint: &Checkpoint) -> Changes {
-        Changes(checkpoint.shards.iter().map(|it| (it.slot, it.buffer.clone())).collect())
+        let shards = checkpoint.shards.iter();
+        Changes(shards.map(|it| (it.slot, it.buffer.clone(), it.expiry.clone())).collect())
     }
 
     /// `before` is the view of the checkpoint before. The rows of slots that were dropped are left to
     /// be evicted, since nothing asks for them again.
     pub fn apply(mut self, rows: Rows, before: &dyn View, pacer: Pacer, writers: &Writers) {
-        self.0.retain(|(slot, buffer)| {
+        self.0.retain(|(slot, buffer, _)| {
             let state = rows.cache.slots.get(*slot);
             // What a snapshot or a restore brings is not in the order of writing.
             let is_kept = state.in_use.spend() && !buffer.installed;
@@ -65,7 +70,7 @@ impl Changes {
             }
             is_kept
         });
-        let mut shares = writers.divide(&self.0, 0, |(_, buffer)| buffer.bytes(), |_, _| false);
+        let mut shares = writers.divide(&self.0, 0, |(_, buffer, _)| buffer.bytes(), |_, _| false);
         writers.for_each(&mut shares, |share| Update::run(share, rows, before, pacer.clone()));
     }
 }
@@ -76,15 +81,15 @@ impl<'a> Update<'a> {
         Update { rows, before, pacer, sorting, entries, changes, items_row, tail_row }
     }
 
-    fn run(buffers: &[(Slot, Arc<Buffer>)], rows: Rows, before: &dyn View, pacer: Pacer) {
+    fn run(buffers: &[ShardChanges], rows: Rows, before: &dyn View, pacer: Pacer) {
         let mut update = Update::new(rows, before, pacer);
-        let fetch = |(_, buffer): &(Slot, Arc<Buffer>), reach| match reach {
+        let fetch = |(_, buffer, _): &ShardChanges, reach| match reach {
             Reach::Near => prefetch(&**buffer),
             Reach::Far => buffer.prefetch_entries(),
         };
         let mut deferred = 0;
-        for (slot, buffer) in prefetched(buffers, fetch) {
-            update.gather(*slot, buffer);
+        for (slot, buffer, expiry) in prefetched(buffers, fetch) {
+            update.gather(*slot, buffer, expiry);
             if update.changes.len() >= deferred + GATHERED_CHANGES {
                 // Dropping logs affects rows in any stripe.
                 let drops_logs =
@@ -96,8 +101,9 @@ impl<'a> Update<'a> {
         update.flush(false);
     }
 
-    fn gather(&mut self, slot: Slot, buffer: &'a Buffer) {
+    fn gather(&mut self, slot: Slot, buffer: &'a Buffer, expiry: &'a Expiry) {
         let state = self.rows.cache.slots.get(slot);
+        state.note_time(expiry.now);
         let (adds_items, adds_tails) = (state.in_items.spend(), state.in_tails.spend());
         let mut at = self.entries.len();
         self.entries.extend(buffer.sorted(&mut self.sorting));
@@ -116,7 +122,7 @@ impl<'a> Update<'a> {
                 (_, Kind::Log | Kind::LogsDropped) => (Key::from_slice(key), false),
             };
             let may_add = adds && !has_marks(marks, key);
-            self.changes.push(Change { row_key, kind, entries: range, may_add });
+            self.changes.push(Change { row_key, kind, entries: range, may_add, expiry });
         }
     }
 
@@ -126,7 +132,7 @@ impl<'a> Update<'a> {
         let fetch = |change: &Change, reach| rows.prefetch(&change.row_key, reach);
         let (mut locked_stripes, mut later_changes, mut later_entries) = (vec![], vec![], vec![]);
         for change in prefetched(&self.changes, fetch) {
-            let Change { row_key, kind, entries, may_add } = change;
+            let Change { row_key, kind, entries, may_add, expiry } = change;
             let (entries, table) = (&self.entries[entries.clone()], &rows.cache.table);
             let hash = table.hash(row_key);
             let stripe = table.stripe_number(hash);
@@ -147,12 +153,12 @@ impl<'a> Update<'a> {
                 }
                 Kind::Pack => {
                     let is_new = || *may_add && tail::is_unwritten(before, row_key);
-                    rows.update_tail(row_key, None, entries, is_new, &mut self.tail_row);
+                    rows.update_tail(row_key, None, entries, expiry, is_new, &mut self.tail_row);
                 }
                 Kind::Log => {
                     let state = LogState::decode(entries[0].value.expect(WELL_FORMED));
                     let state = Some(state.expect(WELL_FORMED));
-                    rows.update_tail(row_key, state, &[], || false, &mut self.tail_row);
+                    rows.update_tail(row_key, state, &[], expiry, || false, &mut self.tail_row);
                 }
                 Kind::KeysDropped | Kind::Erasure => {
                     table.entry(row_key, table.hash(row_key)).remove()
@@ -212,17 +218,18 @@ mod tests {
             buffer
         });
         let before = engine.view();
+        let expiry = Expiry::default();
         let mut update = Update::new(rows, &*before, Checkpoint::default().pacer(&engine));
 
         let locked = entry(0);
-        update.gather(Slot(1), &buffers[0]);
+        update.gather(Slot(1), &buffers[0], &expiry);
         update.flush(true);
         let (waiting, others): (Vec<_>, Vec<_>) = (0..32).partition(|&it| stripe(it) == stripe(0));
         assert!(!others.is_empty() && others.into_iter().all(|room| holds(room, b"old")));
         assert_eq!(update.changes.len(), waiting.len());
 
         drop(locked);
-        update.gather(Slot(1), &buffers[1]);
+        update.gather(Slot(1), &buffers[1], &expiry);
         update.flush(true);
         assert!((0..32).all(|room| holds(room, b"new")));
     }
