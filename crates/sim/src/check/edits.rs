@@ -109,12 +109,12 @@ pub(super) fn check_across(reads: &[&ReadRecord]) {
         }
     }
     for (absent, _) in leases.iter().filter(|(_, version)| version.is_none()) {
-        let before =
-            leases.iter().filter(|(read, _)| read.ended < absent.began).map(|it| it.1).max();
+        let of_key = || leases.iter().filter(|(read, _)| read.query == absent.query);
+        let before = of_key().filter(|(read, _)| read.ended < absent.began).map(|it| it.1).max();
         let is_back = |(read, version): &&(&ReadRecord, Option<u64>)| {
             absent.ended < read.began && version.is_some() && Some(*version) <= before
         };
-        let back = leases.iter().find(is_back);
+        let back = of_key().find(is_back);
         assert!(back.is_none(), "an expired key came back: {absent:?} and then {back:?}");
     }
 }
