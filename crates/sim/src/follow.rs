@@ -19,9 +19,10 @@ use crate::clients::{Ask, Asker, Attempt};
 use crate::coverage::Rare;
 use crate::dice::{ms, secs};
 use crate::sim::{Event as SimEvent, Sim};
+use crate::workload::LOGS;
 
-/// In these, a stream follows its log several times over. Other seeds tell the stories that they always have.
-pub(crate) const CROWDED_SEEDS: std::ops::Range<u64> = 4_000_034_000_000..4_000_035_000_000;
+/// These have streams that follow one log several times over, and an edited room. Other seeds tell the stories that they always have.
+pub const CROWDED_SEEDS: std::ops::Range<u64> = 4_000_034_000_000..4_000_035_000_000;
 
 const SILENCE_LIMIT: Duration = secs(3);
 /// What a backlog may take. Little, so that it overflows.
@@ -62,16 +63,29 @@ struct Connection {
 impl Sim {
     /// Follows a log from its start until the run ends, and watches some of the room's keys.
     pub fn follow(&mut self, partition: Bytes, log: Bytes) {
-        self.follow_in_a_crowd(partition, log, 1);
+        self.subscribe([
+            Subscription::log(partition.clone(), log, 0),
+            Subscription::key(partition.clone(), "a"),
+            Subscription::prefix(partition, "c"),
+        ]);
     }
 
-    /// Likewise, with so many subscriptions to the log on the one stream.
-    pub(crate) fn follow_in_a_crowd(&mut self, partition: Bytes, log: Bytes, count: usize) {
-        let crowd = std::iter::repeat_n(Subscription::log(partition.clone(), log, 0), count);
-        let watches =
-            [Subscription::key(partition.clone(), "a"), Subscription::prefix(partition, "c")];
-        let wanted = crowd.chain(watches);
-        let subscriptions = wanted.map(|wanted| {
+    /// Adds two streams that each follow one log several times over. One is of a room that is edited.
+    pub(crate) fn start_crowds(&mut self) {
+        let log = Subscription::log(self.dice.pick(&self.workload.rooms), self.dice.pick(&LOGS), 0);
+        self.subscribe(vec![log; 5]);
+        let room = crate::edits::ROOMS[0];
+        let logs = [false, false, true, true].map(|edits| Subscription {
+            target: Target::Log { edits },
+            ..Subscription::log(room, LOGS[0], 0)
+        });
+        let watches = [Subscription::key(room, "topic"), Subscription::prefix(room, "pin/")];
+        self.subscribe(logs.into_iter().chain(watches));
+    }
+
+    /// On one stream, and all to one room.
+    fn subscribe(&mut self, wanted: impl IntoIterator<Item = Subscription>) {
+        let subscriptions = wanted.into_iter().map(|wanted| {
             self.history.streams.push(Stream { wanted: wanted.clone(), steps: Vec::new() });
             let (stream, keys, unconfirmed) =
                 (self.history.streams.len() - 1, [].into(), [].into());
@@ -359,7 +373,11 @@ impl Subscribed {
                 steps.push(Followed::Through(through));
                 self.is_live = true;
             }
-            Event::AbsentPrefix(_) | Event::Ended(_) => unreachable!("no client drops keys"),
+            Event::AbsentPrefix(prefix) => {
+                let gone = self.keys.iter().filter(|key| key.starts_with(&prefix));
+                steps.extend(gone.map(|key| Followed::Key(key.clone(), None)));
+            }
+            Event::Ended(_) => unreachable!("the caller deals with it"),
         }
     }
 }

@@ -49,6 +49,7 @@ pub use disks::{EngineLoss, Restore};
 pub use edits::FIRST_EDITING_SEED;
 pub use faults::{Fault, Trap};
 pub use feed::FEEDING_SEEDS;
+pub use follow::CROWDED_SEEDS;
 pub use loops::FIRST_SEED_WITH_LOOPS;
 pub use network::Quality;
 pub use purges::FIRST_PURGING_SEED;

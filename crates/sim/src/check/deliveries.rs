@@ -11,7 +11,7 @@ use super::model::{Model, undated};
 pub(super) fn check(model: &Model, Stream { wanted, steps }: &Stream) {
     match wanted.target {
         Target::Log { .. } => check_log(model, wanted, steps),
-        Target::Key | Target::Prefix => check_watch(model, wanted, steps),
+        Target::Key | Target::Prefix => check_watch(model.key_changes(), wanted, steps),
     }
 }
 
@@ -55,13 +55,17 @@ impl Watched<'_> {
     }
 }
 
-fn check_watch(model: &Model, wanted: &Subscription, steps: &[Followed]) {
+pub(super) fn check_watch<'a>(
+    changes: impl Iterator<Item = (&'a Bytes, Option<&'a Item>)>,
+    wanted: &Subscription,
+    steps: &'a [Followed],
+) {
     let covers = |key: &Bytes| {
         *key == wanted.name || (wanted.target == Target::Prefix && key.starts_with(&wanted.name))
     };
     let unwritten = || Watched { states: vec![None], at: 0, shown: None };
     let mut keys = BTreeMap::new();
-    for (key, state) in model.key_changes().filter(|(key, _)| covers(key)) {
+    for (key, state) in changes.filter(|(key, _)| covers(key)) {
         keys.entry(key).or_insert_with(unwritten).states.push(state);
     }
     let name = (&wanted.partition, &wanted.name);

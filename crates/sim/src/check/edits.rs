@@ -24,8 +24,8 @@ pub(super) fn subject(query: &Query) -> &Bytes {
     }
 }
 
-/// State `n` is the one after the first `n` writes.
-pub(super) struct EditedRoom(Vec<State>);
+/// State `n` is the one after the first `n` writes. It also has every mutation, with its version.
+pub(super) struct EditedRoom(Vec<State>, Vec<(u64, Mutation)>);
 
 #[derive(Clone, Default)]
 struct State {
@@ -43,7 +43,11 @@ impl EditedRoom {
         ROOMS
             .iter()
             .any(|room| room.as_bytes() == partition)
-            .then(|| EditedRoom(vec![State::default()]))
+            .then(|| EditedRoom(vec![State::default()], Vec::new()))
+    }
+
+    pub fn mutations(&self) -> &[(u64, Mutation)] {
+        &self.1
     }
 
     /// Takes the versions from `effects`. The write ran no earlier than `began`.
@@ -59,6 +63,7 @@ impl EditedRoom {
         let next =
             self.0[self.0.len() - 1].after(write, effects.iter().map(|it| it.version), began);
         self.0.push(next.map_err(|refusal| format!("it should have been refused: {refusal:?}"))?);
+        self.1.extend(effects.iter().map(|it| it.version).zip(write.mutations.iter().cloned()));
         Ok(())
     }
 

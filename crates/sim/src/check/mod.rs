@@ -4,6 +4,7 @@ mod deliveries;
 #[cfg(test)]
 mod doctored;
 mod durability;
+mod edited_deliveries;
 mod edits;
 mod feed;
 mod group_model;

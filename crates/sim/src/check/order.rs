@@ -15,10 +15,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_types::{Answer, Effect, Effects, LogPage, Mutation, Query, Write};
 
-use super::deliveries;
 use super::edits::{self, EditedRoom};
 use super::history::{History, ReadRecord, Stream, Tick, WriteRecord};
 use super::model::{Model, ignores_trim};
+use super::{deliveries, edited_deliveries};
 
 /// A log that is never trimmed. A write signs it by appending its request id, as its last mutation.
 pub(crate) const LEDGER: Bytes = Bytes::from_static(b"ledger");
@@ -41,7 +41,12 @@ pub(crate) fn check(history: &History, youngest_aged: Duration) {
         partition.replay();
         partition.place_observations();
         partition.check_trims(youngest_aged);
-        partition.streams.iter().for_each(|stream| deliveries::check(&partition.model, stream));
+        for stream in &partition.streams {
+            match &partition.edited {
+                Some(room) => edited_deliveries::check(room.mutations(), stream),
+                None => deliveries::check(&partition.model, stream),
+            }
+        }
     }
 }
 

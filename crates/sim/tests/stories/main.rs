@@ -7,6 +7,7 @@ mod beside_dead;
 mod catch_up;
 mod clocks;
 mod clones;
+mod crowds;
 mod damage;
 mod disasters;
 mod disks;
