@@ -71,3 +71,11 @@ All 40,000 empty shards are live in 0.53 s. A cursor for as many busy ones took 
 
 Six consumers do little better than one, so the nodes are the limit. In that profile the walks took about two thirds of their time and the front end one third. Much of both went on the counted references of each change's three slices.
 Having a walk write the wire's bytes directly is the next thing to try.
+
+## One buffer for a page
+
+A page and a delivery now keep their changes' bytes in one buffer, and the reply is written straight from it (`8cd73a4f`). A walk does not write the wire's bytes itself,
+because it turns each log round, takes changes back when a token does not fit, and may have a record erased while the page waits.
+
+In a profile afterwards, on a busy machine and without LTO, no counted reference was among the nodes' 36 costliest functions. The walks had 54% of their time, much of it in comparing
+the keys of unsorted buffers, and the front end 23%. In the Rust consumer, the counted references of prost's decoding are now the largest cost.

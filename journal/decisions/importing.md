@@ -61,7 +61,13 @@ The rest are medians in ms of calls made one at a time, as the range over the th
 
 Listing 1,000 partitions by prefix, among about 87,000, took 620 to 730 ms. The Rust client was timed only through the command.
 
+## Every interface
+
+The benchmark now makes the same 15 calls through the command, a plain stub and all three clients. One trial on a busy machine, with 50,000 records and keys in a large room, looked only for gross gaps.
+No interface stood out, beyond the command's start. A read from a time, an edit or a list of logs took up to three times as long in a large room. Drops showed no trend.
+
 ## What is left
 
 - A read from a time, or an edit, in a large room that was just imported. In a profile of the first, three quarters of the nodes' time went to searching the pages of the buffers, once for each step of the bisection. A checkpoint should end that, which was not measured.
 - A scan passed over each dropped key until compaction had removed it; [since narrowed](bulk-reads.md#dropped-keys). A page could end early, as a listing's does, but a script that asks for one key and gets none would take the range for empty.
+- A listing of partitions makes one call for each shard, one after another, in every client. So it is 40,000 round trips in a large cluster, however few the partitions.

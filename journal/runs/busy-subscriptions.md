@@ -19,6 +19,21 @@ The aims are 85% of the usual rate, and a lag of 10 ms at p99 from a record's ac
 The first row is from another machine than the rest, in which the followed side also has shared events. No record was missed. So 85% holds up to a usual rate of 140,000,
 and **is not shown at 160,000**, the highest that held. The nodes used 0.95 to 1.06 of the CPU of the usual run, so the true share is probably close to 85%.
 
+## Spreading the probes
+
+In profiles with and without the followers, taken on a busy machine, the search for a room's rows added 0.6% and no other function of ours as much. So we suspected a burst, and not a cost:
+every two seconds each worker probed all its followed shards, about 6,000, in one turn. They now go in batches over half a second (`9c9d0990`).
+
+`busy.sh followed 125000 8`, with `c078ad67` and `a870db4f` in turn, without LTO. The second also has [audiences](../decisions/shared-events.md#audiences), here of one each.
+
+| | Before | After |
+|---|---|---|
+| Write p99 | **40.2**, 13.3, 14.6 ms | 14.2, 12.0, 14.8 ms |
+| CPU a write | 35.9, 31.7, 33.2 µs | 33.5, 31.4, 33.4 µs |
+| Lag p99 | 0.9 to 1.2 ms | 1.0 to 1.1 ms |
+
+**That shows no gain.** The one miss was the machine's first run. The usual rate was not timed beside these, so they do not settle the 85% either.
+
 ## Each client, and etcd
 
 `run.py` with three nodes of four cores, and `peers run --system etcd --watches 1000000` on the same cores. One run each. The rows for a million in Rust and Go are the earlier ones.
