@@ -14,7 +14,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Beside Kafka and JetStream](runs/rivals.md) | None: a first, noisy round. Kafka wins on 12 partitions | |
 | [Subscriptions](decisions/subscriptions.md) | Small rows in the lanes. One that falls behind is ended, and added again from its cursor | A stream and a tail for each log `b81beb9f`; credits in the host: on paper |
 | [The change feed](decisions/change-feed.md) | Pages of the state and live changes share one queue, and a list of versions says which keys are left | Polling; a held snapshot; tombstones: on paper |
-| [Shared events](decisions/shared-events.md) | A record crosses a stream once for all its subscribers | Groups in the registry, or in the clients: on paper |
+| [Shared events](decisions/shared-events.md) | A record is queued, read and sent once for many subscribers | Groups in the clients: on paper |
 | [Busy rooms, each client, and etcd](runs/busy-subscriptions.md) | None: measured | |
 | [A million followed rooms](runs/subscriptions.md) | None: their memory, CPU and failover, measured | |
 | [Host turns](decisions/host-turns.md) | One loop works in turns, and forks a big one into 16 lanes | Several hosts, or a loop for each worker: on paper |

@@ -15,6 +15,7 @@
 - [Ways round the rejoin](ways-round-the-rejoin.md)
 - [A watch that got nothing but resets never ended](resets-kept-a-watch-waiting.md)
 - [A subscriber of a blank cluster could skip what was then restored](subscriber-skipped-a-restore.md)
+- [A subscription could wait over 5 s without being told](subscription-delays-added-up.md)
 - [A replacement node deleted another program's folder](foreign-folder-was-deleted.md)
 - [A message that was not understood dropped those behind it](unknown-message-dropped-the-rest.md)
 - [Searches for ids left a fetch no room to read ahead](ids-starved-the-read-ahead.md)
