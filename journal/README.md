@@ -145,6 +145,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [A search for stalls](runs/stall-search.md) | None: what it found | |
 | [20,000 seeds at format 5](runs/seeds-at-format-5.md) | None: five stalls, sorted | |
 | [Earlier runs on separate machines](runs/scale-earlier.md) | None: measured | |
+| [The long runs up to format 4](runs/long-runs.md) | None: what each found | |
 | [What TLS costs](runs/cost-of-tls.md) | None: measured | |
 
 [bugs/](bugs/README.md) lists the bugs that lost data, gave a wrong answer or hung, with how each was found and the test that guards it.

@@ -7,7 +7,7 @@ and [three slow disks](leadership-passed-round-slow-nodes.md#what-remains).
 **Cause.** Every rule judged a node by its wait at that moment. A bad disk seems well between two reads, and a deposed leader has the longest log. So it was elected
 again, or raised its term and deposed its successor, or was handed the shard back. For fear of that, it handed over only to a voter that was better by far.
 
-**Fix.** A node remembers for 2.5 s that its reads or its syncs held a shard up, and says so in its beats. One that [ails](../../docs/internals/leadership.md#a-node-that-ails) leads only what no other can.
+**Fix.** A node remembers for 2.5 s that its reads or its syncs held a shard up, and says so in its beats. One that [ails](../../docs/internals/leadership.md#a-node-with-a-slow-disk) leads only what no other can.
 It is refused pre-votes only beside voters that have been up for 2 s, so [an image from a leader's last moment](last-moment-image-outvoted-a-write.md) gains nothing.
 What counts as a vote, a commit or a read is as it was. The traces showed four more causes.
 

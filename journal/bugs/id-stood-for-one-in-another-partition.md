@@ -18,6 +18,6 @@ A secret in each shard's header would have kept the cheap hash, but no write cou
 **Tests.** `no_id_in_one_partition_stands_for_an_id_in_another` and `a_write_of_format_3_is_not_run_again_by_a_retry_in_format_4`, in `shard`.
 
 **Cost.** One SHA-256 for each write on each replica. The directory, backups and the handshake go to version 4. Version 3 is read, but
-cannot be returned to, and nodes of the two do not link. So this one upgrade [stops the whole cluster](../../docs/internals/formats.md#from-version-3-or-4).
+cannot be returned to, and nodes of the two do not link. So this one upgrade [stops the whole cluster](../../docs/operating/upgrading.md#from-release-01).
 Hashed ids of one date also lose their order. So the known stall from ids that share a date now meets a client that counts its ids up, too: 4,000 large batches
 with one date took 672 s, where they had taken 6. With random ids the old form was slow as well: 1,600 took 25 s. That stall [has since been fixed](ids-of-one-date-stalled-a-shard.md).

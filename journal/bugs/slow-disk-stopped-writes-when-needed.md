@@ -4,7 +4,7 @@
 
 **Causes, and their fixes.**
 
-1. *It was congested by then*, and took no entries until a checkpoint ended. A slow disk now [keeps room](../../docs/internals/leadership.md#a-follower-whose-syncs-are-slow): from one and a half checkpoints
+1. *It was congested by then*, and took no entries until a checkpoint ended. A slow disk now [keeps room](../../docs/internals/leadership.md#a-slow-follower): from one and a half checkpoints
    it is sent nothing that the others can commit without it. It also grants catch-up in small amounts, since 111 MB of that once went into one sync of 16 s.
 2. *It counted a page of log for every batch*, though hundreds shared a sync. It now counts what each sync wrote, after a restart too.
 3. *Checkpoints, compactions and new segments synced as they pleased*, and each of the log's syncs waited behind theirs. While a neighbour is down or slow, they now take turns (`disk/sync_turns.rs`).
