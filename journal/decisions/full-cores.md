@@ -1,5 +1,7 @@
 # Filling the cores without losing the tail
 
+The collapse on eight cores, and when a checkpoint leaves idle priority, are taken further in [checkpoints on many cores](checkpoints-on-many-cores.md).
+
 **The problem.** Nodes missed 25 ms at about 70% of their cores, where the design study's prototype held it at 85%. That gap is worth as much as a fifth of a write's cost.
 
 ## What we found
