@@ -195,6 +195,8 @@ fn has_marks(marks: &[Entry], key: &[u8]) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::mpsc;
+
     use super::*;
     use crate::cache::store;
     use crate::keys::Partition;
@@ -232,5 +234,21 @@ mod tests {
         update.gather(Slot(1), &buffers[1], &expiry);
         update.flush(true);
         assert!((0..32).all(|room| holds(room, b"new")));
+
+        // The lock now comes and goes between a row's two changes.
+        std::thread::scope(|scope| {
+            let (_running, ended) = mpsc::channel::<()>();
+            scope.spawn(move || {
+                while ended.try_recv() == Err(mpsc::TryRecvError::Empty) {
+                    drop(entry(0));
+                }
+            });
+            for _ in 0..5000 {
+                buffers.iter().for_each(|buffer| update.gather(Slot(1), buffer, &expiry));
+                update.flush(true);
+                update.flush(false);
+                assert!(waiting.iter().all(|&room| holds(room, b"new")));
+            }
+        });
     }
 }
