@@ -57,3 +57,5 @@ So the size stops at 256 MiB. Peak memory rose by about 300 MB, and the default 
 
 The loops take 19 to 22 µs of a write, so three nodes of eight cores stop near 780,000, at 91% of their cores. A checkpoint is 3 to 4 µs.
 Saving takes twice as long after a late checkpoint, since the last one's releases come first. Every worker decodes the whole log at a restart, which is the thing to mend before checkpoints grow further.
+
+**Not timed:** nodes of two and four cores, which get all of this but the size; a whole minute; and a rack's return. `b3ffcb81` has a switch for each change.
