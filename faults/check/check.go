@@ -52,6 +52,7 @@ type Violation struct {
 	Room    string // Empty if it concerns no room in particular.
 	Detail  string
 	// For `resumes`: all the time in the stall for which the shard had a majority.
+	// For `delivers-or-fails`: the time since the subscription was added.
 	Waited time.Duration
 	// For `heals`: the cluster was still at work when the wait for it ended.
 	Unfinished bool

@@ -51,10 +51,14 @@ func (r *room) checkSubscriptions(found *findings) {
 			} else if fault != "" && event.Kind == history.Heard {
 				broken = DeliversOrFails
 			}
-			if fault != "" {
-				found.add(broken, event.At, r.name, "a subscription to the %s %q, added at %s at %v, %s", s.Of, s.Name, added.Node, added.At, fault)
+			if fault == "" {
+				continue
+			}
+			found.add(broken, event.At, r.name, "a subscription to the %s %q, added at %s at %v, %s", s.Of, s.Name, added.Node, added.At, fault)
+			if broken != DeliversOrFails {
 				break
 			}
+			found.latest().Waited = event.At - added.At // A mark may excuse this, so the later events are judged too.
 		}
 	}
 }

@@ -49,6 +49,22 @@ func TestAMarkExcusesNoLongerStallThanItsLimitAndNothingBesideIt(t *testing.T) {
 	}
 }
 
+func TestAMarkExcusesEitherStallsOrLateSubscriptions(t *testing.T) {
+	for _, tellsLate := range []bool{false, true} {
+		c := campaign{knownIssue: knownIssue{upTo: 8 * time.Second}, tellsLate: tellsLate}
+		for v, excused := range map[check.Violation]bool{
+			{Promise: check.Resumes, Waited: 6 * time.Second}:         !tellsLate,
+			{Promise: check.DeliversOrFails, Waited: 6 * time.Second}: tellsLate,
+			{Promise: check.DeliversOrFails, Waited: 9 * time.Second}: false,
+			{Promise: check.FollowIsWhole}:                            false,
+		} {
+			if c.mayExcuse(&check.Verdict{Checked: 1, Violations: []check.Violation{v}}) != excused {
+				t.Errorf("%+v, with -tells-late %t: excused is not %t", v, tellsLate, excused)
+			}
+		}
+	}
+}
+
 func TestAMarkWithoutALimitIsRefused(t *testing.T) {
 	for limit, accepted := range map[string]bool{"0": false, "9s": true} {
 		_, errOfRun := parseCampaign([]string{"-binary", "true", "-known-issue", "an-example", "-up-to", limit})

@@ -33,6 +33,7 @@ type campaign struct {
 	gateways        int
 	keep, keepGoing bool
 	healsLate       bool
+	tellsLate       bool
 	stampDirs       bool
 	loops           []int
 	load            load.Options
@@ -95,6 +96,7 @@ func parseCampaign(args []string) (*campaign, error) {
 	except := flags.String("except", "", "faults to leave out")
 	c.knownIssue.addFlags(flags)
 	flags.BoolVar(&c.healsLate, "heals-late", false, "the known issue also excuses a catch-up that ends only within a minute of the load")
+	flags.BoolVar(&c.tellsLate, "tells-late", false, "in place of stalls, the known issue excuses a subscription that is served or ended late")
 	flags.Parse(args)
 
 	errs := [6]error{4: c.knownIssue.validate()}
@@ -169,8 +171,12 @@ func (c *campaign) run(ctx context.Context) error {
 }
 
 func (c *campaign) mayExcuse(verdict *check.Verdict) bool {
+	excused := check.Resumes
+	if c.tellsLate {
+		excused = check.DeliversOrFails
+	}
 	for _, v := range verdict.Violations {
-		stalled := v.Promise == check.Resumes && v.Waited <= c.knownIssue.upTo
+		stalled := v.Promise == excused && v.Waited <= c.knownIssue.upTo
 		if !stalled && !(c.healsLate && v.Unfinished) {
 			return false
 		}
