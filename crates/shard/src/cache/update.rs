@@ -2,6 +2,9 @@
 //!
 //! A partition or a log that the filters show to be new gets its row now, from the checkpoint alone.
 //! So a room that is read needs no disk at all until it has once been evicted.
+//!
+//! A writer holds some stripe's lock for much of its time, so it often loses its core with one. The others
+//! put off that stripe's changes, in their order, and go on. If they waited, all would run only when all had cores.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -17,12 +20,15 @@ use crate::{Checkpoint, Slot, View, Writers};
 
 /// So many changes are gathered from small shards, so that their rows can be fetched ahead.
 const GATHERED_CHANGES: usize = 256;
+/// With this many put off, a writer waits.
+const MOST_DEFERRED: usize = 2048;
 const WELL_FORMED: &str = "buffered entries are well formed";
 
 /// What a checkpoint changes, kept while the engine consumes it.
 pub(super) struct Changes(Vec<(Slot, Arc<Buffer>)>);
 
 /// What becomes of one row.
+#[derive(Clone)]
 struct Change {
     row_key: Key,
     kind: Kind,
@@ -73,13 +79,18 @@ impl<'a> Update<'a> {
             Reach::Near => prefetch(&**buffer),
             Reach::Far => buffer.prefetch_entries(),
         };
+        let mut deferred = 0;
         for (slot, buffer) in prefetched(buffers, fetch) {
             update.gather(*slot, buffer);
-            if update.changes.len() >= GATHERED_CHANGES {
-                update.flush();
+            if update.changes.len() >= deferred + GATHERED_CHANGES {
+                // Dropping logs affects rows in any stripe.
+                let drops_logs =
+                    update.changes.iter().any(|it| matches!(it.kind, Kind::LogsDropped));
+                update.flush(deferred < MOST_DEFERRED && !drops_logs);
+                deferred = update.changes.len();
             }
         }
-        update.flush();
+        update.flush(false);
     }
 
     fn gather(&mut self, slot: Slot, buffer: &'a Buffer) {
@@ -106,11 +117,25 @@ impl<'a> Update<'a> {
         }
     }
 
-    fn flush(&mut self) {
+    /// Leaves only the changes that it puts off.
+    fn flush(&mut self, may_defer: bool) {
         let Update { rows, before, .. } = *self;
         let fetch = |change: &Change, reach| rows.prefetch(&change.row_key, reach);
-        for Change { row_key, kind, entries, may_add } in prefetched(&self.changes, fetch) {
+        let (mut locked_stripes, mut later_changes, mut later_entries) = (vec![], vec![], vec![]);
+        for change in prefetched(&self.changes, fetch) {
+            let Change { row_key, kind, entries, may_add } = change;
             let (entries, table) = (&self.entries[entries.clone()], &rows.cache.table);
+            let hash = table.hash(row_key);
+            let stripe = table.stripe_number(hash);
+            let is_behind_another = locked_stripes.contains(&stripe);
+            if is_behind_another || may_defer && table.is_locked(hash) {
+                locked_stripes.extend((!is_behind_another).then_some(stripe));
+                let first = later_entries.len();
+                later_entries.extend_from_slice(entries);
+                later_changes
+                    .push(Change { entries: first..later_entries.len(), ..change.clone() });
+                continue;
+            }
             entries.iter().for_each(|entry| self.pacer.count(entry.value));
             match kind {
                 Kind::Item => {
@@ -134,6 +159,8 @@ impl<'a> Update<'a> {
         }
         self.entries.clear();
         self.changes.clear();
+        self.entries.append(&mut later_entries);
+        self.changes.append(&mut later_changes);
     }
 }
 

@@ -45,6 +45,8 @@ const NEVER_SPARED_BYTES: usize = 512;
 const STRIDE: usize = 0x9e37_79b1;
 /// About as long as a row takes to rewrite.
 const SPINS: usize = 16;
+/// Some microseconds. Waiting for a lock in any other way gives a busy core up for milliseconds.
+const PATIENT_SPINS: usize = 256;
 /// The processor sees the rest of a longer row coming.
 const PREFETCH_BYTES: usize = 768;
 
@@ -177,26 +179,40 @@ impl Table {
     }
 
     pub fn entry<'a>(&'a self, key: &'a [u8], hash: Hash) -> Entry<'a> {
-        Entry::new(self.stripe(hash).lock(), key, hash)
+        let stripe = self.stripe(hash);
+        Entry::new(spin_for(stripe, PATIENT_SPINS).unwrap_or_else(|| stripe.lock()), key, hash)
     }
 
     /// Gives up rather than wait for a lock, whose holder may have lost its core.
     #[inline]
     pub fn try_entry<'a>(&'a self, key: &'a [u8], hash: Hash) -> Option<Entry<'a>> {
-        let stripe = self.stripe(hash);
-        let locked = (0..SPINS).find_map(|_| {
-            stripe.try_lock().or_else(|| {
-                std::hint::spin_loop();
-                None
-            })
-        });
-        Some(Entry::new(locked?, key, hash))
+        Some(Entry::new(spin_for(self.stripe(hash), SPINS)?, key, hash))
+    }
+
+    #[inline]
+    pub fn is_locked(&self, hash: Hash) -> bool {
+        self.stripe(hash).is_locked()
+    }
+
+    #[inline]
+    pub fn stripe_number(&self, hash: Hash) -> usize {
+        (((hash.0 >> 32) * self.stripes.len() as u64) >> 32) as usize
     }
 
     #[inline]
     fn stripe(&self, hash: Hash) -> &Mutex<Stripe> {
-        &self.stripes[(((hash.0 >> 32) * self.stripes.len() as u64) >> 32) as usize].0
+        &self.stripes[self.stripe_number(hash)].0
     }
+}
+
+#[inline]
+fn spin_for(stripe: &Mutex<Stripe>, spins: usize) -> Option<MutexGuard<'_, Stripe>> {
+    (0..spins).find_map(|_| {
+        stripe.try_lock().or_else(|| {
+            std::hint::spin_loop();
+            None
+        })
+    })
 }
 
 impl<'a> Entry<'a> {
