@@ -159,6 +159,12 @@ impl Part {
         Ok(())
     }
 
+    /// Writes its last segments, which joining would otherwise do on one thread. Put nothing afterwards.
+    pub fn flush(&mut self) -> Result<()> {
+        let mut outputs = self.first_outputs.iter_mut().flatten().chain(&mut self.outputs);
+        outputs.try_for_each(|output| output.writer.end_segment())
+    }
+
     /// So far. The caller can pace itself by it.
     pub fn written_bytes(&self) -> u64 {
         self.written_bytes

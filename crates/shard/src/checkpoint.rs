@@ -142,9 +142,16 @@ impl Checkpoint {
         self.tails.sort_unstable_by_key(|segment| (segment.replica, segment.first_index));
     }
 
-    /// The shards that each of `writers` takes.
+    /// The shards that each of `writers` takes. The first also [writes the rest](Self::write_rest).
     pub(crate) fn divide(&self, writers: &Writers) -> Vec<&[Frozen]> {
-        writers.divide(&self.shards, |it| SHARD_BYTES + it.buffer.bytes(), |a, b| a.slot == b.slot)
+        let tail_bytes: usize = self.tails.iter().map(|it| it.bytes.len()).sum();
+        let rest_bytes = SHARD_BYTES * self.records.len() + tail_bytes;
+        writers.divide(
+            &self.shards,
+            rest_bytes,
+            |it| SHARD_BYTES + it.buffer.bytes(),
+            |a, b| a.slot == b.slot,
+        )
     }
 
     /// The host's records and the tails.

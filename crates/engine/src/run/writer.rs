@@ -125,7 +125,7 @@ impl RunWriter {
 
     /// Makes one run of what `before` has been given, and then its own. Neither may be empty.
     pub fn prepend(&mut self, mut before: RunWriter) -> Result<()> {
-        before.end_block(&successor(&before.last_key), true)?;
+        before.end_segment()?;
         self.segments.splice(..0, before.segments);
         self.filter.absorb(&before.filter);
         self.date = self.date.max(before.date);
@@ -135,7 +135,7 @@ impl RunWriter {
 
     /// It must not be empty.
     pub fn into_stretch(mut self) -> Result<Stretch> {
-        self.end_block(&successor(&self.last_key), true)?;
+        self.end_segment()?;
         Ok(Stretch { segments: self.segments, filter: self.filter, date: self.date })
     }
 
@@ -162,9 +162,7 @@ impl RunWriter {
 
     /// Returns the run, unless it is empty, and is ready for another.
     pub fn finish(&mut self, checkpoint: u64) -> Result<Option<Run>> {
-        if !self.last_key.is_empty() {
-            self.end_block(&successor(&self.last_key), true)?;
-        }
+        self.end_segment()?;
         let Some(end) = self.segments.last().map(|it| it.keys.end.clone()) else { return Ok(None) };
         let bytes = self.entry_bytes();
         let filter = self.family.group.map(|_| self.filter.finish(bytes, &mut self.blob));
@@ -173,6 +171,15 @@ impl RunWriter {
         let segments = std::mem::take(&mut self.segments);
         let run = Run::new(checkpoint, segments[0].keys.start.clone()..end, segments, filter);
         Ok(Some(Run { date: self.date.take(), ..run }))
+    }
+
+    /// Writes what it still holds. The run takes no more entries.
+    pub fn end_segment(&mut self) -> Result<()> {
+        if self.block.is_empty() {
+            Ok(())
+        } else {
+            self.end_block(&successor(&self.last_key), true)
+        }
     }
 
     fn end_block(&mut self, fence: &[u8], is_last: bool) -> Result<()> {

@@ -65,7 +65,7 @@ impl Changes {
             }
             is_kept
         });
-        let mut shares = writers.divide(&self.0, |(_, buffer)| buffer.bytes(), |_, _| false);
+        let mut shares = writers.divide(&self.0, 0, |(_, buffer)| buffer.bytes(), |_, _| false);
         writers.for_each(&mut shares, |share| Update::run(share, rows, before, pacer.clone()));
     }
 }

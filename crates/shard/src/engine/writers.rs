@@ -35,17 +35,19 @@ impl Writers {
     }
 
     /// Cuts `items` into stretches of about equal bytes, one for each writer that is worth waking.
+    /// The first has `other_bytes` of work besides.
     pub(crate) fn divide<'a, T>(
         &self,
         items: &'a [T],
+        other_bytes: usize,
         bytes_of: impl Fn(&T) -> usize,
         stay_together: impl Fn(&T, &T) -> bool,
     ) -> Vec<&'a [T]> {
         let Some(helpers) = &self.0 else { return vec![items] };
         let sizes: Vec<usize> = items.iter().map(bytes_of).collect();
-        let total: usize = sizes.iter().sum();
+        let total = other_bytes + sizes.iter().sum::<usize>();
         let count = (total / helpers.least_bytes).clamp(1, helpers.pool.current_num_threads() + 1);
-        let (mut stretches, mut start, mut bytes) = (Vec::new(), 0, 0);
+        let (mut stretches, mut start, mut bytes) = (Vec::new(), 0, other_bytes);
         for end in 1..items.len() {
             bytes += sizes[end - 1];
             let is_long = bytes > total / count * (stretches.len() + 1);
@@ -89,12 +91,19 @@ mod tests {
     fn a_checkpoint_is_divided_by_its_bytes_and_never_within_a_slot() {
         let writers = Writers::start(3, 10, |work| work()).unwrap();
         let lengths = |items: &[(u8, usize)]| -> Vec<usize> {
-            let stretches = writers.divide(items, |it| it.1, |a, b| a.0 == b.0);
+            let stretches = writers.divide(items, 0, |it| it.1, |a, b| a.0 == b.0);
             stretches.iter().map(|it| it.len()).collect()
         };
         assert_eq!(lengths(&[]), [0]);
         assert_eq!(lengths(&[(1, 9), (2, 9)]), [2]);
         assert_eq!(lengths(&[(1, 31), (2, 10), (3, 10), (4, 10), (5, 29)]), [1, 3, 1]);
         assert_eq!(lengths(&[(1, 31), (1, 10), (3, 10), (4, 10), (4, 29)]), [2, 3]);
+    }
+
+    #[test]
+    fn the_writer_that_has_other_work_gets_fewer_items() {
+        let writers = Writers::start(3, 10, |work| work()).unwrap();
+        let stretches = writers.divide(&[10; 22], 85, |&bytes| bytes, |_, _| false);
+        assert!(stretches.iter().map(|it| it.len()).eq([2, 10, 10]));
     }
 }

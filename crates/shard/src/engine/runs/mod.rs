@@ -76,21 +76,20 @@ impl RunsEngine {
             Segments::OnDisk(segments) => segments,
             Segments::InMemory(_) => panic!("another engine wrote them"),
         }))?;
-        let shares = checkpoint.divide(&self.writers).into_iter();
+        let shares = checkpoint.divide(&self.writers).into_iter().enumerate();
         let mut shares: Vec<_> =
-            shares.map(|shards| (shards, batch.part(), ChangeList::default(), Ok(()))).collect();
-        self.writers.for_each(&mut shares, |(shards, part, list, outcome)| {
-            let pacer = checkpoint.pacer(self);
-            *outcome = self.write_part(part, pacer, |store| write_shards(shards, list, store));
+            shares.map(|share| (share, batch.part(), ChangeList::default(), Ok(()))).collect();
+        self.writers.for_each(&mut shares, |((number, shards), part, list, outcome)| {
+            *outcome = self.write_part(part, checkpoint.pacer(self), |store| {
+                write_shards(shards, list, store)?;
+                if *number == 0 { checkpoint.write_rest(store) } else { Ok(()) }
+            });
         });
         let mut changes = ChangeList::default();
         for (_, part, list, outcome) in shares {
             outcome.and_then(|()| batch.join(part))?;
             changes.append(list);
         }
-        let mut rest = batch.part();
-        self.write_part(&mut rest, checkpoint.pacer(self), |store| checkpoint.write_rest(store))?;
-        batch.join(rest)?;
         checkpoint.list.get_or_init(|| changes.finish());
         Ok(Arc::new(RunsView(batch.commit()?)))
     }
@@ -109,7 +108,8 @@ impl RunsEngine {
                 self.scheduler.admit(IoClass::Checkpoint, (part.written_bytes() - before) as usize);
             }
             Ok(())
-        })
+        })?;
+        part.flush()
     }
 }
 
