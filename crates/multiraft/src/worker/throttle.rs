@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use flotilla_types::Moment;
 
+use crate::admission::QUEUE_TIME;
 use crate::supervisor::pressure::{SLOWED, THROTTLED};
 
 const MOST_MULTIPLE: f64 = 2.0;
@@ -23,11 +24,15 @@ const LEAST_USUAL_BYTES_PER_S: f64 = 1e6;
 /// only to this, and then slowly, or they would rush in after each step and be stopped before the next.
 const AFTER_A_STEP: f64 = 0.8;
 const EASING_PER_S: f64 = 0.1;
-/// Of unused allowance, so that a turn can take several writes.
+/// Of unused allowance, counted back from the turn before, so that a long turn forfeits none.
 const BURST: Duration = Duration::from_millis(10);
+/// The most, and what is kept once the pressure has passed, so that a short stall refuses nobody.
+const LONGEST_BURST: Duration = Duration::from_millis(100);
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 /// Few enough to leave room for reads among the requests that the node admits.
 const MOST_WAITING: usize = 2048;
+/// A quick node admits more, so its queue may also hold what usually passes in this time.
+const USUAL_WAIT: Duration = QUEUE_TIME.checked_div(2).unwrap();
 
 pub struct Throttle<T> {
     /// So many have writers, and share the least rate and the queue.
@@ -41,8 +46,11 @@ pub struct Throttle<T> {
     felt: f64,
     /// When all that has been let through is paid for.
     paid_at: Moment,
+    /// How long unused allowance is kept.
+    burst: Duration,
     /// Each with its size and its arrival.
     waiting: VecDeque<(T, usize, Moment)>,
+    waiting_bytes: usize,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -61,7 +69,9 @@ impl<T> Throttle<T> {
             limit_bytes_per_s: None,
             felt: 0.0,
             paid_at: now,
+            burst: BURST,
             waiting: VecDeque::new(),
+            waiting_bytes: 0,
         }
     }
 
@@ -71,6 +81,8 @@ impl<T> Throttle<T> {
         let recent_bytes = std::mem::take(&mut self.recent_bytes) as f64;
         let eased = self.felt.min(AFTER_A_STEP) - EASING_PER_S * elapsed.as_secs_f64();
         self.felt = eased.max(if pressure > THROTTLED { pressure } else { 0.0 });
+        self.burst =
+            if pressure > THROTTLED { LONGEST_BURST.min(BURST + elapsed) } else { LONGEST_BURST };
         if pressure >= 1.0 {
             self.limit_bytes_per_s = None;
             return;
@@ -90,9 +102,11 @@ impl<T> Throttle<T> {
         if self.waiting.is_empty() && self.pay(now, bytes) {
             return Some(Verdict::Pass(write));
         }
-        if self.waiting.len() >= MOST_WAITING / self.workers {
+        let usual_bytes = (self.usual_bytes_per_s * USUAL_WAIT.as_secs_f64()) as usize;
+        if self.waiting.len() >= MOST_WAITING / self.workers && self.waiting_bytes >= usual_bytes {
             return Some(Verdict::Refuse(write));
         }
+        self.waiting_bytes += bytes;
         self.waiting.push_back((write, bytes, now));
         None
     }
@@ -107,6 +121,7 @@ impl<T> Throttle<T> {
         } else {
             return None;
         };
+        self.waiting_bytes -= bytes;
         self.waiting.pop_front().map(|(write, ..)| verdict(write))
     }
 
@@ -123,7 +138,9 @@ impl<T> Throttle<T> {
                 return false;
             }
             let price = Duration::from_secs_f64(bytes as f64 / limit).min(LONGEST_WAIT);
-            self.paid_at = self.paid_at.max(now - BURST) + price;
+            // Requests are offered before their turn's revision.
+            let burst = LONGEST_BURST.min(self.burst + (now - self.revised_at));
+            self.paid_at = self.paid_at.max(now - burst) + price;
         }
         self.recent_bytes += bytes;
         true
@@ -200,6 +217,31 @@ mod tests {
             assert!(seconds[60..].iter().all(|bytes| even.contains(bytes)), "{seconds:?}");
             assert!(flood.longest_wait <= LONGEST_WAIT);
         }
+    }
+
+    /// How many small writes are refused, of 50 MB/s that come in bunches for two seconds.
+    fn refused_in_bunches(pressure: f64, bunch_ms: u32, turn_ms: u32) -> usize {
+        let mut flood = Flood::at_full_rate();
+        flood.mb_per_s(10, 0.6);
+        let Flood { mut throttle, now: start, .. } = flood;
+        throttle.workers = 8;
+        let mut verdicts = Vec::new();
+        for millisecond in (turn_ms..2000).step_by(turn_ms as usize) {
+            let now = start + millisecond * MS;
+            let writes = if millisecond % bunch_ms == 0 { 250 * bunch_ms } else { 0 };
+            verdicts.extend((0..writes).filter_map(|_| throttle.offer(now, now, 200)));
+            throttle.revise(now, pressure);
+            verdicts.extend(std::iter::from_fn(|| throttle.poll(now)));
+        }
+        verdicts.iter().filter(|it| matches!(it, Verdict::Refuse(_))).count()
+    }
+
+    #[test]
+    fn writes_within_the_limit_are_not_refused_for_coming_in_bunches() {
+        assert_eq!(refused_in_bunches(0.6, 80, 80), 0, "in long turns");
+        assert_eq!(refused_in_bunches(0.6, 30, 1), 0, "under pressure");
+        assert_eq!(refused_in_bunches(0.0, 100, 1), 0, "after pressure");
+        assert!(refused_in_bunches(0.9, 80, 80) > 250_000, "over the limit");
     }
 
     #[test]
