@@ -38,6 +38,7 @@ pub struct IoScheduler {
     policy: Mutex<Policy>,
     logged_bytes: AtomicU64,
     is_urgent: [AtomicBool; 4],
+    due_at_micros: [AtomicU64; 4],
 }
 
 impl Default for IoScheduler {
@@ -47,6 +48,7 @@ impl Default for IoScheduler {
             policy: Mutex::default(),
             logged_bytes: 0.into(),
             is_urgent: Default::default(),
+            due_at_micros: Default::default(),
         }
     }
 }
@@ -61,7 +63,10 @@ impl IoScheduler {
     /// Call it after each tenth of a millisecond or so of work on `bytes`, and with no lock held that
     /// a request could need. It lets other threads have the core, unless the work is behind.
     pub fn give_way(&self, class: IoClass, bytes: usize) {
-        let is_ahead = self.policy.lock().is_ahead(self.began.elapsed(), class, bytes);
+        let mut policy = self.policy.lock();
+        let is_ahead = policy.is_ahead(self.began.elapsed(), class, bytes);
+        self.due_at_micros[class as usize].store(policy.due_at(class).as_micros() as u64, Relaxed);
+        drop(policy);
         if is_ahead {
             thread::yield_now();
         }
@@ -82,6 +87,11 @@ impl IoScheduler {
     /// Whether the class has fallen behind at all. It takes no lock.
     pub fn is_urgent(&self, class: IoClass) -> bool {
         self.is_urgent[class as usize].load(Relaxed)
+    }
+
+    /// Whether the class is behind the timetable by which it [gives way](Self::give_way). It takes no lock.
+    pub fn is_late(&self, class: IoClass) -> bool {
+        self.began.elapsed().as_micros() as u64 > self.due_at_micros[class as usize].load(Relaxed)
     }
 
     /// All that the WAL has synced.

@@ -117,6 +117,10 @@ impl Policy {
         self.quiet_latency.is_some() && timetable.advance(now, Duration::from_secs_f64(allowed))
     }
 
+    pub fn due_at(&self, class: IoClass) -> Duration {
+        self.classes[class as usize].timetable.due_at
+    }
+
     fn bytes_per_s(&self, now: Duration, class: IoClass) -> f64 {
         let is_at_work = |it: &&Class| it.paid_at.is_some_and(|paid_at| now < paid_at + ROUND);
         let share = self.budget_bytes_per_s / self.classes.iter().filter(is_at_work).count() as f64;

@@ -14,7 +14,7 @@ const MOST_BEHIND: Duration = Duration::from_millis(2);
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Timetable {
     /// When the work done so far was due.
-    due_at: Duration,
+    pub due_at: Duration,
 }
 
 impl Timetable {

@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use flotilla_types::Moment;
 
-use crate::admission::QUEUE_TIME;
 use crate::supervisor::pressure::{SLOWED, THROTTLED};
 
 const MOST_MULTIPLE: f64 = 2.0;
@@ -32,7 +31,7 @@ const LONGEST_WAIT: Duration = Duration::from_millis(500);
 /// Few enough to leave room for reads among the requests that the node admits.
 const MOST_WAITING: usize = 2048;
 /// A quick node admits more, so its queue may also hold what usually passes in this time.
-const USUAL_WAIT: Duration = QUEUE_TIME.checked_div(2).unwrap();
+const USUAL_WAIT: Duration = Duration::from_millis(25);
 
 pub struct Throttle<T> {
     /// So many have writers, and share the least rate and the queue.
@@ -103,7 +102,10 @@ impl<T> Throttle<T> {
             return Some(Verdict::Pass(write));
         }
         let usual_bytes = (self.usual_bytes_per_s * USUAL_WAIT.as_secs_f64()) as usize;
-        if self.waiting.len() >= MOST_WAITING / self.workers && self.waiting_bytes >= usual_bytes {
+        if self.waiting.len() >= MOST_WAITING / self.workers
+            && (self.waiting_bytes >= usual_bytes
+                || !(flotilla_types::knob!("BURST", flotilla_types::knob!("ALL", 1)) == 1))
+        {
             return Some(Verdict::Refuse(write));
         }
         self.waiting_bytes += bytes;
@@ -140,7 +142,15 @@ impl<T> Throttle<T> {
             let price = Duration::from_secs_f64(bytes as f64 / limit).min(LONGEST_WAIT);
             // Requests are offered before their turn's revision.
             let burst = LONGEST_BURST.min(self.burst + (now - self.revised_at));
-            self.paid_at = self.paid_at.max(now - burst) + price;
+            self.paid_at = self.paid_at.max(
+                now - if true
+                    && (flotilla_types::knob!("BURST", flotilla_types::knob!("ALL", 1)) == 1)
+                {
+                    burst
+                } else {
+                    BURST
+                },
+            ) + price;
         }
         self.recent_bytes += bytes;
         true

@@ -48,7 +48,11 @@ impl Pools {
                 job.snapshot_bytes().inspect(|&bytes| scheduler.admit(IoClass::Snapshot, bytes));
                 let is_checkpoint = job.kind() == JobKind::Checkpoint;
                 let work = || job.run(&*engine, &reader);
-                let is_urgent = || scheduler.is_urgent(IoClass::Checkpoint);
+                let is_urgent = || {
+                    scheduler.is_urgent(IoClass::Checkpoint)
+                        || (flotilla_types::knob!("LATE", flotilla_types::knob!("ALL", 1)) == 1)
+                            && scheduler.is_late(IoClass::Checkpoint)
+                };
                 match if is_checkpoint { in_spare_time(is_urgent, work) } else { work() } {
                     Ok(done) => {
                         done.failure.iter().for_each(failure::log_failed_read);
