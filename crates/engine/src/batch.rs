@@ -135,8 +135,10 @@ impl<'a> Batch<'a> {
         for mut output in outputs {
             runs.extend(output.writer.finish(checkpoint)?);
         }
+        flotilla_types::trace::mark("finish");
         // The long sync, before anyone is kept waiting for the manifest.
         self.shared.context.storage.heap.sync()?;
+        flotilla_types::trace::mark("sync");
         let prepends = |run: &Run| self.prepended.gaps(&run.keys).next().is_none();
         let runs = runs.into_iter().map(|run| Arc::new(Run { prepends: prepends(&run), ..run }));
         self.shared.commit(&self.dropped, &runs.collect::<Vec<_>>())

@@ -145,7 +145,8 @@ impl Checkpoint {
     /// The shards that each of `writers` takes. The first also [writes the rest](Self::write_rest).
     pub(crate) fn divide(&self, writers: &Writers) -> Vec<&[Frozen]> {
         let tail_bytes: usize = self.tails.iter().map(|it| it.bytes.len()).sum();
-        let rest_bytes = SHARD_BYTES * self.records.len() + tail_bytes;
+        let rest_bytes = (SHARD_BYTES * self.records.len() + tail_bytes)
+            * usize::from(flotilla_types::knob!("SERIAL", flotilla_types::knob!("ALL", 1)) == 1);
         writers.divide(
             &self.shards,
             rest_bytes,

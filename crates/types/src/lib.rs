@@ -37,3 +37,4 @@ pub use token_map::TokenMap;
 pub use tokens::{Token, TokenRange};
 pub use versions::{Build, FormatVersion, TooNew};
 pub use write::{Condition, Effect, Effects, Guard, Mutation, Write, Written};
+pub mod trace;

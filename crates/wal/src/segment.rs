@@ -86,7 +86,10 @@ impl Segment {
         let zeros = vec![0; FILL_STEP_BYTES.min(size) as usize];
         let slow_step = LEAST_SLOW_FILL_STEP_BYTES
             .max((GROUPS_PER_SLOW_FILL_STEP * group_bytes).next_multiple_of(FILL_STEP_BYTES));
-        let quick_step = group_bytes.max(1).next_multiple_of(FILL_STEP_BYTES);
+        let quick_step = (group_bytes
+            * u64::from(flotilla_types::knob!("WAL", flotilla_types::knob!("ALL", 1)) == 1))
+        .max(1)
+        .next_multiple_of(FILL_STEP_BYTES);
         for offset in (0..size).step_by(zeros.len()) {
             let is_slow = disk.sync_turns().is_some_and(SyncTurns::is_slow);
             let step = if is_slow { slow_step } else { quick_step };

@@ -203,8 +203,10 @@ impl Heap {
         let owned = |(used_bytes, spare_bytes): (u64, u64)| used_bytes + spare_bytes;
         loop {
             let owned_before = owned(self.bytes());
-            let extent = self.allocate(need, purpose, epoch)?;
-            let outcome = extent.file.write_at(extent.offset(), pages).map_err(Error::from);
+            let extent = flotilla_types::trace::timed(2, || self.allocate(need, purpose, epoch))?;
+            let outcome =
+                flotilla_types::trace::timed(0, || extent.file.write_at(extent.offset(), pages))
+                    .map_err(Error::from);
             if outcome != Err(Error::Full) {
                 let number = file_of(extent.addresses.start);
                 self.unsynced.lock().insert(number, extent.file.clone());

@@ -247,9 +247,11 @@ impl Job {
                 (Finished::Logged(shard, to, found), None)
             }
             Work::Checkpoint(parts, rows) => {
+                flotilla_types::trace::mark("logsync");
                 let checkpoint = Checkpoint::join(parts);
                 let list = checkpoint.list.clone();
                 let view = rows.commit(engine, checkpoint)?;
+                flotilla_types::trace::mark("rows");
                 let mut damage = engine.damage();
                 damage.retain(|it| it.matters(&*view));
                 let first = damage.first().map(|it| (None, it.error()));

@@ -228,6 +228,10 @@ impl Checkpointer {
             return;
         }
         desks.post_to_all(|| Mail::BeginCheckpoint);
+        flotilla_types::trace::note(
+            "begin",
+            &format!("{} {}", self.new_log_bytes, demand.buffered_bytes),
+        );
         self.began = syncs.issued.next();
         (self.changed_at, self.is_asked) = (None, false);
         self.old_log_bytes = std::mem::take(&mut self.new_log_bytes);
@@ -264,6 +268,7 @@ impl Checkpointer {
                 let dropped = dropped.into_iter().map(Into::into).collect();
                 let mut parts = vec![Checkpoint { records, dropped, ..Checkpoint::default() }];
                 parts.extend(saved);
+                flotilla_types::trace::note("save", "");
                 Stage::Syncing { through: syncs.issued, parts }
             }
             stage => stage,
@@ -321,6 +326,7 @@ impl Checkpointer {
         self.stage = Stage::Idle;
         self.written += 1;
         self.old_log_bytes = 0;
+        flotilla_types::trace::note("end", "");
         self.finished_at = now;
         self.began
     }

@@ -102,7 +102,10 @@ impl<T> Throttle<T> {
             return Some(Verdict::Pass(write));
         }
         let usual_bytes = (self.usual_bytes_per_s * USUAL_WAIT.as_secs_f64()) as usize;
-        if self.waiting.len() >= MOST_WAITING / self.workers && self.waiting_bytes >= usual_bytes {
+        if self.waiting.len() >= MOST_WAITING / self.workers
+            && (self.waiting_bytes >= usual_bytes
+                || !(flotilla_types::knob!("BURST", flotilla_types::knob!("ALL", 1)) == 1))
+        {
             return Some(Verdict::Refuse(write));
         }
         self.waiting_bytes += bytes;
@@ -139,7 +142,15 @@ impl<T> Throttle<T> {
             let price = Duration::from_secs_f64(bytes as f64 / limit).min(LONGEST_WAIT);
             // Requests are offered before their turn's revision.
             let burst = LONGEST_BURST.min(self.burst + (now - self.revised_at));
-            self.paid_at = self.paid_at.max(now - burst) + price;
+            self.paid_at = self.paid_at.max(
+                now - if true
+                    && (flotilla_types::knob!("BURST", flotilla_types::knob!("ALL", 1)) == 1)
+                {
+                    burst
+                } else {
+                    BURST
+                },
+            ) + price;
         }
         self.recent_bytes += bytes;
         true

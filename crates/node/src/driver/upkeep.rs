@@ -50,6 +50,18 @@ impl Upkeep {
         let status = Status::of(&hub.supervisor);
         drop(hub);
 
+        flotilla_types::trace::note(
+            "p",
+            &format!(
+                "{} {} {} {share} {host_share} {} {} {}",
+                status.condition.pressure.checkpoints,
+                status.condition.pressure.compaction,
+                status.condition.pressure.space,
+                driver.handle.grouping().loops,
+                driver.pools.scheduler.budget_bytes_per_s(),
+                driver.pools.scheduler.logged_bytes()
+            ),
+        );
         for (class, urgency) in status.condition.urgencies() {
             driver.pools.scheduler.set_urgency(class, urgency);
         }

@@ -156,6 +156,7 @@ impl LogThread {
             self.host.input(Input::Synced(synced));
             let latency = began.elapsed();
             self.scheduler.on_sync(bytes, latency);
+            flotilla_types::trace::note("w", &format!("{}", latency.as_micros()));
             self.metrics.log_written_bytes.inc_by(bytes as u64);
             self.metrics.fsyncs.inc();
             self.metrics.fsync_seconds.observe(latency.as_secs_f64());

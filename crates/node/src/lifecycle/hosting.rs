@@ -101,6 +101,10 @@ impl Node {
         let engine = self.open_engine(&config)?;
         let (mut host, wal) =
             self.recover(&config, Identity { node, incarnation }, &*engine, &mut stamps)?;
+        flotilla_types::trace::note(
+            "r",
+            &format!("{} {}", began.elapsed().as_millis(), wal.replayed_bytes() >> 20),
+        );
         self.rows.get_or_init(|| host.row_cache().clone());
         let (disk, metrics) = (self.data_dir.disk.clone(), self.metrics.clone());
         runtime.spawn(self.purges.clone().run(disk, engine.clone(), wal.purger(), metrics));

@@ -23,7 +23,7 @@ impl CoreShare {
     }
 
     fn among(self, all: CpuSet) -> CpuSet {
-        if self.of > all.count() as usize {
+        if self.of > all.count() as usize || flotilla_types::knob!("PIN", 1) == 0 {
             return all;
         }
         let (cores, mut share) = ((0..CpuSet::MAX_CPU).filter(|&it| all.is_set(it)), CpuSet::new());

@@ -108,6 +108,10 @@ pub fn keep_within(memory_bytes: u64, rows: Arc<OnceLock<RowCache>>) {
             tend_free_pages(headroom, &mut next_sweep);
             let room = budget.room_for_rows(resident_bytes.saturating_sub(row_bytes), pause);
             rows.get().inspect(|rows| rows.set_capacity(room as usize));
+            flotilla_types::trace::note(
+                "m",
+                &format!("{resident_bytes} {row_bytes} {headroom} {room}"),
+            );
             let lasts = Duration::from_secs_f64(headroom as f64 / FASTEST_GROWTH_BYTES_PER_S);
             pause = SHORTEST_PAUSE + lasts.min(LONGEST_PAUSE);
             std::thread::sleep(pause);

@@ -32,7 +32,11 @@ static CAN_COME_BACK: LazyLock<bool> = LazyLock::new(|| {
 
 /// Runs `work` on the calling thread. `is_urgent` must take no lock that `work` takes.
 pub fn in_spare_time<T>(is_urgent: impl Fn() -> bool + Send, work: impl FnOnce() -> T) -> T {
-    let Some(worker) = Worker::current().filter(|_| *CAN_COME_BACK) else { return work() };
+    let Some(worker) =
+        Worker::current().filter(|_| *CAN_COME_BACK && flotilla_types::knob!("IDLE", 1) == 1)
+    else {
+        return work();
+    };
     thread::scope(|scope| {
         let (_working, ended) = mpsc::channel::<()>();
         // Only the watcher lowers the priority, so if it cannot start then nothing is lowered.

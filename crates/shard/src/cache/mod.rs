@@ -80,6 +80,7 @@ impl RowCache {
         let pacer = checkpoint.pacer(engine);
         // The commit comes first, since it takes long and rows can be admitted meanwhile.
         let view = engine.commit(checkpoint)?;
+        flotilla_types::trace::mark("drop");
         let number = self.0.updating.fetch_add(1, SeqCst).strict_add(1);
         changes.apply(Rows { cache: &self.0, number }, &*before, pacer, &engine.writers());
         Ok(self.in_front_of(view))

@@ -89,7 +89,11 @@ impl<'a> Update<'a> {
                 // Dropping logs affects rows in any stripe.
                 let drops_logs =
                     update.changes.iter().any(|it| matches!(it.kind, Kind::LogsDropped));
-                update.flush(deferred < MOST_DEFERRED && !drops_logs);
+                update.flush(
+                    (flotilla_types::knob!("ROWS", flotilla_types::knob!("ALL", 1)) == 1)
+                        && deferred < MOST_DEFERRED
+                        && !drops_logs,
+                );
                 deferred = update.changes.len();
             }
         }

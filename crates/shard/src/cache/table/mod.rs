@@ -180,7 +180,18 @@ impl Table {
 
     pub fn entry<'a>(&'a self, key: &'a [u8], hash: Hash) -> Entry<'a> {
         let stripe = self.stripe(hash);
-        Entry::new(spin_for(stripe, PATIENT_SPINS).unwrap_or_else(|| stripe.lock()), key, hash)
+        Entry::new(
+            spin_for(
+                stripe,
+                PATIENT_SPINS
+                    * usize::from(
+                        flotilla_types::knob!("ROWS", flotilla_types::knob!("ALL", 1)) == 1,
+                    ),
+            )
+            .unwrap_or_else(|| stripe.lock()),
+            key,
+            hash,
+        )
     }
 
     /// Gives up rather than wait for a lock, whose holder may have lost its core.

@@ -79,17 +79,33 @@ impl RunsEngine {
         let shares = checkpoint.divide(&self.writers).into_iter().enumerate();
         let mut shares: Vec<_> =
             shares.map(|share| (share, batch.part(), ChangeList::default(), Ok(()))).collect();
+        flotilla_types::trace::mark("prep");
         self.writers.for_each(&mut shares, |((number, shards), part, list, outcome)| {
             *outcome = self.write_part(part, checkpoint.pacer(self), |store| {
                 write_shards(shards, list, store)?;
-                if *number == 0 { checkpoint.write_rest(store) } else { Ok(()) }
+                if *number == 0
+                    && (flotilla_types::knob!("SERIAL", flotilla_types::knob!("ALL", 1)) == 1)
+                {
+                    checkpoint.write_rest(store)
+                } else {
+                    Ok(())
+                }
             });
         });
+        flotilla_types::trace::mark("parts");
         let mut changes = ChangeList::default();
         for (_, part, list, outcome) in shares {
             outcome.and_then(|()| batch.join(part))?;
             changes.append(list);
         }
+        if !(flotilla_types::knob!("SERIAL", flotilla_types::knob!("ALL", 1)) == 1) {
+            let mut rest = batch.part();
+            self.write_part(&mut rest, checkpoint.pacer(self), |store| {
+                checkpoint.write_rest(store)
+            })?;
+            batch.join(rest)?;
+        }
+        flotilla_types::trace::mark("join");
         checkpoint.list.get_or_init(|| changes.finish());
         Ok(Arc::new(RunsView(batch.commit()?)))
     }
@@ -105,11 +121,20 @@ impl RunsEngine {
             part.put(key, value)?;
             pacer.count(value);
             if part.written_bytes() > before {
-                self.scheduler.admit(IoClass::Checkpoint, (part.written_bytes() - before) as usize);
+                if flotilla_types::knob!("PACE", 1) == 1 {
+                    flotilla_types::trace::timed(1, || {
+                        self.scheduler
+                            .admit(IoClass::Checkpoint, (part.written_bytes() - before) as usize);
+                    });
+                }
             }
             Ok(())
         })?;
-        part.flush()
+        if true && (flotilla_types::knob!("SERIAL", flotilla_types::knob!("ALL", 1)) == 1) {
+            part.flush()
+        } else {
+            Ok(())
+        }
     }
 }
 
@@ -153,7 +178,9 @@ impl Engine for RunsEngine {
     }
 
     fn give_way(&self, bytes: usize) {
-        self.scheduler.give_way(IoClass::Checkpoint, bytes);
+        if flotilla_types::knob!("IDLE", 1) == 1 {
+            self.scheduler.give_way(IoClass::Checkpoint, bytes);
+        }
     }
 
     fn debt(&self) -> Debt {
