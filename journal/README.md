@@ -147,6 +147,10 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [20,000 seeds at format 5](runs/seeds-at-format-5.md) | None: five stalls, sorted | |
 | [Earlier runs on separate machines](runs/scale-earlier.md) | None: measured | |
 | [The long runs up to format 4](runs/long-runs.md) | None: what each found | |
+| [Drills before loops](runs/drills-earlier.md) | None: measured | |
+| [The last round of figures](runs/last-figures.md) | None: measured | |
+| [Speed before loops](runs/performance-earlier.md) | None: measured | |
+| [The customer's peak on separate machines](runs/the-peak-on-machines.md) | None: measured | |
 | [What TLS costs](runs/cost-of-tls.md) | None: measured | |
 
 [bugs/](bugs/README.md) lists the bugs that lost data, gave a wrong answer or hung, with how each was found and the test that guards it.
