@@ -17,4 +17,4 @@ It asks again every 50 ms, so the largest holders go first and make room for the
 
 **Cost.** While the budget is full, an honest client that stops reading for 200 ms with many requests waiting loses its connection, and must retry. The budget has no share for each credential.
 
-**What stays open.** An unfinished frame of 256 KiB, unsent output and bursts of headers are still not counted. That is the known issue `connection-buffers`. It takes some 25 times as many connections.
+**What stays open.** An unfinished frame of 256 KiB, unsent output and bursts of headers are still not counted. That is the known issue `connection-buffers`. 560 such connections took a node of 128 MiB to 181.

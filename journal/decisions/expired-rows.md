@@ -44,6 +44,21 @@ Sharing the prefixes of names within a row would save a seventh of a cursor's by
 After a batch of under eight, one thread of the read pool rests for four batching periods, and 4 ms at most. Lookups that come meanwhile wake nobody, until eight are waiting.
 A node that is not batching never rests, so a lone read waits for nothing. Lingering before a batch, as `891539bc` did, wakes the thread twice and delays the first lookup too. That is on paper.
 
+## On real nodes: counted, and not timed
+
+Three nodes of two cores with `memory = "256 MiB"`, 1,200 shards and their data in memory were offered 100,000 writes/s, in a million rooms with an age of 4 s. These are one node's counts for 15 s, after 100 s, from one run each.
+
+| | Lookups | Reads of the disk | Trips | Calls that failed, in 20 s |
+|---|---|---|---|---|
+| Before | 54,276 | 104,787 | 12,035 | 0 |
+| After | 38,241 | 53,925 | 7,791 | **53,035**, most at `storage` |
+
+Other work shared the cores, at a load of 177 a few minutes later. Those failures all came in the last ten seconds, as the rows shrank from 32 to 21 MiB, and were not traced.
+Run again side by side at a load of up to 280, both builds collapsed: the old one served 52,000 writes/s and the new one 37,000. So these runs show no gain in speed, and do not rule out a loss.
+In both pairs the thread that shrinks the cache took twice as long for a write. Probably that is because smaller rows take more evictions to free a page.
+
+**The rest has never been timed,** by itself or otherwise. It can add 4 ms to a cold read. `benchmarks/compare/rows.sh` at `b35e34b4` is meant to compare the old rows, the new ones and the rest, and has not been run.
+
 ## What takes the rows' room
 
 On a lone node of 40,000 shards with `memory = "2240 MiB"`, eight minutes into `chat-steady` on an overloaded machine, the rows had 950 MiB, the engine's caches 95, and all else 1,010 to 1,050. Once the load had ended, all else was 750.
