@@ -164,7 +164,7 @@ impl Sim {
 
     pub(crate) fn on_confirmed(&mut self, node: NodeId) {
         let machine = &mut self.machines[node];
-        machine.data.suspected = false;
+        (machine.data.suspected, machine.data.has_unsaved_vouch) = (false, false);
         let process = machine.running();
         process.log.stamps.confirm().and(process.custody.rejoined()).expect("no trap is set here");
         self.coverage.hit(Rare::RejoinedStrictly);

@@ -204,7 +204,8 @@ impl Sim {
 
     fn end_turn(&mut self, node: NodeId, place: usize, out: &mut Output) {
         let now = self.host_clocks(node);
-        self.machines[node].data.has_unsaved_vouch = false;
+        let machine = &mut self.machines[node];
+        machine.data.has_unsaved_vouch &= machine.hung_disk;
         self.note_voters(node);
         let process = self.machines[node].running();
         let own = &mut process.loops[place];

@@ -29,7 +29,7 @@ macro_rules! with_and_without_a_stamp_file {
 
 impl Sim {
     /// As `flotilla vouch` does. The node counts toward majorities from now on, and is owed the 5 s.
-    /// That must outlast the process once any of its turns has ended.
+    /// That must outlast the process once any of its turns has ended on a disk that is not hung.
     pub fn vouch(&mut self, node: NodeId) {
         trace!(self, Story, "n{node} is vouched for");
         self.disturbed_at = self.now();
