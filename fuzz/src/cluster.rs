@@ -30,6 +30,11 @@ pub static MAP: LazyLock<Arc<ClusterMap>> = LazyLock::new(|| {
     Arc::new(flotilla_placement::found(ClusterId(1), (1..=3).map(node).collect(), 2, 4).unwrap())
 });
 
+/// A logged command that fails its seal is never applied. Its replica is marked as damaged, and refilled.
+fn is_broken_seal(error: &flotilla_shard::EngineError) -> bool {
+    error.to_string().contains("a command was altered in memory")
+}
+
 pub struct Node {
     pub me: Identity,
     pub disk: Arc<SimDisk>,
@@ -87,7 +92,7 @@ impl Node {
         }
         for job in out.jobs {
             match job.run(&self.engine, &self.wal.reader()) {
-                Ok(done) if done.failure.is_some() => {
+                Ok(done) if done.failure.as_ref().is_some_and(|it| !is_broken_seal(&it.error)) => {
                     panic!("bad state reached the engine: {:?}", done.failure)
                 }
                 Ok(done) => self.host.handle(now, Input::Done(done)),
