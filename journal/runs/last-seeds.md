@@ -18,3 +18,32 @@ In the last one no write waited 5 s, so the check asks for more than the promise
 [A stopped leader now promotes a learner](../bugs/the-last-sound-copy-was-a-learner.md), so the model of log-only voters gained a second change of members: from three voters to four, and on to either three.
 At first only 4 walks in 6,000 ended that change with a replica still log-only. We guessed that writes used up the short log, and kept entries free for the changes, which made no difference.
 Walks now shun refills, and changes while all are complete, and 215 in 6,000 get there. The test fails if none does.
+
+1,800,000 such walks pass, and so do three full searches of 21 to 43 million states: both changes in one term, and the first in two. The other larger searches pass too. The three largest, which take over an hour, were not run.
+
+## The fuzzers
+
+Feed cursors, imported files, replies and maps had no fuzzer, and now have. Each target then ran for two minutes at `ffd63f5b`, on one core of an overloaded machine.
+
+| Target | Executions | Edges | Target | Executions | Edges |
+|---|---:|---:|---|---:|---:|
+| `backup` | 3,794,233 | 5,101 | `import` | 4,636,496 | 2,358 |
+| `commands` | 42,520 | 6,753 | `link` | 2,013,427 | 2,255 |
+| `engine` | 2,496 | 9,849 | `maps` | 2,954,073 | 1,579 |
+| `feed` | 2,785,981 | 2,260 | `recovery`, again | 429,022 | 7,698 |
+| `gateway` | 1,473,621 | 3,960 | `replies` | 6,261,317 | 1,923 |
+| `host` | 4,657 | 18,031 | `requests` | 1,960,795 | 7,790 |
+| `http2` | 311,507 | 1,601 | `snapshot` | 91,941 | 6,535 |
+
+`recovery` failed at first by its own fault. A replica refused a logged command whose seal was broken, and the fuzzer took that for bad state in the engine.
+
+**`blocks` fails,** which is the known issue `forged-blocks`. The engine believes a block that passes its checksum. Each time we mended one place, the fuzzer found the next within two minutes:
+
+1. A key outside its partition trips an assertion when a compaction ends.
+2. A key beyond its run's last segment makes a purge index out of bounds.
+3. A run that is dated after its manifest overflows a subtraction, where overflow is checked.
+4. A root may give a record any length up to 4 GiB, and the process then passes the fuzzer's 2 GiB.
+
+The code was being checked for a release by then, so those three mends are not in it. The better cure is probably to check a block's keys against its index, and a blob's length against its file, where they are read. That is on the path of every read, and must be timed.
+
+In format 2 the six targets of that time each ran for ten minutes without a failure, `host` making 93,008 executions and `link` 25 million. With the check on membership entries taken out of `format/run.rs`, `host` failed within a minute.
