@@ -13,6 +13,27 @@ None lost a write or gave a wrong answer.
 
 In the last one no write waited 5 s, so the check asks for more than the promise does. We did not loosen it.
 
+## Fresh seeds
+
+Of 30,000 from 4000030000000, just after the last sound learner was mended, 29,994 pass. A longer run began at 4000030100000 on `ffd63f5b`. Seeds from 4000031000000 on are of shorter runs beside these.
+No failure was a lost write or a wrong answer.
+
+| Seeds | Cause | Known issue |
+|---|---|---|
+| 4000030001286, 4000030003245, 4000032000877, 4000030116021, 4000030120507 | One replica is away, with a sound copy. The next is damaged, and its WAL no longer has what the third lacks | `damage-beside-dead` |
+| 4000030023613, 4000031002326 | The leader's link carries 128 or 256 KiB/s, and values have up to 1 MiB | `large-write-blocks` |
+| 4000030016389 | The leader's reads take up to 465 ms. It is kept, with 16 committed entries to apply | `slow-leader-kept` |
+| 4000030120254 | As a cut heals, a voter at 512 bytes a second wins the pre-vote. The other two elect a leader 4.9 s later | `crawling-candidate` |
+| 4000032002195 | A node is vouched for while its disk hangs, is killed, and rightly starts unproved. The check took any turn to save a vouch, and has been mended | None |
+| 4000030013496 | The last check writes to 21 shards at once, and wants all on the fast path. With checkpoints of 32 KiB that take 350 ms, those writes are themselves an overload, and some are refused | None. The check is unchanged |
+| 4000030029786 | The last check wants two quiet seconds within a minute. Of 400 idle shards, 267 log a tick in that minute, each at its own time and nearly all only once | None. The check is unchanged |
+
+In 4000030116021 the leader's report said that its WAL began at entry 84, and the follower lacked 86. That looked like a new bug. But a replica learns that the WAL has dropped entries only from a scan, and this one's scan found them gone.
+
+## Planted bugs
+
+The 31 that were new or rewritten since `9c574035`, or lie nearest to what changed, were all caught at `ffd63f5b`.
+
 ## The model, through four voters
 
 [A stopped leader now promotes a learner](../bugs/the-last-sound-copy-was-a-learner.md), so the model of log-only voters gained a second change of members: from three voters to four, and on to either three.

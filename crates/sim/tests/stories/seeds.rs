@@ -94,6 +94,30 @@ fn writes_resume_though_one_voter_is_damaged_one_is_far_behind_and_one_has_a_stu
 }
 
 #[test]
+#[known_issue("damage-beside-dead", stalls_until_healed, sometimes)]
+fn writes_resume_though_the_damaged_voter_cannot_fill_the_gap_and_the_third_is_paused() {
+    run_seed(Seed(4_000_030_120_507), Detail::Nothing);
+}
+
+#[test]
+#[known_issue("damage-beside-dead", stalls_until_healed, sometimes)]
+fn writes_resume_though_the_damaged_leaders_log_has_just_lost_what_its_only_follower_lacks() {
+    run_seed(Seed(4_000_030_116_021), Detail::Nothing);
+}
+
+#[test]
+#[known_issue("crawling-candidate", stalls_up_to = 8, sometimes)]
+fn two_sound_voters_elect_a_leader_as_a_cut_heals_though_the_third_asked_first_over_a_crawling_link()
+ {
+    run_seed(Seed(4_000_030_120_254), Detail::Nothing);
+}
+
+#[test]
+fn a_node_that_is_vouched_for_while_its_disk_hangs_may_start_again_unproved() {
+    run_seed(Seed(4_000_032_002_195), Detail::Nothing);
+}
+
+#[test]
 fn a_leader_whose_reads_are_slow_but_keep_ending_holds_no_write() {
     run_seed(Seed(3_000_002_202_963), Detail::Nothing);
 }
