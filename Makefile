@@ -173,6 +173,9 @@ known-stalls: build faults-tool
 	$(run) -nodes 30 -shards 4000 -rate 15000 -stamp-dir -only kill-all,power-loss-all -known-issue "restart-of-all" -up-to 10s
 	$(run) -nodes 3 -shards 400 -rate 40000 -only power-loss-all,rolling-restart,crawling-link -known-issue "unexplained-delays" -up-to 13s
 	$(run) -nodes 3 -shards 400 -rate 40000 -stamp-dir -only power-loss-all,rolling-restart,crawling-link -known-issue "unexplained-delays" -up-to 13s
+	$(run) -seed 272753929 -nodes 3 -rooms 6 -rate 1500 -large -only long-slow-disk-beside-dead -known-issue "slow-disk-beside-dead" -up-to 39s
+	$(run) -seed 637125996 -nodes 3 -rooms 6 -rate 1500 -large -only sluggish-majority -known-issue "slow-disk-beside-dead" -up-to 10s
+	$(run) -seed 92396768 -stamp-dir -rooms 6 -rate 1500 -large -only rolled-back-majority -known-issue "catch-up-first" -up-to 13s
 	taskset -c 0 $(run) -seed 835467426 -duration 150s -rooms 8 -rate 2000 -feeds -only stutter-beside-dead,power-loss -known-issue "subscriber-told-late" -tells-late -up-to 8s
 	cargo test $(CARGO_FLAGS) --package flotilla --test cluster -- --ignored max_ages::
 	cargo test $(CARGO_FLAGS) --package flotilla --test cluster -- --ignored surge::

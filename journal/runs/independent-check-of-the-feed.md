@@ -32,7 +32,7 @@ They also checked 5.3 million changes of the feed, 122,000 posts to gateways, an
 | 4 | Valid posts got 400 while the nodes' clocks were behind | The gateway blamed its caller for its own request id | Fixed by `c56576c4`, and the seed passes |
 | 3 | `upgrade --finalize` exited with 0, and finalized nothing | The only upgraded node was silent, so there seemed to be nothing to do | Fixed by `0d5c96e7`, and the seed passes |
 | 1 | Seed 740633611, `rolled-back-majority` with `-large`: a shard took no write for 8.4 s, at a load of 120 | One replica's disk was lost, and another needed snapshots, which took 11 s | It fits the known issue `catch-up-first` |
-| 1 | Seed 835467426, `stutter-beside-dead`: three subscriptions were served after 5.02 to 5.27 s, at a load of 140 | Their node ran for 10 ms in every 510, and its only peer had just rebooted. They were served in the first waking after the 5 s, and should have been ended in the one before | Open, with no marked test |
+| 1 | Seed 835467426, `stutter-beside-dead`: three subscriptions were served after 5.02 to 5.27 s, at a load of 140 | Their node ran for 10 ms in every 510, and its only peer had just rebooted. They were served in the first waking after the 5 s, and should have been ended in the one before | [Partly fixed, and marked](independent-check-of-0.2.md#before-the-hour) |
 | 1 | Seed 545826083, `crowd`: a minute did not fill the node, at a load of 150 | The load: see below | The fault is unchanged |
 | 3 | Two of `upgrade`, and a search that ran out of time | The new checks themselves. They demanded a refusal where no node was upgraded, and gave the search each restored read six times | Mended before they were merged |
 
