@@ -6,36 +6,25 @@ import sys
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
-FLOOR_US = 7, 10
 
-# A heading, and then each row's case, label and colour.
+# Each system's case, label and colour. A row without runs is left out.
+SYSTEMS = [
+    ("puts", "Flotilla", "ours"),
+    ("kafka", "Kafka", "peer"),
+    ("dragonboat", "Dragonboat", "peer"),
+    ("jetstream", "JetStream", "peer"),
+    ("kafka-nosync", "Kafka, no fsync", "unsynced"),
+    ("jetstream-nosync", "JetStream, no fsync", "unsynced"),
+]
 SECTIONS = {
-    "puts: writes only": [
-        ("puts-12", "Flotilla, 12 shards", "ours"),
-        ("puts-400", "Flotilla, 400 shards", "ours"),
-        ("puts-4000", "Flotilla, 4,000 shards", "ours"),
-        ("puts-40000", "Flotilla, 40,000 shards", "ours"),
-        ("baseline-puts-400", "Its baseline, 400 shards", "baseline"),
-        *((f"{name.lower()}{case}-{shards}", f"{name}, {shards:,}{label}", "peer")
-          for name in ("Kafka", "JetStream")
-          for case, label in (("", ""), ("-nosync", ", no fsync"))
-          for shards in (12, 400, 4000)),
-        ("dragonboat-400", "Dragonboat, 400 shards", "peer"),
-        ("dragonboat-4000", "Dragonboat, 4,000 shards", "peer"),
-        ("etcd", "etcd, one group", "peer"),
-        ("floor", "The floor, estimated", "floor"),
-    ],
-    "chat: a read with each write": [
-        ("chat-40000", "Flotilla, 40,000 shards", "ours"),
-        ("baseline-chat-40000", "Its baseline, 40,000 shards", "baseline"),
-    ],
-}
+    f"{shards:,} shards": [(f"{case}-{shards}", label, colour) for case, label, colour in SYSTEMS]
+    for shards in (40_000, 4000, 400, 12)
+} | {"One shard": [("etcd", "etcd", "peer")]}
 PANELS = {
-    "holds": ("Writes/s at p99 ≤ 25 ms", "more is better"),
-    "peak": ("Peak writes/s", "more is better"),
-    "cpu_us": ("CPU µs per write at the peak", "all three replicas; less is better"),
+    "holds": ("Writes/s that hold", "p99 within 25 ms"),
+    "peak": ("Peak writes/s", "at any latency"),
 }
-MARGIN, LABELS, PANEL, BAR, ROW = 20, 205, 225, 155, 26
+MARGIN, LABELS, PANEL, BAR, ROW = 20, 165, 330, 255, 21
 WIDTH = LABELS + len(PANELS) * PANEL + MARGIN
 
 # The chart has its own background, so it is legible even on a page of the other scheme.
@@ -43,9 +32,9 @@ STYLE = """
 text { font: 13px system-ui, Helvetica, Arial, sans-serif; fill: #1f2328 }
 .page { fill: #fff; stroke: #d1d9e0 } .run { fill: #1f2328; stroke: #fff } .axis { stroke: #afb8c1 }
 .bold { font-weight: 600 } .note { font-size: 12px; fill: #59636e }
-.ours { fill: #2f81f7 } .baseline { fill: #9cc3f5 } .peer { fill: #9aa4af } .floor { fill: #d9962b }
+.ours { fill: #2f81f7 } .peer { fill: #7d8793 } .unsynced { fill: #ccd3da }
 @media (prefers-color-scheme: dark) {
-  text { fill: #e6edf3 } .note { fill: #9198a1 } .baseline { fill: #2b5288 } .peer { fill: #656c76 }
+  text { fill: #e6edf3 } .note { fill: #9198a1 } .peer { fill: #848d97 } .unsynced { fill: #454c54 }
   .page { fill: #0d1117; stroke: #3d444d } .run { fill: #e6edf3; stroke: #0d1117 }
   .axis { stroke: #3d444d }
 }
@@ -60,48 +49,28 @@ def bar(x, y, width, colour):
     return f'<rect x="{x}" y="{y - 13}" width="{width:.1f}" height="17" class="{colour}"/>'
 
 
-def short(figure, value):
-    if not value:
-        return "none"
-    if figure == "cpu_us":
-        return f"{value:.3g}" if value < 1000 else f"{value:.0f}"
-    return f"{value:,.0f}"
-
-
-def cell(x, y, figure, values, scale, colour):
-    """A bar to the median, and a dot for each run."""
+def cell(x, y, values, scale, colour):
+    """A bar to the median, and a dot for each of several runs."""
     median = statistics.median(values)
     yield bar(x, y, median * scale, colour)
-    for index, value in enumerate(values):
+    for index, value in enumerate(values if len(values) > 1 else []):
         height = y - 4.5 + 12 * ((index + 0.5) / len(values) - 0.5)  # Equal runs stay apart.
         yield f'<circle cx="{x + value * scale:.1f}" cy="{height:.1f}" r="2.6" class="run"/>'
-    yield text(x + max(values) * scale + 8, y, short(figure, median))
+    yield text(x + max(values) * scale + 8, y, f"{round(median, 3 - len(str(int(median)))):,.0f}" if median else "none")
 
 
-def floor(x, y, scale):
-    least, most = FLOOR_US
-    yield bar(x, y, least * scale, "floor")
-    yield f'<g opacity="0.5">{bar(x, y, most * scale, "floor")}</g>'
-    yield text(x + most * scale + 8, y, f"{least}-{most}")
-
-
-def row(y, runs, scales, case, label, colour):
+def row(y, runs, scale, case, label, colour):
     yield text(MARGIN, y, label)
     for index, figure in enumerate(PANELS):
         x = LABELS + index * PANEL
         yield f'<path d="M{x} {y - 17.5}v{ROW}" class="axis"/>'
-        if case != "floor":
-            yield from cell(x, y, figure, [run[figure] or 0 for run in runs], scales[figure], colour)
-        elif figure == "cpu_us":
-            yield from floor(x, y, scales[figure])
+        yield from cell(x, y, [run[figure] or 0 for run in runs], scale, colour)
 
 
 def draw(results):
     cases = [case for rows in SECTIONS.values() for case, _, _ in rows]
     shown = [run for run in results if run["case"] in cases and "peak" in run]
-    most = {figure: max(run[figure] or 1 for run in shown) for figure in PANELS}
-    most["holds"] = most["peak"]
-    scales = {figure: BAR / value for figure, value in most.items()}
+    scale = BAR / max(run["peak"] for run in shown)
     parts, y = [], 46
     for index, (title, note) in enumerate(PANELS.values()):
         x = LABELS + index * PANEL
@@ -110,16 +79,16 @@ def draw(results):
         parts.append(text(MARGIN, y := y + ROW, heading, "bold"))
         for case, label, colour in rows:
             runs = [run for run in shown if run["case"] == case]
-            if runs or case == "floor":
-                parts += row(y := y + ROW, runs, scales, case, label, colour)
+            if runs:
+                parts += row(y := y + ROW, runs, scale, case, label, colour)
         y += 8
     steps = " or ".join(map(str, sorted({run["step_s"] for run in shown})))
-    note = f"Three nodes on one machine, fsync on, searched in steps of {steps} s."
-    parts.append(text(MARGIN, y + ROW, f"{note} Each dot is a run; bars and numbers are medians.", "note"))
+    note = f"200 B writes, three nodes on one machine, steps of {steps} s."
+    parts.append(text(MARGIN, y + ROW, f"{note} A bar is one run, or the median of its dots.", "note"))
     height = y + ROW + MARGIN
     return "\n".join([
         f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {WIDTH} {height}" width="{WIDTH}">',
-        "<title>Flotilla beside its baseline, Dragonboat, etcd and the floor</title>",
+        "<title>Flotilla beside Kafka, JetStream, Dragonboat and etcd</title>",
         f"<style>{STYLE}</style>",
         f'<rect x="0.5" y="0.5" width="{WIDTH - 1}" height="{height - 1}" rx="6" class="page"/>',
         *parts,

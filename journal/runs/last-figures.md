@@ -25,3 +25,49 @@ Failover and following ran in three lanes on the disk, for 109 s, and waited 1 s
 | JetStream | 7,202 | 163 | 1,700 | 40.2 | 70 | 418 |
 | etcd | 1,270 | 7 | 1,267 | 107 | 575 | 290 |
 | Dragonboat | 1,486 | 162 | 397 | | | |
+
+## The guided build
+
+`ffd63f5b`, built by `scripts/build-release.sh`, whose generator loaded both builds. First 80 GB of memory were touched, since the host supplies a page only on its first use.
+No run gave a wrong answer. Each row is a minute of `chat` by `versus.py`, in the order run. The rate rose after a run that held, and fell after a miss. The first eight had 30 s of warm-up, and the rest 10.
+
+| Case | Writes/s | Write p50, p99 | Each window's p99, ms | CPU µs | Waited, s |
+|---|---|---|---|---|---|
+| Two cores | 180,000 | 5.6, 14 | 14, 14, 15, 14, 15, 14 | 22.6 | 0.2 |
+| Two cores | 200,000 | 9.1, 24 | **30**, 17, **31**, 20, 24, 23 | 22.8 | 0.1 |
+| `5a2d934e` | 135,000 | 6.5, 29 | 14, 12, **37, 32, 31, 31** | 28.9 | 0.2 |
+| Two cores | 190,000 | 5.6, 14 | 13, 14, 17, 14, 13, 15 | 21.5 | 0.1 |
+| `5a2d934e` | 125,000 | 5.6, 15 | 14, 14, 16, 14, 16, 17 | 30.2 | 0.1 |
+| Two cores | 190,000 | 7.0, 17 | 16, 17, 17, 17, 18, 17 | 22.8 | 0.2 |
+| `5a2d934e` | 125,000 | 5.6, 18 | **28**, 17, 15, 15, 16, 17 | 30.1 | 0.2 |
+| Two cores | 190,000 | 7.0, 17 | 17, 16, 16, 17, 19, 18 | 22.8 | 0.2 |
+| Four cores | 342,000 | 6.9, 17 | 14, 14, 16, 19, 15, 20 | 23.8 | 0.6 for both |
+| Four cores | 383,000 | 8.5, 29 | 18, 24, **55, 32**, 22, **28** | 22.4 | |
+| Eight cores | 616,000 | 12, 383 | 25, 22, 19, **31, 266, failed** | 26.6 | 7.5 for both |
+| Eight cores | 492,000 | 6.8, 27 | 13, 15, 12, 15, 14, **70** | 29.0 | |
+| TLS, tmpfs, beside the drills | 162,000 | 5.8, 16 | 15, 15, 15, 14, 18, 19 | 25.7 | 23 in 232 s |
+| Eight cores, tmpfs | 523,000 | 5.9, 13 | 10, 11, 10, 11, 14, 16 | 27.7 | 21 |
+| One core † | 76,000 | 7.4, 13 | 13, 13, 14, 13, 13, 13 | 23.7 | 0.8 |
+| One core † | 95,000 | 8.3, 16 | 14, 14, 15, 14, 18, 18 | 21.9 | |
+| `followed = 100000`, tmpfs † | 162,000 | 5.2, 15 | 14, 15, 15, 14, 15, 15 | 24.7 | |
+| A preloaded sleep of 2 ms before each sync, tmpfs † | 152,000 | 7.3, 15 | 15, 15, 16, 15, 15, 16 | 25.0 | |
+| SIGSTOP to one node for 12.5 ms in 50, tmpfs † | 114,000 | 4.4, 20 | 21, 20, 21, 20, 21, 21 | 27.9 | |
+
+† These five ran at once.
+
+- **We wanted 2.2 times the release at 13 µs, and have 1.5 times at 22.** The loops take 14.5 µs, checkpoints 2.5, the front end 2.2, the log 1.9, compaction 1.0 and reads 0.45.
+- **Eight cores fail late on the disk.** Both runs were good for 30 s or more, and a higher rate held in memory. That points to the one disk, but it was not traced.
+  At 616,000 there were 185,760 errors. The commonest ended "are ahead of the clock; retry after a pause", though all nodes had one clock.
+- **We had underrated Kafka.** Beside other lanes it held 431,000 with fsync on 12 partitions, level with us. Alone, with eight cores for its generator and 80 s of warm-up, it held 970,000, and took 1,519,000 at 33 ms.
+  Our two searches ran just before and after it. The other rivals may be underrated too. On 400 partitions, alone, Kafka held 2,250 (19 ms) and missed 3,375 (40), 5,062 and 7,593, where we stopped it.
+- With a node frozen, our silences were 785 and 807 ms, against 92 and 108 without the fault. A followed write took 241 µs.
+
+`drills return-with-disk` and `return-emptied`, with `--holds 190000 --back 120`, ran at once on one disk, and waited 23 s. Their bad windows coincide, so they probably harmed each other.
+Neither had an error or a shard called leaderless, and neither had balanced its leaders by the end.
+
+| | Stall, ms | Each window's p99, ms. The node fails in the second, and returns in the eighth | Whole after |
+|---|---|---|---|
+| With its disk | 835 | 15, 426, 18, 18, 18, 18, 22, 47, 36, 38, 40, 32, 94, 62, 47, 109, 126, 28, 32 | Not in 118 s |
+| Emptied | 889 | 15, 442, 20, 18, 18, 19, 22, 121, 33, 50, 41, 32, 90, 52, 40, 89, 220, 19, 20 | 99 s |
+
+The drill `overload` was stopped unfinished after 150 s.
