@@ -178,7 +178,7 @@ known-stalls: build faults-tool
 	$(run) -seed 92396768 -stamp-dir -rooms 6 -rate 1500 -large -only rolled-back-majority -known-issue "catch-up-first" -up-to 13s
 	taskset -c 0 $(run) -seed 835467426 -duration 150s -rooms 8 -rate 2000 -feeds -only stutter-beside-dead,power-loss -known-issue "subscriber-told-late" -tells-late -up-to 8s
 	cargo test $(CARGO_FLAGS) --package flotilla --test cluster -- --ignored max_ages::
-	cargo test $(CARGO_FLAGS) --package flotilla --test cluster -- --ignored surge::
+	cargo test $(CARGO_FLAGS) --package flotilla --test cluster -- --ignored --test-threads 1 surge::
 
 # What no other check draws, and `make test` cannot afford: see docs/internals/testing.md. The last needs root.
 long-checks: build faults-tool

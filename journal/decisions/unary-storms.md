@@ -1,5 +1,7 @@
 # A storm of unary calls
 
+Its guess that the wait limit is to blame is superseded by [a trace](../bugs/storm-waits-for-the-front-end.md).
+
 This goes on from [storms of retries](retry-storms.md), which left two things open: plain unary callers got about nothing through a surge, and a third of their writes sometimes failed for half a minute.
 
 ## One cause: waiting for the thread

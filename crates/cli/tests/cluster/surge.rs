@@ -1,4 +1,4 @@
-//! What an overload leaves behind.
+//! What is served in an overload, and what it leaves behind.
 
 use std::time::Duration;
 
@@ -52,4 +52,36 @@ async fn a_load_that_was_served_before_a_surge_is_served_after_it() {
     let _surge = bench(&workload.replace("followed = 1000", ""), 39_000, 50);
     let (settled, last) = (refused_after(90).await, refused_after(90).await);
     assert_eq!(last - settled, 0, "refused from 40 s after the surge, and {before} before it");
+}
+
+/// The nodes share one core, on which they can serve 25,000 such writes a second. The callers need six idle ones.
+#[tokio::test]
+#[ignore = "part of `make known-stalls`"]
+#[known_issue("unary-storm", fails_with = "useful work fell in the storm", sometimes)]
+async fn half_the_capacity_is_acknowledged_all_through_a_storm_of_unary_retries() {
+    let (mut others, mut shared) = (sched_getaffinity(None).unwrap(), CpuSet::new());
+    let core = (0..CpuSet::MAX_CPU).rfind(|&it| others.is_set(it)).unwrap();
+    others.unset(core);
+    shared.set(core);
+    sched_setaffinity(None, &shared).unwrap();
+    let mut cluster = Cluster::stopped(3, "memory = '1 GiB'");
+    cluster.found(3, 96).await;
+    sched_setaffinity(None, &others).unwrap();
+
+    let workload = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/retry-storm.toml");
+    let load = "--rate 25000 --warmup 0s --duration 20s --threads 28 --json";
+    let callers = "--unary --attempt-timeout 100ms --timeout 1s";
+    let addrs = cluster.addrs().join(",");
+    let mut bench = flotilla(&format!("bench --addr {addrs} {load} {callers}"));
+    let output = bench.args(["--workload", workload]).output().await.unwrap();
+    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(report["wrong_answers"], 0, "{}", report["wrong_answers_by_kind"]);
+    let useful = |second: usize| report["seconds"][second]["useful_writes_per_s"].as_f64().unwrap();
+    assert!((0..5).map(useful).sum::<f64>() > 40_000.0, "it was overloaded before the storm");
+    let surge = Vec::from_iter((5..20).map(useful));
+    let silence_ms = report["longest_silence_ms"].as_f64().unwrap();
+    assert!(
+        surge.iter().all(|&writes| writes >= 12_500.0) && silence_ms < 5000.0,
+        "useful work fell in the storm: {surge:?} a second, and a silence of {silence_ms} ms"
+    );
 }
