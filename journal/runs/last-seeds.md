@@ -15,13 +15,13 @@ In the last one no write waited 5 s, so the check asks for more than the promise
 
 ## Fresh seeds
 
-Of 30,000 from 4000030000000, just after the last sound learner was mended, 29,994 pass. A longer run began at 4000030100000 on `ffd63f5b`. Seeds from 4000031000000 on are of shorter runs beside these.
-No failure was a lost write or a wrong answer.
+Of 30,000 from 4000030000000, just after the last sound learner was mended, 29,994 pass. Of the first 32,500 from 4000030100000, at `ffd63f5b`, 32,496 pass. That is far short of the 200,000 that we wanted, since the machine was busy. Seeds from 4000031000000 on are of shorter runs beside these.
+No failure was a lost write or a wrong answer. A stall ends its seed before the history is judged, so each that stalls at `ffd63f5b` was also run on to its end, and broke no other promise.
 
 | Seeds | Cause | Known issue |
 |---|---|---|
-| 4000030001286, 4000030003245, 4000032000877, 4000030116021, 4000030120507 | One replica is away, with a sound copy. The next is damaged, and its WAL no longer has what the third lacks | `damage-beside-dead` |
-| 4000030023613, 4000031002326 | The leader's link carries 128 or 256 KiB/s, and values have up to 1 MiB | `large-write-blocks` |
+| 4000030001286, 4000030003245, 4000032000877, 4000030116021, 4000030120507, 4000030133150 | One replica is away, with a sound copy. The next is damaged, and its WAL no longer has what the third lacks | `damage-beside-dead` |
+| 4000030023613, 4000031002326, 4000030122326 | The leader's link carries 32 to 256 KiB/s, and values have up to 1 MiB | `large-write-blocks` |
 | 4000030016389 | The leader's reads take up to 465 ms. It is kept, with 16 committed entries to apply | `slow-leader-kept` |
 | 4000030120254 | As a cut heals, a voter at 512 bytes a second wins the pre-vote. The other two elect a leader 4.9 s later | `crawling-candidate` |
 | 4000032002195 | A node is vouched for while its disk hangs, is killed, and rightly starts unproved. The check took any turn to save a vouch, and has been mended | None |
@@ -32,7 +32,7 @@ In 4000030116021 the leader's report said that its WAL began at entry 84, and th
 
 ## Planted bugs
 
-The 31 that were new or rewritten since `9c574035`, or lie nearest to what changed, were all caught at `ffd63f5b`.
+The 42 that are new or rewritten since `9c574035`, or lie in a file that has changed since, were all caught at `ffd63f5b`.
 
 ## The model, through four voters
 
