@@ -15,7 +15,7 @@ In the last one no write waited 5 s, so the check asks for more than the promise
 
 ## Fresh seeds
 
-Of 30,000 from 4000030000000, just after the last sound learner was mended, 29,994 pass. Of the first 32,500 from 4000030100000, at `ffd63f5b`, 32,496 pass. That is far short of the 200,000 that we wanted, since the machine was busy. Seeds from 4000031000000 on are of shorter runs beside these.
+Of 30,000 from 4000030000000, just after the last sound learner was mended, 29,994 pass. Of the first 37,500 from 4000030100000, at `ffd63f5b`, 37,495 pass. That is far short of the 200,000 that we wanted, since the machine was busy. Seeds from 4000031000000 on are of shorter runs beside these.
 No failure was a lost write or a wrong answer. A stall ends its seed before the history is judged, so each that stalls at `ffd63f5b` was also run on to its end, and broke no other promise.
 
 | Seeds | Cause | Known issue |
@@ -24,6 +24,7 @@ No failure was a lost write or a wrong answer. A stall ends its seed before the 
 | 4000030023613, 4000031002326, 4000030122326 | The leader's link carries 32 to 256 KiB/s, and values have up to 1 MiB | `large-write-blocks` |
 | 4000030016389 | The leader's reads take up to 465 ms. It is kept, with 16 committed entries to apply | `slow-leader-kept` |
 | 4000030120254 | As a cut heals, a voter at 512 bytes a second wins the pre-vote. The other two elect a leader 4.9 s later | `crawling-candidate` |
+| 4000030138046 | A shard grows from two voters to three. The leader commits the end of the joint step, and is cut off before it can say so. The others hold that entry, but members change only at a commit, so they still need both old voters | `growth-cut-short`, which is new |
 | 4000032002195 | A node is vouched for while its disk hangs, is killed, and rightly starts unproved. The check took any turn to save a vouch, and has been mended | None |
 | 4000030013496 | The last check writes to 21 shards at once, and wants all on the fast path. With checkpoints of 32 KiB that take 350 ms, those writes are themselves an overload, and some are refused | None. The check is unchanged |
 | 4000030029786 | The last check wants two quiet seconds within a minute. Of 400 idle shards, 267 log a tick in that minute, each at its own time and nearly all only once | None. The check is unchanged |

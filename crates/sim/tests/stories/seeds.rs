@@ -113,6 +113,12 @@ fn two_sound_voters_elect_a_leader_as_a_cut_heals_though_the_third_asked_first_o
 }
 
 #[test]
+#[known_issue("growth-cut-short", stalls_until_healed, sometimes)]
+fn writes_resume_though_the_leader_is_cut_off_just_as_it_commits_the_third_voter() {
+    run_seed(Seed(4_000_030_138_046), Detail::Nothing);
+}
+
+#[test]
 fn a_node_that_is_vouched_for_while_its_disk_hangs_may_start_again_unproved() {
     run_seed(Seed(4_000_032_002_195), Detail::Nothing);
 }
