@@ -88,4 +88,5 @@ In the second judge, nodes that go away in turn and need snapshots stalled a sha
 **On `ea23b7ea`, at a load of 165, it was 6.8 s, against the 5 s promised,** with up to 15 replicas log-only. That fits `catch-up-first`.
 
 Five more of its scenarios ran on `ea23b7ea`, with 98 faults and 231,872 answers, none wrong. One failed: after a power loss on all during moves, at a load of about 200,
-`decommission` was refused for 26 s, mostly with "0 live nodes would remain". **That is not traced, and has no marked test.**
+`decommission` was refused for 26 s, mostly with "0 live nodes would remain". All five nodes were running and serving. Only a node that answers a survey counts as live, and each try took over 2.5 s, so the survey probably timed out.
+**Why is not known, and it has no marked test.**
