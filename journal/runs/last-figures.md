@@ -57,7 +57,7 @@ No run gave a wrong answer. Each row is a minute of `chat` by `versus.py`, in th
 
 - **We wanted 2.2 times the release at 13 µs, and have 1.5 times at 22.** The loops take 14.5 µs, checkpoints 2.5, the front end 2.2, the log 1.9, compaction 1.0 and reads 0.45.
 - **Eight cores fail late on the disk.** Both runs were good for 30 s or more, and a higher rate held in memory. That points to the one disk, but it was not traced.
-  At 616,000 there were 185,760 errors. The commonest ended "are ahead of the clock; retry after a pause", though all nodes had one clock.
+  At 616,000 there were 185,760 errors. The commonest were refusals at the limit `storage`.
 - **We had underrated Kafka.** Beside other lanes it held 431,000 with fsync on 12 partitions, level with us. Alone, with eight cores for its generator and 80 s of warm-up, it held 970,000, and took 1,519,000 at 33 ms.
   Our two searches ran just before and after it. The other rivals may be underrated too. On 400 partitions, alone, Kafka held 2,250 (19 ms) and missed 3,375 (40), 5,062 and 7,593, where we stopped it.
 - With a node frozen, our silences were 785 and 807 ms, against 92 and 108 without the fault. A followed write took 241 µs.
@@ -71,3 +71,36 @@ Neither had an error or a shard called leaderless, and neither had balanced its 
 | Emptied | 889 | 15, 442, 20, 18, 18, 19, 22, 121, 33, 50, 41, 32, 90, 52, 40, 89, 220, 19, 20 | 99 s |
 
 The drill `overload` was stopped unfinished after 150 s.
+
+## Plain builds, beside the release
+
+`ea23b7ea`, which is `ffd63f5b` with a new version number, beside `5a2d934e`. Each case ran three times for 8 s, after 2 of warm-up, on 40,000 shards, with both builds at once and changing cores.
+Two cases shared the disk, paired in the order below. Unary calls and 1,000 clients each ran by themselves. YCSB preloaded 200 MiB. No step waited over 1.5 s, and no answer was wrong.
+Under TLS the release had its own generator, since the new one's followers miss records there. "F" is a run in which over 1% failed.
+
+| Case, writes/s | Now: CPU µs | p99, ms | Errors | Release: CPU µs | p99, ms | Errors |
+|---|---|---|---|---|---|---|
+| `ycsb-a`, 60,000 | 55.7, 59.0, 57.2 | 73, 53, 218 | 2,164 | 56.2, 55.5, 55.9 | 15, 17, 25 | 0 |
+| `ycsb-e`, 1,000 | 2933, 3676, 3014 | F, 211, F | 65,655 | 3851, 2916, 3768 | 13, F, 21 | 33,517 |
+| `ycsb-b`, 15,000 | 254, 199, 254 | F, F, F | 246,375 | 232, 245, 280 | 233, 512, F | 193,600 |
+| `ycsb-f`, 40,000 | 175, 130, 121 | F, F, F | 547,148 | 102, 120, 113 | F, F, F | 399,910 |
+| `guards-and-batches`, 40,000 | 57.5, 57.0, 56.5 | 8.5, 8.5, 7.7 | 0 | 60.7, 61.3, 56.7 | 8.3, 8.6, 6.7 | 0 |
+| `chat-4k-records`, 10,000 | 326, 338, 324 | 7.7, 8.1, 8.5 | 0 | 340, 332, 333 | 9.2, 8.3, 6.5 | 0 |
+| `large-values`, 100 | 18188, 19459, 18249 | 15, 19, 15 | 0 | 19463, 18816, 19801 | 16, 20, 15 | 0 |
+| `hot-room`, 100,000 | 19.3, 19.8, 20.0 | 42, 232, 53 | 2,258 | 21.2, 21.1, 21.4 | 52, F, 55 | 11,135 |
+| `chat`, 100,000 | 30.7, 28.7, 29.9 | 16, 12, 13 | 0 | 33.8, 32.7, 33.2 | 19, 14, 13 | 0 |
+| With `--secure` | 32.7, 30.8, 31.9 | 17, 16, 14 | 0 | 36.3, 35.3, 35.6 | 16, 105, 15 | 0 |
+| Unary, 30,000 | 99.5, 97.4, 98.1 | 4.7, 4.8, 5.1 | 0 | 120, 119, 120 | 5.3, 5.0, 4.7 | 0 |
+| 1,000 clients, 40,000 | 96.4, 96.2, 97.1 | 7.7, 9.4, 8.1 | 0 | 100, 99.6, 101 | 9.3, 8.6, 7.9 | 0 |
+
+- **YCSB is worse, and was not traced.** A shows it in all three runs. Our rates for B, E and F were too high for both builds, so they mostly compare overloads.
+  Of F, the worst runs served 20,700 writes/s now and 30,200 before. Run them again at lower rates, alone, and longer after the preload.
+- The median write was up to 0.3 ms slower in `chat`, with 4 KiB and with guards, and 0.5 ms quicker with 256 KiB.
+- A lone write, with the builds in turn on 400 shards, took 1.03, 0.99 and 1.22 ms, against 1.17, 1.04 and 1.12.
+- **Overload, on a tmpfs, once.** All of 210,000, 240,000 and 280,000 writes/s were served for 8 s, at 46, 91 and 197 ms. So the capacity is higher, and the surge of 559,000 was under twice it.
+  Its ten seconds served 333, 344, 318, 352, 353, 279, 342, 279, 349 and 270 thousand. At 112,000 the next second still failed, and the nine after it were within 14 ms.
+- **300 idle nodes** took 1.67 cores against 1.29, and 31 threads each against 24. With shared pages split, each took 26 MB against 20. The median node took 0.56 s of CPU to start, against 0.19.
+- `drills idle mass-failover --holds 100000 --runs 2` gave [the page's figures](../../docs/performance.md#failures-and-overload), with no error. On 400 shards an idle node took 0.004 core and 38 MB, against 0.003 and 30.
+- Beside those drills, `9c1ec62` held 61,875 writes/s of `chat`, missed 64,687, and peaked at 116,589. It did not take turns with the present build.
+
+Time ran out before 17 nodes, 1,000 idle nodes, restarts and the aged store.
