@@ -41,6 +41,12 @@ Every fourth seed from 4000005000000 on purges every few seconds under its fault
 - **Three took the log over its cap.** The writer left several nearly empty segments in a row, and a replay needed them all. Under a tight cap it now leaves one for each checkpoint.
 - **One purge never ended.** A half-received snapshot is kept for a sender that may only be paused. This one had been removed, so its bytes would have stayed for ever. A round now abandons it.
 
+## Many spares
+
+A purge makes every spare old, and the writer leaves one file at each step. An idle log took a step a second. Once a burst left more spares in stock (`5a8e68f8`),
+that came to 9 to 19 s in place of 4, by reading. The log thread now takes the next step whenever it has no order waiting.
+A loop inside `tend_purge` was rejected: on a slow disk, writes would wait for all those syncs in a row.
+
 ## A snapshot on the wire
 
 A snapshot that lay wholly in a socket's buffers when both its ends finished was seen by neither. `purge --wait` returned, and the receiver then wrote the erased bytes to its disk.

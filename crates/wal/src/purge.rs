@@ -57,10 +57,12 @@ impl Shelf {
     /// It never makes the writer wait for a spare. The rest of a file that it leaves is wasted until the
     /// next release, so under a tight cap it leaves one for each release.
     pub(crate) fn should_leave_old_file(&self, options: &Options) -> bool {
+        if !self.writes_to_old_file() || self.spares.len() < SPARES {
+            return false;
+        }
         let mut sizes = self.used.iter().map(|it| it.bytes);
         let needed_bytes = sizes.clone().sum::<u64>() - self.bytes_before(self.needed);
-        let has_room = needed_bytes <= sizes.next_back().unwrap_or(0).max(options.cap_bytes / 16);
-        self.writes_to_old_file() && self.spares.len() >= SPARES && has_room
+        needed_bytes <= sizes.next_back().unwrap_or(0).max(options.cap_bytes / 16)
     }
 
     pub(crate) fn must_delete_old_file(&self) -> bool {

@@ -115,6 +115,8 @@ impl LogThread {
                         thread::sleep(SYNC_SPACING.saturating_sub(began.elapsed()));
                     }
                 }
+                // One at a time, so that writes go between them.
+                Err(TryRecvError::Empty) if self.wal.has_purge_step() => self.tend_purge(),
                 Err(TryRecvError::Empty) => thread::park_timeout(SPACE_INTERVAL),
                 Err(TryRecvError::Disconnected) => return,
             }
@@ -165,8 +167,12 @@ impl LogThread {
         }
     }
 
-    fn measure_space(&mut self) {
+    fn tend_purge(&mut self) {
         self.wal.tend_purge().unwrap_or_else(|error| failure::stop(error));
+    }
+
+    fn measure_space(&mut self) {
+        self.tend_purge();
         self.metrics.log_bytes.set(self.wal.disk_bytes() as i64);
         self.metrics.background_budget.set(self.scheduler.budget_bytes_per_s() as i64);
         match self.disk.free_bytes() {
@@ -188,6 +194,7 @@ mod tests {
 
     use flotilla_disk::{File, SimDisk, SyncTurns};
     use flotilla_shard::MemEngine;
+    use flotilla_wal::Options;
     use flotilla_witness::Custody;
     use parking_lot::Mutex;
 
@@ -234,14 +241,11 @@ mod tests {
         }
     }
 
-    /// Or else each step of a failover just misses a sync, and takes two.
-    #[test]
-    fn after_a_very_slow_sync_the_next_waits_for_what_peers_send_in_reply() {
-        let disk = Arc::new(SlowDisk(SimDisk::new(0), Mutex::default()));
+    fn log_thread(disk: Arc<dyn Disk>, options: Options) -> LogThread {
         let (_, stamps) = Custody::open(disk.clone(), &[], &Default::default()).unwrap();
-        let wal = Wal::open(disk.clone(), Default::default(), BatchNo(1), BatchNo(0), |_, _| {});
+        let wal = Wal::open(disk.clone(), options, BatchNo(1), BatchNo(0), |_, _| {});
         let poll = mio::Poll::new().unwrap();
-        let mut thread = LogThread {
+        LogThread {
             wal: wal.unwrap(),
             stamps,
             disk: disk.clone(),
@@ -251,7 +255,36 @@ mod tests {
                 HostHandle::new(poll.registry(), Arc::default(), Default::default(), 1).unwrap(),
             ),
             metrics: Arc::default(),
+        }
+    }
+
+    /// It has over 60 spares, so at one for each time that it wakes it would take a minute.
+    #[test]
+    fn an_idle_log_leaves_all_its_spares_for_a_purge_without_resting_after_each() {
+        let options = Options { segment_bytes: 128 << 10, ..Options::default() };
+        let mut thread = log_thread(Arc::new(SimDisk::new(0)), options);
+        let eventually = |what: &str, holds: &dyn Fn() -> bool| {
+            let began = Instant::now();
+            while !holds() {
+                assert!(began.elapsed() < 20 * SPACE_INTERVAL, "waited too long until {what}");
+                std::thread::sleep(Duration::from_millis(5));
+            }
         };
+        thread.wal.keep_house_in_background().unwrap();
+        thread.wal.keep_house();
+        eventually("spares are in stock", &|| thread.wal.disk_bytes() >= 8 << 20);
+
+        let purger = thread.wal.purger();
+        purger.begin();
+        let _log = Log::start(thread);
+        eventually("it has moved on", &|| purger.has_moved_on());
+    }
+
+    /// Or else each step of a failover just misses a sync, and takes two.
+    #[test]
+    fn after_a_very_slow_sync_the_next_waits_for_what_peers_send_in_reply() {
+        let disk = Arc::new(SlowDisk(SimDisk::new(0), Mutex::default()));
+        let mut thread = log_thread(disk.clone(), Options::default());
         let (sync, began) = (Duration::from_millis(1200), Instant::now());
         *disk.1.lock() = sync;
         let batches = vec![(BatchNo(1), vec!["vote".into()])];
