@@ -22,21 +22,26 @@ fn a_stream_is_reassured_only_if_every_worker_is_sure() {
 
 #[test]
 fn subscriptions_whose_reads_hang_are_ended_and_a_late_answer_is_ignored() {
-    let (mut session, mut reads) = (Session::default(), Vec::new());
-    for id in [1, 2] {
-        session.add(id, ShardId(0), Subscription::log("room", "log", 0));
-    }
-    session.start(Moment(0), Ok(()), &mut Vec::new(), &mut reads);
-    let behind = [1, 2].map(|id| Notice::Behind { id, through: 9 });
-    session.on_notices(behind.into(), 0, Moment(0));
-    session.start(Moment(0), Ok(()), &mut Vec::new(), &mut reads);
-    assert_eq!(reads.len(), 1);
+    let mut session = following(&[3, 5], |id| Notice::Behind { id, through: 9 });
+    assert_eq!(reads(&mut session), [(0, 3)]);
 
-    let later = Moment(0) + Duration::from_secs(4);
+    // A read has hung by then, but no subscription is yet ended merely for being unserved.
+    let later = Moment(0) + Duration::from_millis(3200);
     let events = session.take(later).unwrap().map(|mut it| Vec::from_iter(it.unshared()));
-    assert_eq!(events, Some([1, 2].map(|id| (id, Event::Ended(Error::DeadlinePassed))).into()));
-    session.on_answer(1, Ok(Answer::Log(LogPage::default())));
+    assert_eq!(events, Some([0, 1].map(|id| (id, Event::Ended(Error::DeadlinePassed))).into()));
     assert!(session.take(later).unwrap().is_none());
+    assert_eq!((session.joining(), session.held_bytes()), (0, 0));
+
+    let mut reads = Vec::new();
+    session.add(2, ShardId(0), Subscription::log("room", "log", 7));
+    session.start(later, Ok(()), &mut Vec::new(), &mut reads);
+    session.on_notices(vec![Notice::Behind { id: 2, through: 9 }], 0, later);
+    session.start(later, Ok(()), &mut Vec::new(), &mut reads);
+    assert!(matches!(reads[..], [(2, _, Query::Read { range: LogRange::From(7), .. })]));
+
+    session.on_answer(0, page(&record(3, 10), false));
+    assert!(session.take(later).unwrap().is_none());
+    session.cancel(2);
     assert_eq!((session.joining(), session.held_bytes()), (0, 0));
 }
 
