@@ -52,8 +52,10 @@ type Violation struct {
 	Room    string // Empty if it concerns no room in particular.
 	Detail  string
 	// For `resumes`: all the time in the stall for which the shard had a majority.
-	// For `delivers-or-fails`: the time since the subscription was added.
+	// If Unserved: the time since the subscription was added.
 	Waited time.Duration
+	// For `delivers-or-fails`: a subscription that had yet to catch up had nothing new for 5 s.
+	Unserved bool
 	// For `heals`: the cluster was still at work when the wait for it ended.
 	Unfinished bool
 }

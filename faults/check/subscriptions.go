@@ -55,19 +55,22 @@ func (r *room) checkSubscriptions(found *findings) {
 				continue
 			}
 			found.add(broken, event.At, r.name, "a subscription to the %s %q, added at %s at %v, %s", s.Of, s.Name, added.Node, added.At, fault)
-			if broken != DeliversOrFails {
+			if fault != unserved {
 				break
 			}
-			found.latest().Waited = event.At - added.At // A mark may excuse this, so the later events are judged too.
+			// A mark may excuse this, so the later events are judged too.
+			found.latest().Unserved, found.latest().Waited = true, event.At-added.At
 		}
 	}
 }
+
+const unserved = "has had nothing new for 5 s, and has neither caught up nor ended"
 
 var worthRetrying = []string{"NOT_LEADER", "NO_QUORUM", "OVERLOADED", "DEADLINE_PASSED", "INTERRUPTED"}
 
 func (r *room) whyItShouldHaveEnded(event history.Event, added, waitingSince history.Time) string {
 	if event.Kind != history.Ended && event.At-waitingSince > ResumeWithin {
-		return "has had nothing new for 5 s, and has neither caught up nor ended"
+		return unserved
 	}
 	if event.Kind != history.Heard && event.Kind != history.Progress {
 		return ""

@@ -136,3 +136,23 @@ func TestEachCheckOfSubscriptionsRejectsADoctoredRecord(t *testing.T) {
 		expectBroken(t, &s.Record, d.broken, d.how)
 	}
 }
+
+func TestOnlyASubscriptionThatWaitsToCatchUpCountsAsUnserved(t *testing.T) {
+	waiting := []string{
+		"a subscription that never catches up",
+		"a subscription that gets its records but no word of it",
+		"a watch that begins again and again, and never catches up",
+	}
+	for _, d := range doctoredSubscriptions {
+		if d.broken != DeliversOrFails {
+			continue
+		}
+		s := honestSubscriptions()
+		d.doctor(s)
+		found := All(&s.Record, unhurried).Violations
+		hasOther := slices.ContainsFunc(found, func(v Violation) bool { return !v.Unserved })
+		if hasOther == slices.Contains(waiting, d.how) {
+			t.Errorf("%s: found %#v", d.how, found)
+		}
+	}
+}

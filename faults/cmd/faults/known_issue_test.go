@@ -53,10 +53,11 @@ func TestAMarkExcusesEitherStallsOrLateSubscriptions(t *testing.T) {
 	for _, tellsLate := range []bool{false, true} {
 		c := campaign{knownIssue: knownIssue{upTo: 8 * time.Second}, tellsLate: tellsLate}
 		for v, excused := range map[check.Violation]bool{
-			{Promise: check.Resumes, Waited: 6 * time.Second}:         !tellsLate,
-			{Promise: check.DeliversOrFails, Waited: 6 * time.Second}: tellsLate,
-			{Promise: check.DeliversOrFails, Waited: 9 * time.Second}: false,
-			{Promise: check.FollowIsWhole}:                            false,
+			{Promise: check.Resumes, Waited: 6 * time.Second}:                         !tellsLate,
+			{Promise: check.DeliversOrFails, Unserved: true, Waited: 6 * time.Second}: tellsLate,
+			{Promise: check.DeliversOrFails, Waited: 6 * time.Second}:                 false,
+			{Promise: check.DeliversOrFails, Unserved: true, Waited: 9 * time.Second}: false,
+			{Promise: check.FollowIsWhole}:                                            false,
 		} {
 			if c.mayExcuse(&check.Verdict{Checked: 1, Violations: []check.Violation{v}}) != excused {
 				t.Errorf("%+v, with -tells-late %t: excused is not %t", v, tellsLate, excused)

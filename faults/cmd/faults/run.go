@@ -171,12 +171,12 @@ func (c *campaign) run(ctx context.Context) error {
 }
 
 func (c *campaign) mayExcuse(verdict *check.Verdict) bool {
-	excused := check.Resumes
-	if c.tellsLate {
-		excused = check.DeliversOrFails
-	}
 	for _, v := range verdict.Violations {
-		stalled := v.Promise == excused && v.Waited <= c.knownIssue.upTo
+		isMarked := v.Promise == check.Resumes
+		if c.tellsLate {
+			isMarked = v.Unserved
+		}
+		stalled := isMarked && v.Waited <= c.knownIssue.upTo
 		if !stalled && !(c.healsLate && v.Unfinished) {
 			return false
 		}
