@@ -20,8 +20,8 @@
 //!
 //! Either sends each call straight to its shard's leader, over one batched stream for each node, and
 //! retries under the same request id until the timeout. An error says "not applied" only if that is
-//! true of every attempt. Otherwise [`Error::is_outcome_unknown`] holds. `docs/using/api.md` has the rules
-//! for routing and retrying, which the Go and Python clients share.
+//! true of every attempt. Otherwise [`Error::is_outcome_unknown`] holds. `docs/using/writing-a-client.md`
+//! has the rules for routing and retrying, which the Go and Python clients share.
 
 mod calls;
 mod changes;

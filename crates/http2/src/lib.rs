@@ -73,7 +73,7 @@ pub trait Service {
     }
 
     /// Is told before each read how much of their requests the calls have left unread. While it returns
-    /// false the socket is not read, and after some seconds of that the connection is ended.
+    /// false the socket is not read, and after 200 ms of that the connection is ended.
     fn charge_unread(&mut self, _bytes: usize) -> bool {
         true
     }
