@@ -152,6 +152,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Drills before loops](runs/drills-earlier.md) | None: measured | |
 | [The last round of figures](runs/last-figures.md) | None: measured | |
 | [Speed before loops](runs/performance-earlier.md) | None: measured | |
+| [Scale with one loop and RocksDB](runs/scale-with-one-loop.md) | None: measured | |
 | [The customer's peak on separate machines](runs/the-peak-on-machines.md) | None: measured | |
 | [What TLS costs](runs/cost-of-tls.md) | None: measured | |
 

@@ -2,7 +2,7 @@
 
 These rules are now part of [leader capacity](leader-capacity.md), and the files named here are gone.
 
-Every figure here was measured, on [shared virtual machines](../../docs/operating/scale.md#on-separate-machines), under `chat`. Each is one run of
+Every figure here was measured, on [shared virtual machines](../runs/scale-with-one-loop.md#on-separate-machines), under `chat`. Each is one run of
 16 or 20 s unless it says otherwise. *Stolen* is the CPU that a machine's host took from it, in cores.
 
 ## The problem

@@ -164,7 +164,7 @@ If the only other live replica is far behind, it becomes a [log-only voter](../.
 | The same with 4,000 | 5 s | 0.29 (0.28-0.30) s, 3 runs; at worst 0.51 s in 4 more | A; C |
 
 These nodes had run for under a minute, and the page cache was warm. Replay is bounded by the
-[checkpoint](../decisions/checkpoints.md), and a node with 14 GB restarted in 0.36 s ([scale.md](../../docs/operating/scale.md#much-data-little-memory)). `restart-all` ran at 45,000
+[checkpoint](../decisions/checkpoints.md), and a node with 14 GB restarted in 0.36 s ([scale.md](../runs/scale-with-one-loop.md#much-data-little-memory)). `restart-all` ran at 45,000
 writes/s in round A. In round C at least one kill of each four fell in the warm-up and went unmeasured, which the drill now rejects.
 
 ## Moving data

@@ -36,3 +36,19 @@ The last ten minutes cost 9% more than the second ten, against a target of 5%. A
 - **A lookup cost about 80 µs,** since nearly each woke a thread and went to the disk alone: 10,529 lookups made 9,087 trips. By the 38th minute a node made 2,000 a second.
 - **The nodes were at 75 to 85% of their cores from the 25th minute.** That is where [checkpoints competed with the loops](../decisions/full-cores.md), and where [a slow spell cut the limit on requests](../bugs/slow-links-looked-like-overload.md). The second has been fixed since.
 - **Turns of 50 to 400 ms were not traced.** In a profile of 45 s, nine gaps of 22 to 50 ms showed no page fault, reclaim or lock. The loop had lost its core, to a thread or to the host.
+
+## A second hour missed too
+
+The same load on `ea23b7ea`, a plain build with [rows that keep no expired records](../decisions/expired-rows.md). The other 20 cores ran builds, seeds and faults, at a load of up to 270, and shared the disk. [Every window](second-hour.csv) is listed.
+
+| Minutes | Windows over 25 ms, of 60 | Median window (ms) | µs a write | Compaction | Lookups | Calls that failed |
+|---|---|---|---|---|---|---|
+| 0-10 | 8 | 19 | 38.2 | 2.5 | 0.9 | 0 |
+| 10-20 | 36 | 30 | 39.4 | 3.4 | 1.8 | 377,038 |
+| 20-30 | 40 | 33 | 40.8 | 3.9 | 1.9 | 0 |
+| 30-40 | 44 | 35 | 41.3 | 4.3 | 2.6 | 83,143 |
+| 40-50 | 38 | 29 | 42.0 | 4.4 | 3.4 | 0 |
+| 50-60 | 29 | 25 | 41.1 | 4.3 | 3.8 | 472,924 |
+
+195 windows of 360 missed. There were 1.2 million refusals and 50 elections, which were not traced. The floor's p99 was 13.6 ms, but 2,430 ms in its worst window, so the machine itself stalled.
+The last ten minutes cost 4.3% more than the second ten. A node wrote 5.5 bytes for each byte of value, and took at most 2,214 MB.

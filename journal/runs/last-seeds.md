@@ -69,3 +69,8 @@ Feed cursors, imported files, replies and maps had no fuzzer, and now have. Each
 The code was being checked for a release by then, so those three mends are not in it. The better cure is probably to check a block's keys against its index, and a blob's length against its file, where they are read. That is on the path of every read, and must be timed.
 
 In format 2 the six targets of that time each ran for ten minutes without a failure, `host` making 93,008 executions and `link` 25 million. With the check on membership entries taken out of `format/run.rs`, `host` failed within a minute.
+
+## The rest of the run
+
+It went on to 102,500 seeds, of which seven more were seen to fail: 4000030140990, 4000030145087, 4000030169055, 4000030174411, 4000030188855, 4000030199993 and 4000030202205.
+In each, a shard with a majority took no write for 5 s. They are neither traced nor marked.

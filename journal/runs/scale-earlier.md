@@ -1,7 +1,7 @@
 # Earlier runs on separate machines
 
 These came before [slow nodes gave leadership away](../decisions/slow-nodes.md), on the same kind of machine as the runs in
-[scale.md](../../docs/operating/scale.md#on-separate-machines). Each was made once, with commit ae18917 unless another is given. None held 25 ms, gave a
+[scale.md](../runs/scale-with-one-loop.md#on-separate-machines). Each was made once, with commit ae18917 unless another is given. None held 25 ms, gave a
 wrong answer or lost a write.
 
 ## 30 eight-core machines
