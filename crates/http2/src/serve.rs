@@ -128,6 +128,9 @@ where
             let can_read = (read.is_ready() || was_behind) && self.session.takes_frames();
             let can_run = self.session.has_calls_to_run() && !self.session.out.is_full();
             if can_read || can_run {
+                if !can_run && self.session.calls_begun() - calls_before >= crate::knob!("K_CALLS", 1e9) as u32 {
+                    break;
+                }
                 continue;
             }
             if self.session.agenda.prepare_to_sleep(context.waker()) {

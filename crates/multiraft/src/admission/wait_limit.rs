@@ -59,7 +59,7 @@ impl WaitLimit {
             let wait = timeout
                 .mul_f64(share_of_timeout)
                 .max(unqueued.mul_f64(OVER_UNQUEUED).min(2 * timeout));
-            least.max((per_s * wait.as_secs_f64()) as usize)
+            least.max(crate::knob!("K_LEAST", 0.0) as usize).max((per_s * wait.as_secs_f64()) as usize)
         })
     }
 
@@ -143,6 +143,10 @@ impl Waits {
             }
             if !is_short && wait > unqueued.mul_f64(OVER_UNQUEUED) {
                 self.queued = self.queued.max(wait);
+            }
+            if crate::knob!("K_TRACE", 0.0) > 0.0 {
+                let t = crate::TRACE.each_ref().map(|it| it.swap(0, Relaxed));
+                eprintln!("TRACE n={} ahead={ahead} wait={wait:?} unq={:?} share={:.2} most={:?} stale={} noroom={} pass={} behind={}", self.samples.len(), self.pace.unqueued, self.host_share, limit.most_in_flight(Duration::from_millis(100)), t[0], t[1], t[2], t[3] / (t[0] + t[1] + t[2]).max(1));
             }
             self.samples.clear();
         }

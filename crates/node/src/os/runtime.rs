@@ -36,7 +36,9 @@ pub fn start(pause: &Arc<Pause>) -> io::Result<Vec<Runtime>> {
 fn start_one(pause: Arc<Pause>) -> io::Result<Runtime> {
     let deliveries_seen = AtomicU64::new(0);
     // Unlike a current-thread runtime, this takes a wake-up without a system call unless it is parked.
-    Builder::new_multi_thread()
+    let mut builder = Builder::new_multi_thread();
+    if flotilla_multiraft::knob!("K_GLOBAL", 0.0) > 0.0 { builder.global_queue_interval(flotilla_multiraft::knob!("K_GLOBAL", 0.0) as u32); }
+    builder.event_interval(flotilla_multiraft::knob!("K_EVENT", 61.0) as u32)
         .worker_threads(1)
         .max_blocking_threads(4)
         .thread_name("front")

@@ -58,6 +58,9 @@ impl<S: Service> Service for Screened<'_, S> {
             && unary_writes::is_write(call.header(":path")?)
             && (unary_writes::is_stale(call.behind_for, timeout)
                 || self.account.room_for_writes(timeout) <= call.new_calls && !self.may_examine());
+        let kind = if !is_refused { 2 } else if unary_writes::is_stale(call.behind_for, timeout) { 0 } else { 1 };
+        flotilla_multiraft::TRACE[kind].fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+        flotilla_multiraft::TRACE[3].fetch_add(call.behind_for.as_millis() as u64, std::sync::atomic::Ordering::Relaxed);
         is_refused.then(|| unary_writes::refuse_unread(self.account, timeout))
     }
 

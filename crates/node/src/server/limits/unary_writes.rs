@@ -84,13 +84,13 @@ pub fn timeout<'a>(
 }
 
 pub fn is_stale(behind_for: Duration, timeout: Duration) -> bool {
-    behind_for > NOT_BEHIND.max(timeout / 4)
+    behind_for > NOT_BEHIND.max(timeout.mul_f64(flotilla_multiraft::knob!("K_STALE", 0.25)))
 }
 
 /// The answer, and how long to hold it back.
 pub fn refuse_unread(account: &Account, timeout: Duration) -> (&'static Refusal, Duration) {
     count_refusal(account);
-    (&ENCODED_REFUSAL, delay_for(timeout))
+    (&ENCODED_REFUSAL, delay_for(timeout).mul_f64(flotilla_multiraft::knob!("K_DELAY", 1.0)))
 }
 
 fn count_refusal(account: &Account) {
