@@ -118,7 +118,7 @@ def summarize(runs: list[Run], control: str) -> None:
         if ratios and name != control:
             parts.append(f"ratio {spread(ratios, 2)}")
         for label, key, digits in [("us", "cpu_us", 1), ("p50", "write_p50_ms", 1), ("p99", "write_p99_ms", 0),
-                                   ("worst", "worst_window_ms", 0), ("MB", "peak_rss_mb", 0)] if done else []:
+                                   ("rate", "writes_per_s", 0), ("MB", "peak_rss_mb", 0)] if done else []:
             parts.append(f"{label} {spread([run.figures[key] for run in done], digits)}")
         print(f"{name}: {', '.join(parts)}, errors {sum(run.figures['errors'] for run in done):.0f}")
 
