@@ -146,31 +146,43 @@ async fn a_unary_write_that_is_refused_by_its_headers_is_not_in_the_log() {
             connection.send_request(request.body(()).unwrap(), false).unwrap();
         _ = body
             .send_data([&[0, 0, 0, 0, message.len() as u8], &message[..]].concat().into(), true);
-        let status = tonic::Status::from_header_map(response.await.unwrap().headers())?;
-        matches!(flotilla_proto::error_from_status(&status)?, Error::Overloaded(_))
-            .then_some(record)
+        let failure = tonic::Status::from_header_map(response.await.unwrap().headers());
+        (record, failure.map_or(Ok(()), |it| Err(flotilla_proto::error_from_status(&it))))
     };
-    let mut refused = Vec::new();
+    let is_refusal = |outcome: &_| matches!(outcome, Err(Some(Error::Overloaded(_))));
+    let (mut patient, mut impatient) = (Vec::new(), Vec::new());
     for wave in 0.. {
         assert!(wave < 500, "the node never ran out of room");
         // A node keeps up with one calling thread, so patient writes behind paused followers make the queue.
         let followers = [1, 2].map(|step| (leader + step) % 3);
         followers.iter().for_each(|&node| cluster.signal(node, rustix::process::Signal::STOP));
-        let (_, outcomes, ()) = tokio::join!(
-            join_all((0..2000).map(|_| send("patient".into(), "5S"))),
+        let (queue, outcomes, ()) = tokio::join!(
+            join_all((0..2000).map(|call| send(format!("patient {wave}.{call}"), "5S"))),
             join_all((0..1500).map(|call| send(format!("{wave}.{call}"), "2m"))),
             async {
                 tokio::time::sleep(std::time::Duration::from_millis(40)).await;
                 followers.iter().for_each(|&it| cluster.signal(it, rustix::process::Signal::CONT));
             },
         );
-        let before = refused.len();
-        refused.extend(outcomes.into_iter().flatten());
-        if refused.len() - before > 1000 {
+        let refused = outcomes.iter().filter(|(_, outcome)| is_refusal(outcome)).count();
+        patient.extend(queue);
+        impatient.extend(outcomes);
+        if refused > 1000 {
             break;
         }
     }
-    let stored = read_all(&cluster.client().await, "lobby").await;
-    let stored = std::collections::HashSet::<_>::from_iter(stored.into_iter().map(|it| it.value));
-    assert!(refused.iter().all(|record| !stored.contains(record.as_bytes())));
+    let records = read_all(&cluster.client().await, "lobby").await;
+    let stored = std::collections::HashSet::<_>::from_iter(records.iter().map(|it| &it.value[..]));
+    assert_eq!(stored.len(), records.len(), "a write is in the log twice");
+    for (record, outcome) in patient.iter().chain(&impatient) {
+        let is_stored = stored.contains(record.as_bytes());
+        match outcome {
+            Ok(()) => assert!(is_stored, "write {record} was acknowledged, and is missing"),
+            Err(Some(error)) if is_refusal(outcome) || !error.is_outcome_unknown() => {
+                assert!(!is_stored, "write {record} was applied, and its caller told {error:?}");
+            }
+            Err(_) => {}
+        }
+    }
+    assert!(patient.iter().any(|(_, outcome)| outcome.is_ok()));
 }
