@@ -22,6 +22,9 @@ use crate::{Limits, Service};
 const READ_BYTES: usize = 64 << 10;
 /// After this many reads or writes, the thread's other connections get their turn.
 const ROUNDS_PER_POLL: usize = 8;
+/// They also do once it has begun so many calls, and has none to run. An answer waits for every other
+/// connection's turn, so with long turns a storm of calls is all served too late.
+const NEW_CALLS_PER_POLL: u32 = 32;
 const CALLS_PER_ROUND: usize = 128;
 /// A connection that has begun so many calls at once is looked at again this soon. How late that is shows
 /// how long its socket had to wait for the thread, which cannot be told of a connection that slept.
@@ -130,11 +133,15 @@ where
 
             let can_read = self.may_read(context)? && (read.is_ready() || was_behind);
             let can_run = self.session.has_calls_to_run() && !self.session.out.is_full();
+            let new_calls = self.session.calls_begun() - calls_before;
+            if can_read && !can_run && new_calls >= NEW_CALLS_PER_POLL {
+                break;
+            }
             if can_read || can_run {
                 continue;
             }
             if self.session.agenda.prepare_to_sleep(context.waker()) {
-                let is_busy = self.session.calls_begun() - calls_before >= BUSY_CALLS;
+                let is_busy = new_calls >= BUSY_CALLS;
                 if is_busy
                     && self
                         .due_back
@@ -260,5 +267,39 @@ where
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicU32;
+
+    use tokio::io::AsyncWriteExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_flood_of_calls_is_begun_in_short_turns() {
+        let (mut client, socket) = tokio::io::duplex(1 << 20);
+        let mut flood = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0".to_vec();
+        for stream in (1..2000u32).step_by(2) {
+            let get = [&b"\0\0\x03\x01\x05"[..], &stream.to_be_bytes(), b"\x82\x86\x84"];
+            flood.extend(get.concat());
+        }
+        client.write_all(&flood).await.unwrap();
+        let begun = AtomicU32::new(0);
+        let service = |_| {
+            begun.fetch_add(1, Relaxed);
+            std::future::pending::<http::Response<String>>()
+        };
+        let limits =
+            Limits { calls: 1000, call_window_bytes: 1 << 20, connection_window_bytes: 1 << 20 };
+        let mut task = pin!(unconstrained(serve(socket, limits, service, std::future::pending())));
+        let turns = Vec::from_iter((0..100).map(|_| {
+            assert!(task.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+            begun.swap(0, Relaxed)
+        }));
+        assert_eq!(turns.iter().sum::<u32>(), 1000);
+        assert!(turns.iter().all(|&calls| calls <= 64), "{turns:?}");
     }
 }

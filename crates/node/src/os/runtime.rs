@@ -26,6 +26,9 @@ const FRESH: Duration = Duration::from_micros(500);
 const LEADS_PER_PERIOD: u32 = 10;
 /// With several loops delivering, a thread still pauses for at least this part of the period.
 const ROUNDS_PER_PERIOD: u32 = 4;
+/// A thread that never runs out of work looks at its sockets and timers after so many tasks' turns.
+/// A connection cannot tell that it has fallen behind until then.
+const TURNS_PER_LOOK: u32 = 16;
 
 /// At least one. The first also runs whatever belongs to no connection.
 pub fn start(pause: &Arc<Pause>) -> io::Result<Vec<Runtime>> {
@@ -38,6 +41,7 @@ fn start_one(pause: Arc<Pause>) -> io::Result<Runtime> {
     // Unlike a current-thread runtime, this takes a wake-up without a system call unless it is parked.
     Builder::new_multi_thread()
         .worker_threads(1)
+        .event_interval(TURNS_PER_LOOK)
         .max_blocking_threads(4)
         .thread_name("front")
         .on_thread_park(move || {
