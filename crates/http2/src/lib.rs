@@ -27,6 +27,7 @@ mod incoming;
 mod refusals;
 mod serve;
 mod session;
+mod unread;
 mod window;
 
 use std::time::Duration;
@@ -68,6 +69,12 @@ pub trait Service {
     /// Is told the decoded size of every block of headers, even of one that begins no call. A few bytes
     /// can stand for thousands. False ends the connection.
     fn charge_headers(&mut self, _bytes: usize) -> bool {
+        true
+    }
+
+    /// Is told before each read how much of their requests the calls have left unread. While it returns
+    /// false the socket is not read, and after some seconds of that the connection is ended.
+    fn charge_unread(&mut self, _bytes: usize) -> bool {
         true
     }
 }

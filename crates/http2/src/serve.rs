@@ -16,6 +16,7 @@ use tokio::time::{Instant, Sleep, sleep, sleep_until};
 use crate::agenda::{CONNECTION, Slot};
 use crate::frame::Splitter;
 use crate::session::Session;
+use crate::unread::Unread;
 use crate::{Limits, Service};
 
 const READ_BYTES: usize = 64 << 10;
@@ -51,6 +52,7 @@ pub async fn serve(
         splitter: Splitter::default(),
         backlog: None,
         session,
+        unread: Unread::default(),
         is_flushed: true,
         silent_ticks: 0,
         unanswered_since: None,
@@ -70,6 +72,7 @@ struct Connection<'a, T, S: Service, C> {
     /// What is left of the last read, if the session could not take it all.
     backlog: Option<Bytes>,
     session: Session<S>,
+    unread: Unread,
     /// TLS may hold back what it was given.
     is_flushed: bool,
     silent_ticks: u32,
@@ -100,7 +103,7 @@ where
         }
         let calls_before = self.session.calls_begun();
         for _ in 0..ROUNDS_PER_POLL {
-            let was_behind = !self.session.takes_frames();
+            let was_behind = !self.may_read(context)?;
             let read = if was_behind { Poll::Pending } else { self.poll_read(context)? };
             if read == Poll::Ready(0) {
                 return Poll::Ready(Ok(()));
@@ -125,7 +128,7 @@ where
                 return Poll::Ready(Ok(()));
             }
 
-            let can_read = (read.is_ready() || was_behind) && self.session.takes_frames();
+            let can_read = self.may_read(context)? && (read.is_ready() || was_behind);
             let can_run = self.session.has_calls_to_run() && !self.session.out.is_full();
             if can_read || can_run {
                 continue;
@@ -147,6 +150,12 @@ where
         }
         context.waker().wake_by_ref();
         Poll::Pending
+    }
+
+    fn may_read(&mut self, context: &mut Context) -> io::Result<bool> {
+        let bytes = self.session.unread_bytes();
+        let has_room = self.unread.charge(bytes, &mut self.session.service, context)?;
+        Ok(has_room && self.session.takes_frames())
     }
 
     /// Tokio's budget is meant for one call. Shared, it would run out, and have the rest polled in vain.

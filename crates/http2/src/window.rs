@@ -25,6 +25,11 @@ impl ReceiveWindow {
         Ok(())
     }
 
+    /// What has been charged and not released, if the window was made with `bytes`.
+    pub fn held(&self, bytes: u32) -> usize {
+        (bytes + self.advanced - self.open - self.released) as usize
+    }
+
     /// Tells the client of one byte ahead of time. No other frame is both harmless and needs no answer.
     pub fn advance(&mut self, stream: u32, out: &mut Output) {
         if self.advanced < DEFAULT_BYTES {

@@ -119,6 +119,44 @@ async fn bodies_pass_whole_through_any_windows_and_sockets() {
     }
 }
 
+/// Has room for so many unread bytes.
+struct Cramped(Arc<AtomicUsize>);
+
+impl Service for Cramped {
+    type Future = <Answers as Service>::Future;
+    type Body = <Answers as Service>::Body;
+
+    fn call(&mut self, request: Request<Incoming>) -> Self::Future {
+        Answers.call(request)
+    }
+
+    fn charge_unread(&mut self, bytes: usize) -> bool {
+        bytes <= self.0.load(Relaxed)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_connection_with_no_room_for_its_unread_requests_is_paused_and_then_ended() {
+    let ((client, socket), room) = (tokio::io::duplex(1 << 20), Arc::new(AtomicUsize::new(0)));
+    let task = tokio::spawn(serve(socket, LIMITS, Cramped(room.clone()), std::future::pending()));
+    let (mut client, connection) = h2::client::handshake(client).await.unwrap();
+    tokio::spawn(connection);
+    assert_eq!(promptly(call(&client, "/elsewhere", vec![0; LONG_BYTES])).await.len(), LONG_BYTES);
+
+    let (_answer, mut unread) = client.send_request(request("/never"), false).unwrap();
+    unread.send_data(vec![0; 60_000].into(), false).unwrap();
+    sleep(Duration::from_millis(1)).await;
+    let mut other = std::pin::pin!(call(&client, "/empty", Vec::new()));
+    assert!(timeout(Duration::from_millis(100), &mut other).await.is_err());
+    room.store(60_000, Relaxed);
+    promptly(other).await;
+
+    sleep(Duration::from_secs(10)).await;
+    room.store(0, Relaxed);
+    let ended = promptly(task).await.unwrap().unwrap_err();
+    assert_eq!(ended.kind(), std::io::ErrorKind::OutOfMemory);
+}
+
 #[tokio::test(start_paused = true)]
 async fn what_is_never_read_goes_back_to_the_connections_window() {
     let (mut client, _server) = connect(1 << 20, 65_535).await;

@@ -445,7 +445,6 @@ async fn messages_that_a_client_never_finishes_do_not_pile_up() {
 
 /// An unsecured node takes every caller to have credentials.
 #[tokio::test]
-#[known_issue("unread-replies", fails_with = "streams took", sometimes)]
 async fn streams_whose_replies_are_never_read_do_not_pile_up_on_many_connections() {
     let mut cluster = Cluster::stopped(1, "memory = '128 MiB'");
     cluster.found(1, 1).await;
@@ -460,6 +459,27 @@ async fn streams_whose_replies_are_never_read_do_not_pile_up_on_many_connections
         let peak = cluster.peak_memory_bytes(0);
         assert!(peak < 128 << 20, "{} streams took {} MiB", streams.len(), peak >> 20);
     }
+}
+
+#[tokio::test]
+#[known_issue("connection-buffers", fails_with = "connections took", sometimes)]
+async fn frames_that_are_never_finished_do_not_pile_up_on_many_connections() {
+    let mut cluster = Cluster::stopped(1, "memory = '128 MiB'");
+    cluster.found(1, 1).await;
+    let headers = headers("/flotilla.v1.Store/Stream");
+    let mut call = [frame(SETTINGS, 1, 0, &[]), frame(HEADERS, 4, 1, &headers)].concat();
+    call.extend(frame(DATA, 0, 1, &vec![0; 256 << 10]));
+    call.pop();
+    let mut sockets = Vec::new();
+    for _ in 0..560 {
+        let mut socket = TcpStream::connect(cluster.addr(0)).await.unwrap();
+        socket.set_nodelay(true).unwrap();
+        deliver(&mut socket, &opening()).await;
+        _ = socket.write_all(&call).await;
+        sockets.push(socket);
+    }
+    let peak = cluster.peak_memory_bytes(0);
+    assert!(peak < 128 << 20, "{} connections took {} MiB", sockets.len(), peak >> 20);
 }
 
 #[tokio::test]

@@ -21,6 +21,9 @@ const PROVISIONAL_BYTES: usize = 1 << 20;
 /// More than there is ever memory for. A budget counts them as requests.
 const MOST_CONNECTIONS: usize = 1 << 23;
 
+/// Half of this holds one connection's window.
+const LEAST_UNREAD_BYTES: usize = 8 << 20;
+
 /// A kind of thing that stays open.
 #[derive(Clone, Copy)]
 pub struct Class {
@@ -59,6 +62,8 @@ pub struct ConnectionBudget {
     budget: Arc<Budget>,
     credentials: ByPass<Arc<Budget>>,
     capacity_bytes: usize,
+    /// Apart from the rest, so that clients who read no replies keep nobody from connecting.
+    unread: Arc<Budget>,
     provisional: Arc<ProvisionalPool>,
 }
 
@@ -68,16 +73,23 @@ impl ConnectionBudget {
             Limit::Connections,
             Load { requests: MOST_CONNECTIONS, bytes: capacity_bytes },
         );
+        let unread_bytes = (capacity_bytes / 6).max(LEAST_UNREAD_BYTES);
         ConnectionBudget {
             budget,
             credentials: ByPass::default(),
             capacity_bytes,
+            unread: Budget::new(Limit::Buffers, Load::bytes(unread_bytes)),
             provisional: Arc::default(),
         }
     }
 
     pub fn bytes(&self) -> usize {
         self.budget.used().bytes
+    }
+
+    /// One connection's share of the room for requests that wait until earlier replies have been read.
+    pub fn share_for_unread(&self) -> Permit {
+        self.unread.share(1).permit()
     }
 
     /// More calls than this never fit.

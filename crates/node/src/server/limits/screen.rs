@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use flotilla_http2::{Glance, Incoming, Refusal, Service};
-use flotilla_multiraft::admission::Account;
+use flotilla_multiraft::admission::{Account, Load, Permit};
 use hyper::Request;
 use tokio::time::Instant;
 
@@ -22,13 +22,15 @@ pub struct Screened<'a, S> {
     service: S,
     slot: &'a ConnectionSlot,
     account: &'a Account,
+    unread: Permit,
     examined: usize,
     period_ends: Instant,
 }
 
 impl<'a, S> Screened<'a, S> {
     pub fn new(service: S, slot: &'a ConnectionSlot, account: &'a Account) -> Self {
-        Screened { service, slot, account, examined: 0, period_ends: Instant::now() }
+        let unread = slot.share_for_unread();
+        Screened { service, slot, account, unread, examined: 0, period_ends: Instant::now() }
     }
 
     fn may_examine(&mut self) -> bool {
@@ -63,5 +65,10 @@ impl<S: Service> Service for Screened<'_, S> {
 
     fn charge_headers(&mut self, bytes: usize) -> bool {
         self.slot.charge_headers(bytes)
+    }
+
+    fn charge_unread(&mut self, bytes: usize) -> bool {
+        self.unread.resize(Load::bytes(bytes));
+        self.unread.room().bytes > 0
     }
 }

@@ -85,6 +85,10 @@ impl ConnectionSlot {
                 <= 2 * UNAUTHENTICATED_HEADER_BYTES
     }
 
+    pub fn share_for_unread(&self) -> Permit {
+        self.node.share_for_unread()
+    }
+
     /// For a call that has no credentials for any data, whether or not it needs them.
     pub fn note_unauthenticated(&self) {
         if self.permit.get().is_some() {
