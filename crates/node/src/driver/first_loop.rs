@@ -123,6 +123,6 @@ impl FirstLoop {
 
     fn take_turn(&mut self, began: Instant, hears_clients: bool) {
         self.turns.take_turn(began, hears_clients);
-        self.driver.pools.hurry();
+        self.driver.pools.hurry(self.turns.plan.period);
     }
 }

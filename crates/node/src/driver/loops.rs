@@ -41,7 +41,7 @@ pub struct Plan {
     next_turn: Moment,
     pub rests_until: Moment,
     pub awaits_sync: bool,
-    period: Duration,
+    pub period: Duration,
 }
 
 impl Plan {

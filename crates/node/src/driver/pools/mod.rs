@@ -7,6 +7,7 @@ pub mod pool;
 mod readers;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use flotilla_disk::{IoClass, IoScheduler};
 use flotilla_multiraft::{Input, Job, JobKind, Ticket};
@@ -15,6 +16,7 @@ use flotilla_types::ShardId;
 
 use self::pool::{Pool, Settings};
 pub use self::readers::Readers;
+use self::readers::rest_between_lookups;
 pub use super::wal_writer::{Log, LogThread};
 use crate::driver::HostHandle;
 use crate::lifecycle::failure;
@@ -84,7 +86,8 @@ impl Pools {
     }
 
     /// Sets more threads going wherever tasks are left over. Call it in every turn of one loop.
-    pub fn hurry(&self) {
+    pub fn hurry(&self, batching_period: Duration) {
+        self.readers.lookups.set_rest(rest_between_lookups(batching_period));
         self.look_up([].into_iter());
         self.scan([].into_iter());
         self.run(&mut Vec::new());

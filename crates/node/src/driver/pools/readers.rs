@@ -1,6 +1,7 @@
 //! The pools that read from the engine for the host: short lookups, long ones, and fetches.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use flotilla_disk::ReadMethod;
 use flotilla_multiraft::{FetchFor, Input, Reply, Ticket};
@@ -17,6 +18,7 @@ const BATCHED: Settings = Settings { name: "read", max_threads: 8, batch: 128, n
 /// Otherwise only threads do. Each still takes a few, since waking it costs as much as a lookup.
 const THREADED: Settings = Settings { name: "read", max_threads: 32, batch: 4, niceness: 0 };
 const SCANS: Settings = Settings { name: "scan", max_threads: 4, batch: 1, niceness: 5 };
+const LONGEST_REST: Duration = Duration::from_millis(4);
 
 type Caller = (Ticket, ShardId);
 
@@ -43,6 +45,15 @@ impl Readers {
                 Box::new(move |scans| answer(&host, scans.into_iter().map(run).collect()))
             }),
         }
+    }
+}
+
+/// Waking a thread and going to the disk cost far more than a lookup, so a node that batches its writes
+/// lets a few turns' lookups share both. One with long periods gathers enough in each turn.
+pub fn rest_between_lookups(batching_period: Duration) -> Duration {
+    match batching_period < LONGEST_REST {
+        true => (4 * batching_period).min(LONGEST_REST),
+        false => Duration::ZERO,
     }
 }
 
