@@ -45,6 +45,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [The gateway](decisions/gateway.md) | It speaks Durable Streams, keeps no state and holds no credential | A node's directory, or a credential of its own: on paper |
 | [Tests side by side](decisions/tests-side-by-side.md) | Stages of `make test` run at once | One after another |
 | [Bulk reads](decisions/bulk-reads.md) | The command asks for pages ahead. Scans skip dropped keys. Snapshots are still entries, and not raw segments | Raw segments: on paper |
+| [Expired records among the rows](decisions/expired-rows.md) | A cached tail ends at its first expired record, filters answer more gets, and lookups of a few turns share a trip | Other rules for credit, a lower price for detours and a larger fan-in: figures only |
 | [Cold rooms](decisions/cold-rooms.md) | Runs are merged once lookups have paid for it, and far sooner while CPU is spare. A lookup goes on where it stopped | Other prices: `aging --detour-kib`. Merges without heads: `--no-heads` |
 | [Compaction](decisions/compaction.md) | Range partitions that split without I/O, in tiers by size, with a fan-in of 24 for records. Runs that die young are not merged | Other fan-ins: `fill --fan-in`. Fixed cohorts: on paper |
 | | Garbage is found by sampling, and the bar for collecting it falls gradually | One threshold `dd91e6e`. Counting at each commit: on paper |

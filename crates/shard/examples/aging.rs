@@ -42,6 +42,9 @@ struct Args {
     shards: u32,
     #[arg(long, default_value_t = 1_000_000)]
     rooms: u64,
+    /// The room of rank k has weight 1 / (k + this). Scale it with the rooms to keep each room's rate.
+    #[arg(long, default_value_t = 40.0)]
+    offset: f64,
     /// First gives every room its cursors, and about this many records that arrive far apart.
     #[arg(long, default_value_t = 0)]
     fill: u64,
@@ -274,9 +277,9 @@ impl Node {
         (TokenMap::equal(self.shards.len() as u32).shard_of(&name).0 as usize, name)
     }
 
-    /// The room of rank k has weight 1 / (k + 40).
     fn skewed_room(&mut self, args: &Args) -> u64 {
-        (40.0 * ((1.0 + args.rooms as f64 / 40.0).powf(self.random.random()) - 1.0)) as u64
+        let span = 1.0 + args.rooms as f64 / args.offset;
+        (args.offset * (span.powf(self.random.random()) - 1.0)) as u64
     }
 
     fn append(&mut self) -> Mutation {

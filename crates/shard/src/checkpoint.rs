@@ -12,7 +12,7 @@ use flotilla_types::prefetch::{Reach, prefetch};
 use crate::buffer::{Buffer, Entry};
 use crate::header::Header;
 use crate::keys::{self, Key, Space};
-use crate::max_ages::MaxAges;
+use crate::max_ages::{Expiry, MaxAges};
 use crate::pack::Joiner;
 use crate::request_ids::{AHEAD, HORIZON, IdSet, IdSets, JOIN, RecentIds, packs};
 use crate::shard::ChunkCount;
@@ -41,6 +41,8 @@ pub struct Frozen {
     pub(crate) changed_at: WallTime,
     /// If they changed.
     pub(crate) max_ages: Option<Arc<MaxAges>>,
+    /// For the row cache, which keeps no expired record.
+    pub(crate) expiry: Expiry,
     pub(crate) buffer: Arc<Buffer>,
     pub(crate) ids: IdSets,
 }

@@ -24,7 +24,7 @@ use crate::{Error, Result};
 /// About one false positive in 400.
 const BITS_PER_HASH: usize = 14;
 const LARGE_ENTRY_BYTES: u64 = 128;
-const FEW_ENTRIES: usize = 4;
+const FEW_ENTRIES: usize = 10;
 const MANY_ENTRIES: usize = 24;
 const LINE_BYTES: usize = 64;
 const PAGE_LINES: usize = 64;
@@ -150,8 +150,8 @@ impl FilterBuilder {
 
     /// Gives up whole keys for the rest of the run, unless its first `run_bytes` make them worth it.
     pub fn weigh_keys(&mut self, run_bytes: u64) {
-        // A run with a few of each group's keys seldom has the one that is wanted, and they are cheap
-        // to list. One with a dozen small ones probably has it, and the memory is better saved.
+        // Up to a mean of ten, most groups have only a few of their keys in a run, which then seldom has
+        // the one that is wanted. With a dozen small ones it probably does, and the memory is better saved.
         let are_few = self.keys.len() <= FEW_ENTRIES * self.groups.len();
         let are_large = run_bytes >= LARGE_ENTRY_BYTES * self.keys.len() as u64;
         let are_many = self.keys.len() >= MANY_ENTRIES * self.groups.len();

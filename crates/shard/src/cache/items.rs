@@ -67,8 +67,8 @@ pub(crate) fn recall<T>(
     });
     match probe {
         Probe::Found(found) => Some(found),
-        Probe::Missed(0) => (!view.may_contain_key(key)).then(|| read(None)),
-        Probe::Missed(_) | Probe::InLargePartition(_) => None,
+        Probe::Missed(_) => (!view.may_contain_key(key)).then(|| read(None)),
+        Probe::InLargePartition(_) => None,
     }
 }
 

@@ -46,7 +46,7 @@ pub struct RowCache(Arc<Shared>);
 #[derive(Debug)]
 struct Shared {
     table: Table,
-    slots: Slots,
+    slots: Arc<Slots>,
     /// The last checkpoint that has begun to update the rows.
     updating: AtomicU32,
 }
@@ -61,7 +61,8 @@ pub struct Rows<'a> {
 impl RowCache {
     /// Clients that knew `seed` could choose keys that collide.
     pub fn new(most_bytes: usize, seed: u64) -> RowCache {
-        let (table, slots) = (Table::new(most_bytes, seed), Slots::new(most_bytes));
+        let slots = Arc::new(Slots::new(most_bytes));
+        let table = Table::new(most_bytes, seed, slots.clone());
         RowCache(Arc::new(Shared { table, slots, updating: AtomicU32::new(0) }))
     }
 

@@ -4,8 +4,9 @@
 //! a cell when there are many, which only makes the cache forget or update more than it had to.
 
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicU8, AtomicU32};
+use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
 
+use flotilla_types::ShardTime;
 use flotilla_types::prefetch::prefetch;
 
 use super::Number;
@@ -36,6 +37,8 @@ pub(super) struct SlotState {
     pub in_tails: Interest,
     /// How many records were last asked for.
     tail_capacity: AtomicU8,
+    /// The shard's, at its last checkpoint or lookup. Only a hint.
+    time: AtomicU64,
 }
 
 /// How many more checkpoints it lasts. It is only a hint, so races do no harm.
@@ -88,6 +91,14 @@ impl SlotState {
     #[inline]
     pub fn valid_from(&self) -> Number {
         self.valid_from.load(SeqCst)
+    }
+
+    pub fn time(&self) -> ShardTime {
+        ShardTime(self.time.load(Relaxed))
+    }
+
+    pub fn note_time(&self, time: ShardTime) {
+        self.time.store(time.0, Relaxed);
     }
 
     pub fn forget(&self, checkpoint: Number) {

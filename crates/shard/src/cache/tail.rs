@@ -1,16 +1,26 @@
-//! The row of a log: its state and its latest stored records, with erasures applied. It judges no age.
+//! The row of a log: its state and its latest stored records, with erasures applied.
 //!
 //! ```text
-//! whole u8 │ capacity u8 │ newest position varint │ state blob │ pack
+//! whole u8 │ capacity u8 │ newest position │ cut before │ expires at, or 0 │ state blob │ pack     varints
 //! ```
+//!
+//! A reader stops at the first expired record, and needs only its position. So a row is *cut* there: it
+//! ends with that record, without its value. The row says which time it was cut before, and serves only
+//! readers for whom all before that has expired. So a cut that comes too soon costs a miss, and no more.
+
+use std::time::Duration;
 
 use bytes::Bytes;
+use flotilla_types::ShardTime;
 use flotilla_types::codec::{Decoder, Encode};
 
-use super::{Rows, has_no_marks, store, valid};
+use super::slots::Slots;
+use super::table::Remnants;
+use super::{Number, Rows, has_no_marks, store, valid};
 use crate::buffer::Entry;
-use crate::keys::Space;
+use crate::keys::{Kind, Parts, Space};
 use crate::log::{Found, Log};
+use crate::max_ages::Expiry;
 use crate::pack::{self, Builder, Origin, Packed};
 use crate::values::LogState;
 use crate::{Direction, EngineError, View, stored};
@@ -18,7 +28,9 @@ use crate::{Direction, EngineError, View, stored};
 /// A tail ends with the record that takes it past this size, and is then too large to be kept.
 const TAIL_BYTES: usize = 32 << 10;
 /// The row of a log that has neither records nor a state.
-const EMPTY: &[u8] = &[1, u8::MAX, 0, 0];
+const EMPTY: &[u8] = &[1, u8::MAX, 0, 0, 0, 0];
+/// A row that is evicted is seldom wanted again within this time.
+const SOON: Duration = Duration::from_secs(600);
 const WELL_FORMED: &str = "tails are made here";
 
 #[derive(Clone, Copy)]
@@ -28,6 +40,10 @@ pub(crate) struct Tail<'a> {
     /// How many records its reader wanted, and so how many it keeps.
     pub capacity: u8,
     pub state: LogState,
+    /// 0 unless it is cut.
+    pub cut_before: ShardTime,
+    /// When its last value should go, by the age that the log had. Only a hint.
+    expires_at: Option<ShardTime>,
     newest: u64,
     pack: &'a [u8],
 }
@@ -48,7 +64,7 @@ pub(crate) fn recall_last(view: &dyn View, log: &[u8]) -> Option<Option<Found>> 
         Some(row) => {
             let tail = Tail::decode(&row);
             let last = tail.records().next().map(Found::from);
-            (last.is_some() || tail.whole).then_some(last)
+            last.map_or(tail.whole, |it| it.times.shard >= tail.cut_before).then_some(last)
         }
         None => (!view.may_contain(&Space::Records.twin(log))).then_some(None),
     }
@@ -60,6 +76,7 @@ pub(crate) fn read(
     log: &[u8],
     last_drop: u64,
     capacity: u8,
+    expiry: &Expiry,
 ) -> Result<Bytes, EngineError> {
     let (state, stored) = (stored::log_state(view, log, last_drop)?, Log { view, key: log });
     let first = state.mark.max(1);
@@ -67,11 +84,36 @@ pub(crate) fn read(
     let erasures =
         stored.erasures(first..state.last_erased + 1, Direction::Forward, capacity.into())?;
     let mut scratch = Scratch::default();
-    let mut row = scratch.begin(Tail { capacity, state, ..Tail::decode(EMPTY) });
+    let empty = Tail { capacity, state, ..Tail::decode(EMPTY) };
+    let mut row = scratch.begin(empty, log, expiry);
     stored.newest_first(first..u64::MAX, |it| row.push(it.after(erasures.of(it.position))))?;
     let row = Bytes::from(row.finish().concat());
-    view.rows().inspect(|rows| rows.offer(log, |_| Some(&row)));
+    view.rows().inspect(|rows| {
+        rows.cache.slots.of(log).note_time(expiry.now);
+        rows.offer(log, |_| Some(&row))
+    });
     Ok(row)
+}
+
+/// A tail whose records have all expired is cut at its newest, and still answers for the log. So is one
+/// that would otherwise be evicted shortly before then.
+impl Remnants for Slots {
+    fn remnant(&self, key: &[u8], row: &[u8], is_evicted: bool) -> Option<Vec<u8>> {
+        let is_log = || Parts::of(key).is_ok_and(|it| it.kind == Kind::Log);
+        if Space::of(key) != Some(Space::Items) || !is_log() {
+            return None;
+        }
+        let (since, row) = row.split_at(size_of::<Number>());
+        let horizon = self.of(key).time() + if is_evicted { SOON } else { Duration::ZERO };
+        let tail = Tail::decode(row);
+        tail.expires_at.filter(|&it| it < horizon)?;
+        let mut scratch = Scratch::default();
+        let mut row =
+            scratch.begin(Tail { cut_before: ShardTime::NEVER, ..tail }, key, &Expiry::default());
+        row.push(tail.records().next()?);
+        let [head, pack] = row.finish();
+        Some([since, head, pack].concat())
+    }
 }
 
 /// Whether the filters show that the log has neither records nor a state.
@@ -93,6 +135,7 @@ impl Rows<'_> {
         log: &[u8],
         state: Option<LogState>,
         records: &[Entry],
+        expiry: &Expiry,
         is_new: impl FnOnce() -> bool,
         scratch: &mut Scratch,
     ) {
@@ -101,14 +144,16 @@ impl Rows<'_> {
         let entry = table.entry(log, hash);
         if let Some((since, old)) = valid(&entry, slots.tails_valid_from(log)) {
             let old = Tail::decode(old);
-            let row = Tail { state: state.unwrap_or(old.state), ..old }.extend(records, scratch);
+            let old = Tail { state: state.unwrap_or(old.state), ..old };
+            let row = old.extend(records, log, expiry, scratch);
             return store(entry, since, &row);
         }
         drop(entry);
         if is_new() {
             let empty =
                 Tail { capacity: slots.of(log).tail_capacity().max(1), ..Tail::decode(EMPTY) };
-            store(table.entry(log, hash), self.number, &empty.extend(records, scratch));
+            let row = empty.extend(records, log, expiry, scratch);
+            store(table.entry(log, hash), self.number, &row);
         }
     }
 }
@@ -119,11 +164,14 @@ impl<'a> Tail<'a> {
         let mut decoder = Decoder(row);
         let [whole, capacity] = decoder.array().expect(WELL_FORMED);
         let newest = decoder.varint().expect(WELL_FORMED);
+        let cut_before = ShardTime(decoder.varint().expect(WELL_FORMED));
+        let expires_at =
+            Some(decoder.varint().expect(WELL_FORMED)).filter(|&it| it > 0).map(ShardTime);
         let state = match decoder.blob().expect(WELL_FORMED) {
             [] => LogState::default(),
             state => LogState::decode(state).expect(WELL_FORMED),
         };
-        Tail { whole: whole == 1, capacity, state, newest, pack: decoder.0 }
+        Tail { whole: whole == 1, capacity, state, cut_before, expires_at, newest, pack: decoder.0 }
     }
 
     /// Newest first. Some may have expired.
@@ -133,9 +181,15 @@ impl<'a> Tail<'a> {
     }
 
     /// Its row, with `newer` records in front, and without those below its mark.
-    fn extend<'s>(self, newer: &[Entry], scratch: &'s mut Scratch) -> [&'s [u8]; 2] {
+    fn extend<'s>(
+        self,
+        newer: &[Entry],
+        log: &[u8],
+        expiry: &Expiry,
+        scratch: &'s mut Scratch,
+    ) -> [&'s [u8]; 2] {
         let newer = newer.iter().map(|it| pack::newest(it.key, it.value.expect(WELL_FORMED)));
-        let mut row = scratch.begin(self);
+        let mut row = scratch.begin(self, log, expiry);
         for record in newer.map(|record| record.expect(WELL_FORMED)).chain(self.records()) {
             if record.position < self.state.mark {
                 row.whole = true;
@@ -160,27 +214,51 @@ struct TailRow<'a> {
     scratch: &'a mut Scratch,
     whole: bool,
     capacity: u8,
+    max_age: Option<Duration>,
+    /// No earlier than where the row that it is made from was cut, since that value is gone.
+    cuts_before: ShardTime,
     count: u8,
     newest: u64,
+    cut_before: ShardTime,
+    expires_at: Option<ShardTime>,
 }
 
 impl Scratch {
     /// Takes all but the records from `tail`.
-    fn begin(&mut self, Tail { whole, capacity, state, .. }: Tail) -> TailRow<'_> {
+    fn begin(&mut self, tail: Tail, log: &[u8], expiry: &Expiry) -> TailRow<'_> {
+        let Tail { whole, capacity, state, cut_before, .. } = tail;
         self.head.clear();
         self.state.clear();
         self.pack.clear();
         if state != LogState::default() {
             state.encode(&mut self.state);
         }
-        TailRow { scratch: self, whole, capacity, count: 0, newest: 0 }
+        let expired_before = expiry.expired_before(log, &state);
+        TailRow {
+            scratch: self,
+            whole,
+            capacity,
+            max_age: (expired_before > ShardTime(0)).then(|| expiry.now - expired_before),
+            cuts_before: expired_before.max(cut_before),
+            count: 0,
+            newest: 0,
+            cut_before: ShardTime(0),
+            expires_at: None,
+        }
     }
 }
 
 impl<'a> TailRow<'a> {
     /// Returns whether there is room for another. A full tail does not claim to be whole.
     fn push(&mut self, record: Packed) -> bool {
+        let time = record.times.shard;
         self.newest = self.newest.max(record.position);
+        if time < self.cuts_before {
+            self.scratch.pack.push(record.erased(), Origin::Appended);
+            (self.whole, self.cut_before) = (false, ShardTime(time.0 + 1));
+            return false;
+        }
+        self.expires_at = self.expires_at.or(self.max_age.map(|age| time + age));
         self.scratch.pack.push(record, Origin::Appended);
         self.count += 1;
         let has_room = self.count < self.capacity && self.scratch.pack.bytes().len() < TAIL_BYTES;
@@ -192,6 +270,8 @@ impl<'a> TailRow<'a> {
         let Scratch { head, state, pack } = self.scratch;
         head.extend([self.whole.into(), self.capacity]);
         head.varint(self.newest);
+        head.varint(self.cut_before.0);
+        head.varint(self.expires_at.unwrap_or_default().0);
         head.blob(state);
         [head, pack.bytes()]
     }

@@ -12,6 +12,7 @@ use super::{Rows, items, tail};
 use crate::buffer::{Buffer, Entry, Sorting};
 use crate::checkpoint::{Pacer, prefetched};
 use crate::keys::{self, Key, Kind, Parts, Space};
+use crate::max_ages::Expiry;
 use crate::values::LogState;
 use crate::{Checkpoint, Slot, View, Writers};
 
@@ -20,15 +21,18 @@ const GATHERED_CHANGES: usize = 256;
 const WELL_FORMED: &str = "buffered entries are well formed";
 
 /// What a checkpoint changes, kept while the engine consumes it.
-pub(super) struct Changes(Vec<(Slot, Arc<Buffer>)>);
+pub(super) struct Changes(Vec<ShardChanges>);
+
+type ShardChanges = (Slot, Arc<Buffer>, Expiry);
 
 /// What becomes of one row.
-struct Change {
+struct Change<'a> {
     row_key: Key,
     kind: Kind,
     entries: Range<usize>,
     /// Whether to make the row, if its partition or log turns out to be new.
     may_add: bool,
+    expiry: &'a Expiry,
 }
 
 struct Update<'a> {
@@ -37,20 +41,21 @@ struct Update<'a> {
     pacer: Pacer<'a>,
     sorting: Sorting<'a>,
     entries: Vec<Entry<'a>>,
-    changes: Vec<Change>,
+    changes: Vec<Change<'a>>,
     items_row: Vec<u8>,
     tail_row: tail::Scratch,
 }
 
 impl Changes {
     pub fn of(checkpoint: &Checkpoint) -> Changes {
-        Changes(checkpoint.shards.iter().map(|it| (it.slot, it.buffer.clone())).collect())
+        let shards = checkpoint.shards.iter();
+        Changes(shards.map(|it| (it.slot, it.buffer.clone(), it.expiry.clone())).collect())
     }
 
     /// `before` is the view of the checkpoint before. The rows of slots that were dropped are left to
     /// be evicted, since nothing asks for them again.
     pub fn apply(mut self, rows: Rows, before: &dyn View, pacer: Pacer, writers: &Writers) {
-        self.0.retain(|(slot, buffer)| {
+        self.0.retain(|(slot, buffer, _)| {
             let state = rows.cache.slots.get(*slot);
             // What a snapshot or a restore brings is not in the order of writing.
             let is_kept = state.in_use.spend() && !buffer.installed;
@@ -59,22 +64,22 @@ impl Changes {
             }
             is_kept
         });
-        let mut shares = writers.divide(&self.0, |(_, buffer)| buffer.bytes(), |_, _| false);
+        let mut shares = writers.divide(&self.0, |(_, buffer, _)| buffer.bytes(), |_, _| false);
         writers.for_each(&mut shares, |share| Update::run(share, rows, before, pacer.clone()));
     }
 }
 
 impl<'a> Update<'a> {
-    fn run(buffers: &[(Slot, Arc<Buffer>)], rows: Rows, before: &dyn View, pacer: Pacer) {
+    fn run(buffers: &[ShardChanges], rows: Rows, before: &dyn View, pacer: Pacer) {
         let (sorting, entries, changes, items_row, tail_row) = Default::default();
         let mut update =
             Update { rows, before, pacer, sorting, entries, changes, items_row, tail_row };
-        let fetch = |(_, buffer): &(Slot, Arc<Buffer>), reach| match reach {
+        let fetch = |(_, buffer, _): &ShardChanges, reach| match reach {
             Reach::Near => prefetch(&**buffer),
             Reach::Far => buffer.prefetch_entries(),
         };
-        for (slot, buffer) in prefetched(buffers, fetch) {
-            update.gather(*slot, buffer);
+        for (slot, buffer, expiry) in prefetched(buffers, fetch) {
+            update.gather(*slot, buffer, expiry);
             if update.changes.len() >= GATHERED_CHANGES {
                 update.flush();
             }
@@ -82,8 +87,9 @@ impl<'a> Update<'a> {
         update.flush();
     }
 
-    fn gather(&mut self, slot: Slot, buffer: &'a Buffer) {
+    fn gather(&mut self, slot: Slot, buffer: &'a Buffer, expiry: &'a Expiry) {
         let state = self.rows.cache.slots.get(slot);
+        state.note_time(expiry.now);
         let (adds_items, adds_tails) = (state.in_items.spend(), state.in_tails.spend());
         let mut at = self.entries.len();
         self.entries.extend(buffer.sorted(&mut self.sorting));
@@ -102,14 +108,14 @@ impl<'a> Update<'a> {
                 (_, Kind::Log | Kind::LogsDropped) => (Key::from_slice(key), false),
             };
             let may_add = adds && !has_marks(marks, key);
-            self.changes.push(Change { row_key, kind, entries: range, may_add });
+            self.changes.push(Change { row_key, kind, entries: range, may_add, expiry });
         }
     }
 
     fn flush(&mut self) {
         let Update { rows, before, .. } = *self;
         let fetch = |change: &Change, reach| rows.prefetch(&change.row_key, reach);
-        for Change { row_key, kind, entries, may_add } in prefetched(&self.changes, fetch) {
+        for Change { row_key, kind, entries, may_add, expiry } in prefetched(&self.changes, fetch) {
             let (entries, table) = (&self.entries[entries.clone()], &rows.cache.table);
             entries.iter().for_each(|entry| self.pacer.count(entry.value));
             match kind {
@@ -119,12 +125,12 @@ impl<'a> Update<'a> {
                 }
                 Kind::Pack => {
                     let is_new = || *may_add && tail::is_unwritten(before, row_key);
-                    rows.update_tail(row_key, None, entries, is_new, &mut self.tail_row);
+                    rows.update_tail(row_key, None, entries, expiry, is_new, &mut self.tail_row);
                 }
                 Kind::Log => {
                     let state = LogState::decode(entries[0].value.expect(WELL_FORMED));
                     let state = Some(state.expect(WELL_FORMED));
-                    rows.update_tail(row_key, state, &[], || false, &mut self.tail_row);
+                    rows.update_tail(row_key, state, &[], expiry, || false, &mut self.tail_row);
                 }
                 Kind::KeysDropped | Kind::Erasure => {
                     table.entry(row_key, table.hash(row_key)).remove()

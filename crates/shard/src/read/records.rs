@@ -116,10 +116,11 @@ impl Shard {
         if row.as_ref().is_some_and(|row| read.take_tail(row, erasure)) {
             return self.ready(read.finish(), view);
         }
+        let is_short = |it: Tail| it.capacity < capacity || read.expired_before < it.cut_before;
         if has_erasures {
             let view = self.overlay(&[keys::erasures(&read.log, 1..u64::MAX)], view);
             self.defer(view, Plan::Log(read.into()))
-        } else if wants_tail && row.is_none_or(|row| Tail::decode(&row).capacity < capacity) {
+        } else if wants_tail && row.is_none_or(|row| is_short(Tail::decode(&row))) {
             self.defer(view.clone(), Plan::Latest { read: read.into(), capacity })
         } else {
             self.defer(view.clone(), Plan::Log(read.into()))
@@ -240,6 +241,9 @@ impl LogRead {
             false => Bytes::copy_from_slice(value),
         };
         self.learn(tail.state);
+        if self.expired_before < tail.cut_before {
+            return false;
+        }
         let wanted = self.positions();
         let mut records = tail.records().skip_while(|record| record.position >= wanted.end);
         let wants_more = records.all(|it| {
@@ -259,7 +263,7 @@ impl LogRead {
         last_drop: u64,
         capacity: u8,
     ) -> Result<Answer, EngineError> {
-        let row = tail::read(view, &self.log, last_drop, capacity)?;
+        let row = tail::read(view, &self.log, last_drop, capacity, &self.expiry)?;
         let is_done = self.take_tail(&row, |_, _| None);
         if is_done { Ok(self.finish()?) } else { self.scan(view, last_drop) }
     }

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
+use bytes::Bytes;
 use flotilla_disk::SimDisk;
 use flotilla_shard::*;
 use flotilla_types::*;
@@ -50,7 +52,7 @@ fn get(key: impl ToString) -> Query {
     Query::Get { partition: ROOM, key: key.to_string().into() }
 }
 
-fn from_memory(replica: &CachedReplica, query: &Query) -> Option<Answer> {
+fn from_memory<E>(replica: &Replica<E>, query: &Query) -> Option<Answer> {
     match replica.shard.read(query.clone(), &replica.view).unwrap() {
         Read::Ready(answer) => Some(answer),
         Read::Deferred(_) => None,
@@ -98,6 +100,82 @@ fn three_lookups_answer_for_all_of_a_small_room_but_only_for_their_keys_in_a_lar
             assert_eq!(from_memory(&replica, &other).is_some(), is_small);
         }
     }
+}
+
+const AGE: Duration = Duration::from_secs(60);
+
+/// Has an age of its own, and has been read, so a checkpoint gives it a row.
+fn begin_log(replica: &mut CachedReplica, number: usize) -> Bytes {
+    let log = Bytes::from(number.to_string());
+    replica.write(Mutation::SetMaxAge { log: log.clone(), max_age: Some(AGE) });
+    replica.checkpoint();
+    replica.read(latest_of(&log));
+    log
+}
+
+fn latest_of(log: &Bytes) -> Query {
+    Query::Read { partition: ROOM, log: log.clone(), range: LogRange::LATEST, limit: 10 }
+}
+
+fn store_a_record_in_each(replica: &mut CachedReplica, logs: &[Bytes]) -> Vec<u64> {
+    let append = |log: &Bytes| Mutation::Append { log: log.clone(), record: vec![7; 3900].into() };
+    let positions = logs.iter().map(|log| replica.write(append(log))).collect();
+    replica.checkpoint();
+    positions
+}
+
+/// The positions of its records, and where it begins.
+fn outline(answer: Answer) -> (Vec<u64>, Option<u64>) {
+    let Answer::Log(page) = answer else { panic!("{answer:?}") };
+    (page.records.iter().map(|it| it.position).collect(), page.trimmed_before)
+}
+
+#[test]
+fn expired_records_take_no_room_among_the_rows() {
+    let mut replica = Replica::new(Cached::new(with_filters(), 1 << 20));
+    let logs = Vec::from_iter((0..100).map(|number| begin_log(&mut replica, number)));
+    let mut begins = vec![None; logs.len()];
+    for _ in 0..8 {
+        let positions = store_a_record_in_each(&mut replica, &logs);
+        for ((log, position), begin) in logs.iter().zip(positions).zip(&mut begins) {
+            let answer = from_memory(&replica, &latest_of(log)).expect("its row was evicted");
+            assert_eq!(outline(answer), (vec![position], begin.replace(position + 1)));
+        }
+        replica.wait(2 * AGE);
+    }
+}
+
+#[test]
+fn an_evicted_tail_answers_once_its_records_have_expired_and_not_before() {
+    let mut replica = Replica::new(Cached::new(with_filters(), 1 << 20));
+    let logs = Vec::from_iter((0..400).map(|number| begin_log(&mut replica, number)));
+    replica.wait(2 * AGE);
+    let positions = store_a_record_in_each(&mut replica, &logs);
+    let in_memory = |replica: &CachedReplica| {
+        logs.iter().filter_map(|log| from_memory(replica, &latest_of(log))).count()
+    };
+    for (log, &position) in logs.iter().zip(&positions) {
+        let Answer::Log(page) = replica.read(latest_of(log)) else { panic!() };
+        assert_eq!((page.records[0].position, page.records[0].value.len()), (position, 3900));
+    }
+    assert!(in_memory(&replica) < 260);
+
+    replica.wait(2 * AGE);
+    assert!(in_memory(&replica) > 330, "{}", in_memory(&replica));
+    for (log, position) in logs.iter().zip(positions) {
+        assert_eq!(outline(replica.read(latest_of(log))), (vec![], Some(position + 1)));
+    }
+}
+
+#[test]
+fn filters_answer_for_absent_keys_of_a_room_whose_row_has_only_others() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut replica = Replica::new(Cached::new(open_on_disk(folder.path()).unwrap(), 8 << 20));
+    (0..8).for_each(|key| _ = replica.write(put(key, 32)));
+    replica.checkpoint();
+    replica.read(get(0));
+    assert!(from_memory(&replica, &get("absent")).is_some());
+    assert_eq!(from_memory(&replica, &get(1)), None);
 }
 
 #[test]

@@ -10,6 +10,7 @@
 //! large one. A hand goes round and evicts the rows that have none. It takes credit from the others
 //! only while too few have none, so a flood of rows that are never read again displaces only its like.
 //! Among those, a small row's chance to be passed over makes it last as much longer as it is smaller.
+//! Where the hand takes credit or evicts, a row may leave a much smaller *remnant* in its place.
 
 mod index;
 mod pages;
@@ -18,6 +19,7 @@ mod slab;
 mod tests;
 
 use std::hash::Hasher;
+use std::sync::Arc;
 
 use flotilla_types::prefetch::{Reach, prefetch_start};
 use foldhash::SharedSeed;
@@ -48,6 +50,11 @@ const SPINS: usize = 16;
 /// The processor sees the rest of a longer row coming.
 const PREFETCH_BYTES: usize = 768;
 
+pub(super) trait Remnants: std::fmt::Debug + Send + Sync {
+    /// Any shorter value to keep for a row that is evicted, or loses credit. That one has no remnant.
+    fn remnant(&self, key: &[u8], value: &[u8], is_evicted: bool) -> Option<Vec<u8>>;
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct CacheStats {
     pub rows: u64,
@@ -73,6 +80,7 @@ struct Stripe {
     index: Index,
     slab: Slab,
     hasher: SecretHasher,
+    remnants: Arc<dyn Remnants>,
     capacity_bytes: usize,
     /// Of the cells in use, and of those whose rows have no credit.
     cell_bytes: usize,
@@ -108,7 +116,7 @@ pub(super) struct Entry<'a> {
 
 impl Table {
     /// It takes memory only as it fills. Clients that knew `seed` could choose keys that collide.
-    pub fn new(bytes: usize, seed: u64) -> Table {
+    pub fn new(bytes: usize, seed: u64, remnants: Arc<dyn Remnants>) -> Table {
         let count = (bytes / SMALLEST_STRIPE_BYTES).clamp(1, ENOUGH_STRIPES);
         let count = count.max(bytes / LARGEST_STRIPE_BYTES);
         let page_bytes = (bytes / count / 128).next_power_of_two();
@@ -118,6 +126,7 @@ impl Table {
             index: Index::new(),
             slab: Slab::new(Pages::new((bytes / count + SLACK_BYTES) / page_bytes + 1, page_bytes)),
             hasher: hasher.clone(),
+            remnants: remnants.clone(),
             capacity_bytes: bytes / count,
             cell_bytes: 0,
             probation_bytes: 0,
@@ -228,29 +237,8 @@ impl<'a> Entry<'a> {
 
     /// The value is `head` and then `parts`. The row keeps its credit, and goes if it is too large.
     pub fn set(mut self, head: &[u8], parts: &[&[u8]]) {
-        let value_len = head.len() + parts.iter().map(|part| part.len()).sum::<usize>();
-        let len = PREAMBLE_BYTES + self.key.len() + value_len;
-        let stripe = &mut *self.stripe;
-        let Some(bytes) = stripe.slab.cell_bytes_for(len) else { return self.remove() };
-        let cell = match self.found {
-            Some((_, cell)) if stripe.slab.get(cell).len() == bytes => cell,
-            found => {
-                let credit = found.map_or(0, |(place, _)| stripe.remove(place).credit());
-                let cell = stripe.slab.allocate(len);
-                stripe.index.insert(Bucket::new(self.hash, cell, credit));
-                stripe.cell_bytes += bytes;
-                stripe.probation_bytes += if credit == 0 { bytes } else { 0 };
-                cell
-            }
-        };
-        let lengths = [self.key.len(), value_len].map(|len| (len as u16).to_ne_bytes());
-        let mut rest = stripe.slab.get_mut(cell);
-        for part in [lengths.as_flattened(), self.key, head].iter().chain(parts) {
-            rest.split_off_mut(..part.len())
-                .expect("the cell was chosen to fit")
-                .copy_from_slice(part);
-        }
-        stripe.evict();
+        self.stripe.put(self.key, self.hash, self.found, head, parts);
+        self.stripe.evict();
     }
 
     pub fn remove(mut self) {
@@ -270,6 +258,40 @@ impl Stripe {
         (self.slab.pages.used() + SPARE_PAGES) * self.slab.pages.page_bytes() > room
     }
 
+    fn put(
+        &mut self,
+        key: &[u8],
+        hash: u32,
+        found: Option<(usize, Cell)>,
+        head: &[u8],
+        parts: &[&[u8]],
+    ) {
+        let value_len = head.len() + parts.iter().map(|part| part.len()).sum::<usize>();
+        let len = PREAMBLE_BYTES + key.len() + value_len;
+        let Some(bytes) = self.slab.cell_bytes_for(len) else {
+            found.inspect(|&(place, _)| _ = self.remove(place));
+            return;
+        };
+        let cell = match found {
+            Some((_, cell)) if self.slab.get(cell).len() == bytes => cell,
+            found => {
+                let credit = found.map_or(0, |(place, _)| self.remove(place).credit());
+                let cell = self.slab.allocate(len);
+                self.index.insert(Bucket::new(hash, cell, credit));
+                self.cell_bytes += bytes;
+                self.probation_bytes += if credit == 0 { bytes } else { 0 };
+                cell
+            }
+        };
+        let lengths = [key.len(), value_len].map(|len| (len as u16).to_ne_bytes());
+        let mut rest = self.slab.get_mut(cell);
+        for part in [lengths.as_flattened(), key, head].iter().chain(parts) {
+            rest.split_off_mut(..part.len())
+                .expect("the cell was chosen to fit")
+                .copy_from_slice(part);
+        }
+    }
+
     fn remove(&mut self, place: usize) -> Bucket {
         let bucket = self.index.remove(place);
         let bytes = self.slab.get(bucket.cell).len();
@@ -283,6 +305,16 @@ impl Stripe {
         bucket
     }
 
+    /// Replaces the row at the hand with its remnant, and returns whether it has one.
+    fn shorten(&mut self, is_evicted: bool) -> bool {
+        let cell = self.index.at(self.hand).cell;
+        let (key, value) = split(self.slab.get(cell));
+        let Some(remnant) = self.remnants.remnant(key, value, is_evicted) else { return false };
+        let (hash, key) = (self.hasher.hash_one(key) as u32, key.to_vec());
+        self.put(&key, hash, Some((self.hand, cell)), &remnant, &[]);
+        true
+    }
+
     fn evict(&mut self) {
         while self.is_overfull() && self.index.len() > 0 {
             self.hand = self.hand.wrapping_add(STRIDE) % (1 << 32);
@@ -292,7 +324,7 @@ impl Stripe {
             }
             if bucket.credit() == 0 {
                 let draw = self.hasher.hash_one(self.hand) as usize % NEVER_SPARED_BYTES;
-                if draw < self.slab.get(bucket.cell).len() {
+                if draw < self.slab.get(bucket.cell).len() && !self.shorten(true) {
                     self.remove(self.hand);
                     self.evictions += 1;
                 }
@@ -301,6 +333,7 @@ impl Stripe {
                 if bucket.credit() == 0 {
                     self.probation_bytes += self.slab.get(bucket.cell).len();
                 }
+                self.shorten(false);
             }
         }
         self.slab.pages.give_back_surplus();

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use super::pages::Pages;
+use super::pages::{Pages, SLACK_BYTES};
 
 /// A row's address within its page is in these units.
 const UNIT: usize = 8;
@@ -54,7 +54,10 @@ impl Slab {
             Some(page_bytes.checked_div(cells)? / UNIT * UNIT)
         };
         let sizes = std::iter::successors(Some(SMALLEST_CELL_BYTES), next);
-        let classes = sizes.map(|cell_bytes| Class { cell_bytes, ..Class::default() }).collect();
+        let classes: Box<[_]> =
+            sizes.map(|cell_bytes| Class { cell_bytes, ..Class::default() }).collect();
+        // Remnants may begin a page in every class before evictions have freed one.
+        assert!((classes.len() + 1) * page_bytes <= SLACK_BYTES);
         Slab { pages, cell_bytes: Vec::new(), classes }
     }
 

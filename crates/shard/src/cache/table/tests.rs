@@ -4,6 +4,12 @@ use proptest::prelude::*;
 
 use super::*;
 
+impl Remnants for () {
+    fn remnant(&self, _: &[u8], _: &[u8], _: bool) -> Option<Vec<u8>> {
+        None
+    }
+}
+
 fn set(table: &Table, key: u32, value: &[u8]) {
     let key = key.to_be_bytes();
     table.entry(&key, table.hash(&key)).set(value, &[]);
@@ -22,7 +28,7 @@ proptest! {
         capacity in prop_oneof![0..8000usize, Just(1 << 20)],
         steps in prop::collection::vec((0..60u32, prop::option::of(0..300usize)), 0..600),
     ) {
-        let (table, mut expected) = (Table::new(capacity, 1), HashMap::new());
+        let (table, mut expected) = (Table::new(capacity, 1, Arc::new(())), HashMap::new());
         for (step, (key, len)) in steps.into_iter().enumerate() {
             let bytes = key.to_be_bytes();
             let value = len.map(|len| vec![step as u8; len]);
@@ -42,7 +48,7 @@ proptest! {
 
 #[test]
 fn a_flood_of_rows_that_are_never_read_spares_those_that_were() {
-    let table = Table::new(1 << 20, 1);
+    let table = Table::new(1 << 20, 1, Arc::new(()));
     for key in 0..4000 {
         set(&table, key, &[1; 100]);
         get(&table, key);
@@ -53,7 +59,7 @@ fn a_flood_of_rows_that_are_never_read_spares_those_that_were() {
 
 #[test]
 fn rows_that_are_no_longer_read_make_way_for_those_that_are() {
-    let table = Table::new(1 << 20, 1);
+    let table = Table::new(1 << 20, 1, Arc::new(()));
     for keys in [0..20_000, 20_000..25_000] {
         for key in (0..30).flat_map(|_| keys.clone()) {
             get(&table, key).map_or_else(|| set(&table, key, &[1; 100]), drop);
@@ -64,7 +70,7 @@ fn rows_that_are_no_longer_read_make_way_for_those_that_are() {
 
 #[test]
 fn memory_follows_the_rows_when_nearly_all_of_them_change_size() {
-    let table = Table::new(4 << 20, 1);
+    let table = Table::new(4 << 20, 1, Arc::new(()));
     for len in (20..1000).step_by(20) {
         // At each size a few stay behind, scattered over the pages.
         (len - 20..2000).for_each(|key| set(&table, key * 7919 % 2000, &vec![1; len as usize]));
@@ -80,7 +86,7 @@ fn memory_follows_the_rows_when_nearly_all_of_them_change_size() {
 
 #[test]
 fn among_rows_that_were_never_read_the_small_outlast_the_large() {
-    let table = Table::new(1 << 20, 1);
+    let table = Table::new(1 << 20, 1, Arc::new(()));
     (0..40_000).for_each(|key| set(&table, key, &vec![1; [50, 500][key as usize % 2]]));
     let kept = |parity| (parity..40_000).step_by(2).filter_map(|key| get(&table, key)).count();
     assert!(kept(0) > 4 * kept(1));
@@ -90,7 +96,7 @@ fn among_rows_that_were_never_read_the_small_outlast_the_large() {
 fn keys_that_collide_under_the_hashs_public_constants_do_not_collide_here() {
     // The first of those constants makes the last multiplications 0, whatever the state was.
     let ending = 0xc0ac_29b7_c97c_50dd_u64.to_le_bytes().repeat(8);
-    let table = Table::new(1 << 20, 1);
+    let table = Table::new(1 << 20, 1, Arc::new(()));
     for padding in 0..300 {
         let key = |number: u32| [&number.to_be_bytes()[..], &vec![b'.'; padding], &ending].concat();
         assert_ne!(table.hash(&key(1)).0, table.hash(&key(2)).0, "with {padding} more bytes");
