@@ -37,3 +37,6 @@ pub use token_map::TokenMap;
 pub use tokens::{Token, TokenRange};
 pub use versions::{Build, FormatVersion, TooNew};
 pub use write::{Condition, Effect, Effects, Guard, Mutation, Write, Written};
+
+#[macro_export]
+macro_rules! rknob { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |v| v.parse().unwrap())); *V }}; }

@@ -152,7 +152,7 @@ impl FilterBuilder {
     pub fn weigh_keys(&mut self, run_bytes: u64) {
         // Up to a mean of ten, most groups have only a few of their keys in a run, which then seldom has
         // the one that is wanted. With a dozen small ones it probably does, and the memory is better saved.
-        let are_few = self.keys.len() <= FEW_ENTRIES * self.groups.len();
+        let are_few = self.keys.len() <= (FEW_ENTRIES - 6 * flotilla_types::rknob!("K_OLD", 0)) * self.groups.len();
         let are_large = run_bytes >= LARGE_ENTRY_BYTES * self.keys.len() as u64;
         let are_many = self.keys.len() >= MANY_ENTRIES * self.groups.len();
         if !(are_few || are_large || are_many) {

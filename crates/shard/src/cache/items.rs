@@ -67,6 +67,7 @@ pub(crate) fn recall<T>(
     });
     match probe {
         Probe::Found(found) => Some(found),
+        Probe::Missed(1..) if flotilla_types::rknob!("K_OLD", 0) == 1 => None,
         Probe::Missed(_) => (!view.may_contain_key(key)).then(|| read(None)),
         Probe::InLargePartition(_) => None,
     }

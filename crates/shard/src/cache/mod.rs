@@ -61,6 +61,7 @@ pub struct Rows<'a> {
 impl RowCache {
     /// Clients that knew `seed` could choose keys that collide.
     pub fn new(most_bytes: usize, seed: u64) -> RowCache {
+        let most_bytes = most_bytes.min(flotilla_types::rknob!("K_ROWS", 1 << 20) << 20);
         let slots = Arc::new(Slots::new(most_bytes));
         let table = Table::new(most_bytes, seed, slots.clone());
         RowCache(Arc::new(Shared { table, slots, updating: AtomicU32::new(0) }))

@@ -233,7 +233,7 @@ impl Scratch {
         if state != LogState::default() {
             state.encode(&mut self.state);
         }
-        let expired_before = expiry.expired_before(log, &state);
+        let expired_before = if flotilla_types::rknob!("K_OLD", 0) == 1 { ShardTime(0) } else { expiry.expired_before(log, &state) };
         TailRow {
             scratch: self,
             whole,

@@ -52,7 +52,7 @@ impl Readers {
 /// lets a few turns' lookups share both. One with long periods gathers enough in each turn.
 pub fn rest_between_lookups(batching_period: Duration) -> Duration {
     match batching_period < LONGEST_REST {
-        true => (4 * batching_period).min(LONGEST_REST),
+        true => (4 * batching_period).min(LONGEST_REST) * flotilla_types::rknob!("K_REST", 1) as u32,
         false => Duration::ZERO,
     }
 }
