@@ -100,6 +100,8 @@ func (said jsonReply) failure(status int) *api.Error {
 		failure.Reason = api.Error_FUTURE_REQUEST_ID
 	case status == http.StatusBadRequest:
 		failure.Reason = api.Error_INVALID
+	case status == http.StatusGatewayTimeout && strings.Contains(said.Error, "too old"):
+		failure.Reason = api.Error_EXPIRED_REQUEST_ID
 	}
 	return failure
 }
