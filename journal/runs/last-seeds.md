@@ -59,18 +59,19 @@ Feed cursors, imported files, replies and maps had no fuzzer, and now have. Each
 
 `recovery` failed at first by its own fault. A replica refused a logged command whose seal was broken, and the fuzzer took that for bad state in the engine.
 
-**`blocks` fails,** which is the known issue `forged-blocks`. The engine believes a block that passes its checksum. Each time we mended one place, the fuzzer found the next within two minutes:
+**`blocks` failed,** which was the known issue `forged-blocks`. The engine believed a block that passes its checksum. Each time we mended one place, the fuzzer found the next within two minutes:
 
 1. A key outside its partition trips an assertion when a compaction ends.
 2. A key beyond its run's last segment makes a purge index out of bounds.
 3. A run that is dated after its manifest overflows a subtraction, where overflow is checked.
 4. A root may give a record any length up to 4 GiB, and the process then passes the fuzzer's 2 GiB.
 
-The code was being checked for a release by then, so those three mends are not in it. The better cure is probably to check a block's keys against its index, and a blob's length against its file, where they are read. That is on the path of every read, and must be timed.
+All four are now errors. We did not check every block's keys against its index, which would cost each read something. A compaction checks its output's bounds once, and a purge the keys that it removes.
+A manifest's dates are checked when it is opened, and a read of over 4 MiB first asks how long its file is.
 
 In format 2 the six targets of that time each ran for ten minutes without a failure, `host` making 93,008 executions and `link` 25 million. With the check on membership entries taken out of `format/run.rs`, `host` failed within a minute.
 
 ## The rest of the run
 
 It went on to 102,500 seeds, of which seven more were seen to fail: 4000030140990, 4000030145087, 4000030169055, 4000030174411, 4000030188855, 4000030199993 and 4000030202205.
-In each, a shard with a majority took no write for 5 s. They are neither traced nor marked.
+In each, a shard with a majority took no write for 5 s. Run on to their ends, they broke no other promise. They are neither traced nor marked.

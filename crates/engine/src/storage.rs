@@ -1,5 +1,6 @@
 //! What lies between blobs and the disk: the heap, the caches, and buffers to read into.
 
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -18,6 +19,7 @@ use crate::{Access, BlockCache, Error, Result};
 /// The most that is read at once, unless a block is larger.
 pub(crate) const WINDOW_BYTES: usize = 256 << 10;
 const BUFFER_BYTES: usize = WINDOW_BYTES + 2 * PAGE_BYTES;
+const LONGEST_TRUSTED_READ_BYTES: usize = 4 << 20;
 const SPARE_BUFFERS: usize = 32;
 const MOST_READ_AHEAD_BYTES: usize = 32 << 20;
 /// It may take half of a small cache to have this much. With less, reads are too short to be of use.
@@ -181,6 +183,12 @@ impl<'a> Reader<'a> {
     /// `extent` is a copy of the blob with this `id`.
     pub fn read(&mut self, id: u64, extent: &Extent, range: Range<usize>) -> Result<Bytes> {
         self.read_bytes += range.len() as u64;
+        // A wrong length must not cost more memory than the file has bytes.
+        if range.len() > LONGEST_TRUSTED_READ_BYTES
+            && extent.offset() + range.end as u64 > extent.file.metadata()?.len
+        {
+            return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
+        }
         if let Some(batch) = &mut self.batch {
             let offset = extent.offset() + range.start as u64;
             return batch.read(&extent.file, id, offset, range.len()).map_err(Error::of_read);

@@ -9,6 +9,7 @@
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 
+use flotilla_types::codec::Malformed;
 use rangemap::RangeSet;
 
 use super::output::Output;
@@ -161,8 +162,9 @@ impl Compaction {
     fn install(&mut self, shared: &Shared) -> Result<u64> {
         let (output, cuts) = self.output.finish(self.prepends)?;
         let output: Vec<_> = output.into_iter().map(Arc::new).collect();
-        for run in &output {
-            assert!(self.keys.start <= run.keys.start && run.keys.end <= self.keys.end);
+        if output.iter().any(|run| run.keys.start < self.keys.start || self.keys.end < run.keys.end)
+        {
+            return Err(Malformed("a key is outside its partition").into());
         }
         let freed = self.input_bytes.saturating_sub(output.iter().map(|run| run.bytes).sum());
         let is_cut = !cuts.is_empty();

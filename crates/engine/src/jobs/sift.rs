@@ -141,8 +141,8 @@ impl Sift {
                     |value| self.rewriter.as_mut().is_some_and(|it| it.condemns(key, value));
                 let is_garbage = merge.value().is_none_or(condemns);
                 let runs = merge.overwritten().chain(is_garbage.then_some(newest));
-                let places =
-                    Vec::from_iter(runs.map(|run| (run, partition.runs[run].segment_of(key))));
+                let places = runs.map(|run| Ok((run, partition.runs[run].segment_of(key)?)));
+                let places = places.collect::<Result<Vec<_>>>()?;
                 places.into_iter().for_each(|place| self.soil(place, place.0 != newest));
             }
             Stage::Rewriting(place, merge) => {

@@ -28,6 +28,8 @@ use crate::{Key, Result};
 
 const PREPENDS: u8 = 1;
 const DATED: u8 = 2;
+/// No store gets this far, and sums of such numbers do not overflow.
+const LAST_CHECKPOINT: u64 = 1 << 62;
 
 /// The number of each run, by its address. The weak pointer keeps that from being reused.
 pub(super) type Definitions = HashMap<usize, (u64, Weak<Run>)>;
@@ -104,7 +106,11 @@ pub(super) fn decode(records: &[Bytes], heap: &Arc<Heap>) -> Result<Arc<Version>
     let checkpoint = decoder.varint()?;
     let partitions = unlist(decoder, |decoder| loader.partition(decoder))?;
     check_order(partitions.iter().map(|partition| &partition.keys))?;
-    Ok(Version::new(checkpoint, partitions))
+    let version = Version::new(checkpoint, partitions);
+    if checkpoint > LAST_CHECKPOINT || version.runs().any(|run| run.checkpoint > checkpoint) {
+        return Err(Malformed("a checkpoint's number is too high").into());
+    }
+    Ok(version)
 }
 
 struct Loader<'a> {

@@ -14,6 +14,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use flotilla_types::codec::Malformed;
+
 pub(crate) use self::block::BlockCursor;
 pub(crate) use self::compression::expand;
 pub(crate) use self::cursor::{Cursor, ReadAhead, Spans};
@@ -112,9 +114,10 @@ impl Run {
         first..first + later.take_while(|segment| &segment.keys.start[..] < range.end).count()
     }
 
-    /// The number of the segment that holds `key`, which one must.
-    pub fn segment_of(&self, key: &[u8]) -> usize {
-        self.segments.partition_point(|segment| &segment.keys.end[..] <= key)
+    /// The number of the segment that holds `key`, which has been read from this run.
+    pub fn segment_of(&self, key: &[u8]) -> Result<usize, Malformed> {
+        let number = self.segments.partition_point(|segment| &segment.keys.end[..] <= key);
+        (number < self.segments.len()).then_some(number).ok_or(Malformed("a key is beyond its run"))
     }
 
     pub fn blobs(&self) -> impl Iterator<Item = &Blob> {

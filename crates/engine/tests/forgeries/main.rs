@@ -5,20 +5,43 @@ mod forge;
 #[path = "../engine/rig.rs"]
 mod rig;
 
-use flotilla_known_issue::known_issue;
+use flotilla_types::codec::{Decoder, Encode};
 
 fn survives(input: &[u8]) {
     _ = forge::live(forge::forge(&forge::sample(), input[0], &input[1..]));
 }
 
 #[test]
-#[known_issue("forged-blocks", fails_with = "self.keys.start <= run.keys.start")]
 fn a_compaction_does_not_panic_at_a_key_from_outside_its_partition() {
     survives(include_bytes!("key-outside-its-partition"));
 }
 
 #[test]
-#[known_issue("forged-blocks", fails_with = "index out of bounds")]
 fn a_purge_does_not_panic_at_a_key_beyond_its_run() {
     survives(include_bytes!("key-beyond-its-run"));
+}
+
+#[test]
+fn a_record_that_is_longer_than_its_file_is_damage_and_is_not_read() {
+    // A generation, one record and its id. Then its length, and one copy, at the first page.
+    let mut root = [&[9, 1][..], &[7; 8]].concat();
+    root.varint(64 << 20);
+    root.extend([1, 0]);
+    let disk = forge::forge(&forge::sample(), 0, &root);
+    assert!(matches!(forge::live(disk.clone()), Err(flotilla_engine::Error::Damaged(_))));
+    assert!(disk.read_bytes() < 1 << 20);
+}
+
+#[test]
+fn a_manifest_that_is_older_than_its_runs_is_refused() {
+    let sample = forge::sample();
+    // Each block is taken for a record, whose checkpoint follows its runs.
+    let errors = (0..).zip(sample.blocks.values()).filter_map(|(which, copies)| {
+        let block = &sample.files[copies[0].0].1[copies[0].1.clone()];
+        let mut rest = Decoder(block);
+        (0..rest.varint().ok()?).try_for_each(|_| rest.blob().map(drop)).ok()?;
+        let forgery = [&block[..block.len() - rest.0.len()], &[0]].concat();
+        Some(forge::live(forge::forge(&sample, which, &forgery)).err()?.to_string())
+    });
+    assert_eq!(errors.filter(|it| it.contains("a checkpoint's number is too high")).count(), 1);
 }
