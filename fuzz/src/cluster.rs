@@ -31,8 +31,9 @@ pub static MAP: LazyLock<Arc<ClusterMap>> = LazyLock::new(|| {
 });
 
 /// A logged command that fails its seal is never applied. Its replica is marked as damaged, and refilled.
+/// Only a forgery may break one.
 fn is_broken_seal(error: &flotilla_shard::EngineError) -> bool {
-    error.to_string().contains("a command was altered in memory")
+    crate::lies::has_been_told() && error.to_string().contains("a command was altered in memory")
 }
 
 pub struct Node {

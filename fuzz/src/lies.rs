@@ -19,6 +19,10 @@ const RAFT: [&str; 4] = [
 
 thread_local!(static LIED_TO: Cell<bool> = const { Cell::new(false) });
 
+pub(crate) fn has_been_told() -> bool {
+    LIED_TO.get()
+}
+
 /// Runs hosts that may have been lied to. Each place at which one stops is printed once.
 pub fn tolerate(run: impl FnOnce()) {
     static HOOK: Once = Once::new();

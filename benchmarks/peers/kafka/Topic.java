@@ -93,7 +93,8 @@ final class Topic {
             for (Stored write : sample) {
                 // A broker that has just woken thinks that it still leads, and that the log ends where its own does.
                 await("the log to reach " + write, () -> {
-                    findings.put(write, find(consumer, write));
+                    // A write that the log had not reached, and has now passed, was never seen in it.
+                    findings.merge(write, find(consumer, write), (past, now) -> now == Finding.DELETED ? Finding.WRONG : now);
                     return findings.get(write) != Finding.PAST_THE_END;
                 });
             }
