@@ -133,6 +133,7 @@
 - [A dead node that returned could stay dead for good](returned-node-stayed-dead.md)
 - [If every address changed there was no way out, and the message advised emptying the disks](new-addresses-left-no-way-out.md)
 - [`decommission` accepted dead nodes that a shard still needed](decommission-accepted-needed-nodes.md)
+- [Busy nodes were taken for down](busy-nodes-were-taken-for-down.md)
 - [A rebuild put a shard on two nodes that were "safe to stop"](rebuild-put-a-shard-on-two-drained-nodes.md)
 - [Rules for maximum ages ended all backups, and filled a node's memory](removed-rules-ended-backups.md)
 - [A backup failed just after a large trim](backup-timed-out-on-trimmed-records.md)

@@ -89,4 +89,4 @@ In the second judge, nodes that go away in turn and need snapshots stalled a sha
 
 Five more of its scenarios ran on `ea23b7ea`, with 98 faults and 231,872 answers, none wrong. One failed: after a power loss on all during moves, at a load of about 200,
 `decommission` was refused for 26 s, mostly with "0 live nodes would remain". All five nodes were running and serving. Only a node that answers a survey counts as live, and each try took over 2.5 s, so the survey probably timed out.
-**Why is not known, and it has no marked test.**
+[A likely cause](../bugs/busy-nodes-were-taken-for-down.md) has since been mended.

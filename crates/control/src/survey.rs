@@ -249,10 +249,11 @@ pub(crate) async fn own_report<L: LocalNode>(
     me: NodeId,
 ) -> Option<wire::NodeReport> {
     let local = &node.local;
-    let directory = local.shard_reports(vec![ShardId::DIRECTORY]).await?;
-    let report = local.report().await?;
+    // Each waits for a turn of the loops, which is long on a busy node.
+    let directory = local.shard_reports(vec![ShardId::DIRECTORY]);
+    let (directory, report, purged) = tokio::join!(directory, local.report(), local.purge_status());
+    let (directory, report, purged) = (directory?, report?, purged?);
     let Report { counters, peers, condition, .. } = &report;
-    let purged = local.purge_status().await?;
     let awaited = |is_emptied| {
         let peers = report.waits_for.iter().filter(|peer| peer.is_emptied() == is_emptied);
         peers.map(|peer| peer.node().0).collect()

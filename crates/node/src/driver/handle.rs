@@ -24,6 +24,7 @@ use super::grouping::Grouping;
 use super::hub::Hub;
 use super::inbox::Inbox;
 use super::mailbox::Mailbox;
+use super::parts::over_turns;
 use super::submission::{Call, Calls, Submission};
 use super::subscribers::Wishes;
 use crate::os::clock;
@@ -247,14 +248,14 @@ impl HostHandle {
         futures::future::join_all(asked).await.into_iter().collect()
     }
 
-    /// Each part waits for a turn of its own: 40,000 replicas at once held up writes for 12 ms.
+    /// It is made in parts, since 40,000 replicas at once hold up writes for 12 ms.
     pub async fn report(&self) -> Option<Report> {
         let report = Arc::new(Mutex::new(self.inspect(|it| it.begin_report()).await?));
-        for part in 0..Worker::REPORT_PARTS {
+        for parts in over_turns(Worker::REPORT_PARTS) {
             let report = report.clone();
             let add = self.ask_each(move |worker, hub| {
                 let outlook = hub.lock().supervisor.outlook();
-                worker.add_to_report(&outlook, part, &mut report.lock());
+                parts.for_each(|part| worker.add_to_report(&outlook, part, &mut report.lock()));
             });
             add.await?;
         }

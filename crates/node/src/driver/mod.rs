@@ -18,6 +18,7 @@ mod hub;
 mod inbox;
 mod loops;
 mod mailbox;
+mod parts;
 pub mod pools;
 mod station;
 mod submission;
