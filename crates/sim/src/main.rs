@@ -53,6 +53,8 @@ struct Totals {
     passed: u64,
     failed: Vec<(u64, String)>,
     operations: u64,
+    /// Of all the seeds that passed, in any order. It stays the same if a change leaves behaviour alone.
+    fingerprint: u64,
     virtual_time: Duration,
     times: Coverage,
     seeds: Coverage,
@@ -62,6 +64,7 @@ impl Totals {
     fn add(&mut self, summary: &Summary) {
         self.passed += 1;
         self.operations += summary.operations;
+        self.fingerprint = self.fingerprint.wrapping_add(summary.fingerprint);
         self.virtual_time += summary.virtual_time;
         for &(path, _) in Rare::ALL {
             self.times.add(path, summary.coverage.count(path));
@@ -79,6 +82,7 @@ impl Totals {
             "\n{} seeds passed in {took:.1?}: {operations} operations, {hours:.1} virtual hours",
             self.passed
         );
+        println!("Their fingerprint is {:016x}", self.fingerprint);
         self.failed.sort();
         for (seed, message) in &self.failed {
             println!("FAILED seed {seed}: {:.160}", message.lines().next().unwrap_or_default());
