@@ -10,11 +10,11 @@ use flotilla_types::{BatchNo, Error, ShardId};
 use smallvec::SmallVec;
 
 use super::Replica;
-use super::log_only::doubts::Doubts;
 use crate::StopReason;
 use crate::format::frame::SnapshotHeader;
 use crate::format::message::{Ballot, Body, Message};
 use crate::format::record::{Image, ImageRef, RecordWriter, Saved, Vote};
+use crate::replica::group::group;
 use crate::replica::raft::Consensus;
 use crate::replica::raft::entries::{Entries, EntryId};
 use crate::replica::raft::membership::{Membership, ReplicaId};
@@ -54,6 +54,23 @@ impl Durability {
             self.unsynced.pop();
         }
         self.unsynced.push((batch, last));
+    }
+
+    /// For a record that is neither a vote nor entries.
+    pub fn note_recorded(&mut self, env: &Env) {
+        self.last_batch = env.log.current;
+    }
+
+    pub fn is_synced_by(&self, synced: BatchNo) -> bool {
+        self.last_batch <= synced
+    }
+
+    pub fn has_synced_vote(&self, env: &Env) -> bool {
+        self.vote_batch <= env.synced
+    }
+
+    pub fn has_synced_all(&self, env: &Env) -> bool {
+        self.last_batch <= env.synced
     }
 
     /// The last entry that has become durable since the last call.
@@ -140,9 +157,10 @@ impl Replica {
             image.commit = image.commit.max(earlier.commit());
         }
         let mut replica = Replica::start(header.shard, header.to, image, state, env, out);
-        let doubts = same.map(Replica::doubts).filter(|doubts| !doubts.is_empty());
-        replica.doubts = doubts.map(|doubts| Doubts::of(doubts.to_vec(), false));
-        replica.doubt_if_promoted(same.is_some_and(Replica::is_full_voter));
+        same.inspect(|it| replica.doubts.inherit(&it.doubts));
+        if replica.group().is_full_voter() && !same.is_some_and(|it| it.group().is_full_voter()) {
+            replica.doubts.doubt_everyone(group!(replica), &replica.membership);
+        }
         if same.is_some_and(|it| it.stopped.is_some()) {
             replica.announce_complete(env, out);
         }
@@ -151,7 +169,7 @@ impl Replica {
 
     /// A replica whose log reaches the snapshot has no need of it, unless its state is damaged.
     pub fn is_superseded_by(&self, header: &SnapshotHeader) -> bool {
-        if self.quarantined {
+        if self.participation.is_left_over() {
             return true;
         }
         if header.to != self.id {
@@ -201,22 +219,17 @@ impl Replica {
         self.restart_log(self.consensus.term(), after, &membership, env, out);
         self.end_log_only(out);
         self.records(out).start(self.image());
-        if self.fenced {
+        if self.participation.is_fenced() {
             self.records(out).fenced(true);
         }
-    }
-
-    /// For a record that is neither a vote nor entries.
-    pub(super) fn note_recorded(&mut self, env: &Env) {
-        self.disk.last_batch = env.log.current;
     }
 
     /// Sends something once the disk holds all that this replica knows now.
     pub(super) fn tell_synced(&mut self, to: ReplicaId, body: Body, env: &Env, out: &mut Outbox) {
         self.record_changes(env, out);
-        self.record_doubts(env, out);
-        let route = if self.has_synced_all(env) { Route::Now } else { Route::AfterSync };
-        out.send(route, self.shard, &self.message(to, body));
+        self.doubts.record(group!(self), &mut self.disk, env, out);
+        let route = if self.disk.has_synced_all(env) { Route::Now } else { Route::AfterSync };
+        out.send(route, self.shard, &self.group().message(to, body));
     }
 
     /// Answers everyone who waits on this replica, before it is removed or replaced.
@@ -226,7 +239,7 @@ impl Replica {
     }
 
     pub fn records<'a>(&self, out: &'a mut Outbox) -> RecordWriter<'a> {
-        RecordWriter { out: &mut out.records.ordinary, shard: self.shard, serial: self.id.serial }
+        self.group().records(out)
     }
 
     /// This replica's record for a checkpoint. All that it has logged is in batches up to `as_of`.
@@ -257,24 +270,12 @@ impl Replica {
 
     /// A rescue waits for this, so it must not be said of a fence that a crash could undo.
     pub(super) fn is_durably_fenced(&self, synced: BatchNo) -> bool {
-        self.fenced && self.is_synced_by(synced)
-    }
-
-    pub(super) fn is_synced_by(&self, synced: BatchNo) -> bool {
-        self.disk.last_batch <= synced
-    }
-
-    pub(super) fn has_synced_vote(&self, env: &Env) -> bool {
-        self.disk.vote_batch <= env.synced
-    }
-
-    pub(super) fn has_synced_all(&self, env: &Env) -> bool {
-        self.disk.last_batch <= env.synced
+        self.participation.is_fenced() && self.disk.is_synced_by(synced)
     }
 
     /// Whether the disk has this very vote and log, counting changes made during this visit.
     pub(super) fn is_all_durable(&self, env: &Env) -> bool {
-        self.has_synced_all(env) && self.is_all_recorded()
+        self.disk.has_synced_all(env) && self.is_all_recorded()
     }
 
     fn image(&self) -> ImageRef<'_> {
@@ -285,9 +286,9 @@ impl Replica {
             commit: self.consensus.commit(),
             membership: self.stopped.as_ref().map_or(&self.membership, |it| &it.applied_membership),
             entries: self.consensus.entries(),
-            doubts: self.doubts(),
+            doubts: self.doubts.open(),
             log_only: self.log_only(),
-            fenced: self.fenced,
+            fenced: self.participation.is_fenced(),
         }
     }
 
@@ -336,7 +337,8 @@ impl Replica {
     }
 
     pub(super) fn send_messages(&mut self, env: &Env, out: &mut Outbox) {
-        let (vote_synced, all_synced) = (self.has_synced_vote(env), self.has_synced_all(env));
+        let (vote_synced, all_synced) =
+            (self.disk.has_synced_vote(env), self.disk.has_synced_all(env));
         let is_full = self.is_backlog_full(env);
         let (is_stopped, mut answered) = (self.stopped.is_some() || is_full, Vec::new());
         self.consensus.take_messages(self.replicated, |message, entries| {

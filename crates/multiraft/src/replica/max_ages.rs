@@ -11,6 +11,7 @@ use flotilla_types::{MaxAgeRules, ShardId};
 
 use super::Replica;
 use super::replication::leadership::{Leadership, TICK_GRID};
+use crate::replica::time::WallBounds;
 use crate::worker::env::Env;
 use crate::worker::outbox::Outbox;
 
@@ -59,7 +60,7 @@ impl Replica {
             return;
         }
         let spread = spread_of(list, env);
-        let delay = || spread.map_or(Duration::ZERO, |spread| self.jitter(spread, env));
+        let delay = || spread.map_or(Duration::ZERO, |spread| self.group().jitter(spread, env));
         let due = *lead.max_ages_at.get_or_insert_with(|| env.now + delay());
         if env.now < due {
             return lead.tick_by(due);
@@ -77,7 +78,12 @@ impl Replica {
             out.list_queue.remove(&place);
             out.spent.list_bytes += bytes_of(list);
         }
-        self.propose_commands(lead, [Command::set_max_ages(list)], self.wall_bounds(env), env);
+        self.propose_commands(
+            lead,
+            [Command::set_max_ages(list)],
+            WallBounds::of(self.group(), env),
+            env,
+        );
         (lead.max_ages_at, lead.queued_since) = (None, None);
         lead.max_ages_index = self.consensus.entries().last();
     }

@@ -11,6 +11,7 @@ use flotilla_types::{
 
 use super::replication::fast_path::Sent;
 use super::serve::requests::MAX_UNAPPLIED;
+use super::time::WallBounds;
 use super::{Event, Outcome, Replica, Step};
 use crate::format::frame::{LiveHeader, SnapshotHeader};
 use crate::format::log_only::LogOnly;
@@ -142,7 +143,7 @@ fn a_vote_is_acknowledged_only_as_far_as_the_candidate_must_hold_our_log() {
         );
         (0..=5).map(LogIndex).find(|&index| {
             let (body, mut expected) = (Body::Appended { index, commit: commit.index }, Vec::new());
-            voter.message(from, body).encode(ShardId(0), None, &mut expected);
+            voter.group().message(from, body).encode(ShardId(0), None, &mut expected);
             out.messages
                 .get(&far)
                 .is_some_and(|routes| routes.iter().any(|it| it.ends_with(&expected)))
@@ -213,7 +214,7 @@ fn an_old_request_for_a_vote_is_not_acknowledged_because_another_was_just_grante
         hear(&mut voter, old, term, Ballot::Election);
         let mut expected = Vec::new();
         let body = Body::Appended { index: last.index, commit: last.index };
-        voter.message(old, body).encode(ShardId(0), None, &mut expected);
+        voter.group().message(old, body).encode(ShardId(0), None, &mut expected);
         out.messages.get(&far).is_some_and(|routes| routes.iter().any(|it| it.ends_with(&expected)))
     };
     assert_eq!([Term(2), Term(5)].map(is_acknowledged), [false, true]);
@@ -229,7 +230,7 @@ fn unconfirmed_replica_answers(question: Body, answer: Body) -> bool {
     let message = Message { from, to, term: Term::FIRST, body: question };
     it.handle(Event::Message(message, Channel::Live), env, out);
     let mut expected = Vec::new();
-    it.message(from, answer).encode(ShardId(0), None, &mut expected);
+    it.group().message(from, answer).encode(ShardId(0), None, &mut expected);
     out.messages.get(&from.node).is_some_and(|routes| routes.contains(&expected))
 }
 
@@ -307,7 +308,7 @@ fn apply_all(leader: &mut Replica, env: &Env) {
 
 /// Returns the shard's time after it, in milliseconds.
 fn tick(leader: &mut Replica, env: &Env) -> u64 {
-    let wall = leader.wall_bounds(env);
+    let wall = WallBounds::of(leader.group(), env);
     leader.as_leader(|it, lead| it.propose_commands(lead, [Command::tick()], wall, env));
     apply_all(leader, env);
     leader.state.time().0
@@ -377,7 +378,7 @@ fn a_shard_that_is_being_restored_is_not_said_to_go_by_the_latest_ages() {
     let (env, mut leader) =
         (&env_at(0, &host, &map), leader_of(three_voters(), &host.supervisor.env()));
     let is_behind_after = |command| {
-        let (wall, mut report) = (leader.wall_bounds(env), Report::default());
+        let (wall, mut report) = (WallBounds::of(leader.group(), env), Report::default());
         leader.as_leader(|it, lead| it.propose_commands(lead, [command], wall, env));
         apply_all(&mut leader, env);
         leader.add_to_report(env, &mut report);
@@ -395,7 +396,8 @@ fn a_rescued_replica_takes_the_rules_of_the_recovery_before_any_time_passes() {
     let (host, mut map, out) = (empty_host(), map_with_long_ages(), &mut Outbox::default());
     let (mut survivor, env) =
         (leader_of(three_voters(), &host.supervisor.env()), &host.supervisor.env());
-    let (list, wall) = (Command::set_max_ages(map.max_ages()), survivor.wall_bounds(env));
+    let (list, wall) =
+        (Command::set_max_ages(map.max_ages()), WallBounds::of(survivor.group(), env));
     survivor.as_leader(|it, lead| it.propose_commands(lead, [list], wall, env));
     apply_all(&mut survivor, env);
 

@@ -5,6 +5,7 @@
 //! dead node's groups spread over all its neighbours. Pre-votes keep a replica that is merely out
 //! of touch from disturbing a healthy leader.
 
+pub mod policy;
 pub mod rejoin;
 pub mod transfer;
 
@@ -16,12 +17,17 @@ use self::transfer::has_stayed;
 use super::Replica;
 use crate::format::message::{Ballot, Body, Message};
 use crate::format::record::Vote;
+use crate::replica::election::policy::{
+    ballot_end, can_elect_without, can_elect_without_newcomer, has_slow_disk, is_vote_needed,
+    may_yet_ask, may_yet_vote, rank, reason_to_replace, wins_tie_with,
+};
+use crate::replica::group::Group;
 use crate::replica::raft::Standing;
 use crate::replica::raft::entries::EntryId;
 use crate::replica::raft::membership::{Member, ReplicaId};
 use crate::replica::raft::numbers::Term;
+use crate::replica::replication::altered::would_lead_in_vain;
 use crate::supervisor::balance::Reason;
-use crate::supervisor::peers::{Peer, Progress};
 use crate::worker::env::Env;
 use crate::worker::outbox::Outbox;
 
@@ -95,7 +101,7 @@ impl Replica {
         if self.is_quarantined() {
             return self.as_candidate(|this, election| {
                 election.campaign_at = None;
-                this.ask_if_removed(&mut election.ask_if_removed_at, env, out);
+                ask_if_removed(this.group(), &mut election.ask_if_removed_at, env, out);
             });
         }
         if let Some(review) = env.review {
@@ -112,7 +118,7 @@ impl Replica {
             return self.become_follower();
         }
         self.as_candidate(|this, election| {
-            this.ask_if_removed(&mut election.ask_if_removed_at, env, out);
+            ask_if_removed(this.group(), &mut election.ask_if_removed_at, env, out);
             this.campaign_when_due(election, env);
         });
         self.track_leadership(env, out);
@@ -132,12 +138,6 @@ impl Replica {
             && self.role.election().is_some_and(knows_of_none)
     }
 
-    /// By then clients have left that node, and would only come straight back if they were sent there.
-    pub(super) fn is_leader_overdue(&self, env: &Env) -> bool {
-        let silence = |it: ReplicaId| env.peers.silence(it.node, env.heartbeat.awake);
-        self.consensus.leader().is_some_and(|it| silence(it) >= env.config.suspect_after / 2)
-    }
-
     /// A copy of what a candidate has asked, since that or its answer may have been lost.
     fn vote_request(&self) -> Option<Body> {
         let is_handed = self.role.election()?.handed_term == self.consensus.term();
@@ -153,7 +153,7 @@ impl Replica {
     /// Forgets a leader that is down, or that makes no progress where the others could.
     fn give_up_on_leader(&mut self, env: &Env) {
         let Some(leader) = self.consensus.leader().filter(|&it| it != self.id) else { return };
-        let Some(reason) = self.reason_to_replace(leader, env) else { return };
+        let Some(reason) = reason_to_replace(self.group(), leader, env) else { return };
         self.consensus.forget_leader();
         let is_quiet = env.peers.is_quiet(leader.node);
         self.as_candidate(|this, election| {
@@ -182,45 +182,16 @@ impl Replica {
         });
     }
 
-    fn reason_to_replace(&self, leader: ReplicaId, env: &Env) -> Option<Reason> {
-        let is_quiet = |id: ReplicaId| env.peers.is_quiet(id.node);
-        match env.peers.up(leader.node).map(|peer| peer.progress) {
-            None => Some(Reason::NoLeader),
-            Some(Progress::Stalled) if self.can_elect_without(leader, env) => {
-                Some(Reason::NoProgress)
-            }
-            Some(_) if is_quiet(leader) => {
-                let has_majority =
-                    self.membership.has_quorum(|it| env.is_up(it) && !is_quiet(it.id));
-                has_majority.then_some(Reason::NoLeader)
-            }
-            Some(_) => None,
-        }
-    }
-
     /// Whether `message` is from the leader that this replica's pre-vote is to replace. It answers each
     /// request with a ping, so if that ended the pre-vote, a leader that is near could never be replaced.
     pub(super) fn is_pre_candidate_against(&self, message: &Message, env: &Env) -> bool {
         let is_too_slow = || {
             self.role.election().is_some_and(|it| it.reason == Reason::NoProgress)
-                && self.has_slow_disk(message.from, env)
+                && has_slow_disk(self.group(), message.from, env)
         };
         self.consensus.standing() == Standing::PreCandidate
             && message.term == self.consensus.term()
-            && (self.reason_to_replace(message.from, env).is_some() || is_too_slow())
-    }
-
-    /// Only beside a majority that is much quicker, or disks that are about alike would depose each other in turn.
-    fn has_slow_disk(&self, leader: ReplicaId, env: &Env) -> bool {
-        let Some(Peer { heartbeat, .. }) = env.peers.up(leader.node) else { return false };
-        let is_quick = |it: &Member| {
-            env.is_prompt(it)
-                && env.heartbeat_of(it).is_some_and(|it| !env.config.is_slow_sync(it.wait))
-        };
-        // A leader that reaches nobody else waits for this disk too, and its own may have hung.
-        let is_excused = |it: &Member| it.id == self.id && heartbeat.health.disk_stalled;
-        !env.config.is_prompt(heartbeat.wait)
-            && self.membership.has_quorum(|it| is_quick(it) || is_excused(it))
+            && (reason_to_replace(self.group(), message.from, env).is_some() || is_too_slow())
     }
 
     /// A slow leader that does not reach `candidate` takes it for dead, and so will not hand over.
@@ -228,37 +199,10 @@ impl Replica {
     fn give_up_on_slow_leader(&mut self, candidate: ReplicaId, env: &Env) {
         let is_left_out = self.membership.get(candidate).is_some_and(|it| has_stayed(it, env));
         let leader = self.consensus.leader().filter(|&it| it != candidate && is_left_out);
-        if leader.is_some_and(|it| self.has_slow_disk(it, env)) {
+        if leader.is_some_and(|it| has_slow_disk(self.group(), it, env)) {
             self.consensus.forget_leader();
             self.as_candidate(|_, election| election.reason = Reason::NoProgress);
         }
-    }
-
-    /// If all are slow, another leader would be no quicker.
-    pub(super) fn can_elect_without(&self, slow: ReplicaId, env: &Env) -> bool {
-        // One whose disk is slow still counts, if its link is prompt and the leader is slower by far.
-        let delay = env.peers.up(slow.node).map_or(Duration::ZERO, Peer::delay);
-        let is_quicker = |it: &Member| {
-            env.heartbeat_of(it).is_some_and(|heartbeat| heartbeat.wait < delay)
-                && env.peers.holding(it).is_none_or(|it| it.lag < env.config.suspect_after / 2)
-        };
-        let is_prompt = |it: &Member| match slow == self.id {
-            // Our own links say nothing of theirs.
-            true => {
-                env.heartbeat_of(it).is_some_and(|heartbeat| env.config.is_prompt(heartbeat.wait))
-            }
-            false => env.is_prompt(it) || is_quicker(it),
-        };
-        let leader = self.membership.get(slow);
-        let is_quick = |it: &Member| {
-            env.heartbeat_of(it)
-                .is_some_and(|it| !it.health.syncs_ail && !env.config.is_slow_sync(it.wait))
-        };
-        // A successor whose own disk is quick would wait for one slow disk, and not for two.
-        let would_gain = self.membership.voters().any(|it| it.id != slow && is_quick(it));
-        let is_as_bad =
-            |it: &Member| !would_gain && leader.is_some_and(|leader| env.are_alike(leader, it));
-        self.membership.has_quorum(|it| it.id != slow && is_prompt(it) && !is_as_bad(it))
     }
 
     fn campaign_when_due(&mut self, election: &mut Election, env: &Env) {
@@ -266,10 +210,15 @@ impl Replica {
         // A congested node could not serve, and each campaign would add to a log that is full.
         // A stalled one leaves the shard to the others, unless one of them has yet to take part.
         let is_stalled = env.trouble.is_some_and(Reason::is_stall) && self.asker.is_none();
-        let is_able = !(env.health.congested || is_stalled && self.can_elect_without(self.id, env));
+        let is_able =
+            !(env.health.congested || is_stalled && can_elect_without(self.group(), self.id, env));
         // The gate holds back the votes of others, but a sole voter needs none.
-        let is_able = is_able && !self.would_lead_in_vain(env);
-        if !self.may_lead() || !is_able || !self.reaches_quorum(env) || env.awaits_witnesses {
+        let is_able = is_able && !would_lead_in_vain(self.group(), env);
+        if !self.group().may_lead()
+            || !is_able
+            || !self.group().reaches_quorum(env)
+            || env.awaits_witnesses
+        {
             election.campaign_at = None;
             election.tries = 0;
             return;
@@ -277,23 +226,29 @@ impl Replica {
         if election.ballot_of.is_some_and(|it| env.peers.up(it.node).is_none()) {
             election.give_up_on_ballot(env.now);
         }
-        let due = election.campaign_at.unwrap_or_else(|| env.now + STAGGER * self.rank(env));
+        let due =
+            election.campaign_at.unwrap_or_else(|| env.now + STAGGER * rank(self.group(), env));
         election.campaign_at = Some(due);
         if due > env.now {
             return;
         }
         let is_unsent =
-            self.consensus.standing() == Standing::Candidate && !self.has_synced_vote(env);
+            self.consensus.standing() == Standing::Candidate && !self.disk.has_synced_vote(env);
         if is_unsent {
             // The voters' time begins only once they have been asked.
             election.ballot_began_at = Some(env.now);
         }
         if is_unsent
-            || election.ballot_began_at.is_some_and(|it| self.may_yet_vote(env.now - it, env))
+            || election
+                .ballot_began_at
+                .is_some_and(|it| may_yet_vote(self.group(), env.now - it, env))
         {
-            return election.await_ballot(self.ballot_end(env));
+            return election.await_ballot(ballot_end(self.group(), env));
         }
-        if election.made_way.is_some_and(|(rival, at)| self.may_yet_ask(rival, env.now - at, env)) {
+        if election
+            .made_way
+            .is_some_and(|(rival, at)| may_yet_ask(self.group(), rival, env.now - at, env))
+        {
             election.campaign_at = Some(env.now + env.config.heartbeat_interval);
             return;
         }
@@ -304,72 +259,15 @@ impl Replica {
         self.consensus.campaign();
         let first = FIRST_RETRY.max(RETRY_PER_LEADER.mul_f64(env.even_share));
         let pause = (first * (1 << election.tries.min(5))).min(LONGEST_RETRY);
-        election.campaign_at = Some(env.now + pause + self.jitter(pause / 2, env));
+        election.campaign_at = Some(env.now + pause + self.group().jitter(pause / 2, env));
         election.tries = election.tries.saturating_add(1);
-    }
-
-    /// Whether a ballot that has `lasted` so long needs a voter whose answer may still be on its way.
-    /// A vote waits for the sync under way, and then for its own. So did the request, on our disk, and
-    /// it takes a heartbeat or two to hear of either wait.
-    fn may_yet_vote(&self, lasted: Duration, env: &Env) -> bool {
-        let lag = |it: &Member| env.peers.holding(it).map_or(Duration::ZERO, |peer| peer.lag);
-        let delay = env.heartbeat.wait + 2 * env.config.heartbeat_interval;
-        let has_had_time = |it: &Member| {
-            env.heartbeat_of(it)
-                .is_some_and(|heartbeat| delay + 3 * heartbeat.wait.max(lag(it)) < lasted)
-        };
-        // One that came up later was never asked. It counts once it seems to be staying.
-        let is_newcomer = |it: &Member| {
-            let since = env.peers.holding(it).and_then(|peer| peer.up_since);
-            since.is_some_and(|since| env.now - since < lasted.min(BALLOT_TIME))
-        };
-        !self.membership.has_quorum(|it| has_had_time(it) && !is_newcomer(it))
-    }
-
-    /// Whether `rival`, which was granted our pre-vote so long ago, may still ask for the real one. That
-    /// takes a round trip, and two of its syncs. If there is a majority without it, we wait only a little.
-    fn may_yet_ask(&self, rival: ReplicaId, lasted: Duration, env: &Env) -> bool {
-        let peer = self.membership.get(rival).and_then(|it| env.peers.holding(it));
-        let is_needed = || !self.membership.has_quorum(|it| it.id != rival && env.is_up(it));
-        peer.is_some_and(|it| lasted < STAGGER + 2 * it.lag.max(it.heartbeat.wait))
-            && (lasted < 2 * env.config.disk_stall_after || is_needed())
-    }
-
-    pub(super) fn may_lead(&self) -> bool {
-        self.is_voter() && self.rejoin.is_none() && self.diverged() != Some(self.id)
-    }
-
-    /// How many voters in reach should campaign before this one.
-    fn rank(&self, env: &Env) -> u32 {
-        let Some(me) = self.membership.get(self.id) else { return 0 };
-        if self.stopped.is_some() {
-            // One that has just led in vain goes after any other that is stopped.
-            let has_stood = self.consensus.vote().candidate == Some(self.id);
-            let has_led_in_vain =
-                !self.beyond_log().is_empty() || has_stood && self.gap_filled_to().is_some();
-            return self.membership.voters().count() as u32 + 2 * u32::from(has_led_in_vain);
-        }
-        let mine = self.precedence(me, env);
-        let rivals =
-            self.membership.voters().filter(|it| env.is_up(it) && env.peers.is_lively(it.id.node));
-        rivals.filter(|voter| self.precedence(voter, env) < mine).count() as u32
-    }
-
-    /// Lowest first. A node that would rather not lead goes last but still campaigns, since its log
-    /// may be the only one that can win.
-    fn precedence(&self, member: &Member, env: &Env) -> impl Ord + use<> {
-        (self.voter(member, env).precedence(self.shard), member.id.serial)
     }
 
     pub(super) fn await_ballot(&mut self, env: &Env) {
         self.as_candidate(|this, election| {
             (election.ballot_began_at, election.ballot_of) = (Some(env.now), None);
-            election.await_ballot(this.ballot_end(env));
+            election.await_ballot(ballot_end(this.group(), env));
         });
-    }
-
-    fn ballot_end(&self, env: &Env) -> Moment {
-        env.now + BALLOT_TIME + self.jitter(BALLOT_TIME, env)
     }
 
     pub(super) fn on_vote_request(&mut self, message: Message, env: &Env, out: &mut Outbox) {
@@ -377,14 +275,14 @@ impl Replica {
         let (candidate, term) = (message.from, self.consensus.term());
         let asked_for = Vote { term: message.term, candidate: Some(candidate) };
         if self.role.leads() && ballot == Ballot::PreVote {
-            return self.ping(candidate, out);
+            return self.group().ping(candidate, out);
         }
         self.give_up_on_leader(env);
         if ballot == Ballot::PreVote {
             self.give_up_on_slow_leader(candidate, env);
             // One that is rejoining may have no other candidate whose log it can vote for.
             if self.rejoin.is_none()
-                && (self.can_elect_without_newcomer(candidate, env)
+                && (can_elect_without_newcomer(self.group(), candidate, env)
                     || self.passes_over(candidate, env))
             {
                 return;
@@ -400,7 +298,7 @@ impl Replica {
             let is_new = self.consensus.term() > term;
             let peer = env.peers.up(candidate.node);
             let is_slow = peer.is_some_and(|it| env.config.is_slow_sync(it.heartbeat.wait));
-            if is_new && last < self.consensus.last() && self.is_vote_needed(env) {
+            if is_new && last < self.consensus.last() && is_vote_needed(self.group(), env) {
                 // It has lost, and on a slow disk it would take seconds to be sure that it had.
                 self.as_candidate(|_, it| {
                     (it.ballot_began_at, it.made_way) = (None, None);
@@ -433,27 +331,6 @@ impl Replica {
         }
     }
 
-    /// Whether the others that make progress are no majority without this replica.
-    fn is_vote_needed(&self, env: &Env) -> bool {
-        let may_vote =
-            |it: &Member| env.peers.holding(it).is_some_and(|it| it.progress != Progress::Stalled);
-        !self.membership.has_quorum(may_vote)
-    }
-
-    /// A node that has only just come up may be about to go again, and would spoil each election.
-    fn can_elect_without_newcomer(&self, candidate: ReplicaId, env: &Env) -> bool {
-        let up_since = |it: &Member| env.peers.holding(it).and_then(|peer| peer.up_since);
-        let Some(newcomer) = self.membership.get(candidate).filter(|it| !has_stayed(it, env))
-        else {
-            return false;
-        };
-        let came_at = up_since(newcomer).unwrap_or(env.now);
-        let came_before =
-            |it: &Member| up_since(it).is_some_and(|since| since + BALLOT_TIME <= came_at);
-        self.consensus.leader().is_none()
-            && self.membership.has_quorum(|it| it.id == self.id || came_before(it))
-    }
-
     /// A node that ails would win back the shard that it has just lost, since its log is the longest, or
     /// would spoil its successor's election. So it gets no pre-vote until the others have had their chance.
     fn passes_over(&mut self, candidate: ReplicaId, env: &Env) -> bool {
@@ -483,25 +360,19 @@ impl Replica {
     /// Of two replicas that ask for pre-votes at once, exactly one stops, so the vote is not split.
     fn make_way_for(&mut self, candidate: ReplicaId, has_better_log: bool, env: &Env) {
         if self.consensus.standing() == Standing::PreCandidate {
-            if !has_better_log && self.stopped.is_none() && self.wins_tie_with(candidate, env) {
+            if !has_better_log
+                && self.stopped.is_none()
+                && wins_tie_with(self.group(), candidate, env)
+            {
                 return;
             }
             self.consensus.forget_leader();
         }
-        let not_before = env.now + STAGGER + self.jitter(STAGGER, env);
+        let not_before = env.now + STAGGER + self.group().jitter(STAGGER, env);
         self.as_candidate(|_, it| {
             it.campaign_at = it.campaign_at.max(Some(not_before));
             it.made_way = Some((candidate, env.now));
         });
-    }
-
-    /// Both must come to the same order, and over a slow link each takes the other to be unfit.
-    fn wins_tie_with(&self, rival: ReplicaId, env: &Env) -> bool {
-        let precedence = |id: ReplicaId| {
-            let place = env.target(self.shard).iter().position(|&node| node == id.node);
-            (place.unwrap_or(usize::MAX), id.serial)
-        };
-        precedence(self.id) < precedence(rival)
     }
 
     /// Over a long link each of two may make way for the other. One of them has then granted an earlier
@@ -511,7 +382,7 @@ impl Replica {
             && self.consensus.leader().is_none()
             && self.stopped.is_none()
             && pre_vote.term == self.consensus.term().next();
-        if is_waiting && self.wins_tie_with(pre_vote.from, env) {
+        if is_waiting && wins_tie_with(self.group(), pre_vote.from, env) {
             self.as_candidate(|this, election| {
                 if election.made_way.take_if(|(rival, _)| *rival == pre_vote.from).is_some() {
                     election.campaign_at = Some(env.now.max(election.ballot_ends_at));
@@ -576,8 +447,9 @@ impl Replica {
         // Its vote is promised to a rival, and the two would split the rest.
         let made_way = self.role.election().and_then(|it| it.made_way);
         let has_rival =
-            made_way.is_some_and(|(rival, at)| self.may_yet_ask(rival, env.now - at, env));
-        if !self.may_lead() || self.stopped.is_some() && !is_meant || is_stale || has_rival {
+            made_way.is_some_and(|(rival, at)| may_yet_ask(self.group(), rival, env.now - at, env));
+        if !self.group().may_lead() || self.stopped.is_some() && !is_meant || is_stale || has_rival
+        {
             return;
         }
         let term = self.consensus.term();
@@ -613,18 +485,18 @@ impl Replica {
             self.as_candidate(|_, it| _ = it.quiet_leader.take_if(|(leader, _)| *leader == id));
         }
     }
+}
 
-    /// A replica that was away while its group moved may know none of the present members. They
-    /// answer a removed replica with `Removed`.
-    pub(super) fn ask_if_removed(&self, next_at: &mut Option<Moment>, env: &Env, out: &mut Outbox) {
-        let target = env.target(self.shard);
-        if target.is_empty() || target.contains(&env.me.node) {
-            *next_at = None;
-        } else if next_at.is_none_or(|due| due <= env.now) {
-            *next_at = Some(env.now + ORPHAN_INTERVAL);
-            for &node in target {
-                self.tell(ReplicaId { node, serial: 0 }, Body::NotLeading, out);
-            }
+/// A replica that was away while its group moved may know none of the present members. They
+/// answer a removed replica with `Removed`.
+pub fn ask_if_removed(group: Group, next_at: &mut Option<Moment>, env: &Env, out: &mut Outbox) {
+    let target = env.target(group.shard);
+    if target.is_empty() || target.contains(&env.me.node) {
+        *next_at = None;
+    } else if next_at.is_none_or(|due| due <= env.now) {
+        *next_at = Some(env.now + ORPHAN_INTERVAL);
+        for &node in target {
+            group.tell(ReplicaId { node, serial: 0 }, Body::NotLeading, out);
         }
     }
 }

@@ -15,6 +15,7 @@ use flotilla_witness::{StrictRejoin, Voters};
 use crate::format::message::{Body, LogOnlyMessage, Message, RejoinMessage, SurveyMessage};
 use crate::format::run::EntryKind;
 use crate::replica::Replica;
+use crate::replica::group::group;
 use crate::replica::raft::entries::EntryId;
 use crate::replica::raft::membership::{Member, Membership, ReplicaId};
 use crate::replica::raft::numbers::{LogIndex, Term};
@@ -40,13 +41,13 @@ impl Rejoin {
     }
 }
 
-struct Group<'a> {
+struct Witnesses<'a> {
     membership: &'a Membership,
     me: ReplicaId,
     excuses_all: bool,
 }
 
-impl Voters<ReplicaId> for Group<'_> {
+impl Voters<ReplicaId> for Witnesses<'_> {
     fn others(&self) -> impl Iterator<Item = ReplicaId> {
         self.membership.voters().map(|voter| voter.id).filter(|&id| id != self.me)
     }
@@ -101,7 +102,7 @@ impl Replica {
     pub fn inherit_suspicion(&mut self, earlier: Option<Replica>, env: &Env) {
         match earlier.filter(|earlier| earlier.id == self.id) {
             Some(earlier) => self.rejoin = earlier.rejoin,
-            None if env.suspicion.is_some() && self.is_voter() => self.rejoin_strictly(),
+            None if env.suspicion.is_some() && self.group().is_voter() => self.rejoin_strictly(),
             None => {}
         }
     }
@@ -155,7 +156,7 @@ impl Replica {
 
     /// Whether it is a full member, in a group that is not changing.
     pub fn is_seated(&self) -> bool {
-        self.is_voter() && !self.membership.is_joint()
+        self.group().is_voter() && !self.membership.is_joint()
     }
 
     /// Whether Raft may see `message`.
@@ -189,12 +190,12 @@ impl Replica {
         }
         if rejoin.rules.is_asking() {
             let (membership, excuses_all) = (&rejoin.membership, rejoin.excuses_all);
-            let group = Group { membership, me: self.id, excuses_all };
+            let witnesses = Witnesses { membership, me: self.id, excuses_all };
             // A sole voter has nobody to ask.
-            let may_conclude = group.others().next().is_some()
+            let may_conclude = witnesses.others().next().is_some()
                 || env.map.is_some()
                     && absent_successors(self.shard, membership, env).next().is_none();
-            if may_conclude && let Some(term) = rejoin.rules.conclude(&group) {
+            if may_conclude && let Some(term) = rejoin.rules.conclude(&witnesses) {
                 self.consensus.enter_term_without_vote(Term(term));
                 rejoin.ask_at = Moment::NEVER;
                 out.notes.dropped_messages = true;
@@ -206,7 +207,7 @@ impl Replica {
             rules.forget(|peer| membership.get(peer).is_some_and(|it| env.has_lost(it)));
         }
         if rejoin.rules.is_good_enough(self.consensus.last()) {
-            self.doubt_everyone(&rejoin.membership);
+            self.doubts.doubt_everyone(group!(self), &rejoin.membership);
         } else {
             self.rejoin = Some(rejoin);
         }
@@ -234,8 +235,9 @@ impl Replica {
         let (last, commit) = (self.consensus.last(), self.consensus.commit());
         let membership = Box::new(self.committed_membership());
         self.record_changes(env, out);
-        self.record_doubts(env, out);
+        self.doubts.record(group!(self), &mut self.disk, env, out);
         let message = self
+            .group()
             .message(from, Body::Rejoin(RejoinMessage::Attest { round, last, commit, membership }));
         out.send(Route::AfterSync, self.shard, &message);
         out.notes.has_attested = true;

@@ -16,7 +16,9 @@ use crate::StopReason;
 use crate::format::log_only::Doubt;
 use crate::format::message::{Body, LogOnlyMessage};
 use crate::replica::Replica;
-use crate::replica::raft::membership::{Member, MemberRole, Membership, ReplicaId};
+use crate::replica::durability::Durability;
+use crate::replica::group::Group;
+use crate::replica::raft::membership::{Member, Membership, ReplicaId};
 use crate::replica::raft::numbers::LogIndex;
 use crate::worker::env::Env;
 use crate::worker::outbox::Outbox;
@@ -26,88 +28,132 @@ const FIRST_PAUSE: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 
 pub struct Doubts {
-    open: Vec<Doubt>,
+    open: Option<Box<Open>>,
+    /// It has already doubted its peers for any promotion up to here.
+    promoted_at: LogIndex,
+}
+
+/// It stays, though empty, until that has been recorded.
+struct Open {
+    /// At most one for each peer.
+    doubts: Vec<Doubt>,
     is_recorded: bool,
     ask_at: Moment,
     pause: Duration,
 }
 
-impl Doubts {
-    pub fn of(open: Vec<Doubt>, is_recorded: bool) -> Box<Doubts> {
-        Box::new(Doubts { open, is_recorded, ask_at: Moment(0), pause: FIRST_PAUSE })
-    }
-
-    pub fn wake_at(&self) -> Moment {
-        self.ask_at
+impl Open {
+    fn of(doubts: Vec<Doubt>, is_recorded: bool) -> Option<Box<Open>> {
+        let (ask_at, pause) = (Moment(0), FIRST_PAUSE);
+        (!doubts.is_empty()).then(|| Box::new(Open { doubts, is_recorded, ask_at, pause }))
     }
 }
 
-impl Replica {
-    pub(in crate::replica) fn doubts(&self) -> &[Doubt] {
-        self.doubts.as_ref().map_or(&[], |doubts| &doubts.open)
+impl Doubts {
+    pub fn recorded(doubts: Vec<Doubt>, promoted_at: LogIndex) -> Doubts {
+        Doubts { open: Open::of(doubts, true), promoted_at }
     }
 
-    pub(in crate::replica) fn doubt(&mut self, peer: ReplicaId, index: LogIndex) {
-        if !self.doubts().iter().any(|it| it.peer == peer && it.index >= index) {
-            let others = self.doubts().iter().copied().filter(|it| it.peer != peer);
-            self.doubts = Some(Doubts::of(others.chain([Doubt { peer, index }]).collect(), false));
+    /// For a replica whose log begins afresh, and so must record them again.
+    pub fn inherit(&mut self, earlier: &Doubts) {
+        self.open = Open::of(earlier.open().to_vec(), false);
+    }
+
+    pub fn open(&self) -> &[Doubt] {
+        self.open.as_ref().map_or(&[], |open| &open.doubts)
+    }
+
+    pub fn wake_at(&self) -> Option<Moment> {
+        self.open.as_ref().map(|open| open.ask_at)
+    }
+
+    pub fn doubt(&mut self, peer: ReplicaId, index: LogIndex) {
+        if !self.open().iter().any(|it| it.peer == peer && it.index >= index) {
+            let others = self.open().iter().copied().filter(|it| it.peer != peer);
+            self.open = Open::of(others.chain([Doubt { peer, index }]).collect(), false);
         }
     }
 
-    pub(in crate::replica) fn doubt_everyone(&mut self, membership: &Membership) {
-        let (me, commit) = (self.id, self.consensus.commit());
+    pub fn doubt_everyone(&mut self, group: Group, membership: &Membership) {
+        let (me, commit) = (group.id, group.consensus.commit());
         membership.voters().filter(|it| it.id != me).for_each(|it| self.doubt(it.id, commit));
     }
 
-    /// Call after a change of membership, with what [`Self::is_full_voter`] said before it.
-    pub(in crate::replica) fn doubt_if_promoted(&mut self, was_full_voter: bool) {
-        if self.is_full_voter() && !was_full_voter {
-            self.doubt_everyone(&self.membership.clone());
-        }
-    }
-
-    /// The same for the entry at `index`. A restart may apply that again, long after those doubts
-    /// have ended, and the peer that could end them again may be away.
-    pub(in crate::replica) fn doubt_once_if_promoted(
+    /// The entry at `index` has made this replica a full voter. A restart may apply that again, long
+    /// after those doubts have ended, and the peer that could end them again may be away.
+    pub fn on_promoted(
         &mut self,
-        was_full_voter: bool,
+        group: Group,
         index: LogIndex,
+        disk: &mut Durability,
         env: &Env,
         out: &mut Outbox,
     ) {
-        if self.is_full_voter() && !was_full_voter && index > self.promoted_at {
-            self.doubt_everyone(&self.membership.clone());
+        if index > self.promoted_at {
+            self.doubt_everyone(group, group.membership);
             // In one batch, so that neither is durable without the other.
-            self.record_doubts(env, out);
-            self.records(out).promoted(index);
-            self.note_recorded(env);
+            self.record(group, disk, env, out);
+            group.records(out).promoted(index);
+            disk.note_recorded(env);
             self.promoted_at = index;
         }
     }
 
-    pub(in crate::replica) fn is_full_voter(&self) -> bool {
-        self.membership.get(self.id).is_some_and(|me| me.role == MemberRole::Voter)
-    }
-
     /// Whether this replica may take part in a rebase with `partner`.
-    pub(in crate::replica) fn trusts_all_but(
-        &self,
-        partner: ReplicaId,
-        membership: &Membership,
-    ) -> bool {
+    pub fn trusts_all_but(&self, partner: ReplicaId, membership: &Membership) -> bool {
         let is_third = |id| id != partner && membership.get(id).is_some_and(Member::votes);
-        !self.doubts().iter().any(|doubt| is_third(doubt.peer))
+        !self.open().iter().any(|doubt| is_third(doubt.peer))
     }
 
     /// Whether, as this leader sees it, the voters of `next` hold two copies of whatever any of them
     /// may have skipped.
-    pub(in crate::replica) fn covers_doubts(&self, next: &Membership) -> bool {
-        let holds = |id, index| id == self.id || self.consensus.follower(id).matched >= index;
-        self.doubts().iter().filter(|it| next.get(it.peer).is_some_and(Member::votes)).all(
-            |doubt| next.has_quorum(|voter| voter.id != doubt.peer && holds(voter.id, doubt.index)),
-        )
+    pub fn are_covered(&self, group: Group, next: &Membership) -> bool {
+        let holds = |id, index| id == group.id || group.consensus.follower(id).matched >= index;
+        self.open().iter().filter(|it| next.get(it.peer).is_some_and(Member::votes)).all(|doubt| {
+            next.has_quorum(|voter| voter.id != doubt.peer && holds(voter.id, doubt.index))
+        })
     }
 
+    fn end(&mut self, has_ended: impl Fn(&Doubt) -> bool) {
+        if let Some(open) = &mut self.open {
+            open.is_recorded &= open.doubts.extract_if(.., |it| has_ended(it)).count() == 0;
+        }
+    }
+
+    pub fn record(&mut self, group: Group, disk: &mut Durability, env: &Env, out: &mut Outbox) {
+        let Some(open) = self.open.as_mut().filter(|it| !it.is_recorded) else { return };
+        open.is_recorded = true;
+        group.records(out).doubts(&open.doubts);
+        disk.note_recorded(env);
+    }
+
+    /// Call at the end of each visit.
+    pub fn tend(&mut self, group: Group, disk: &mut Durability, env: &Env, out: &mut Outbox) {
+        if self.open.is_none() {
+            return;
+        }
+        self.end(|doubt| group.membership.has_removed(doubt.peer));
+        self.record(group, disk, env, out);
+        self.open.take_if(|it| it.doubts.is_empty());
+        let Some(open) = &mut self.open else { return };
+        if env.review.is_some() || open.ask_at <= env.now {
+            // The return of any other brings a review.
+            let may_ask =
+                |it: &&Doubt| env.peers.up(it.peer.node).is_some() && !group.is_quarantined;
+            let asked = open.doubts.iter().filter(may_ask);
+            let count = asked
+                .map(|it| group.tell(it.peer, Body::LogOnly(LogOnlyMessage::AskIfComplete), out))
+                .count();
+            if env.review.is_some() {
+                open.pause = FIRST_PAUSE;
+            }
+            open.ask_at = if count > 0 { env.now + open.pause } else { Moment::NEVER };
+            open.pause = LONGEST_PAUSE.min(2 * open.pause);
+        }
+    }
+}
+
+impl Replica {
     pub(in crate::replica) fn tell_if_complete(
         &mut self,
         to: ReplicaId,
@@ -135,47 +181,9 @@ impl Replica {
 
     /// However late it comes: a replica never skips to an entry that it holds.
     pub(in crate::replica) fn on_complete(&mut self, from: ReplicaId, through: LogIndex) {
-        self.end_doubts(|_, doubt| doubt.peer == from && doubt.index <= through);
+        self.doubts.end(|doubt| doubt.peer == from && doubt.index <= through);
         if let Some(lead) = self.role.leader_mut() {
             lead.followers.mark_running(from);
         }
-    }
-
-    fn end_doubts(&mut self, has_ended: impl Fn(&Membership, &Doubt) -> bool) {
-        if let Some(doubts) = &mut self.doubts {
-            let ended = doubts.open.extract_if(.., |it| has_ended(&self.membership, it));
-            doubts.is_recorded &= ended.count() == 0;
-        }
-    }
-
-    pub(in crate::replica) fn record_doubts(&mut self, env: &Env, out: &mut Outbox) {
-        let Some(doubts) = self.doubts.as_mut().filter(|it| !it.is_recorded) else { return };
-        doubts.is_recorded = true;
-        self.records(out).doubts(self.doubts());
-        self.note_recorded(env);
-    }
-
-    pub(in crate::replica) fn tend_doubts(&mut self, env: &Env, out: &mut Outbox) {
-        if self.doubts.is_none() {
-            return;
-        }
-        self.end_doubts(|membership, doubt| membership.has_removed(doubt.peer));
-        self.record_doubts(env, out);
-        let Some(mut doubts) = self.doubts.take().filter(|it| !it.open.is_empty()) else { return };
-        if env.review.is_some() || doubts.ask_at <= env.now {
-            // The return of any other brings a review.
-            let may_ask =
-                |it: &&Doubt| env.peers.up(it.peer.node).is_some() && !self.is_quarantined();
-            let asked = doubts.open.iter().filter(may_ask);
-            let count = asked
-                .map(|it| self.tell(it.peer, Body::LogOnly(LogOnlyMessage::AskIfComplete), out))
-                .count();
-            if env.review.is_some() {
-                doubts.pause = FIRST_PAUSE;
-            }
-            doubts.ask_at = if count > 0 { env.now + doubts.pause } else { Moment::NEVER };
-            doubts.pause = LONGEST_PAUSE.min(2 * doubts.pause);
-        }
-        self.doubts = Some(doubts);
     }
 }

@@ -117,7 +117,7 @@ impl Replica {
     /// When to look in the engine for the entry that follows its state.
     pub(in crate::replica) fn earlier_log_at(&self) -> Option<Moment> {
         let stopped = self.stopped.as_deref().filter(|it| it.earlier.may_be_stored)?;
-        let is_free = !stopped.reading_for.contains(&self.id) && !self.removed;
+        let is_free = !stopped.reading_for.contains(&self.id) && !self.participation.is_removed();
         // Another failure would interrupt the gap that a leader sends.
         let is_needed = stopped.earlier.failed_reads == 0 || self.consensus.leader().is_none();
         self.state_awaiting_gap().filter(|_| is_free && is_needed).map(|_| stopped.earlier.read_at)

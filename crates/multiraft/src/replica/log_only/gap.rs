@@ -7,25 +7,20 @@
 //! The rules are numbered as in `docs/internals/log-only-voters.md`.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use crate::StopReason;
-use crate::catch_up::{Need, Notice};
-use crate::format::frame::Urgency;
 use crate::format::multi_append::Append;
 use crate::format::run::Run;
 use crate::replica::Replica;
+use crate::replica::group::Group;
 use crate::replica::raft::entries::EntryId;
 use crate::replica::raft::membership::{Member, ReplicaId};
 use crate::replica::raft::numbers::LogIndex;
 use crate::replica::repair::stopped::Stopped;
-use crate::replica::replication::followers::{GapFeed, Lag, StoppedFollower};
+use crate::replica::replication::followers::{GapFeed, StoppedFollower};
 use crate::replica::replication::leadership::Leadership;
 use crate::worker::env::Env;
 use crate::worker::outbox::Outbox;
-
-/// A follower that has taken nothing of what was sent for this long has missed some of it.
-const RESEND_AFTER: Duration = Duration::from_secs(5);
 
 /// The voter's side.
 #[derive(Default)]
@@ -54,18 +49,21 @@ impl Gap {
     }
 }
 
-impl Replica {
+impl Stopped {
     /// How far this voter has the log before its base, if the rest of that would make it complete.
-    pub(in crate::replica) fn gap_filled_to(&self) -> Option<EntryId> {
-        let stopped = self.stopped.as_deref().filter(|it| it.takes_gap())?;
-        let state = stopped.log_only?.state;
-        Some(if stopped.gap.unapplied.is_empty() { state } else { stopped.gap.taken })
+    pub fn gap_filled_to(&self) -> Option<EntryId> {
+        let state = self.log_only.filter(|_| self.takes_gap())?.state;
+        Some(if self.gap.unapplied.is_empty() { state } else { self.gap.taken })
     }
+}
 
+impl Replica {
     /// Rule 7. Call only for what the leader of this replica's term has sent. That one holds the
     /// base, so its entries up to there are the committed ones.
     pub(in crate::replica) fn take_into_gap(&mut self, previous: EntryId, entries: Run<&[u8]>) {
-        let Some((filled, log_only)) = self.gap_filled_to().zip(self.log_only()) else { return };
+        let Some((filled, log_only)) = self.group().gap_filled_to().zip(self.log_only()) else {
+            return;
+        };
         let Some(known) = filled.index.distance_from(previous.index) else { return };
         let lacking = log_only.base.index.distance_from(filled.index).unwrap_or(0);
         let (new, _) = entries.split_at(known as usize).1.split_at(lacking as usize);
@@ -80,7 +78,7 @@ impl Replica {
     /// Its state, if that is short of its base and it has applied all that has come.
     pub(in crate::replica) fn state_awaiting_gap(&self) -> Option<EntryId> {
         let is_idle = |it: &Stopped| it.has_gap() && it.gap.unapplied.is_empty();
-        self.gap_filled_to().filter(|_| self.stopped.as_deref().is_some_and(is_idle))
+        self.group().gap_filled_to().filter(|_| self.stopped.as_deref().is_some_and(is_idle))
     }
 
     /// For committed entries of its earlier log. Returns those that it takes.
@@ -106,7 +104,7 @@ impl Replica {
     pub(in crate::replica) fn can_apply_gap(&self, env: &Env) -> bool {
         self.stopped.as_ref().is_some_and(|it| !it.gap.unapplied.is_empty())
             && !self.fetching
-            && !self.removed
+            && !self.participation.is_removed()
             && !env.buffers_full
     }
 
@@ -143,91 +141,8 @@ impl Replica {
     }
 
     pub fn has_applied_gap(&self) -> bool {
-        self.gap_filled_to().is_some()
+        self.group().gap_filled_to().is_some()
             && self.log_only().is_some_and(|it| it.state.index >= it.base.index)
-    }
-
-    /// Whether this leader has a gap, and nobody to hand over to, and a follower that is stopped could
-    /// fill the gap if it led.
-    pub(in crate::replica) fn should_yield_for_gap(&self, lead: &Leadership, env: &Env) -> bool {
-        let Some((filled, log_only)) = self.gap_filled_to().zip(self.log_only()) else {
-            return false;
-        };
-        let stopped = |member: &Member| lead.followers.stopped(member.id);
-        let may_take_over = |it: &Member| {
-            env.is_up(it)
-                && !self.is_discarded(it)
-                && stopped(it).is_none_or(StoppedFollower::is_backlogged)
-                && !self.beyond_log().contains(&it.id.node)
-        };
-        let could_fill = |it: &Member| {
-            stopped(it).is_some_and(|it| it.logged_from <= filled.index.next())
-                && self.is_sound(it, env)
-                && self.consensus.follower(it.id).matched == self.consensus.last().index
-        };
-        let voters = || self.others().filter(|it| it.votes());
-        filled.index < log_only.base.index
-            && voters().any(could_fill)
-            && !voters().any(may_take_over)
-    }
-
-    /// Whether `follower` needs no snapshot, since it has all that it skipped, or this WAL has the rest.
-    pub(in crate::replica) fn can_fill_gap(&self, lead: &Leadership, follower: ReplicaId) -> bool {
-        let Some(stopped) = lead.followers.stopped(follower) else { return false };
-        let Some(filled) = stopped.gap_filled_to else { return false };
-        let sent = lead.followers.gap_feed(follower).map_or(filled, |it| it.sent.index);
-        let entries = self.consensus.entries();
-        filled >= stopped.applied || entries.locate(sent.next()).and(entries.id_at(sent)).is_some()
-    }
-
-    /// Starts, restarts or ends the feed of a gap. Returns whether that takes the place of a snapshot.
-    pub(in crate::replica) fn tend_gap_feed(
-        &mut self,
-        lead: &mut Leadership,
-        id: ReplicaId,
-        env: &Env,
-        out: &mut Outbox,
-    ) -> bool {
-        let (stopped, now) = (lead.followers.stopped(id), env.heartbeat.awake);
-        let lacks = stopped.and_then(|it| Some((it.gap_filled_to?, it.applied)));
-        let lacks = lacks.filter(|(filled, base)| filled < base);
-        if let Some(feed) = lead.followers.gap_feed(id) {
-            let going_on = lacks.filter(|_| self.can_fill_gap(lead, id));
-            match going_on.and_then(|(filled, base)| feed.after_report(filled, base, now)) {
-                Some(feed) if feed.awaited_since.is_none_or(|since| now < since + RESEND_AFTER) => {
-                    lead.followers.set_gap_feed(id, feed)
-                }
-                _ => self.end_refill(lead, id, out),
-            }
-        }
-        // A snapshot that is on its way is left to arrive.
-        if lead.followers.refill(id).is_some() || !self.can_fill_gap(lead, id) {
-            return false;
-        }
-        if let Some((filled, base)) = lacks.filter(|_| !lead.followers.needs().any(|to| to == id)) {
-            let sent = self.consensus.entries().id_at(filled).expect("the WAL goes on from it");
-            lead.followers.set_gap_feed(id, GapFeed { sent, base, filled, awaited_since: None });
-            self.renew_gap_feed(lead, id, env, out);
-        }
-        true
-    }
-
-    pub(in crate::replica) fn renew_gap_feed(
-        &self,
-        lead: &Leadership,
-        id: ReplicaId,
-        env: &Env,
-        out: &mut Outbox,
-    ) {
-        let Some(feed) = lead.followers.gap_feed(id) else { return };
-        let need = self.need(id, Lag::FromLog(feed.sent), env);
-        // A group whose leader is stopped serves nobody until then.
-        let least = if self.stopped.is_some() { Urgency::Stalled } else { Urgency::AtRisk };
-        out.notes.needs.push((
-            self.shard,
-            id,
-            Notice::Stands(Need { urgency: need.urgency.max(least), ..need }),
-        ));
     }
 
     /// As [`Self::repack`], for a follower whose gap is being filled.
@@ -243,4 +158,26 @@ impl Replica {
         self.role.leader_mut()?.followers.set_gap_feed(to, GapFeed { sent, ..feed });
         Some(self.append(to, feed.sent, entries, false))
     }
+}
+
+/// Whether this leader has a gap, and nobody to hand over to, and a follower that is stopped could
+/// fill the gap if it led.
+pub fn should_yield_for_gap(group: Group, lead: &Leadership, env: &Env) -> bool {
+    let Some((filled, log_only)) = group.gap_filled_to().zip(group.log_only()) else {
+        return false;
+    };
+    let stopped = |member: &Member| lead.followers.stopped(member.id);
+    let may_take_over = |it: &Member| {
+        env.is_up(it)
+            && !group.is_discarded(it)
+            && stopped(it).is_none_or(StoppedFollower::is_backlogged)
+            && !group.beyond_log().contains(&it.id.node)
+    };
+    let could_fill = |it: &Member| {
+        stopped(it).is_some_and(|it| it.logged_from <= filled.index.next())
+            && group.is_sound(it, env)
+            && group.consensus.follower(it.id).matched == group.consensus.last().index
+    };
+    let voters = || group.others().filter(|it| it.votes());
+    filled.index < log_only.base.index && voters().any(could_fill) && !voters().any(may_take_over)
 }

@@ -15,6 +15,8 @@ use crate::format::log_only::LogOnly;
 use crate::format::message::{Body, LogOnlyMessage, Message};
 use crate::format::run::{Entry, EntryKind, Run};
 use crate::replica::Replica;
+use crate::replica::group::Group;
+use crate::replica::log_only::doubts::Doubts;
 use crate::replica::raft::entries::EntryId;
 use crate::replica::raft::membership::{Member, Membership, ReplicaId};
 use crate::replica::raft::numbers::{LogIndex, Term};
@@ -39,7 +41,8 @@ impl Replica {
         env: &Env,
         out: &mut Outbox,
     ) {
-        let Some((follower, third)) = self.follower_to_rebase(lead, env) else {
+        let Some((follower, third)) = follower_to_rebase(self.group(), lead, &self.doubts, env)
+        else {
             lead.followers.rebase_at = None;
             return;
         };
@@ -71,7 +74,8 @@ impl Replica {
         out: &mut Outbox,
     ) {
         let is_due = |&(id, lag): &(ReplicaId, Lag)| {
-            self.is_outrun(lead, id, lag) && self.may_rebase_at_leisure(lead, id, env)
+            is_outrun(self.group(), lead, id, lag)
+                && may_rebase_at_leisure(self.group(), lead, &self.doubts, id, env)
         };
         let due: Vec<_> = lead.followers.lags().filter(is_due).collect();
         for (id, _) in due {
@@ -81,96 +85,22 @@ impl Replica {
         }
     }
 
-    /// Whether the WAL has lost what follows the last snapshot that `id` was sent.
-    fn is_outrun(&self, lead: &Leadership, id: ReplicaId, lag: Lag) -> bool {
-        let entries = self.consensus.entries();
-        let is_gone = |index| index < entries.first_cached() && entries.locate(index).is_none();
-        // A new learner has no replica until its first snapshot has come.
-        let exists = self.membership.get(id).is_some_and(Member::votes)
-            || self.consensus.follower(id).matched > LogIndex::ZERO;
-        let is_too_late = matches!(lag, Lag::FromSnapshot(taken) if is_gone(taken.index.next()));
-        exists && (is_too_late || !lag.is_from_log() && lead.followers.copied(id).is_some())
-    }
-
-    /// For a follower that no write waits for.
-    fn may_rebase_at_leisure(&self, lead: &Leadership, id: ReplicaId, env: &Env) -> bool {
-        let Some(member) = self.membership.get(id) else { return false };
-        let mut others = self.others().filter(|it| it.votes() && it.id != id);
-        has_room(member, env)
-            && self.has_steady_voters()
-            && match member.votes() {
-                true => {
-                    self.membership.other_two_voters(self.id).is_some()
-                        && others.all(|it| self.is_complete(lead, it, env))
-                        && self.trusts_all_but(id, &self.membership)
-                }
-                // Rule 8. No earlier leader's promotion of it can commit any more.
-                false => self.consensus.entries().applied_id().term == lead.term,
-            }
-    }
-
-    /// Rule 4. Whether this leader has a state, and the voters are not changing or about to.
-    fn has_steady_voters(&self) -> bool {
-        let entries = self.consensus.entries();
-        // A learner more or less leaves the voters as they are.
-        let changes_voters = |entry: Entry| {
-            entry.kind == EntryKind::Membership
-                && !Membership::from_entry(entry.data).voters().eq(self.membership.voters())
-        };
-        let mut unapplied = entries.from(entries.applied().next()).iter();
-        self.stopped.is_none() && !self.membership.is_joint() && !unapplied.any(changes_voters)
-    }
-
     fn send_rebase(&mut self, to: ReplicaId, env: &Env, out: &mut Outbox) {
         let base = self.consensus.entries().applied_id();
         // Rule 3.
-        self.doubt(to, base.index);
+        self.doubts.doubt(to, base.index);
         let membership = Box::new(self.membership.clone());
         self.tell_synced(to, Body::LogOnly(LogOnlyMessage::Rebase { base, membership }), env, out);
         // The first entries go with it, so that one sync of the follower's serves both.
         let waiting = self.consensus.entries().from(base.index.next());
         if (1..=env.config.chunk_bytes()).contains(&waiting.byte_len()) {
-            self.tell_synced(to, self.append_after(base, waiting.iter().collect()), env, out);
+            self.tell_synced(
+                to,
+                self.group().append_after(base, waiting.iter().collect()),
+                env,
+                out,
+            );
         }
-    }
-
-    /// The follower whose catch-up the group is waiting for, if the rules allow it to be rebased.
-    /// With it, the third voter.
-    fn follower_to_rebase(&self, lead: &Leadership, env: &Env) -> Option<(Member, Member)> {
-        let is_sound = |member: &Member| self.is_sound(member, env);
-        let is_backlogged = |id| lead.followers.stopped(id).is_some_and(|it| it.is_backlogged());
-        let any_trails =
-            lead.followers.needs().next().is_some() || self.others().any(|it| is_backlogged(it.id));
-        if !any_trails || self.membership.has_quorum(is_sound) {
-            return None;
-        }
-        let entries = self.consensus.entries();
-        let [a, b] =
-            self.membership.other_two_voters(self.id).filter(|_| self.has_steady_voters())?;
-        let may_rebase = |&(id, third): &(ReplicaId, ReplicaId)| {
-            let matched = self.consensus.follower(id).matched;
-            let is_awaited = match is_backlogged(id) {
-                true => matched < entries.applied(),
-                false => {
-                    lead.followers.needs().any(|to| to == id)
-                        && matched.next() < entries.first_cached()
-                }
-            };
-            // Or what is acknowledged from now on could be used only with this leader's disk.
-            let has_copy = |it: &Member| !env.has_lost(it) && !self.is_discarded(it);
-            // A backlog is no damage. But of two followers that have one, writers wait for the quicker.
-            let is_intact = |it: &Member| match is_backlogged(it.id) {
-                true => !is_backlogged(id) || !env.is_up(it),
-                false => lead.followers.stopped(it.id).is_none(),
-            };
-            is_awaited
-                && self.membership.get(id).is_some_and(|it| has_room(it, env))
-                && self.membership.get(third).is_some_and(|it| has_copy(it) && is_intact(it))
-                && self.trusts_all_but(id, &self.membership)
-        };
-        let members = |(id, third)| Some((*self.membership.get(id)?, *self.membership.get(third)?));
-        let pairs = [(a, b), (b, a)].into_iter().filter(may_rebase).filter_map(members);
-        pairs.min_by_key(|(follower, third)| shares_overload(follower, third, env))
     }
 
     pub(in crate::replica) fn on_rebase(&mut self, message: Message, env: &Env, out: &mut Outbox) {
@@ -198,7 +128,7 @@ impl Replica {
             && membership.get(self.id) == self.membership.get(self.id);
         lacks_base
             && is_steady
-            && self.trusts_all_but(leader, membership)
+            && self.doubts.trusts_all_but(leader, membership)
             // Rule 5. It may have held the base, and been one of the two copies.
             && self.rejoin.is_none()
             && self.stop_reason() != Some(StopReason::Malformed)
@@ -260,4 +190,93 @@ fn shares_overload(follower: &Member, third: &Member, env: &Env) -> bool {
             && !third.health.congested;
         is_stalled || (heartbeat.health.congested && !third.health.disk_stalled)
     })
+}
+
+/// Whether the WAL has lost what follows the last snapshot that `id` was sent.
+fn is_outrun(group: Group, lead: &Leadership, id: ReplicaId, lag: Lag) -> bool {
+    let entries = group.consensus.entries();
+    let is_gone = |index| index < entries.first_cached() && entries.locate(index).is_none();
+    // A new learner has no replica until its first snapshot has come.
+    let exists = group.membership.get(id).is_some_and(Member::votes)
+        || group.consensus.follower(id).matched > LogIndex::ZERO;
+    let is_too_late = matches!(lag, Lag::FromSnapshot(taken) if is_gone(taken.index.next()));
+    exists && (is_too_late || !lag.is_from_log() && lead.followers.copied(id).is_some())
+}
+
+/// For a follower that no write waits for.
+fn may_rebase_at_leisure(
+    group: Group,
+    lead: &Leadership,
+    doubts: &Doubts,
+    id: ReplicaId,
+    env: &Env,
+) -> bool {
+    let Some(member) = group.membership.get(id) else { return false };
+    let mut others = group.others().filter(|it| it.votes() && it.id != id);
+    has_room(member, env)
+        && has_steady_voters(group)
+        && match member.votes() {
+            true => {
+                group.membership.other_two_voters(group.id).is_some()
+                    && others.all(|it| lead.followers.is_complete(group, it, env))
+                    && doubts.trusts_all_but(id, group.membership)
+            }
+            // Rule 8. No earlier leader's promotion of it can commit any more.
+            false => group.consensus.entries().applied_id().term == lead.term,
+        }
+}
+
+/// Rule 4. Whether this leader has a state, and the voters are not changing or about to.
+fn has_steady_voters(group: Group) -> bool {
+    let entries = group.consensus.entries();
+    // A learner more or less leaves the voters as they are.
+    let changes_voters = |entry: Entry| {
+        entry.kind == EntryKind::Membership
+            && !Membership::from_entry(entry.data).voters().eq(group.membership.voters())
+    };
+    let mut unapplied = entries.from(entries.applied().next()).iter();
+    group.stopped.is_none() && !group.membership.is_joint() && !unapplied.any(changes_voters)
+}
+
+/// The follower whose catch-up the group is waiting for, if the rules allow it to be rebased.
+/// With it, the third voter.
+fn follower_to_rebase(
+    group: Group,
+    lead: &Leadership,
+    doubts: &Doubts,
+    env: &Env,
+) -> Option<(Member, Member)> {
+    let is_sound = |member: &Member| group.is_sound(member, env);
+    let is_backlogged = |id| lead.followers.stopped(id).is_some_and(|it| it.is_backlogged());
+    let any_trails =
+        lead.followers.needs().next().is_some() || group.others().any(|it| is_backlogged(it.id));
+    if !any_trails || group.membership.has_quorum(is_sound) {
+        return None;
+    }
+    let entries = group.consensus.entries();
+    let [a, b] =
+        group.membership.other_two_voters(group.id).filter(|_| has_steady_voters(group))?;
+    let may_rebase = |&(id, third): &(ReplicaId, ReplicaId)| {
+        let matched = group.consensus.follower(id).matched;
+        let is_awaited = match is_backlogged(id) {
+            true => matched < entries.applied(),
+            false => {
+                lead.followers.needs().any(|to| to == id) && matched.next() < entries.first_cached()
+            }
+        };
+        // Or what is acknowledged from now on could be used only with this leader's disk.
+        let has_copy = |it: &Member| !env.has_lost(it) && !group.is_discarded(it);
+        // A backlog is no damage. But of two followers that have one, writers wait for the quicker.
+        let is_intact = |it: &Member| match is_backlogged(it.id) {
+            true => !is_backlogged(id) || !env.is_up(it),
+            false => lead.followers.stopped(it.id).is_none(),
+        };
+        is_awaited
+            && group.membership.get(id).is_some_and(|it| has_room(it, env))
+            && group.membership.get(third).is_some_and(|it| has_copy(it) && is_intact(it))
+            && doubts.trusts_all_but(id, group.membership)
+    };
+    let members = |(id, third)| Some((*group.membership.get(id)?, *group.membership.get(third)?));
+    let pairs = [(a, b), (b, a)].into_iter().filter(may_rebase).filter_map(members);
+    pairs.min_by_key(|(follower, third)| shares_overload(follower, third, env))
 }

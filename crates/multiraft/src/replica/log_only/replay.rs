@@ -81,7 +81,7 @@ impl Replica {
         out: &mut Outbox,
     ) {
         self.records(out).refilled(self.state.slot(), applied);
-        self.note_recorded(env);
+        self.disk.note_recorded(env);
         let stopped = self.stopped.as_mut().expect("it is log-only");
         stopped.log_only = stopped.log_only.map(|it| it.refilled(applied));
         if stopped.reason == StopReason::Behind {
@@ -117,7 +117,7 @@ impl Replica {
             true => !stopped.reading_for.contains(&self.id),
             false => stored < stopped.obeyed || replayed == stored,
         };
-        let is_free = !self.fetching && !self.removed && !env.buffers_full;
+        let is_free = !self.fetching && !self.participation.is_removed() && !env.buffers_full;
         (can_go_on && is_free).then_some(stopped.replay.read_at)
     }
 

@@ -98,7 +98,7 @@ impl Replica {
             && let Some(held) = self.consensus.entries().id_at(follower.commit)
         {
             // Its acknowledgement was lost, and the tail may have nothing after that.
-            self.tell(to, self.append_after(held, Run::default()), out);
+            self.tell(to, self.group().append_after(held, Run::default()), out);
         }
         self.consensus.pause(to);
         self.read_tail(to, base.index.max(follower.matched).max(follower.commit), env, out);
@@ -171,7 +171,7 @@ impl Replica {
         let Some((previous, entries)) = found else { return };
         if self.role.leads() {
             self.forget_beyond_log(to);
-            self.tell(to, self.append_after(previous, entries), out);
+            self.tell(to, self.group().append_after(previous, entries), out);
         } else {
             // Only a borrower takes them.
             self.tell_lent(to, previous, entries, out);

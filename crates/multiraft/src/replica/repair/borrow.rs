@@ -65,7 +65,7 @@ impl Replica {
 
     pub(in crate::replica) fn loan_report(&self, synced: BatchNo) -> Option<LoanReport> {
         let loan = self.loan.as_ref()?;
-        let is_over = loan.is_over && self.is_synced_by(synced);
+        let is_over = loan.is_over && self.disk.is_synced_by(synced);
         Some(LoanReport { lender: loan.lender.node, is_over })
     }
 
@@ -77,7 +77,7 @@ impl Replica {
         }
         if loan.ask_at <= env.now {
             let is_ready = self.consensus.entries().applied() == self.consensus.commit()
-                && self.has_synced_all(env)
+                && self.disk.has_synced_all(env)
                 && !env.health.congested;
             loan.ask_at = env.now + if is_ready { ASK_AGAIN_AFTER } else { PAUSE };
             if is_ready {

@@ -2,7 +2,6 @@
 
 pub mod borrow;
 mod quarantine;
-mod refill;
 pub mod reread;
 pub mod rescue;
 pub mod scrub;
@@ -12,6 +11,7 @@ use super::Replica;
 use super::raft::membership::ReplicaId;
 use super::raft::numbers::Term;
 use crate::ReplicaOrder;
+use crate::replica::group::group;
 use crate::worker::env::Env;
 use crate::worker::outbox::Outbox;
 
@@ -20,7 +20,9 @@ impl Replica {
         match order {
             ReplicaOrder::Rescue(high_water) => self.rescue(high_water, env, out),
             ReplicaOrder::Excuse => self.excuse_silent_peers(),
-            ReplicaOrder::CatchUp { round } => self.ask_where_logs_end(round, out),
+            ReplicaOrder::CatchUp { round } => {
+                self.barrier.ask_where_logs_end(group!(self), round, out)
+            }
             ReplicaOrder::Fence => self.fence(env, out),
             ReplicaOrder::Borrow { node, serial, planned_in } => {
                 self.borrow_from(ReplicaId { node, serial }, Term(planned_in), env, out)

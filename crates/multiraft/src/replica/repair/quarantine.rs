@@ -19,6 +19,7 @@
 use flotilla_types::Incarnation;
 
 use crate::format::message::{Body, Message, RejoinMessage, ScrubMessage, SurveyMessage};
+use crate::replica::group::group;
 use crate::replica::{Replica, answer_absent};
 use crate::supervisor::balance::Reason;
 use crate::worker::env::Env;
@@ -27,12 +28,11 @@ use crate::worker::outbox::Outbox;
 impl Replica {
     /// Call after recovery, and whenever the membership changes.
     pub fn check_incarnation(&mut self, incarnation: Incarnation) {
-        self.quarantined =
-            self.membership.get(self.id).is_none_or(|me| me.incarnation != incarnation);
+        self.participation.check_incarnation(self.membership.get(self.id), incarnation);
     }
 
     pub fn is_quarantined(&self) -> bool {
-        self.quarantined || self.fenced
+        self.participation.is_quarantined()
     }
 
     pub(in crate::replica) fn on_message_in_quarantine(
@@ -43,13 +43,15 @@ impl Replica {
     ) {
         if message.body == Body::Removed {
             let awaits_snapshot = env.target(self.shard).contains(&env.me.node);
-            self.removed |= message.to == self.id && !awaits_snapshot;
+            if message.to == self.id && !awaits_snapshot {
+                self.participation.remove();
+            }
         } else if let Body::Survey(SurveyMessage::Status(status)) = message.body {
             out.notes.statuses.push((self.shard, message.from, *status));
         } else {
             // The rescue never came, or was undone by a restore. So its group must replace it.
             let is_led = matches!(message.body, Body::Append { .. } | Body::Ping { .. });
-            if is_led && message.to == self.id && !self.quarantined {
+            if is_led && message.to == self.id && !self.participation.is_left_over() {
                 self.tell(
                     message.from,
                     Body::Scrub(ScrubMessage::Diverged { replica: self.id }),
@@ -73,23 +75,16 @@ impl Replica {
             return;
         }
         if message.body == Body::Removed {
-            self.removed = true;
+            self.participation.remove();
         } else {
             self.fence(env, out);
         }
     }
 
     pub(in crate::replica) fn fence(&mut self, env: &Env, out: &mut Outbox) {
-        self.set_fenced(true, env, out);
+        self.participation.set_fenced(group!(self), true, &mut self.disk, env, out);
         self.rejoin = None;
         self.step_down(Reason::Removed, env, out);
-    }
-
-    pub(in crate::replica) fn set_fenced(&mut self, fenced: bool, env: &Env, out: &mut Outbox) {
-        if std::mem::replace(&mut self.fenced, fenced) != fenced {
-            self.records(out).fenced(fenced);
-            self.note_recorded(env);
-        }
     }
 
     /// `message` is from a replica that the group has removed. It keeps its copy until the group is

@@ -93,7 +93,7 @@ impl Replica {
             && !(stopped.has_gap() && stopped.is_tail_damaged);
         (is_damaged || stopped.gap.has_met_a_failed_read())
             && stopped.refill_promised_in < self.consensus.term()
-            && self.diverged() != Some(self.id)
+            && self.group().diverged != Some(self.id)
     }
 
     /// `step` is `None` if the read failed.

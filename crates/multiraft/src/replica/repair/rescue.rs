@@ -17,9 +17,11 @@ use flotilla_types::ShardId;
 use crate::HighWater;
 use crate::format::run::EntryKind;
 use crate::replica::Replica;
+use crate::replica::group::group;
 use crate::replica::raft::membership::{Membership, ReplicaId};
 use crate::replica::raft::numbers::Term;
 use crate::replica::replication::leadership::Leadership;
+use crate::replica::time::WallBounds;
 use crate::worker::env::Env;
 use crate::worker::outbox::Outbox;
 
@@ -66,8 +68,8 @@ impl Replica {
         self.rejoin = None;
         self.loan = None;
         // Even if it had diverged, its state is the shard's from now on.
-        self.scrub = None;
-        self.set_fenced(false, env, out);
+        self.scrub = Default::default();
+        self.participation.set_fenced(group!(self), false, &mut self.disk, env, out);
         self.track_leadership(env, out);
     }
 
@@ -80,7 +82,7 @@ impl Replica {
         if lead.epoch.max(self.state.epoch()) < env.epoch() {
             lead.epoch = env.epoch();
             let start = Command::start_epoch(env.epoch_start());
-            self.propose_commands(lead, [start], self.wall_bounds(env), env);
+            self.propose_commands(lead, [start], WallBounds::of(self.group(), env), env);
         }
     }
 

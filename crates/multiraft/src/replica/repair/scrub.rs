@@ -7,14 +7,16 @@
 
 use std::time::Duration;
 
-use flotilla_shard::{EngineError, SnapshotReader};
-use flotilla_types::Moment;
+use flotilla_shard::{EngineError, Shard, SnapshotReader};
+use flotilla_types::{Moment, ShardId};
 
 use crate::Job;
 use crate::format::message::{Body, ScrubMessage};
 use crate::replica::Replica;
-use crate::replica::raft::membership::{Member, ReplicaId};
+use crate::replica::group::{Group, group};
+use crate::replica::raft::membership::{Membership, ReplicaId};
 use crate::replica::raft::numbers::LogIndex;
+use crate::replica::replication::reconfigure::is_placed;
 use crate::supervisor::balance::Reason;
 use crate::worker::env::Env;
 use crate::worker::outbox::Outbox;
@@ -22,7 +24,11 @@ use crate::worker::outbox::Outbox;
 /// Together, at most 8 MiB a second.
 const STEP_INTERVAL: Duration = Duration::from_millis(125);
 
-pub struct Scrub {
+/// At most one round at a time.
+#[derive(Default)]
+pub struct Scrub(Option<Box<Round>>);
+
+struct Round {
     index: LogIndex,
     leader: ReplicaId,
     stage: Stage,
@@ -58,17 +64,141 @@ impl Digested {
     }
 }
 
-impl Scrub {
-    pub fn wake_at(&self) -> Moment {
+impl Round {
+    fn wake_at(&self) -> Moment {
         if let Stage::Resting(_, until) = self.stage { until } else { Moment::NEVER }
+    }
+}
+
+impl Scrub {
+    #[inline]
+    pub fn is_idle(&self) -> bool {
+        self.0.is_none()
+    }
+
+    pub fn wake_at(&self) -> Option<Moment> {
+        self.0.as_deref().map(Round::wake_at)
+    }
+
+    #[inline]
+    pub fn diverged(&self, membership: &Membership) -> Option<ReplicaId> {
+        self.0.as_ref()?.diverged.filter(|&id| membership.get(id).is_some())
+    }
+
+    /// Returns whether it could.
+    pub fn begin(&mut self, group: Group, leader: ReplicaId, index: LogIndex) -> bool {
+        let is_busy = |it: &Round| matches!(it.stage, Stage::Resting(..) | Stage::Reading);
+        let is_free = !self.0.as_deref().is_some_and(is_busy) && group.log_only().is_none();
+        if is_free {
+            let diverged = group.diverged;
+            let round =
+                Round { index, leader, stage: Stage::Applying, digests: Vec::new(), diverged };
+            self.0 = Some(Box::new(round));
+        }
+        is_free
+    }
+
+    /// Call whenever an entry has been applied.
+    #[inline]
+    pub fn capture(&mut self, applied: LogIndex, state: &mut Shard, env: &Env) {
+        if let Some(round) = &mut self.0
+            && round.index == applied
+            && matches!(round.stage, Stage::Applying)
+        {
+            round.stage = Stage::Resting(Box::new(state.snapshot(env.view)), env.now);
+        }
+    }
+
+    pub fn go_on(&mut self, shard: ShardId, env: &Env, out: &mut Outbox) {
+        if let Some(round) = self.0.as_mut().filter(|round| round.wake_at() <= env.now)
+            && let Stage::Resting(reader, _) = std::mem::replace(&mut round.stage, Stage::Reading)
+        {
+            out.notes.jobs.push(Job::digest(shard, round.index, reader));
+        }
+    }
+
+    /// Returns a replica that has been found to differ.
+    pub fn on_digested(
+        &mut self,
+        group: Group,
+        index: LogIndex,
+        step: Digested,
+        env: &Env,
+        out: &mut Outbox,
+    ) -> Option<ReplicaId> {
+        let is_ours =
+            |it: &&mut Box<Round>| it.index == index && matches!(it.stage, Stage::Reading);
+        let round = self.0.as_mut().filter(is_ours)?;
+        let digest = match step {
+            Digested::Partly(reader) => {
+                round.stage = Stage::Resting(reader, env.now + STEP_INTERVAL);
+                return None;
+            }
+            Digested::Withdrawn => {
+                round.stage = Stage::Finished;
+                self.end();
+                return None;
+            }
+            Digested::Wholly(digest) => digest,
+        };
+        round.stage = Stage::Finished;
+        let leader = round.leader;
+        if leader == group.id {
+            return self.on_digest(group, leader, index, digest, out);
+        }
+        group.tell(leader, Body::Scrub(ScrubMessage::Digest { index, digest }), out);
+        self.end();
+        None
+    }
+
+    /// Returns a replica that has been found to differ.
+    pub fn on_digest(
+        &mut self,
+        group: Group,
+        from: ReplicaId,
+        index: LogIndex,
+        digest: u128,
+        out: &mut Outbox,
+    ) -> Option<ReplicaId> {
+        let round = self.0.as_mut().filter(|round| round.index == index)?;
+        round.digests.retain(|(id, _)| *id != from);
+        round.digests.push((from, digest));
+        if round.digests.len() < group.membership.members.len() {
+            return None;
+        }
+        let digests = std::mem::take(&mut round.digests);
+        self.end();
+        out.counters.scrubs += 1;
+        let is_alone = |digest| digests.iter().filter(|it| it.1 == digest).count() == 1;
+        let odd: Vec<_> = digests.iter().filter(|it| is_alone(it.1)).map(|it| it.0).collect();
+        out.counters.scrub_mismatches += u64::from(digests.len() > 1 && !odd.is_empty());
+        // With no two alike, nobody can say which is right.
+        if let [replica] = odd[..]
+            && digests.len() >= 3
+        {
+            group.others().for_each(|member| {
+                group.tell(member.id, Body::Scrub(ScrubMessage::Diverged { replica }), out)
+            });
+            return Some(replica);
+        }
+        None
+    }
+
+    /// One that has found a replica to differ stays, as the only record of that.
+    pub fn end(&mut self) {
+        self.0.take_if(|round| round.diverged.is_none());
     }
 }
 
 impl Replica {
     pub(in crate::replica) fn begin_scrub(&mut self, env: &Env, out: &mut Outbox) {
         if let Some(lead) = self.role.leader()
-            && self.is_placed(env)
-            && self.membership.members.iter().all(|it| self.is_complete(lead, it, env))
+            && is_placed(self.group(), env)
+            && self
+                .membership
+                .members
+                .iter()
+                .all(|it| lead.followers.is_complete(self.group(), it, env))
         {
             let index = self.consensus.last().index;
             self.others().for_each(|member| {
@@ -78,99 +208,29 @@ impl Replica {
         }
     }
 
-    pub(in crate::replica) fn on_scrub(&mut self, leader: ReplicaId, index: LogIndex, env: &Env) {
-        let is_busy = |it: &Scrub| matches!(it.stage, Stage::Resting(..) | Stage::Reading);
-        if !self.scrub.as_deref().is_some_and(is_busy) && self.log_only().is_none() {
-            let diverged = self.diverged();
-            let scrub =
-                Scrub { index, leader, stage: Stage::Applying, digests: Vec::new(), diverged };
-            self.scrub = Some(Box::new(scrub));
-            self.capture_for_scrub(env);
+    fn on_scrub(&mut self, leader: ReplicaId, index: LogIndex, env: &Env) {
+        if self.scrub.begin(group!(self), leader, index) {
+            self.scrub.capture(self.consensus.entries().applied(), &mut self.state, env);
         }
     }
 
-    /// Call whenever an entry has been applied.
-    pub(in crate::replica) fn capture_for_scrub(&mut self, env: &Env) {
-        if let Some(scrub) = &mut self.scrub
-            && scrub.index == self.consensus.entries().applied()
-            && matches!(scrub.stage, Stage::Applying)
-        {
-            scrub.stage = Stage::Resting(Box::new(self.state.snapshot(env.view)), env.now);
-        }
-    }
-
-    pub(in crate::replica) fn continue_scrub(&mut self, env: &Env, out: &mut Outbox) {
-        if let Some(scrub) = self.scrub.as_mut().filter(|scrub| scrub.wake_at() <= env.now)
-            && let Stage::Resting(reader, _) = std::mem::replace(&mut scrub.stage, Stage::Reading)
-        {
-            out.notes.jobs.push(Job::digest(self.shard, scrub.index, reader));
-        }
-    }
-
-    pub(in crate::replica) fn on_digested(
-        &mut self,
-        index: LogIndex,
-        step: Digested,
-        env: &Env,
-        out: &mut Outbox,
-    ) {
-        let is_ours =
-            |it: &&mut Box<Scrub>| it.index == index && matches!(it.stage, Stage::Reading);
-        let Some(scrub) = self.scrub.as_mut().filter(is_ours) else { return };
-        let digest = match step {
-            Digested::Partly(reader) => {
-                scrub.stage = Stage::Resting(reader, env.now + STEP_INTERVAL);
-                return;
-            }
-            Digested::Withdrawn => {
-                scrub.stage = Stage::Finished;
-                return self.end_scrub();
-            }
-            Digested::Wholly(digest) => digest,
-        };
-        scrub.stage = Stage::Finished;
-        let leader = scrub.leader;
-        if leader == self.id {
-            return self.on_digest(leader, index, digest, env, out);
-        }
-        self.tell(leader, Body::Scrub(ScrubMessage::Digest { index, digest }), out);
-        self.end_scrub();
-    }
-
-    pub(in crate::replica) fn on_digest(
+    pub(in crate::replica) fn on_scrub_message(
         &mut self,
         from: ReplicaId,
-        index: LogIndex,
-        digest: u128,
+        message: ScrubMessage,
         env: &Env,
         out: &mut Outbox,
     ) {
-        let Some(scrub) = self.scrub.as_mut().filter(|scrub| scrub.index == index) else { return };
-        scrub.digests.retain(|(id, _)| *id != from);
-        scrub.digests.push((from, digest));
-        if scrub.digests.len() < self.membership.members.len() {
-            return;
+        match message {
+            ScrubMessage::Scrub { index } => self.on_scrub(from, index, env),
+            ScrubMessage::Digest { index, digest } => {
+                let odd = self.scrub.on_digest(group!(self), from, index, digest, out);
+                odd.into_iter().for_each(|replica| self.on_diverged(replica, env, out));
+            }
+            ScrubMessage::Diverged { replica } => self.on_diverged(replica, env, out),
+            ScrubMessage::AskIfReadable => self.on_ask_if_readable(from, env),
+            ScrubMessage::Readable => out.notes.readable_elsewhere.push(self.shard),
         }
-        let digests = std::mem::take(&mut scrub.digests);
-        self.end_scrub();
-        out.counters.scrubs += 1;
-        let is_alone = |digest| digests.iter().filter(|it| it.1 == digest).count() == 1;
-        let odd: Vec<_> = digests.iter().filter(|it| is_alone(it.1)).map(|it| it.0).collect();
-        out.counters.scrub_mismatches += u64::from(digests.len() > 1 && !odd.is_empty());
-        // With no two alike, nobody can say which is right.
-        if let [replica] = odd[..]
-            && digests.len() >= 3
-        {
-            self.others().for_each(|member| {
-                self.tell(member.id, Body::Scrub(ScrubMessage::Diverged { replica }), out)
-            });
-            self.on_diverged(replica, env, out);
-        }
-    }
-
-    /// One that has found a replica to differ stays, as the only record of that.
-    pub(in crate::replica) fn end_scrub(&mut self) {
-        self.scrub.take_if(|scrub| scrub.diverged.is_none());
     }
 
     pub(in crate::replica) fn on_diverged(
@@ -180,7 +240,7 @@ impl Replica {
         out: &mut Outbox,
     ) {
         let (leader, stage, diverged) = (self.id, Stage::Finished, Some(replica));
-        self.scrub = Some(Box::new(Scrub {
+        self.scrub.0 = Some(Box::new(Round {
             index: LogIndex::ZERO,
             leader,
             stage,
@@ -189,19 +249,9 @@ impl Replica {
         }));
         match self.role.leader_mut() {
             Some(_) if replica == self.id => self.step_down(Reason::Diverged, env, out),
-            Some(lead) => lead.misplaced = true,
+            Some(lead) => lead.reconfiguration.reconsider(),
             None => {}
         }
         self.track_leadership(env, out);
-    }
-
-    pub(in crate::replica) fn diverged(&self) -> Option<ReplicaId> {
-        self.scrub.as_ref()?.diverged.filter(|&id| self.membership.get(id).is_some())
-    }
-
-    /// Whether `member` must be replaced although its node is wanted. A node holds one replica of
-    /// a shard, so the membership itself shows this once the successor has been added.
-    pub(in crate::replica) fn is_discarded(&self, member: &Member) -> bool {
-        self.diverged() == Some(member.id) || self.membership.has_successor(member)
     }
 }

@@ -14,9 +14,10 @@ use flotilla_types::{BatchNo, NodeId};
 
 use crate::StopReason;
 use crate::format::log_only::LogOnly;
-use crate::format::message::Body;
+use crate::format::message::{Body, Message};
 use crate::format::run::EntryKind;
 use crate::replica::Replica;
+use crate::replica::group::Group;
 use crate::replica::log_only::earlier_log::EarlierLog;
 use crate::replica::log_only::gap::Gap;
 use crate::replica::log_only::replay::Replay;
@@ -77,6 +78,10 @@ impl Stopped {
         }
     }
 
+    pub fn beyond_log_in(&self, term: Term) -> Vec<NodeId> {
+        self.beyond_log.iter().filter(|it| it.0 == term).map(|&(_, node)| node).collect()
+    }
+
     /// Whether its tail begins beyond its state.
     pub fn has_gap(&self) -> bool {
         self.log_only.is_some_and(LogOnly::has_gap)
@@ -124,7 +129,9 @@ impl Replica {
     /// A replica that may be its group's only usable one serves until it needs the damaged keys.
     pub(in crate::replica) fn stop_if_refillable(&mut self, env: &Env, out: &mut Outbox) {
         let has_donor = match self.role.leader() {
-            Some(lead) => self.others().any(|it| it.votes() && self.is_complete(lead, it, env)),
+            Some(lead) => self
+                .others()
+                .any(|it| it.votes() && lead.followers.is_complete(self.group(), it, env)),
             None => self.consensus.leader().is_some(),
         };
         if has_donor {
@@ -138,7 +145,19 @@ impl Replica {
         let mut stopped = Stopped::new(log_only.reason, self.membership.clone(), applied);
         stopped.log_only = Some(log_only);
         self.stopped = Some(stopped);
-        self.end_scrub();
+        self.scrub.end();
+    }
+
+    /// Only a leader that has the state may make a damaged replica log-only. So the last copy of a
+    /// shard never is, and after a restart it runs again as far as it can.
+    pub(in crate::replica) fn on_refill(&mut self, message: &Message, env: &Env, out: &mut Outbox) {
+        if self.consensus.follows(message.from, message.term) {
+            self.become_log_only_if_damaged();
+            self.stopped.iter_mut().for_each(|it| it.refill_promised_in = message.term);
+            self.abandon_damaged_tail(out);
+            self.tell_if_complete(message.from, env, out);
+            self.tell_stopped(message.from, env, out);
+        }
     }
 
     /// It skips nothing. This becomes durable with the first checkpoint that stores any of its tail.
@@ -147,7 +166,7 @@ impl Replica {
         if let Some(stopped) = self.stopped.as_mut().filter(|it| it.reason == StopReason::Damaged) {
             stopped.is_full = false;
             stopped.log_only.get_or_insert(LogOnly::new(stopped.reason, base, self.state.slot()));
-            self.end_scrub();
+            self.scrub.end();
         }
     }
 
@@ -192,7 +211,7 @@ impl Replica {
             entries.zip(first.onwards()).filter(|(it, _)| it.kind == EntryKind::Membership);
         let changes = changes.map(|(entry, index)| (Membership::from_entry(entry.data), index));
         for (next, index) in changes.collect::<Vec<_>>() {
-            if !self.removed {
+            if !self.participation.is_removed() {
                 self.adopt(next, index, env, out);
             }
         }
@@ -220,7 +239,7 @@ impl Replica {
         };
         let applied = log_only.map_or(self.consensus.entries().applied(), |it| it.base.index);
         let is_log_only = log_only.is_some();
-        let gap_filled_to = self.gap_filled_to().map(|it| it.index);
+        let gap_filled_to = self.group().gap_filled_to().map(|it| it.index);
         let logged_from = self.consensus.entries().first_logged();
         let body =
             Body::Stopped { reason, applied, is_full, is_log_only, gap_filled_to, logged_from };
@@ -246,43 +265,22 @@ impl Replica {
             stopped.beyond_log.retain(|&(_, node)| node != follower.node);
         }
     }
+}
 
-    pub(in crate::replica) fn beyond_log(&self) -> Vec<NodeId> {
-        let noted = self.stopped.iter().flat_map(|stopped| &stopped.beyond_log);
-        noted.filter(|(term, _)| *term == self.consensus.term()).map(|&(_, node)| node).collect()
-    }
-
-    /// Whether a log-only follower may have what this stopped leader cannot send. Each that takes over
-    /// has an earlier base than the last, so that ends.
-    pub(in crate::replica) fn should_yield_to_longer_tail(
-        &self,
-        lead: &Leadership,
-        env: &Env,
-    ) -> bool {
-        let own_base = self.log_only().map_or(LogIndex::MAX, |it| it.base.index);
-        let has_longer_tail = |member: &Member| {
-            let stopped = lead.followers.stopped(member.id);
-            stopped.is_some_and(|it| it.is_log_only && it.applied < own_base)
-                && member.votes()
-                && self.is_sound(member, env)
-        };
-        // One that it can make complete will have a snapshot to send.
-        !self.beyond_log().is_empty()
-            && self.others().any(has_longer_tail)
-            && !self.others().any(|it| self.is_sound(it, env) && self.can_fill_gap(lead, it.id))
-    }
-
-    /// Whether, as its leader sees it, `member` keeps up and has a state that it could serve.
-    pub(in crate::replica) fn is_complete(
-        &self,
-        lead: &Leadership,
-        member: &Member,
-        env: &Env,
-    ) -> bool {
-        let is_stopped = match member.id == self.id {
-            true => self.stopped.is_some(),
-            false => lead.followers.stopped(member.id).is_some(),
-        };
-        !is_stopped && self.is_sound(member, env)
-    }
+/// Whether a log-only follower may have what this stopped leader cannot send. Each that takes over
+/// has an earlier base than the last, so that ends.
+pub fn should_yield_to_longer_tail(group: Group, lead: &Leadership, env: &Env) -> bool {
+    let own_base = group.log_only().map_or(LogIndex::MAX, |it| it.base.index);
+    let has_longer_tail = |member: &Member| {
+        let stopped = lead.followers.stopped(member.id);
+        stopped.is_some_and(|it| it.is_log_only && it.applied < own_base)
+            && member.votes()
+            && group.is_sound(member, env)
+    };
+    // One that it can make complete will have a snapshot to send.
+    !group.beyond_log().is_empty()
+        && group.others().any(has_longer_tail)
+        && !group
+            .others()
+            .any(|it| group.is_sound(it, env) && lead.followers.can_fill_gap(group, it.id))
 }

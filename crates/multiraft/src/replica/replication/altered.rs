@@ -9,6 +9,7 @@ use flotilla_shard::View;
 use super::followers::Lag;
 use crate::format::message::{Body, Message};
 use crate::replica::Replica;
+use crate::replica::group::Group;
 use crate::supervisor::balance::Reason;
 use crate::worker::env::Env;
 use crate::worker::outbox::Outbox;
@@ -54,13 +55,6 @@ impl Replica {
         });
     }
 
-    /// Its log may be the longest, and would win each election, though no follower can take it.
-    pub(in crate::replica) fn would_lead_in_vain(&self, env: &Env) -> bool {
-        let entries = self.consensus.entries();
-        !entries.from(entries.applied().next()).is_intact()
-            && self.membership.has_quorum(|it| it.id != self.id && env.is_up(it))
-    }
-
     pub fn flip_in_memory(&mut self, memory: Memory, text: &[u8], view: &dyn View) -> bool {
         match memory {
             Memory::Entries => self.consensus.flip_in_entries(text),
@@ -70,4 +64,11 @@ impl Replica {
             }
         }
     }
+}
+
+/// Its log may be the longest, and would win each election, though no follower can take it.
+pub fn would_lead_in_vain(group: Group, env: &Env) -> bool {
+    let entries = group.consensus.entries();
+    !entries.from(entries.applied().next()).is_intact()
+        && group.membership.has_quorum(|it| it.id != group.id && env.is_up(it))
 }

@@ -9,10 +9,13 @@ use smallvec::SmallVec;
 use crate::format::message::{Body, Message};
 use crate::format::multi_append::{Address, Append, Recipient, SharedAppend};
 use crate::format::run::Run;
+use crate::replica::group::group;
 use crate::replica::raft::Standing;
 use crate::replica::raft::entries::EntryId;
 use crate::replica::raft::membership::ReplicaId;
 use crate::replica::raft::numbers::{LogIndex, Term};
+use crate::replica::replication::followers::streaming::may_send_entries;
+use crate::replica::serve::conditions::Conditions;
 use crate::replica::{Event, Replica};
 use crate::worker::env::Env;
 use crate::worker::outbox::Outbox;
@@ -96,7 +99,7 @@ impl Replica {
     ) -> Outcome {
         let is_clear = self.waiting.is_empty() && self.is_all_recorded();
         let voters = self.fast_path_voters().filter(|_| is_clear);
-        let (conditions, previous) = (self.conditions(env), self.consensus.last());
+        let (conditions, previous) = (Conditions::of(self.group(), env), self.consensus.last());
         let (mut outcome, mut stamp) = (Outcome::Done, None);
         for request in writes {
             if self.take_retry(&request, env, out) {
@@ -113,7 +116,8 @@ impl Replica {
             });
             let Some(command) = admitted.flatten() else { continue };
             out.counters.fast_writes += 1;
-            let next = self.next_stamp(stamp, &command, conditions.wall, env);
+            let next =
+                self.uncounted.next_stamp(group!(self), stamp, &command, conditions.wall, env);
             self.consensus.append_command(&command.stamp(next), &mut out.spare_entries);
             stamp = Some(next);
             // A follower logs a whole append at once, and that must fit a small log too.
@@ -155,7 +159,7 @@ impl Replica {
             // Rule 2.
             let has_all_before = follower.streaming && follower.next == previous.index.next();
             if has_all_before
-                && self.may_send_entries(follower.id, env)
+                && may_send_entries(self.group(), follower.id, env)
                 && let Err(place) =
                     recipients.binary_search_by_key(&follower.id.node, |it| it.id.node)
             {
@@ -277,7 +281,7 @@ impl Replica {
         }
         if let Some((voters, lead)) = voters.zip(self.role.leader()) {
             self.consensus.commit_by_majority(voters);
-            self.replicated = self.replicated_index(lead, env);
+            self.replicated = lead.followers.replicated_index(self.group(), env);
         }
         self.apply_commands(env, out);
         self.evict(env, out);
@@ -303,7 +307,7 @@ impl Replica {
         !self.can_apply(env)
             && self.waiting.is_empty()
             && self.role.leader().is_none_or(|lead| lead.reads.is_empty())
-            && self.scrub.is_none()
+            && self.scrub.is_idle()
             && (self.stopped.is_none() || self.pass_over_commands())
             && self.rejoin.is_none()
     }

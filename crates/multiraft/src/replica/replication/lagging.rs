@@ -11,20 +11,17 @@ use flotilla_shard::{SnapshotReader, View};
 
 use super::followers::{Lag, LagStatus};
 use super::leadership::Leadership;
-use crate::catch_up::{Need, Notice, Source};
-use crate::format::frame::{SnapshotHeader, Urgency};
-use crate::format::message::{Body, Message};
+use crate::catch_up::Notice;
+use crate::format::frame::SnapshotHeader;
+use crate::format::message::Message;
 use crate::format::multi_append::Append;
 use crate::format::run::Run;
 use crate::replica::Replica;
 use crate::replica::raft::entries::EntryId;
-use crate::replica::raft::membership::{Member, ReplicaId};
+use crate::replica::raft::membership::ReplicaId;
 use crate::replica::raft::numbers::LogIndex;
 use crate::worker::env::Env;
 use crate::worker::outbox::Outbox;
-
-/// Only for estimating the time left.
-const TYPICAL_ENTRY_BYTES: u64 = 200;
 
 impl Replica {
     /// Starts or ends the follower's catch-up, as its position calls for.
@@ -70,7 +67,7 @@ impl Replica {
             }
             // So far this is only a guess at where our logs part.
             Some(guess) => {
-                self.tell(id, self.append_after(guess, Run::default()), out);
+                self.tell(id, self.group().append_after(guess, Run::default()), out);
                 self.consensus.pause(id);
             }
         }
@@ -92,21 +89,13 @@ impl Replica {
         }
         // A refill that has begun goes on, or a large one might never end. Nor can the log wait for it.
         if lead.followers.refill(id).flatten().is_none() {
-            self.end_refill(lead, id, out);
+            lead.followers.end_refill(self.group(), id, out);
         } else if !lag.is_from_log() {
             return self.consensus.pause(id);
         }
         self.consensus.suspend(id);
         lead.followers.set_lag(id, lag);
-        self.renew_lag(lead, id, lag, env, out);
-    }
-
-    fn renew_lag(&self, lead: &Leadership, id: ReplicaId, lag: Lag, env: &Env, out: &mut Outbox) {
-        let mut need = self.need(id, lag, env);
-        if lead.followers.refill(id).is_some() {
-            need.urgency = need.urgency.max(Urgency::AtRisk);
-        }
-        out.notes.needs.push((self.shard, id, Notice::Stands(need)));
+        lead.followers.renew_lag(self.group(), id, lag, env, out);
     }
 
     pub(in crate::replica) fn end_lag(
@@ -122,77 +111,13 @@ impl Replica {
         }
     }
 
-    pub(in crate::replica) fn need(&self, id: ReplicaId, lag: Lag, env: &Env) -> Need {
-        let is_sound = |member: &_| self.is_sound(member, env);
-        // No write waits for a learner.
-        let votes = self.membership.get(id).is_some_and(Member::votes);
-        let urgency = if votes && !self.membership.has_quorum(is_sound) {
-            Urgency::Stalled
-        } else if !self.membership.voters().all(is_sound) {
-            Urgency::AtRisk
-        } else {
-            Urgency::Spare
-        };
-        let entries = self.consensus.entries();
-        let (source, first) = match lag {
-            Lag::FromLog(sent) | Lag::NearHead(sent) => {
-                let batch = entries.locate(sent.index.next()).unwrap_or_default();
-                (Source::Log { index: sent.index.next(), batch }, sent.index)
-            }
-            Lag::AwaitsSnapshot | Lag::FromSnapshot(_) => {
-                (Source::Snapshot(self.state.slot()), LogIndex::ZERO)
-            }
-        };
-        let missing = entries.last().distance_from(first).unwrap_or(0);
-        Need { source, urgency, bytes: missing * TYPICAL_ENTRY_BYTES }
-    }
-
-    /// Once writes wait for a catch-up, or no longer do, its need must not wait for a tick to say so.
-    pub(in crate::replica) fn revise_urgency(
-        &self,
-        lead: &mut Leadership,
-        env: &Env,
-        out: &mut Outbox,
-    ) {
-        let are_awaited = lead.followers.needs().next().is_some()
-            && !self.membership.has_quorum(|it| self.is_sound(it, env));
-        if std::mem::replace(&mut lead.followers.are_awaited, are_awaited) != are_awaited {
-            lead.followers.lags().for_each(|(id, lag)| self.renew_lag(lead, id, lag, env, out));
-            self.renew_refills(lead, env, out);
-        }
-    }
-
-    pub(in crate::replica) fn append_after(&self, previous: EntryId, entries: Run) -> Body {
-        let (commit, replicated) = (self.consensus.commit(), self.replicated);
-        Body::Append { previous, commit, replicated, entries }
-    }
-
-    /// Refreshes each need, and asks again for an acknowledgement that may have been lost. Returns
-    /// whether any follower lags.
-    pub(in crate::replica) fn nudge_lagging(
-        &self,
-        lead: &Leadership,
-        env: &Env,
-        out: &mut Outbox,
-    ) -> bool {
-        for (id, lag) in lead.followers.lags() {
-            self.renew_lag(lead, id, lag, env, out);
-            // The answer is a visit, which brings the next tick forward, so ask only with cause.
-            let matched = self.consensus.follower(id).matched;
-            if let Some(sent) = lag.sent().filter(|sent| matched < sent.index) {
-                self.tell(id, self.append_after(sent, Run::default()), out);
-            }
-        }
-        lead.followers.lags().len() > 0
-    }
-
     pub(in crate::replica) fn on_absent(&mut self, message: &Message, env: &Env, out: &mut Outbox) {
         let id = message.from;
         self.stop_following(id);
         let is_reachable = self
             .membership
             .get(id)
-            .is_some_and(|member| env.is_up(member) && !self.is_discarded(member));
+            .is_some_and(|member| env.is_up(member) && !self.group().is_discarded(member));
         self.as_leader(|this, lead| {
             // A replica that has acknowledged something and is now gone must not be made again.
             if is_reachable
@@ -267,7 +192,7 @@ impl Replica {
             // Or the same scan would be tried again.
             self.consensus.forget_marks_through(feed.sent.index.next());
         }
-        self.end_refill(lead, to, out);
+        lead.followers.end_refill(self.group(), to, out);
         if lead.followers.is_lagging(to) {
             self.end_lag(lead, to, out);
             if log_gone {

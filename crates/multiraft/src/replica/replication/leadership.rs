@@ -8,11 +8,12 @@ use std::time::Duration;
 use flotilla_types::{Epoch, Error, Moment, ShardId};
 
 use super::followers::Followers;
+use super::reconfigure::Reconfiguration;
 use crate::catch_up::{Kind, Notice};
 use crate::format::message::Body;
 use crate::replica::Replica;
-use crate::replica::election::transfer::Transfer;
-use crate::replica::raft::membership::ReplicaId;
+use crate::replica::election::ask_if_removed;
+use crate::replica::election::transfer::{Succession, Transfer, choose_leader, may_transfer_later};
 use crate::replica::raft::numbers::{LogIndex, Term};
 use crate::replica::serve::proposals::Proposals;
 use crate::replica::serve::read_budget::ReadBudget;
@@ -48,19 +49,8 @@ pub struct Leadership {
     pub was_handed: bool,
     /// The last visit may have had to leave some reads unanswered.
     pub has_ready_reads: bool,
-    /// A transfer that failed is not tried again before this.
-    pub next_transfer_at: Moment,
-    /// Whom that transfer was to.
-    pub failed_successor: Option<ReplicaId>,
-    /// When it first read for an entry. Those that it inherits may have had to commit first.
-    pub first_fetch_at: Option<Moment>,
-    /// The members may differ from what the map asks for.
-    pub misplaced: bool,
-    /// The group has grown, and a crash could undo that until this entry is committed. It is out of reach
-    /// until it has been proposed.
-    pub growth_index: LogIndex,
-    /// An empty entry, proposed once a learner was no longer wanted, that shows who else has a state.
-    pub roll_call: Option<LogIndex>,
+    pub succession: Succession,
+    pub reconfiguration: Reconfiguration,
     /// What it proposes from now on is of this epoch, or a later one.
     pub epoch: Epoch,
     /// Where it last proposed maximum ages.
@@ -71,8 +61,6 @@ pub struct Leadership {
     load: u64,
     ticked_at: Moment,
     ask_if_removed_at: Option<Moment>,
-    /// The commit index at a tick, and when that was. It stays until that much is applied.
-    pub to_apply: (LogIndex, Moment),
 }
 
 impl Leadership {
@@ -90,12 +78,8 @@ impl Leadership {
             has_ready_reads: false,
             followers: Followers::default(),
             transfer: None,
-            next_transfer_at: now,
-            failed_successor: None,
-            first_fetch_at: None,
-            misplaced: true,
-            growth_index: LogIndex::ZERO,
-            roll_call: None,
+            succession: Succession::new(now),
+            reconfiguration: Reconfiguration::default(),
             epoch: Epoch(0),
             max_ages_index: LogIndex::ZERO,
             max_ages_at: None,
@@ -106,7 +90,6 @@ impl Leadership {
             ticked_at: now,
             tick_at: Moment::NEVER,
             ask_if_removed_at: None,
-            to_apply: (LogIndex::ZERO, now),
         }
     }
 
@@ -169,7 +152,7 @@ impl Replica {
     pub(in crate::replica) fn keep_quorum(&mut self, env: &Env, out: &mut Outbox) {
         let Some(lead) = self.role.leader() else { return };
         let is_due = env.review.is_some() || lead.tick_at <= env.now;
-        if is_due && (!self.reaches_quorum(env) || self.unconfirmed(env).is_some()) {
+        if is_due && (!self.group().reaches_quorum(env) || self.unconfirmed(env).is_some()) {
             self.step_down(Reason::NoQuorum, env, out);
         }
     }
@@ -185,9 +168,9 @@ impl Replica {
             self.resync_followers(lead, review, env, out);
             self.count_time_for_returners(lead, review, env);
             // Spread out, so that leadership returns to a node in several batches.
-            let soon = env.now + self.jitter(TICK, env);
+            let soon = env.now + self.group().jitter(TICK, env);
             lead.tick_spread_by(soon, env);
-            lead.misplaced = true;
+            lead.reconfiguration.reconsider();
         }
         let is_tick = lead.tick_at <= env.now;
         if is_tick {
@@ -197,8 +180,9 @@ impl Replica {
         }
         self.tend_followers(lead, env, out);
         self.serve_reads(lead, env, out);
-        out.notes.is_held_up |= self.fetching && self.is_held_up_by_reads(lead, env);
-        if let Some(reason) = self.choose_leader(lead, is_tick, env) {
+        out.notes.is_held_up |=
+            self.fetching && lead.succession.is_held_up_by_reads(self.group(), env);
+        if let Some(reason) = choose_leader(self.group(), lead, is_tick, env) {
             return Some(reason);
         }
         self.continue_transfer(lead, env, out);
@@ -218,22 +202,23 @@ impl Replica {
         lead.load = std::mem::take(&mut lead.requests) * 1000 / (elapsed.as_millis() as u64).max(1);
         let was_busy = std::mem::take(&mut lead.proposed);
         lead.tick_at = Moment::NEVER;
-        if lead.to_apply.0 <= self.consensus.entries().applied() {
-            lead.to_apply = (self.consensus.commit(), env.now);
-        }
+        lead.succession.on_tick(self.group(), env);
 
-        self.ask_if_removed(&mut lead.ask_if_removed_at, env, out);
+        ask_if_removed(self.group(), &mut lead.ask_if_removed_at, env, out);
         self.rebase_the_outrun(lead, env, out);
         // Thousands of shards lag together, and a review brings their ticks forward if need be.
-        if self.nudge_lagging(lead, env, out) | self.renew_refills(lead, env, out) | was_busy {
+        if lead.followers.nudge_lagging(self.group(), env, out)
+            | lead.followers.renew_refills(self.group(), env, out)
+            | was_busy
+        {
             lead.tick_by(env.now + env.routine_tick);
         }
         let unfinished = [
             self.expire_requests(lead, env, out),
-            self.settle_followers(lead, was_busy, env, out),
-            self.may_transfer_later(env),
+            lead.followers.settle(self.group(), was_busy, env, out),
+            may_transfer_later(self.group(), env),
             // A learner that is being fed will be heard from.
-            lead.misplaced && lead.followers.lags().len() == 0,
+            lead.reconfiguration.is_pending() && lead.followers.lags().len() == 0,
             self.stopped.is_some(),
             self.newer_max_ages(env).is_some(),
         ];

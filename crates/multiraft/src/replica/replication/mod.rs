@@ -1,24 +1,21 @@
 //! Keeping followers in step with the leader, without heartbeats.
 
-mod altered;
+pub mod altered;
 mod backlog;
 pub mod fast_path;
 pub mod followers;
 mod lagging;
 pub mod leadership;
-mod reconfigure;
+pub mod reconfigure;
 
-use self::followers::Lag;
 use self::leadership::Leadership;
 use super::Replica;
 use crate::Channel;
 use crate::format::message::{Body, Message};
 use crate::replica::raft::Standing;
 use crate::replica::raft::entries::EntryId;
-use crate::replica::raft::membership::{Member, ReplicaId};
-use crate::replica::raft::numbers::LogIndex;
-use crate::supervisor::health::Health;
-use crate::supervisor::peers::Progress;
+use crate::replica::raft::membership::ReplicaId;
+use crate::replica::replication::followers::streaming::takes_entries;
 use crate::worker::env::{Env, Review};
 use crate::worker::outbox::Outbox;
 
@@ -147,69 +144,6 @@ impl Replica {
         }
     }
 
-    /// `to` may be a member that we have not heard of, whose answer will bring a later term.
-    pub(super) fn ping(&self, to: ReplicaId, out: &mut Outbox) {
-        // Only its log up to `matched` is known to be ours.
-        let matched =
-            self.membership.get(to).map_or(LogIndex::ZERO, |_| self.consensus.follower(to).matched);
-        let commit = self.consensus.commit().min(matched);
-        self.tell(to, Body::Ping { commit, replicated: self.replicated }, out);
-    }
-
-    /// Whether `member` is in reach and keeping up.
-    pub(super) fn is_sound(&self, member: &Member, env: &Env) -> bool {
-        let keeps_up = || member.id == self.id || self.consensus.follower(member.id).streaming;
-        env.health_of(member).is_some_and(|health| !health.disk_stalled)
-            && keeps_up()
-            && !self.is_discarded(member)
-    }
-
-    /// A full disk is left behind while the others have room. Otherwise the group accepts only
-    /// writes that free space, and those it must get.
-    fn takes_entries(&self, health: Health, env: &Env) -> bool {
-        let is_left_behind = health.disk_critical && self.has_disk_room(env);
-        !health.congested && !is_left_behind && !self.is_spared(health, env)
-    }
-
-    /// So is a slow disk that has fallen behind, or it would be congested by the time it is needed.
-    #[inline]
-    fn is_spared(&self, health: Health, env: &Env) -> bool {
-        let can_commit = |it: &Member| {
-            env.health_of(it).is_some_and(|it| !(it.keeps_room || it.congested || it.disk_critical))
-                && self.is_sound(it, env)
-                && env.peers.holding(it).is_none_or(|it| it.progress != Progress::Stalled)
-        };
-        health.keeps_room && self.membership.has_quorum(can_commit)
-    }
-
-    /// Whether [`Self::tend_followers`] would leave `id` streaming.
-    #[inline]
-    pub(super) fn may_send_entries(&self, id: ReplicaId, env: &Env) -> bool {
-        let member = self.membership.get(id).filter(|member| !self.is_discarded(member));
-        let health = member.and_then(|member| env.health_of(member));
-        health.is_some_and(|health| self.takes_entries(health, env))
-    }
-
-    /// How far every follower in touch has the committed log.
-    #[inline]
-    pub(super) fn replicated_index(&self, lead: &Leadership, env: &Env) -> LogIndex {
-        let mut replicated = self.consensus.commit();
-        for follower in self.consensus.followers() {
-            // Entries that were kept for one that is spared would all reach it at once.
-            let is_in_touch = |member: &Member| {
-                env.health_of(member).is_some_and(|it| !self.is_spared(it, env))
-                    && !self.is_discarded(member)
-            };
-            if follower.matched < replicated
-                && self.membership.get(follower.id).is_some_and(is_in_touch)
-                && lead.followers.lag(follower.id).is_none_or(Lag::is_ending)
-            {
-                replicated = follower.matched;
-            }
-        }
-        replicated
-    }
-
     /// Decides how each follower is fed: as entries are proposed, by catch-up, or not at all.
     pub(super) fn tend_followers(&mut self, lead: &mut Leadership, env: &Env, out: &mut Outbox) {
         for i in 0..self.membership.members.len() {
@@ -217,27 +151,30 @@ impl Replica {
             if member.id == self.id {
                 continue;
             }
-            let Some(health) = env.health_of(&member).filter(|_| !self.is_discarded(&member))
+            let Some(health) =
+                env.health_of(&member).filter(|_| !self.group().is_discarded(&member))
             else {
                 self.end_lag(lead, member.id, out);
-                self.end_refill(lead, member.id, out);
+                lead.followers.end_refill(self.group(), member.id, out);
                 self.consensus.pause(member.id);
                 continue;
             };
             if lead.followers.stopped(member.id).is_some_and(|it| it.is_full) {
                 self.end_lag(lead, member.id, out);
                 self.consensus.pause(member.id);
-            } else if lead.followers.is_lagging(member.id) || self.takes_entries(health, env) {
+            } else if lead.followers.is_lagging(member.id)
+                || takes_entries(self.group(), health, env)
+            {
                 self.feed(lead, member.id, env, out);
             } else {
                 self.consensus.pause(member.id);
             }
-            self.tend_refill(lead, member.id, env, out);
+            lead.followers.tend_refill(self.group(), member.id, env, out);
             // The fast path leaves out a follower that has not been sent all before.
             self.consensus.send_unsent(member.id);
         }
-        self.replicated = self.replicated_index(lead, env);
-        self.revise_urgency(lead, env, out);
+        self.replicated = lead.followers.replicated_index(self.group(), env);
+        lead.followers.revise_urgency(self.group(), env, out);
         self.rebase_if_stalled(lead, env, out);
     }
 
@@ -260,39 +197,11 @@ impl Replica {
             let is_idle = !self.consensus.follower(member.id).streaming
                 && !lead.followers.is_lagging(member.id);
             if may_have_missed || is_idle {
-                self.ping(member.id, out);
+                self.group().ping(member.id, out);
             }
             if let Some(round) = open_round.filter(|_| may_have_missed) {
                 self.tell(member.id, Body::ReadIndex { round }, out);
             }
         }
-    }
-
-    /// Tells followers of the last commit once no further entry is going to, and restarts any that
-    /// are stuck. Returns whether one still has something to learn.
-    pub(super) fn settle_followers(
-        &self,
-        lead: &Leadership,
-        was_busy: bool,
-        env: &Env,
-        out: &mut Outbox,
-    ) -> bool {
-        let (last, commit) = (self.consensus.last().index, self.consensus.commit());
-        let mut unsettled = false;
-        for member in self.others().filter(|member| !lead.followers.is_lagging(member.id)) {
-            let follower = self.consensus.follower(member.id);
-            let listens = env.health_of(member).is_some_and(|it| self.takes_entries(it, env))
-                && lead
-                    .followers
-                    .stopped(member.id)
-                    .is_none_or(|it| !it.is_full || it.is_backlogged());
-            if listens && (follower.matched < last || follower.commit < commit) {
-                unsettled = true;
-                if !was_busy || follower.paused || !follower.streaming {
-                    self.ping(member.id, out);
-                }
-            }
-        }
-        unsettled
     }
 }

@@ -7,170 +7,233 @@
 use super::leadership::Leadership;
 use crate::format::run::EntryKind;
 use crate::replica::Replica;
-use crate::replica::raft::membership::{Member, MemberRole, Membership};
+use crate::replica::group::Group;
+use crate::replica::log_only::doubts::Doubts;
+use crate::replica::raft::membership::{Member, MemberRole, Membership, ReplicaId};
 use crate::replica::raft::numbers::LogIndex;
 use crate::worker::env::Env;
 
+pub struct Reconfiguration {
+    /// The members may differ from what the map asks for.
+    misplaced: bool,
+    /// The group has grown, and a crash could undo that until this entry is committed. It is out of reach
+    /// until it has been proposed.
+    growth_index: LogIndex,
+    /// An empty entry, proposed once a learner was no longer wanted, that shows who else has a state.
+    roll_call: Option<LogIndex>,
+    /// The learners that this leader has added or doubted. An earlier one may have rebased any other.
+    vetted: Vec<ReplicaId>,
+}
+
+impl Default for Reconfiguration {
+    fn default() -> Reconfiguration {
+        Reconfiguration {
+            misplaced: true,
+            growth_index: LogIndex::ZERO,
+            roll_call: None,
+            vetted: Vec::new(),
+        }
+    }
+}
+
+impl Reconfiguration {
+    pub fn is_pending(&self) -> bool {
+        self.misplaced
+    }
+
+    /// The map, or what is known of the members, has changed.
+    pub fn reconsider(&mut self) {
+        self.misplaced = true;
+    }
+
+    pub fn on_adopted(&mut self, last: &Membership, next: &Membership) {
+        // Any other joint step leaves a learner, whose removal follows.
+        if last.is_joint() && next.learners().next().is_none() {
+            self.growth_index = LogIndex::MAX;
+        }
+    }
+
+    pub fn is_growing(&self, group: Group) -> bool {
+        group.consensus.commit() < self.growth_index
+    }
+}
+
 impl Replica {
     pub(in crate::replica) fn reconfigure(&mut self, lead: &mut Leadership, env: &Env) {
-        if lead.growth_index == LogIndex::MAX {
+        if lead.reconfiguration.growth_index == LogIndex::MAX {
             // The commit index is logged only with entries. Without one more, a restart would go back to
             // the joint step, and need the old voters.
             self.consensus.propose(EntryKind::Command, &[[]]);
-            lead.growth_index = self.consensus.last().index;
+            lead.reconfiguration.growth_index = self.consensus.last().index;
         }
-        if !lead.misplaced || env.backlogged || !self.consensus.may_change_membership() {
+        if !lead.reconfiguration.misplaced
+            || env.backlogged
+            || !self.consensus.may_change_membership()
+        {
             return;
         }
-        lead.misplaced = !self.is_placed(env);
+        lead.reconfiguration.misplaced = !is_placed(self.group(), env);
         self.doubt_inherited_learners(lead, env);
-        let unwanted = self.membership.learners().find(|it| !self.is_wanted(it, env)).copied();
-        lead.roll_call.take_if(|_| unwanted.is_none());
-        if let Some(mut next) = self.next_membership(lead, env) {
-            lead.roll_call = None;
+        let unwanted =
+            self.membership.learners().find(|it| !is_wanted(self.group(), it, env)).copied();
+        lead.reconfiguration.roll_call.take_if(|_| unwanted.is_none());
+        if let Some(mut next) = next_membership(self.group(), lead, &self.doubts, env) {
+            lead.reconfiguration.roll_call = None;
             let added = next.learners().filter(|it| self.membership.get(it.id).is_none());
-            lead.followers.vetted.extend(added.map(|it| it.id));
+            lead.reconfiguration.vetted.extend(added.map(|it| it.id));
             next.map_version = next.map_version.max(env.map_version());
             self.consensus.propose(EntryKind::Membership, &[next.to_entry()]);
-        } else if lead.roll_call.is_none()
-            && unwanted.is_some_and(|it| self.may_be_needed(lead, &it, env))
+        } else if lead.reconfiguration.roll_call.is_none()
+            && unwanted.is_some_and(|it| may_be_needed(self.group(), lead, &it, env))
         {
             self.consensus.propose(EntryKind::Command, &[[]]);
-            lead.roll_call = Some(self.consensus.last().index);
+            lead.reconfiguration.roll_call = Some(self.consensus.last().index);
         }
     }
 
     /// A stopped leader with no voter to hand over to gives a vote to a learner that has a state, whatever the
     /// map says. That one leads until it has refilled the others, and the move then goes on.
     pub(in crate::replica) fn promote_last_donor(&mut self, lead: &mut Leadership, env: &Env) {
-        let has_donor = self.others().any(|it| it.votes() && self.is_complete(lead, it, env));
+        let has_donor =
+            self.others().any(|it| it.votes() && lead.followers.is_complete(self.group(), it, env));
         if has_donor || self.membership.is_joint() || !self.consensus.may_change_membership() {
             return;
         }
         self.doubt_inherited_learners(lead, env);
-        let is_ready = |it: &&Member| self.may_promote(lead, it, env);
+        let is_ready = |it: &&Member| may_promote(self.group(), lead, &self.doubts, it, env);
         let Some(donor) = self.membership.learners().find(is_ready) else { return };
         let joint = self.membership.entering_joint(Some(donor.id), None);
-        if joint.has_quorum(|member| self.is_sound(member, env)) {
+        if joint.has_quorum(|member| self.group().is_sound(member, env)) {
             self.consensus.propose(EntryKind::Membership, &[joint.to_entry()]);
         }
-    }
-
-    /// Whether the group is exactly where the map wants it.
-    pub(in crate::replica) fn is_placed(&self, env: &Env) -> bool {
-        let members = &self.membership.members;
-        members.len() == env.target(self.shard).len()
-            && members
-                .iter()
-                .all(|member| member.role == MemberRole::Voter && self.is_wanted(member, env))
-    }
-
-    /// Whether the group could move on if only this replica did not lead it.
-    pub(in crate::replica) fn is_in_the_way(&self, env: &Env) -> bool {
-        if self.membership.is_joint() {
-            // Anyone else can end the joint step, wanted or not.
-            return self.is_outgoing();
-        }
-        let me = self.membership.get(self.id);
-        self.has_current_map(env) && me.is_some_and(|me| !self.is_wanted(me, env))
-    }
-
-    fn has_current_map(&self, env: &Env) -> bool {
-        env.map.is_some_and(|map| map.version() >= self.membership.map_version)
-    }
-
-    fn is_wanted(&self, member: &Member, env: &Env) -> bool {
-        env.target(self.shard).contains(&member.id.node)
-            && !env.has_lost(member)
-            && !self.is_discarded(member)
-    }
-
-    fn next_membership(&self, lead: &Leadership, env: &Env) -> Option<Membership> {
-        let current = &self.membership;
-        if current.is_joint() {
-            return Some(current.leaving_joint())
-                .filter(|it| !self.is_outgoing() && self.covers_doubts(it));
-        }
-        // A node that has just woken has yet to read what became of its peers and of the map.
-        if !self.has_current_map(env) || env.peers.any_may_be_stale(env.now) {
-            return None;
-        }
-        let is_spare =
-            |it: &&Member| !self.is_wanted(it, env) && !self.may_be_needed(lead, it, env);
-        if let Some(learner) = current.learners().find(is_spare) {
-            return Some(current.without_learner(learner.id));
-        }
-        self.next_swap(lead, env).or_else(|| {
-            let holds = |node| {
-                current.members.iter().any(|it| it.id.node == node && self.is_wanted(it, env))
-            };
-            let mut lacking = env.target(self.shard).iter().filter(|&&node| !holds(node));
-            lacking
-                .find_map(|&node| Some(current.with_learner(node, env.peers.up(node)?.incarnation)))
-        })
-    }
-
-    fn is_outgoing(&self) -> bool {
-        self.membership.get(self.id).is_some_and(|me| me.role == MemberRole::Outgoing)
-    }
-
-    /// Rule 4 of `docs/internals/log-only-voters.md`. An earlier leader may have rebased a voter without this
-    /// one's knowing, and a learner that replaces a voter must hold what was skipped then.
-    fn holds_earlier_terms(&self, lead: &Leadership, learner: &Member) -> bool {
-        let matched = self.consensus.follower(learner.id).matched;
-        self.consensus.entries().id_at(matched).is_some_and(|it| it.term == lead.term)
-    }
-
-    fn has_caught_up(&self, lead: &Leadership, learner: &Member, env: &Env) -> bool {
-        self.is_complete(lead, learner, env) && self.holds_earlier_terms(lead, learner)
-    }
-
-    /// Only once [inherited learners](Self::doubt_inherited_learners) have been doubted.
-    fn may_promote(&self, lead: &Leadership, learner: &Member, env: &Env) -> bool {
-        self.has_caught_up(lead, learner, env)
-            && self.doubts().iter().all(|it| it.peer != learner.id)
-    }
-
-    /// While a voter lacks a state, a learner that may have one stays until a complete follower has answered
-    /// the roll call. A leader's own damage shows only when it reads, and a follower may have died unnoticed.
-    fn may_be_needed(&self, lead: &Leadership, learner: &Member, env: &Env) -> bool {
-        let has_answered = |it: &Member| {
-            lead.roll_call.is_some_and(|index| self.consensus.follower(it.id).matched >= index)
-        };
-        let is_complete = |it: &Member| self.is_complete(lead, it, env);
-        !env.has_lost(learner)
-            && !self.is_discarded(learner)
-            && !self.membership.voters().all(is_complete)
-            && !self.others().any(|it| it.votes() && is_complete(it) && has_answered(it))
     }
 
     /// Rule 8. Each must say that it is complete as far as an entry of this term, after which it obeys
     /// no earlier leader.
     fn doubt_inherited_learners(&mut self, lead: &mut Leadership, env: &Env) {
         let is_due = |it: &&Member| {
-            !lead.followers.vetted.contains(&it.id)
-                && (self.is_wanted(it, env) || self.stopped.is_some())
-                && self.has_caught_up(lead, it, env)
+            !lead.reconfiguration.vetted.contains(&it.id)
+                && (is_wanted(self.group(), it, env) || self.stopped.is_some())
+                && has_caught_up(self.group(), lead, it, env)
         };
         for id in self.membership.learners().filter(is_due).map(|it| it.id).collect::<Vec<_>>() {
-            self.doubt(id, self.consensus.commit());
-            lead.followers.vetted.push(id);
+            self.doubts.doubt(id, self.consensus.commit());
+            lead.reconfiguration.vetted.push(id);
         }
     }
+}
 
-    /// Promotes a learner that has caught up, demotes a voter that is one too many, or both.
-    fn next_swap(&self, lead: &Leadership, env: &Env) -> Option<Membership> {
-        let current = &self.membership;
-        let is_ready = |it: &&Member| self.is_wanted(it, env) && self.may_promote(lead, it, env);
-        let promote = current.learners().find(is_ready).map(|it| it.id);
-        let voters = current.voters().count() + usize::from(promote.is_some());
-        let unwanted = self.others().filter(|it| it.votes() && !self.is_wanted(it, env));
-        let least_useful =
-            unwanted.min_by_key(|it| self.is_complete(lead, it, env)).map(|it| it.id);
-        let demote = least_useful.filter(|_| voters > env.target(self.shard).len());
-        promote.or(demote)?;
-        let joint = current.entering_joint(promote, demote);
-        // Never step into a configuration that could not commit its way out again.
-        joint.has_quorum(|member| self.is_sound(member, env)).then_some(joint)
+/// Whether the group is exactly where the map wants it.
+pub fn is_placed(group: Group, env: &Env) -> bool {
+    let members = &group.membership.members;
+    members.len() == env.target(group.shard).len()
+        && members
+            .iter()
+            .all(|member| member.role == MemberRole::Voter && is_wanted(group, member, env))
+}
+
+/// Whether the group could move on if only this replica did not lead it.
+pub fn is_in_the_way(group: Group, env: &Env) -> bool {
+    if group.membership.is_joint() {
+        // Anyone else can end the joint step, wanted or not.
+        return is_outgoing(group);
     }
+    let me = group.membership.get(group.id);
+    has_current_map(group, env) && me.is_some_and(|me| !is_wanted(group, me, env))
+}
+
+fn has_current_map(group: Group, env: &Env) -> bool {
+    env.map.is_some_and(|map| map.version() >= group.membership.map_version)
+}
+
+fn is_wanted(group: Group, member: &Member, env: &Env) -> bool {
+    env.target(group.shard).contains(&member.id.node)
+        && !env.has_lost(member)
+        && !group.is_discarded(member)
+}
+
+fn next_membership(
+    group: Group,
+    lead: &Leadership,
+    doubts: &Doubts,
+    env: &Env,
+) -> Option<Membership> {
+    let current = group.membership;
+    if current.is_joint() {
+        return Some(current.leaving_joint())
+            .filter(|it| !is_outgoing(group) && doubts.are_covered(group, it));
+    }
+    // A node that has just woken has yet to read what became of its peers and of the map.
+    if !has_current_map(group, env) || env.peers.any_may_be_stale(env.now) {
+        return None;
+    }
+    let is_spare =
+        |it: &&Member| !is_wanted(group, it, env) && !may_be_needed(group, lead, it, env);
+    if let Some(learner) = current.learners().find(is_spare) {
+        return Some(current.without_learner(learner.id));
+    }
+    next_swap(group, lead, doubts, env).or_else(|| {
+        let holds =
+            |node| current.members.iter().any(|it| it.id.node == node && is_wanted(group, it, env));
+        let mut lacking = env.target(group.shard).iter().filter(|&&node| !holds(node));
+        lacking.find_map(|&node| Some(current.with_learner(node, env.peers.up(node)?.incarnation)))
+    })
+}
+
+fn is_outgoing(group: Group) -> bool {
+    group.membership.get(group.id).is_some_and(|me| me.role == MemberRole::Outgoing)
+}
+
+/// Rule 4 of `docs/internals/log-only-voters.md`. An earlier leader may have rebased a voter without this
+/// one's knowing, and a learner that replaces a voter must hold what was skipped then.
+fn holds_earlier_terms(group: Group, lead: &Leadership, learner: &Member) -> bool {
+    let matched = group.consensus.follower(learner.id).matched;
+    group.consensus.entries().id_at(matched).is_some_and(|it| it.term == lead.term)
+}
+
+fn has_caught_up(group: Group, lead: &Leadership, learner: &Member, env: &Env) -> bool {
+    lead.followers.is_complete(group, learner, env) && holds_earlier_terms(group, lead, learner)
+}
+
+/// Only once [inherited learners](Replica::doubt_inherited_learners) have been doubted.
+fn may_promote(
+    group: Group,
+    lead: &Leadership,
+    doubts: &Doubts,
+    learner: &Member,
+    env: &Env,
+) -> bool {
+    has_caught_up(group, lead, learner, env) && doubts.open().iter().all(|it| it.peer != learner.id)
+}
+
+/// While a voter lacks a state, a learner that may have one stays until a complete follower has answered
+/// the roll call. A leader's own damage shows only when it reads, and a follower may have died unnoticed.
+fn may_be_needed(group: Group, lead: &Leadership, learner: &Member, env: &Env) -> bool {
+    let has_answered = |it: &Member| {
+        lead.reconfiguration
+            .roll_call
+            .is_some_and(|index| group.consensus.follower(it.id).matched >= index)
+    };
+    let is_complete = |it: &Member| lead.followers.is_complete(group, it, env);
+    !env.has_lost(learner)
+        && !group.is_discarded(learner)
+        && !group.membership.voters().all(is_complete)
+        && !group.others().any(|it| it.votes() && is_complete(it) && has_answered(it))
+}
+
+/// Promotes a learner that has caught up, demotes a voter that is one too many, or both.
+fn next_swap(group: Group, lead: &Leadership, doubts: &Doubts, env: &Env) -> Option<Membership> {
+    let current = group.membership;
+    let is_ready =
+        |it: &&Member| is_wanted(group, it, env) && may_promote(group, lead, doubts, it, env);
+    let promote = current.learners().find(is_ready).map(|it| it.id);
+    let voters = current.voters().count() + usize::from(promote.is_some());
+    let unwanted = group.others().filter(|it| it.votes() && !is_wanted(group, it, env));
+    let least_useful =
+        unwanted.min_by_key(|it| lead.followers.is_complete(group, it, env)).map(|it| it.id);
+    let demote = least_useful.filter(|_| voters > env.target(group.shard).len());
+    promote.or(demote)?;
+    let joint = current.entering_joint(promote, demote);
+    // Never step into a configuration that could not commit its way out again.
+    joint.has_quorum(|member| group.is_sound(member, env)).then_some(joint)
 }

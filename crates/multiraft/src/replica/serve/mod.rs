@@ -1,5 +1,6 @@
 //! How a replica takes clients' writes and reads.
 
+pub mod conditions;
 pub mod proposals;
 pub mod read_budget;
 pub mod read_index;

@@ -6,23 +6,24 @@
 use std::task::Poll;
 use std::time::Duration;
 
-use flotilla_shard::{Command, FAR_AHEAD};
-use flotilla_types::{Error, Limit, Moment, ShardId, limits};
+use flotilla_shard::Command;
+use flotilla_types::{Error, Limit, Moment, ShardId};
 use smallvec::SmallVec;
 
 use super::proposals::Proposal;
 use super::read_index::ClientRead;
 use super::waiting::PARK_TIME;
 use crate::replica::Replica;
+use crate::replica::election::policy::is_leader_overdue;
 use crate::replica::raft::Standing;
-use crate::replica::raft::membership::Member;
 use crate::replica::raft::numbers::LogIndex;
 use crate::replica::replication::leadership::Leadership;
-use crate::replica::time::WallBounds;
+use crate::replica::serve::conditions::{
+    Conditions, has_disk_room, has_spent_half_of_reserve, judged_by_majority,
+};
 use crate::supervisor::balance::Reason;
 use crate::worker::env::Env;
 use crate::worker::outbox::Outbox;
-use crate::worker::ration::Ration;
 use crate::{Job, Operation, Request};
 
 /// A write that has waited this long for reads, its own or other writes', is refused. So none waits much
@@ -30,13 +31,6 @@ use crate::{Job, Operation, Request};
 const READ_PATIENCE: Duration = Duration::from_secs(1);
 /// Bounds the work that one hot shard can put into a turn, which every other shard waits for.
 pub const MAX_UNAPPLIED: u64 = 1024;
-
-/// What the members' clocks and disks mean for the writes that a shard takes in one turn.
-#[derive(Clone, Copy)]
-pub struct Conditions {
-    pub wall: WallBounds,
-    is_short: bool,
-}
 
 impl Replica {
     pub(in crate::replica) fn on_request(&mut self, request: Request, env: &Env, out: &mut Outbox) {
@@ -77,11 +71,13 @@ impl Replica {
         if self.waiting.is_empty() {
             return;
         }
-        if let Some(leader) = self.consensus.leader().filter(|_| !self.is_leader_overdue(env)) {
+        if let Some(leader) =
+            self.consensus.leader().filter(|_| !is_leader_overdue(self.group(), env))
+        {
             self.waiting.fail_all(Error::NotLeader { leader: Some(leader.node) }, out);
         } else if let Some(error) = self.unconfirmed(env) {
             self.waiting.fail_all(error, out);
-        } else if !self.reaches_quorum(env) {
+        } else if !self.group().reaches_quorum(env) {
             self.waiting.fail_all(Error::NoQuorum, out);
         } else if env.trouble == Some(Reason::LinksStalled)
             && self.consensus.standing() != Standing::Candidate
@@ -106,7 +102,7 @@ impl Replica {
         if self.waiting.is_empty() || !self.has_room_for_write(lead, env) {
             return;
         }
-        let conditions = self.conditions(env);
+        let conditions = Conditions::of(self.group(), env);
         let mut backlog = self.consensus.entries().unapplied_bytes();
         let mut index = self.consensus.last().index;
         let mut commands = SmallVec::<[Command; 2]>::new();
@@ -167,8 +163,8 @@ impl Replica {
     pub(in crate::replica) fn must_vet(&self, request: &Request, env: &Env) -> bool {
         matches!(&request.operation, Operation::Write(command) if command.cuts_logs())
             && self.shard != ShardId::DIRECTORY
-            && !self.has_disk_room(env)
-            && self.has_spent_half_of_reserve(env)
+            && !has_disk_room(self.group(), env)
+            && has_spent_half_of_reserve(self.group(), env)
     }
 
     /// Looks for the logs that the first waiting write trims. The read takes its turn with those of
@@ -186,7 +182,7 @@ impl Replica {
         };
         match self.state.cuts_absent_log(command, env.view) {
             Ok(false) => Poll::Ready(Ok(())),
-            Ok(true) => Poll::Ready(Err(self.judged_by_majority(Error::DiskFull, env))),
+            Ok(true) => Poll::Ready(Err(judged_by_majority(self.group(), Error::DiskFull, env))),
             Err(_) if is_overdue => Poll::Pending,
             Err(fetch) => {
                 self.fetching = true;
@@ -196,13 +192,6 @@ impl Replica {
         }
     }
 
-    #[inline]
-    pub(in crate::replica) fn conditions(&self, env: &Env) -> Conditions {
-        // The directory is small, and it takes a write there to add the nodes that bring more room.
-        let is_short = self.shard != ShardId::DIRECTORY && !self.has_disk_room(env);
-        Conditions { wall: self.wall_bounds(env), is_short }
-    }
-
     /// Refuses a write, or returns its command, which the caller must append at `index`.
     #[inline]
     pub(in crate::replica) fn admit_write(
@@ -210,68 +199,27 @@ impl Replica {
         lead: &mut Leadership,
         request: Request,
         index: LogIndex,
-        Conditions { wall, is_short }: Conditions,
+        conditions: Conditions,
         env: &Env,
         out: &mut Outbox,
     ) -> Option<Command> {
         let Request { ticket, deadline, operation: Operation::Write(command), .. } = request else {
             unreachable!("only writes are proposed");
         };
-        let is_rationed = is_short && self.has_spent_half_of_reserve(env);
-        // The mark of a maximum age is never garbage.
-        let needs_room = !command.only_frees_space() || (is_rationed && command.sets_max_age());
-        let rationed_bytes = out.spent.rationed_bytes + Ration::cost_of(&command);
-        let error = if deadline <= env.now {
-            Error::DeadlinePassed
-        } else if env.backlogged {
-            Error::Overloaded(Limit::Storage)
-        } else if needs_room && is_short {
-            self.judged_by_majority(Error::DiskFull, env)
-        } else if is_rationed && rationed_bytes > env.ration_bytes {
-            Error::Overloaded(Limit::Storage)
-        } else if self.is_ahead_by(limits::REQUEST_ID_LEAD, &command, wall, env) {
-            self.judged_by_majority(Error::FutureRequestId, env)
-        } else if env.ahead_id_bytes >= env.config.ahead_id_bytes
-            && self.is_ahead_by(FAR_AHEAD, &command, wall, env)
-        {
-            Error::Overloaded(Limit::Storage)
-        } else {
-            if is_rationed {
-                out.spent.rationed_bytes = rationed_bytes;
-            }
-            let applied = self.consensus.entries().applied();
-            lead.read_budget.charge(self.state.most_read_mib(&command), index, applied);
-            out.counters.proposed_bytes += command.len() as u64;
-            lead.proposals.push(Proposal { index, ticket, proposed_at: env.now, deadline });
-            lead.proposed = true;
-            return Some(command);
+        let verdict = match deadline <= env.now {
+            true => Err(Error::DeadlinePassed),
+            false => conditions.admit(self.group(), &command, env, out),
         };
-        out.fail(ticket, error);
-        None
-    }
-
-    /// For a refusal that rests on the voters' disks or clocks. A leader may have just lost sight
-    /// of them, and be about to stand down.
-    fn judged_by_majority(&self, error: Error, env: &Env) -> Error {
-        if self.reaches_quorum(env) { error } else { Error::NoQuorum }
-    }
-
-    /// Whether a majority, and this node for the moment, can store more.
-    ///
-    /// A shard is full once a majority is known to be below the reserve. Until then a voter that is
-    /// below it is fed until it is critically full, and so also while it stands in for one that is down.
-    pub(in crate::replica) fn has_disk_room(&self, env: &Env) -> bool {
-        let may_have_room = |member: &Member| env.health_of(member).is_none_or(|it| !it.disk_low);
-        let can_store = |member: &Member| env.health_of(member).is_some_and(|it| !it.disk_critical);
-        !env.health.disk_critical
-            && self.membership.has_quorum(may_have_room)
-            && self.membership.has_quorum(can_store)
-    }
-
-    /// Of a shard that lacks room. All its members are then sent what it accepts, however full.
-    fn has_spent_half_of_reserve(&self, env: &Env) -> bool {
-        let has_spent = |member: &Member| env.health_of(member).is_some_and(|it| it.disk_very_low);
-        self.membership.members.iter().any(has_spent)
+        if let Err(error) = verdict {
+            out.fail(ticket, error);
+            return None;
+        }
+        let applied = self.consensus.entries().applied();
+        lead.read_budget.charge(self.state.most_read_mib(&command), index, applied);
+        out.counters.proposed_bytes += command.len() as u64;
+        lead.proposals.push(Proposal { index, ticket, proposed_at: env.now, deadline });
+        lead.proposed = true;
+        Some(command)
     }
 
     /// Answers requests whose deadline has passed. Returns whether any others remain.

@@ -3,6 +3,10 @@
 //!
 //! Each follower's `matched` and `next` are not here but in the row, since `raft` changes them.
 
+mod needs;
+mod refill;
+pub mod streaming;
+
 use flotilla_types::Moment;
 
 use crate::StopReason;
@@ -23,10 +27,8 @@ pub struct Followers {
     /// Those that have installed a snapshot, or were being sent one when the WAL lost what follows it,
     /// and have not reached the cache since. Each with the base that it has been asked to skip to.
     copied: Vec<(ReplicaId, Option<LogIndex>)>,
-    /// The learners that this leader has added or doubted. An earlier one may have rebased any other.
-    pub vetted: Vec<ReplicaId>,
     /// Whether the group lacked a majority that keeps up, as its needs last said.
-    pub are_awaited: bool,
+    are_awaited: bool,
     /// Set while the group waits for a catch-up that a rebase would cut short. On the awake clock.
     pub rebase_at: Option<Moment>,
 }
@@ -75,7 +77,7 @@ pub struct GapFeed {
 
 impl GapFeed {
     /// `None` if the follower has lost some in a restart, or has skipped again.
-    pub fn after_report(self, filled: LogIndex, base: LogIndex, now: Moment) -> Option<GapFeed> {
+    fn after_report(self, filled: LogIndex, base: LogIndex, now: Moment) -> Option<GapFeed> {
         let keeps_up = filled > self.filled || filled >= self.sent.index;
         let awaited_since = (!keeps_up).then(|| self.awaited_since.unwrap_or(now));
         (filled >= self.filled && base == self.base).then_some(GapFeed {
@@ -175,7 +177,7 @@ impl Followers {
         self.lags().map(|(id, _)| id).chain(refills).chain(self.gap_feeds())
     }
 
-    pub fn gap_feeds(&self) -> impl Iterator<Item = ReplicaId> {
+    fn gap_feeds(&self) -> impl Iterator<Item = ReplicaId> {
         self.gap_feeds.iter().map(|&(id, _)| id)
     }
 
@@ -184,11 +186,11 @@ impl Followers {
     }
 
     pub fn set_gap_feed(&mut self, id: ReplicaId, feed: GapFeed) {
-        self.end_refill(id);
+        self.take_refill(id);
         self.gap_feeds.push((id, feed));
     }
 
-    pub fn refills(&self) -> impl Iterator<Item = (ReplicaId, Option<LogIndex>)> {
+    fn refills(&self) -> impl Iterator<Item = (ReplicaId, Option<LogIndex>)> {
         self.refills.iter().copied()
     }
 
@@ -197,12 +199,12 @@ impl Followers {
     }
 
     pub fn set_refill(&mut self, id: ReplicaId, captured: Option<LogIndex>) {
-        self.end_refill(id);
+        self.take_refill(id);
         self.refills.push((id, captured));
     }
 
     /// Also ends the feed of its gap. Returns which of the two there was.
-    pub fn end_refill(&mut self, id: ReplicaId) -> Option<Kind> {
+    fn take_refill(&mut self, id: ReplicaId) -> Option<Kind> {
         let refill = self.refills.extract_if(.., |(to, _)| *to == id).map(|_| Kind::Snapshot);
         refill.chain(self.gap_feeds.extract_if(.., |(to, _)| *to == id).map(|_| Kind::Log)).last()
     }

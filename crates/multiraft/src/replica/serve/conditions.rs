@@ -1,0 +1,85 @@
+//! Whether a leader may take a write, by its members' disks and clocks.
+
+use flotilla_shard::{Command, FAR_AHEAD};
+use flotilla_types::{Error, Limit, ShardId, limits};
+
+use crate::replica::group::Group;
+use crate::replica::raft::membership::Member;
+use crate::replica::time::WallBounds;
+use crate::worker::env::Env;
+use crate::worker::outbox::Outbox;
+use crate::worker::ration::Ration;
+
+/// What the members' clocks and disks mean for the writes that a shard takes in one turn.
+#[derive(Clone, Copy)]
+pub struct Conditions {
+    pub wall: WallBounds,
+    is_short: bool,
+}
+
+impl Conditions {
+    #[inline]
+    pub fn of(group: Group, env: &Env) -> Conditions {
+        // The directory is small, and it takes a write there to add the nodes that bring more room.
+        let is_short = group.shard != ShardId::DIRECTORY && !has_disk_room(group, env);
+        Conditions { wall: WallBounds::of(group, env), is_short }
+    }
+
+    /// Charges the turn's ration, if the shard is on one.
+    #[inline]
+    pub fn admit(
+        self,
+        group: Group,
+        command: &Command,
+        env: &Env,
+        out: &mut Outbox,
+    ) -> Result<(), Error> {
+        let Conditions { wall, is_short } = self;
+        let is_rationed = is_short && has_spent_half_of_reserve(group, env);
+        // The mark of a maximum age is never garbage.
+        let needs_room = !command.only_frees_space() || (is_rationed && command.sets_max_age());
+        let rationed_bytes = out.spent.rationed_bytes + Ration::cost_of(command);
+        if env.backlogged {
+            Err(Error::Overloaded(Limit::Storage))
+        } else if needs_room && is_short {
+            Err(judged_by_majority(group, Error::DiskFull, env))
+        } else if is_rationed && rationed_bytes > env.ration_bytes {
+            Err(Error::Overloaded(Limit::Storage))
+        } else if wall.is_ahead_by(group, limits::REQUEST_ID_LEAD, command, env) {
+            Err(judged_by_majority(group, Error::FutureRequestId, env))
+        } else if env.ahead_id_bytes >= env.config.ahead_id_bytes
+            && wall.is_ahead_by(group, FAR_AHEAD, command, env)
+        {
+            Err(Error::Overloaded(Limit::Storage))
+        } else {
+            if is_rationed {
+                out.spent.rationed_bytes = rationed_bytes;
+            }
+            Ok(())
+        }
+    }
+}
+
+/// For a refusal that rests on the voters' disks or clocks. A leader may have just lost sight
+/// of them, and be about to stand down.
+pub fn judged_by_majority(group: Group, error: Error, env: &Env) -> Error {
+    if group.reaches_quorum(env) { error } else { Error::NoQuorum }
+}
+
+/// Whether a majority, and this node for the moment, can store more.
+///
+/// A shard is full once a majority is known to be below the reserve. Until then a voter that is
+/// below it is fed until it is critically full, and so also while it stands in for one that is down.
+pub fn has_disk_room(group: Group, env: &Env) -> bool {
+    let may_have_room = |member: &Member| env.health_of(member).is_none_or(|it| !it.disk_low);
+    let can_store = |member: &Member| env.health_of(member).is_some_and(|it| !it.disk_critical);
+    !env.health.disk_critical
+        && group.membership.has_quorum(may_have_room)
+        && group.membership.has_quorum(can_store)
+}
+
+/// Of a shard that lacks room. All its members are then sent what it accepts, however full.
+pub fn has_spent_half_of_reserve(group: Group, env: &Env) -> bool {
+    let has_spent = |member: &Member| env.health_of(member).is_some_and(|it| it.disk_very_low);
+    group.membership.members.iter().any(has_spent)
+}
