@@ -1,13 +1,13 @@
 //! Runs ranges of seeds on many threads, or replays one with a trace.
 
-use std::panic::catch_unwind;
+use std::panic::{UnwindSafe, catch_unwind};
 use std::process::ExitCode;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use clap::{Args, Parser, Subcommand};
-use flotilla_sim::{Coverage, Detail, Rare, Seed, Summary, run_seed};
+use flotilla_sim::{Coverage, Detail, ExcusedStall, Rare, Seed, Summary, run_seed};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -48,10 +48,15 @@ struct Run {
     stop_at: Vec<String>,
 }
 
+struct Failure {
+    verdict: String,
+    with_stalls_excused: Option<String>,
+}
+
 #[derive(Default)]
 struct Totals {
     passed: u64,
-    failed: Vec<(u64, String)>,
+    failed: Vec<(u64, Failure)>,
     operations: u64,
     /// Of all the seeds that passed, in any order. It stays the same if a change leaves behaviour alone.
     fingerprint: u64,
@@ -83,16 +88,38 @@ impl Totals {
             self.passed
         );
         println!("Their fingerprint is {:016x}", self.fingerprint);
-        self.failed.sort();
-        for (seed, message) in &self.failed {
-            println!("FAILED seed {seed}: {:.160}", message.lines().next().unwrap_or_default());
+        self.failed.sort_by_key(|&(seed, _)| seed);
+        let brief = |text: &str| format!("{:.160}", text.lines().next().unwrap_or_default());
+        for (seed, Failure { verdict, with_stalls_excused }) in &self.failed {
+            println!("FAILED seed {seed}: {}", brief(verdict));
+            println!(
+                "  with stalls excused: {}",
+                brief(with_stalls_excused.as_deref().unwrap_or("it passes"))
+            );
         }
     }
 }
 
+fn verdict_of<T>(run: impl FnOnce() -> T + UnwindSafe) -> Result<T, String> {
+    catch_unwind(run).map_err(|panic| {
+        let text = panic.downcast_ref::<&str>().map(|text| text.to_string());
+        text.or(panic.downcast_ref::<String>().cloned()).unwrap_or_default()
+    })
+}
+
+/// A stall ends a seed before its history is judged. So one that fails is run again, on past any stall.
+fn judge(seed: Seed) -> Result<Summary, Failure> {
+    let run = || run_seed(seed, Detail::Nothing);
+    verdict_of(run).map_err(|verdict| {
+        let later = verdict_of(|| ExcusedStall::UntilHealed.shows_in(|| _ = run()));
+        Failure { verdict, with_stalls_excused: later.err() }
+    })
+}
+
 fn run(Run { first, seeds, threads, max_failures, stop_at }: Run) -> ExitCode {
     let threads = threads.unwrap_or(std::thread::available_parallelism().map_or(1, usize::from));
-    let is_sought = |(_, verdict): &(u64, String)| stop_at.iter().any(|it| verdict.contains(it));
+    let is_sought =
+        |(_, failure): &(u64, Failure)| stop_at.iter().any(|it| failure.verdict.contains(it));
     let is_over = |totals: &Totals| {
         totals.failed.len() >= max_failures || totals.failed.iter().any(is_sought)
     };
@@ -106,13 +133,9 @@ fn run(Run { first, seeds, threads, max_failures, stop_at }: Run) -> ExitCode {
             if seed - first >= seeds {
                 return;
             }
-            match catch_unwind(|| run_seed(Seed(seed), Detail::Nothing)) {
+            match judge(Seed(seed)) {
                 Ok(summary) => totals_now().add(&summary),
-                Err(panic) => {
-                    let text = panic.downcast_ref::<&str>().map(|text| text.to_string());
-                    let message = text.or(panic.downcast_ref::<String>().cloned());
-                    totals_now().failed.push((seed, message.unwrap_or_default()));
-                }
+                Err(failure) => totals_now().failed.push((seed, failure)),
             }
         }
     };
