@@ -102,7 +102,8 @@ impl Heap {
         if hole.end < self.space.lock().file_ends[&number] {
             return Ok(());
         }
-        file.set_len(offsets.start)?;
+        // A file that was cut short stays so.
+        file.set_len(offsets.start.min(file.metadata()?.len))?;
         if offsets.start == 0 {
             // A removal that is not durable must not bring back the bytes.
             self.sync()?;
@@ -137,5 +138,17 @@ mod tests {
         let _extent = heap.claim(beyond, PAGE).unwrap();
         assert_eq!(heap.release_before(heap.advance_epoch()), Ok(PAGE));
         assert!(heap.has_files() && disk.open(&path).is_ok());
+    }
+
+    #[test]
+    fn freeing_an_extent_beyond_its_file_does_not_lengthen_the_file() {
+        let (disk, options) =
+            (Arc::new(SimDisk::new(1)), Options { file_bytes: 16 * PAGE, ..Options::default() });
+        disk.create_dir("state").unwrap();
+        let heap = Heap::open(disk.clone(), "state", &options).unwrap();
+        let [kept, freed] = [1000, 1001].map(|page| heap.claim(page * PAGE, PAGE).unwrap());
+        let len = kept.file.metadata().unwrap().len;
+        assert_eq!(heap.release_extent(freed), Ok(PAGE));
+        assert_eq!(kept.file.metadata().unwrap().len, len);
     }
 }

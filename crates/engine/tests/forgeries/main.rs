@@ -45,3 +45,10 @@ fn a_manifest_that_is_older_than_its_runs_is_refused() {
     });
     assert_eq!(errors.filter(|it| it.contains("a checkpoint's number is too high")).count(), 1);
 }
+
+#[test]
+fn a_root_of_the_last_generation_takes_no_commit() {
+    let root = [&[0xff; 9][..], &[1, 0]].concat();
+    let error = forge::live(forge::forge(&forge::sample(), 0, &root)).unwrap_err();
+    assert!(error.to_string().contains("a root's generation is too high"), "{error}");
+}
