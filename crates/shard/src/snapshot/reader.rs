@@ -26,6 +26,7 @@ const LAPSED_IN_FIRST_CHUNK: usize = 128;
 /// A chunk ends once this much garbage has been passed over, since whoever waits for it takes a long
 /// silence for a failure.
 const GARBAGE_BYTES_PER_CHUNK: usize = 4 << 20;
+const MOST_RESERVED_BYTES: usize = 1 << 20;
 
 /// A shard as it was at one moment. While it exists, the engine keeps what it needs, unless the disk
 /// has no room for that. Reads then fail with [`EngineError::Withdrawn`].
@@ -118,6 +119,10 @@ impl SnapshotReader {
     pub fn next_chunk(&mut self, max_bytes: usize) -> Result<Option<Bytes>, EngineError> {
         let mut chunk = self.begin_chunk();
         let empty = chunk.len();
+        // Growing would copy it. Most shards that fill one chunk fill the next.
+        if self.chunks_read > 0 && self.space < SPACES.len() {
+            chunk.reserve(max_bytes.min(MOST_RESERVED_BYTES) / 16 * 17);
+        }
         self.read_entries(Packing::AsStored, &mut |entry| {
             chunk.extend_from_slice(entry);
             chunk.len() < max_bytes
