@@ -192,3 +192,22 @@ impl Replay {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::OneCore;
+    use crate::format::record::RecordWriter;
+
+    #[test]
+    fn a_round_lets_go_of_its_part_of_the_log_and_its_failure_outlasts_later_rounds() {
+        let mut stray = Vec::new();
+        RecordWriter { out: &mut stray, shard: ShardId(7), serial: 1 }.removed();
+        let stray = Bytes::from(stray);
+        let mut replays = Replays::new(vec![Replay::default(), Replay::default()], BatchNo(1), 8);
+        replays.add(BatchNo(1), 0, stray.clone());
+        replays.replay_if_due(&OneCore);
+        assert!(stray.is_unique());
+        assert!(matches!(replays.finish(&OneCore), Err(RecoveryError::Mismatch(_))));
+    }
+}
