@@ -145,7 +145,7 @@ impl Budget {
         limit.saturating_sub(resident_bytes)
     }
 
-    /// What leaves a sixteenth of `memory` as headroom, though the rows may always have a sixteenth.
+    /// What leaves a sixteenth of `memory` as headroom, though the rows keep a sixteenth while it fits.
     /// They give up no more than the rest takes: their misses add to an overload, and so to the rest.
     fn room_for_rows(&mut self, others_bytes: u64, elapsed: Duration) -> u64 {
         let [last, this] = &mut self.others_peak_bytes;
@@ -155,7 +155,8 @@ impl Budget {
         }
         *this = others_bytes.max(*this);
         let sixteenth = self.memory_bytes / 16;
-        (15 * sixteenth).saturating_sub(*last.max(this)).max(sixteenth)
+        let left = self.memory_bytes.saturating_sub(*last.max(this));
+        left.saturating_sub(sixteenth).max(left.min(sixteenth))
     }
 }
 
@@ -245,6 +246,12 @@ mod tests {
         let mut next_sweep = Instant::now() + SWEEP_INTERVAL;
         let share = resident_after(true, || tend_free_pages(0, &mut next_sweep));
         assert!(share < 0.25, "{share} is still resident");
+    }
+
+    #[test]
+    fn the_rows_never_take_a_node_past_its_memory() {
+        let room = |others| Budget::new(1600).room_for_rows(others, Duration::ZERO);
+        assert_eq!([1450, 1500, 1570, 1700].map(room), [100, 100, 30, 0]);
     }
 
     #[test]
