@@ -154,6 +154,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Speed before loops](runs/performance-earlier.md) | None: measured | |
 | [Scale with one loop and RocksDB](runs/scale-with-one-loop.md) | None: measured | |
 | [The customer's peak on separate machines](runs/the-peak-on-machines.md) | None: measured | |
+| [The customer's own shape, on 300 machines](runs/300-machines.md) | None: measured | |
 | [What TLS costs](runs/cost-of-tls.md) | None: measured | |
 
 [bugs/](bugs/README.md) lists the bugs that lost data, gave a wrong answer or hung, with how each was found and the test that guards it.

@@ -70,6 +70,10 @@ def describe_nodes(files, began, ended):
             rates.append({name: (last[name] - first.get(name, 0)) / (last["time"] - first["time"]) for name in names})
             memory.append(max(sample["resident_bytes"] for sample in samples) / 1e6)
 
+    if not rates:
+        print("no node ran throughout")
+        return
+
     def total(name):
         return sum(rate.get(name, 0) for rate in rates)
 

@@ -28,6 +28,6 @@ One machine has cores for three large nodes, with two neighbours each, no networ
 2. **It goes on, with refusals,** before the cut as well as after it. The longest stall was 5.7 s.
 3. **The power cut lost none of 60,000 sampled writes.** Three nodes that we looked at recovered in 1.1, 1.9 and 3.0 s, and the rate was back 7 s after the cut.
    **The return to three copies was not timed.** `decommission` was refused 4 s after the loss, since it took a second node, which was alive, for down. By our next try the cluster had rebuilt the replicas by itself, after `dead_after`, with no load.
-4. **Not answered.** We had 300 machines, but left them idle until they were taken back.
+4. **Not answered.** We had 300 machines, but left them idle until they were taken back. [A later run](300-machines.md) answers it.
 
 300 nodes on one machine, at `8a9feae6`, were judged beside builds, at a load of up to 600. No answer of 132,758 was wrong, but the check did not pass: 15 subscriptions were told late, which has since been [partly mended](../decisions/shared-events.md). Leaders took 51 s to return after all were killed. 1,000 nodes were not run.
