@@ -22,7 +22,7 @@ use flotilla_types::{Moment, Now, ShardId, WallTime};
 pub use self::horizon::Horizon;
 use crate::{Counters, Input, Order, PurgeOrder, PurgeReport, ReplicaOrder, Report};
 
-/// Replicas that are told to catch up in one step.
+/// Replicas that are told to catch up in one step, if there is time for so few.
 const ORDERS_PER_STEP: usize = 512;
 const STEP_INTERVAL: Duration = Duration::from_millis(100);
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -130,7 +130,9 @@ impl Stage {
             }
             Stage::LeavingLog => "its log is moving to new files",
             Stage::Checkpointing => "it is writing a checkpoint",
-            Stage::Sifting { .. } => "it is reading and rewriting its data",
+            Stage::Sifting { .. } => {
+                "it is rewriting its data, or a scrub or a copy still reads the old"
+            }
             Stage::DeletingLog => "it is deleting its old log",
         }
     }
@@ -240,6 +242,12 @@ impl Purger {
         self.erase_within / 6 * count
     }
 
+    /// All are given within a quarter of the time that a round has.
+    fn orders_per_step(&self, replicas: u64) -> usize {
+        let steps = (self.sixths(2) / 4).div_duration_f64(STEP_INTERVAL) as u64;
+        ORDERS_PER_STEP.max(replicas.div_ceil(steps.max(1)) as usize)
+    }
+
     fn begin_if_due(
         &mut self,
         now: Now,
@@ -279,7 +287,8 @@ impl Purger {
         round.stage = match &mut round.stage {
             Stage::CatchingUp { to_order, look_at, .. } if !to_order.is_empty() => {
                 let order = Order::Replica(ReplicaOrder::CatchUp { round: self.begun });
-                let some = to_order.drain(to_order.len().saturating_sub(ORDERS_PER_STEP)..);
+                let count = self.orders_per_step(report.counters.replicas);
+                let some = to_order.drain(to_order.len().saturating_sub(count)..);
                 inputs.extend(some.map(|shard| Input::Order(shard, order)));
                 *look_at = now.moment + (waited / 4).min(LONGEST_PAUSE);
                 return Some(round);
@@ -398,5 +407,17 @@ impl fmt::Display for Holdup {
             Holdup::Recovery => write!(f, "it keeps its log for a recovery"),
             Holdup::Snapshots => write!(f, "it is receiving snapshots"),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_replicas_are_hurried_only_if_the_limit_is_short() {
+        let per_step =
+            |seconds| Purger::new(Duration::from_secs(seconds), 0).orders_per_step(40_000);
+        assert_eq!([15, 86_400].map(per_step), [3334, ORDERS_PER_STEP]);
     }
 }
