@@ -110,6 +110,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Calls behind a balancer](decisions/calls-behind-a-balancer.md) | Only the bytes that a call itself causes show that it is alive | Resending on a timer: on paper |
 | [Ambiguous settings](decisions/ambiguous-settings.md) | What has two likely meanings is refused, and a likely slip is logged | Guessing: on paper |
 | [Edits and markers](decisions/edits-and-markers.md) | A replacement lives in its mark, the shard hides edits from old calls, and each new meaning is a new call or kind | Bytes in markers, or folded into packs: on paper |
+| [Listing partitions](decisions/listing.md) | A node fills one page from many shards, asked in waves | A call for each shard `a16a7b23^`; a catalogue, or waves in each client: on paper |
 | [Importing](decisions/importing.md) | A guarded progress key in each partition, and a log's stored end found without a fetch of its own | A fetch for each batch `8c9b2cc4^`; a checkpoint file: on paper |
 | [Silent follows](decisions/silent-follows.md) | A node refuses before HTTP/2 would queue, and a follower that is not served tells its caller | A pool of connections in each client: on paper |
 | [Rolling upgrades](decisions/rolling-upgrades.md) | One format is in force, and the operator raises it once every directory is marked | A version for each link, or one that rises by itself: on paper |

@@ -13,7 +13,13 @@ On a healthy node whose only peer was slow, a watch got `reset` after 3.6 s, the
 | Start the clock again whenever a delivery has waited, as for reads | A pause of the node can look the same, and each would buy 3.5 s more |
 | **Leave out only the time that deliveries waited** | Chosen |
 
-## What remains
+## A live subscription's delays added up too
 
-A leader may take 4 s to end a live subscription whose shard it cannot confirm. A node that forwards it then allows 4 s more, and sends heartbeats meanwhile. That is from reading, and has no test.
-It may be why the same seed once left a follower without a record for 5.4 s.
+A leader may take 4 s to end a live subscription whose shard it cannot confirm. A node that forwarded it then allowed 4 s more, and sent heartbeats meanwhile.
+That was found by reading. It may be why the same seed once left a follower without a record for 5.4 s.
+
+| Option | Verdict |
+|---|---|
+| Pass every end on | A plain stub would no longer be carried through a failover |
+| Each reply says how old the leader's last confirmation is | That is up to 2 s on a healthy leader, so an ordinary failover would nearly use up the rest. On paper |
+| **Count what the leader may have taken, by the reason that it gives** | Chosen. After `DEADLINE_PASSED` half a second is left, which is enough if there is a new leader. After a step down, 3.25 s are |

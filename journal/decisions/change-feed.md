@@ -79,3 +79,23 @@ because it turns each log round, takes changes back when a token does not fit, a
 
 In a profile afterwards, on a busy machine and without LTO, no counted reference was among the nodes' 36 costliest functions. The walks had 54% of their time, much of it in comparing
 the keys of unsorted buffers, and the front end 23%. In the Rust consumer, the counted references of prost's decoding are now the largest cost.
+
+## Reading the replies by hand
+
+The Rust client now reads a reply's changes itself, with one counted reference for each slice (`d2513228`). A walk merges the buffers' pages by their keys' first 16 bytes as a number (`100c4cec`).
+`run.py behind ... --rate 250000 --seconds 14` copied 437 MB, with `fa2efa54` and `0f45116e` in turn, both with LTO:
+
+| MB/s, from three nodes | Before | After | A node, after |
+|---|---|---|---|
+| One Rust consumer | 618, 604, 545 | 702, 880, 885 | 234 to 295 |
+| Three | 790, 806, 764 | 808, 894, 954 | 269 to 318 |
+| Six | 839, 869, 654 | 780, 934, 946 | 260 to 315 |
+| Go, through one node | 165, 160, 147 | 150, 162, 136 | 45 to 54 |
+
+**So 300 a node is reached only in some runs, and only by several consumers.** The two changes were not timed apart. But one consumer had been the limit, and now does nearly as well as six,
+so its gain is the client's. With six the nodes are the limit, and the ranges overlap, so the merge's gain is not shown. Each copy lasts half a second, which includes the consumer's start.
+
+In a profile before both, on a busy machine and without LTO, a node spent 1.3 to 1.7 µs on a change of 153 bytes: 42 to 51% in the walks, 24 to 30% in the front end, and a quarter in the loop. At 300 MB/s that is three of its four cores.
+The cost is for each change, and only comparing keys and copying have over 7% of it.
+
+Go gained nothing. Its node asks each leader for one reply at a time, and decodes and encodes every change again. Which of those and its own decoding is the limit was not measured.

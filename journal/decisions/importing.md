@@ -66,8 +66,40 @@ Listing 1,000 partitions by prefix, among about 87,000, took 620 to 730 ms. The 
 The benchmark now makes the same 15 calls through the command, a plain stub and all three clients. One trial on a busy machine, with 50,000 records and keys in a large room, looked only for gross gaps.
 No interface stood out, beyond the command's start. A read from a time, an edit or a list of logs took up to three times as long in a large room. Drops showed no trend.
 
+## The command's own thread
+
+With 100,000 rooms, a profile put 60% of the command's time on the one thread that both made and sent the batches. It allocated twice more for each line, since the first clone of a `Bytes` does.
+`89409ffd` has lines share their allocations, makes each write once, sends on a second thread, and reads the first window while the file is being checked. Those four were not timed apart.
+
+`benchmarks/operations --large 400000`, three runs of `fa2efa54` beside `0f45116e`, which changed cores each time. Each had nodes of two cores and four for its clients, with three clusters on the disk.
+
+| Thousands of records/s | Before | After | Rerun, before | After |
+|---|---|---|---|---|
+| 1,000 rooms | 452, 377, 396 | 562, 508, 520 | 562, 495, 550 | 830, 714, 712 |
+| 100,000 rooms | 159, 172, 166 | **248, 231, 245** | 244, 247, 235 | 279, 286, 299 |
+
+The same runs of `0f45116e` timed every operation. Each cell is the worst of the three in ms, for a small room and a large one. Drops and the reads after them are single calls, and the rest medians.
+
+| | Rust | Go | Plain stub | Python | The command, with its start |
+|---|---|---|---|---|---|
+| 50 keys in reverse | 0.5, 0.5 | 0.7, 0.7 | 1.0, 0.6 | 1.1, 1.2 | 9.3, 10.6 |
+| 50 records from a time | 0.5, 0.6 | 0.6, 1.2 | 1.0, 0.7 | 1.0, 4.2 | 11.5, 14.6 |
+| A partition's logs | 0.5, 0.6 | 0.6, 0.8 | 0.9, 0.5 | 0.9, 2.0 | 8.9, 9.9 |
+| A put with a TTL | 0.8, 0.8 | 1.1, 0.9 | 1.3, 0.9 | 1.2, 1.3 | 8.6, 11.8 |
+| If a key exists | 0.8, 0.8 | 1.0, 0.9 | 1.2, 0.9 | 1.3, 1.4 | 8.7, 7.9 |
+| If a log ends there | 0.8, 0.8 | 0.9, 1.0 | 1.2, 1.0 | 1.3, 1.4 | 10.5, 8.0 |
+| Replace | 1.2, 1.2 | 1.2, 1.5 | 1.7, 1.3 | 1.6, 2.4 | 11.4, 8.7 |
+| Erase | 1.2, 1.3 | 1.2, 1.4 | 1.8, 1.3 | 1.5, 1.7 | 11.3, 9.9 |
+| Drop all keys | 0.9, 1.1 | 1.0, 1.1 | 1.4, 1.1 | 1.4, 1.4 | 10.6, 10.6 |
+| A scan just after that | 0.6, 0.6 | 0.6, 0.6 | 0.9, 0.7 | 0.9, 1.1 | 8.9, 9.4 |
+| Drop the log | 1.1, 0.9 | 0.9, 1.1 | 1.4, 1.0 | 1.3, 1.4 | 10.4, 10.7 |
+| A read just after that | 0.5, 0.4 | 0.6, 0.5 | 0.9, 0.5 | 0.8, 0.7 | 11.4, 13.3 |
+| Drop the partition | 0.9, 0.8 | 1.1, 1.0 | 1.5, 0.9 | 1.4, 1.3 | 11.5, 10.7 |
+| A sidebar of 200 rooms | 2.4 | 3.1 | 3.6 | 6.7 | 12.0 |
+
+The worst by far was [a listing of partitions](listing.md). Python ran first, when the large rooms had only just been imported.
+
 ## What is left
 
 - A read from a time, or an edit, in a large room that was just imported. In a profile of the first, three quarters of the nodes' time went to searching the pages of the buffers, once for each step of the bisection. A checkpoint should end that, which was not measured.
 - A scan passed over each dropped key until compaction had removed it; [since narrowed](bulk-reads.md#dropped-keys). A page could end early, as a listing's does, but a script that asks for one key and gets none would take the range for empty.
-- A listing of partitions makes one call for each shard, one after another, in every client. So it is 40,000 round trips in a large cluster, however few the partitions.

@@ -58,6 +58,21 @@ A snapshot that lay wholly in a socket's buffers when both its ends finished was
 | The receiver refuses what was taken before it last said "done" | It says so at every poll. That would shut out a slow snapshot for as long as another node is held up |
 | **Once all are done, ask all again, and only then refuse** | Chosen. It is the two waves of termination detection, and costs at most one retaken snapshot for each shard |
 
+## Overdue, with no reason given
+
+With `erase_within = "15s"`, `status` once showed a purge 10 s overdue and nothing holding it up. That run was not kept. A late purge now names its step, and logs each one, which showed two ways to get there.
+These ran once each, side by side on a busy machine, with a write every second:
+
+| Three nodes | Overdue by up to | Where a round's time went |
+|---|---|---|
+| One shard of 157 MB | 1 s | |
+| The same, with `scrub_interval = "20s"` | 25 s | 17 s in the engine |
+| 40,000 shards, nearly empty | 18 s | 11 s checking the replicas, and 5 s in all else |
+
+- **Replicas were checked 512 at a step,** whatever the limit. A step now takes more if they would need over a quarter of the round's time. The default limit is not affected.
+- **A scrub keeps the old segments** until it has read its shard, at 8 MiB/s. The fault runs scrub every 20 s, so with large values their purges took 13 to 30 s in the engine (seed 164884423).
+  We had guessed at the purge's own pace, but its threads took 0.55 s of CPU with or without scrubs. The wait grows with one shard, and not with the store. It stays, since a purge that ended scrubs could keep a large shard from ever being checked.
+
 ## What remains
 
 - A node whose engine was set aside has lost its horizon. It claims nothing, but counts `erase_within` from then, so its alert can be that much late.
