@@ -41,14 +41,15 @@ pub fn prefetch_end<T>(items: &[T], lines: usize) {
     (0..=lines).for_each(|count| line(end.wrapping_sub(1).wrapping_add(count * CACHE_LINE)));
 }
 
-/// Only as far as the second level, where more misses can be under way at once.
+/// Into the first level. On AMD's EPYC, lines that were fetched only into the second still kept their
+/// loads waiting: see `journal/decisions/flat-profile.md`.
 #[inline(always)]
 #[allow(unsafe_code, unused_variables)]
 fn line(address: *const u8) {
     // SAFETY: a prefetch reads nothing and cannot fault, whatever the address.
     #[cfg(target_arch = "x86_64")]
     unsafe {
-        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T1>(address.cast());
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T0>(address.cast());
     }
 }
