@@ -129,6 +129,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [The loops' threads](decisions/hand-over.md) | One WAL thread through the page cache, shared sockets, and loops that follow the load | The first loop to arrive writing for all, `O_DIRECT`, two writes in flight, sockets or connections on each loop: in a model |
 | [Filling the cores](decisions/full-cores.md) | Each loop keeps to its own share of the cores | Checkpoints in idle time for longer `e0592944`; longer rests and a direct WAL `891539bc` |
 | [Checkpoints on many cores](decisions/checkpoints-on-many-cores.md) | A writer for each core, and a size that grows with them | Larger checkpoints alone, and loops on any core `d86aa02a` |
+| [Bursts of background work](decisions/background-bursts.md) | A checkpoint's timetable counts its rows, compaction waits for it, and the rows' share stays level | Two cures for compacting half-dead runs `c8d1bf54`, `fe1f2228` |
 | [A minute and an hour with loops](runs/first-hour.md) | None: the minute held, and the hour missed as lookups grew | |
 | [Loops on separate machines](runs/loops-on-machines.md) | None: 1.5 million writes/s missed, and checkpoints are the limit | |
 | [Slow links and overload](bugs/slow-links-looked-like-overload.md) | Only long waits cut the limit on requests, and no cut lasts | The same for every budget: it failed two stories |

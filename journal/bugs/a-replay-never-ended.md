@@ -52,3 +52,9 @@ Keeping both promises would need the other shares to give way meanwhile, and onl
 
 The wait still grows with the tail and the disk's slowness: with reads of 900 ms it is 7.2 s, and was 6.6 before either change.
 That is a known issue, whose test is `writes_do_not_wait_for_a_slow_replay_when_the_leader_dies`.
+
+## One bound for buffers and replays
+
+In `1b7edd95` the two share five times `checkpoint_bytes`: reads shrink as the buffers fill, and nothing is applied beyond the sum. With checkpoints that take 0.5 and 3 s, the story above then held 6.4 and 5.7 times, against 7.0 and 7.0.
+Writes resumed in time, but the buffers still grew once the bound had been passed, which was not traced. So it was not kept.
+The rows now give up their last sixteenth before a node passes `memory`, which covers a third of the excess.

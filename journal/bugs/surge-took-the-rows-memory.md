@@ -71,3 +71,22 @@ while the load goes on, and not to a leak. It was one run with no heap profile, 
 At `9020e31d` the short run, at 52,000 writes/s on one idle core a node, refused nothing before its surge and 13,196 requests between 40 and 130 s after it. The rows had gone from 210 MiB to about 150,
 and no node took over 658 MiB. That the smaller cache caused those refusals is inferred, and no further fix was tried.
 `surge::a_load_that_was_served_before_a_surge_is_served_after_it` is that run, and is marked. Its rate suits the cores on which it was made. It has been run once, on a machine that had other work, and failed as expected.
+
+## It is fragmentation
+
+`75d7784c` prints how full the allocator's pages are. Three nodes of one shared core, with 16,000 shards and `memory = "700 MiB"`, served 16,000 writes/s, and were offered 100,000 more for 35 s.
+These are one node's MiB two minutes later, from one run each.
+
+| | All but the rows | The allocator's pages | Live in them |
+|---|---|---|---|
+| No surge | 311 | 229 | 185 |
+| A surge | 410 | 321 | 212 |
+| Threads tidy their pages a hundred times as often | 406 | 313 | |
+| The same, and shards keep no spare buffers | 352 | 249 | |
+| A thread does not take back a page when it frees into it | 390 | 311 | 229 |
+| The same, and no spare buffers | 368 | 278 | 198 |
+
+What is live swings by 35 MiB with each checkpoint, so little or nothing has leaked. The surge spreads the shards' buffers over half as many pages again, and a steady load then uses all of those and empties none.
+Giving up the spare buffers wins back about half, but they are there to save CPU on every write.
+
+A fixed share for the rows would have to be what a surge leaves them, 235 MiB here against 333. Every node would then always be as it now is after a surge, so that was not built.
