@@ -46,6 +46,8 @@ impl Upkeep {
         self.done_at = now;
         let share = self.cpu.share_of(elapsed);
         let host_share = self.weigh_loops(driver, elapsed, share * process::cores() as f64);
+        let front_awake = driver.handle.front_pause.take_time_awake();
+        driver.admission.set_front_share(front_awake.div_duration_f64(elapsed));
         let mut hub = driver.hub.lock();
         hub.handle(clock::now(), Input::CpuUsed { share, host_share });
         let status = Status::of(&hub.supervisor);
