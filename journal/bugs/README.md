@@ -42,7 +42,7 @@
 - [Deletes used up a full cluster's reserve, and then no delete worked](deletes-used-up-the-reserve.md)
 - [A cluster that was filling up refused the deletes that would free it](filling-cluster-refused-deletes.md)
 - [A returning node applied an entry of every shard in one turn, and ran out of memory](returning-node-applied-too-much.md)
-- [Requests behind unread replies were not counted (partly open)](requests-behind-unread-replies.md)
+- [Requests behind unread replies were not counted](requests-behind-unread-replies.md)
 - [What a surge had freed was taken from the row cache for good (partly open)](surge-took-the-rows-memory.md)
 - [A stalled snapshot or a slow backup stopped compaction, and then all writes](old-view-stopped-compaction.md)
 - [After one bad block of marks, other shards' trimmed records never left the disk](bad-block-kept-trimmed-records.md)

@@ -15,7 +15,7 @@ that are still open, under the same ids. Tests are named here as they were then.
 - `second-restore`: **A second restore can hand out positions again.** Two restores of one backup, or two recoveries from the same copies, are ordered only by the date. If a clock is wrong, or the first took over 8,000 writes/s in one shard (each step of a batch counts), was recovered or still runs, a stale guard can pass. Give the second an [`--epoch`](../../docs/operating/recovery.md#epochs). Test: `a_later_recovery_from_the_same_copies_begins_above_an_earlier_one_whatever_the_clocks_say`.
 - `recovery-undoes-shortening`: **A recovery can undo a shortening of a maximum age.** Once the directory has been recovered and any change of rules has been tried, a shard that comes back with rules from before [gives the whole cluster its longer ages](recovered-directory-shortened-ages.md#what-stays-open). It may have been rescued from an old copy, or have missed a shortening that timed out. No record is lost, but some are kept for too long. Check the rules when every shard is back, and set them again. Test: `max_ages::a_shard_that_is_rescued_from_an_old_copy_undoes_no_shortening`.
 - `removed-rules-pile-up`: **Removed rules for maximum ages pile up.** Every shard stores each rule that was raised or removed after it could expire something, until a shorter one covers it: up to 230 KB for one change. The pile is [limited](../../docs/using/api.md#limits), to 32 KiB for a user and 1 MiB for an admin, but it does not shrink unaided, and beyond that new rules are refused. Changes that are sent together can overshoot, and a node with no replica makes no check. Change rules seldom, give single logs their own age, or raise `max_age_history`. Test: `rules_that_were_removed_take_little_space`.
-- `unread-replies`: **A client with credentials can take a node past its memory.** [What HTTP/2 holds](../../docs/operating/configuration.md#what-is-outside-memory) for a connection is not counted, so twenty that never read their replies took a node past 128 MiB. Under a container's limit it would be killed. Give credentials only to clients that you trust that far, or limit their connections at the firewall. Test: `greedy::streams_whose_replies_are_never_read_do_not_pile_up_on_many_connections`.
+- `unread-replies`: **A client with credentials can take a node past its memory.** [What HTTP/2 holds](../../docs/operating/configuration.md#connections-and-subscriptions) for a connection is not counted, so twenty that never read their replies took a node past 128 MiB. Under a container's limit it would be killed. Give credentials only to clients that you trust that far, or limit their connections at the firewall. Test: `greedy::streams_whose_replies_are_never_read_do_not_pile_up_on_many_connections`.
 - `replay-memory`: **Replays that writes wait for take more than their share of memory.** Log-only replicas whose shards have no other leader read back up to four times `checkpoint_bytes` between them, which can be a quarter of `memory` where a sixteenth is allowed for. A node whose other shares are full can then pass `memory`. Held to their share, [they broke the 5 s](a-replay-never-ended.md#writes-waited-for-those-shorter-reads). Allow the process a fifth more than `memory`, or lower `checkpoint_bytes`. Test: `replays_that_writes_wait_for_take_no_more_memory_than_starts_a_checkpoint`.
 - `log-cap-after-recover`: **The log can pass its cap after `recover`.** A node with entries that `recover` may need [lifts `log_cap`](../../docs/operating/configuration.md#disk) until that replica is refilled, since [the cap would cost those writes](recover-dropped-a-tail.md#the-cap-is-broken-meanwhile). With a cap of 32 MiB, logs reached 38 MiB, and 63 where that took 50 s. The log still gives way before writers would be slowed. If `recover` leaves shards down, mend the cause and run it again soon. Test: `recover::a_lender_keeps_to_its_cap`.
 - `ids-pile-up`: **Request ids pile up while a shard holds back rules.** After the directory has been recovered, a shard that has a longer maximum age than the map [stops its time](recovered-directory-shortened-ages.md#a-raise-in-the-list-that-was-held-back) until the directory has taken that age. If the directory is away, the shard goes on taking writes, but forgets no request id and expires nothing, so its disks fill with no limit but `disk_reserve`. Bring the directory back. Test: `max_ages::it_forgets_request_ids_all_the_same`.

@@ -142,6 +142,21 @@ async fn a_strangers_headers_cannot_swell_a_hundredfold() {
     assert_harmless(&Vec::from_iter((0..100).flat_map(call))).await;
 }
 
+/// If they did, the node would hang up on some of them, and on clients too.
+#[tokio::test]
+async fn strangers_headers_take_none_of_the_room_for_clients_buffers() {
+    let cluster = secured_victim(MEMORY).await;
+    let swelling = [headers(HEALTH_CHECK), vec![0x90; 250]].concat();
+    let calls = Vec::from_iter((0..4).flat_map(|it| frame(HEADERS, 4, 2 * it + 1, &swelling)));
+    let mut sockets = Vec::new();
+    for _ in 0..100 {
+        let mut socket = TcpStream::connect(cluster.addr(0)).await.unwrap();
+        deliver(&mut socket, &[&opening()[..], &calls].concat()).await;
+        deliver(&mut socket, &[]).await;
+        sockets.push(socket);
+    }
+}
+
 /// Decoding them all took a thread for tens of milliseconds, for each connection.
 #[tokio::test]
 async fn a_stranger_whose_few_bytes_stand_for_megabytes_of_headers_is_hung_up_on() {

@@ -94,6 +94,10 @@ impl<S: Service> Service for Screened<'_, S> {
     }
 
     fn charge_unread(&mut self, bytes: usize) -> bool {
+        // Without credentials it has limits of its own, and must take no room from clients.
+        if self.slot.read_limit().is_some() {
+            return true;
+        }
         self.unread.resize(Load::bytes(bytes));
         self.unread.room().bytes > 0
     }
