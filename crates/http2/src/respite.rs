@@ -11,7 +11,7 @@ use std::time::Duration;
 use tokio::time::{Instant, Sleep, sleep};
 
 /// From the first read after a respite, until the client has probably sent all that it kept.
-const DRAINS_WITHIN: Duration = Duration::from_millis(20);
+const DRAINS_WITHIN: Duration = Duration::from_millis(40);
 
 #[derive(Default)]
 pub enum Respite {
