@@ -462,7 +462,6 @@ async fn streams_whose_replies_are_never_read_do_not_pile_up_on_many_connections
 }
 
 #[tokio::test]
-#[known_issue("connection-buffers", fails_with = "connections took", sometimes)]
 async fn frames_that_are_never_finished_do_not_pile_up_on_many_connections() {
     let mut cluster = Cluster::stopped(1, "memory = '128 MiB'");
     cluster.found(1, 1).await;
