@@ -1,6 +1,6 @@
 # In a storm of unary calls, writes wait for the front end
 
-**This is still open,** as [`unary-storm`](../../docs/known-issues/limits.md#unary-storm). It goes on from [a storm of unary calls](../decisions/unary-storms.md).
+It is superseded by [respites](../decisions/respites.md). It goes on from [a storm of unary calls](../decisions/unary-storms.md).
 
 ```sh
 benchmarks/storms/run.sh flotilla 25000 --unary --attempt-timeout 100ms --timeout 1s --threads 28
