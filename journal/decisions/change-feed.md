@@ -98,4 +98,5 @@ so its gain is the client's. With six the nodes are the limit, and the ranges ov
 In a profile before both, on a busy machine and without LTO, a node spent 1.3 to 1.7 µs on a change of 153 bytes: 42 to 51% in the walks, 24 to 30% in the front end, and a quarter in the loop. At 300 MB/s that is three of its four cores.
 The cost is for each change, and only comparing keys and copying have over 7% of it.
 
-Go gained nothing. Its node asks each leader for one reply at a time, and decodes and encodes every change again. Which of those and its own decoding is the limit was not measured.
+Go gained nothing. In three copies each on a busy machine, its consumer took 1.5 to 1.9 µs of CPU for a change, and Rust's 0.31 to 0.35. It decodes one stream on one goroutine, which fits its million changes a second.
+The node that forwards took another 0.4 to 0.5 µs, in one task, so that would be the next limit. The three nodes together took 1.0 to 1.4 µs for Rust's.

@@ -69,7 +69,7 @@ These ran once each, side by side on a busy machine, with a write every second:
 | The same, with `scrub_interval = "20s"` | 25 s | 17 s in the engine |
 | 40,000 shards, nearly empty | 18 s | 11 s checking the replicas, and 5 s in all else |
 
-- **Replicas were checked 512 at a step,** whatever the limit. A step now takes more if they would need over a quarter of the round's time. The default limit is not affected.
+- **Replicas were checked 512 at a step,** whatever the limit. A step now takes more if they would need over a quarter of the round's time. The default limit is not affected. Run again, on as busy a machine, rounds kept to their 10 s and were up to 8 s overdue.
 - **A scrub keeps the old segments** until it has read its shard, at 8 MiB/s. The fault runs scrub every 20 s, so with large values their purges took 13 to 30 s in the engine (seed 164884423).
   We had guessed at the purge's own pace, but its threads took 0.55 s of CPU with or without scrubs. The wait grows with one shard, and not with the store. It stays, since a purge that ended scrubs could keep a large shard from ever being checked.
 
