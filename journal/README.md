@@ -119,8 +119,10 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Naming the hot room](decisions/hot-partitions.md) | Nodes sample for a second, when somebody asks | Counters or sketches that are always on: on paper |
 | [The console](decisions/console.md) | A node surveys the cluster only while somebody watches | Gossip, or pushing figures: on paper |
 | [The simulator](decisions/simulator.md) | Versions and a ledger give the order of writes, so the check needs no search | A general checker: on paper |
-| [Encoding once](decisions/encoding-once.md) | One encoding for every follower and log, and one append for a shard's writes of a firing. It helps busy shards, and `chat` little | Loose entries: built, and no gain. Dense rows and skipped positions: on paper. Large values in pieces are only modelled |
+| [Encoding once](decisions/encoding-once.md) | One encoding for every follower and log, and one append for a shard's writes of a firing. It helps busy shards, and `chat` little | Loose entries: built, and no gain. Dense rows and skipped positions: on paper. |
+| [Large values in pieces](decisions/pieces.md) | An append that its link has no room for goes as an ordinary message, paced by the socket | Cutting multi-appends, receipts from the peer, or sending a value ahead of its entry: on paper |
 | [The model of multi-appends](decisions/multi-append-model.md) | A model of our own design, under the design study's faults, with a planted bug for each rule | Keeping the study's model, of a design with 44 rules: on paper |
+| [A replica's parts](decisions/replica-parts.md) | Parts with private fields, and a view of the rest that changes nothing | Lending the log, or returning effects: on paper |
 | [Roles as types](decisions/roles.md) | An enum, whose state is lent to the functions that need it | Splitting the replica in two, or a type for each role: on paper |
 | [Qualifying the engine](runs/engine-qualification.md) | Each fault at every operation, two engines side by side, and the real one in the simulator | Random histories alone, which passed with seven bugs in |
 | [Reads in flight](decisions/read-queue-depth.md) | One limit for all direct reads, set by how long they take | Limiting only the batched ones: stalls of 14 s |

@@ -39,6 +39,8 @@ Test: `a_large_write_on_very_narrow_links_succeeds_though_its_retries_are_far_ap
 
 ## What remains
 
+Since this was written, other shards' writes [pass a large one](../decisions/pieces.md). The rest stands.
+
 **The large write itself has no fix.** It must reach a second disk before it is acknowledged, and 1 MiB takes over 5 s below 1.7 Mbit/s.
 
 **Nor has a later write of its shard, while a shard has one log.** An entry commits only after those before it. To let it pass, a value would have to be sent ahead of its place in the log,

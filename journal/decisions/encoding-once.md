@@ -1,6 +1,6 @@
 # Encoding each multi-append once
 
-Four rules were modelled. The host has the first two, [in a simpler form](#what-was-built). The third was built and removed, and the fourth is not built.
+Four rules were modelled. The host has the first two, [in a simpler form](#what-was-built). The third was built and removed, and the fourth [was built later, in another form](pieces.md).
 The study expected a fifth of the CPU, and [the gain is much smaller](#what-each-part-gained-measured).
 
 ## The problem
