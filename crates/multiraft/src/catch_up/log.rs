@@ -48,9 +48,10 @@ impl LogFeed {
         }
     }
 
-    /// The cursor must outrun the head of the WAL. Returns how fast the peer must receive for that.
+    /// The cursor goes at twice the pace of the WAL's head or more, so a catch-up takes no longer than
+    /// the absence did. Returns how fast the peer must receive for that.
     pub fn on_heartbeat(&mut self, strain: Strain, wal_bytes_per_s: u64, now: Moment) -> u64 {
-        let floor = wal_bytes_per_s * 3 / 2;
+        let floor = 2 * wal_bytes_per_s;
         self.budget.adjust(strain, floor, now);
         (floor as f64 * self.found_share) as u64
     }
@@ -105,5 +106,23 @@ impl LogFeed {
             outcome.lost.retain(|shard| !ended.contains_key(shard));
         }
         outcome
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_strained_sender_makes_up_for_a_minute_of_absence_within_a_minute() {
+        const WAL_BYTES_PER_S: u64 = 30 << 20;
+        let (mut feed, mut read_bytes) = (LogFeed::new(Budget::new(Some(1 << 30))), 0);
+        for now in (1..=6000).map(|step| Moment(0) + REST * step) {
+            feed.on_heartbeat(Strain::Present, WAL_BYTES_PER_S, now);
+            let available = feed.budget.available(now);
+            feed.budget.spend(available);
+            read_bytes += available as u64;
+        }
+        assert!(read_bytes >= 120 * WAL_BYTES_PER_S);
     }
 }
