@@ -137,6 +137,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Loops on separate machines](runs/loops-on-machines.md) | None: 1.5 million writes/s missed, and checkpoints are the limit | |
 | [Slow links and overload](bugs/slow-links-looked-like-overload.md) | Only long waits cut the limit on requests, and no cut lasts | The same for every budget: it failed two stories |
 | [A failure and a return](decisions/failures-and-returns.md) | A busy leader is replaced sooner, and a dead node's shards go first | Each change switched off in turn |
+| [Replay in rounds](decisions/replay-in-rounds.md) | A restart decodes its log once, a few MiB at a time | Sections tagged with their stripes: on paper |
 | [Six untraced seeds](runs/seeds-with-loops.md) | None: what each was | |
 | [The last seeds, models and fuzzers](runs/last-seeds.md) | None: what each failure was | |
 | [A loop for each core](decisions/loops.md) | Fixed workers, and a supervisor that is a lock | A barrier, or a thread for the supervisor: on paper |
