@@ -7,6 +7,8 @@ use crate::catch_up::Strain;
 
 /// Beyond this share of its cores, a node's threads begin to wait for each other.
 const FULL_CPU_SHARE: f64 = 0.8;
+/// No client notices a commit of this length, however much quicker it would be on an idle disk.
+const QUICK_COMMIT_MICROS: f64 = 4000.0;
 
 /// Recent rates, smoothed over about a second.
 #[derive(Default)]
@@ -43,7 +45,8 @@ impl Traffic {
 
         let commit_micros =
             (counters.commit_micros - before.commit_micros) as f64 / writes.max(1) as f64;
-        let is_slow = commit_micros > 1.5 * self.usual_commit_micros + 500.0;
+        let is_slow =
+            commit_micros > QUICK_COMMIT_MICROS.max(1.5 * self.usual_commit_micros + 500.0);
         self.strain = match self.requests_per_s {
             0 => Strain::Irrelevant,
             _ if is_slow || self.cpu_share > FULL_CPU_SHARE => Strain::Present,
@@ -54,5 +57,22 @@ impl Traffic {
             let pace = if feeding { 0.002 } else { 0.05 };
             self.usual_commit_micros += (commit_micros - self.usual_commit_micros) * pace;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn commits_that_have_doubled_are_no_strain_while_they_are_still_quick() {
+        let strain_at = |commit_micros: u64| {
+            let usual_commit_micros = commit_micros as f64 / 2.0;
+            let mut traffic = Traffic { usual_commit_micros, ..Traffic::default() };
+            let counters = Counters { writes: 1, commit_micros, ..Counters::default() };
+            traffic.sample(Moment(125_000), counters, true);
+            traffic.strain
+        };
+        assert_eq!([3000, 6000].map(strain_at), [Strain::Absent, Strain::Present]);
     }
 }
