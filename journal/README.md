@@ -41,6 +41,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Storage pressure](decisions/storage-pressure.md) | One scheduler that yields to the WAL, and one pressure that slows writers before it stops them | A pace for each kind of work, and abrupt refusals `4069cac^` |
 | [The row cache](decisions/row-cache.md) | A row for each room, in front of the engine, in memory that it borrows; cold reads are retried in batches | A row for each key `d949b89`; the whole room at its first miss `afb5c8a`; threads: still `io_uring = false` |
 | [Straight to segments](decisions/straight-to-segments.md) | Jobs check a snapshot's chunks and write segments, which a commit adopts | Raw segments, and a writer for each lane: on paper |
+| [Raw blocks](decisions/raw-blocks.md) | Shards still move as chunks | Raw blocks: half the CPU for large shards, four times for small |
 | [Restore beside the log](decisions/restore-beside-the-log.md) | The log has each chunk's head, and the leader hands its entries to every replica | Staged slots, and snapshots from the leader: on paper |
 | [The gateway](decisions/gateway.md) | It speaks Durable Streams, keeps no state and holds no credential | A node's directory, or a credential of its own: on paper |
 | [Tests side by side](decisions/tests-side-by-side.md) | Stages of `make test` run at once | One after another |

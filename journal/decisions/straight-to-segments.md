@@ -13,7 +13,7 @@ A node was rebuilt at 171 MB/s, and at 92 under load, on a disk that writes 2,10
 
 ## Options
 
-Only the last was built. The others were turned down on paper.
+Only the last was built. The others were turned down on paper, and the first was [tried later](raw-blocks.md).
 
 | Option | Verdict |
 |---|---|
