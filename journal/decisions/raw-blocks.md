@@ -41,4 +41,4 @@ The three nodes together used 3.5 of their 12 cores. No one stage is the limit: 
 The first runs were also dearer in CPU, which no switch explains, and earlier runs of the same code gave 540. So the gain may be as little as a seventh, and none of the switches was kept.
 
 **A restore** ran at 307 MB/s. Three copies on this disk allow 700, and about 570 with the 0.7 s for checking the backup. Half of all its CPU is in the front ends, 6 s of each node's in a restore of 7 s.
-In a profile by thread, on a busy machine, one thread had three fifths of that. A chunk is copied four times on its way in through HTTP/2 and gRPC, and encoded again for each follower. That was not mended.
+In a profile by thread, on a busy machine, one thread had three fifths of that. A chunk was copied four times on its way in through HTTP/2 and gRPC, and encoded again for each follower. HTTP/2 has since lost some of those copies, and a restore has not been timed again.
