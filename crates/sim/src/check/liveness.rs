@@ -301,6 +301,7 @@ impl Sim {
         target.iter().find_map(|node| {
             match self.host(**node).and_then(|host| host.shard_report(shard)) {
                 None => Some("a replica is missing"),
+                Some(replica) if replica.quarantined => Some("a replica is in quarantine"),
                 Some(replica)
                     if replica.voters.len() != target.len()
                         || BTreeSet::from_iter(&replica.voters) != target

@@ -124,6 +124,11 @@ fn a_node_that_is_vouched_for_while_its_disk_hangs_may_start_again_unproved() {
 }
 
 #[test]
+fn no_second_disk_is_lost_while_an_idle_shard_still_has_a_replica_in_quarantine() {
+    run_seed(Seed(4_000_036_400_351), Detail::Nothing);
+}
+
+#[test]
 fn a_leader_whose_reads_are_slow_but_keep_ending_holds_no_write() {
     run_seed(Seed(3_000_002_202_963), Detail::Nothing);
 }
