@@ -74,5 +74,28 @@ In format 2 the six targets of that time each ran for ten minutes without a fail
 
 ## The rest of the run
 
-It went on to 102,500 seeds, of which seven more were seen to fail: 4000030140990, 4000030145087, 4000030169055, 4000030174411, 4000030188855, 4000030199993 and 4000030202205.
-In each, a shard with a majority took no write for 5 s. Run on to their ends, they broke no other promise. They are neither traced nor marked.
+It went on to 102,500 seeds, of which seven more were seen to fail. The other seeds below are from shorter runs. Those from 4000050000000 replay on the code that brought [pieces](../decisions/pieces.md), and the rest on `21f8c48c`.
+None lost a write or gave a wrong answer.
+
+| Seed | Cause | Known issue |
+|---|---|---|
+| 4000030140990 | One node is out of space. The next is damaged, and its WAL begins at entry 26. The third is log-only, with its state at entry 3 | `damage-beside-dead` |
+| 4000030174411 | The leader retires, and its successor proves damaged. That one's WAL begins at 7, and the third's log ends at 4 | `damage-beside-dead` |
+| 4000035002925 | One node is cut off. The leader is damaged, its WAL begins at 115, and the third's log ends at 107 | `damage-beside-dead` |
+| 4000030169055, 4000030202205 | The leader's reads take up to 1.1 s, or 0.6 s, and keep ending. It answers most writes after 0.5 to 1.7 s, and would hand over only for a backlog that is 2 s old | `slow-leader-kept` |
+| 4000030145087 | A node restarts 0.1 s before its slow checkpoints heal, and ends no checkpoint in the next 5 s. It is handed eight shards, refuses writes 20 ms after the last, and hands that one on 1.9 s later | `slow-checkpoints` |
+| 4000030188855 | The leader ends no checkpoint for 9 s, of which 5 are after the last fault. It refuses the probe for 2 s, and its successor is elected 24 ms before the check gives up | `slow-checkpoints` |
+| 4000030199993 | One replica is in quarantine. The other follower lacks an entry of 1.4 MB, and its link carries 256 KiB/s. Heartbeats wait behind the catch-up, so the leader steps down too | `large-write-blocks` |
+| 4000050003384 | Values have up to 1 MiB, the leader's link carries 256 KiB/s, and one follower's 512 bytes a second. 18 entries wait to cross | `large-write-blocks` |
+| 4000050006017 | A voter at 2 KiB/s has the longest complete log, and wins as a cut heals. It takes 1.9 s to send a follower 17 entries, and is still sending the next, of 3.6 kB | `crawling-candidate` |
+| 4000036400663 | As 4000030029786: after the last check's own writes, each of 201 shards logs a tick or two, spread over the minute in which the check wants two quiet seconds. From reading, each forgets that write's id by its own confirmed clock, which faults have set back by different amounts | None. The check is unchanged |
+| 4000036400351 | The simulator destroyed two of three copies: see below | None. The check has been mended |
+
+### A stall that never ended
+
+4000036400351 failed even with stalls excused. Every fault had healed, and the directory had one voter and two replicas in quarantine.
+One node had lost its engine, and a second lost its own 0.12 s later. A seed may do that only once every shard is whole again.
+But the directory was idle, so its quarantined replica had the leader's term and last entry, and passed for refilled. The shard was right to wait for `recover`.
+
+The same test says whether a cluster has settled, so it could also have missed an idle replica that stayed in quarantine for good. It now counts no such replica.
+In that seed the directory is then refilled in 0.5 s.
