@@ -39,6 +39,21 @@ fn every_id_is_found_however_many_share_its_period_or_its_millisecond() {
 }
 
 #[test]
+fn a_crowded_millisecond_may_lie_between_ordinary_ones_in_one_checkpoint() {
+    for r#move in &MOVES[..4] {
+        let mut replica = Replica::in_memory();
+        let bursts = [(3, 5), (2000, 1), (1, 5), (2000, 2), (30, 100)];
+        let all = bursts.map(|(per_ms, ms)| write(&mut replica, per_ms, ms));
+        r#move(&mut replica);
+        replica.reload();
+        r#move(&mut replica);
+        for (write, first) in all.into_iter().flatten() {
+            assert_eq!(replica.send(&write), first);
+        }
+    }
+}
+
+#[test]
 fn a_busy_shards_ids_share_keys() {
     let mut replica = Replica::in_memory();
     write(&mut replica, 50, 200);

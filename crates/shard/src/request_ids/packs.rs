@@ -63,12 +63,11 @@ pub(crate) fn write(
             continue;
         }
         let is_timely = is_timely && keys::may_be_packed_narrowly(ids[0].0);
-        for ids in ids.chunk_by(|a, b| a.0.time() == b.0.time()) {
-            match is_timely && are_few(ids) {
-                true => write(ids, keys::narrow_id_pack, PACK_BYTES)?,
-                false => write(ids, keys::lone_id, 0)?,
-            }
-        }
+        let by_date = ids.chunk_by(|a, b| a.0.time() == b.0.time());
+        let (narrow, lone): (Vec<_>, Vec<_>) = by_date.partition(|ids| is_timely && are_few(ids));
+        // Whatever their dates, all of a period's narrow packs sort before its lone keys.
+        narrow.into_iter().try_for_each(|ids| write(ids, keys::narrow_id_pack, PACK_BYTES))?;
+        lone.into_iter().try_for_each(|ids| write(ids, keys::lone_id, 0))?;
     }
     Ok(())
 }
