@@ -57,6 +57,22 @@ func (l *Load) WriteLargeValues(callers int) (stop func()) {
 	})
 }
 
+// WriteByCoarseClock has many callers date their ids to the second, so that thousands of ids and outcomes share a millisecond.
+func (l *Load) WriteByCoarseClock(callers int) (stop func()) {
+	return l.surge(callers, writesPerStormRoom, func(r *room) *history.Operation {
+		date := fmt.Sprintf("%012x", time.Now().Truncate(time.Second).UnixMilli())
+		request := history.Request{Room: r.name, ID: date[:8] + "-" + date[8:] + newID()[13:], Kind: history.Batch}
+		for range 1 + rand.IntN(40) {
+			request.Mutations = append(request.Mutations, history.Mutation{Kind: history.Increment, Name: counter, Delta: 1 + rand.Int64N(1e12)})
+		}
+		op := l.Begin(1, request)
+		if attempt := l.Attempt(op, l.anyTarget(op.Shard), anyTimeout()); attempt.IsAnswer() && rand.IntN(10) == 0 {
+			l.retryLater(op)
+		}
+		return op
+	})
+}
+
 // surge gives each caller one room after another. Writes whose outcome is unknown are settled later.
 func (l *Load) surge(callers, writesPerRoom int, write func(*room) *history.Operation) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())

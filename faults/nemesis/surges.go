@@ -29,6 +29,17 @@ func writeStorm(t *turn) {
 	t.hold()
 }
 
+// crowdedIDs crashes every node soon after the writes, so that their late retries must be answered from the disks.
+func crowdedIDs(t *turn) {
+	t.note(doubtful(t.Cluster.Members...), "begins")
+	stop := t.Load.WriteByCoarseClock(100)
+	time.Sleep(5 * time.Second)
+	stop()
+	t.note(history.Harm{}, "ended")
+	t.hold()
+	killAll(t)
+}
+
 // largeInChurn narrows the links, so that several large values are always half sent when a fault of `churn` strikes.
 func largeInChurn(t *turn) {
 	members, mbit := t.Cluster.Members, oneOf(t, 40, 80, 160)
