@@ -36,6 +36,7 @@ And prompter refusals bring more attempts, since callers retry sooner. So the ca
 
 A connection gets such a *respite* if most of its calls are refused while the front end is awake half the time. It lasts 250 to 750 ms, at random.
 **The price** is that the same connection's new reads and patient writes wait too, and that a call which expires in its library ends as a timeout, and not as a refusal.
+`h2` and grpc-go both wait out a respite and go on. No other library was tried.
 
 ## Settings
 
