@@ -90,3 +90,7 @@ What is live swings by 35 MiB with each checkpoint, so little or nothing has lea
 Giving up the spare buffers wins back about half, but they are there to save CPU on every write.
 
 A fixed share for the rows would have to be what a surge leaves them, 235 MiB here against 333. Every node would then always be as it now is after a surge, so that was not built.
+
+With [smoother checkpoints](../decisions/background-bursts.md), such nodes served 20,000 writes/s for 15 minutes, and were offered 250,000 more for 20 s in the seventh.
+Calls failed in four windows, a fifth took 260 ms, and none failed afterwards. Of the 49 windows after those, one passed 25 ms, where two of the 36 before had. No answer was wrong.
+But the surge left its trace: the rows fell from 181 MiB to 107 and came back to about 170, all else stayed 105 MiB higher, and a node's lookups had gone from 40 a second to 250.

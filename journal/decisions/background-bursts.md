@@ -57,3 +57,6 @@ A wholly expired run leaves a sixteenth of itself, and these left over a quarter
 |---|---|
 | Leave the youngest run that has any garbage, `c8d1bf54` | 25% was written again, against 28% |
 | Judge each stretch as if one more sample had found no garbage, `fe1f2228` | 7% fewer bytes for 10% more space, in a model where a third dies early. No change that we could see on real nodes |
+
+Beside `5a2d934e`, a lone node of an eighth of the size ran for 20 minutes at 15,000 writes/s. For a byte of value, its WAL wrote 2.4 against the release's 3.2, and its compaction 0.71 against 0.82.
+Only the release's checkpoints were counted, at 1.5. `state/` ended at 955 MiB against 809.
