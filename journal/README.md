@@ -68,9 +68,10 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [A storm of unary calls](decisions/unary-storms.md) | A busy connection times its wait for the thread, and writes that waited too long are refused unread | Cheaper refusals alone `5f78add4`; [shorter turns](bugs/storm-waits-for-the-front-end.md) `03e0d20f` |
 | [Resting earlier](decisions/resting-earlier.md) | With many requests in flight, a node rests from a fifth of its CPU on | For any crowd, and longer periods `498f3ac7` |
 | [Respites](decisions/respites.md) | A connection that floods a busy node may begin no calls for half a second | Timing writes from end to end `729463f7` |
-| [What is left in a write's profile](decisions/flat-profile.md) | No change: the profile is flat | Three small changes, never timed `65096a6a` |
+| [What is left in a write's profile](decisions/flat-profile.md) | Several small gains for busy shards. A second loop's cost is that of its turns | Another SHA-256 `04c97aee`; other ways to prefetch `1c89d926` |
+| [Idling and starting](decisions/idling.md) | Threads start when they are needed, and routines wake together | |
 | [Budgets](decisions/budgets.md) | A request is charged to what it waits for: the node, a slow copyset or the disk | One limit for all `22cc793`; charging large reads only at the disk `0fe50a3` |
-| | A hot shard has at most 1,024 entries under way | A bound in bytes alone `4055333^` |
+| | A hot shard has at most 1,024 entries under way, or up to 4,096 if its node leads few | A bound in bytes alone `4055333^` |
 | [Purging](decisions/purging.md) | Each node catches up, and rewrites only the segments with removed data | Rewriting every partition; a marker in every log |
 | [Memory](decisions/memory.md) | Connections pay a fixed price, and free pages go back only near the limit | Always returning them: still `MIMALLOC_PURGE_DELAY=0` |
 | | Every connection is a guest until it shows credentials; HTTP/2's windows stay uncounted | A reserve or a time limit for strangers; small or charged windows: on paper |

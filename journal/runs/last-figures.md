@@ -93,7 +93,7 @@ Under TLS the release had its own generator, since the new one's followers miss 
 | Unary, 30,000 | 99.5, 97.4, 98.1 | 4.7, 4.8, 5.1 | 0 | 120, 119, 120 | 5.3, 5.0, 4.7 | 0 |
 | 1,000 clients, 40,000 | 96.4, 96.2, 97.1 | 7.7, 9.4, 8.1 | 0 | 100, 99.6, 101 | 9.3, 8.6, 7.9 | 0 |
 
-- **YCSB is worse, and was not traced.** A shows it in all three runs. Our rates for B, E and F were too high for both builds, so they mostly compare overloads.
+- **YCSB is worse, and was not traced.** [Later runs](ycsb-beside-the-release.md) did not show it. A shows it in all three runs. Our rates for B, E and F were too high for both builds, so they mostly compare overloads.
   Of F, the worst runs served 20,700 writes/s now and 30,200 before. Run them again at lower rates, alone, and longer after the preload.
 - The median write was up to 0.3 ms slower in `chat`, with 4 KiB and with guards, and 0.5 ms quicker with 256 KiB.
 - A lone write, with the builds in turn on 400 shards, took 1.03, 0.99 and 1.22 ms, against 1.17, 1.04 and 1.12.

@@ -41,8 +41,8 @@ pub fn prefetch_end<T>(items: &[T], lines: usize) {
     (0..=lines).for_each(|count| line(end.wrapping_sub(1).wrapping_add(count * CACHE_LINE)));
 }
 
-/// Into the first level. On AMD's EPYC, lines that were fetched only into the second still kept their
-/// loads waiting: see `journal/decisions/flat-profile.md`.
+/// Into the first level. Fetching only into the second was a fifth dearer on one machine, and no
+/// cheaper on another: see `journal/decisions/flat-profile.md`.
 #[inline(always)]
 #[allow(unsafe_code, unused_variables)]
 fn line(address: *const u8) {
