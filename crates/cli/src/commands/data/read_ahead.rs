@@ -10,7 +10,7 @@ use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 
 /// One more is allowed for each page that has been read, so a short read wastes little.
-const MOST_AHEAD: usize = 8;
+const MOST_AHEAD: usize = 24;
 
 /// `read` gets the page that begins at a position, with a limit on its records.
 pub struct ReadAhead<R, F: Future> {
