@@ -47,3 +47,10 @@ straight to runs, with no buffer between. Under load the rate is set by the catc
 
 A later profile showed the command's one thread as the limit. It now decodes on three, and allows less for a guess the more even the log has been. The two were measured only together.
 Nine replays of 200-byte records then ran at 350 to 427 MB/s, where eighteen had run at 267 to 353 on another host. Other changes to the client lie between the two.
+
+A profile then showed all the cores nearly idle, so the limit was the number of pages on their way. These are five replays each of 200-byte records, on a quiet machine, without LTO.
+
+| Pages ahead | 40 MB, MB/s | 160 MB |
+|---|---|---|
+| 8 | 332-371 | 396-488 |
+| **24** | 411-491 | 521-630 |

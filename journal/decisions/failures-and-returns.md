@@ -92,3 +92,27 @@ Quiet, on two cores a node. Times are of three runs, side by side.
 | `idle`, 40,000 shards, one run | 0.010 core, 228 MB, ready in 2.4 s | 0.012 core, **1,161 MB**, ready in 2.7 s |
 
 That memory was the arena: founding had lasted long enough to pass for a load. A node now overlooks what it logs in its first 4 s, and a shared run then had 250 MB.
+
+## Each return by itself
+
+The [last figures](../runs/last-figures.md#the-guided-build) ran both drills on one disk. These are of `a2776417`, without LTO, at 110,000 writes/s, which we took for 70% of what that build holds, without a search.
+The machine was quiet, and one cluster at a time had the disk. Each row is one run. The node was away for 60 s, no call failed, none was called leaderless, and the stalls were 852 to 958 ms. While it was away, windows were 14 to 19 ms.
+
+| The node | Each window's p99 from its return on, ms | Whole after | A survivor's CPU, and its catch-up threads', in cores |
+|---|---|---|---|
+| Stays away; in memory | 17, 15, 18, 17, 17, 19, 17, 19 | | 1.36-1.48, 0 |
+| Has its disk. The scan goes at 1.5 times the WAL's pace; in memory | 17, 19, 20, 21, 20, 19, 19, 18 | Not in 83 s | 1.48-1.58, 0.12 |
+| **The same at twice the pace, on the disk** | 19, 23, 23, 22, 24, **30**, 23, 23, 17 | 80 s | 1.53-1.72, 0.17 |
+| **Is emptied, on the disk** | **40**, 25, 24, 21, 20, **26** | Not in the run's 53 s | 1.55-1.69, 0.13 |
+| Is emptied, with a review of 30 s and snapshots at their floor; in memory | 23, 22, 20, 19, 19, 22 | Not in 53 s | 1.48-1.53, 0.08 |
+
+**The 25 ms is still missed, narrowly, and the cause is the survivors' CPU.** They keep all the leaders until the node is whole, so the catch-up comes on top of 1.4 of their 2 cores.
+Their loops then wait for a core for 0.26-0.29 s in each second, where they had waited 0.18. The WAL's share of time in syncs rose only from 37% to 44%.
+
+- **A scan ran at its floor throughout,** which is why a minute's absence took over two. We raised the floor to twice the WAL's pace. That is a trade: the shards have a spare copy about twice as soon, for a twentieth of a core.
+  Its windows were some 3 ms longer, of which we cannot tell the disk's part.
+- **An emptied node's first window is the review's.** Each visit sets off changes of membership: 23,000 visits a second, and a fifth more work for the loops.
+  A review of 30 s halved those. It was not kept: a scan waits only 10 s for a review, so it would need a rule of its own, and its one run was in memory.
+
+The outside check's `in-turn-snapshots` held twice in two there, with stalls of 1.9 s, and 3.3 s for unary calls. It saw no log-only replica when it looked.
+At a load of 250 it stalled for 7.5, 7.6 and 8.6 s, and was not whole after 90 s. In the run that we read, the starved drives took 3 s for each checkpoint of a few MB, which is less than the 6 MiB/s offered.

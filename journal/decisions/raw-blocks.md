@@ -42,3 +42,17 @@ The first runs were also dearer in CPU, which no switch explains, and earlier ru
 
 **A restore** ran at 307 MB/s. Three copies on this disk allow 700, and about 570 with the 0.7 s for checking the backup. Half of all its CPU is in the front ends, 6 s of each node's in a restore of 7 s.
 In a profile by thread, on a busy machine, one thread had three fifths of that. A chunk was copied four times on its way in through HTTP/2 and gRPC, and encoded again for each follower. HTTP/2 has since lost some of those copies, and a restore has not been timed again.
+
+## Later runs
+
+Of `a2776417`, on 1.7 GB, once each. Room for a chunk is now made at once, and sending took 3.2 CPU s/GB. Other changes lie between.
+
+| | Whole and middle, MB/s | Each second's write p99, ms |
+|---|---|---|
+| Idle, twice | 543, 684; 441, 727 | |
+| Idle, with all the switches above | 458, 611 | |
+| Beside 15,000 writes/s, at `8fe471c5` | 174, 240 | 5-11, and 28 as the node went |
+| **A commit within 4 ms is no strain** | 209, 282 | 5-8, and 23 and 24 at first |
+| And the sender's scheduler allows snapshots four times their share | 262, 423 | 4-9, and 28 |
+
+So the switches' gain did not repeat. Under load the sender's scheduler is the limit, since the receiver's writes slow its syncs on the one disk. Overruling it was not tried on a slow disk, and so not kept.

@@ -22,3 +22,6 @@ The machine had a load of 60, so the CPU is firmer than the time. Decoding once 
 | In rounds | 0.98, 0.85, 1.21 | 0.94, 0.99, 0.89 | 0.50, 0.25, 1.28 |
 
 One thread still reads and checks the log, and does not do so during a round. Each entry still takes fresh memory once, in its replica.
+
+On a quiet machine, `drills restart` at 100,000 writes/s on three cores was ready after 0.72 (0.35-0.99) s in seven restarts, with no failed call.
+Then `5a2d934e` took 0.48 (0.23-0.77) s, with 4,505. **So a small restart is still slower than the release's,** and that was not profiled.
