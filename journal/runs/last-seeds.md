@@ -69,6 +69,7 @@ Feed cursors, imported files, replies and maps had no fuzzer, and now have. Each
 All four are now errors. We did not check every block's keys against its index, which would cost each read something. A compaction checks its output's bounds once, and a purge the keys that it removes.
 A manifest's dates are checked when it is opened, and a read of over 4 MiB first asks how long its file is.
 The fuzzer then found two more. A root's generation could overflow. And freeing an extent that lay far beyond its file made the file that long. We first blamed a filter's length for that memory, but the filters' budget already bounds it.
+With all six mended, `blocks` ran for 20 minutes without a failure: 1,586,900 executions, and 7,652 edges.
 
 In format 2 the six targets of that time each ran for ten minutes without a failure, `host` making 93,008 executions and `link` 25 million. With the check on membership entries taken out of `format/run.rs`, `host` failed within a minute.
 
