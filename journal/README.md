@@ -150,6 +150,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [An independent check of loops, purges and backups](runs/independent-check-of-loops.md) | None: what the judge found | |
 | [An independent check of the feed, the gateway and upgrades](runs/independent-check-of-the-feed.md) | None: what the judge found | |
 | [An independent check of 0.2](runs/independent-check-of-0.2.md) | None: what an hour of faults found | |
+| [An independent check of pieces, replays and respites](runs/independent-check-of-pieces.md) | None: what the judge found | |
 | [A review of the write path](runs/review-of-the-write-path.md) | None: what 65 planted bugs showed | |
 | [Resident memory under overload](runs/memory-under-overload.md) | None: measured | |
 | [What the fixes cost](runs/cost-of-the-fixes.md) | None: measured | |
