@@ -100,3 +100,38 @@ But the directory was idle, so its quarantined replica had the leader's term and
 
 The same test says whether a cluster has settled, so it could also have missed an idle replica that stayed in quarantine for good. It now counts no such replica.
 In that seed the directory is then refilled in 0.5 s.
+
+## Fresh seeds after 0.2.0
+
+These ran at the lowest priority on a busy machine, and again fall far short of 200,000. Each chunk begins at a multiple of 2,000. The first had 2,000 seeds, and the others 500.
+A seed costs 0.33 core-seconds with thin LTO, and 0.53 in an incremental build without it.
+
+| Commit | First seeds of the chunks | Passed | Failed |
+|---|---|---:|---:|
+| `b26ddcd3` | 4000040000000 | 2,000 | 0 |
+| `c2f40139` | 4000040002000 | 500 | 0 |
+| `deb8527b` | 4000040004000, 4000040006000, 4000016502000, 4000034500000 | 2,000 | 0 |
+| `ab46f832` | 4000040008000 to 4000040040000 | 8,497 | 3 |
+| `ab46f832` | 4000016504000 to 4000016512000, with feeds | 2,499 | 1 |
+| `ab46f832` | 4000034502000 to 4000034512000, with crowds | 2,999 | 1 |
+| `40681863` | 4000040042000 to 4000040048000, 4000016514000, 4000034514000 | 2,998 | 2 |
+
+Six of the 21,500 stalled, and pass with stalls excused. All seven failures but 4000040044451 come at the same instant on `21f8c48c`.
+The 2,500 seeds on `c2f40139` and `deb8527b` passed although that code had the bug that `ab46f832` mended, which needs very many request ids of one millisecond.
+
+| Seed | Cause | Known issue |
+|---|---|---|
+| 4000040018232, 4000040040042 | One node is paused, or has no power. The leader is damaged, and its WAL begins at entry 11, or 62. The third is log-only, with its state at 8, or 28 | `damage-beside-dead` |
+| 4000016504487 | A voter with a link of 2 KiB/s and a hung disk asks for pre-votes as another restarts. The other two make way, and elect a leader after 4.9 s | `crawling-candidate` |
+| 4000040044451 | The leader's reads take up to 653 ms. It is kept, with 13 entries to apply | `slow-leader-kept` |
+| 4000040046263 | The leader's reads take up to 2 s. It finishes a move, and hands over 4.9 s after the last fault, with 9 entries to apply | `slow-leader-kept` |
+| 4000040026135 | See below | `deaf-candidate`, which is new |
+| 4000034506463 | Every node's clock is eight years behind, so a leader begins a turn in which it rightly refuses an id as from the future. It is paused in that turn for 24 s. The clocks are mended meanwhile, and the check excuses its peers' clocks for only 5 s | None. The check is unchanged |
+
+### A deaf candidate
+
+In 4000040026135 a cut of 3 s heals, and 45 ms later node 1 stops receiving, though it still sends. It has the longest log, and asks for pre-votes about once a second.
+Node 2 grants each and makes way, and never asks for itself. Node 3 asks, but its log is too short. Writes resume after between 5 and 6 s.
+
+A deaf node should fall silent after 750 ms, and a voter makes way for only 300 to 600 ms. But both waits grow by twice the peer's lag.
+From reading, the frames that the cut had held back made that lag look like seconds, and no later round trip corrected it. No fix was tried.

@@ -119,6 +119,12 @@ fn writes_resume_though_the_leader_is_cut_off_just_as_it_commits_the_third_voter
 }
 
 #[test]
+#[known_issue("deaf-candidate", stalls_up_to = 6, sometimes)]
+fn two_sound_voters_elect_a_leader_though_the_third_keeps_asking_and_hears_no_answer() {
+    run_seed(Seed(4_000_040_026_135), Detail::Nothing);
+}
+
+#[test]
 fn a_node_that_is_vouched_for_while_its_disk_hangs_may_start_again_unproved() {
     run_seed(Seed(4_000_032_002_195), Detail::Nothing);
 }
