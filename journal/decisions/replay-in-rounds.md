@@ -24,4 +24,6 @@ The machine had a load of 60, so the CPU is firmer than the time. Decoding once 
 One thread still reads and checks the log, and does not do so during a round. Each entry still takes fresh memory once, in its replica.
 
 On a quiet machine, `drills restart` at 100,000 writes/s on three cores was ready after 0.72 (0.35-0.99) s in seven restarts, with no failed call.
-Then `5a2d934e` took 0.48 (0.23-0.77) s, with 4,505. **So a small restart is still slower than the release's,** and that was not profiled.
+Then `5a2d934e` took 0.48 (0.23-0.77) s, with 4,505. **So a small restart is still slower than the release's.**
+The difference comes after the replay. In seven or eight restarts of each, side by side on a busy machine, recovery took 3.4 ms for each MB of log, against the release's 3.6.
+From then until ready took 5.9, against 4.9. That part applies the entries and meets the peers, and was not profiled.
