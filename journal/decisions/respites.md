@@ -56,7 +56,10 @@ The first three rows had 8 s of surge (`de9c235f`), and the rest all 15 (`498f3a
 | **30, 40** | | **20, 13** | **3.8** |
 
 Timing from end to end gained nothing, and was dropped. The evidence for counting the front end is mixed. **The last row was picked from single runs,** and its neighbours miss narrowly.
-The generator counts silence by its threads, and each has one connection to a node. So a silence is one connection's bad luck in several turns.
+The generator counts silence by its threads, and each has one connection to a node. So a silence is probably one connection's bad luck in several turns.
+
+**Three more runs of that setting missed narrowly,** on a later build without LTO, so `unary-storm` stays. Their means were 21,000, 17,000 and 21,000, their worst seconds 15,000, 10,000 and 12,000,
+and their silences 4.3, 5.1 and 6.0 s. The next thing to try is a turn that does not end before some of its writes have been taken.
 
 ## The other storms
 
