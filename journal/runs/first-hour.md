@@ -52,3 +52,23 @@ The same load on `ea23b7ea`, a plain build with [rows that keep no expired recor
 
 195 windows of 360 missed. There were 1.2 million refusals and 50 elections, which were not traced. The floor's p99 was 13.6 ms, but 2,430 ms in its worst window, so the machine itself stalled.
 The last ten minutes cost 4.3% more than the second ten. A node wrote 5.5 bytes for each byte of value, and took at most 2,214 MB.
+
+## A third hour
+
+`chat-steady` at 120,000 writes/s, with the guided build that has [fewer bursts](../decisions/background-bursts.md). The other 20 cores were at a load of up to 250, and shared the disk. [Every window](third-hour.csv) is listed.
+
+| Minutes | Windows over 25 ms, of 60 | Median window (ms) | µs a write | Compaction | Lookups | A node's lookups a second | Rows (MiB) | Engine's caches (MiB) |
+|---|---|---|---|---|---|---|---|---|
+| 0-10 | 2 | 11.2 | 30.9 | 1.9 | 0.7 | 190 | 1,068 | 129 |
+| 10-20 | 10 | 13.3 | 32.6 | 2.7 | 1.1 | 308 | 1,030 | 185 |
+| 20-30 | 2 | 14.5 | 35.0 | 3.5 | 1.8 | 651 | 962 | 228 |
+| 30-40 | 0 | 15.4 | 35.4 | 4.0 | 2.5 | 1,203 | 920 | 256 |
+| 40-50 | 2 | 15.5 | 35.5 | 4.0 | 3.1 | 1,691 | 915 | 276 |
+| 50-60 | 13 | 16.6 | 36.4 | 3.7 | 4.4 | 2,598 | 622 | 295 |
+
+29 windows of 360 missed, and the worst took 10027 ms. There were 2,012,961 refusals, 1,150,683 failed calls, 9 elections and 0 wrong answers.
+The last ten minutes cost 11.7% more than the second ten. A node wrote 5.2 bytes for each byte of value, and took at most 2,265 MB.
+
+- In 20 of those windows, all three nodes had a sync of over 25 ms. In the 25th minute the device's writes averaged 142 ms for a second, with little to write and nothing to discard, and 26,176 requests were refused.
+- In 8 more, the host took at least 3% of the nodes' cores. It did so in 21 of the windows that held.
+- 1 had neither. The floor's p99 was 15.3 ms, and 2521 in its worst window.
