@@ -66,7 +66,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Overload](decisions/overload.md) | A node admits what it gets through in 50 ms, and a swamped node's clients refuse too | No allowance for bursts `3209801`; admission alone `6574036^` |
 | [Storms of retries](decisions/retry-storms.md) | A write is taken only if it can be answered in a quarter of its timeout. Retries stay out of the log, and clients send a refusing node less | A limit on the number of requests alone `5a2d934e` |
 | [A storm of unary calls](decisions/unary-storms.md) | A busy connection times its wait for the thread, and writes that waited too long are refused unread | Cheaper refusals alone `5f78add4`; [shorter turns](bugs/storm-waits-for-the-front-end.md) `03e0d20f` |
-| [Resting earlier](decisions/resting-earlier.md) | With many requests in flight, a node rests from a fifth of its CPU on | For any crowd, and longer periods `498f3ac7` |
+| [Resting earlier](decisions/resting-earlier.md) | No change: it saves idle cores, and slows callers who wait | Resting from a fifth of the CPU on `202dc671`; for any crowd, and longer periods `498f3ac7` |
 | [Respites](decisions/respites.md) | A connection that floods a busy node may begin no calls for half a second | Timing writes from end to end `729463f7` |
 | [What is left in a write's profile](decisions/flat-profile.md) | Several small gains for busy shards. A second loop's cost is that of its turns | Another SHA-256 `04c97aee`; other ways to prefetch `1c89d926` |
 | [Idling and starting](decisions/idling.md) | Threads start when they are needed, and routines wake together | |

@@ -5,9 +5,9 @@ These loads fill under half of the cores, so nodes [did not rest](periods.md), a
 
 All runs are of plain builds with switches (`498f3ac7`), on the disk of a 32-core machine that ran nothing else, for 6 s after 2. Up to three clusters ran at once. Each figure is one run.
 
-## The rule
+## The rule that was tried
 
-The CPU in use now counts three times over, once 24 to 48 requests are in flight. So rests begin at 18% and not at 55%.
+In `202dc671` the CPU in use counts three times over, once 24 to 48 requests are in flight. So rests begin at 18% and not at 55%.
 
 | µs a write; p50, p99 (ms) | Unary, 30,000 writes/s | Again | 1,000 clients, 40,000 writes/s |
 |---|---|---|---|
@@ -29,12 +29,14 @@ Callers who each wait for their reply pay for latency with throughput. These are
 | For any crowd | 1.05 | 9.8 | 21 | 50 | 112 | 224 |
 | **Only from 24 in flight** | 1.04 | 10.8 | 29 | **53** | **119** | 224 |
 
-So a lone write and small pools are as they were, and **pools of a few hundred lose a third.** We took that trade, because a chat service's writes do not wait for each other, and its budget is 25 ms.
-The full rate should not change, since a full node rested already.
+So a lone write and small pools are as they were, and **pools of a few hundred lose a third.** At first we took that trade, because a chat service's writes do not wait for each other, and its budget is 25 ms.
 
-## The two misses
+**Then we removed the rule.** It acts only on a node with cores to spare, and a fuller node rests already. So it should raise no rate that holds. It saves CPU that nothing else wanted, and doubles the latency of a common kind of program.
+A unary write therefore still costs 98 µs at that load, and misses 74 by choice.
 
-**1,000 clients cost 80 µs, and 88 under a profiler.** Of those 88, the front end takes 58, and 70% of that is the kernel's. Each client calls a node 27 times a second, so nearly every call has a read and a write of a socket to itself.
+## Two misses that the rule did not mend
+
+**With it, 1,000 clients cost 80 µs, and 88 under a profiler.** Of those 88, the front end takes 58, and 70% of that is the kernel's. Each client calls a node 27 times a second, so nearly every call has a read and a write of a socket to itself.
 No period within 25 ms can merge those: at 5 ms the front end still took 51 µs. Its kernel time and the loops alone exceed 56.
 
 **The customer's shape costs what it did.** Seventeen nodes of one core each lead 5,000 writes/s, on 2,267 shards.

@@ -6,7 +6,7 @@
 //!
 //! Appending, acknowledging, committing and answering happen at once, if the node can afford a turn
 //! for each. As its loop or its cores fill, or if it has many neighbours for them, it *rests* between turns,
-//! until in the end it takes only one for each firing. With many requests in flight it begins to much sooner.
+//! until in the end it takes only one for each firing.
 //!
 //! A frame sent in that turn could not yet acknowledge what the turn has logged, and the next leaves
 //! a whole period later. So where the period is long, frames are *held* for the turn's sync.
@@ -23,10 +23,6 @@ const CROWD: [f64; 2] = [4.0, 32.0];
 const BUSY: [f64; 2] = [0.55, 0.75];
 /// From this share to that, the period of a node with few neighbours doubles.
 const FULL: [f64; 2] = [0.65, 0.85];
-/// From this many requests in flight to that many, the share in use comes to count this many times over.
-/// A few callers who each wait for their reply would only be slowed by the rests: see journal/decisions/resting-earlier.md.
-const THRONG: [f64; 2] = [24.0, 48.0];
-const THRONG_WEIGHT: f64 = 3.0;
 /// The longest period, for few neighbours and for many.
 const PERIOD_S: [f64; 2] = [0.001, 0.005];
 /// As the period that its neighbours call for grows from this to that, so does the rest.
@@ -88,11 +84,10 @@ impl Batching {
     pub fn fire(&mut self, now: Moment, in_flight: usize, neighbours: usize, config: &Config) {
         self.in_flight += ((in_flight as f64).min(2.0 * CROWD[1]) - self.in_flight) / 8.0;
         let affordable_s = neighbours as f64 / (FRAMES_PER_CORE_S * config.cores as f64);
-        let load = self.cpu_share * (1.0 + (THRONG_WEIGHT - 1.0) * ramp(self.in_flight, THRONG));
-        let least_s = PERIOD_S[0] * (1.0 + ramp(load, FULL));
+        let least_s = PERIOD_S[0] * (1.0 + ramp(self.cpu_share, FULL));
         let longest = Duration::from_secs_f64(affordable_s.clamp(least_s, PERIOD_S[1]));
         self.period = part(config.batch_delay.unwrap_or(longest), ramp(self.in_flight, CROWD));
-        self.rest = part(self.period, ramp(load, BUSY).max(ramp(affordable_s, SPARSE_S)));
+        self.rest = part(self.period, ramp(self.cpu_share, BUSY).max(ramp(affordable_s, SPARSE_S)));
         self.fires_at = now + self.period;
     }
 }
@@ -115,8 +110,7 @@ mod tests {
         // In flight, neighbours, cores, CPU in use; the period and the rest, in microseconds.
         let cases = [
             ((1, 16, 1, 0.9), (0, 0)),
-            ((1000, 2, 4, 0.15), (1000, 0)),
-            ((1000, 2, 4, 0.4), (2000, 2000)),
+            ((1000, 2, 4, 0.4), (1000, 0)),
             ((1000, 2, 4, 0.9), (2000, 2000)),
             ((1000, 16, 8, 0.1), (2000, 1000)),
             ((1000, 16, 2, 0.1), (5000, 5000)),
@@ -129,20 +123,6 @@ mod tests {
             }
             assert_eq!((batching.fires_at().0, batching.rests_until(Moment(0)).0), expected);
         }
-    }
-
-    #[test]
-    fn a_node_with_cores_to_spare_rests_for_a_throng_but_not_for_a_few_callers() {
-        let rest_us = |in_flight| {
-            let (mut batching, config) =
-                (Batching::default(), Config { cores: 2, ..<_>::default() });
-            for _ in 0..50 {
-                batching.on_cpu_used(0.3, 0.0);
-                batching.fire(Moment(0), in_flight, 2, &config);
-            }
-            batching.rests_until(Moment(0)).0
-        };
-        assert_eq!([1, 24, 60].map(rest_us), [0, 0, 2000]);
     }
 
     #[test]
