@@ -94,3 +94,4 @@ A fixed share for the rows would have to be what a surge leaves them, 235 MiB he
 With [smoother checkpoints](../decisions/background-bursts.md), such nodes served 20,000 writes/s for 15 minutes, and were offered 250,000 more for 20 s in the seventh.
 Calls failed in four windows, a fifth took 260 ms, and none failed afterwards. Of the 49 windows after those, one passed 25 ms, where two of the 36 before had. No answer was wrong.
 But the surge left its trace: the rows fell from 181 MiB to 107 and came back to about 170, all else stayed 105 MiB higher, and a node's lookups had gone from 40 a second to 250.
+The marked test's load, run once by a script on idle cores, refused nothing at all up to 70 s after its surge. The rows went from 217 MiB to 152. The mark stays.

@@ -60,3 +60,4 @@ A wholly expired run leaves a sixteenth of itself, and these left over a quarter
 
 Beside `5a2d934e`, a lone node of an eighth of the size ran for 20 minutes at 15,000 writes/s. For a byte of value, its WAL wrote 2.4 against the release's 3.2, and its compaction 0.71 against 0.82.
 Only the release's checkpoints were counted, at 1.5. `state/` ended at 955 MiB against 809.
+**On three nodes the release wrote less:** 4.7 bytes in the first four minutes at 110,000 writes/s, with its data in memory, against 5.2 for `9fe974ab` on the disk. The difference was not traced.

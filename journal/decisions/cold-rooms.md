@@ -86,3 +86,10 @@ is never wholly garbage. Its stubs could be written apart by each checkpoint, bu
 **Neither held 50,000 writes/s,** the lowest rate tried, in the 90 s after a cold start. Lookups took 36 to 54 µs a write before and 55 to 60 after, with 2.4 to 2.8 reads each before and 2.5 to 3.1 after.
 That is too soon for most merges to have been paid for, but it does not explain why the new build was no cheaper. Its extra trip to the disk is one suspect. Start lower, run for ten minutes, and profile.
 The fill wrote 5.6 bytes for a byte before and 5.3 after, by the case's own count, which overstates both. A restart with 7 GB took 0.96 and 0.81 s.
+
+## With a cap of 1 GiB
+
+`compare aged --rate 60800 --duration 30`, once, in a plain build and with the fill at twice its usual pace. `state/` was 16 GB, and all shards had leaders 5.4 s after all three nodes were restarted.
+**60,800 writes/s did not hold** in the 80 s after that cold start: the median windows took 144 and 126 ms. 76,000 was an overload.
+A third of the reads were lookups, of 2.7 to 2.9 disk reads each. They took 23 of a write's 70 to 74 µs, and threads that the report does not name took 10 to 17 more.
+On the same disk, `aging` at 4 KiB gave a cold latest-ten 3.7 to 3.8 reads and 94 to 151 µs. With its files in memory that was 39 to 45 µs.

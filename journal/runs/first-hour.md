@@ -72,3 +72,4 @@ The last ten minutes cost 11.7% more than the second ten. A node wrote 5.2 bytes
 - In 20 of those windows, all three nodes had a sync of over 25 ms. In the 25th minute the device's writes averaged 142 ms for a second, with little to write and nothing to discard, and 26,176 requests were refused.
 - In 8 more, the host took at least 3% of the nodes' cores. It did so in 21 of the windows that held.
 - 1 had neither. The floor's p99 was 15.3 ms, and 2521 in its worst window.
+- Every failed call was in the 49th minute or the last 90 s, when the floor's own p99 was 0.5 to 2.5 s. The worst window's figure stands for over 1% of failures.
