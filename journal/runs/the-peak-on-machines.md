@@ -31,3 +31,18 @@ One machine has cores for three large nodes, with two neighbours each, no networ
 4. **Not answered.** We had 300 machines, but left them idle until they were taken back. [A later run](300-machines.md) answers it.
 
 300 nodes on one machine, at `8a9feae6`, were judged beside builds, at a load of up to 600. No answer of 132,758 was wrong, but the check did not pass: 15 subscriptions were told late, which has since been [partly mended](../decisions/shared-events.md). Leaders took 51 s to return after all were killed. 1,000 nodes were not run.
+
+## The failures again, with a guided build
+
+The questions were whether the new catch-up and replay change these answers, and how soon three copies are back. Twelve such machines ran a guided build of `e283c9b6` at 1.5 million writes/s, once each, beside `faults observe`.
+The machines differ from day to day, so no difference here can be laid to one change.
+
+| | For | Served | p50, p99 (ms) | Calls that failed | Longest stall | A node's cores, and its machine's |
+|---|---|---|---|---|---|---|
+| A million followed, a rack cut for 12 s | 60 s | 1,499,000 | 45, 700 | 100,817 | 5.1 s | 4.1, 6.0 |
+| One destroyed, and decommissioned | 45 s | 1,374,000 | 69, timeout | 11.2 million | 5.6 s | 4.1, 6.2 |
+
+- **Only the second of the cut had a p99 of a timeout.** After the return, no second was over 800 ms. Most refusals were at the limit `copyset`.
+- **Three copies were back 47 s after the loss was seen,** of which the last 14 s had no load. `decommission` was accepted at once. Eleven machines could not serve the peak and move 10,000 shards: they refused 200,000 attempts a second.
+- **A power cut on those eleven** lost none of 115,000 sampled writes. The judge passed all three runs, with 91,438 operations.
+- **Six machines were not run again.** Our `init` on six of the emptied twelve never ended. Probably it waited for the other six of their former cluster, since we had not passed `--abandon`.
