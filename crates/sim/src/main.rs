@@ -111,7 +111,12 @@ fn verdict_of<T>(run: impl FnOnce() -> T + UnwindSafe) -> Result<T, String> {
 fn judge(seed: Seed) -> Result<Summary, Failure> {
     let run = || run_seed(seed, Detail::Nothing);
     verdict_of(run).map_err(|verdict| {
-        let later = verdict_of(|| ExcusedStall::UntilHealed.shows_in(|| _ = run()));
+        let excusing = |excuse: ExcusedStall| verdict_of(|| excuse.shows_in(|| _ = run()));
+        // An ordeal's faults are not healed early, so its stalls can only be waited out.
+        let later = excusing(ExcusedStall::UntilHealed).or_else(|later| match later == verdict {
+            true => excusing(ExcusedStall::UpTo(Duration::from_secs(60))),
+            false => Err(later),
+        });
         Failure { verdict, with_stalls_excused: later.err() }
     })
 }
