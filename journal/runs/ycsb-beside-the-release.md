@@ -4,7 +4,7 @@
 There, A shared its disk with two overloaded clusters. With four clusters of A on one disk, the release collapsed just as the new build did, serving 26,000 writes/s of 60,000 against 31,000.
 In memory their p99s were 7 and 8 ms. So the tail follows the shared disk. Why the earlier runs favoured the release three times is not known.
 
-Each run had plain builds, 40,000 shards, three nodes of two cores and 200 MiB preloaded. All were made before nodes [rested earlier](../decisions/resting-earlier.md).
+Each run had plain builds, 40,000 shards, three nodes of two cores and 200 MiB preloaded.
 
 ## The suspects
 
