@@ -3,6 +3,46 @@
 Every run behind [the performance page](../../docs/performance.md), on 32-core AMD EPYC virtual machines with one disk, which ran nothing else.
 "Waited" is how long the virtual cores waited for their host, summed over the cores.
 
+## The final code
+
+`9e768d46`, built by `scripts/build-release.sh`, whose generator also loaded the plain build of `5a2d934e`. The later sections are of older code, measured on other occasions.
+First 80 GB of memory were touched. Each row is one run of `versus.py`, alone on the machine, on a new cluster, in the order run. None had an error or a wrong answer.
+`chat` ran for a minute after 30 s of warm-up, or 10 s on eight cores. `puts` ran for 5 s after 1.
+
+| Case | Writes/s | Write p50, p99 | Each window's p99, ms | CPU µs | Waited, s |
+|---|---|---|---|---|---|
+| `chat`, two cores | 200,000 | 6.6, 14 | 13, 15, 15, 14, 14, 14 | 21.0 | 0.2 |
+| `5a2d934e` | 125,000 | 5.2, 15 | 13, 15, 18, 12, 16, 18 | 29.7 | 0.2 |
+| `chat`, two cores | 210,000 | 7.8, 16 | 15, 13, 14, 17, 17, 16 | 20.8 | 0.2 |
+| `5a2d934e` | 125,000 | 5.2, 14 | 13, 13, 15, 13, 16, 13 | 29.7 | 0.2 |
+| `chat`, two cores | 220,000 | 8.3, 17 | 15, 17, 14, 15, 19, 16 | 20.2 | 0.2 |
+| `5a2d934e` | 125,000 | 4.7, 14 | 13, 15, 14, 12, 14, 16 | 29.1 | 0.1 |
+| `chat`, two cores | 220,000 | 8.7, 23 | 15, 16, 16, 15, **46, 32** | 20.2 | 0.2 |
+| `puts`, 12 shards | 500,000 | 10, 25 | 25.0, which held | 8.8 | 0 |
+| | 580,000 | 9.9, 27 | **26.8** | 7.5 | 0 |
+| | 540,000 | 9.9, 25 | 24.6 | 8.0 | 0 |
+| `puts`, 40,000 shards | 340,000 | 6.4, 15 | 15 | 11.9 | 0 |
+| | 400,000 | 11, 20 | 20 | 11.5 | 0 |
+| | 460,000 | 13, 47 | **47** | 10.6 | 0 |
+| `chat`, eight cores, tmpfs | 700,000 | 7.5, 13 | 13, 13, 13, 13, 15, 14 | 23.7 | 1.1 |
+
+- **We publish 210,000,** the highest rate with no miss, though it ran only once. The miss at 220,000 was not traced.
+- That is 1.7 times the release's 125,000. But the release had room in all three runs, and was not tried higher here, so the ratio may flatter us.
+- Of the 20.8 µs at 210,000, the loops take 13.3, checkpoints 2.4, the front end 1.9, the log 1.7, compaction 1.0 and reads 0.4.
+- **These did not take turns with `ffd63f5b`,** which took 22.8 µs at 200,000, against 21.0 now. The release took 2% less than it did then.
+  The older figures for `puts` are of searches that keep a cluster between steps, and on 40,000 shards two shared the disk. So not all of that difference is the code's.
+
+`one-machine.py idle` ran once for each column, on 40,000 shards and a tmpfs.
+
+| | 300 nodes | `5a2d934e` | 1,000 nodes | `5a2d934e` |
+|---|---|---|---|---|
+| Ready in, s | 4.1 | 4.7 | 11.5 | 20.5 |
+| Cores in all | 1.37 | 1.41 | 5.17 | 4.91 |
+| MB a node: resident, and with shared pages split | 43, 22 | 36, 20 | 41, 20 | 33, 17 |
+| Threads a node | 16 | 24 | 16 | 24 |
+| CPU to start, s: the median node, and the busiest | 0.17, 0.84 | 0.18, 0.85 | 0.24, 2.4 | 0.42, 3.1 |
+| 1,000 new clients each write once, s. None failed | 3.8 | 4.5 | 4.2 | 3.9 |
+
 ## The rivals
 
 ```sh
