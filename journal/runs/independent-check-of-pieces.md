@@ -56,3 +56,7 @@ The second judge ran from a copy, with the Go module's new path, named fields in
 | `5885630c` | Ten, with large values, narrow links, log-only voters, a restore and a recovery | Held. `in-turn-snapshots` stalled for 1.6 s |
 | `deb8527b` | `deep-power` and `deep-snapshots`: 40,004 calls against an exact model | No wrong answer. In the second, a follower got a heartbeat 5.03 s after a record that it lacked, just as a node woke from a pause of 5 s. That fits `subscriber-told-late` |
 | A draft of pieces | `secured`: 415,640 answers | None wrong. At a load of 250, with 294 stalls of its disks, writes waited up to 13.5 s, moves outlasted 90 s, and `backup` failed at least six times with "no answer" |
+
+## On the final code
+
+Eight such campaigns ran side by side on `9e768d46`, with two to four loops on each node. All 14 rounds passed, with 124 faults and 1,121,063 answers, in 34 minutes between them.

@@ -135,3 +135,18 @@ Node 2 grants each and makes way, and never asks for itself. Node 3 asks, but it
 
 A deaf node should fall silent after 750 ms, and a voter makes way for only 300 to 600 ms. But both waits grow by twice the peer's lag.
 From reading, the frames that the cut had held back made that lag look like seconds, and no later round trip corrected it. No fix was tried.
+
+## On the final code
+
+Of 30,000 fresh seeds at `e283c9b6`, 29,988 pass. Of 8,000 more at `40681863`, just before it, 7,998 pass. That is still far short of 200,000.
+All fourteen failures are stalls, and each passes every other check when it is run to its end. We read only the faults in force, so **none is traced or marked.**
+
+| Seeds | In force | Looks like |
+|---|---|---|
+| 4000040058096, 4000040062056 | The leader's reads take up to 440 and 490 ms | `slow-leader-kept` |
+| 4000034516634 | One replica is paused, one is damaged and one is log-only | `damage-beside-dead` |
+| 4000016518718 | One node is cut off, and the other two have no leader | |
+| 4000040051047 | The leader has a narrow link, and a disk that hangs by turns | |
+| 4000051000686, 4000051000902, 4000051001263, 4000051002062, 4000051002445, 4000051002945, 4000051003270, 4000051004031, 4000051004508 | Links of 2 KiB/s to 1 MiB/s | `large-write-blocks`, `crawling-candidate` |
+
+The last row is of 6,000 seeds with many pieces, which draw narrow links far more often. Of the other five, all but 4000040051047 fail on the code from before pieces too.
