@@ -570,6 +570,21 @@ async fn a_forwarded_subscription_that_gets_nothing_but_heartbeats_ends() {
 }
 
 #[tokio::test]
+async fn a_node_that_forwards_does_not_wait_again_after_the_leader_has_run_out_of_time() {
+    use flotilla_client::{Event, Subscription};
+    let cluster = Cluster::start();
+    let client = cluster.client(10 * PATIENT).await;
+    append(&client).await.unwrap();
+    let mut all = client.subscriptions().only_at_leaders();
+    let key = all.add(Subscription::log("room", "log", 0), ());
+    assert!(matches!(all.next().await[..], [(_, (), Event::Record(_))]));
+    cluster.state().only_heartbeats = true;
+    cluster.state().ends_with = Some(Error::DeadlinePassed);
+    let events = timeout(PATIENT, all.next()).await.expect("its timeout began afresh");
+    assert_eq!(events, [(key, (), Event::Ended(Error::DeadlinePassed))]);
+}
+
+#[tokio::test]
 async fn a_follower_that_is_not_served_says_so_however_often_its_wait_is_cancelled() {
     let run = async |(step, expected)| {
         let cluster = Cluster::start();

@@ -29,6 +29,8 @@ const TICK: Duration = Duration::from_millis(250);
 const SILENT_TICKS: u32 = 10;
 /// After this many, the leader is taken to be out of our reach, and another node may forward.
 const DIRECT_ATTEMPTS: u8 = 8;
+/// About how long a leader takes to notice that it has lost its majority.
+const STEPS_DOWN_WITHIN: Duration = Duration::from_millis(750);
 const NO_LEADER: Error = Error::NotLeader { leader: None };
 
 /// Names one subscription, until it is removed.
@@ -266,7 +268,8 @@ impl<T> Subscriptions<T> {
                 stream.by_id.remove(&id);
                 // It was only read too slowly, so the node is the right one.
                 let failed_on = (error != Error::Overloaded(Limit::Buffers)).then_some(number);
-                self.on_failure(key, failed_on, error, Instant::now(), accept);
+                let served_at = Instant::now() - self.time_taken_to_end(&error);
+                self.on_failure(key, failed_on, error, served_at, accept);
                 continue;
             }
             let Entry { wanted, place, .. } = &mut self.entries[key.0 as usize];
@@ -311,6 +314,18 @@ impl<T> Subscriptions<T> {
             self.pause(key);
         }
         is_accepted
+    }
+
+    /// How much of the timeout a leader may have used up before it ended a live subscription. A node that
+    /// forwards owes its own client the same 5 s, counted from the same moment, so it has only the rest.
+    fn time_taken_to_end(&self, error: &Error) -> Duration {
+        match error {
+            _ if self.may_forward => Duration::ZERO,
+            Error::Overloaded(_) => Duration::ZERO,
+            // Its probes went unanswered. The slack still allows for one search.
+            Error::DeadlinePassed => self.client.timeout(),
+            _ => STEPS_DOWN_WITHIN,
+        }
     }
 
     /// `served_at` is when it was last known to be served, if it was.

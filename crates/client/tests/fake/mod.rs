@@ -47,6 +47,8 @@ pub struct State {
     pub only_resets: bool,
     /// Streams get heartbeats and nothing else.
     pub only_heartbeats: bool,
+    /// The leader next ends every subscription so, once.
+    pub ends_with: Option<Error>,
     /// Three for each shard.
     pub replicas: Vec<u32>,
     pub equal_shards: u32,
@@ -337,7 +339,15 @@ async fn next_records(
                 wanted.insert(add.id, Subscription::try_from(add).unwrap().start.position());
             }
         }
-        let state = cluster.state();
+        let mut state = cluster.state();
+        if let Some(error) = state.ends_with.take() {
+            let end = |(id, _)| v1::Event::new(id, Event::Ended(error.clone()));
+            let reply = v1::SubscribeReply {
+                events: wanted.drain().map(end).collect(),
+                ..Default::default()
+            };
+            return Ok(Some((reply, (requests, wanted))));
+        }
         if state.silent == id || matches!(state.on_follow, Some(Step::Ignore)) {
             continue;
         }
