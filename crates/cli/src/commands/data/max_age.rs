@@ -196,10 +196,29 @@ fn scope(MaxAgeRule { prefix, log, .. }: &MaxAgeRule) -> String {
     format!("prefix {:?}, {logs}", text(prefix))
 }
 
+/// A month and a year are no whole number of days, so the shorter spelling is the one that was meant.
 fn pretty(age: Duration) -> String {
-    humantime::format_duration(age).to_string()
+    const DAY_S: u64 = 24 * 60 * 60;
+    let (days, with_months) = (age.as_secs() / DAY_S, humantime::format_duration(age).to_string());
+    let in_days = match age - Duration::from_secs(days * DAY_S) {
+        Duration::ZERO => format!("{days}days"),
+        rest => format!("{days}days {}", humantime::format_duration(rest)),
+    };
+    std::cmp::min_by_key(with_months, in_days, String::len)
 }
 
 fn text(name: &[u8]) -> String {
     String::from_utf8_lossy(name).into_owned()
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn an_age_is_shown_as_it_was_given() {
+        for age in
+            ["0s", "5s", "1day", "30days", "90days", "90days 12h", "365days", "2months", "1year"]
+        {
+            assert_eq!(super::pretty(humantime::parse_duration(age).unwrap()), age);
+        }
+    }
 }

@@ -71,10 +71,12 @@ impl Import {
             never = show_progress(&counts, total) => never,
         };
         let (imported, skipped) = (counts.imported.get(), counts.skipped.get());
-        let partitions = result.with_context(|| {
-            format!(
+        let partitions = result.with_context(|| match imported {
+            // A batch that was on its way may have been applied.
+            0 => "stopped before any line was confirmed as imported".into(),
+            _ => format!(
                 "stopped with at least {imported} more lines imported, which a rerun will pass over"
-            )
+            ),
         })?;
         self.options.print(
             &json!({ "imported": imported, "skipped": skipped, "partitions": partitions }),
