@@ -263,6 +263,8 @@ func (l *link) nextMessage(now time.Time) *pb.StreamRequest {
 		case k.place != queued || k.link != l: // It finished, or moved, while it waited.
 		case k.isLarge():
 			l.sendLarge(k, now)
+		case k.request.GetListPartitions() != nil && !k.isProbe(): // On the stream it would cover only one shard.
+			l.forward(k, now)
 		case k.isMiddling() && !l.window.hasRoom():
 			l.crowd = append(l.crowd, k)
 		case k.unansweredOn == l.store: // That copy will be answered, and another would only queue behind it.

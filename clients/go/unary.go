@@ -2,8 +2,8 @@ package flotilla
 
 // Calls that do not go on the stream. A node forwards these to the leader.
 //
-// A small one is for a leader that its group can reach and we cannot. A large one has a connection
-// apart, where it holds up neither pings nor small calls however slow the link is.
+// A small one is a listing of partitions, or is for a leader that its group can reach and we cannot. A large
+// one has a connection apart, where it holds up neither pings nor small calls however slow the link is.
 
 import (
 	"context"

@@ -62,6 +62,8 @@ pub struct Call<T> {
     /// The connection of that attempt, if the call is large.
     pub bulk: Option<Box<Bulk>>,
     pub is_write: bool,
+    /// A listing of partitions, which covers only one shard if it goes on the stream.
+    pub spans_shards: bool,
     /// Of a write.
     pub id: RequestId,
     /// An earlier attempt may have been applied. Never cleared: only the outcome ends the doubt.

@@ -64,7 +64,7 @@ impl Client {
     }
 
     /// The same for the partitions that start with `prefix`, lie within the caller's own prefixes, and
-    /// hold anything. A page covers one shard at most.
+    /// hold anything.
     pub async fn list_partitions(
         &self,
         prefix: impl Into<Bytes>,

@@ -1,7 +1,7 @@
 //! Calls that do not go on the stream. A node forwards these to the leader.
 //!
-//! A small one is for a leader that its group can reach and we cannot. A large one has a connection
-//! apart, where it holds up neither pings nor small calls however slow the link is.
+//! A small one is a listing of partitions, or is for a leader that its group can reach and we cannot. A large
+//! one has a connection apart, where it holds up neither pings nor small calls however slow the link is.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

@@ -2542,14 +2542,15 @@ func (x *ListLogsRequest) GetLimit() uint32 {
 	return 0
 }
 
-// The partitions that have a key, or a log with a record. A page covers one shard at most. A caller
-// sees only partitions within its own prefixes, and is DENIED if it asks for none of those.
+// The partitions that have a key, or a log with a record. A caller sees only partitions within its
+// own prefixes, and is DENIED if it asks for none of those. A page covers up to 4,096 shards, but only
+// one in a `Call` or with `flotilla-no-forward`.
 type ListPartitionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only those that start with this.
 	Prefix []byte `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// The `next` of the page before, or empty. It begins with a token, in four bytes, big-endian, and
-	// that token's shard answers. An empty one stands for token 0.
+	// the page begins in that token's shard. An empty one stands for token 0.
 	Cursor []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// If there are any, only those that also start with one of these. At most 1,000.
 	AnyOf []*Prefix `protobuf:"bytes,3,rep,name=any_of,json=anyOf,proto3" json:"any_of,omitempty"`
@@ -2662,8 +2663,8 @@ func (x *Prefix) GetPrefix() []byte {
 }
 
 // A page ends after a bounded amount of work, so any page may be short or empty: go on until there
-// is no `next`. Each page comes from one moment. A whole listing names nothing twice, and has all
-// that held the same key or record throughout.
+// is no `next`. Each shard's part of a page comes from one moment. A whole listing names nothing
+// twice, and has all that held the same key or record throughout.
 type ListReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In no promised order.

@@ -211,6 +211,32 @@ async fn listings_and_reverse_scans_cross_pages_and_shards_at_any_node() {
 }
 
 #[tokio::test]
+async fn a_listing_takes_far_fewer_calls_than_there_are_shards_even_with_a_node_down() {
+    const SHARDS: usize = 600;
+    let mut cluster = Cluster::stopped(3, "");
+    cluster.found(3, SHARDS as _).await;
+    let client = cluster.client().await;
+    let rooms = Vec::from_iter((0..1500).map(|number| format!("room/{number:04}")));
+    let puts = rooms.iter().map(|room| client.put(room.clone(), "k", ""));
+    futures::future::try_join_all(puts).await.unwrap();
+    for is_one_down in [false, true] {
+        cluster.kill(is_one_down.then_some(0));
+        for (limit, most_names) in [(0, 1000), (40, 40)] {
+            let (mut listed, mut calls, mut next) = (Vec::new(), 0, Some(Bytes::new()));
+            while next.is_some() {
+                let page = client.list_partitions("room/", next, limit).await.unwrap();
+                assert!(page.names.len() <= most_names);
+                listed.extend(page.names);
+                (calls, next) = (calls + 1, page.next);
+            }
+            listed.sort();
+            assert_eq!(listed, rooms);
+            assert!(calls < SHARDS / 2, "{calls} calls");
+        }
+    }
+}
+
+#[tokio::test]
 async fn each_of_many_reads_is_answered_or_fails_by_itself_even_with_nodes_down() {
     let mut cluster = Cluster::stopped(5, "");
     cluster.found(5, 20).await;

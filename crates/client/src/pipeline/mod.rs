@@ -18,7 +18,7 @@ use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use flotilla_proto::{Outcome, Replies, Request, Response, v1};
-use flotilla_types::{Error, Limit, NodeId, RequestId, ShardId, Token};
+use flotilla_types::{Error, Limit, NodeId, Query, RequestId, ShardId, Token};
 use foldhash::HashMap;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
@@ -149,6 +149,8 @@ impl<T> Pipeline<T> {
         deadline: Instant,
     ) -> Tag {
         let is_write = matches!(request, Request::Write(_));
+        let spans_shards =
+            token.is_some() && matches!(request, Request::Read(Query::ListPartitions { .. }));
         let id = if let Request::Write(write) = &request { write.id } else { RequestId::NONE };
         self.calls.insert(|tag| Call {
             token,
@@ -165,6 +167,7 @@ impl<T> Pipeline<T> {
             unary: None,
             bulk: None,
             is_write,
+            spans_shards,
             id,
             in_doubt: false,
         })

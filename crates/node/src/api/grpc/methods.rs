@@ -24,6 +24,7 @@ use crate::api::{Context, Front};
 pub enum Method {
     /// One that a stream could carry too.
     Call(fn(Bytes) -> Result<Request, Status>),
+    ListPartitions,
     ReadMany,
     Routes,
 }
@@ -37,7 +38,6 @@ impl Method {
             "Read" => |it| query(decode::<v1::ReadRequest>(it)?),
             "ReadLog" => |it| query(decode::<v1::ReadLogRequest>(it)?),
             "ListLogs" => |it| query(decode::<v1::ListLogsRequest>(it)?),
-            "ListPartitions" => |it| query(decode::<v1::ListPartitionsRequest>(it)?),
             "Put" => |it| write(decode::<v1::PutRequest>(it)?),
             "Delete" => |it| write(decode::<v1::DeleteRequest>(it)?),
             "Increment" => |it| write(decode::<v1::IncrementRequest>(it)?),
@@ -46,6 +46,7 @@ impl Method {
             "SetMaxAge" => |it| write(decode::<v1::SetMaxAgeRequest>(it)?),
             "Batch" => |it| write(decode::<v1::BatchRequest>(it)?),
             "BatchIf" => |it| write(decode::<v1::BatchIfRequest>(it)?),
+            "ListPartitions" => return Some(Method::ListPartitions),
             "ReadMany" => return Some(Method::ReadMany),
             "Routes" => return Some(Method::Routes),
             _ => return None,
@@ -76,6 +77,11 @@ impl Front {
                 let ((context, membership), request) = (context?, decode(message)?);
                 let response = self.unary(&context, &membership, request).await;
                 Ok(encode_fields(&response.map_err(status_from_error)?))
+            }
+            Method::ListPartitions => {
+                let ((context, membership), request) = (context?, decode(message)?);
+                let page = Box::pin(self.list_partitions(&context, &membership, request)).await;
+                Ok(encode_fields(&page.map_err(status_from_error)?))
             }
             Method::ReadMany => {
                 let ((context, membership), v1::ReadManyRequest { calls }) =

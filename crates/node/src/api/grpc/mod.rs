@@ -5,6 +5,7 @@ pub mod encoded_replies;
 pub mod framing;
 mod gathering;
 mod health;
+mod listing;
 pub mod methods;
 pub mod paced_refusals;
 mod read_many;
