@@ -285,7 +285,7 @@ pub(crate) async fn own_report<L: LocalNode>(
         disk_damaged: condition.damaged,
         purged_through_ms: purged.through.map(|time| time.0),
         purge_overdue_ms: purged.overdue.as_millis() as u64,
-        purge_holdup: crate::purge::in_words(purged.holdup),
+        purge_holdup: purged.reason().unwrap_or_default(),
         unproved: condition.unproved,
         restored: condition.restored,
         rejoining_replicas: counters.rejoining as u32,

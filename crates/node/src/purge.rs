@@ -51,7 +51,7 @@ impl Purges {
         log: flotilla_wal::Purger,
         metrics: Arc<Metrics>,
     ) {
-        let mut was_overdue = false;
+        let (mut was_overdue, mut last_step) = (false, "");
         loop {
             let disk = disk.clone();
             let found = tokio::task::spawn_blocking(move || set_aside::exists(&*disk)).await;
@@ -61,15 +61,24 @@ impl Purges {
                 has_set_aside: !matches!(found, Ok(Ok(false))),
             };
             let mut interval = Duration::from_millis(10);
-            if let Some(PurgeStatus { through, overdue, holdup }) = self.step(&files).await {
+            if let Some(status @ PurgeStatus { through, overdue, step, .. }) =
+                self.step(&files).await
+            {
                 metrics.purged_through_seconds.set(through.map_or(0, |time| time.0 / 1000) as i64);
                 metrics.purge_overdue_seconds.set(overdue.as_millis().div_ceil(1000) as i64);
                 if !std::mem::replace(&mut was_overdue, !overdue.is_zero()) && was_overdue {
-                    let holdup = holdup.map(tracing::field::display);
+                    let holdup = status.reason().map(tracing::field::display);
                     tracing::warn!(
                         holdup,
                         "removed data may have been in this node's files for longer than erase_within"
                     );
+                }
+                // So that the log shows where a late purge's time went.
+                if std::mem::replace(&mut last_step, step) != step
+                    && was_overdue
+                    && !step.is_empty()
+                {
+                    tracing::info!("this node's purge is late, and {step}");
                 }
                 interval = self.purger.lock().interval();
             }

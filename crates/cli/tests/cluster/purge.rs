@@ -67,3 +67,21 @@ async fn an_idle_cluster_purges_by_itself_and_a_node_that_cannot_says_that_it_is
     eventually("it is overdue", is_overdue).await;
     assert!(cluster.run("status").await.text().contains("purge overdue by"));
 }
+
+#[tokio::test]
+async fn a_purge_that_is_late_with_nothing_holding_it_up_says_what_it_is_doing() {
+    let mut cluster = Cluster::with_config("erase_within = \"10s\"").await;
+    cluster.run("put room key value").await.text();
+    cluster.run("purge --wait").await.text();
+    // For the checkpoint that saves the horizon.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    cluster.kill([2]);
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    cluster.restart(2);
+    eventually("it names its step", async || {
+        let nodes = cluster.status().await.nodes;
+        assert!(nodes.iter().all(|it| it.purge_overdue_ms == 0 || !it.purge_holdup.is_empty()));
+        nodes.iter().any(|it| it.purge_holdup.contains("rewriting its data"))
+    })
+    .await;
+}

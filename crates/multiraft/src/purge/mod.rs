@@ -61,6 +61,21 @@ pub struct PurgeStatus {
     /// For how long past the limit it may have held some bytes.
     pub overdue: Duration,
     pub holdup: Option<Holdup>,
+    /// What the round is waiting for, in words. Empty between rounds.
+    pub step: &'static str,
+}
+
+impl PurgeStatus {
+    /// Why it keeps bytes, if it is held up or late.
+    pub fn reason(&self) -> Option<String> {
+        let step = if self.step.is_empty() {
+            "its last purge ended late, or met snapshots"
+        } else {
+            self.step
+        };
+        let lateness = || (!self.overdue.is_zero()).then(|| step.into());
+        self.holdup.map(|it| it.to_string()).or_else(lateness)
+    }
 }
 
 pub struct Purger {
@@ -107,6 +122,20 @@ enum Stage {
     DeletingLog,
 }
 
+impl Stage {
+    fn in_words(&self) -> &'static str {
+        match self {
+            Stage::CatchingUp { .. } | Stage::CaughtUp => {
+                "it is checking that each replica is up to date"
+            }
+            Stage::LeavingLog => "its log is moving to new files",
+            Stage::Checkpointing => "it is writing a checkpoint",
+            Stage::Sifting { .. } => "it is reading and rewriting its data",
+            Stage::DeletingLog => "it is deleting its old log",
+        }
+    }
+}
+
 /// Stays the same for as long as nothing can have become garbage.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 struct Changes {
@@ -145,6 +174,7 @@ impl Purger {
             through: (is_proved && !self.has_set_aside).then_some(time),
             overdue: (now - time).saturating_sub(self.erase_within),
             holdup: self.holdup,
+            step: self.round.as_ref().map_or("", |it| it.stage.in_words()),
         }
     }
 
