@@ -19,6 +19,7 @@ const MEASURES = {
   subscriptions: { format: rough, of: ({ rates }) => rates?.subscriptions },
   deliveries: { format: rough, of: ({ rates }) => rates?.deliveries.per_s },
   lag: { format: millis, of: ({ rates }) => rates?.deliveries.p99_ms },
+  slow: { format: rough, of: ({ rates }) => rates?.subscriptions_shed_per_s },
   cores: { format: cores, of: ({ rates }) => rates?.cores },
   memory: { format: bytes, of: (node) => node.memory },
 };
@@ -147,6 +148,8 @@ function facts(node) {
       fact(rough(MEASURES.deliveries.of(node)), "sent/s"),
       fact(millis(MEASURES.lag.of(node)), "lag"),
     ] : []),
+    ...(node.rates?.subscriptions_behind ? [fact(rough(node.rates.subscriptions_behind), "catching up")] : []),
+    ...(MEASURES.slow.of(node) ? [fact(rough(MEASURES.slow.of(node)), "slow or refused/s")] : []),
   ];
 }
 

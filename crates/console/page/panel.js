@@ -40,6 +40,9 @@ function ofShard({ shard, replicas }, kind) {
   ];
 }
 
+const subscriptions = (rates) => `${rough(rates.subscriptions)} live, ${rough(rates.subscriptions_behind)} catching up, ` +
+  `${rough(rates.subscriptions_shed_per_s)}/s too slow or refused`;
+
 function ofNode(state, node) {
   if (!node) return "There is no such node.";
   const [tone, word] = condition(node);
@@ -56,6 +59,7 @@ function ofNode(state, node) {
       Format: `speaks up to ${node.newest_format}; ${state.status.format} is in force`,
       Writes: flow(node.rates?.writes),
       Reads: flow(node.rates?.reads),
+      Subscriptions: node.rates && subscriptions(node.rates),
       Deliveries: flow(node.rates?.deliveries),
       "Hot shards": hot.length && hot.flatMap(([{ shard }], n) => [n > 0 && ", ", link({ shard }, shard)]),
       "CPU and memory": `${node.rates?.cores.toFixed(2) ?? "–"} cores, ${bytes(node.memory)}`,

@@ -12,8 +12,10 @@ pub struct Rates {
     pub writes: Flow,
     pub reads: Flow,
     pub deliveries: Flow,
-    /// At the second reading.
+    /// Both at the second reading.
     pub subscriptions: u64,
+    pub subscriptions_behind: u64,
+    pub subscriptions_shed_per_s: u64,
     pub cores: f32,
     /// By the name of each limit that was reached.
     pub refusals_per_s: BTreeMap<String, u64>,
@@ -38,9 +40,10 @@ impl Rates {
             let per_s = counts.iter().sum::<u64>() as f64 * 1e6 / micros as f64;
             Some(Flow::new(per_s.round() as u64, counts))
         };
+        let rare = |count: u64| (count as f64 * 1e6 / micros as f64).ceil() as u64;
         let refusals = after.refusals.iter().filter_map(|(limit, count)| {
             let new = count.saturating_sub(before.refusals.get(limit).copied().unwrap_or(0));
-            (new > 0).then(|| (limit.clone(), (new as f64 * 1e6 / micros as f64).ceil() as u64))
+            (new > 0).then(|| (limit.clone(), rare(new)))
         });
         Some(Rates {
             refusals_per_s: refusals.collect(),
@@ -48,6 +51,10 @@ impl Rates {
             reads: flow(&before.reads, &after.reads)?,
             deliveries: flow(&before.deliveries, &after.deliveries)?,
             subscriptions: after.subscriptions,
+            subscriptions_behind: after.subscriptions_behind,
+            subscriptions_shed_per_s: rare(
+                after.subscriptions_shed.checked_sub(before.subscriptions_shed)?,
+            ),
             cores: after.cpu_micros.checked_sub(before.cpu_micros)? as f32 / micros as f32,
         })
     }

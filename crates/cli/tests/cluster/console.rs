@@ -53,6 +53,31 @@ async fn a_failover_can_be_watched_on_the_console() {
 }
 
 #[tokio::test]
+async fn the_console_shows_subscribers_that_are_ended_for_being_slow() {
+    let cluster = Cluster::start().await;
+    let mut page = Browser::open(&format!("http://{}/", cluster.http(0))).await;
+    let client = cluster.client().await;
+    let slow_subscribers = async {
+        loop {
+            let mut slow = client.subscriptions();
+            let log = flotilla_types::Subscription::log("lobby", "log", 0);
+            slow.add(flotilla_types::Subscription { start: flotilla_types::Start::Now, ..log }, ());
+            slow.next().await;
+            for _ in 0..10 {
+                client.append("lobby", "log", vec![7; 1 << 20]).await.unwrap();
+            }
+            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            while slow.next().await.iter().all(|(_, (), event)| event.is_change()) {}
+        }
+    };
+    tokio::select! {
+        _ = page.await_text(".node", "slow or refused/s") => page.assert_no_complaints(),
+        () = slow_subscribers => unreachable!(),
+    }
+    page.close().await;
+}
+
+#[tokio::test]
 async fn the_console_names_the_node_that_rebooted_ones_wait_for_and_the_way_out() {
     let mut cluster = Cluster::start().await;
     cluster.cut_power(0..3);

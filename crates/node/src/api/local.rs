@@ -162,6 +162,8 @@ impl LocalNode for Local {
             reads: self.0.latencies.reads.counts(),
             deliveries: self.0.latencies.deliveries.counts(),
             subscriptions: self.0.status().map_or(0, |it| it.counters.subscriptions),
+            subscriptions_behind: self.0.subscriptions.joining.get() as u64,
+            subscriptions_shed: self.0.subscriptions.refused.get(),
             resident_bytes: process::resident_bytes().unwrap_or(0),
             refusals: (Refusals::so_far().by_limit().filter(|&(_, count)| count > 0))
                 .map(|(limit, count)| (limit.name().into(), count))

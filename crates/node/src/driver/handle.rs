@@ -29,6 +29,7 @@ use super::submission::{Call, Calls, Submission};
 use super::subscribers::Wishes;
 use crate::os::clock;
 use crate::os::runtime::Pause;
+use crate::subscribe::metrics::SubscriptionMetrics;
 use crate::telemetry::latency::Latencies;
 use crate::telemetry::sampler::Sampler;
 use crate::transport::Established;
@@ -92,6 +93,7 @@ pub struct HostHandle {
     alone_since: Mutex<Option<Instant>>,
     is_cut_off: AtomicBool,
     pub latencies: Latencies,
+    pub subscriptions: SubscriptionMetrics,
     pub sampler: Sampler,
     /// Calls that never reached the host, because their time was up or their caller had left.
     pub dropped: AtomicU64,
@@ -117,6 +119,7 @@ impl HostHandle {
             is_cut_off: AtomicBool::new(false),
             sampler: Sampler::default(),
             latencies: Latencies::default(),
+            subscriptions: SubscriptionMetrics::default(),
             dropped: AtomicU64::new(0),
             front_pause,
         })

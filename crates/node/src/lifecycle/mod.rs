@@ -171,7 +171,10 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
         connections: Arc::new(ConnectionBudget::new(config.connection_bytes())),
         handshakes: Arc::default(),
         membership: control.membership(),
-        metrics: Arc::default(),
+        metrics: Arc::new(Metrics {
+            subscriptions: host.subscriptions.clone(),
+            ..Metrics::default()
+        }),
         connector: Arc::default(),
         engine,
         scheduler: Arc::default(),

@@ -5,7 +5,8 @@ use flotilla_types::{Error, Event};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 
-#[derive(Default)]
+/// Clones count together.
+#[derive(Clone, Default)]
 pub struct SubscriptionMetrics {
     pub joining: Gauge,
     pub reads: Counter,
