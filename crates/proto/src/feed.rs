@@ -6,11 +6,12 @@ use bytes::Bytes;
 use flotilla_types::feed::{Change, Kept, Kind};
 use flotilla_types::limits::check_name;
 use flotilla_types::{ClusterId, Error, PackedChanges, Token, TokenRange, WallTime};
-use prost::Message;
+use prost::{DecodeError, Message};
 
 use crate::v1::change::Kind as Wire;
 use crate::v1::{self, ChangeScope, FeedCursor};
-use crate::wire::{Fields, Sink};
+use crate::wire::Value::{Blob, Fixed32, Varint};
+use crate::wire::{Fields, Sink, field, field_or_fixed32, parse};
 
 /// Its kind on the wire, and its time.
 #[inline]
@@ -77,6 +78,52 @@ impl Fields for (Vec<Change>, v1::ChangesReply) {
         self.0.iter().for_each(|change| out.message(1, change));
         out.fields_of(&self.1);
     }
+}
+
+/// A reply whose first field is its changes.
+pub trait FeedReply: Message + Default {
+    fn take_changes(&mut self) -> Vec<v1::Change>;
+
+    /// The changes of known kinds, and a reply that has all else.
+    fn decode_apart(bytes: Bytes) -> Result<(Vec<Change>, Self), DecodeError> {
+        let (mut changes, mut input, mut unread) = (Vec::new(), &bytes[..], bytes.len());
+        while let Some((1, Blob(change))) = field(&mut input)
+            && let Some(change) = plain_change(change, &bytes)
+        {
+            changes.extend(change.into_change());
+            unread = input.len();
+        }
+        let mut rest = Self::decode(bytes.slice(bytes.len() - unread..))?;
+        changes.extend(rest.take_changes().into_iter().filter_map(v1::Change::into_change));
+        Ok((changes, rest))
+    }
+}
+
+impl FeedReply for v1::LedChangesReply {
+    fn take_changes(&mut self) -> Vec<v1::Change> {
+        std::mem::take(&mut self.changes)
+    }
+}
+
+impl FeedReply for v1::ChangesReply {
+    fn take_changes(&mut self) -> Vec<v1::Change> {
+        std::mem::take(&mut self.changes)
+    }
+}
+
+/// `None` leaves it, and all that follow, to prost.
+#[inline]
+fn plain_change(bytes: &[u8], reply: &Bytes) -> Option<v1::Change> {
+    Some(parse!(field_or_fixed32(bytes) as it: v1::Change {
+        (1, Varint(kind)) => it.kind = kind as i32,
+        (2, Blob(partition)) => it.partition = reply.slice_ref(partition),
+        (3, Fixed32(token)) => it.token = token,
+        (4, Blob(name)) => it.name = reply.slice_ref(name),
+        (5, Varint(version)) => it.version = version,
+        (6, Blob(value)) => it.value = reply.slice_ref(value),
+        (7, Varint(time_ms)) => it.time_ms = time_ms,
+        (8, Blob(scope)) => it.scope.get_or_insert_default().merge(scope).ok()?,
+    }))
 }
 
 impl v1::Change {
@@ -176,5 +223,33 @@ mod tests {
         assert_eq!((reply.encoded_bytes(), decoded.shards_live), (bytes.len(), 3));
         assert_eq!(decoded.encode_to_vec(), bytes);
         assert!(decoded.changes.into_iter().filter_map(|it| it.into_change()).eq(changes));
+    }
+
+    #[test]
+    fn a_reply_is_read_as_prost_reads_it_whichever_byte_is_altered() {
+        let change = |kind| v1::Change {
+            kind,
+            partition: "room".into(),
+            token: 7 << 20,
+            name: "name".into(),
+            version: 300,
+            value: "value".into(),
+            time_ms: 1 << 40,
+            scope: (kind == 4)
+                .then(|| ChangeScope { versions: vec![1, 300], ..Default::default() }.into()),
+        };
+        let (changes, shards) = ([5, 4, 99, 1].map(change).into(), [(3, "at".into())].into());
+        let whole = v1::LedChangesReply { changes, shards, ..Default::default() }.encode_to_vec();
+        for (at, byte) in (0..whole.len()).flat_map(|at| (0..=255).map(move |it| (at, it))) {
+            let mut bytes = whole.clone();
+            bytes[at] = byte;
+            let expected = v1::LedChangesReply::decode(&*bytes).map(|mut it| {
+                (
+                    Vec::from_iter(it.take_changes().into_iter().filter_map(|it| it.into_change())),
+                    it,
+                )
+            });
+            assert_eq!(v1::LedChangesReply::decode_apart(bytes.into()).ok(), expected.ok());
+        }
     }
 }

@@ -24,6 +24,7 @@ mod generated {
 
 pub use codec::decode;
 pub use error::{error_from_status, status_from_error};
+pub use feed::FeedReply;
 pub use flotilla_types::prefix_end;
 pub use generated::flotilla::*;
 pub use plain::{EncodedCall, PlainBuilder, PlainMessage};

@@ -13,6 +13,7 @@ const FIXED32: u8 = 5;
 pub(crate) enum Value<'a> {
     Varint(u64),
     Blob(&'a [u8]),
+    Fixed32(u32),
 }
 
 /// The next field and its number. `None` at the end, and at any field that is left to prost: one
@@ -26,6 +27,18 @@ pub(crate) fn field<'a>(input: &mut &'a [u8]) -> Option<(u8, Value<'a>)> {
             Some((key >> 3, Value::Blob(input.split_off(..usize::try_from(number).ok()?)?)))
         }
         _ => None,
+    }
+}
+
+/// The same for a message that has a `fixed32`, which others need not look for.
+#[inline(always)]
+pub(crate) fn field_or_fixed32<'a>(input: &mut &'a [u8]) -> Option<(u8, Value<'a>)> {
+    match **input {
+        [key, a, b, c, d, ref rest @ ..] if key & 0b1000_0111 == FIXED32 => {
+            *input = rest;
+            Some((key >> 3, Value::Fixed32(u32::from_le_bytes([a, b, c, d]))))
+        }
+        _ => field(input),
     }
 }
 

@@ -1,16 +1,20 @@
 //! One of a feed's calls, on a connection of its own.
 
+use std::marker::PhantomData;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use flotilla_proto::v1::feed_client::FeedClient;
-use flotilla_proto::{MAX_MESSAGE_BYTES, error_from_status};
-use flotilla_security::Channel;
+use bytes::{Buf, Bytes};
+use flotilla_proto::{FeedReply, MAX_MESSAGE_BYTES, error_from_status};
+use flotilla_types::feed::Change;
 use flotilla_types::{Error, NodeId};
-use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use tonic::{Request, Response, Status, Streaming};
+use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
+use prost::Message;
+use tonic::client::Grpc;
+use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
+use tonic::{Response, Status};
 
 use super::{Feed, NO_LEADER, TICK};
 use crate::history::History;
@@ -18,34 +22,32 @@ use crate::history::History;
 /// A node that sends no byte for this long is given up.
 pub(super) const SILENCE: Duration = Duration::from_millis(2500);
 
-pub(super) struct Call<Reply> {
-    replies: BoxStream<'static, Result<Reply, Status>>,
+pub(super) struct Call {
+    replies: BoxStream<'static, Result<Bytes, Status>>,
     /// Bytes, since the last tick.
     received: Arc<AtomicU64>,
     silence: Duration,
 }
 
-impl<Reply: Send + 'static> Call<Reply> {
-    pub fn open<Message: Send + 'static, Opened>(
+impl Call {
+    pub fn open(
         Feed { routes, options, .. }: &Feed,
         node: NodeId,
-        message: Message,
-        method: impl FnOnce(FeedClient<Channel>, Request<Message>) -> Opened + Send + 'static,
-    ) -> Call<Reply>
-    where
-        Opened: Future<Output = Result<Response<Streaming<Reply>>, Status>> + Send,
-    {
+        path: &'static str,
+        requests: impl Stream<Item: Message + 'static> + Send + 'static,
+    ) -> Call {
         let received = Arc::<AtomicU64>::default();
         let dialer = options.dialer.clone().counting(received.clone());
         let endpoint = routes.addr(node).and_then(|addr| options.endpoint(addr).ok());
-        let request = History::new(routes.cluster(), routes.epoch()).request(message);
+        let request = History::new(routes.cluster(), routes.epoch()).request(requests);
         let call = async move {
             let unreachable = || Status::unavailable("");
             let channel = dialer.connect(endpoint.ok_or_else(unreachable)?).await;
-            let stub = FeedClient::new(channel.map_err(|_| unreachable())?);
-            method(stub.max_decoding_message_size(MAX_MESSAGE_BYTES), request)
-                .await
-                .map(Response::into_inner)
+            let node = Grpc::new(channel.map_err(|_| unreachable())?);
+            let mut node = node.max_decoding_message_size(MAX_MESSAGE_BYTES);
+            node.ready().await.map_err(|_| unreachable())?;
+            let path = path.parse().expect("it is a method's");
+            node.streaming(request, path, Undecoded(PhantomData)).await.map(Response::into_inner)
         };
         Call {
             replies: stream::once(call).try_flatten().boxed(),
@@ -61,11 +63,14 @@ impl<Reply: Send + 'static> Call<Reply> {
     }
 
     /// An error is final.
-    pub fn poll(&mut self, context: &mut Context) -> Poll<Result<Reply, Error>> {
+    pub fn poll<Reply: FeedReply>(
+        &mut self,
+        context: &mut Context,
+    ) -> Poll<Result<(Vec<Change>, Reply), Error>> {
         Poll::Ready(match self.replies.poll_next_unpin(context) {
             Poll::Ready(Some(Ok(reply))) => {
                 self.silence = Duration::ZERO;
-                Ok(reply)
+                Reply::decode_apart(reply).or(Err(NO_LEADER))
             }
             // A feed has no outcome that could be unknown.
             Poll::Ready(Some(Err(status))) => Err(error_from_status(&status)
@@ -74,5 +79,42 @@ impl<Reply: Send + 'static> Call<Reply> {
             Poll::Pending if self.silence < SILENCE => return Poll::Pending,
             Poll::Ready(None) | Poll::Pending => Err(NO_LEADER),
         })
+    }
+}
+
+/// Sends `T`, and leaves each reply as its bytes.
+struct Undecoded<T>(PhantomData<T>);
+
+impl<T: Message + 'static> Codec for Undecoded<T> {
+    type Encode = T;
+    type Decode = Bytes;
+    type Encoder = Self;
+    type Decoder = Self;
+
+    fn encoder(&mut self) -> Self {
+        Undecoded(PhantomData)
+    }
+
+    fn decoder(&mut self) -> Self {
+        Undecoded(PhantomData)
+    }
+}
+
+impl<T: Message> Encoder for Undecoded<T> {
+    type Item = T;
+    type Error = Status;
+
+    fn encode(&mut self, request: T, out: &mut EncodeBuf) -> Result<(), Status> {
+        request.encode_raw(out);
+        Ok(())
+    }
+}
+
+impl<T> Decoder for Undecoded<T> {
+    type Item = Bytes;
+    type Error = Status;
+
+    fn decode(&mut self, reply: &mut DecodeBuf) -> Result<Option<Bytes>, Status> {
+        Ok(Some(reply.copy_to_bytes(reply.remaining())))
     }
 }

@@ -9,6 +9,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use flotilla_proto::v1::{LedChangesReply, LedChangesRequest, RoutesReply};
+use flotilla_types::feed::Change;
 use flotilla_types::{Error, NodeId, ShardId};
 use foldhash::{HashMap, HashSet};
 use futures::future::{BoxFuture, FutureExt};
@@ -45,7 +46,7 @@ pub(super) struct Leaders {
 
 struct Led {
     node: NodeId,
-    call: Call<LedChangesReply>,
+    call: Call,
     requests: mpsc::UnboundedSender<LedChangesRequest>,
     shards: HashSet<ShardId>,
     shards_live: u32,
@@ -152,8 +153,13 @@ impl Leaders {
         }
     }
 
-    fn on_reply(&mut self, led: &mut Led, reply: LedChangesReply, feed: &Feed) -> ChangeBatch {
-        let LedChangesReply { changes, shards: moved, ended, shards_live } = reply;
+    fn on_reply(
+        &mut self,
+        led: &mut Led,
+        (changes, reply): (Vec<Change>, LedChangesReply),
+        feed: &Feed,
+    ) -> ChangeBatch {
+        let LedChangesReply { shards: moved, ended, shards_live, .. } = reply;
         self.heard_at = self.ticks;
         self.failing.remove(&led.node);
         (led.shards_live, led.credits) = (shards_live, led.credits.saturating_sub(1));
@@ -167,7 +173,6 @@ impl Leaders {
             return ChangeBatch::default();
         }
         led.owed_since.take_if(|_| !changes.is_empty());
-        let changes = changes.into_iter().filter_map(|it| it.into_change()).collect();
         ChangeBatch { changes, moved, shards_behind: 0 }
     }
 
@@ -198,9 +203,7 @@ impl Led {
         let queue = UnboundedReceiverStream::new(queue);
         Led {
             node,
-            call: Call::open(feed, node, queue, |mut stub, it| async move {
-                stub.led_changes(it).await
-            }),
+            call: Call::open(feed, node, "/flotilla.v1.Feed/LedChanges", queue),
             requests,
             shards: HashSet::default(),
             shards_live: 0,

@@ -86,7 +86,7 @@ struct Feed {
 
 enum Source {
     Leaders(Leaders),
-    Relay(Call<ChangesReply>),
+    Relay(Call),
 }
 
 impl Changes {
@@ -163,8 +163,7 @@ impl Changes {
         let batch = match &mut self.source {
             Source::Leaders(leaders) => ready!(leaders.poll(&mut self.feed, context))?,
             Source::Relay(call) => match ready!(call.poll(context)) {
-                Ok(ChangesReply { changes, cursor, shards_behind }) => {
-                    let changes = changes.into_iter().filter_map(|it| it.into_change()).collect();
+                Ok((changes, ChangesReply { cursor, shards_behind, .. })) => {
                     ChangeBatch { changes, moved: cursor.unwrap_or_default().shards, shards_behind }
                 }
                 Err(error) => {
@@ -236,13 +235,12 @@ impl Changes {
             awaits_expiry: wanted.awaits_expiry,
         };
         let node = nodes[self.relays % nodes.len()];
-        let call =
-            Call::open(
-                &self.feed,
-                node,
-                request,
-                |mut stub, it| async move { stub.changes(it).await },
-            );
+        let call = Call::open(
+            &self.feed,
+            node,
+            "/flotilla.v1.Feed/Changes",
+            futures::stream::iter([request]),
+        );
         (self.source, self.relays) = (Source::Relay(call), self.relays + 1);
     }
 }
