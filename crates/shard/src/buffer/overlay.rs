@@ -1,7 +1,7 @@
 //! Buffered changes laid over a checkpoint, read as one view.
 
 use std::cmp::Ordering;
-use std::collections::BinaryHeap;
+use std::collections::binary_heap::{BinaryHeap, PeekMut};
 use std::ops::Range;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use flotilla_engine::Access;
 
-use super::page::{Entry, Page};
+use super::page::{Entry, Page, Ranked};
 use crate::batch::through;
 use crate::header::Header;
 use crate::keys::{self, Key, Space};
@@ -240,6 +240,7 @@ impl<'a> Changes<'a> {
 struct Merge<'a>(BinaryHeap<Cursor<'a>>);
 
 struct Cursor<'a> {
+    key: Ranked<'a>,
     entry: Entry<'a>,
     offset: u32,
     rest: &'a [u32],
@@ -268,13 +269,15 @@ impl<'a> Merge<'a> {
 
     /// The next entry, unless it lies past `limit`.
     fn next_through(&mut self, limit: Option<&[u8]>) -> Option<Entry<'a>> {
-        let &Cursor { entry, direction, .. } = self.0.peek()?;
-        if limit.is_some_and(|limit| direction.compare(entry.key, limit).is_gt()) {
+        let first @ &Cursor { key, entry, direction, .. } = self.0.peek()?;
+        if limit.is_some_and(|limit| first.sooner_than(Ranked::of(limit)).is_lt()) {
             return None;
         }
-        while self.0.peek().is_some_and(|cursor| cursor.entry.key == entry.key) {
-            let Cursor { page, page_number, rest, .. } = self.0.pop()?;
-            self.0.extend(Cursor::new(page, page_number, rest, direction));
+        while let Some(mut cursor) = self.0.peek_mut().filter(|cursor| cursor.key == key) {
+            match Cursor::new(cursor.page, cursor.page_number, cursor.rest, direction) {
+                Some(next) => *cursor = next,
+                None => _ = PeekMut::pop(cursor),
+            }
         }
         Some(entry)
     }
@@ -286,8 +289,10 @@ impl<'a> Cursor<'a> {
             Direction::Forward => offsets.split_first()?,
             Direction::Backward => offsets.split_last()?,
         };
+        let entry = page.entry(offset);
         Some(Cursor {
-            entry: page.entry(offset),
+            key: Ranked::of(entry.key),
+            entry,
             offset,
             rest,
             page,
@@ -295,13 +300,21 @@ impl<'a> Cursor<'a> {
             direction: way,
         })
     }
+
+    /// Greater if the scan comes to its key before `key`.
+    #[inline]
+    fn sooner_than(&self, key: Ranked) -> Ordering {
+        match self.direction {
+            Direction::Forward => key.cmp(&self.key),
+            Direction::Backward => self.key.cmp(&key),
+        }
+    }
 }
 
 /// The greatest is the one with the next key, and among those the one on the newest page.
 impl Ord for Cursor<'_> {
     fn cmp(&self, other: &Self) -> Ordering {
-        let by_key = self.direction.compare(other.entry.key, self.entry.key);
-        by_key.then(self.page_number.cmp(&other.page_number))
+        self.sooner_than(other.key).then(self.page_number.cmp(&other.page_number))
     }
 }
 

@@ -46,6 +46,18 @@ impl Entry<'_> {
     }
 }
 
+/// A key after its first bytes as a number. The order is the keys', and few comparisons need the rest.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Ranked<'a>(u128, &'a [u8]);
+
+impl Ranked<'_> {
+    #[inline]
+    pub fn of(key: &[u8]) -> Ranked<'_> {
+        let padded = || std::array::from_fn(|at| key.get(at).copied().unwrap_or(0));
+        Ranked(u128::from_be_bytes(key.first_chunk().copied().unwrap_or_else(padded)), key)
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Page {
     bytes: Vec<u8>,
@@ -151,7 +163,8 @@ impl Page {
     /// The offsets of the last entry of each key from `start` up to `end`, in key order.
     pub(super) fn sorted(&self, start: &[u8], end: &[u8]) -> &[u32] {
         let sorted = self.sorted.get_or_init(|| {
-            let mut keys: Vec<_> = self.entries().map(|(at, entry)| (entry.key, !at)).collect();
+            let mut keys: Vec<_> =
+                self.entries().map(|(at, entry)| (Ranked::of(entry.key), !at)).collect();
             keys.sort_unstable();
             keys.dedup_by_key(|(key, _)| *key);
             keys.into_iter().map(|(_, inverted)| !inverted).collect()

@@ -5,7 +5,6 @@ pub(crate) mod memory;
 pub(crate) mod runs;
 mod writers;
 
-use std::cmp::Ordering;
 use std::fmt::Debug;
 use std::ops::Range;
 use std::sync::Arc;
@@ -190,16 +189,6 @@ pub type Visitor<'a> = dyn FnMut(&[u8], &[u8]) -> Result<bool, EngineError> + 'a
 pub enum Direction {
     Forward,
     Backward,
-}
-
-impl Direction {
-    /// `Less` if `a` is visited first.
-    pub(crate) fn compare(self, a: &[u8], b: &[u8]) -> Ordering {
-        match self {
-            Direction::Forward => a.cmp(b),
-            Direction::Backward => b.cmp(a),
-        }
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
