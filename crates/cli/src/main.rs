@@ -78,6 +78,11 @@ fn main() -> ExitCode {
 
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
+        // Its client sends batches on a second thread, while it makes the next.
+        Command::Data(import @ commands::data::Command::Import(_)) => {
+            let mut runtime = tokio::runtime::Builder::new_multi_thread();
+            runtime.worker_threads(1).enable_all().build()?.block_on(commands::data::run(import))
+        }
         Command::Data(command) => block_on(commands::data::run(command)),
         Command::Local(args) => block_on(commands::local::run(args)),
         Command::Init(args) => block_on(commands::init::run(args)),

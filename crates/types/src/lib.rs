@@ -1,6 +1,7 @@
 //! The words that every other crate shares: ids, time, operations and errors.
 
 pub mod codec;
+mod copier;
 mod epoch_start;
 mod error;
 pub mod feed;
@@ -20,6 +21,7 @@ mod tokens;
 mod versions;
 mod write;
 
+pub use copier::Copier;
 pub use epoch_start::EpochStart;
 pub use error::{AwaitedPeer, Error};
 pub use ids::{BatchNo, ClusterId, Epoch, Incarnation, NodeId, RequestId, ShardId};

@@ -8,8 +8,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_shard::feed::{Copier, Page, PageRequest, Position, Standing, Walk};
-use flotilla_types::{Error, Moment, PackedChanges, ShardId};
+use flotilla_shard::feed::{Page, PageRequest, Position, Standing, Walk};
+use flotilla_types::{Copier, Error, Moment, PackedChanges, ShardId};
 
 use super::queue::{Batch, Held, Queue};
 use super::{Ask, Notice};

@@ -6,9 +6,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use flotilla_shard::feed::Copier;
 use flotilla_shard::{Change, ChangeLists, Shard, View};
-use flotilla_types::{Error, ShardId};
+use flotilla_types::{Copier, Error, ShardId};
 use smallvec::SmallVec;
 
 use super::{Ask, Notice};
@@ -91,7 +90,7 @@ impl Taps {
         for stream in self.shards.get(&shard).into_iter().flatten() {
             let feed = self.feeds.get_mut(stream).expect("a tap's feed is open");
             if change.partition.starts_with(&feed.prefix)
-                && let Some(copy) = copy.get_or_insert_with(|| self.copier.change(change))
+                && let Some(copy) = copy.get_or_insert_with(|| change.for_feed(&mut self.copier))
             {
                 feed.notices.push((shard, Notice::Changed(copy.clone(), change.version)));
             }

@@ -4,9 +4,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use flotilla_types::feed::{Change, Kept, Kind};
-use flotilla_types::{Token, TokenRange};
+use flotilla_types::{Copier, Token, TokenRange};
 
-use super::Copier;
 use super::position::Place;
 use super::walker::{Flow, Search, Stop, Walker};
 use crate::EngineError;

@@ -18,7 +18,6 @@ use flotilla_types::feed::{Change, Kind};
 use flotilla_types::{Epoch, Error, PackedChanges, ShardTime};
 
 use self::changed::Recent;
-pub use self::copier::Copier;
 pub use self::position::Position;
 use self::position::{Part, Point};
 use self::walker::{Search, Walker};

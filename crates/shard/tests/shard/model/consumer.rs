@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use flotilla_shard::feed::{Copier, PageRequest, Position};
+use flotilla_shard::feed::{PageRequest, Position};
 use flotilla_shard::{ChangeLists, Shard, View};
 use flotilla_types::feed::{Change, Kind, Mirror};
 use rand::prelude::*;
@@ -39,7 +39,7 @@ impl Consumer {
         if self.is_listening {
             let PageRequest { position, prefix, .. } = &mut self.request;
             let is_wanted = |it: &Change| it.partition.starts_with(prefix) && position.wants(it);
-            let wanted = Copier::default().change(change).filter(is_wanted);
+            let wanted = change.for_feed(&mut Default::default()).filter(is_wanted);
             position.raise(change.version);
             wanted.into_iter().for_each(|it| self.apply(it));
         }

@@ -7,7 +7,7 @@ use std::io::{BufRead, Read};
 use anyhow::{Context, anyhow};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
-use flotilla_types::{Mutation, WallTime, limits};
+use flotilla_types::{Copier, Mutation, WallTime, limits};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -69,13 +69,20 @@ pub struct Lines {
     input: Box<dyn BufRead>,
     text: Vec<u8>,
     number: u64,
+    copier: Copier,
     /// The time and line of each log's last record.
     last_records: HashMap<TargetId, (WallTime, u64)>,
 }
 
 impl Lines {
     pub fn new(input: Box<dyn BufRead>) -> Lines {
-        Lines { input, text: Vec::new(), number: 0, last_records: HashMap::new() }
+        Lines {
+            input,
+            text: Vec::new(),
+            number: 0,
+            copier: Copier::default(),
+            last_records: HashMap::new(),
+        }
     }
 
     /// Reads to the end, and returns how many entries there were.
@@ -116,7 +123,8 @@ impl Lines {
         if text.trim_ascii().is_empty() {
             return Ok(true);
         }
-        let (partition, entry) = parse(text, line).map_err(|why| anyhow!("line {line}: {why}"))?;
+        let (partition, entry) =
+            parse(text, line, &mut self.copier).map_err(|why| anyhow!("line {line}: {why}"))?;
         let target = [0, 1].map(|seed| match entry.log() {
             Some(log) => hash(seed, &[&partition, log]),
             None => hash(seed, &[&partition]),
@@ -134,7 +142,11 @@ impl Lines {
     }
 }
 
-fn parse(text: &[u8], line: u64) -> Result<(Cow<'_, [u8]>, Entry), String> {
+fn parse<'a>(
+    text: &'a [u8],
+    line: u64,
+    copier: &mut Copier,
+) -> Result<(Cow<'a, [u8]>, Entry), String> {
     if text.trim_ascii_start().starts_with(b"[") {
         return Err("it begins an array; put one object on each line, as `jq -c '.[]'` does".into());
     }
@@ -147,9 +159,9 @@ fn parse(text: &[u8], line: u64) -> Result<(Cow<'_, [u8]>, Entry), String> {
     let value = match (fields.value_base64, fields.value) {
         (Some(encoded), _) => {
             let decoded = BASE64_STANDARD.decode(bytes_of(encoded)?);
-            decoded.map_err(|error| format!("its \"value_base64\" is not base64: {error}"))?
+            decoded.map_err(|error| format!("its \"value_base64\" is not base64: {error}"))?.into()
         }
-        (None, Some(value)) => bytes_of(value)?.into_owned(),
+        (None, Some(value)) => bytes_of(value)?,
         (None, None) => return Err("it has no \"value\"".into()),
     };
     if value.len() > limits::VALUE_BYTES {
@@ -161,7 +173,7 @@ fn parse(text: &[u8], line: u64) -> Result<(Cow<'_, [u8]>, Entry), String> {
         _ => return Err("it needs either a \"log\" or a \"key\"".into()),
     };
     let (bytes, undated_hash) = (name.len() + value.len(), hash(0, &[&name, &value]));
-    let (name, value) = (Bytes::from(name.into_owned()), Bytes::from(value));
+    let (name, value) = (copier.copy(&name), copier.copy(&value));
     let mutation = match time {
         Some(time) => Mutation::AppendAt { log: name, record: value, time },
         None => Mutation::Put { key: name, value },

@@ -55,6 +55,7 @@ struct Counts {
 impl Import {
     pub async fn run(self) -> anyhow::Result<()> {
         let (client, counts) = (self.options.connect().await?, Counts::default());
+        let windows = read_ahead(self.file.clone());
         // What can be read twice is checked whole, so that a bad line leaves nothing half done.
         let mut total = None;
         if self.file != Path::new("-") && self.file.is_file() {
@@ -67,7 +68,7 @@ impl Import {
         let part = self.part.map(|name| lines::hash(0, &[name.as_bytes()]));
         let importer = Importer { client, sending, timeout, part, counts: &counts };
         let result = tokio::select! {
-            result = import(&importer, read_ahead(self.file)) => result,
+            result = import(&importer, windows) => result,
             never = show_progress(&counts, total) => never,
         };
         let (imported, skipped) = (counts.imported.get(), counts.skipped.get());

@@ -57,7 +57,9 @@ impl std::fmt::Display for Target {
 
 impl Target {
     pub fn new(partition: Bytes, first: &Entry) -> Target {
-        Target { partition, log: first.log().cloned(), runs: Vec::new(), version: None, at: None }
+        // It would otherwise keep the lines that share its memory.
+        let log = first.log().map(|it| Bytes::copy_from_slice(it));
+        Target { partition, log, runs: Vec::new(), version: None, at: None }
     }
 
     /// How many more entries an earlier import took than this one has come across.
@@ -87,8 +89,8 @@ impl Target {
             run.all = run.all.after(batch);
             runs.push(run);
             let _turn = importer.sending.acquire_many((bytes + CALL_BYTES) as u32).await;
-            let write = self.write(batch, &runs);
-            match importer.insist(|| importer.client.write(write.clone())).await {
+            let id = RequestId::generate();
+            match importer.insist(|| importer.client.write(self.write(id, batch, &runs))).await {
                 Ok(written) => {
                     self.version = Some(written.effects[batch.len()].version);
                     (self.at, self.runs, entries) = (Some((runs.len() - 1, run.all)), runs, rest);
@@ -174,11 +176,11 @@ impl Target {
         }
     }
 
-    fn write(&self, batch: &[Entry], runs: &[Run]) -> Write {
+    fn write(&self, id: RequestId, batch: &[Entry], runs: &[Run]) -> Write {
         let condition = self.version.map_or(Condition::Absent, Condition::Version);
         let progress = Mutation::Put { key: self.key(), value: ledger::encode(runs) };
         Write {
-            id: RequestId::generate(),
+            id,
             partition: self.partition.clone(),
             guards: vec![Guard { key: self.key(), condition }],
             mutations: batch.iter().map(|it| it.mutation.clone()).chain([progress]).collect(),
