@@ -96,6 +96,8 @@ def measure(nodes: list[Node], follower: Follower, rooms: int, load: list[str]) 
     result["reads_to_resume"] = sum(metric(node, reads) for node in nodes[1:]) - reads_before
     report = json.loads(bench.communicate()[0])
     result |= {name: report[name] for name in ["write_p99_ms", "read_p99_ms", "longest_stall_ms"]}
+    for period in "windows", "seconds":
+        result[f"write_p99_ms_by_{period}"] = [round(it["write_p99_ms"]) for it in report[period]]
     follower.go_on()
     time.sleep(1)
     result["missed"] = follower.acknowledged - follower.heard
