@@ -22,16 +22,14 @@ const TOLERANCE: Duration = Duration::from_millis(2);
 const CREEP: f64 = 1.002;
 /// A checkpoint is written in about a third of the time that the WAL took to call for it.
 const CHECKPOINT_LEAD: f64 = 3.0;
-/// However busy the cores are, a checkpoint and its rows take little over half of that time.
-const LEAST_CHECKPOINT_LEAD: f64 = 2.4;
+/// However busy the cores are, a checkpoint is written in about half of that time.
+const LEAST_CHECKPOINT_LEAD: f64 = 2.0;
 /// Compaction may always read and write again what the WAL has brought, and half as much besides.
 const COMPACTION_LEAD: f64 = 3.0;
 /// A checkpoint that has not been heard from for this long is over.
 const CHECKPOINT_SILENCE: Duration = Duration::from_millis(100);
 /// While one is under way, a step of compaction waits this long.
 const WAIT_FOR_CHECKPOINT: Duration = Duration::from_millis(20);
-/// Checkpoints that are this urgent leave compaction no time between them.
-const CEASELESS_URGENCY: f64 = 0.75;
 /// A shard may be waiting for its snapshot, and its receiver has a budget of its own.
 const LEAST_SNAPSHOT_BYTES_PER_S: f64 = 64e6;
 /// So that ten gigabytes which were trimmed at once are back within a minute.
@@ -132,12 +130,12 @@ impl Policy {
     /// How long a class leaves the cores alone after a step. A checkpoint runs in idle time until it is
     /// behind, and then takes its time from requests. So compaction must not use that idle time up.
     pub fn rest(&self, now: Duration, class: IoClass) -> Duration {
-        let urgency = |class: IoClass| self.classes[class as usize].urgency;
+        let is_calm = |class: IoClass| self.classes[class as usize].urgency == 0.0;
         let waits = class == IoClass::Compaction
             && self.quiet_latency.is_some()
             && now < self.checkpoint_ends_at
-            && urgency(IoClass::Compaction) == 0.0
-            && urgency(IoClass::Checkpoint) < CEASELESS_URGENCY;
+            && is_calm(IoClass::Compaction)
+            && is_calm(IoClass::Checkpoint);
         if waits { WAIT_FOR_CHECKPOINT } else { Duration::ZERO }
     }
 
@@ -265,8 +263,8 @@ mod tests {
         policy.is_ahead(10 * MS, Checkpoint, STEP_BYTES);
         assert!(rests(&policy, 20, Compaction) && !rests(&policy, 20, Checkpoint));
         assert!(!rests(&policy, 200, Compaction), "the checkpoint is over");
-        for (urgent, urgency) in [(Checkpoint, 0.9), (Compaction, 0.1)] {
-            policy.set_urgency(urgent, urgency);
+        for urgent in [Checkpoint, Compaction] {
+            policy.set_urgency(urgent, 0.1);
             assert!(!rests(&policy, 20, Compaction), "{urgent:?} is urgent");
             policy.set_urgency(urgent, 0.0);
         }

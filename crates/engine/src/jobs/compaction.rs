@@ -41,7 +41,10 @@ pub(super) struct Compaction {
     lost: RangeSet<Key>,
     /// The checkpoint of the run with a block that it has given up on for now.
     pub unreadable_run: Option<u64>,
+    pub why: &'static str,
+    cpu: u64,
 }
+fn cpu() -> u64 { std::thread::yield_now(); std::fs::read_to_string("/proc/thread-self/schedstat").unwrap().split(' ').next().unwrap().parse::<u64>().unwrap() / 1000 }
 
 impl Compaction {
     /// Nothing else may compact, split or join the partition that begins at `start` until this ends.
@@ -85,6 +88,7 @@ impl Compaction {
             output,
             lost: RangeSet::new(),
             unreadable_run: None,
+ why: "tier", cpu: cpu(),
         }
     }
 
@@ -100,11 +104,11 @@ impl Compaction {
         let count =
             snapshot.version.partition_of(start)?.runs.iter().take_while(has_expired).count();
         let merge = Merge::new(Vec::new(), Direction::Forward);
-        (count > 0).then(|| Compaction { merge, ..Compaction::of_all(shared, start, 0..count) })
+        (count > 0).then(|| Compaction { merge, why: "expired", ..Compaction::of_all(shared, start, 0..count) })
     }
 
     pub fn with_heads_apart(mut self) -> Compaction {
-        self.output.keep_heads_apart();
+        self.output.keep_heads_apart(); self.why = "paid";
         self
     }
 
@@ -165,6 +169,7 @@ impl Compaction {
             assert!(self.keys.start <= run.keys.start && run.keys.end <= self.keys.end);
         }
         let freed = self.input_bytes.saturating_sub(output.iter().map(|run| run.bytes).sum());
+        eprintln!("{}", format!("TRACE {} {} {} {} {} {} {} {} {}", std::process::id(), self.began_at, self.keys.start[0], self.why, self.inputs.start, self.inputs.len(), self.input_bytes, self.output.written_bytes(), cpu() - self.cpu));
         let is_cut = !cuts.is_empty();
         let bounds = [vec![self.keys.start.clone()], cuts, vec![self.keys.end.clone()]].concat();
         // The planner counts on partitions keeping their places while it works.

@@ -104,7 +104,7 @@ impl Job {
                 self.outcome.surveyed = Some((survey.garbage_bytes(), best_share));
                 let best = best.filter(|_| best_share >= least_share);
                 Compaction::of_expired(shared, survey.start())
-                    .or_else(|| Some(Compaction::new(shared, survey.start(), best?.runs)))
+                    .or_else(|| { let mut c = Compaction::new(shared, survey.start(), best?.runs); c.why = "garbage"; Some(c) })
                     .map(|compaction| Task::Compact(Box::new(compaction)))
             }
             Task::Sift(mut sift) => {

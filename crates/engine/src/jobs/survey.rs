@@ -21,6 +21,8 @@ const MORE_SAMPLES: u64 = 40;
 const WORTH_A_LOOK: f64 = 0.15;
 /// What reading a byte costs, where writing it costs 1.
 const READ_COST: f64 = 0.25;
+/// A dying run is waited for only if it is at most one part in this many of its partition.
+const DYING_PARTS: u64 = 8;
 
 pub(super) struct Survey {
     partition: Arc<Partition>,
@@ -94,21 +96,28 @@ impl Survey {
         let starts = self.finds.iter().map(|find| find.runs.start);
         let windows =
             starts.flat_map(|start| self.finds.iter().map(move |find| start..find.runs.end));
-        let scored = windows.filter(|window| !window.is_empty()).filter_map(|window| {
+        let end = self.dying_run().unwrap_or(runs.len());
+        let scored = windows.filter(|it| !it.is_empty() && it.end <= end).filter_map(|window| {
             let is_within =
                 |find: &&Find| window.start <= find.runs.start && find.runs.end <= window.end;
             let share: f64 = self.finds.iter().filter(is_within).map(|find| find.share).sum();
             let bytes = runs[window.clone()].iter().map(|run| run.bytes).sum::<u64>() as f64;
             let freed = (share * bytes_per_sample).min(bytes);
-            // Among so many windows, some short one has only garbage in its samples by chance. So each is
-            // judged as if one more sample had found none.
-            let bytes = bytes + bytes_per_sample;
             let score = freed / (bytes - freed + READ_COST * bytes);
             let harvest = Harvest { runs: window, share: freed / bytes };
             // A single find says little of a small run: it may be the only garbage there.
             (share > 1.0 && 3.0 * freed >= self.garbage_bytes() as f64).then_some((score, harvest))
         });
         scored.max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, harvest)| harvest)
+    }
+
+    /// Where runs die in order of age, the youngest with any garbage has only begun to. Its few samples
+    /// cannot tell how far, and what a compaction rewrote of it would be garbage a checkpoint later.
+    fn dying_run(&self) -> Option<usize> {
+        let Partition { runs, lifetime, .. } = &*self.partition;
+        let youngest = self.finds.iter().map(|find| find.runs.end - 1).max()?;
+        let is_small = runs[youngest].bytes <= self.partition.bytes() / DYING_PARTS;
+        (lifetime.is_some() && is_small && youngest + 1 < runs.len()).then_some(youngest)
     }
 
     /// Judges the entry that is `offset` bytes into the partition.
