@@ -67,8 +67,11 @@ impl IoScheduler {
         let mut policy = self.policy.lock();
         let is_ahead = policy.is_ahead(self.began.elapsed(), class, bytes);
         self.due_at_micros[class as usize].store(policy.due_at(class).as_micros() as u64, Relaxed);
+        let rest = policy.rest(self.began.elapsed(), class);
         drop(policy);
-        if is_ahead {
+        if !rest.is_zero() {
+            thread::sleep(rest);
+        } else if is_ahead {
             thread::yield_now();
         }
     }

@@ -22,10 +22,16 @@ const TOLERANCE: Duration = Duration::from_millis(2);
 const CREEP: f64 = 1.002;
 /// A checkpoint is written in about a third of the time that the WAL took to call for it.
 const CHECKPOINT_LEAD: f64 = 3.0;
-/// However busy the cores are, a checkpoint is written in about half of that time.
-const LEAST_CHECKPOINT_LEAD: f64 = 2.0;
+/// However busy the cores are, a checkpoint and its rows take little over half of that time.
+const LEAST_CHECKPOINT_LEAD: f64 = 2.4;
 /// Compaction may always read and write again what the WAL has brought, and half as much besides.
 const COMPACTION_LEAD: f64 = 3.0;
+/// A checkpoint that has not been heard from for this long is over.
+const CHECKPOINT_SILENCE: Duration = Duration::from_millis(100);
+/// While one is under way, a step of compaction waits this long.
+const WAIT_FOR_CHECKPOINT: Duration = Duration::from_millis(20);
+/// Checkpoints that are this urgent leave compaction no time between them.
+const CEASELESS_URGENCY: f64 = 0.75;
 /// A shard may be waiting for its snapshot, and its receiver has a budget of its own.
 const LEAST_SNAPSHOT_BYTES_PER_S: f64 = 64e6;
 /// So that ten gigabytes which were trimmed at once are back within a minute.
@@ -42,6 +48,8 @@ pub struct Policy {
     wal_bytes_per_s: f64,
     round: Round,
     classes: [Class; 4],
+    /// When the checkpoint will count as over, if it does no more.
+    checkpoint_ends_at: Duration,
 }
 
 #[derive(Debug, Default)]
@@ -70,6 +78,7 @@ impl Default for Policy {
             wal_bytes_per_s: 0.0,
             round: Round::default(),
             classes: Default::default(),
+            checkpoint_ends_at: Duration::ZERO,
         }
     }
 }
@@ -109,12 +118,27 @@ impl Policy {
 
     /// Whether a class that has worked through `bytes` more can spare its core.
     pub fn is_ahead(&mut self, now: Duration, class: IoClass, bytes: usize) -> bool {
+        if class == IoClass::Checkpoint {
+            self.checkpoint_ends_at = now + CHECKPOINT_SILENCE;
+        }
         let lead =
             if class == IoClass::Checkpoint { LEAST_CHECKPOINT_LEAD } else { COMPACTION_LEAD };
         let bytes_per_s = (lead * self.wal_bytes_per_s).max(LEAST_BUDGET_BYTES_PER_S);
         let Class { urgency, timetable, .. } = &mut self.classes[class as usize];
         let allowed = bytes as f64 / bytes_per_s * (1.0 - *urgency).powi(2);
         self.quiet_latency.is_some() && timetable.advance(now, Duration::from_secs_f64(allowed))
+    }
+
+    /// How long a class leaves the cores alone after a step. A checkpoint runs in idle time until it is
+    /// behind, and then takes its time from requests. So compaction must not use that idle time up.
+    pub fn rest(&self, now: Duration, class: IoClass) -> Duration {
+        let urgency = |class: IoClass| self.classes[class as usize].urgency;
+        let waits = class == IoClass::Compaction
+            && self.quiet_latency.is_some()
+            && now < self.checkpoint_ends_at
+            && urgency(IoClass::Compaction) == 0.0
+            && urgency(IoClass::Checkpoint) < CEASELESS_URGENCY;
+        if waits { WAIT_FOR_CHECKPOINT } else { Duration::ZERO }
     }
 
     /// When the class stops being [ahead](Self::is_ahead), if it does no more.
@@ -230,6 +254,22 @@ mod tests {
         node.run(1, 1, &[]);
         node.run(1, 20, &[]);
         assert_eq!(node.policy.budget_bytes_per_s(), MOST_BUDGET_BYTES_PER_S);
+    }
+
+    #[test]
+    fn compaction_leaves_idle_time_to_a_checkpoint_unless_either_is_urgent() {
+        let mut policy = Policy::default();
+        policy.on_sync(MS, 1000, MS);
+        let rests = |policy: &Policy, at_ms, class| !policy.rest(at_ms * MS, class).is_zero();
+        assert!(!rests(&policy, 10, Compaction));
+        policy.is_ahead(10 * MS, Checkpoint, STEP_BYTES);
+        assert!(rests(&policy, 20, Compaction) && !rests(&policy, 20, Checkpoint));
+        assert!(!rests(&policy, 200, Compaction), "the checkpoint is over");
+        for (urgent, urgency) in [(Checkpoint, 0.9), (Compaction, 0.1)] {
+            policy.set_urgency(urgent, urgency);
+            assert!(!rests(&policy, 20, Compaction), "{urgent:?} is urgent");
+            policy.set_urgency(urgent, 0.0);
+        }
     }
 
     #[test]
