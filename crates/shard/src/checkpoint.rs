@@ -78,10 +78,23 @@ impl Pacer<'_> {
     const STEP_BYTES: usize = 48 << 10;
     /// What the work for a key counts as, besides its value's bytes.
     const KEY_BYTES: usize = 32;
+    /// The same for finding a row in cold memory, rewriting it and making room for it. If it counted for
+    /// less than it costs, keeping to time would take a burst of CPU, for which requests would wait.
+    const ROW_BYTES: usize = 320;
 
     #[inline]
     pub fn count(&mut self, value: Option<&[u8]>) {
-        self.bytes += Self::KEY_BYTES + value.map_or(0, <[u8]>::len);
+        self.add(Self::KEY_BYTES + value.map_or(0, <[u8]>::len));
+    }
+
+    #[inline]
+    pub fn count_row(&mut self) {
+        self.add(Self::ROW_BYTES);
+    }
+
+    #[inline]
+    fn add(&mut self, bytes: usize) {
+        self.bytes += bytes;
         if self.bytes >= Self::STEP_BYTES {
             let bytes = std::mem::take(&mut self.bytes);
             self.engine.inspect(|engine| engine.give_way(bytes));

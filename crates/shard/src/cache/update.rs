@@ -146,6 +146,7 @@ impl<'a> Update<'a> {
                 continue;
             }
             entries.iter().for_each(|entry| self.pacer.count(entry.value));
+            self.pacer.count_row();
             match kind {
                 Kind::Item => {
                     let is_new = || *may_add && !before.may_contain(entries[0].key);
