@@ -100,6 +100,9 @@ impl Survey {
             let share: f64 = self.finds.iter().filter(is_within).map(|find| find.share).sum();
             let bytes = runs[window.clone()].iter().map(|run| run.bytes).sum::<u64>() as f64;
             let freed = (share * bytes_per_sample).min(bytes);
+            // Among so many windows, some short one has only garbage in its samples by chance. So each is
+            // judged as if one more sample had found none.
+            let bytes = bytes + bytes_per_sample;
             let score = freed / (bytes - freed + READ_COST * bytes);
             let harvest = Harvest { runs: window, share: freed / bytes };
             // A single find says little of a small run: it may be the only garbage there.
