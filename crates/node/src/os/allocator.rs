@@ -38,8 +38,9 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(30);
 const USUAL_DELAY_MS: c_long = 60_000;
 /// Of slow allocations, between two in which a thread tidies all its pages. It is the most allowed.
 const ALLOCATIONS_PER_TIDYING: c_long = 1_000_000;
-/// How long the rows would take to borrow all of `memory` back. Longer than any pause between peaks.
-const BORROWING_TIME: Duration = Duration::from_secs(256);
+/// A peak is remembered for one or two of these. It is longer than from one sweep to the next, so that
+/// under a steady load the rows are not lent memory that they must give back seconds later.
+const PEAK_PERIOD: Duration = Duration::from_secs(35);
 /// With this many, a turn misses the TLB so often that huge pages are worth their price.
 const REPLICAS_FOR_HUGE_PAGES: usize = 16_000;
 /// Returning part of a huge page splits it, but what is kept would be taken from the rows for good.
@@ -101,7 +102,7 @@ fn allow_huge_pages(_: bool) -> bool {
 pub fn keep_within(memory_bytes: u64, rows: Arc<OnceLock<RowCache>>) {
     failure::spawn("allocator", move || {
         let (mut next_sweep, mut pause) = (Instant::now(), Duration::ZERO);
-        let mut budget = Budget { memory_bytes, others_peak_bytes: 0 };
+        let mut budget = Budget::new(memory_bytes);
         while let Some(resident_bytes) = process::resident_bytes() {
             let row_bytes = rows.get().map_or(0, |rows| rows.stats().bytes);
             let headroom = budget.headroom(resident_bytes, row_bytes);
@@ -129,11 +130,16 @@ fn tend_free_pages(headroom: u64, next_sweep: &mut Instant) {
 /// they never surge and can be let go of at once.
 struct Budget {
     memory_bytes: u64,
-    /// The most that everything but the rows has taken lately.
-    others_peak_bytes: u64,
+    /// The most that everything but the rows has taken in the last period, and in this one so far.
+    others_peak_bytes: [u64; 2],
+    period_age: Duration,
 }
 
 impl Budget {
+    fn new(memory_bytes: u64) -> Budget {
+        Budget { memory_bytes, others_peak_bytes: [0; 2], period_age: Duration::ZERO }
+    }
+
     fn headroom(&self, resident_bytes: u64, row_bytes: u64) -> u64 {
         let limit = (self.memory_bytes / 4 * 3 + row_bytes).min(self.memory_bytes);
         limit.saturating_sub(resident_bytes)
@@ -142,11 +148,14 @@ impl Budget {
     /// What leaves a sixteenth of `memory` as headroom, though the rows may always have a sixteenth.
     /// They give up no more than the rest takes: their misses add to an overload, and so to the rest.
     fn room_for_rows(&mut self, others_bytes: u64, elapsed: Duration) -> u64 {
-        let forgotten = self.memory_bytes as f64 * elapsed.div_duration_f64(BORROWING_TIME);
-        self.others_peak_bytes =
-            others_bytes.max(self.others_peak_bytes.saturating_sub(forgotten as u64));
+        let [last, this] = &mut self.others_peak_bytes;
+        self.period_age += elapsed;
+        if self.period_age >= PEAK_PERIOD {
+            (*last, self.period_age) = (std::mem::take(this), Duration::ZERO);
+        }
+        *this = others_bytes.max(*this);
         let sixteenth = self.memory_bytes / 16;
-        (15 * sixteenth).saturating_sub(self.others_peak_bytes).max(sixteenth)
+        (15 * sixteenth).saturating_sub(*last.max(this)).max(sixteenth)
     }
 }
 
