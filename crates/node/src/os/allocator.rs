@@ -248,11 +248,14 @@ mod tests {
     }
 
     #[test]
-    fn rows_give_memory_back_at_once_and_borrow_it_again_slowly() {
-        let mut budget = Budget { memory_bytes: 1600, others_peak_bytes: 0 };
+    fn rows_give_memory_back_at_once_and_borrow_it_again_only_once_the_peaks_have_ended() {
+        let mut budget = Budget::new(1600);
         let mut room = |others, seconds| budget.room_for_rows(others, Duration::from_secs(seconds));
-        let rooms = [room(600, 0), room(1400, 0), room(600, 16), room(600, 80), room(600, 100)];
-        assert_eq!(rooms, [900, 100, 200, 700, 900]);
+        let rooms = [room(600, 0), room(1400, 0), room(600, 16), room(600, 20), room(600, 35)];
+        assert_eq!(rooms, [900, 100, 100, 100, 900]);
+        for _sweep in 0..10 {
+            assert_eq!([room(700, 10), room(600, 10), room(650, 10)], [800; 3]);
+        }
         assert_eq!(budget.headroom(600 + 900, 900), 100);
         assert_eq!(budget.headroom(1150 + 100, 100), 50);
     }
