@@ -14,7 +14,8 @@ pub(crate) struct Spare<T>(Option<Arc<T>>);
 impl<T: Default> Spare<T> {
     /// Does not touch it.
     pub fn keep(&mut self, used: Arc<T>) {
-        self.0 = Some(used);
+        static NO: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("NOSPARE").is_ok());
+ if !*NO { self.0 = Some(used); }
     }
 
     /// Gets ready for [`share`](Spare::share).

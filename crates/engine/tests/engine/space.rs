@@ -75,6 +75,24 @@ fn runs_that_die_young_are_not_merged_first() {
     assert!(rig.written_bytes < 40 * COMMIT_BYTES, "{}", rig.written_bytes);
 }
 
+/// As logs are that have a maximum age, and of which the busy ones are trimmed sooner.
+#[test]
+fn runs_of_which_a_third_dies_early_are_left_until_the_rest_has() {
+    let mut rig = Rig::open_with(Arc::new(SimDisk::new(1)), appending(24, None)).unwrap();
+    for round in 0..200 {
+        let expiry = |number: u32| round as u8 + if number.is_multiple_of(3) { 12 } else { 24 };
+        let entry = |number| (key(EXPIRING, number), Some(vec![expiry(number); VALUE_BYTES]));
+        let entries = (0..100).map(|log| entry(log * 1000 + round));
+        let floor = (FLOOR.to_vec(), Some(vec![round as u8]));
+        rig.commit(&[], &entries.chain([floor]).collect()).unwrap();
+        rig.idle(1);
+        if round == 50 {
+            rig.written_bytes = 0;
+        }
+    }
+    assert!(rig.written_bytes < 0 * COMMIT_BYTES, "{} {}", rig.written_bytes, rig.disk.used_bytes());
+}
+
 #[test]
 fn a_run_whose_dates_have_all_passed_is_dropped_unread_even_after_a_restart() {
     let disk = Arc::new(SimDisk::new(1));

@@ -54,7 +54,7 @@ static HUGE_PAGES_POSTPONED: AtomicBool = AtomicBool::new(false);
 #[expect(unsafe_code, reason = "no library wraps this call")]
 pub fn tidy_seldom() {
     // SAFETY: it takes no pointer, and the allocator reads the option afresh at each use.
-    unsafe { mi_option_set(mi_option_generic_collect, ALLOCATIONS_PER_TIDYING) }
+    unsafe { mi_option_set(mi_option_generic_collect, if std::env::var("TIDY").is_ok() { 10000 } else { ALLOCATIONS_PER_TIDYING }) }
 }
 
 /// The allocator asks for huge pages. They quadruple the memory of a small node, and on a virtual
@@ -102,6 +102,7 @@ fn allow_huge_pages(_: bool) -> bool {
 pub fn keep_within(memory_bytes: u64, rows: Arc<OnceLock<RowCache>>) {
     failure::spawn("allocator", move || {
         let (mut next_sweep, mut pause) = (Instant::now(), Duration::ZERO);
+        let mut shown = Instant::now();
         let mut budget = Budget::new(memory_bytes);
         while let Some(resident_bytes) = process::resident_bytes() {
             let row_bytes = rows.get().map_or(0, |rows| rows.stats().bytes);
@@ -109,11 +110,30 @@ pub fn keep_within(memory_bytes: u64, rows: Arc<OnceLock<RowCache>>) {
             tend_free_pages(headroom, &mut next_sweep);
             let room = budget.room_for_rows(resident_bytes.saturating_sub(row_bytes), pause);
             rows.get().inspect(|rows| rows.set_capacity(room as usize));
+            if shown.elapsed().as_secs() >= 20 { shown = Instant::now(); show(resident_bytes, row_bytes, room); }
             let lasts = Duration::from_secs_f64(headroom as f64 / FASTEST_GROWTH_BYTES_PER_S);
             pause = SHORTEST_PAUSE + lasts.min(LONGEST_PAUSE);
             std::thread::sleep(pause);
         }
     });
+}
+
+#[allow(unsafe_code)]
+fn show(resident: u64, rows: u64, room: u64) {
+    use libmimalloc_sys::*; use std::ffi::c_void;
+    unsafe extern "C" fn visit(_: *const mi_heap_t, a: *const mi_heap_area_t, _: *mut c_void, _: usize, arg: *mut c_void) -> bool {
+        let (a, t) = unsafe { (&*a, &mut *(arg as *mut [[usize; 2]; 40])) };
+        let e = &mut t[a.block_size.next_power_of_two().ilog2() as usize];
+        e[0] += a.used * a.block_size; e[1] += a.committed; true
+    }
+    let mut t = [[0usize; 2]; 40];
+    unsafe { mi_heap_visit_blocks(mi_heap_main(), false, Some(visit), (&raw mut t).cast()) };
+    let by: Vec<_> = t.iter().enumerate().filter(|it| it.1[1] >> 21 > 0).map(|(i, e)| format!("{}:{}/{}", i, e[0] >> 20, e[1] >> 20)).collect();
+    eprintln!("{}", format!("HEAP {} others {} rows {} room {} used {} of {} {}", std::process::id(), (resident - rows) >> 20, rows >> 20, room >> 20, t.iter().map(|e| e[0]).sum::<usize>() >> 20, t.iter().map(|e| e[1]).sum::<usize>() >> 20, by.join(" ")));
+    let mut buf = vec![0u8; 1 << 16];
+    unsafe { mi_stats_get_json(buf.len(), buf.as_mut_ptr().cast()) };
+    buf.retain(|&b| b != 0);
+    std::fs::write(format!("/dev/shm/hour/mi/{}-{}.json", std::process::id(), std::time::UNIX_EPOCH.elapsed().unwrap().as_secs()), buf).ok();
 }
 
 fn tend_free_pages(headroom: u64, next_sweep: &mut Instant) {
@@ -145,7 +165,7 @@ impl Budget {
         limit.saturating_sub(resident_bytes)
     }
 
-    /// What leaves a sixteenth of `memory` as headroom, though the rows may always have a sixteenth.
+    /// What leaves a sixteenth of `memory` as headroom, though the rows keep a sixteenth while it fits.
     /// They give up no more than the rest takes: their misses add to an overload, and so to the rest.
     fn room_for_rows(&mut self, others_bytes: u64, elapsed: Duration) -> u64 {
         let [last, this] = &mut self.others_peak_bytes;
@@ -155,7 +175,8 @@ impl Budget {
         }
         *this = others_bytes.max(*this);
         let sixteenth = self.memory_bytes / 16;
-        (15 * sixteenth).saturating_sub(*last.max(this)).max(sixteenth)
+        let left = self.memory_bytes.saturating_sub(*last.max(this));
+        left.saturating_sub(sixteenth).max(left.min(sixteenth))
     }
 }
 
@@ -245,6 +266,12 @@ mod tests {
         let mut next_sweep = Instant::now() + SWEEP_INTERVAL;
         let share = resident_after(true, || tend_free_pages(0, &mut next_sweep));
         assert!(share < 0.25, "{share} is still resident");
+    }
+
+    #[test]
+    fn the_rows_never_take_a_node_past_its_memory() {
+        let room = |others| Budget::new(1600).room_for_rows(others, Duration::ZERO);
+        assert_eq!([1450, 1500, 1570, 1700].map(room), [100, 100, 30, 0]);
     }
 
     #[test]

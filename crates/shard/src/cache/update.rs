@@ -196,12 +196,51 @@ fn has_marks(marks: &[Entry], key: &[u8]) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
     use std::sync::mpsc;
 
     use super::*;
     use crate::cache::store;
     use crate::keys::Partition;
-    use crate::{Engine, MemEngine, RowCache};
+    use crate::engine::Entries;
+    use crate::{Engine, EngineError, MemEngine, RowCache, Segments};
+
+    /// Adds up the work that it is told of.
+    #[derive(Debug, Default)]
+    struct Timekeeper(AtomicUsize);
+
+    impl Engine for Timekeeper {
+        fn view(&self) -> Arc<dyn View> {
+            MemEngine::new().view()
+        }
+        fn commit(&self, _: Checkpoint) -> Result<Arc<dyn View>, EngineError> {
+            unreachable!()
+        }
+        fn write_segments(&self, _: &mut Entries) -> Result<Segments, EngineError> {
+            unreachable!()
+        }
+        fn give_way(&self, bytes: usize) {
+            self.0.fetch_add(bytes, Relaxed);
+        }
+    }
+
+    #[test]
+    fn a_checkpoint_is_allowed_far_longer_for_many_rows_than_for_the_same_keys_in_one() {
+        let work = |rooms: u32| {
+            let (cache, engine) = (RowCache::new(1 << 20, 1), Timekeeper::default());
+            let mut buffer = Buffer::default();
+            for number in 0..10_000u32 {
+                let room = (number % rooms).to_be_bytes();
+                let key = Partition::new(Slot(1), &room).item(&number.to_be_bytes());
+                buffer.put(&key, |out| out.extend([0; 32]));
+            }
+            let pacer = Checkpoint { is_unhurried: true, ..Checkpoint::default() }.pacer(&engine);
+            let changes = [(Slot(1), Arc::new(buffer), Expiry::default())];
+            Update::run(&changes, Rows { cache: &cache.0, number: 1 }, &*engine.view(), pacer);
+            engine.0.into_inner()
+        };
+        assert!(work(10_000) > 4 * work(1));
+    }
 
     #[test]
     fn a_locked_stripe_holds_up_only_its_own_rows_whose_changes_keep_their_order() {
