@@ -98,6 +98,22 @@ impl Config {
         3 * self.checkpoint_bytes
     }
 
+    /// What the shards' buffers and the reads of replays may take together.
+    pub fn buffers_and_replays_bytes(&self) -> usize {
+        5 * self.checkpoint_bytes
+    }
+
+    /// With this much in the buffers, nothing is applied. It is always enough to start a checkpoint.
+    pub(crate) fn full_buffer_bytes(&self, replay_read_bytes: usize) -> usize {
+        let left = self.buffers_and_replays_bytes().saturating_sub(replay_read_bytes);
+        left.clamp(self.checkpoint_bytes, self.congested_bytes())
+    }
+
+    /// What the replays that writes wait for may read between them.
+    pub(crate) fn awaited_replays_bytes(&self, buffered_bytes: usize) -> usize {
+        self.buffers_and_replays_bytes().saturating_sub(buffered_bytes.max(self.checkpoint_bytes))
+    }
+
     /// With this much to replay, the log takes only what a checkpoint waits for. A WAL keeps to its
     /// cap while half of that is needed, and a node is congested well before.
     pub(crate) fn full_log_bytes(&self, wal_cap_bytes: u64) -> u64 {
@@ -128,7 +144,11 @@ impl Config {
 
     /// The share of a checkpoint for each of so many log-only replicas on one worker.
     pub(crate) fn tail_share_bytes(&self, replicas: u64) -> usize {
-        self.checkpoint_bytes / (replicas as usize * self.workers.get()).max(16)
+        self.checkpoint_bytes / self.tail_sharers(replicas)
+    }
+
+    pub(crate) fn tail_sharers(&self, replicas: u64) -> usize {
+        (replicas as usize * self.workers.get()).max(16)
     }
 
     /// Once a worker has proposed so much in long lists of maximum ages, the rest wait for its next turn.

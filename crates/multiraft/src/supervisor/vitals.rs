@@ -32,6 +32,7 @@ pub struct Vitals {
     pub ahead_id_bytes: usize,
     pub read_backlog_share_bytes: Option<usize>,
     pub replay_share_bytes: usize,
+    pub awaited_replays_bytes: usize,
     pub ration: Ration,
     pub traffic: Traffic,
     pub even_share: f64,
@@ -71,6 +72,7 @@ impl Vitals {
             ahead_id_bytes: 0,
             read_backlog_share_bytes: None,
             replay_share_bytes: 0,
+            awaited_replays_bytes: 0,
             ration: Ration::new(now.moment),
             traffic: Traffic::default(),
             even_share: 0.0,
@@ -114,13 +116,15 @@ impl Supervisor {
         let most_bytes = self.config.read_backlog_bytes();
         self.vitals.read_backlog_share_bytes = (total(|it| it.read_backlog_bytes) >= most_bytes)
             .then(|| most_bytes / total(|it| it.replicas));
-        let room = self.config.checkpoint_bytes.saturating_sub(total(|it| it.replay_read_bytes));
+        let replay_read_bytes = total(|it| it.replay_read_bytes);
+        let room = self.config.checkpoint_bytes.saturating_sub(replay_read_bytes);
         // The first to come leave some for the next.
         self.vitals.replay_share_bytes = room / total(|it| it.replaying).max(4);
+        self.vitals.awaited_replays_bytes = self.config.awaited_replays_bytes(buffered_bytes);
         let unflushed_bytes = self.checkpointer.replay_bytes().max(buffered_bytes);
         self.counters.unflushed_bytes = unflushed_bytes as u64;
         self.vitals.pressure = Pressure::of(unflushed_bytes, self.vitals.storage, &self.config);
-        let are_full = buffered_bytes >= self.config.congested_bytes();
+        let are_full = buffered_bytes >= self.config.full_buffer_bytes(replay_read_bytes);
         if std::mem::replace(&mut self.vitals.buffers_full, are_full) && !are_full {
             (self.needs_review, self.reviews.is_urgent) = (true, true);
         }

@@ -89,6 +89,8 @@ pub struct Facts {
     pub read_backlog_share_bytes: Option<usize>,
     /// How much of its tail a replica that replays may read at once.
     pub replay_share_bytes: usize,
+    /// What those that writes wait for may read between them.
+    pub awaited_replays_bytes: usize,
     /// How many bytes of applied entries each replica may cache.
     pub entry_window_bytes: usize,
     /// The time between the ticks of a leader that has nothing but routine work.

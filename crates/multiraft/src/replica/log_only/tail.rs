@@ -125,7 +125,8 @@ impl Replica {
                 let mut share = env.replay_share_bytes;
                 // With no other leader, its shard's writes may be waiting for this replay.
                 if self.consensus.leader().is_none_or(|leader| leader == self.id) {
-                    share = share.max(4 * env.config.tail_share_bytes(out.counters.log_only));
+                    let sharers = env.config.tail_sharers(out.counters.log_only);
+                    share = share.max(env.awaited_replays_bytes / sharers);
                 }
                 wanted_bytes = share.min(MOST_READ_BYTES);
                 replay.read_bytes = wanted_bytes;
