@@ -99,7 +99,7 @@ impl Config {
     }
 
     /// What the shards' buffers and the reads of replays may take together.
-    pub fn buffers_and_replays_bytes(&self) -> usize {
+    fn buffers_and_replays_bytes(&self) -> usize {
         5 * self.checkpoint_bytes
     }
 
