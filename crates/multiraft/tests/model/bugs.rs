@@ -56,7 +56,6 @@ bugs! {
         PieceIgnoresNumber,
         PieceIgnoresPlace,
         PiecesOutliveSession,
-        UnsentPiecesOutliveSession,
         AppendOvertakesOwnShard,
         // Rule 1.
         FastPathBeforeOwnTermApplied,
@@ -114,5 +113,7 @@ bugs! {
         ConfirmedReadAlwaysRuns,
         /// The rest of rule 7 proves the entry committed, so nothing replaces it.
         FollowerCommitIgnoresLog,
+        /// They are ordinary messages, which may come at any time, and are numbered as they leave.
+        UnsentPiecesOutliveSession,
     }
 }

@@ -21,6 +21,7 @@ pub enum Count {
     Gathered,
     PiecesJoined,
     PiecesOvertaken,
+    Rejected,
     OrdinaryAccepted,
     AckHandedToRaft,
     SnapshotInstalled,
@@ -30,7 +31,7 @@ pub enum Count {
     RecoveryChecked,
 }
 
-pub const COUNTS: [Count; 22] = {
+pub const COUNTS: [Count; 23] = {
     use Count::*;
     [
         WriteAnswered,
@@ -48,6 +49,7 @@ pub const COUNTS: [Count; 22] = {
         Gathered,
         PiecesJoined,
         PiecesOvertaken,
+        Rejected,
         OrdinaryAccepted,
         AckHandedToRaft,
         SnapshotInstalled,

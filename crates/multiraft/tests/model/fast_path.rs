@@ -1,7 +1,6 @@
 //! Multi-appends, from both ends. The rules' numbers are those of `docs/internals/replication.md`.
 
 use std::array::from_fn;
-use std::mem::take;
 
 use crate::bugs::Bug;
 use crate::checks::{Count, Env};
@@ -13,7 +12,6 @@ use crate::link::{
 use crate::log::{Entry, LogIndex, NODES, NodeId, Payload, ReplicaId, Set};
 use crate::node::{Event, FastRead, Node, Path};
 use crate::ordinary_path::Role;
-use crate::pieces::cut;
 
 /// What a receipt means for the shard.
 pub enum Step {
@@ -44,7 +42,6 @@ impl Node {
         env: &mut Env,
     ) {
         let append = (writes > 0).then(|| self.propose_fast(writes, env));
-        let goes_in_pieces = has_large_value || self.must_follow_pieces(env);
         let read = read.and_then(|must_see| self.begin_fast_read(must_see, env));
         if other_shards {
             self.record(Record::OtherShards, Path::Fast, env);
@@ -57,10 +54,12 @@ impl Node {
             let is_there = |id: &ReplicaId| id % NODES == peer;
             let has_member = membership.members.iter().any(|id| is_there(&id));
             let mut appends = Vec::from_iter(append.clone().filter(|_| has_member));
-            if goes_in_pieces && !appends.is_empty() {
-                let multi_append = self.number(peer, Channel::Live, take(&mut appends), None);
-                self.links[peer].unsettled.push_back((batch, multi_append.number));
-                self.links[peer].unsent_pieces.extend(cut(multi_append, has_large_value));
+            if (has_large_value || self.links[peer].has_pieces_ahead(env))
+                && let Some(append) = appends.pop()
+                && let Some(to) = append.recipients[peer]
+            {
+                let message = (append.header(to), Body::Append(append.append));
+                self.links[peer].send(message, has_large_value, env);
             }
             let read = asked.iter().find(is_there).map(|to| self.header(to)).zip(read);
             if other_shards || read.is_some() || !appends.is_empty() {

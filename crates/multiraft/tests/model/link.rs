@@ -143,6 +143,8 @@ pub struct Link {
     // As a sender of multi-appends.
     pub last_number: [Number; 2],
     pub unsent_pieces: VecDeque<Piece>,
+    /// Of the last append that was cut into pieces.
+    pub last_cut: Number,
     pub unacknowledged: Vec<MultiAppend>,
     pub unconfirmed: Vec<(Number, Header, ReadId)>,
     pub unsettled: VecDeque<(BatchNo, Number)>,

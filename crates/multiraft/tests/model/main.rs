@@ -1,7 +1,7 @@
 //! A randomised model of `docs/internals/replication.md`: one shard that uses both multi-appends and
 //! ordinary Raft. It shares no code with the host, so change it whenever that design changes.
 //! It allows more than the host does: appends that a node passes over, skipped positions in the WAL,
-//! loose entries and pieces. `journal/decisions/encoding-once.md` says why the host has none of these.
+//! and loose entries. `journal/decisions/encoding-once.md` says why the host has none of these.
 //!
 //! Four nodes, at first three voters and a learner, have unsynced batches, power loss, checkpoints
 //! and replay, lost frames, new sessions, an unordered catch-up connection, snapshots, changes of

@@ -6,7 +6,7 @@ use std::mem::take;
 use crate::bugs::Bug;
 use crate::checks::{Count, Env};
 use crate::disk::{BatchNo, Checkpoint, Disk, Record};
-use crate::link::{Frame, Header, Link, Message, ReadId};
+use crate::link::{Body, Frame, Header, Link, Message, ReadId};
 use crate::log::{Entry, LogIndex, Membership, NODES, NodeId, Payload, ReplicaId, Row, Set};
 use crate::ordinary_path::{Leader, Rejoin, Role};
 
@@ -124,13 +124,19 @@ impl Node {
         }
         let mut exceptions = Vec::new();
         for (from, frame) in frames {
-            for piece in frame.pieces {
-                self.receive_piece(from, piece, &mut exceptions, env);
-            }
             if let Some(multi_append) = frame.multi_append {
+                if self.links[from].partial.is_some() {
+                    env.count(Count::PiecesOvertaken);
+                }
                 self.receive(from, multi_append, &mut exceptions, env);
             }
+            if frame.messages.iter().any(|(_, body)| matches!(body, Body::Rejected { .. })) {
+                env.count(Count::Rejected);
+            }
             events.extend(frame.messages.into_iter().map(Event::Message));
+            let joined =
+                frame.pieces.into_iter().filter_map(|it| self.receive_piece(from, it, env));
+            events.extend(joined.map(Event::Message));
         }
         let place = if env.has(Bug::ExceptionsGoFirst) { 0 } else { events.len() };
         events.splice(place..place, exceptions.into_iter().map(Event::Message));
@@ -142,7 +148,6 @@ impl Node {
             events.extend(std::iter::repeat_n(Event::Write, writes));
             events.extend(read.map(|must_see| Event::Read { must_see }));
         }
-        self.send_pieces();
         self.run_steps(steps, &mut events, env);
 
         let saves_early = env.has(Bug::CheckpointSavesBetweenPaths);
@@ -153,7 +158,20 @@ impl Node {
         if checkpoint && !saves_early {
             self.continue_checkpoint(env);
         }
+        self.links.iter_mut().for_each(Link::send_pieces);
+        self.check_catch_up(env);
         self.write_batch(env);
+    }
+
+    /// Only a log that was cut or begun again can have taken an entry twice.
+    fn check_catch_up(&self, env: &mut Env) {
+        let frames = self.links.iter().flat_map(|link| &link.catch_up);
+        let mut lists = frames.flat_map(|frame| &frame.multi_append);
+        if lists.any(|it| !it.appends.is_sorted_by(|a, b| a.append.end() < b.append.end())) {
+            let taken = self.disk.batches.iter().flatten().flat_map(|record| record.runs(false));
+            let was_cut = !taken.is_sorted_by(|a, b| a.0 + a.2.len() <= b.0);
+            env.check(was_cut, "a catch-up repeats an entry");
+        }
     }
 
     pub fn leader(&mut self) -> Option<&mut Leader> {

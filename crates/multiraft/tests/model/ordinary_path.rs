@@ -110,7 +110,7 @@ impl Node {
         };
         let (message, link) = ((self.header(to), body), &mut self.links[to % NODES]);
         if batch <= self.disk.synced {
-            link.next_frame.messages.push(message);
+            link.send(message, false, env);
         } else {
             link.messages_after_sync.push_back((batch, message));
         }

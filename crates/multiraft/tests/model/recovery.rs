@@ -42,15 +42,21 @@ impl Cluster {
     fn check_busy(&mut self, nodes: Set, stride: usize, has_large_values: bool) {
         let lag = 4 * stride + if has_large_values { 2 * PIECES } else { 0 };
         let slow_work = |cluster: &Cluster| {
-            let kinds = [Count::Exception, Count::OrdinaryAccepted, Count::OrdinaryRead];
-            kinds.map(|kind| cluster.env.counts[kind as usize])
+            let kinds: &[_] = match has_large_values {
+                // They are ordinary messages, but none may have to be sent twice.
+                true => &[Count::Rejected, Count::OrdinaryRead],
+                false => &[Count::Exception, Count::OrdinaryAccepted, Count::OrdinaryRead],
+            };
+            kinds.iter().map(|&kind| cluster.env.counts[kind as usize]).sum::<u64>()
         };
         let mut steady = 0;
         let settles = (0..PATIENCE).any(|round| {
             let (leader, before) = (self.keep_going(nodes, round), slow_work(self));
             if let Some(n) = leader {
-                let is_large = has_large_values && round % 5 == 0;
-                self.act(if is_large { Action::LargeWrite(n) } else { Action::Write(n) }, false);
+                if has_large_values && round % 5 == 0 {
+                    self.act(Action::LargeWrite(n), true);
+                }
+                self.act(Action::Write(n), false);
                 self.act(Action::Read(n), false);
             }
             let alone = leader.filter(|_| round % stride != 0);
@@ -60,6 +66,9 @@ impl Cluster {
             self.env.failure.is_some() || steady == STEADY_ROUNDS
         });
         self.env.check(settles, "a busy shard never stays on the fast path");
+        if has_large_values {
+            self.check_busy(nodes, stride, false);
+        }
     }
 
     /// Stands in for timers and for placement. Returns the leader, if there is one.
