@@ -17,6 +17,7 @@ use crate::format::multi_append::{
     ACKNOWLEDGED, APPENDS, Address, Append, CATCH_UP_ACKNOWLEDGED, CONFIRMED, ListReply, Number,
     READS, decode_appends, decode_reads,
 };
+use crate::format::piece::{Joiner, PIECE, Piece};
 use crate::format::record::{Record, Vote};
 use crate::format::run::{EntryKind, Run};
 use crate::format::{is_workers, sections};
@@ -138,6 +139,8 @@ pub struct Frames {
     asked: BTreeMap<(ShardId, u64, u64), VecDeque<Option<SerialAndTerm>>>,
     /// What each peer will take it to mean, when a number is settled.
     unsettled: BTreeMap<NodeId, [VecDeque<(u64, Sent)>; WorkerCount::MAX]>,
+    /// What each peer has been sent of a message in pieces.
+    joiners: BTreeMap<NodeId, Joiner>,
 }
 
 impl Frames {
@@ -217,6 +220,15 @@ impl Frames {
                         }
                         sent.push(offer);
                     }
+                }
+                PIECE => {
+                    let piece = Piece::decode(&payload.slice_ref(section))?;
+                    let whole = self.joiners.entry(frame.peer).or_default().add(piece);
+                    sent.extend(
+                        messages(&whole.unwrap_or_default())?
+                            .iter()
+                            .map(|(shard, it)| Sent::of(*shard, it)),
+                    );
                 }
                 ACKNOWLEDGED | CATCH_UP_ACKNOWLEDGED | CONFIRMED => {
                     let ListReply { number, exceptions } = ListReply::decode(section)?;

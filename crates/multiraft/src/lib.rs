@@ -45,6 +45,7 @@ pub use flotilla_shard::MaxAgeHistory;
 pub use flotilla_witness::{Conviction, Duplicate, Suspicion};
 pub use format::describe::describe_frame;
 pub use format::division::{WorkerCount, WorkerSet};
+pub use format::piece::{Joiner, MAX_JOINED_BYTES, Piece};
 pub use format::record::describe_batch;
 pub use host::Host;
 pub use host::bad_memory::Memory;

@@ -50,6 +50,7 @@ rare_paths! {
     ColdApply: "a write waited for the engine",
     ColdRead: "a read went to the engine",
     FrameDropped: "a frame was dropped",
+    Joined: "a message came in pieces, or behind one that did",
     OldBulkFrame: "a Bulk frame outlived its session",
     SessionReplaced: "a session began before the last was seen to end",
     Interrupted: "a write's outcome was unknown",

@@ -22,6 +22,8 @@ pub(crate) enum ProcessEvent {
     /// Ten times a second: admission, links, free space, and exiting after SIGTERM.
     Housekeeping,
     Request(Attempt),
+    /// It looks at how much its link to this machine has yet to send.
+    Unsent(NodeId),
     Sync,
     Synced(BatchNo),
     Job(Job),
@@ -57,6 +59,7 @@ impl Sim {
             Turn(place) => self.on_loop_due(node, place),
             Housekeeping => self.keep_house(node),
             Request(attempt) => self.admit(node, attempt),
+            Unsent(peer) => self.report_unsent(node, peer),
             Sync => self.sync(node),
             Synced(batch) => {
                 if process.host.awaits_sync() {
@@ -208,6 +211,7 @@ impl Sim {
         );
         self.coverage.add(Rare::Transfer, new.transfers - old.transfers);
         self.coverage.add(Rare::Checkpoint, new.checkpoints - old.checkpoints);
+        self.coverage.add(Rare::Joined, new.messages_joined - old.messages_joined);
         self.coverage.add(Rare::Rebased, new.rebases - old.rebases);
         self.coverage.add(Rare::GapFilled, new.gaps_filled - old.gaps_filled);
         self.coverage

@@ -50,6 +50,7 @@ pub use edits::FIRST_EDITING_SEED;
 pub use faults::{Fault, Trap};
 pub use feed::FEEDING_SEEDS;
 pub use follow::CROWDED_SEEDS;
+pub use links::SEEDS_WITH_PIECES;
 pub use loops::FIRST_SEED_WITH_LOOPS;
 pub use network::Quality;
 pub use purges::FIRST_PURGING_SEED;

@@ -3,14 +3,23 @@
 //! It gives the host no more than the real one promises. The two ends of a session learn at different
 //! times that it began or ended, a node that loses power tells nobody, and Bulk frames may outlive it.
 
+use std::ops::Range;
+use std::time::Duration;
+
 use flotilla_multiraft::{Channel, Frame, Input, describe_frame};
 use flotilla_types::NodeId;
 
 use crate::coverage::Rare;
 use crate::dice::{ms, us};
+use crate::driver::ProcessEvent;
 use crate::network::{Packet, Route, Session};
 use crate::sim::{Event, Sim};
 use crate::trace::{Detail, trace};
+
+/// In these, appends often go in pieces: either values are large, or much less counts as large.
+pub const SEEDS_WITH_PIECES: Range<u64> = 4_000_050_000_000..4_000_060_000_000;
+
+const WATCH_INTERVAL: Duration = ms(5);
 
 impl Sim {
     pub(crate) fn dial(&mut self, node: NodeId) {
@@ -45,8 +54,27 @@ impl Sim {
                 session,
                 payload: frame.parts.concat().into(),
                 can_wait: frame.can_wait,
+                is_watched: frame.is_watched,
             };
             self.send(Route::new(from, to, frame.channel), packet);
+            if frame.is_watched {
+                self.watch_link(from, to);
+            }
+        }
+    }
+
+    fn watch_link(&mut self, node: NodeId, peer: NodeId) {
+        if self.machines[node].running().watched_links.insert(peer) {
+            self.plan(node, WATCH_INTERVAL, ProcessEvent::Unsent(peer));
+        }
+    }
+
+    pub(crate) fn report_unsent(&mut self, node: NodeId, peer: NodeId) {
+        self.machines[node].running().watched_links.remove(&peer);
+        let bytes = self.network.unsent_bytes(node, peer, self.now());
+        self.give(node, Input::Unsent { peer: self.machines[peer].id, bytes });
+        if bytes > 0 {
+            self.watch_link(node, peer);
         }
     }
 

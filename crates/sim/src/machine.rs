@@ -219,6 +219,7 @@ pub(crate) struct Process {
     pub links: BTreeMap<NodeId, Session>,
     /// Every session that it has had. Their Bulk frames may still arrive.
     pub sessions: BTreeSet<Session>,
+    pub watched_links: BTreeSet<NodeId>,
     /// The requests that are owed a reply, by their ticket's tag.
     pub pending: BTreeMap<u64, (Attempt, Tick)>,
     /// Events that came due while it was paused or its disk hung.
@@ -306,6 +307,7 @@ impl Sim {
             job_threads: Vec::new(),
             links: BTreeMap::new(),
             sessions: BTreeSet::new(),
+            watched_links: BTreeSet::new(),
             pending: BTreeMap::new(),
             held: VecDeque::new(),
             unread: Vec::new(),

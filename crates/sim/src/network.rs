@@ -34,6 +34,7 @@ pub(crate) enum Packet {
         session: Session,
         payload: Bytes,
         can_wait: bool,
+        is_watched: bool,
     },
     /// A part of the large frame that follows.
     Piece {
@@ -83,6 +84,12 @@ pub(crate) struct OldBacklog {
     pub end: Moment,
 }
 
+struct Unsent {
+    leaves: Range<Moment>,
+    bytes: usize,
+    is_watched: bool,
+}
+
 pub(crate) struct Network {
     usual: Quality,
     pipe_frames: usize,
@@ -101,6 +108,8 @@ pub(crate) struct Network {
     pub slow_bulk: BTreeMap<NodeId, Duration>,
     /// When each limited direction will have carried what it has been given.
     busy_until: BTreeMap<(NodeId, NodeId), Moment>,
+    /// The live frames that it may have yet to carry.
+    unsent: BTreeMap<(NodeId, NodeId), VecDeque<Unsent>>,
 }
 
 impl Network {
@@ -117,6 +126,7 @@ impl Network {
             old_backlogs: Default::default(),
             slow_bulk: Default::default(),
             busy_until: Default::default(),
+            unsent: Default::default(),
         }
     }
 
@@ -173,7 +183,7 @@ impl Network {
     /// When the packet's first and last bytes leave the sender, unless it is dropped.
     fn transmit(&mut self, now: Moment, route: Route, packet: &Packet) -> Option<Range<Moment>> {
         let limit = self.bandwidth.get(&route.from).or(self.bandwidth.get(&route.to));
-        let (Some(bytes_per_s), Packet::Frame { payload, .. }) = (limit, packet) else {
+        let (Some(bytes_per_s), Packet::Frame { payload, is_watched, .. }) = (limit, packet) else {
             return Some(now..now);
         };
         let busy_until = self.busy_until.entry((route.from, route.to)).or_default();
@@ -182,7 +192,27 @@ impl Network {
         }
         let start = now.max(*busy_until);
         *busy_until = start + us(payload.len() as u64 * 1_000_000 / bytes_per_s);
+        if !route.bulk {
+            let unsent = self.unsent.entry((route.from, route.to)).or_default();
+            while unsent.pop_front_if(|it| it.leaves.end <= now).is_some() {}
+            unsent.push_back(Unsent {
+                leaves: start..*busy_until,
+                bytes: payload.len(),
+                is_watched: *is_watched,
+            });
+        }
         Some(start..*busy_until)
+    }
+
+    /// What has yet to leave on the Live channel, up to the end of the last watched frame.
+    pub fn unsent_bytes(&self, from: NodeId, to: NodeId, now: Moment) -> usize {
+        let latest_first = self.unsent.get(&(from, to)).into_iter().flatten().rev();
+        let counted =
+            latest_first.take_while(|it| now < it.leaves.end).skip_while(|it| !it.is_watched);
+        let left = |Unsent { leaves, bytes, .. }: &Unsent| {
+            *bytes as f64 * (leaves.end - now).div_duration_f64(leaves.end - leaves.start).min(1.0)
+        };
+        counted.map(left).sum::<f64>() as usize
     }
 
     /// What was queued behind an earlier limit is due no sooner for this.
@@ -199,6 +229,7 @@ impl Network {
         self.bandwidth.remove(&node);
         self.old_backlogs.remove(&node);
         self.busy_until.retain(|&(from, to), _| from != node && to != node);
+        self.unsent.retain(|&(from, to), _| from != node && to != node);
         self.hurry(node, now);
     }
 

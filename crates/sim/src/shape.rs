@@ -148,6 +148,17 @@ impl Shape {
         self.with_checkpoints_of(8192 * KIB)
     }
 
+    pub(crate) fn with_pieces(mut self, dice: &mut Dice) -> Shape {
+        if dice.chance(0.1) {
+            return self.with_large_values(dice);
+        }
+        self.largest_value_bytes = self.largest_value_bytes.max(dice.pick(&[2 * KIB, 8 * KIB]));
+        self.config.large_append_bytes =
+            self.config.large_append_bytes.min(self.largest_value_bytes / 4);
+        self.config.link_queue_bytes = dice.pick(&[4, 1000]) * self.largest_value_bytes;
+        self
+    }
+
     /// And the smallest log that they allow.
     pub fn with_checkpoints_of(mut self, bytes: usize) -> Shape {
         self.config.checkpoint_bytes = bytes;

@@ -40,6 +40,10 @@ pub struct Config {
     pub row_cache_bytes: usize,
     /// Entries that one shard may have proposed and not yet applied.
     pub shard_backlog_bytes: usize,
+    /// An append of this size goes in pieces if its link has no room for it.
+    pub large_append_bytes: usize,
+    /// What may wait for that room on one link. More is dropped, and sent again later.
+    pub link_queue_bytes: usize,
     /// The most catch-up traffic that this node asks for. `None` turns the budget off.
     pub catch_up_bytes_per_s: Option<u64>,
     /// How long a shard waits for a follower to catch up, before it makes that a log-only voter.
@@ -166,6 +170,8 @@ impl Default for Config {
             ahead_id_bytes: 64 << 20,
             row_cache_bytes: 256 << 20,
             shard_backlog_bytes: 2 << 20,
+            large_append_bytes: crate::LARGE_FRAME_BYTES,
+            link_queue_bytes: 16 << 20,
             catch_up_bytes_per_s: Some(2 << 30),
             log_only_after: Duration::from_millis(500),
             disk_reserve_bytes: 1 << 30,

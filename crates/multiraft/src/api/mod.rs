@@ -65,6 +65,11 @@ pub enum Input {
         /// How much of it has come in all.
         bytes: usize,
     },
+    /// So much has yet to leave this machine for `peer`, up to the end of the last [watched](Frame::is_watched) frame.
+    Unsent {
+        peer: NodeId,
+        bytes: usize,
+    },
     /// Each channel is ordered, but may drop frames. A malformed frame is counted and ignored.
     Frame {
         peer: NodeId,
@@ -211,6 +216,14 @@ pub struct Frame {
     pub parts: Vec<Bytes>,
     /// A mere heartbeat. The peer need not wake for it, as long as its next turn is given it.
     pub can_wait: bool,
+    /// It has some of a large append. The driver gives [`Input::Unsent`] as that changes, until it is zero.
+    pub is_watched: bool,
+}
+
+impl Frame {
+    pub fn new(peer: NodeId, channel: Channel, parts: Vec<Bytes>) -> Frame {
+        Frame { peer, channel, parts, can_wait: false, is_watched: false }
+    }
 }
 
 /// How much of the shared log is still of use.

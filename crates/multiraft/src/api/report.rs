@@ -58,6 +58,8 @@ counters! {
     frames_sent,
     frames_received,
     bad_frames,
+    /// Messages that came in pieces, or had waited behind one that did.
+    messages_joined,
     /// Appends that were refused because an entry failed its seal.
     altered_appends,
     checkpoints,
@@ -103,6 +105,8 @@ counters! {
     buffered_bytes,
     /// Applied entries kept for followers.
     cached_bytes,
+    /// Messages that wait for room on a link, or have partly come.
+    piece_bytes,
     /// Stored request ids that stay in memory because they are ahead of the clock.
     ahead_id_bytes,
 }

@@ -10,6 +10,7 @@ use super::multi_append::{
     ACKNOWLEDGED, APPENDS, Address, Append, CATCH_UP_ACKNOWLEDGED, CONFIRMED, ListReply, READS,
     decode_appends, decode_reads,
 };
+use super::piece::{PIECE, Piece};
 use super::{is_workers, sections};
 use crate::Channel;
 
@@ -46,6 +47,17 @@ pub fn describe_frame(channel: Channel, payload: &[u8]) -> Result<Vec<String>, M
             SNAPSHOT_CHUNK => lines.push(format!("{} bytes of the snapshot", section.len())),
             SNAPSHOT_END => lines.push("the end of the snapshot".into()),
             APPENDS => describe_appends(section, &mut lines)?,
+            PIECE => {
+                let Piece { number, length, offset, bytes, .. } =
+                    Piece::decode(&section.to_vec().into())?;
+                lines.push(format!(
+                    "bytes {offset} to {} of {length} of message {number}",
+                    offset + bytes.len()
+                ));
+                if bytes.len() == length {
+                    describe_messages(&bytes, &mut lines)?;
+                }
+            }
             READS => {
                 let (number, reads) = decode_reads(section)?;
                 lines.extend(reads.iter().map(|&it| format!("list {number}: {}: Read", to(it))));

@@ -13,6 +13,7 @@ pub mod log_only;
 pub mod message;
 pub mod multi_append;
 pub mod parts;
+pub mod piece;
 pub mod record;
 pub mod run;
 

@@ -62,12 +62,7 @@ impl Supervisor {
     pub(super) fn tend_gate(&mut self, out: &mut Output) -> bool {
         let now = if self.does_gate_count_time() { self.vitals.now.moment } else { Moment(0) };
         self.gate.poll(now, |peer, frame| {
-            out.frames.push(Frame {
-                peer,
-                channel: Channel::Live,
-                parts: vec![frame],
-                can_wait: false,
-            });
+            out.frames.push(Frame::new(peer, Channel::Live, vec![frame]));
         });
         self.admit_peers();
         self.needs_review |= self.gate.take_opened();

@@ -19,11 +19,17 @@ impl Supervisor {
     /// Afterwards some workers may be [due](Self::due).
     pub fn handle(&mut self, now: Now, input: Input) {
         let (_, awake) = self.read_clocks(now);
-        self.has_news = true;
+        self.has_news |= !matches!(input, Input::Unsent { .. });
         match input {
             Input::LinkUp { peer, incarnation } => self.on_link_up(peer, incarnation),
             Input::Receiving { peer, bytes } => {
                 self.peers.on_receiving(peer, bytes, awake, &self.config)
+            }
+            Input::Unsent { peer, bytes } => {
+                if let Some(session) = self.sessions.get_mut(&peer) {
+                    session.pieces.on_unsent(bytes, awake);
+                    self.has_news |= session.pieces.is_ready();
+                }
             }
             Input::LinkDown { peer } => self.on_link_down(peer),
             Input::Frame { peer, channel, payload } => self.on_frame(peer, channel, payload),

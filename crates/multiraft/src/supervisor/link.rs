@@ -112,7 +112,12 @@ impl Link {
         self.outgoing.open.append(&mut self.unhurried);
     }
 
-    /// Makes a frame if there is anything to say, or nothing was said since `quiet_since`.
+    /// Whether there is anything to say, or nothing was said since `quiet_since`.
+    pub fn is_due(&self, quiet_since: Option<Moment>, hears_you: bool, health: Health) -> bool {
+        self.has_news(hears_you, health) || quiet_since.is_some_and(|since| self.sent_at <= since)
+    }
+
+    /// Makes a frame if one is due.
     pub fn take_frame(
         &mut self,
         now: Moment,
@@ -122,8 +127,7 @@ impl Link {
         settled: &Settled,
     ) -> Option<impl Iterator<Item = Bytes> + use<>> {
         let telling = Some((hears_you, heartbeat.health.without_ailments()));
-        let has_news = self.has_news(hears_you, heartbeat.health);
-        if !has_news && quiet_since.is_none_or(|since| self.sent_at > since) {
+        if !self.is_due(quiet_since, hears_you, heartbeat.health) {
             return None;
         }
         self.hurry();

@@ -21,6 +21,7 @@ pub mod link;
 mod neighbours;
 mod outputs;
 pub mod peers;
+pub mod pieces;
 pub mod pressure;
 pub mod purge;
 pub mod refill;

@@ -49,6 +49,14 @@ impl Supervisor {
 
     fn collect_lists(&mut self, worker: &mut Worker) {
         let (sessions, desk) = (&mut self.sessions, &self.desks[worker.number()]);
+        let awake = self.vitals.awake.now();
+        worker.sender.sift_appends(|peer, list| {
+            if let Some(Session { pieces, .. }) = known_session(sessions, desk, peer)
+                && !pieces.let_pass(list.large_bytes)
+            {
+                list.remove_if(|append, bytes| pieces.take_append(append, bytes, awake));
+            }
+        });
         let overdue = worker.sender.close_lists(|peer, channel, tag, list| {
             match (known_session(sessions, desk, peer), channel) {
                 (Some(it), Channel::Live) => {
@@ -78,8 +86,11 @@ impl Supervisor {
         let made = &mut worker.replicas.out;
         for peer in made.addressed.drain(..) {
             let routes = made.messages.get_mut(&peer).expect("it was addressed");
-            if let Some(Session { link, .. }) = known_session(&mut self.sessions, desk, peer) {
+            if let Some(Session { link, pieces, .. }) =
+                known_session(&mut self.sessions, desk, peer)
+            {
                 let [now, after_sync] = routes;
+                pieces.take_messages(now, self.vitals.awake.now());
                 if !now.is_empty() {
                     link.outgoing.take_section(tag, now);
                 }
@@ -213,9 +224,7 @@ impl Supervisor {
             while let Some(read) = feed.next_read(now, self.syncs.synced, reach, config) {
                 out.jobs.push(Job::catch_up(peer, *number, read, config.chunk_bytes()));
             }
-            let send = |parts| {
-                out.frames.push(Frame { peer, channel: Channel::Bulk, parts, can_wait: false })
-            };
+            let send = |parts| out.frames.push(Frame::new(peer, Channel::Bulk, parts));
             feed.stream.take_frames(now, self.peers.lag(peer), send);
         }
         let is_keeping_up =
@@ -266,9 +275,22 @@ impl Supervisor {
         let heartbeat = self.own_heartbeat();
         let quiet_since = is_heartbeat.then(|| now.moment - self.config.heartbeat_interval / 2);
         let (mut stamp, settled, is_mute) = (None, &self.settled, self.has_stuck_worker());
+        self.counters.piece_bytes = 0;
         for (&peer, session) in &mut self.sessions {
             let hears = self.peers.hears(peer);
             session.link.excused = self.peers.excused(peer);
+            let Session { link, pieces, joiner, .. } = session;
+            if pieces.take_dropped() {
+                link.resync();
+            }
+            if !is_mute && (pieces.is_ready() || link.is_due(quiet_since, hears, heartbeat.health))
+            {
+                pieces.fill(&mut link.outgoing, heartbeat.awake);
+            }
+            if pieces.longest_wait(heartbeat.awake) >= self.config.suspect_after / 2 {
+                self.peers.note_narrow(peer, heartbeat.awake);
+            }
+            self.counters.piece_bytes += (pieces.held_bytes() + joiner.held_bytes()) as u64;
             let can_wait = !session.link.has_news(hears, heartbeat.health)
                 && session.link.unhurried.is_empty();
             if let Some(frame) =
@@ -277,7 +299,14 @@ impl Supervisor {
             {
                 let stamp = stamp.get_or_insert_with(|| self.gate.frame_prefix()).clone();
                 let parts = [stamp].into_iter().chain(frame).collect();
-                out.frames.push(Frame { peer, channel: Channel::Live, parts, can_wait });
+                let is_watched = session.pieces.take_watched();
+                out.frames.push(Frame {
+                    peer,
+                    channel: Channel::Live,
+                    parts,
+                    can_wait,
+                    is_watched,
+                });
                 self.counters.frames_sent += 1;
             }
         }

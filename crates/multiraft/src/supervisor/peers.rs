@@ -6,6 +6,9 @@
 //!
 //! No heartbeat can pass a large frame. The time that one takes to arrive is *excused*: it is neither silence
 //! nor lag. That has a limit, which is short while another node may have a wider link.
+//!
+//! Heartbeats do pass a large append that comes in pieces, but its shard waits all the same. So that wait is
+//! excused within the same limit, and beyond it the peer makes no progress.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -82,6 +85,9 @@ pub struct Peer {
     /// a link for a round trip or two.
     lag_when_heard: Duration,
     large_frames: LargeFrames,
+    /// How long its appends that come in pieces have waited, and how much of that is excused.
+    pieces_waited: Duration,
+    pieces_excused: Duration,
     heard: bool,
     hears_us: bool,
     /// It was silent, or we were, and until then its frames may be old ones.
@@ -92,7 +98,12 @@ impl Peer {
     /// What its followers weigh their own waits against. A round trip is longer than its lag. Disks that are all slow differ from moment
     /// to moment, so only a part of its wait counts.
     pub fn delay(&self) -> Duration {
-        (self.lag * 3 / 2).max(self.heartbeat.wait / 2)
+        (self.lateness() * 3 / 2).max(self.heartbeat.wait / 2)
+    }
+
+    /// Of its heartbeats or of its pieces, whichever are later.
+    fn lateness(&self) -> Duration {
+        self.lag.max(self.pieces_waited.saturating_sub(self.pieces_excused))
     }
 
     /// A third of `suspect_after` allows for the wait for a heartbeat, and for that to be read. A busy peer
@@ -238,6 +249,8 @@ impl Peers {
             alive_at: awake,
             lag_when_heard: Duration::ZERO,
             large_frames: LargeFrames { seen_at: awake, ..LargeFrames::default() },
+            pieces_waited: Duration::ZERO,
+            pieces_excused: Duration::ZERO,
             heard: false,
             hears_us: false,
             backlog_until: Moment(0),
@@ -307,8 +320,45 @@ impl Peers {
         let Some(Peer { large_frames: large, .. }) = self.peers.get_mut(&node) else { return };
         large.measure(bytes, awake);
         let took = large.took + (awake - large.seen_at).min(config.suspect_after);
+        let before = std::mem::replace(&mut large.took, took);
+        large.seen_at = awake;
+        if let Some(peer) = self.excuse(node, before, took, awake, config) {
+            (peer.large_frames.excused, peer.alive_at) = (took, awake);
+        }
+    }
+
+    /// A piece has come from `node`, where some append has `waited` so long for this link.
+    pub fn on_piece(&mut self, node: NodeId, waited: Duration, awake: Moment, config: &Config) {
+        let Some(peer) = self.peers.get_mut(&node) else { return };
+        let before = std::mem::replace(&mut peer.pieces_waited, waited);
+        if let Some(peer) = self.excuse(node, before.min(waited), waited, awake, config) {
+            peer.pieces_excused = waited;
+        }
+    }
+
+    pub fn on_no_pieces(&mut self, node: NodeId) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            (peer.pieces_waited, peer.pieces_excused) = Default::default();
+        }
+    }
+
+    /// Our own appends wait for the link to `node`, so a transfer to it would too.
+    pub fn note_narrow(&mut self, node: NodeId, awake: Moment) {
+        self.peers.entry(node).and_modify(|peer| peer.slow_at = awake);
+    }
+
+    /// Returns the peer, if it is excused for what now `took` so long to come, and had taken `before`.
+    fn excuse(
+        &mut self,
+        node: NodeId,
+        before: Duration,
+        took: Duration,
+        awake: Moment,
+        config: &Config,
+    ) -> Option<&mut Peer> {
+        let large = &mut self.peers.get_mut(&node)?.large_frames;
         let (short, wider) = (2 * config.suspect_after, WIDER * large.bytes_per_s());
-        if large.took <= short {
+        if before <= short {
             large.began_at = awake - took;
             large.is_slow_again = large.were_slow_since(awake - 2 * LONGEST_EXCUSE);
         }
@@ -326,14 +376,11 @@ impl Peers {
                 || others().all(|it| it.up_since.is_none())
         };
         let is_excused = took <= short || took <= LONGEST_EXCUSE && is_best_there_is(&self.peers);
-        let peer = self.peers.get_mut(&node).expect("it was just found");
-        (peer.large_frames.took, peer.large_frames.seen_at) = (took, awake);
+        let peer = self.peers.get_mut(&node)?;
         if took > short {
             peer.large_frames.slow_at = Some(awake);
         }
-        if is_excused {
-            (peer.large_frames.excused, peer.alive_at) = (took, awake);
-        }
+        is_excused.then_some(peer)
     }
 
     /// Gives up on silent peers. Returns the time until the next could be given up on.
@@ -385,9 +432,11 @@ impl Peers {
             // A leader whose disk stalls first has time to transfer its shards.
             let has_hung = peer.heartbeat.health.disk_stalled
                 && peer.heartbeat.wait >= 2 * config.disk_stall_after;
-            let progress = if has_hung || peer.lag >= config.suspect_after {
+            let progress = if has_hung || peer.lateness() >= config.suspect_after {
                 Progress::Stalled
-            } else if config.is_prompt(peer.heartbeat.wait) && peer.lag < config.suspect_after / 2 {
+            } else if config.is_prompt(peer.heartbeat.wait)
+                && peer.lateness() < config.suspect_after / 2
+            {
                 Progress::Prompt
             } else {
                 Progress::Slow

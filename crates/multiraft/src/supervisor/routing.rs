@@ -70,7 +70,7 @@ impl Router {
         Ok(())
     }
 
-    fn deal_messages(
+    pub fn deal_messages(
         &self,
         sender: usize,
         section: Bytes,

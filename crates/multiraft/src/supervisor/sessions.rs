@@ -8,11 +8,13 @@ use flotilla_types::{Incarnation, NodeId};
 
 use super::Supervisor;
 use super::link::Link;
+use super::pieces::Pieces;
 use super::routing::Router;
 use crate::catch_up::Feed;
 use crate::format::frame::LiveHeader;
 use crate::format::frame::SNAPSHOT_BEGIN;
 use crate::format::multi_append::APPENDS;
+use crate::format::piece::{Joiner, PIECE, Piece};
 use crate::format::sections;
 use crate::worker::mail::Mail;
 use crate::{Channel, LARGE_FRAME_BYTES};
@@ -22,6 +24,8 @@ pub struct Session {
     pub number: u64,
     pub link: Link,
     pub feed: Feed,
+    pub pieces: Pieces,
+    pub joiner: Joiner,
     router: Router,
 }
 
@@ -43,7 +47,11 @@ impl Supervisor {
         self.sessions_begun += 1;
         let number = self.sessions_begun;
         let (link, feed) = (Link::default(), Feed::new(&self.config));
-        self.sessions.insert(peer, Session { number, link, feed, router: Router::new(peer) });
+        let (pieces, joiner) = (Pieces::new(&self.config), Joiner::default());
+        self.sessions.insert(
+            peer,
+            Session { number, link, feed, pieces, joiner, router: Router::new(peer) },
+        );
         self.peers.on_link_up(peer, incarnation, self.vitals.awake.advance(self.vitals.now.moment));
         let stream = foldhash::quality::FixedState::with_seed(self.seed).hash_one(number);
         self.intake.begin_session(peer, stream);
@@ -65,7 +73,7 @@ impl Supervisor {
     }
 
     pub(super) fn on_live_frame(&mut self, peer: NodeId, payload: &Bytes) -> Result<(), Malformed> {
-        let Some(Session { link, feed, router, .. }) = self.sessions.get_mut(&peer) else {
+        let Some(Session { link, feed, joiner, router, .. }) = self.sessions.get_mut(&peer) else {
             return Ok(());
         };
         let mut input = Decoder(payload);
@@ -77,7 +85,8 @@ impl Supervisor {
         }
         let now = self.vitals.now.moment;
         let awake = self.vitals.awake.advance(now);
-        if payload.len() >= LARGE_FRAME_BYTES {
+        let has_pieces = sections.last().is_some_and(|&(tag, _)| tag == PIECE);
+        if payload.len() >= LARGE_FRAME_BYTES || has_pieces {
             self.peers.on_large_frame(peer, payload.len(), awake);
         }
         if self.peers.on_heartbeat(peer, &header, now, awake) {
@@ -89,8 +98,23 @@ impl Supervisor {
         if let Some(grant) = header.grant {
             feed.on_grant(grant, now, &mut self.desks);
         }
+        if !has_pieces {
+            // The rest of any message has been withdrawn.
+            *joiner = Joiner::default();
+            self.peers.on_no_pieces(peer);
+        }
         for (tag, section) in sections {
-            router.deal(Channel::Live, tag, payload.slice_ref(section), &mut self.desks)?;
+            let section = payload.slice_ref(section);
+            if tag != PIECE {
+                router.deal(Channel::Live, tag, section, &mut self.desks)?;
+                continue;
+            }
+            let piece @ Piece { worker, waited, .. } = Piece::decode(&section)?;
+            self.peers.on_piece(peer, waited, awake, &self.config);
+            if let Some(message) = joiner.add(piece) {
+                self.counters.messages_joined += 1;
+                router.deal_messages(worker.into(), message, &mut self.desks)?;
+            }
         }
         router.on_settled(&header.settled, &mut self.desks);
         Ok(())

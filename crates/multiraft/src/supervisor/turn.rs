@@ -162,6 +162,10 @@ impl Supervisor {
             Some(self.review_due_at()),
             Some(self.next_suspicion_at),
             Some(self.intake.wake_at()),
+            self.sessions
+                .values()
+                .find_map(|it| it.pieces.look_again_after())
+                .map(|pause| self.vitals.now.moment + pause),
         ];
         feeds.chain(own.into_iter().flatten()).fold(self.next_heartbeat_at, Moment::min)
     }

@@ -64,8 +64,7 @@ mod tests {
         let recovery = Recovery::begin(Default::default(), me, 0, MemEngine::new().view());
         let host = recovery.unwrap().finish(BatchNo(0), clock::now(), &OneCore).unwrap();
         let mut hub = Hub::new(host.into_parts().0);
-        let frame =
-            |peer| Frame { peer, channel: Channel::Live, parts: Vec::new(), can_wait: false };
+        let frame = |peer| Frame::new(peer, Channel::Live, Vec::new());
         hub.frames.extend([NodeId(2), NodeId(3)].map(frame));
 
         hub.handle(clock::now(), Input::LinkUp { peer: NodeId(2), incarnation: Incarnation(2) });

@@ -208,6 +208,7 @@ fn encode_host(host: &Counters, out: &mut Page) -> fmt::Result {
     out.gauge("flotilla_buffered_bytes", "State that the next checkpoint will take", host.buffered_bytes)?;
     out.gauge("flotilla_subscriptions", "Live subscriptions and follows of shards led here", host.subscriptions)?;
     out.gauge("flotilla_cached_entry_bytes", "Applied entries kept for followers", host.cached_bytes)?;
+    out.gauge("flotilla_piece_bytes", "Large appends that wait for room on a link, or have partly come", host.piece_bytes)?;
     out.gauge("flotilla_unflushed_bytes", "Log or state that awaits a checkpoint", host.unflushed_bytes)
 }
 

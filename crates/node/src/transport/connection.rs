@@ -50,6 +50,10 @@ impl Outbox {
         self.pieces.is_empty()
     }
 
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     /// Returns whether there was room. One frame may overshoot, so that any size can be sent.
     pub fn push(&mut self, parts: Vec<Bytes>, can_wait: bool) -> bool {
         if self.bytes >= self.limit_bytes {
@@ -139,6 +143,13 @@ impl Connection {
 
     pub fn round_trip(&self) -> io::Result<Duration> {
         socket_options::round_trip(&self.socket)
+    }
+
+    /// What has left the outbox, and not yet this machine.
+    pub fn unsent_bytes(&mut self) -> io::Result<usize> {
+        let state = self.tls.as_mut().map(|tls| tls.process_new_packets()).transpose();
+        let sealed = state.map_err(io::Error::other)?.map_or(0, |it| it.tls_bytes_to_write());
+        Ok(sealed + socket_options::unsent_bytes(&self.socket)?)
     }
 
     /// Has the next read look for frames that were too small to be announced.

@@ -141,6 +141,7 @@ impl Links {
                 inputs.push(Input::Frame { peer, channel, payload });
             })?;
             inputs.extend(session.receiving(now).map(|bytes| Input::Receiving { peer, bytes }));
+            inputs.extend(session.take_unsent()?.map(|bytes| Input::Unsent { peer, bytes }));
             Ok(())
         });
         self.scratch = scratch;

@@ -52,9 +52,18 @@ pub struct Session {
     pub last_wanted: Instant,
     live: Connection,
     live_outbox: Outbox,
+    watch: Option<Watch>,
     bulk_in: Option<Connection>,
     bulk_out: Option<BulkOut>,
     queue_bytes: usize,
+}
+
+/// Of the last watched frame, until the host has been told that it has left.
+#[derive(Default)]
+struct Watch {
+    /// What has been queued since.
+    later_bytes: usize,
+    reported_bytes: Option<usize>,
 }
 
 struct BulkOut {
@@ -84,6 +93,7 @@ impl Session {
             last_wanted: now,
             live: Connection::open(live, registry, token(peer, LIVE), now)?,
             live_outbox: Outbox::new(queue_bytes),
+            watch: None,
             bulk_in: None,
             bulk_out: None,
             queue_bytes,
@@ -169,7 +179,24 @@ impl Session {
             Channel::Live => &mut self.live_outbox,
             Channel::Bulk => &mut self.bulk_out.get_or_insert_with(dial).outbox,
         };
-        outbox.push(frame.parts, frame.can_wait)
+        let before = outbox.bytes();
+        let had_room = outbox.push(frame.parts, frame.can_wait);
+        if frame.is_watched {
+            self.watch = Some(Watch::default());
+        } else if let Some(watch) = self.watch.as_mut().filter(|_| frame.channel == Channel::Live) {
+            watch.later_bytes += outbox.bytes() - before;
+        }
+        had_room
+    }
+
+    /// What has yet to leave, up to the end of the last watched frame, if that is news. An error ends the session.
+    pub fn take_unsent(&mut self) -> io::Result<Option<usize>> {
+        let Some(watch) = &mut self.watch else { return Ok(None) };
+        let bytes = (self.live_outbox.bytes() + self.live.unsent_bytes()?)
+            .saturating_sub(watch.later_bytes);
+        let is_news = watch.reported_bytes.replace(bytes) != Some(bytes);
+        self.watch.take_if(|_| bytes == 0);
+        Ok(is_news.then_some(bytes))
     }
 
     /// An error ends the session.

@@ -32,3 +32,12 @@ pub fn round_trip(socket: &impl AsRawFd) -> io::Result<Duration> {
         Err(io::Error::last_os_error())
     }
 }
+
+/// What has been written, and not yet sent for the first time.
+#[expect(unsafe_code, reason = "no library wraps this request")]
+pub fn unsent_bytes(socket: &impl AsRawFd) -> io::Result<usize> {
+    let mut bytes: c_int = 0;
+    // SAFETY: the socket is open, and the request writes one `int`.
+    let status = unsafe { libc::ioctl(socket.as_raw_fd(), libc::SIOCOUTQNSD as _, &raw mut bytes) };
+    if status == 0 { Ok(bytes as usize) } else { Err(io::Error::last_os_error()) }
+}

@@ -30,6 +30,7 @@ struct Side {
     poll: Poll,
     established: mpsc::Receiver<Established>,
     heard: Vec<Heard>,
+    unsent: Vec<usize>,
     peer: NodeId,
 }
 
@@ -84,7 +85,14 @@ impl Side {
         });
         let poll = Poll::new().unwrap();
         let links = Links::new(connector, poll.registry().try_clone().unwrap(), LIMITS);
-        Side { links, poll, established, heard: Vec::new(), peer: NodeId(3 - node) }
+        Side {
+            links,
+            poll,
+            established,
+            heard: Vec::new(),
+            unsent: Vec::new(),
+            peer: NodeId(3 - node),
+        }
     }
 
     fn dial(&mut self) {
@@ -92,10 +100,7 @@ impl Side {
     }
 
     fn send(&mut self, channel: Channel, payload: impl Into<Bytes>, now: Instant) -> bool {
-        self.links.send(
-            [Frame { peer: self.peer, channel, parts: vec![payload.into()], can_wait: false }],
-            now,
-        ) == 0
+        self.links.send([Frame::new(self.peer, channel, vec![payload.into()])], now) == 0
     }
 
     fn turn(&mut self, now: Instant) {
@@ -103,7 +108,12 @@ impl Side {
         self.poll.poll(&mut events, Some(Duration::from_millis(1))).unwrap();
         events.iter().for_each(|event| self.links.note(event));
         self.established.try_iter().for_each(|connection| self.links.adopt(connection, now));
-        let inputs = self.links.receive(now).filter(|it| !matches!(it, Input::Receiving { .. }));
+        let inputs = self.links.receive(now).filter(|input| {
+            if let Input::Unsent { bytes, .. } = input {
+                self.unsent.push(*bytes);
+            }
+            !matches!(input, Input::Receiving { .. } | Input::Unsent { .. })
+        });
         self.heard.extend(inputs.map(|input| match input {
             Input::LinkUp { incarnation, .. } => Heard::Up(incarnation),
             Input::Frame { channel, payload, .. } => Heard::Frame(channel, payload),
@@ -176,6 +186,26 @@ fn frames_cross_both_ways_on_both_channels() {
 }
 
 #[test]
+fn the_host_is_told_how_much_of_a_watched_frame_is_unsent_until_none_is() {
+    const BYTES: usize = 20_000_000;
+    for mut pair in Pair::linked_each_way() {
+        let frame = Frame::new(NodeId(2), Channel::Live, vec![vec![7; BYTES].into()]);
+        let ([sender, receiver], now) = (&mut pair.sides, pair.now);
+        sender.links.send([Frame { is_watched: true, ..frame }], now);
+        sender.turn(now);
+        assert!(matches!(sender.unsent[..], [bytes] if bytes > BYTES / 2), "{:?}", sender.unsent);
+        while receiver.heard.is_empty() {
+            receiver.turn(now);
+            sender.turn(now);
+        }
+        assert_eq!(std::mem::take(&mut sender.unsent).last(), Some(&0));
+        sender.send(Channel::Live, vec![7; BYTES], now);
+        sender.turn(now);
+        assert!(sender.unsent.is_empty());
+    }
+}
+
+#[test]
 fn a_heartbeat_is_fetched_by_a_later_turn_or_when_news_follows() {
     for mut pair in Pair::linked_each_way() {
         let heard = |payload: &'static str| Heard::Frame(Channel::Live, payload.into());
@@ -184,6 +214,7 @@ fn a_heartbeat_is_fetched_by_a_later_turn_or_when_news_follows() {
             channel: Channel::Live,
             parts: vec!["beat".into()],
             can_wait: true,
+            is_watched: false,
         };
 
         pair.sides[0].links.send([heartbeat()], pair.now);

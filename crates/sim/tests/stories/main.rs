@@ -23,6 +23,7 @@ mod max_ages;
 mod membership;
 mod moved_shards;
 mod overload;
+mod pieces;
 mod progress;
 mod purges;
 mod reboots;

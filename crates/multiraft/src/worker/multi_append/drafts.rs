@@ -25,11 +25,13 @@ pub struct Draft {
     bytes: Vec<u8>,
     /// For each append, one for each destination.
     sent: Vec<Sent>,
+    /// Of the entries of large appends.
+    pub large_bytes: usize,
 }
 
 impl Drafts {
     #[inline]
-    pub fn add(&mut self, append: &SharedAppend, peers: &Peers) {
+    pub fn add(&mut self, append: &SharedAppend, peers: &Peers, large_append_bytes: usize) {
         let destination =
             |to: &Recipient| (to.id.node, peers.workers_of(to.id.node).owner(append.shard) as u8);
         let destinations = SmallVec::from_iter(append.recipients.iter().map(destination));
@@ -42,6 +44,9 @@ impl Drafts {
             );
         let draft = &mut self.0[place];
         append.encode(&mut draft.bytes);
+        if append.entries.byte_len() >= large_append_bytes {
+            draft.large_bytes += append.entries.byte_len();
+        }
         draft.sent.extend(append.recipients.iter().map(|&to| Sent::of(&append.to(to))));
     }
 
@@ -50,6 +55,7 @@ impl Drafts {
         self.0.retain(|draft| !draft.bytes.is_empty());
         for draft in &mut self.0 {
             take(share(&mut draft.bytes), draft);
+            draft.large_bytes = 0;
             draft.sent.clear();
             draft.sent.shrink_to(4096);
         }
@@ -95,7 +101,7 @@ mod tests {
                 replicated,
                 entries,
             };
-            drafts.add(&append, &Peers::default());
+            drafts.add(&append, &Peers::default(), usize::MAX);
         }
         let mut lists = Vec::new();
         drafts.finish(|_, draft| {

@@ -6,6 +6,7 @@
 
 mod check;
 mod drafts;
+mod open_list;
 mod outstanding;
 mod receiver;
 mod sender;

@@ -46,6 +46,13 @@ impl<T> Outstanding<T> {
         &mut self.open_bytes
     }
 
+    /// Takes back the open list, if it has anything.
+    pub fn take_open(&mut self) -> Option<(VecDeque<T>, Parts)> {
+        let length = Some(std::mem::take(&mut self.open_length)).filter(|&it| it > 0)?;
+        let items = self.items.split_off(self.items.len() - length);
+        Some((items, std::mem::take(&mut self.open_bytes)))
+    }
+
     /// Ends the open list, if it has anything, and lets `send` take its bytes.
     pub fn close(&mut self, number: Number, send: impl FnOnce(&mut Parts)) {
         if self.open_length == 0 {

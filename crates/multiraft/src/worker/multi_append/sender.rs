@@ -10,6 +10,7 @@ use flotilla_types::{BatchNo, Moment, NodeId, ShardId};
 use slab::Slab;
 
 use super::drafts::{Destination, Drafts};
+use super::open_list::OpenList;
 use super::outstanding::Outstanding;
 use crate::catch_up::Scanned;
 use crate::format::division::Stripes;
@@ -67,6 +68,8 @@ struct PeerLists {
 struct Lists {
     receiver: u8,
     appends: Outstanding<Sent>,
+    /// Of the large appends in the open list.
+    large_bytes: usize,
     catch_up: Outstanding<Sent>,
     /// Keys into `Sender::reads`.
     reads: Outstanding<usize>,
@@ -275,7 +278,9 @@ impl Sender {
             }
             while writes.len() > 0 {
                 replicas.fast(shard, env, |replica, out| {
-                    replica.propose_fast(&mut writes, env, out, |it| drafts.add(it, env.peers))
+                    replica.propose_fast(&mut writes, env, out, |it| {
+                        drafts.add(it, env.peers, env.config.large_append_bytes)
+                    })
                 });
             }
         });
@@ -291,6 +296,7 @@ impl Sender {
                 let sent = sent.inspect(|_| self.awaited_appends += 1);
                 let begin = |out: &mut Vec<u8>| begin_appends(number, destination.0, out);
                 lists.appends.extend(sent, begin).push(bytes.clone());
+                lists.large_bytes += draft.large_bytes;
             }
             replicas.out.records.add_proposed(bytes);
         });
@@ -317,6 +323,19 @@ impl Sender {
         }
     }
 
+    /// Lets `sift` remove appends from each of this turn's live lists, before they are closed.
+    pub fn sift_appends(&mut self, mut sift: impl FnMut(NodeId, OpenList)) {
+        for &peer in &self.links.addressed {
+            for Lists { appends, large_bytes, .. } in
+                self.links.by_peer.get_mut(&peer).into_iter().flat_map(|it| &mut it.lists)
+            {
+                let before = appends.len();
+                sift(peer, OpenList { appends, peer, large_bytes: std::mem::take(large_bytes) });
+                self.awaited_appends -= before - appends.len();
+            }
+        }
+    }
+
     /// Lets `send` take each of this turn's lists, with its tag. Returns the peers that are so far behind
     /// with their replies that some were given up on.
     pub fn close_lists(
@@ -327,7 +346,7 @@ impl Sender {
         for peer in self.links.addressed.drain(..) {
             let link = self.links.by_peer.get_mut(&peer).expect("it was addressed in this turn");
             link.is_addressed = false;
-            for Lists { receiver, appends, catch_up, reads } in &mut link.lists {
+            for Lists { receiver, appends, catch_up, reads, .. } in &mut link.lists {
                 let number = Number { turn, sender, receiver: *receiver };
                 appends.close(number, |list| send(peer, Channel::Live, APPENDS, list));
                 reads.close(number, |list| send(peer, Channel::Live, READS, list));
