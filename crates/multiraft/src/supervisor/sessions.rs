@@ -85,7 +85,7 @@ impl Supervisor {
         }
         let now = self.vitals.now.moment;
         let awake = self.vitals.awake.advance(now);
-        let has_pieces = sections.last().is_some_and(|&(tag, _)| tag == PIECE);
+        let has_pieces = sections.iter().any(|&(tag, _)| tag == PIECE);
         if payload.len() >= LARGE_FRAME_BYTES || has_pieces {
             self.peers.on_large_frame(peer, payload.len(), awake);
         }

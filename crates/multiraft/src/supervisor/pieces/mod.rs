@@ -174,7 +174,7 @@ impl Pieces {
         !self.order.is_empty() && self.allowance.is_worth_a_frame()
     }
 
-    /// Adds what there is room for. Call for every frame, after all its other sections.
+    /// Adds what there is room for. Call for every frame, after its lists and messages.
     #[inline]
     pub fn fill(&mut self, frame: &mut Parts, awake: Moment) {
         let waited = self.longest_wait(awake);
