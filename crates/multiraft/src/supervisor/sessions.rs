@@ -145,3 +145,27 @@ impl Supervisor {
         outcome
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::multi_append::{CONFIRMED, ListReply};
+    use crate::format::parts::Parts;
+    use crate::replica::tests::empty_host;
+
+    #[test]
+    fn pieces_are_joined_whatever_follows_them_in_their_frames() {
+        let (peer, mut host) = (NodeId(2), empty_host());
+        host.supervisor.begin_session(peer, Incarnation(1));
+        for offset in 0..2 {
+            let (mut frame, waited) = (Parts::default(), Default::default());
+            LiveHeader { number: offset as u64 + 1, ..LiveHeader::default() }
+                .encode(&mut frame.open);
+            Piece { number: 0, worker: 0, waited, length: 2, offset, bytes: "x".into() }
+                .put_section(&mut frame);
+            ListReply::default().put_section(&mut frame.open, CONFIRMED);
+            host.supervisor.on_live_frame(peer, &frame.open.into()).unwrap();
+        }
+        assert_eq!(host.supervisor.counters.messages_joined, 1);
+    }
+}

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use flotilla_sim::{Fault, Quality, Rare, Shape, Sim, WriteNo, ms, secs};
-use flotilla_types::{NodeId, Query, ShardId};
+use flotilla_types::{NodeId, ShardId};
 
 use crate::{ROOM, tell};
 
@@ -66,23 +66,6 @@ fn a_large_write_crosses_only_once_though_its_shard_is_written_and_pinged_meanwh
         sim.run_for(secs(4));
         assert!(time_to_write(sim, ROOM) < secs(5) && sim.is_acknowledged(large));
         assert_eq!(piece_bytes(sim, leader), 0);
-    });
-}
-
-#[test]
-fn a_large_write_crosses_while_its_link_confirms_the_other_nodes_reads() {
-    let mut shape = roomy();
-    shape.config.batch_delay = Some(ms(20));
-    tell(shape, |sim| {
-        narrow_the_only_link(sim);
-        let large = send(sim, ROOM, vec![7; 200_000]);
-        assert!(sim.run_until(ms(5), secs(4), |sim| {
-            for shard in Vec::from_iter(sim.map().shards()) {
-                let query = Query::Get { partition: sim.partition_in(shard), key: "key".into() };
-                sim.ask(sim.leader(shard).unwrap(), query);
-            }
-            sim.is_acknowledged(large)
-        }));
     });
 }
 

@@ -114,12 +114,14 @@ impl Pieces {
         let all = Bytes::from(std::mem::take(messages));
         for bytes in split(&all) {
             let decoded = Message::decode(&mut Decoder(bytes), &all, NodeId(0), NodeId(0));
-            let Ok((shard, Message { term, body, .. })) = decoded else {
+            let Ok((shard, Message { to, term, body, .. })) = decoded else {
                 // Bad memory has altered an entry, which is for the follower to refuse.
                 messages.extend_from_slice(bytes);
                 continue;
             };
-            self.withdraw_before(shard, if body == Body::NotLeading { term.next() } else { term });
+            // To serial 0 it only asks whether the sender has been removed, as a leader may.
+            let has_ceased = body == Body::NotLeading && to.serial != 0;
+            self.withdraw_before(shard, if has_ceased { term.next() } else { term });
             if matches!(body, Body::Append { .. } | Body::Ping { .. })
                 && self.must_wait(shard, bytes.len())
             {

@@ -17,7 +17,11 @@ fn append(bytes: usize) -> Body {
 
 /// Returns whether it passed.
 fn offer(pieces: &mut Pieces, shard: u32, term: u64, body: Body) -> bool {
-    let (id, mut messages) = (ReplicaId { node: NodeId(1), serial: 1 }, Vec::new());
+    offer_to(1, pieces, shard, term, body)
+}
+
+fn offer_to(serial: u32, pieces: &mut Pieces, shard: u32, term: u64, body: Body) -> bool {
+    let (id, mut messages) = (ReplicaId { node: NodeId(1), serial }, Vec::new());
     Message { from: id, to: id, term: Term(term), body }.encode(
         ShardId(shard),
         None,
@@ -74,6 +78,14 @@ fn what_waits_is_withdrawn_when_its_sender_has_ceased_to_lead() {
         assert!(offer(pieces, 1, term, body));
         assert_eq!(drain(pieces), [2]);
     }
+}
+
+#[test]
+fn a_leader_that_asks_whether_it_has_been_removed_withdraws_nothing() {
+    let pieces = &mut Pieces::new(&Config::default());
+    offer(pieces, 1, 2, append(LARGE));
+    assert!(offer_to(0, pieces, 1, 2, Body::NotLeading));
+    assert_eq!(drain(pieces), [1]);
 }
 
 #[test]
