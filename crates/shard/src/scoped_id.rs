@@ -16,7 +16,7 @@
 //! way is [part of a shard's state](crate::request_ids::IdExpiry::is_summed).
 
 use flotilla_types::{RequestId, Token, WallTime};
-use ring::digest::{Context, SHA256};
+use sha2::{Digest, Sha256};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Sorts by age, as a [`RequestId`] does.
@@ -28,12 +28,12 @@ impl ScopedId {
 
     #[inline]
     pub fn hashed(id: RequestId, partition: &[u8], token: Token) -> ScopedId {
-        let mut hash = Context::new(&SHA256);
-        hash.update(&id.0);
+        let mut hash = Sha256::new();
+        hash.update(id.0);
         hash.update(partition);
         let mut bytes = [0; 20];
         bytes[..6].copy_from_slice(&id.0[..6]);
-        bytes[6..16].copy_from_slice(&hash.finish().as_ref()[..10]);
+        bytes[6..16].copy_from_slice(&hash.finalize()[..10]);
         bytes[16..].copy_from_slice(&token.0.to_be_bytes());
         ScopedId(bytes)
     }
@@ -74,5 +74,20 @@ impl ScopedId {
         bytes[8..16].copy_from_slice(&low.to_be_bytes());
         bytes[16..].copy_from_slice(&token.to_be_bytes());
         ScopedId(bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_id_is_hashed_as_by_another_library_whatever_the_partitions_length() {
+        for length in 0..=300 {
+            let (id, partition) = (RequestId([length as u8; 16]), vec![b'p'; length]);
+            let hash =
+                ring::digest::digest(&ring::digest::SHA256, &[&id.0, &partition[..]].concat());
+            assert_eq!(ScopedId::hashed(id, &partition, Token(7)).0[6..16], hash.as_ref()[..10]);
+        }
     }
 }
