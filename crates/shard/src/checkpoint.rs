@@ -185,7 +185,7 @@ pub(crate) fn write_shards(
             entries.extend(frozen.buffer.sorted(&mut sorting));
             let first_record = entries.partition_point(|it| it.key[0] < Space::Records as u8);
             let (others, records) = entries.split_at(first_record);
-            prefetched(others, Entry::prefetch)
+            prefetched(others, |it, reach| if crate::knob!("OLD_SORT", 0.0) == 0.0 { it.prefetch(reach) })
                 .filter(|entry| !frozen.has_dropped(entry))
                 .try_for_each(|entry| store(entry.key, entry.value))?;
             write_records(records, &mut joiner, store)?;

@@ -28,6 +28,16 @@ impl ScopedId {
 
     #[inline]
     pub fn hashed(id: RequestId, partition: &[u8], token: Token) -> ScopedId {
+        if crate::knob!("OLD_SHA", 0.0) > 0.0 {
+        let mut hash = ring::digest::Context::new(&ring::digest::SHA256);
+        hash.update(&id.0);
+        hash.update(partition);
+        let mut bytes = [0; 20];
+        bytes[..6].copy_from_slice(&id.0[..6]);
+        bytes[6..16].copy_from_slice(&hash.finish().as_ref()[..10]);
+        bytes[16..].copy_from_slice(&token.0.to_be_bytes());
+        return ScopedId(bytes);
+        }
         let mut hash = Sha256::new();
         hash.update(id.0);
         hash.update(partition);

@@ -151,7 +151,7 @@ impl Loop {
 
     fn keep_to_own_cores(&mut self) {
         let cores = self.driver.handle.grouping().cores_of(self.number);
-        if std::mem::replace(&mut self.cores, cores) != cores {
+        if std::mem::replace(&mut self.cores, cores) != cores && flotilla_shard::knob!("NOPIN", 0.0) == 0.0 {
             cores.confine_this_thread();
         }
     }

@@ -228,11 +228,13 @@ impl Buffer {
     pub fn sorted<'a>(&'a self, entries: &mut Sorting<'a>) -> impl Iterator<Item = Entry<'a>> {
         let numbered = self.entries().enumerate();
         entries.extend(numbered.map(|(age, it)| ([keys::rank(it.key), 0], it, Reverse(age))));
+        if crate::knob!("OLD_SORT", 0.0) > 0.0 { entries.sort_unstable_by_key(|&(rank, entry, age)| (rank[0], entry.key, age)); } else {
         entries.sort_unstable_by_key(|&([of_token, _], ..)| of_token);
         for of_token in entries.chunk_by_mut(|a, b| a.0[0] == b.0[0]).filter(|it| it.len() > 1) {
             rank_by_first_difference(of_token);
             // A key's last change comes first, and `dedup` keeps it.
             of_token.sort_unstable_by_key(|&([_, within], entry, age)| (within, entry.key, age));
+        }
         }
         entries.dedup_by_key(|&mut (rank, entry, _)| (rank, entry.key));
         entries.drain(..).map(|(_, entry, _)| entry)
@@ -276,7 +278,7 @@ impl Buffer {
             }
         };
         self.open.push(key, previous, write);
-        if !self.full.is_empty() {
+        if !self.full.is_empty() && crate::knob!("OLD_PAGE", 0.0) == 0.0 {
             // So busy a shard's next write probably follows at once.
             self.open.prefetch_far_ahead();
         }

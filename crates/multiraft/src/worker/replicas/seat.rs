@@ -60,7 +60,7 @@ impl Seat {
     #[inline]
     pub fn recount_cache(&mut self, gauges: &mut Counters) {
         if self.replica.cached_bytes() != self.usage.cached_bytes {
-            let usage = self.replica.usage_beside(self.usage.buffered_bytes);
+            let usage = if crate::knob!("OLD_MISS", 0.0) > 0.0 { self.replica.usage() } else { self.replica.usage_beside(self.usage.buffered_bytes) };
             account_usage(gauges, std::mem::replace(&mut self.usage, usage), usage);
         }
     }

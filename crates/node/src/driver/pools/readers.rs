@@ -51,7 +51,7 @@ impl Readers {
 /// Waking a thread and going to the disk cost far more than a lookup, so a node that batches its writes
 /// lets a few turns' lookups share both. One with long periods gathers enough in each turn.
 pub fn rest_between_lookups(batching_period: Duration) -> Duration {
-    match batching_period < LONGEST_REST {
+    match batching_period < LONGEST_REST && flotilla_shard::knob!("NOREST", 0.0) == 0.0 {
         true => (4 * batching_period).min(LONGEST_REST),
         false => Duration::ZERO,
     }
