@@ -75,7 +75,7 @@ impl Upkeep {
         driver.metrics.busiest_loop.set(share);
         let most = loops_worth_having(cores_used).clamp(grouping.loops, grouping.workers.get());
         if let Some(regrouping) = &mut self.regrouping
-            && let loops = regrouping.loops_after(&shares, most, elapsed)
+            && let loops = regrouping.loops_after(&shares, most.min(flotilla_shard::knob!("LOOPS", 16.0) as usize), elapsed)
             && loops != grouping.loops
         {
             driver.regroup(loops);

@@ -22,7 +22,7 @@ pub fn open(
     let threads = (process::cores() / 4).clamp(2, 4);
     let cache_bytes = config.engine_cache_bytes();
     let for_writers = scheduler.clone();
-    let writers = Writers::start(process::cores().min(16), LEAST_SHARE_BYTES, move |work| {
+    let writers = Writers::start(process::cores().min(flotilla_shard::knob!("WRITERS", 16.0) as usize), LEAST_SHARE_BYTES, move |work| {
         in_spare_time(|| for_writers.is_behind(IoClass::Checkpoint), work)
     });
     let writers = writers.map_err(|error| EngineError::Io(error.to_string()))?;

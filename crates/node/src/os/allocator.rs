@@ -63,7 +63,7 @@ pub fn postpone_huge_pages() {
 }
 
 pub fn wants_huge_pages(replicas: usize) -> bool {
-    (replicas >= REPLICAS_FOR_HUGE_PAGES || flotilla_shard::knob!("HUGE", 0.0) > 0.0) && HUGE_PAGES_POSTPONED.load(Relaxed)
+    (replicas >= REPLICAS_FOR_HUGE_PAGES || flotilla_shard::knob!("HUGE", 0.0) > 0.0) && flotilla_shard::knob!("NOHUGE", 0.0) == 0.0 && HUGE_PAGES_POSTPONED.load(Relaxed)
 }
 
 /// Keep it while making the replicas, so that they lie in huge pages if there are to be any.

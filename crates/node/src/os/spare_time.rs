@@ -68,7 +68,7 @@ impl Worker {
             (looked_at, used) = (Instant::now(), self.cpu_time());
             let share = used.saturating_sub(before.1).div_duration_f64(looked_at - before.0);
             let is_starved = share < LEAST_SHARE && self.wants_a_core();
-            self.set_policy(if is_starved || is_urgent() {
+            self.set_policy(if share < flotilla_shard::knob!("LATE", 9.0) && is_urgent() || is_starved {
                 libc::SCHED_OTHER
             } else {
                 libc::SCHED_IDLE

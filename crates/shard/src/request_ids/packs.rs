@@ -62,7 +62,7 @@ pub(crate) fn write(
             continue;
         }
         for ids in ids.chunk_by(|a, b| a.0.time() == b.0.time()) {
-            match is_timely && are_few(ids) {
+            match crate::knob!("OLD_PACK", 0.0) == 0.0 && is_timely && are_few(ids) {
                 true => write(ids, keys::narrow_id_pack, PACK_BYTES)?,
                 false => write(ids, keys::lone_id, 0)?,
             }

@@ -106,7 +106,7 @@ impl Replica {
         let mut backlog = self.consensus.entries().unapplied_bytes();
         let mut index = self.consensus.last().index;
         let mut commands = SmallVec::<[Command; 2]>::new();
-        let last_allowed = self.consensus.entries().applied() + MAX_UNAPPLIED;
+        let last_allowed = self.consensus.entries().applied() + crate::knob!("WINDOW", 1024.0) as u64;
         while backlog < env.config.max_unapplied_bytes()
             && index < last_allowed
             && let Some((next, since)) = self.waiting.front()
@@ -147,7 +147,7 @@ impl Replica {
         // Admission has let go of an overdue write, so nothing else would bound them over all shards.
         lead.proposals.overdue_index() <= self.consensus.commit()
             && entries.unapplied_bytes() < env.config.max_unapplied_bytes()
-            && entries.last() < entries.applied() + MAX_UNAPPLIED
+            && entries.last() < entries.applied() + crate::knob!("WINDOW", 1024.0) as u64
     }
 
     /// Whether this leader's backlog can take what the write may have to read.
