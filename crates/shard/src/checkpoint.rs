@@ -185,8 +185,9 @@ pub(crate) fn write_shards(
             entries.extend(frozen.buffer.sorted(&mut sorting));
             let first_record = entries.partition_point(|it| it.key[0] < Space::Records as u8);
             let (others, records) = entries.split_at(first_record);
-            let mut others = others.iter().filter(|entry| !frozen.has_dropped(entry));
-            others.try_for_each(|entry| store(entry.key, entry.value))?;
+            prefetched(others, Entry::prefetch)
+                .filter(|entry| !frozen.has_dropped(entry))
+                .try_for_each(|entry| store(entry.key, entry.value))?;
             write_records(records, &mut joiner, store)?;
             if let Some(before) = frozen.stored_counter {
                 list.add(frozen.slot, before..frozen.header.counter, &entries);

@@ -379,9 +379,13 @@ pub(crate) fn id_pack(slot: Slot, period: u64, newest: ScopedId) -> Key {
 
 /// The key of a pack that holds only `id`, and that searches for other ids need not read.
 pub(crate) fn lone_id(slot: Slot, period: u64, id: ScopedId) -> Key {
-    let mut key = id_pack(slot, period, id);
-    key.insert(key.len() - id.0.len(), LONE);
-    key
+    const PERIOD_END: usize = HEAD + size_of::<u64>();
+    let mut key = [Space::Ids as u8; PERIOD_END + 1 + size_of::<ScopedId>()];
+    key[1..HEAD].copy_from_slice(&slot.0.to_be_bytes());
+    key[HEAD..PERIOD_END].copy_from_slice(&period.to_be_bytes());
+    key[PERIOD_END] = LONE;
+    key[PERIOD_END + 1..].copy_from_slice(&id.0);
+    Key::from_slice(&key)
 }
 
 /// The keys of the packs that may hold `id`, besides its [own](lone_id).

@@ -83,7 +83,9 @@ impl GroupHash {
 }
 
 /// The memory in which entries are sorted.
-pub(crate) type Sorting<'a> = Vec<(u64, Entry<'a>, Reverse<usize>)>;
+pub(crate) type Sorting<'a> = Vec<Ranked<'a>>;
+/// With its key's rank among the tokens and within its token, and its age.
+type Ranked<'a> = ([u64; 2], Entry<'a>, Reverse<usize>);
 
 /// The last entry whose [group](group_of) has this hash. Groups that collide share a chain, and
 /// readers tell them apart, so a write never has to look at an older entry.
@@ -225,9 +227,13 @@ impl Buffer {
     #[inline]
     pub fn sorted<'a>(&'a self, entries: &mut Sorting<'a>) -> impl Iterator<Item = Entry<'a>> {
         let numbered = self.entries().enumerate();
-        entries.extend(numbered.map(|(age, it)| (keys::rank(it.key), it, Reverse(age))));
-        // A key's last change comes first, and `dedup` keeps it.
-        entries.sort_unstable_by_key(|&(rank, entry, age)| (rank, entry.key, age));
+        entries.extend(numbered.map(|(age, it)| ([keys::rank(it.key), 0], it, Reverse(age))));
+        entries.sort_unstable_by_key(|&([of_token, _], ..)| of_token);
+        for of_token in entries.chunk_by_mut(|a, b| a.0[0] == b.0[0]).filter(|it| it.len() > 1) {
+            rank_by_first_difference(of_token);
+            // A key's last change comes first, and `dedup` keeps it.
+            of_token.sort_unstable_by_key(|&([_, within], entry, age)| (within, entry.key, age));
+        }
         entries.dedup_by_key(|&mut (rank, entry, _)| (rank, entry.key));
         entries.drain(..).map(|(_, entry, _)| entry)
     }
@@ -270,6 +276,10 @@ impl Buffer {
             }
         };
         self.open.push(key, previous, write);
+        if !self.full.is_empty() {
+            // So busy a shard's next write probably follows at once.
+            self.open.prefetch_far_ahead();
+        }
     }
 
     /// Takes memory in small steps, since no gauge counts what is taken and not yet used.
@@ -286,6 +296,21 @@ impl Buffer {
         // A buffer's first large entry may well be its last.
         let for_more = (LEAST_ENTRIES_PER_PAGE * bytes).min(self.full_bytes);
         self.open.reserve(wanted.max(for_more).min(LARGEST_PAGE_BYTES).max(bytes));
+    }
+}
+
+/// Ranks each key by the eight bytes that follow what all of them share. A busy partition's keys lie
+/// all over a large buffer, and would otherwise be fetched again for each comparison.
+fn rank_by_first_difference(entries: &mut [Ranked]) {
+    let mut shared = entries[0].1.key;
+    for (_, Entry { key, .. }, _) in &entries[1..] {
+        if !key.starts_with(shared) {
+            shared = &shared[..shared.iter().zip(*key).take_while(|(a, b)| a == b).count()];
+        }
+    }
+    for ([_, rank], entry, _) in entries {
+        let rest = entry.key[shared.len()..].iter().chain(&[0; 8]).take(8);
+        *rank = rest.fold(0, |rank, &byte| rank << 8 | u64::from(byte));
     }
 }
 

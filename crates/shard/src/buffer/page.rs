@@ -75,6 +75,11 @@ impl Page {
         prefetch_end(&self.bytes, 3);
     }
 
+    #[inline]
+    pub(super) fn prefetch_far_ahead(&self) {
+        prefetch_end(&self.bytes, 10);
+    }
+
     pub(super) fn bytes_mut(&mut self) -> &mut [u8] {
         &mut self.bytes
     }
