@@ -124,7 +124,8 @@ impl Ledger {
         let flags = if is_scan(operation) { Charge::SCAN } else { 0 };
         let charge = Charge(flags | u64::from(place) << 23 | cost.bytes as u64);
         let Some(account) = &admitted.account else { return Ok(charge) };
-        if account.limits_waits()
+        if account.is_impatient.load(Relaxed)
+            && account.limits_waits()
             && let Operation::Write(command) = operation
             && let Some(id) = command.id()
         {

@@ -24,7 +24,7 @@ mod taken_ids;
 mod wait_limit;
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -48,6 +48,8 @@ pub const LEAST_REQUEST_LIMIT: usize = 4096;
 const HELD_PER_FREE: usize = 4;
 /// Of the limit on requests' bytes. It lets a node forward about half the calls that it has room for.
 const BYTES_PER_FORWARD: usize = 6 << 10;
+/// A timeout is near the wait limit if waits this many times longer would turn that on for it.
+const NEAR_WAIT_LIMIT: u32 = 32;
 
 impl Operation {
     /// What it holds in memory while it waits.
@@ -146,6 +148,7 @@ impl Admission {
             forwards_by_leader: Mutex::default(),
             answer_bytes: Default::default(),
             large_streak: AtomicUsize::new(0),
+            is_impatient: AtomicBool::new(false),
         })
     }
 }
@@ -162,6 +165,8 @@ pub struct Account {
     answer_bytes: [AtomicUsize; 2],
     /// How many of its reads in a row were large, and needed the disk.
     large_streak: AtomicUsize,
+    /// One of its timeouts has come near the wait limit, so its retries may have to be let past that.
+    is_impatient: AtomicBool,
 }
 
 impl Account {
@@ -183,6 +188,9 @@ impl Account {
     /// quieter connection. Whoever refuses one for want of it must [say so](Self::on_refused_writes).
     #[inline]
     pub fn room_for_writes(&self, timeout: Duration) -> usize {
+        if timeout < NEAR_WAIT_LIMIT * self.node.wait_limit.on_below() {
+            self.is_impatient.store(true, Relaxed);
+        }
         let Some(most) = self.node.wait_limit.most_in_flight(timeout) else { return usize::MAX };
         let bound = HELD_PER_FREE * most.saturating_sub(self.node.queue_length());
         bound.saturating_sub(self.requests.used().requests).div_ceil(HELD_PER_FREE + 1)

@@ -33,8 +33,10 @@ impl Replicas {
         let before = seat.replica.progress();
         let outcome = act(&mut seat.replica, &mut self.out);
         self.agenda.note(shard, seat, before, seat.replica.tick_at(), &mut self.changes, env);
-        if seat.replica.progress().applied != before.applied || seat.has_evicted() {
+        if seat.replica.progress().applied != before.applied {
             seat.recount_usage(&mut self.out.counters);
+        } else {
+            seat.recount_cache(&mut self.out.counters);
         }
         match outcome {
             Outcome::Done => {}

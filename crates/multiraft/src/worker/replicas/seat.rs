@@ -56,9 +56,13 @@ impl Seat {
         self.usage = usage;
     }
 
+    /// Enough if it has applied nothing either. Its buffers are then not in the processor's cache.
     #[inline]
-    pub fn has_evicted(&self) -> bool {
-        self.replica.cached_bytes() != self.usage.cached_bytes
+    pub fn recount_cache(&mut self, gauges: &mut Counters) {
+        if self.replica.cached_bytes() != self.usage.cached_bytes {
+            let usage = self.replica.usage_beside(self.usage.buffered_bytes);
+            account_usage(gauges, std::mem::replace(&mut self.usage, usage), usage);
+        }
     }
 
     /// The batch whose sync should bring a visit, unless that has been arranged already.
