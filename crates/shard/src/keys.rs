@@ -7,6 +7,7 @@
 //! Headers  2 │ slot │ first token                 a replica's header
 //!          2 │ slot │ first token │ 1             its maximum ages
 //! Ids      3 │ slot │ period u64 │ newest id      a pack of request ids
+//!          3 │ slot │ period u64 │ 254 │ newest   a pack of one millisecond, in a busy period
 //!          3 │ slot │ period u64 │ 255 │ id       a pack of one, among too many to search through
 //! Marks    4 │ P │ 0, 1 or 2 ...                  a copy of each mark below
 //!          4 │ P │ 1 │ log blob │ !position u64   a record is erased
@@ -56,6 +57,8 @@ pub(crate) const NAME_AT: usize = HEAD + size_of::<Token>();
 const POSITION: usize = 8;
 /// Sorts after the first byte of any id from before the year 10,800.
 const LONE: u8 = u8::MAX;
+/// Likewise for the packs of one millisecond.
+const NARROW: u8 = LONE - 1;
 
 /// Request ids are grouped in periods of about two seconds.
 const PERIOD_BITS: u32 = 11;
@@ -379,23 +382,39 @@ pub(crate) fn id_pack(slot: Slot, period: u64, newest: ScopedId) -> Key {
 
 /// The key of a pack that holds only `id`, and that searches for other ids need not read.
 pub(crate) fn lone_id(slot: Slot, period: u64, id: ScopedId) -> Key {
+    marked_id_pack(slot, period, LONE, id)
+}
+
+/// The key of a pack whose ids all have one date, and that searches for other dates need not read.
+pub(crate) fn narrow_id_pack(slot: Slot, period: u64, newest: ScopedId) -> Key {
+    marked_id_pack(slot, period, NARROW, newest)
+}
+
+fn marked_id_pack(slot: Slot, period: u64, mark: u8, id: ScopedId) -> Key {
     const PERIOD_END: usize = HEAD + size_of::<u64>();
     let mut key = [Space::Ids as u8; PERIOD_END + 1 + size_of::<ScopedId>()];
     key[1..HEAD].copy_from_slice(&slot.0.to_be_bytes());
     key[HEAD..PERIOD_END].copy_from_slice(&period.to_be_bytes());
-    key[PERIOD_END] = LONE;
+    key[PERIOD_END] = mark;
     key[PERIOD_END + 1..].copy_from_slice(&id.0);
     Key::from_slice(&key)
 }
 
-/// The keys of the packs that may hold `id`, besides its [own](lone_id).
-pub(crate) fn id_packs_from(slot: Slot, id: ScopedId) -> Range<Key> {
+/// Those of the last dates of all would begin as if they were marked.
+pub(crate) fn may_be_packed_narrowly(id: ScopedId) -> bool {
+    id.0[0] < NARROW
+}
+
+/// The keys of the packs that may hold `id`, besides its [own](lone_id). The second range lies within
+/// the first, and has the narrow packs of earlier dates.
+pub(crate) fn id_packs_from(slot: Slot, id: ScopedId) -> (Range<Key>, Range<Key>) {
     let pack = |newest| id_pack(slot, id_period(id.time()), newest);
-    let mut end = pack(ScopedId::MAX);
-    if id.0[0] < LONE {
-        end.truncate(end.len() - id.0.len() + 1);
+    let narrow = |newest| narrow_id_pack(slot, id_period(id.time()), newest);
+    if !may_be_packed_narrowly(id) {
+        return (pack(id)..pack(ScopedId::MAX), Range::default());
     }
-    pack(id)..end
+    let first_narrow = narrow(ScopedId::first_at(WallTime(0)));
+    (pack(id)..successor(&narrow(id.last_of_its_date())), first_narrow..narrow(id))
 }
 
 /// Every pack that holds an id made at or after `time` has this key or a later one.

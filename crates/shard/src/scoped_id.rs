@@ -50,6 +50,12 @@ impl ScopedId {
         ScopedId::from_parts(time.0 << 16, 0, 0)
     }
 
+    /// No id of the same date sorts after this.
+    pub fn last_of_its_date(mut self) -> ScopedId {
+        self.0[6..].fill(u8::MAX);
+        self
+    }
+
     /// When the id was made, by its maker's clock.
     #[inline]
     pub fn time(self) -> WallTime {
