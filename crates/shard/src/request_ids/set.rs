@@ -1,7 +1,10 @@
 //! The request ids applied between two checkpoints, with their outcomes.
 //!
 //! They are kept in the order of their arrival, so a fresh one touches only the end. Most are later than
-//! all before them, and need no search. A set that outgrows a few cache lines gets a hash index.
+//! all before them, and need no search. A set that outgrows a few cache lines gets a hash index. That has
+//! a table for each short stretch of dates, so the one that a busy shard is filling stays in the cache.
+
+use std::collections::BTreeMap;
 
 use flotilla_types::WallTime;
 use flotilla_types::codec::Decoder;
@@ -15,6 +18,8 @@ use crate::seal::Fingerprint;
 
 /// So many entries are searched one by one.
 const MOST_UNINDEXED: usize = 32;
+/// The dates that share a table.
+const STRETCH_MS: u64 = 32;
 /// Marks an offset into `details`. Without it, the number is a version.
 const DETAILED: u64 = 1 << 63;
 /// A larger outcome is not kept for long in memory, once the engine has it.
@@ -29,9 +34,53 @@ pub(crate) struct IdSet {
     entries: Vec<Entry>,
     /// The dates of the oldest and the newest, unless it is empty.
     span: (WallTime, WallTime),
-    /// The hash and the place of each entry, but for the last few.
-    index: HashTable<(u32, u32)>,
+    index: Option<Box<Index>>,
     details: Vec<u8>,
+}
+
+/// The hash and the place of each entry, but for the last few.
+#[derive(Debug, Default)]
+struct Index {
+    /// It takes ids of any date until it is full, since a table costs more than a few entries.
+    first: Table,
+    by_stretch: BTreeMap<u64, Table>,
+    len: usize,
+    bytes: usize,
+}
+
+type Table = HashTable<(u32, u32)>;
+
+impl Index {
+    const FIRST_TABLE_IDS: usize = 800;
+
+    #[inline]
+    fn find<'a>(&self, id: ScopedId, entries: &'a [Entry]) -> Option<&'a Entry> {
+        let hash = hash_of(id);
+        let is_it = |&(other, at): &_| other == hash && entries[at as usize].0 == id;
+        let mut tables = self.by_stretch.get(&stretch_of(id)).into_iter().chain([&self.first]);
+        Some(&entries[tables.find_map(|it| it.find(widen(hash), is_it))?.1 as usize])
+    }
+
+    #[inline(never)]
+    fn extend(&mut self, entries: &[Entry]) {
+        for run in entries[self.len..].chunk_by(|a, b| stretch_of(a.0) == stretch_of(b.0)) {
+            let table = match self.len < Index::FIRST_TABLE_IDS {
+                true => &mut self.first,
+                false => self.by_stretch.entry(stretch_of(run[0].0)).or_default(),
+            };
+            self.bytes -= table.allocation_size();
+            for (at, entry) in (self.len as u32..).zip(run) {
+                let hash = hash_of(entry.0);
+                table.insert_unique(widen(hash), (hash, at), |&(hash, _)| widen(hash));
+            }
+            self.bytes += table.allocation_size();
+            self.len += run.len();
+        }
+    }
+
+    fn bytes(&self) -> usize {
+        self.bytes + self.by_stretch.len() * size_of::<(u64, Table)>()
+    }
 }
 
 impl IdSet {
@@ -67,7 +116,8 @@ impl IdSet {
     }
 
     pub fn bytes(&self) -> usize {
-        self.len() * size_of::<Entry>() + self.index.allocation_size() + self.details.len()
+        let index_bytes = self.index.as_ref().map_or(0, |it| it.bytes());
+        self.len() * size_of::<Entry>() + index_bytes + self.details.len()
     }
 
     #[inline]
@@ -85,12 +135,9 @@ impl IdSet {
         if id.time() > self.span()?.1 {
             return None;
         }
-        let unindexed = self.entries[self.index.len()..].iter().find(|entry| entry.0 == id);
-        let &(_, fingerprint, code) = unindexed.or_else(|| {
-            let hash = hash_of(id);
-            let is_it = |&(other, at): &_| other == hash && self.entries[at as usize].0 == id;
-            Some(&self.entries[self.index.find(widen(hash), is_it)?.1 as usize])
-        })?;
+        let unindexed = self.unindexed().iter().find(|entry| entry.0 == id);
+        let &(_, fingerprint, code) =
+            unindexed.or_else(|| self.index.as_ref()?.find(id, &self.entries))?;
         Some(self.expand((fingerprint, code)))
     }
 
@@ -111,18 +158,14 @@ impl IdSet {
         let (oldest, newest) = self.span().unwrap_or((id.time(), id.time()));
         self.span = (oldest.min(id.time()), newest.max(id.time()));
         self.entries.push((id, fingerprint, code));
-        if self.len() - self.index.len() > MOST_UNINDEXED {
-            self.extend_index();
+        if self.unindexed().len() > MOST_UNINDEXED {
+            self.index.get_or_insert_default().extend(&self.entries);
         }
     }
 
-    /// Many at once, so that their cache misses overlap.
-    #[inline(never)]
-    fn extend_index(&mut self) {
-        for at in self.index.len()..self.len() {
-            let hash = hash_of(self.entries[at].0);
-            self.index.insert_unique(widen(hash), (hash, at as u32), |&(hash, _)| widen(hash));
-        }
+    #[inline]
+    fn unindexed(&self) -> &[Entry] {
+        &self.entries[self.index.as_ref().map_or(0, |it| it.len)..]
     }
 
     /// For an id that the engine has too. A large outcome becomes [`Encoded::IN_ENGINE`].
@@ -156,4 +199,9 @@ impl IdSet {
 #[inline]
 fn hash_of(id: ScopedId) -> u32 {
     GroupHash::of(&id.0).0
+}
+
+#[inline]
+fn stretch_of(id: ScopedId) -> u64 {
+    id.time().0 / STRETCH_MS
 }
