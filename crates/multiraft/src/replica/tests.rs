@@ -493,3 +493,29 @@ fn writes_that_overflow_a_shards_backlog_within_one_firing_go_to_the_ordinary_pa
 fn an_append_ends_with_the_write_that_takes_it_past_a_chunk() {
     assert_eq!(propose_puts(7, Config::default().chunk_bytes() / 3), (vec![3, 3, 1], 0));
 }
+
+#[test]
+fn a_backlog_of_old_ids_is_searched_only_so_long_in_one_turn() {
+    let (host, peers, out) = (empty_host(), distant(NodeId(2)), &mut Outbox::default());
+    let mut facts = host.supervisor.env().facts;
+    facts.wall = WallTime(1000);
+    let mut leader = leader_of(three_voters(), &host.supervisor.env());
+    apply_all(&mut leader, &host.supervisor.env());
+    leader.record_changes(&host.supervisor.env(), out);
+    let put = Mutation::Put { key: "key".into(), value: "".into() };
+    for tag in 1..=2000 {
+        facts.now = Moment(1000 * tag);
+        let env = &Env { peers: &peers, facts, ..host.supervisor.env() };
+        let (id, partition) = (RequestId(u128::from(tag).to_be_bytes()), "room".into());
+        let write = Write { id, partition, guards: Vec::new(), mutations: [put.clone()].into() };
+        let request = Request {
+            ticket: Ticket { caller: 0, tag },
+            shard: ShardId(0),
+            deadline: Moment::NEVER,
+            operation: Operation::Write(Command::write(&write)),
+        };
+        _ = leader.propose_fast([request].into_iter(), env, out, |_| {});
+    }
+    assert_eq!(out.counters.fast_writes, 2000);
+    assert!((1..20_000).contains(&out.spent.vain_comparisons));
+}

@@ -130,7 +130,7 @@ impl Worker {
     fn collect_answers(&mut self, out: &mut Output) {
         self.collect_news(out);
         let made = &mut self.replicas.out;
-        (made.spent.read_bytes, made.spent.applied_bytes) = (0, 0);
+        (made.spent.read_bytes, made.spent.applied_bytes, made.spent.vain_comparisons) = (0, 0, 0);
         self.has_looked_up = !made.answers.lookups.is_empty();
         out.replies.append(&mut made.answers.replies);
         out.lookups.append(&mut made.answers.lookups);

@@ -56,6 +56,8 @@ pub struct Spent {
     pub applied_bytes: usize,
     /// What this turn's writes have taken of the [ration](crate::worker::ration).
     pub rationed_bytes: usize,
+    /// The entries that this turn has searched for first attempts without finding one.
+    pub vain_comparisons: u64,
 }
 
 /// What the supervisor takes at the end of the turn, besides records and messages.

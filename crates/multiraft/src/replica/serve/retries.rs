@@ -25,6 +25,9 @@ use crate::{Operation, Reply, Request};
 /// An id that is dated this close to the present is taken to be new, unless it has just been seen.
 const FRESH: Duration = Duration::from_millis(50);
 const LAST_WRITES: usize = 4096;
+/// Once a turn has compared so many entries in vain, it searches only for ids that it has just seen.
+/// In an overload every id is old, and each write would otherwise cost more the longer the backlog.
+const MOST_VAIN_COMPARISONS: u64 = 16 << 10;
 
 /// The last writes of a worker, each in a place that its id picks.
 pub struct LastWrites(Box<[Option<Fingerprint>; LAST_WRITES]>);
@@ -95,7 +98,8 @@ impl Replica {
         // A hot shard has many entries under way, but none of them for long.
         let is_flowing =
             lead.proposals.unanswered().first().is_some_and(|it| env.now < it.proposed_at + FRESH);
-        let index = (was_seen || !is_flowing).then(|| self.find_unapplied(command)).flatten();
+        let is_worth_it = !is_flowing && out.spent.vain_comparisons < MOST_VAIN_COMPARISONS;
+        let index = (was_seen || is_worth_it).then(|| self.find_unapplied(command, out)).flatten();
         let Some((index, lead)) = index.zip(self.role.leader_mut()) else { return false };
         lead.proposals.join(Proposal { index, ticket, proposed_at: env.now, deadline });
         lead.count_request(self.shard, env);
@@ -107,11 +111,13 @@ impl Replica {
         true
     }
 
-    fn find_unapplied(&self, command: &Command) -> Option<LogIndex> {
+    fn find_unapplied(&self, command: &Command, out: &mut Outbox) -> Option<LogIndex> {
         let first = self.consensus.entries().applied().next();
         let mut entries = self.consensus.entries().from(first).iter().take(MAX_UNAPPLIED as usize);
+        let count = entries.len() as u64;
         let place =
-            entries.position(|it| it.kind == EntryKind::Command && command.repeats(it.data))?;
-        Some(first + place as u64)
+            entries.position(|it| it.kind == EntryKind::Command && command.repeats(it.data));
+        out.spent.vain_comparisons += if place.is_none() { count } else { 0 };
+        Some(first + place? as u64)
     }
 }
