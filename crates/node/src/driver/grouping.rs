@@ -14,6 +14,8 @@ const BUSY: f64 = 0.7;
 const FULL: f64 = 0.9;
 /// For so long, half as many loops must have been able to do the work without being busy.
 const CALM_FOR: Duration = Duration::from_secs(2);
+/// A loop is added only for each such share of a core that the process gets.
+const CORES_PER_LOOP: f64 = 0.25;
 /// The sockets take about a thirtieth of a core for each loop.
 const MOST_WITHOUT_SOCKET_LOOP: usize = 4;
 
@@ -45,6 +47,11 @@ impl Grouping {
 pub struct Regrouping {
     was_busy: bool,
     calm_for: Duration,
+}
+
+/// A loop that mostly waits for a core looks busy too, and further loops would only wait beside it.
+pub fn loops_worth_having(cores_used: f64) -> usize {
+    ((cores_used / CORES_PER_LOOP) as usize).next_power_of_two()
 }
 
 impl Regrouping {
@@ -88,6 +95,11 @@ mod tests {
         };
         assert_eq!([0, 1, 2].map(|it| cores_of(2, it)), [(0, 2), (1, 2), (0, 1)]);
         assert_eq!([0, 1, 8].map(|it| cores_of(8, it)), [(0, 1), (0, 8), (7, 8)]);
+    }
+
+    #[test]
+    fn a_node_that_gets_little_of_the_cores_is_worth_few_loops() {
+        assert_eq!([0.0, 0.4, 0.5, 1.0, 1.3, 3.0].map(loops_worth_having), [1, 1, 2, 4, 8, 16]);
     }
 
     #[test]

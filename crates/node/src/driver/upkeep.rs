@@ -6,11 +6,11 @@ use std::time::{Duration, Instant};
 use flotilla_disk::Disk;
 use flotilla_multiraft::Input;
 
-use super::grouping::Regrouping;
+use super::grouping::{Regrouping, loops_worth_having};
 use super::handle::Status;
 use super::{Driver, UPKEEP_INTERVAL};
 use crate::os::clock;
-use crate::os::process::CpuMeter;
+use crate::os::process::{self, CpuMeter};
 use crate::server::limits::refusals::Refusals;
 use crate::telemetry::chronicle::Chronicle;
 use crate::telemetry::loop_meter::MOST_LOOPS;
@@ -44,7 +44,8 @@ impl Upkeep {
             return false;
         }
         self.done_at = now;
-        let (share, host_share) = (self.cpu.share_of(elapsed), self.weigh_loops(driver, elapsed));
+        let share = self.cpu.share_of(elapsed);
+        let host_share = self.weigh_loops(driver, elapsed, share * process::cores() as f64);
         let mut hub = driver.hub.lock();
         hub.handle(clock::now(), Input::CpuUsed { share, host_share });
         let status = Status::of(&hub.supervisor);
@@ -63,7 +64,7 @@ impl Upkeep {
     }
 
     /// Returns the share of `elapsed` that the busiest loop has spent in turns.
-    fn weigh_loops(&mut self, driver: &Arc<Driver>, elapsed: Duration) -> f64 {
+    fn weigh_loops(&mut self, driver: &Arc<Driver>, elapsed: Duration, cores_used: f64) -> f64 {
         let in_turns = driver.metrics.loops.each_ref().map(|meter| meter.in_turns());
         let before = std::mem::replace(&mut self.in_turns, in_turns);
         let grouping = driver.handle.grouping();
@@ -72,8 +73,9 @@ impl Upkeep {
         let shares = Vec::from_iter(working.map(share_of));
         let share = shares.iter().copied().fold(0.0, f64::max);
         driver.metrics.busiest_loop.set(share);
+        let most = loops_worth_having(cores_used).clamp(grouping.loops, grouping.workers.get());
         if let Some(regrouping) = &mut self.regrouping
-            && let loops = regrouping.loops_after(&shares, grouping.workers.get(), elapsed)
+            && let loops = regrouping.loops_after(&shares, most, elapsed)
             && loops != grouping.loops
         {
             driver.regroup(loops);
