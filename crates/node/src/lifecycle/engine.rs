@@ -22,10 +22,9 @@ pub fn open(
     let threads = (process::cores() / 4).clamp(2, 4);
     let cache_bytes = config.engine_cache_bytes();
     let for_writers = scheduler.clone();
-    let writers = Writers::start(process::cores().min(16), LEAST_SHARE_BYTES, move |work| {
+    let writers = Writers::new(process::cores().min(16), LEAST_SHARE_BYTES, move |work| {
         in_spare_time(|| for_writers.is_behind(IoClass::Checkpoint), work)
     });
-    let writers = writers.map_err(|error| EngineError::Io(error.to_string()))?;
     let mut options = RunsOptions { threads, scheduler, writers, ..RunsOptions::new(cache_bytes) };
     options.store.scarce_disk_bytes = config.host().scarce_disk_bytes();
     Ok(Arc::new(RunsEngine::open(disk.clone(), ENGINE, options)?))

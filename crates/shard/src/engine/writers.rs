@@ -1,7 +1,7 @@
 //! The threads among which a large checkpoint is divided.
 
-use std::sync::Arc;
-use std::{fmt, io};
+use std::fmt;
+use std::sync::{Arc, OnceLock};
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
@@ -13,25 +13,29 @@ pub struct Writers(Option<Arc<Helpers>>);
 type Wrapper = dyn Fn(&mut dyn FnMut()) + Send + Sync;
 
 struct Helpers {
-    pool: ThreadPool,
+    count: usize,
+    /// Most nodes never have so large a checkpoint. `None` if the threads could not be started.
+    pool: OnceLock<Option<ThreadPool>>,
     least_bytes: usize,
     wrapper: Box<Wrapper>,
 }
 
+impl Helpers {
+    fn pool(&self) -> Option<&ThreadPool> {
+        let builder = ThreadPoolBuilder::new().num_threads(self.count);
+        self.pool.get_or_init(|| builder.thread_name(|_| "checkpoint".into()).build().ok()).as_ref()
+    }
+}
+
 impl Writers {
     /// The thread that commits is one of the `count`. None is given less than `least_bytes`.
-    pub fn start(
+    pub fn new(
         count: usize,
         least_bytes: usize,
         wrapper: impl Fn(&mut dyn FnMut()) + Send + Sync + 'static,
-    ) -> io::Result<Writers> {
-        if count <= 1 {
-            return Ok(Writers::default());
-        }
-        let builder = ThreadPoolBuilder::new().num_threads(count - 1);
-        let pool =
-            builder.thread_name(|_| "checkpoint".into()).build().map_err(io::Error::other)?;
-        Ok(Writers(Some(Arc::new(Helpers { pool, least_bytes, wrapper: Box::new(wrapper) }))))
+    ) -> Writers {
+        let (count, pool, wrapper) = (count.saturating_sub(1), OnceLock::new(), Box::new(wrapper));
+        Writers((count > 0).then(|| Arc::new(Helpers { count, pool, least_bytes, wrapper })))
     }
 
     /// Cuts `items` into stretches of about equal bytes, one for each writer that is worth waking.
@@ -46,7 +50,7 @@ impl Writers {
         let Some(helpers) = &self.0 else { return vec![items] };
         let sizes: Vec<usize> = items.iter().map(bytes_of).collect();
         let total = other_bytes + sizes.iter().sum::<usize>();
-        let count = (total / helpers.least_bytes).clamp(1, helpers.pool.current_num_threads() + 1);
+        let count = (total / helpers.least_bytes).clamp(1, helpers.count + 1);
         let (mut stretches, mut start, mut bytes) = (Vec::new(), 0, other_bytes);
         for end in 1..items.len() {
             bytes += sizes[end - 1];
@@ -64,10 +68,12 @@ impl Writers {
 
     /// Gives each of `shares` a thread, and returns once all are done.
     pub(crate) fn for_each<T: Send>(&self, shares: &mut [T], work: impl Fn(&mut T) + Sync) {
-        let (Some(helpers), [own, others @ ..]) = (&self.0, &mut *shares) else {
+        let helpers = self.0.as_ref().filter(|_| shares.len() > 1);
+        let started = helpers.and_then(|it| Some((it, it.pool()?)));
+        let (Some((helpers, pool)), [own, others @ ..]) = (started, &mut *shares) else {
             return shares.iter_mut().for_each(work);
         };
-        helpers.pool.in_place_scope(|scope| {
+        pool.in_place_scope(|scope| {
             for share in others {
                 scope.spawn(|_| (helpers.wrapper)(&mut || work(share)));
             }
@@ -78,7 +84,7 @@ impl Writers {
 
 impl fmt::Debug for Writers {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let helpers = self.0.as_ref().map_or(0, |it| it.pool.current_num_threads());
+        let helpers = self.0.as_ref().map_or(0, |it| it.count);
         write!(formatter, "Writers({})", helpers + 1)
     }
 }
@@ -89,7 +95,7 @@ mod tests {
 
     #[test]
     fn a_checkpoint_is_divided_by_its_bytes_and_never_within_a_slot() {
-        let writers = Writers::start(3, 10, |work| work()).unwrap();
+        let writers = Writers::new(3, 10, |work| work());
         let lengths = |items: &[(u8, usize)]| -> Vec<usize> {
             let stretches = writers.divide(items, 0, |it| it.1, |a, b| a.0 == b.0);
             stretches.iter().map(|it| it.len()).collect()
@@ -102,8 +108,20 @@ mod tests {
 
     #[test]
     fn the_writer_that_has_other_work_gets_fewer_items() {
-        let writers = Writers::start(3, 10, |work| work()).unwrap();
+        let writers = Writers::new(3, 10, |work| work());
         let stretches = writers.divide(&[10; 22], 85, |&bytes| bytes, |_, _| false);
         assert!(stretches.iter().map(|it| it.len()).eq([2, 10, 10]));
+    }
+
+    #[test]
+    fn helpers_are_started_only_for_a_checkpoint_that_is_divided() {
+        let writers = Writers::new(3, 10, |work| work());
+        let have_started = [1, 2].map(|shares| {
+            let mut done = vec![false; shares];
+            writers.for_each(&mut done, |it| *it = true);
+            assert!(done.iter().all(|&it| it));
+            writers.0.as_ref().unwrap().pool.get().is_some()
+        });
+        assert_eq!(have_started, [false, true]);
     }
 }

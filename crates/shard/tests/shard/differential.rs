@@ -33,7 +33,7 @@ type Opener = Box<dyn Fn() -> Arc<dyn Engine>>;
 fn runs(scale: usize) -> Opener {
     let directory = tempfile::tempdir().unwrap();
     let mut options = RunsOptions { threads: 3, ..RunsOptions::new(scale << 16) };
-    options.writers = Writers::start(3, 16 << 10, |work| work()).unwrap();
+    options.writers = Writers::new(3, 16 << 10, |work| work());
     let store = &mut options.store;
     store.survey_interval = Duration::from_millis(20 * scale as u64);
     if scale < 64 {
