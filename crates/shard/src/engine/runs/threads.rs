@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use flotilla_disk::{IoClass, IoScheduler, SpareCpu, lower_priority};
 use flotilla_engine::{Error, Job, Store};
 
-/// Some jobs come due with time alone.
+/// Some jobs come due with time alone. The threads take turns to look, so that one looks this often.
 const TICK: Duration = Duration::from_millis(500);
 
 #[derive(Debug)]
@@ -21,6 +21,9 @@ struct Worker {
     store: Store,
     scheduler: Arc<IoScheduler>,
     began: Instant,
+    /// This thread looks at `first_tick`, and then after each `round`.
+    first_tick: Duration,
+    round: Duration,
     ending: Arc<OnceLock<Result<(), Error>>>,
 }
 
@@ -32,10 +35,11 @@ impl Threads {
     ) -> Result<Threads, Error> {
         let (mut threads, began) =
             (Threads { handles: Vec::new(), ending: Arc::default() }, Instant::now());
-        for _ in 0..count {
+        for number in 0..count as u32 {
             let (store, scheduler, ending) =
                 (store.clone(), scheduler.clone(), threads.ending.clone());
-            let worker = Worker { store, scheduler, began, ending };
+            let (first_tick, round) = (TICK * number, TICK * count as u32);
+            let worker = Worker { store, scheduler, began, first_tick, round, ending };
             let builder = thread::Builder::new().name("compaction".into());
             let handle = builder.spawn(|| worker.run());
             threads.handles.push(handle.map_err(|error| Error::Io(error.to_string()))?);
@@ -68,11 +72,16 @@ impl Worker {
         while self.ending.get().is_none() {
             self.store.set_cpu_spare(cpu.was_spare());
             match self.store.next_job(self.began.elapsed()).map(|job| self.finish(job)) {
-                None => thread::park_timeout(TICK),
+                None => thread::park_timeout(self.until_tick()),
                 Some(Ok(())) => {}
                 Some(failure) => _ = self.ending.set(failure),
             }
         }
+    }
+
+    fn until_tick(&self) -> Duration {
+        let since_first = self.began.elapsed() + self.round - self.first_tick;
+        self.round - Duration::from_nanos((since_first.as_nanos() % self.round.as_nanos()) as u64)
     }
 
     fn finish(&self, mut job: Job) -> Result<(), Error> {
