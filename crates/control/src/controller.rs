@@ -126,7 +126,7 @@ pub(crate) async fn run<L: LocalNode>(node: &Shared<L>) {
 async fn watch_directory<L: LocalNode>(node: &Shared<L>) {
     let mut read_at = None;
     loop {
-        sleep(CHECK_EVERY).await;
+        node.rest(CHECK_EVERY).await;
         let applied = applied_as_leader(node).await;
         if applied.is_some() && applied != read_at && catch_up(node).await.is_ok() {
             read_at = applied;

@@ -13,7 +13,7 @@ use flotilla_placement::{NodeInfo, NodeState};
 use flotilla_types::ShardId;
 use futures::future::join_all;
 use rand::seq::IteratorRandom;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, timeout};
 
 use crate::control::Shared;
 use crate::dial::{Client, call, is_refusal};
@@ -45,7 +45,7 @@ pub(crate) async fn run<L: LocalNode>(node: &Shared<L>) {
 
 async fn report_progress<L: LocalNode>(node: &Shared<L>) {
     loop {
-        sleep(LOOK_EVERY).await;
+        node.rest(LOOK_EVERY).await;
         if let Some(settled) = finished_moves(node, &node.member()).await {
             tell(node, Kind::Settled(settled)).await;
         }
@@ -75,7 +75,7 @@ async fn report_reachability<L: LocalNode>(node: &Shared<L>) {
     let dead_after = node.settings.dead_after;
     let (mut checked_at, mut undialable_since) = (Instant::now(), None);
     loop {
-        sleep(LOOK_EVERY).await;
+        node.rest(LOOK_EVERY).await;
         let membership = node.member();
         let (me, state) = (membership.node.0, membership.state());
         if state != NodeState::Dead && checked_at.elapsed() < dead_after / CHECKS {
@@ -110,7 +110,7 @@ async fn report_empty_disk<L: LocalNode>(node: &Shared<L>) {
     let seconds = node.settings.dead_after.as_secs_f64();
     let refill_bytes = (seconds * node.settings.refill_bytes_per_s as f64) as u64;
     loop {
-        sleep(LOOK_EVERY).await;
+        node.rest(LOOK_EVERY).await;
         let Membership { node: me, map } = node.member();
         let Some(report) = node.local.report().await else { continue };
         let held = report.counters.replicas.saturating_sub(report.counters.quarantined);
@@ -128,7 +128,7 @@ async fn report_empty_disk<L: LocalNode>(node: &Shared<L>) {
 /// One node speaks for the cluster: the one that should lead the directory.
 async fn report_lack_of_room<L: LocalNode>(node: &Shared<L>) {
     loop {
-        sleep(LOOK_EVERY.max(node.settings.dead_after / CHECKS)).await;
+        node.rest(LOOK_EVERY.max(node.settings.dead_after / CHECKS)).await;
         let Membership { node: me, map } = node.member();
         if map.replicas(ShardId::DIRECTORY)[0] != me {
             continue;
@@ -155,7 +155,7 @@ async fn report_lack_of_room<L: LocalNode>(node: &Shared<L>) {
 async fn report_silence<L: LocalNode>(node: &Shared<L>) {
     let (mut version, mut heard_at) = (0, BTreeMap::new());
     loop {
-        sleep(SILENCE_EVERY).await;
+        node.rest(SILENCE_EVERY).await;
         let (Membership { node: me, map }, now) = (node.member(), Instant::now());
         if version != map.version() {
             version = map.version();
@@ -178,7 +178,7 @@ async fn invite_the_missing<L: LocalNode>(node: &Shared<L>) {
     let (mut version, mut expected) = (0, BTreeSet::new());
     let mut next_round = Instant::now() + INVITE_EVERY;
     loop {
-        sleep_until(next_round).await;
+        node.rest(next_round - Instant::now()).await;
         next_round = Instant::now() + INVITE_EVERY;
         let Membership { node: me, map } = node.member();
         if version != map.version() {
@@ -199,7 +199,7 @@ async fn invite_the_missing<L: LocalNode>(node: &Shared<L>) {
 /// grows, so one node tries one of them at a time.
 async fn invite_the_removed<L: LocalNode>(node: &Shared<L>) {
     loop {
-        sleep(SILENCE_EVERY).await;
+        node.rest(SILENCE_EVERY).await;
         let Membership { node: me, map } = node.member();
         let removed = map.nodes().iter().filter(|seat| seat.state == NodeState::Removed);
         let seat = removed.choose(&mut rand::rng());
