@@ -14,6 +14,9 @@ use crate::replica::serve::requests::MAX_UNAPPLIED;
 use crate::worker::env::Env;
 use crate::worker::outbox::Outbox;
 
+/// With so many committed entries behind a read, a replica would be slow to answer if it led.
+const LONG_BACKLOG: u64 = 1024;
+
 impl StoppedFollower {
     /// It runs, and will ask for more by itself.
     pub(in crate::replica) fn is_backlogged(self) -> bool {
@@ -25,7 +28,7 @@ impl Replica {
     /// For a replica that has just begun to wait for a read.
     #[cold]
     pub(in crate::replica) fn note_backlog(&mut self, env: &Env, out: &mut Outbox) {
-        out.notes.has_apply_backlog |= self.backlog() > MAX_UNAPPLIED;
+        out.notes.has_apply_backlog |= self.backlog() > LONG_BACKLOG;
         if let Some(leader) = self.consensus.leader().filter(|_| self.is_backlog_full(env)) {
             self.tell_backlog_full(leader, env, out);
         }
@@ -47,14 +50,14 @@ impl Replica {
         env.read_backlog_share_bytes.is_some_and(|share| self.read_backlog_bytes() > share)
     }
 
-    /// Well beyond what a leader allows itself, so a follower on a node that keeps up never is.
+    /// Beyond what a leader allows itself, so a follower on a node that keeps up never is.
     pub(in crate::replica) fn is_backlog_full(&self, env: &Env) -> bool {
         let is_large =
             || self.consensus.entries().unapplied_bytes() > 2 * env.config.max_unapplied_bytes();
         self.fetching
             && self.stopped.is_none()
             && !self.role.leads()
-            && (self.backlog() > 4 * MAX_UNAPPLIED || self.backlog() > 4 && is_large())
+            && (self.backlog() > MAX_UNAPPLIED || self.backlog() > 4 && is_large())
             || self.is_over_its_share(env)
     }
 

@@ -29,8 +29,14 @@ use crate::{Job, Operation, Request};
 /// A write that has waited this long for reads, its own or other writes', is refused. So none waits much
 /// longer behind it.
 const READ_PATIENCE: Duration = Duration::from_secs(1);
-/// Bounds the work that one hot shard can put into a turn, which every other shard waits for.
-pub const MAX_UNAPPLIED: u64 = 1024;
+pub const MAX_UNAPPLIED: u64 = 4096;
+
+/// Bounds the work that one hot shard can put into a turn, which every other shard waits for. It bounds
+/// the shard's rate too, so a node with few `leaders` must allow each more, or it could not fill its cores.
+#[inline]
+fn most_unapplied(leaders: u64) -> u64 {
+    (4 * MAX_UNAPPLIED / leaders.max(1)).clamp(MAX_UNAPPLIED / 4, MAX_UNAPPLIED)
+}
 
 impl Replica {
     pub(in crate::replica) fn on_request(&mut self, request: Request, env: &Env, out: &mut Outbox) {
@@ -106,7 +112,8 @@ impl Replica {
         let mut backlog = self.consensus.entries().unapplied_bytes();
         let mut index = self.consensus.last().index;
         let mut commands = SmallVec::<[Command; 2]>::new();
-        let last_allowed = self.consensus.entries().applied() + MAX_UNAPPLIED;
+        let last_allowed =
+            self.consensus.entries().applied() + most_unapplied(env.heartbeat.leaders);
         while backlog < env.config.max_unapplied_bytes()
             && index < last_allowed
             && let Some((next, since)) = self.waiting.front()
@@ -147,7 +154,7 @@ impl Replica {
         // Admission has let go of an overdue write, so nothing else would bound them over all shards.
         lead.proposals.overdue_index() <= self.consensus.commit()
             && entries.unapplied_bytes() < env.config.max_unapplied_bytes()
-            && entries.last() < entries.applied() + MAX_UNAPPLIED
+            && entries.last() < entries.applied() + most_unapplied(env.heartbeat.leaders)
     }
 
     /// Whether this leader's backlog can take what the write may have to read.
@@ -235,5 +242,15 @@ impl Replica {
         !lead.reads.is_empty()
             || !self.waiting.is_empty()
             || !lead.proposals.unanswered().is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_shard_may_have_more_writes_under_way_only_if_its_node_leads_few() {
+        assert_eq!([0, 4, 8, 16, 13_333].map(most_unapplied), [4096, 4096, 2048, 1024, 1024]);
     }
 }
