@@ -54,7 +54,6 @@ def idle():
         print(f"ready in {time.time() - began:.1f} s, at a load average of {os.getloadavg()[0]:.0f}")
         nodes = json.loads((args.dir / "cluster.json").read_text())["nodes"]
         measure_rest(nodes)
-        start_clients(nodes)
     finally:
         local.terminate()
         local.wait()

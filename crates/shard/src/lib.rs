@@ -81,3 +81,13 @@ pub use snapshot::{
     write_pieces,
 };
 pub use tail::TailSegment;
+
+#[macro_export]
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
+            std::env::var($name).map_or($default, |it| it.parse().unwrap())
+        });
+        *VALUE
+    }};
+}

@@ -64,7 +64,7 @@ pub(crate) fn write(
         }
         let is_timely = is_timely && keys::may_be_packed_narrowly(ids[0].0);
         for ids in ids.chunk_by(|a, b| a.0.time() == b.0.time()) {
-            match is_timely && are_few(ids) {
+            match crate::knob!("OLD_PACK", 0.0) == 0.0 && is_timely && are_few(ids) {
                 true => write(ids, keys::narrow_id_pack, PACK_BYTES)?,
                 false => write(ids, keys::lone_id, 0)?,
             }

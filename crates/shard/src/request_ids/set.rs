@@ -64,7 +64,7 @@ impl Index {
     #[inline(never)]
     fn extend(&mut self, entries: &[Entry]) {
         for run in entries[self.len..].chunk_by(|a, b| stretch_of(a.0) == stretch_of(b.0)) {
-            let table = match self.len < Index::FIRST_TABLE_IDS {
+            let table = match crate::knob!("OLD_IDS", 0.0) > 0.0 || self.len < Index::FIRST_TABLE_IDS {
                 true => &mut self.first,
                 false => self.by_stretch.entry(stretch_of(run[0].0)).or_default(),
             };

@@ -35,7 +35,7 @@ pub const MAX_UNAPPLIED: u64 = 4096;
 /// the shard's rate too, so a node with few `leaders` must allow each more, or it could not fill its cores.
 #[inline]
 fn most_unapplied(leaders: u64) -> u64 {
-    (4 * MAX_UNAPPLIED / leaders.max(1)).clamp(MAX_UNAPPLIED / 4, MAX_UNAPPLIED)
+    (4 * MAX_UNAPPLIED / leaders.max(1)).clamp(MAX_UNAPPLIED / 4, crate::knob!("WINDOW", 4096.0) as u64)
 }
 
 impl Replica {
