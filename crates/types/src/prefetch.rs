@@ -49,6 +49,10 @@ fn line(address: *const u8) {
     #[cfg(target_arch = "x86_64")]
     unsafe {
         use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T1>(address.cast());
+        if OLD_HINT { _mm_prefetch::<_MM_HINT_T1>(address.cast()) } else { _mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address.cast()) }
     }
 }
+
+static mut OLD_HINT: bool = false;
+#[allow(unsafe_code)]
+pub fn read_hint() { unsafe { OLD_HINT = std::env::var("OLD_HINT").is_ok() } }

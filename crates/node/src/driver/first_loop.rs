@@ -32,6 +32,7 @@ pub struct FirstLoop {
 
 impl FirstLoop {
     pub fn new(driver: Driver, poll: Poll, upkeep: Upkeep) -> io::Result<FirstLoop> {
+        flotilla_types::prefetch::read_hint();
         let (driver, alarm) = (Arc::new(driver), Alarm::new(poll.registry())?);
         Ok(FirstLoop { turns: Loop::new(0, driver.clone()), driver, poll, alarm, upkeep })
     }
