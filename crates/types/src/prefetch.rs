@@ -49,6 +49,13 @@ fn line(address: *const u8) {
     #[cfg(target_arch = "x86_64")]
     unsafe {
         use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T1>(address.cast());
+        if mode() & 1 == 1 { _mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address.cast()) } else { _mm_prefetch::<_MM_HINT_T1>(address.cast()) }
     }
 }
+
+pub static mut MODE: usize = 0;
+#[inline(always)]
+#[allow(unsafe_code)]
+pub fn mode() -> usize { unsafe { MODE } }
+#[allow(unsafe_code)]
+pub fn set_mode(new: usize) { if mode() != new { unsafe { MODE = new } } }

@@ -92,6 +92,8 @@ impl Worker {
         }
     }
 
+    pub fn done(&self) -> u64 { let c = &self.replicas.out.counters; c.entries_applied + c.reads + c.fast_writes }
+
     pub fn number(&self) -> usize {
         self.number
     }

@@ -193,7 +193,20 @@ fn run_workers<'a>(
     if !stations.is_empty() {
         MutexGuard::unlocked(&mut hub, || {
             for Station { worker, out, .. } in stations.iter_mut().map(|it| &mut **it) {
+                static SUMS: parking_lot::Mutex<([(f64, f64); 10], u64)> = parking_lot::Mutex::new(([(0.0, 0.0); 10], 0));
+                let now = clock::moment().0;
+                let mode = ((now / 6000).wrapping_mul(0x9e3779b97f4a7c15) >> 40) as usize % 10;
+                flotilla_types::prefetch::set_mode(mode);
+                let (t, n) = (crate::os::process::thread_cpu_time(), worker.done());
                 worker.run(&turn, out);
+                let (t, n) = (crate::os::process::thread_cpu_time() - t, worker.done() - n);
+                let mut sums = SUMS.lock();
+                if n > 20 && t.as_micros() < 10 * n as u128 && flotilla_types::prefetch::mode() == mode { sums.0[mode].0 += t.as_secs_f64() * 1e6; sums.0[mode].1 += n as f64; }
+                if now / 1_000_000 != sums.1 {
+                    sums.1 = now / 1_000_000;
+                    let text = sums.0.map(|it| format!("{:.3}", it.0 / it.1 / (sums.0[0].0 / sums.0[0].1))).join(" ");
+                    std::fs::write(format!("{}.{}", std::env::var("MODES").unwrap(), std::process::id()), text + "\n").unwrap();
+                }
             }
         });
     }

@@ -38,9 +38,35 @@ pub fn for_each_prefetched_with<T>(
     mut act: impl FnMut(&mut Replicas, T),
 ) {
     let mut rest = items.drain(..);
-    while let Some(group) = rest.as_slice().chunks(GROUP).next() {
+    let mode = flotilla_types::prefetch::mode() / 2;
+    let size = [32, 12, 32, 12, 32][mode];
+    if mode == 4 {
+        // A pipeline: each stage runs a few items ahead of the next.
+        let stage = |seats: &Table, item: Option<&T>, stage: usize| {
+            let Some(item) = item else { return };
+            let (shard, need) = need(item);
+            if stage == 0 { return seats.prefetch(shard) }
+            let Some(seat) = seats.get(shard).filter(|_| stage < need.stages()) else { return };
+            if stage == 1 { return seat.prefetch(need) }
+            let reach = if stage == 2 { Reach::Near } else { Reach::Far };
+            seat.replica.prefetch(need, reach, env);
+            also(&seat.replica, item, reach);
+        };
+        const AHEAD: [usize; 4] = [16, 8, 4, 2];
+        for s in 0..4 { for at in 0..AHEAD[s] { stage(&replicas.seats, rest.as_slice().get(at), s) } }
+        while rest.len() > 0 {
+            for s in 0..4 { stage(&replicas.seats, rest.as_slice().get(AHEAD[s]), s) }
+            act(replicas, rest.next().unwrap());
+        }
+    }
+    while let Some(group) = rest.as_slice().chunks(size).next() {
         fetch(&replicas.seats, env, group, &need, &also);
-        rest.by_ref().take(GROUP).for_each(|item| act(replicas, item));
+        for _ in 0..group.len() {
+            if mode >= 2 && let Some(item) = rest.as_slice().get(2) && let Some(seat) = replicas.seats.get(need(item).0) {
+                seat.prefetch(need(item).1);
+            }
+            act(replicas, rest.next().unwrap());
+        }
     }
 }
 
