@@ -73,7 +73,7 @@ impl Node {
         let mut recovery =
             Recovery::begin(config, me, me.incarnation.0 + now.moment.0, engine.view()).ok()?;
         let (from, must_reach) = (recovery.replay_from(), recovery.must_reach().max(must_reach));
-        let replay = |number, batch| recovery.replay(number, batch);
+        let replay = |number, batch| recovery.replay(number, batch, &OneCore);
         let wal = Wal::open(disk.clone(), LOG, from, must_reach, replay).ok()?;
         let mut host = recovery.finish(wal.last(), now, &OneCore).ok()?;
         host.handle(now, Input::Map(MAP.clone()));

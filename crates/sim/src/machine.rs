@@ -334,7 +334,7 @@ impl Sim {
         let must_reach = recovery.must_reach().max(custody.must_reach());
         let (disk, options, lifts_cap) = (data.disk.clone(), self.shape.log, recovery.lifts_cap());
         self.check_cap_at_start(node, lifts_cap);
-        let replay = |no, payload| recovery.replay(no, payload);
+        let replay = |no, payload| recovery.replay(no, payload, &OneCore);
         let wal = match Wal::open_lifting_cap(disk, options, lifts_cap, from, must_reach, replay) {
             _ if self.machines[node].disk_has_failed() => return Err("a trap".into()),
             Err(OpenError::Damaged(damage)) => return Err(damage.into()),

@@ -32,20 +32,14 @@ pub struct Identity {
 
 /// Runs the workers' parts of a recovery. They share nothing mutable, so any order or overlap will do.
 pub trait Cores {
-    /// More than `worth_threads` would cost more to wake than they saved.
-    fn for_each<T: Send>(
-        &self,
-        items: &mut [T],
-        worth_threads: usize,
-        work: impl Fn(&mut T) + Sync,
-    );
+    fn for_each<T: Send>(&self, items: &mut [T], work: impl Fn(&mut T) + Sync);
 }
 
 /// Runs everything on the caller's thread.
 pub struct OneCore;
 
 impl Cores for OneCore {
-    fn for_each<T: Send>(&self, items: &mut [T], _: usize, work: impl Fn(&mut T) + Sync) {
+    fn for_each<T: Send>(&self, items: &mut [T], work: impl Fn(&mut T) + Sync) {
         items.iter_mut().for_each(work);
     }
 }

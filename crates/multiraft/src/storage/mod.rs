@@ -2,5 +2,6 @@
 
 pub mod job;
 pub mod recovery;
+mod replay;
 pub mod salvage;
 pub mod unsafe_recovery;

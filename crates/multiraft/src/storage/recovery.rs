@@ -11,14 +11,12 @@ use flotilla_types::codec::{Decoder, Malformed};
 use flotilla_types::{BatchNo, Now, ShardId};
 use flotilla_witness::{BootId, Gate, LogEnd, Suspicion, Testimony};
 
-use crate::format::batch::{holds_records, read_section};
-use crate::format::division::Stripes;
+use super::replay::{Replay, Replays};
+use crate::format::batch::holds_records;
 use crate::format::record::{
-    CHECKPOINTED, LENDERS_KEY, Record, Saved, SavedNode, TESTIMONY, TESTIMONY_KEY, decode_lenders,
+    CHECKPOINTED, LENDERS_KEY, Saved, SavedNode, TESTIMONY, TESTIMONY_KEY, decode_lenders,
 };
-use crate::format::run::Run;
 use crate::format::sections;
-use crate::replica::raft::entries::{Entries, EntryId, LogSpan};
 use crate::replica::raft::membership::ReplicaId;
 use crate::replica::{EarlierLog, Replica};
 use crate::supervisor::checkpoint::Checkpointer;
@@ -59,24 +57,9 @@ pub struct Recovery {
     suspicion: Option<Suspicion>,
     predecessor: Option<BootId>,
     states: Map<Slot, Shard>,
-    /// By worker.
-    replays: Vec<Replay>,
-    /// Of records, each with its tag. There may have been any number of workers when they were written.
-    sections: Vec<(BatchNo, u8, Bytes)>,
+    replays: Replays,
     replayed_bytes: usize,
     error: Option<Malformed>,
-}
-
-#[derive(Default)]
-pub(crate) struct Replay {
-    stripes: Stripes,
-    /// With whether replay has changed it.
-    pub shards: Map<ShardId, (Saved, bool)>,
-    /// The committed entries that a rebase took out of a log, and that no checkpoint has the effects of.
-    pub emptied: Map<ShardId, (EntryId, Run)>,
-    /// One past the highest slot that the log mentions.
-    next_slot: u32,
-    error: Option<RecoveryError>,
 }
 
 impl Recovery {
@@ -88,8 +71,7 @@ impl Recovery {
         view: Arc<dyn View>,
     ) -> Result<Recovery, RecoveryError> {
         let stored = flotilla_shard::load(&view)?;
-        let replay = |it| Replay { stripes: config.workers.stripes_of(it), ..Replay::default() };
-        let mut replays: Vec<_> = (0..config.workers.get()).map(replay).collect();
+        let mut replays = Vec::from_iter((0..config.workers.get()).map(|_| Replay::default()));
         let mut node = SavedNode::new(me.incarnation);
         let (mut testimony, mut lenders) = (Testimony::default(), Lenders::new());
         for (key, bytes) in stored.records {
@@ -113,6 +95,7 @@ impl Recovery {
         for (slot, tokens) in images.filter_map(|it| Some((it.log_only?.tail, it.tokens))) {
             states.entry(slot).or_insert_with(|| Shard::new(SlotRange { slot, tokens }));
         }
+        let replays = Replays::new(replays, node.replay_from, config.checkpoint_bytes);
         Ok(Recovery {
             config,
             me,
@@ -126,7 +109,6 @@ impl Recovery {
             predecessor: None,
             states,
             replays,
-            sections: Vec::new(),
             replayed_bytes: 0,
             error: None,
         })
@@ -164,9 +146,10 @@ impl Recovery {
     }
 
     /// Call with every batch from [`Self::replay_from`] on, in order.
-    pub fn replay(&mut self, number: BatchNo, payload: Bytes) {
+    pub fn replay(&mut self, number: BatchNo, payload: Bytes, cores: &impl Cores) {
         self.replayed_bytes += flotilla_wal::footprint(payload.len()) as usize;
         self.error = self.sort_sections(number, &payload).err().or(self.error);
+        self.replays.replay_if_due(cores);
     }
 
     /// The space that all those batches take in the log. Otherwise each counts as synced alone.
@@ -180,7 +163,7 @@ impl Recovery {
                 TESTIMONY => self.testimony.merge(section)?,
                 CHECKPOINTED => self.needed_checkpoint = Decoder(section).varint()?,
                 _ if holds_records(tag) => {
-                    self.sections.push((number, tag, payload.slice_ref(section)))
+                    self.replays.add(number, tag, payload.slice_ref(section))
                 }
                 _ => return Err(Malformed("unknown kind of section")),
             }
@@ -199,19 +182,11 @@ impl Recovery {
         if found < needed {
             return Err(RecoveryError::OldEngine { found, needed });
         }
-        let replay_from = self.node.replay_from;
-        cores.for_each(&mut self.replays, self.config.workers.get(), |replay| {
-            replay.error = replay.replay(&self.sections, replay_from).err()
-        });
-        drop(self.sections);
-        let in_replays = self.replays.iter_mut().find_map(|replay| replay.error.take());
-        if let Some(error) = self.error.map(RecoveryError::from).or(in_replays) {
-            return Err(error);
-        }
+        self.error.map_or(Ok(()), Err)?;
         let mut workers = Vec::new();
-        for mut replayed in self.replays {
-            self.node.next_slot.0 = self.node.next_slot.0.max(replayed.next_slot);
-            let mut replicas = Replicas::new(replayed.stripes);
+        for mut replayed in self.replays.finish(cores)? {
+            self.node.next_slot = self.node.next_slot.max(replayed.next_slot());
+            let mut replicas = Replicas::new(self.config.workers.stripes_of(workers.len()));
             for (shard, (Saved { serial, as_of, image }, changed)) in replayed.shards {
                 let Some(image) = image else {
                     replicas.mark_tombstone(shard, Tombstone { serial }, changed);
@@ -253,85 +228,5 @@ impl Recovery {
         };
         let supervisor = Supervisor::new(self.config, self.me, self.seed, now, recovered, &workers);
         Ok(Host { supervisor, workers })
-    }
-}
-
-impl Replay {
-    pub fn next_slot(&self) -> Slot {
-        Slot(self.next_slot)
-    }
-
-    fn replay(
-        &mut self,
-        sections: &[(BatchNo, u8, Bytes)],
-        from: BatchNo,
-    ) -> Result<(), RecoveryError> {
-        let saved_as_of: Map<_, _> = self.shards.iter().map(|(&id, it)| (id, it.0.as_of)).collect();
-        for &(batch, tag, ref section) in sections {
-            read_section(tag, section, |shard, serial, record| {
-                if self.stripes.contains(shard)
-                    && saved_as_of.get(&shard).is_none_or(|&as_of| batch > as_of)
-                {
-                    let log = LogSpan { oldest: BatchNo(0), checkpoint: from, current: batch };
-                    self.replay_record(shard, serial, record, log)?;
-                }
-                Ok::<(), RecoveryError>(())
-            })?;
-        }
-        Ok(())
-    }
-
-    pub fn replay_record(
-        &mut self,
-        shard: ShardId,
-        serial: u32,
-        record: Record,
-        log: LogSpan,
-    ) -> Result<(), RecoveryError> {
-        let as_of = log.current;
-        if let Record::Start(image) = record {
-            self.next_slot = self.next_slot.max(image.slot.0.saturating_add(1));
-            self.emptied.remove(&shard);
-            self.shards.insert(shard, (Saved { serial, as_of, image: Some(*image) }, true));
-            return Ok(());
-        }
-        let stray = || RecoveryError::Mismatch("a record is for a replica that does not exist");
-        let (saved, changed) =
-            self.shards.get_mut(&shard).filter(|it| it.0.serial == serial).ok_or_else(stray)?;
-        let image = saved.image.as_mut().ok_or_else(stray)?;
-        saved.as_of = as_of;
-        *changed = true;
-        match record {
-            Record::Start(_) => unreachable!("handled above"),
-            Record::Vote(vote) => image.vote = vote,
-            Record::Fenced(fenced) => image.fenced = fenced,
-            Record::Promoted(index) => image.promoted_at = index,
-            Record::Removed => saved.image = None,
-            Record::Doubts(doubts) => image.doubts = doubts,
-            Record::Refilled(slot, applied) => {
-                self.next_slot = self.next_slot.max(slot.0.saturating_add(1));
-                (image.log_only, image.slot) = (Some(image.as_log_only().refilled(applied)), slot);
-            }
-            Record::Rebased(base, membership) => {
-                // A tail that begins beyond the state is of no use to it.
-                if !image.as_log_only().has_gap() {
-                    let (saved, kept) = image.entries.committed_before(base, image.commit);
-                    self.emptied.insert(shard, (saved, kept.iter().collect()));
-                }
-                image.log_only = Some(image.as_log_only().rebased(base));
-                (image.commit, image.entries) = (base.index, Entries::new(base));
-                image.membership = *membership;
-            }
-            Record::Entries { first, commit, entries, .. } => {
-                if first <= image.commit || first > image.entries.last().next() {
-                    return Err(RecoveryError::Mismatch("a replica's entries do not follow on"));
-                }
-                image.entries.truncate(first);
-                image.entries.mark(first, log);
-                entries.iter().for_each(|entry| image.entries.push(entry));
-                image.commit = image.commit.max(commit.min(image.entries.last()));
-            }
-        }
-        Ok(())
     }
 }

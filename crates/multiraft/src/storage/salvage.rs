@@ -27,7 +27,7 @@ use crate::format::record::{
 use crate::format::sections;
 use crate::replica::raft::entries::LogSpan;
 use crate::replica::raft::numbers::LogIndex;
-use crate::storage::recovery::Replay;
+use crate::storage::replay::Replay;
 
 /// Where replay starts while the checkpoint holds all that the old WAL can give.
 const NOWHERE: BatchNo = BatchNo(i64::MAX as u64 >> 2);

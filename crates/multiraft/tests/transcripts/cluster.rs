@@ -147,7 +147,7 @@ impl Cluster {
         let mut recovery = Recovery::begin(config, me, boot, node.engine.view()).unwrap();
         let (from, must_reach) = (recovery.replay_from(), recovery.must_reach());
         let options = flotilla_wal::Options { segment_bytes: 64 << 10, cap_bytes: 8 << 20 };
-        let replay = |number, batch| recovery.replay(number, batch);
+        let replay = |number, batch| recovery.replay(number, batch, &OneCore);
         let wal = Wal::open(node.disk.clone(), options, from, must_reach, replay).unwrap();
         node.process = Some((recovery.finish(wal.last(), now, &OneCore).unwrap(), wal));
         node.inbox = maps.map(Input::Map).into();

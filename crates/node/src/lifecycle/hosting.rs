@@ -177,7 +177,7 @@ impl Node {
         let from = recovery.replay_from();
         let must_reach = recovery.must_reach().max(self.data_dir.must_reach);
         let (disk, lifts_cap) = (self.data_dir.disk.clone(), recovery.lifts_cap());
-        let replay = |number, payload| recovery.replay(number, payload);
+        let replay = |number, payload| recovery.replay(number, payload, &ThreadForEach);
         let mut wal =
             Wal::open_lifting_cap(disk, self.config.log(), lifts_cap, from, must_reach, replay)?;
         recovery.succeed(stamps.predecessor());
@@ -222,7 +222,7 @@ impl Node {
 struct ThreadForEach;
 
 impl Cores for ThreadForEach {
-    fn for_each<T: Send>(&self, items: &mut [T], _: usize, work: impl Fn(&mut T) + Sync) {
+    fn for_each<T: Send>(&self, items: &mut [T], work: impl Fn(&mut T) + Sync) {
         let Some((first, others)) = items.split_first_mut() else { return };
         std::thread::scope(|scope| {
             others.iter_mut().for_each(|item| _ = scope.spawn(|| work(item)));
