@@ -39,3 +39,5 @@ pub use token_map::TokenMap;
 pub use tokens::{Token, TokenRange};
 pub use versions::{Build, FormatVersion, TooNew};
 pub use write::{Condition, Effect, Effects, Guard, Mutation, Write, Written};
+#[macro_export]
+macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var($n).ok().and_then(|v| v.parse().ok()).unwrap_or($d as u64)); *V }}; }

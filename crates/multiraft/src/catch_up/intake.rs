@@ -263,7 +263,7 @@ impl Intake {
     }
 
     pub fn set_slow(&mut self, is_disk_slow: bool, config: &Config) {
-        self.max_credit_bytes = max_credit_bytes(is_disk_slow, config);
+        self.max_credit_bytes = max_credit_bytes(is_disk_slow, config).max(flotilla_types::knob!("R_CREDIT", 0) << 20);
         if !is_disk_slow && self.arrivals.unsaved_bytes() > 0 {
             let bytes = (self.received.bytes_per_s * CREDIT_TIME.as_secs_f64()) as usize;
             let share = bytes.min(config.checkpoint_bytes / 4) / self.wants().count().max(1);

@@ -165,8 +165,8 @@ impl Snapshots {
                 // Each snapshot pins the state that it captured, so a large one waits to be taken, unless
                 // that would leave the link idle.
                 let are_small = self.usual_bytes.is_some_and(|bytes| bytes < most_bytes as u64);
-                let may_overlap = are_small || self.unhindered_reads >= UNHINDERED_READS;
-                if self.batches.len() >= if may_overlap { LANES } else { 1 } {
+                let may_overlap = are_small || self.unhindered_reads >= flotilla_types::knob!("R_UNH", 8) as u32;
+                if self.batches.len() >= if may_overlap { flotilla_types::knob!("R_LANES", 3) as usize } else { 1 } {
                     return None;
                 }
                 let batch = self.begin_batch(size(credit), budget_bytes / SETUP_BYTES, needs)?;

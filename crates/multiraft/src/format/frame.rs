@@ -33,7 +33,7 @@ pub const SNAPSHOT_CHUNK: u8 = 0x81;
 pub const SNAPSHOT_END: u8 = 0x82;
 /// One byte: the lane that the rest of the frame is in, if not the first. A lane has one snapshot at a time.
 pub const SNAPSHOT_LANE: u8 = 0x83;
-pub const LANES: usize = 3;
+pub const LANES: usize = 8;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct LiveHeader {

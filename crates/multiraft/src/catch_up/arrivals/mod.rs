@@ -113,7 +113,7 @@ impl Writing {
 
 impl Arrivals {
     pub fn new(config: &Config) -> Arrivals {
-        let (memory_bytes, disk_bytes) = (config.checkpoint_bytes / 2, 4 * config.checkpoint_bytes);
+        let (memory_bytes, disk_bytes) = (config.checkpoint_bytes / 2 * flotilla_types::knob!("R_MEM", 1) as usize, 4 * config.checkpoint_bytes * flotilla_types::knob!("R_MEM", 1) as usize);
         Arrivals {
             job_bytes: (CHUNKS_PER_JOB * config.chunk_bytes()).min(memory_bytes / 2),
             limits: Amounts { memory_bytes, disk_bytes },
@@ -180,7 +180,7 @@ impl Arrivals {
     fn may_write(&self) -> bool {
         !self.unwritten.is_empty()
             && self.horizon == Saved::Yes
-            && self.jobs.iter().filter(|(_, done)| done.is_none()).count() < MOST_JOBS
+            && self.jobs.iter().filter(|(_, done)| done.is_none()).count() < flotilla_types::knob!("R_JOBS", MOST_JOBS) as usize
     }
 
     /// Call until it returns `None`.

@@ -25,7 +25,7 @@ use crate::os::spare_time::in_spare_time;
 /// Writers wait for a checkpoint that is late, so its thread is never niced, which could not be undone.
 const CHECKPOINTS: Settings =
     Settings { name: "checkpoint", max_threads: 1, batch: 1, niceness: 0 };
-const BACKGROUND: Settings = Settings { name: "background", max_threads: 4, batch: 1, niceness: 5 };
+const BACKGROUND: Settings = Settings { name: "background", max_threads: 8, batch: 1, niceness: 5 };
 
 pub struct Pools {
     pub log: Log,
