@@ -28,6 +28,7 @@ mod manifest;
 mod merge;
 mod options;
 mod partition;
+mod raw;
 mod run;
 mod snapshot;
 mod storage;

@@ -77,3 +77,13 @@ pub(crate) fn runs_of<'a>(
     }
     Ok(runs)
 }
+
+impl Load {
+    pub(crate) fn writer(&mut self, key: &[u8]) -> &mut RunWriter {
+        if self.writers.is_empty() {
+            let family = *self.context.family_of(key).expect("the key is of a known family");
+            self.writers.push((family.prefix, self.context.run_writer(family, Purpose::Checkpoint)));
+        }
+        &mut self.writers[0].1
+    }
+}

@@ -81,3 +81,4 @@ pub use snapshot::{
     write_pieces,
 };
 pub use tail::TailSegment;
+pub use snapshot::raw::compare_copies;

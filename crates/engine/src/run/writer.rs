@@ -202,3 +202,38 @@ impl RunWriter {
         Ok(())
     }
 }
+
+impl RunWriter {
+    /// For each entry of a block that it will then take whole.
+    #[inline]
+    pub fn note_raw(&mut self, key: &[u8], value: Option<&[u8]>, is_first: bool) -> Result<()> {
+        let shared = common_prefix_len(key, &self.last_key);
+        if key.get(shared) <= self.last_key.get(shared) {
+            return Err(OUT_OF_ORDER.into());
+        }
+        let group = self.family.group.map_or(key, |group| group(key));
+        if group.len() != self.last_group_len || shared < group.len() {
+            self.filter.add_group(group);
+        }
+        if self.family.overwrites {
+            self.filter.add_key(key);
+        }
+        if let Some(date) = self.family.date {
+            self.date = self.date.max(Some(date(key, value)));
+        }
+        if self.last_key.is_empty() {
+            self.segment_start = Key::from_slice(key);
+        } else if is_first {
+            self.end_block(&key[..=shared], false)?;
+        }
+        self.last_key.clear();
+        self.last_key.extend_from_slice(key);
+        self.last_group_len = group.len();
+        Ok(())
+    }
+
+    pub fn take_raw(&mut self, entries: &[u8], prefix: &[u8]) {
+        self.block.extend_from_slice(entries);
+        self.block[2..2 + prefix.len()].copy_from_slice(prefix);
+    }
+}

@@ -17,6 +17,7 @@
 mod contents;
 mod install;
 mod merge;
+pub mod raw;
 mod reader;
 mod receive;
 mod since;
