@@ -19,14 +19,14 @@ def prof(f, name, n):
 def say(n, r): print(n, " ".join(f"{v:.1f}" for v in r.values()), flush=True)
 with capped(o, shards=400, cores_per_node=4) as c, ThreadPoolExecutor(1) as pool:
     t = time.time()
-    append(c, 1, 200, 40e6, 15)
+    append(c, 1, 200, 160e6, 20)
     append(c, int(gb*1e9/4000), 200, gb*1e9, 60); print("filled", round(time.time()-t), flush=True)
     time.sleep(5)
     for v in sys.argv[4:]:
         for k in [k for k in os.environ if k.startswith("R_")]: del os.environ[k]
         os.environ.update(dict(("R_"+w).split("=") for w in v.split(",") if "=" in w))
         if "replay" in v:
-            print(v, prof(lambda: [round(copies.replay_mb_per_s(c, 200000, 200, 0)) for _ in range(9)], v, 16), flush=True); continue
+            print(v, prof(lambda: [round(copies.replay_mb_per_s(c, 800000 if "long" in v else 200000, 200, 0)) for _ in range(5)], v, 16), flush=True); continue
         if "restore" in v:
             admin = cl.Cluster.admin
             def timed(s, *a, **k):
@@ -36,7 +36,7 @@ with capped(o, shards=400, cores_per_node=4) as c, ThreadPoolExecutor(1) as pool
             copies.restore(c, o); cl.Cluster.admin = admin; continue
         c.crash_and_restart(); time.sleep(1)
         if "load" in v:
-            load = pool.submit(c.bench, "chat", 15000, 0, 11); time.sleep(2)
+            load = pool.submit(c.bench, "chat", 15000, 0, 9); time.sleep(1.5)
         r = prof(lambda: copies.rebuild(c), v, 30) if "prof" in v else copies.rebuild(c); say(v, r)
         if "load" in v: x = load.result(); print(" p99", [round(s["write_p99_ms"]) for s in x["seconds"]], x["errors"], x["wrong_answers"], flush=True)
         else: mb = r["mb"]

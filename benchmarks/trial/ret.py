@@ -21,6 +21,9 @@ def metrics(self):
     for n, run, wait in seen.values():
         n = "loop" if n == "host" else n
         m["t_"+n] += run/1e9; m["w_"+n] += wait/1e9
+    try:
+        st = dict(l.split() for l in (self.cgroup/"memory.stat").read_text().splitlines()); m["file"] = int(st.get("file") or st["cache"])
+    except Exception: pass
     return m
 harness.Node.metrics = metrics
 if len(sys.argv) > 7:
@@ -31,7 +34,7 @@ if len(sys.argv) > 7:
             for n in (self.cluster.nodes[0], self):
                 subprocess.Popen(f"perf record -q -F 500 -o {sys.argv[7]}{n.id}.data -p {n.process.pid} -- sleep {int(back)-5}".split())
     harness.Node.start = started
-C = [("cpu","process_cpu_seconds",.01,1),("loop","t_loop",.01,1),("lwait","w_loop",.01,1),("bg","t_back",.01,1),("ckpt","t_chec",.01,1),("comp","t_comp",.01,1),("leads/k","leaders",1000,0),("visit/k","ordinary_path_visits",1000,1),("look/k","lookups",1000,1),("press","storage_pressure",.01,0),("wal","log_written_bytes",1e6,1),("got","catch_up_received_bytes",1e6,1),("behind/k","catch_up_shards",1000,0),("syncs/h","fsyncs",100,1),("insync%","fsync_seconds_sum",.01,1),("rss/h","process_resident_memory_bytes",1e8,0)]
+C = [("cpu","process_cpu_seconds",.01,1),("loop","t_loop",.01,1),("lwait","w_loop",.01,1),("bg","t_back",.01,1),("ckpt","t_chec",.01,1),("comp","t_comp",.01,1),("leads/k","leaders",1000,0),("visit/k","ordinary_path_visits",1000,1),("cache/h","file",1e8,0),("log","t_log",.01,1),("keep","t_log-",.01,1),("press","storage_pressure",.01,0),("wal","log_written_bytes",1e6,1),("got","catch_up_received_bytes",1e6,1),("behind/k","catch_up_shards",1000,0),("syncs/h","fsyncs",100,1),("insync%","fsync_seconds_sum",.01,1),("rss/h","process_resident_memory_bytes",1e8,0)]
 def show(samples, result):
     print("s p50 p99s |", "|".join(c[0] for c in C))
     for a, b in zip(samples, samples[1:]):

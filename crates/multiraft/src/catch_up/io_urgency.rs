@@ -39,7 +39,7 @@ impl IoUrgency {
             Some(_) => otherwise,
         };
         IoUrgency {
-            reading: of(sending, clients.here || clients.nearby, 0.0),
+            reading: of(sending, clients.here || clients.nearby, flotilla_types::knob!("R_URG", 0) as f64 / 10.0),
             writing: of(receiving, clients.here, WHILE_SERVING),
         }
     }

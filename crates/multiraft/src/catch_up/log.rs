@@ -50,7 +50,7 @@ impl LogFeed {
 
     /// The cursor must outrun the head of the WAL. Returns how fast the peer must receive for that.
     pub fn on_heartbeat(&mut self, strain: Strain, wal_bytes_per_s: u64, now: Moment) -> u64 {
-        let floor = wal_bytes_per_s * 3 / 2;
+        let floor = wal_bytes_per_s * flotilla_types::knob!("R_FLOOR", 3) / 2;
         self.budget.adjust(strain, floor, now);
         (floor as f64 * self.found_share) as u64
     }

@@ -78,7 +78,7 @@ impl Supervisor {
         let (now, most) = (self.vitals.now.moment, self.config.review_stride.div_ceil(sharers));
         let least = (LEAST_STEP / self.desks.len()).min(most);
         let is_strained = self.vitals.traffic.strain == Strain::Present;
-        let slowdown = if is_strained { STRAINED_SLOWDOWN } else { 1 };
+        let slowdown = if is_strained { flotilla_types::knob!("R_SLOW", STRAINED_SLOWDOWN) as u32 } else { 1 };
         let (interval, desk) = (STEP_INTERVAL * slowdown, &mut self.desks[worker]);
         let (stride, stepped_at) = match desk.review {
             ReviewPace::Finished => return 0,

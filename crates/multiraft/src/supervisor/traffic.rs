@@ -43,7 +43,7 @@ impl Traffic {
 
         let commit_micros =
             (counters.commit_micros - before.commit_micros) as f64 / writes.max(1) as f64;
-        let is_slow = commit_micros > 1.5 * self.usual_commit_micros + 500.0;
+        let is_slow = commit_micros > (1.5 * self.usual_commit_micros + 500.0).max(flotilla_types::knob!("R_QUICK", 0) as f64);
         self.strain = match self.requests_per_s {
             0 => Strain::Irrelevant,
             _ if is_slow || self.cpu_share > FULL_CPU_SHARE => Strain::Present,

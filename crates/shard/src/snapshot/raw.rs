@@ -93,4 +93,9 @@ pub fn compare_copies(from: &str, to: &str, is_raw: bool) {
         "raw {is_raw}: {gb:.2} GB, {:.1} s, CPU s {:.2} + {:.2}, blocks re-encoded/whole {blocks:?}, runs {} -> {}, due {} MB",
         began.elapsed().as_secs_f64(), cpu[0], cpu[1], sender.store().stats().most_runs, stats.most_runs, stats.due_bytes >> 20
     );
+    let before = cpu_s();
+    while let Some(mut job) = receiver.store().next_job(std::time::Duration::ZERO) {
+        while !job.step().unwrap().is_last {}
+    }
+    println!("  then merges: CPU s {:.2}, runs {}", cpu_s() - before, receiver.store().stats().most_runs);
 }

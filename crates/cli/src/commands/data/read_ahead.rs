@@ -74,7 +74,7 @@ impl<R: Fn(u64, u32) -> F, F: Future<Output = Result<LogPage, Error>>> ReadAhead
         self.margin =
             (self.margin / 4 * 3).max(change.saturating_mul(4)).clamp(span / 64, span / 8);
         let step = (span - self.margin).max(1);
-        let ahead = MOST_AHEAD.min(self.pages_read).min(wanted / page.records.len());
+        let ahead = (flotilla_types::knob!("R_AHEAD", MOST_AHEAD) as usize).min(self.pages_read).min(wanted / page.records.len());
         self.pages_read += 1;
         while self.starts.len() < ahead {
             let next = self.starts.back().map_or(0, |before| before + step).max(last.position + 1);
