@@ -46,7 +46,7 @@ impl Traffic {
         let is_slow = commit_micros > (1.5 * self.usual_commit_micros + 500.0).max(flotilla_types::knob!("R_QUICK", 0) as f64);
         self.strain = match self.requests_per_s {
             0 => Strain::Irrelevant,
-            _ if is_slow || self.cpu_share > FULL_CPU_SHARE => Strain::Present,
+            _ if is_slow || self.cpu_share > flotilla_types::knob!("R_CPU", 100.0 * FULL_CPU_SHARE) as f64 / 100.0 => Strain::Present,
             _ => Strain::Absent,
         };
         if writes > 0 {
