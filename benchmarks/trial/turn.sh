@@ -2,7 +2,7 @@ B=$PWD/target/release/flotilla; O=/tmp/out; mkdir -p $O; T=benchmarks/trial
 r(){ timeout 190 taskset -c $1 python3 $T/ret.py $B ${@:3} 2>&1 | grep -v ^measuring > $O/$2; }
 export EVERY=10
 R_FLOOR=4 r 0-9 1 disk 110000 60 90 $PWD/target/d &
-R_FLOOR=3 R_CPU=50 R_SLOW=6 r 10-20 2 disk 110000 60 90 /dev/shm/d2 &
+R_FLOOR=3 R_CPU=50 r 10-20 2 disk 110000 60 90 /dev/shm/d2 &
 r 21-31 3 disk 110000 145 5 /dev/shm/d3 &
 wait
 R_FLOOR=4 r 0-9 4 empty 110000 60 55 $PWD/target/d &
