@@ -130,6 +130,9 @@ where
 
             let can_read = self.may_read(context)? && (read.is_ready() || was_behind);
             let can_run = self.session.has_calls_to_run() && !self.session.out.is_full();
+            if can_read && !can_run && self.session.calls_begun() - calls_before >= crate::knob!("TURN", 1e6) as u32 {
+                break;
+            }
             if can_read || can_run {
                 continue;
             }

@@ -201,7 +201,7 @@ impl Ledger {
     /// ran out of time before they reached the host. Once for all that end together is enough.
     #[inline]
     pub fn record_wait(&mut self, admitted: &Admitted, wait: Duration) {
-        if admitted.account.is_some() {
+        if admitted.account.is_some() && admitted.ahead > 0 {
             self.tally.waits.record(admitted.ahead, wait);
         }
     }

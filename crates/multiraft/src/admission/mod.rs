@@ -38,6 +38,7 @@ use self::taken_ids::TakenIds;
 use self::wait_limit::WaitLimit;
 use crate::{Operation, Reply};
 
+pub static FRONT: AtomicUsize = AtomicUsize::new(0);
 /// About what a request, reply, item or record takes beyond its own bytes.
 pub const OVERHEAD_BYTES: usize = 128;
 /// A read that is expected to return this much is large. A scan always is.
@@ -265,6 +266,7 @@ impl Admitted {
     }
 
     /// Takes over the room of `later`, which is of the same account, and which no request holds yet.
+    pub fn time_elsewhere(&mut self) { self.ahead = 0; }
     pub fn join(&mut self, mut later: Admitted) {
         self.taken += later.taken;
         (self.account, self.ahead) = (later.account.take(), later.ahead);

@@ -114,10 +114,12 @@ impl Waits {
         host_share: f64,
         elapsed: Duration,
     ) {
+        let (loop_share, front) = (host_share, super::FRONT.load(Relaxed) as f64 / 1000.0);
+        let host_share = if crate::knob!("SUM", 1.0) > 0.0 { host_share + front } else { host_share.max(front) }.min(1.0);
         self.host_share += (host_share - self.host_share) / 2.0;
         let busy = ((self.host_share - BUSY[0]) / (BUSY[1] - BUSY[0])).clamp(0.0, 1.0);
         self.pace.share_of_timeout =
-            SHARE_OF_TIMEOUT[0] * (1.0 - busy) + SHARE_OF_TIMEOUT[1] * busy;
+            SHARE_OF_TIMEOUT[0] * (1.0 - busy) + crate::knob!("SHARE", SHARE_OF_TIMEOUT[1]) * busy;
         self.stays_on_for = match limit.has_refused.swap(false, Relaxed) {
             true => STAYS_ON_FOR,
             false => self.stays_on_for.saturating_sub(elapsed),
@@ -144,6 +146,7 @@ impl Waits {
             if !is_short && wait > unqueued.mul_f64(OVER_UNQUEUED) {
                 self.queued = self.queued.max(wait);
             }
+            if crate::knob!("TRACE", 0.0) > 0.0 { eprintln!("TRACE loop {loop_share:.2} front {front:.2} n {} ahead {ahead} wait {wait:.0?} per_s {:.0} queued {:.0?} unq {:.0?}", self.samples.len(), self.pace.per_s, self.queued, self.pace.unqueued); }
             self.samples.clear();
         }
         *limit.pace.lock().expect("nothing panics under it") = self.pace;

@@ -68,7 +68,7 @@ impl Batching {
     /// Whether this turn's frames are held. They are only if the disk keeps up with the timer, so that
     /// nothing is unsynced but the batch of this very firing.
     pub fn hold(&mut self, now: Moment, fires: bool, synced: BatchNo, issued: BatchNo) -> bool {
-        let may_begin = fires && self.period >= HOLD_FROM && self.rest == self.period;
+        let may_begin = fires && self.period >= HOLD_FROM.mul_f64(crate::knob!("HOLD", 1.0)) && self.rest == self.period;
         self.held_for = match self.held_for {
             Some(batch) => (!fires && synced < batch).then_some(batch),
             None => (may_begin && now < self.fires_at && issued == synced.next()).then_some(issued),
@@ -84,10 +84,10 @@ impl Batching {
     pub fn fire(&mut self, now: Moment, in_flight: usize, neighbours: usize, config: &Config) {
         self.in_flight += ((in_flight as f64).min(2.0 * CROWD[1]) - self.in_flight) / 8.0;
         let affordable_s = neighbours as f64 / (FRAMES_PER_CORE_S * config.cores as f64);
-        let least_s = PERIOD_S[0] * (1.0 + ramp(self.cpu_share, FULL));
+        let least_s = PERIOD_S[0] * (1.0 + crate::knob!("MORE", 1.0) * ramp(self.cpu_share / crate::knob!("FULL", 1.0), FULL));
         let longest = Duration::from_secs_f64(affordable_s.clamp(least_s, PERIOD_S[1]));
         self.period = part(config.batch_delay.unwrap_or(longest), ramp(self.in_flight, CROWD));
-        self.rest = part(self.period, ramp(self.cpu_share, BUSY).max(ramp(affordable_s, SPARSE_S)));
+        self.rest = part(self.period, ramp(self.cpu_share / crate::knob!("BUSY", 1.0), BUSY).max(ramp(affordable_s, SPARSE_S)));
         self.fires_at = now + self.period;
     }
 }

@@ -45,6 +45,8 @@ impl Upkeep {
         }
         self.done_at = now;
         let (share, host_share) = (self.cpu.share_of(elapsed), self.weigh_loops(driver, elapsed));
+        let front_share = driver.handle.front_pause.take_time_awake().div_duration_f64(elapsed);
+        flotilla_multiraft::admission::FRONT.store((front_share * 1000.0 * flotilla_http2::knob!("FRONT", 1.0)) as usize, std::sync::atomic::Ordering::Relaxed);
         let mut hub = driver.hub.lock();
         hub.handle(clock::now(), Input::CpuUsed { share, host_share });
         let status = Status::of(&hub.supervisor);

@@ -136,7 +136,7 @@ impl Connection {
                         return buffers.send(response, sheddable, Some(permit));
                     }
                 };
-            let origin = Origin { account, buffers: buffers.clone(), pass: pass.clone() };
+            let origin = Origin { account: account.clone(), buffers: buffers.clone(), pass: pass.clone() };
             let guard = |body| Revocable {
                 body: buffers.receive(body, is_stream, most_bytes),
                 pass: pass.clone(),

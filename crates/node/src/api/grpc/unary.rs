@@ -52,7 +52,8 @@ impl Front {
 
     pub async fn call_host(&self, context: &Context, call: Call) -> Result<Response, Error> {
         self.host.check_running()?;
-        let admitted = context.account.admit(call.operation.cost()).map_err(refuse)?;
+        let mut admitted = context.account.admit(call.operation.cost()).map_err(refuse)?;
+ if flotilla_http2::knob!("E2E", 1.0) > 0.0 { admitted.time_elsewhere(); }
         let mailbox = Mailbox::for_call(&context.buffers);
         match self.host.call(call, admitted, context.deadline, mailbox).await? {
             Reply::Written(written) => Ok(Response::Written(written)),
@@ -79,7 +80,7 @@ impl Front {
         }
         let (ahead, began) = (account.queue_length(), Instant::now());
         let result = call_unary(&mut hop.client, request).await?;
-        if fingerprint.is_some() {
+        if fingerprint.is_some() && flotilla_http2::knob!("E2E", 1.0) == 0.0 {
             account.record_forwarded_wait(ahead, began.elapsed());
         }
         result.try_into().map_err(flotilla_proto::status_from_error)

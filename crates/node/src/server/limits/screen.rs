@@ -39,7 +39,7 @@ impl<'a, S> Screened<'a, S> {
             (self.examined, self.period_ends) = (0, now + PERIOD);
         }
         self.examined += 1;
-        self.examined <= EXAMINED_PER_PERIOD
+        self.examined <= flotilla_http2::knob!("EXAM", EXAMINED_PER_PERIOD as f64) as usize
     }
 }
 

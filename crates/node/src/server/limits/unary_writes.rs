@@ -41,11 +41,11 @@ pub struct NoRoom {
 }
 
 /// Hold the permit until the call has been answered. Only a write gets one.
-pub async fn admit(
+pub async fn admit<'a>(
     request: &Request<Incoming>,
-    account: &Account,
+    account: &'a Account,
     is_forwarded: bool,
-) -> Result<Option<Permit>, NoRoom> {
+) -> Result<Option<Timed<'a>>, NoRoom> {
     if !is_write(request.uri().path()) {
         return Ok(None);
     }
@@ -66,7 +66,16 @@ pub async fn admit(
             return Err(NoRoom { delay });
         }
     }
-    Ok(Some(account.count_unary_write()))
+    let began = std::time::Instant::now() - behind_for.mul_f64(flotilla_http2::knob!("SOCK", 0.0));
+    Ok(Some(Timed { _permit: account.count_unary_write(), account, ahead: account.queue_length(), began }))
+}
+
+pub struct Timed<'a> { _permit: Permit, account: &'a Account, ahead: usize, began: std::time::Instant }
+
+impl Drop for Timed<'_> {
+    fn drop(&mut self) {
+        if flotilla_http2::knob!("E2E", 1.0) > 0.0 { self.account.record_forwarded_wait(self.ahead, self.began.elapsed()); }
+    }
 }
 
 pub fn is_write(path: &str) -> bool {
@@ -84,7 +93,7 @@ pub fn timeout<'a>(
 }
 
 pub fn is_stale(behind_for: Duration, timeout: Duration) -> bool {
-    behind_for > NOT_BEHIND.max(timeout / 4)
+    behind_for > NOT_BEHIND.max(timeout / flotilla_http2::knob!("STALE", 4.0) as u32)
 }
 
 /// The answer, and how long to hold it back.
