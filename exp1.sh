@@ -1,8 +1,8 @@
 . ./exp.sh
-heat "E2E=0 FRONT=0|$U" "A=1|$U" "E2E=0 FRONT=0 TURN=32 LOOK=16|$U"
-heat "FRONT=0|$U" "E2E=0|$U" "LOOK=16|$U"
-heat "TURN=128 LOOK=16|$U" "EXAM=4|$U" "SOCK=1|$U"
-heat "SHARE=0.4|$U" "STALE=2|$U" "PROFILE=1|${U/13s/16s}"
+heat "TRACE=1|$U" "E2E=0|$U" "E2E=0 SUM=0|$U"
+grep TRACE /tmp/storm-n1.log | sed -n 100,115p | cut -c7-70
+heat "DRAIN=2.5|$U" "FBUSY=0.25|$U" "SHUT=2|$U"
+heat "OPEN=0.3|$U" "FBUSY=0.25 SHUT=2 DRAIN=2|$U" "FBUSY=0.25 SHUT=0.5 OPEN=0.3|$U"
 T="--attempt-timeout 100ms --timeout 1s --threads 7 --duration 14s"; G=WORKLOAD=benchmarks/storms/guarded.toml
 heat "CAP=small|100000 --duration 12s --timeout 2s" "$G CAP=1|60000 --duration 12s --timeout 2s" "S=1|100000 $T" "$G|50000 $T"
 F="BUSY=0.33 FULL=0.4"

@@ -20,11 +20,11 @@ for n in 1 2 3; do
 done
 "$flotilla" init --addr "$addrs" --shards 96 --nodes 3 --timeout 30s >/dev/null
 sleep 2
-if [ -n "${PROFILE:-}" ]; then (sleep 12; perf record -q -p "${nodes[0]}" -- sleep 2) & fi
+if [ -n "${PROFILE:-}" ]; then (sleep 12; perf record -q -o perf.data -p "${nodes[0]}" -- sleep 2) & fi
 taskset -c "${others// /,}" "$flotilla" bench --addr "$addrs" --workload "$workload" --rate "$capacity" \
   --warmup 0s --json "$@" >result.json 2>bench.log || tail -n 3 bench.log
 if [ -n "${PROFILE:-}" ]; then
-  for by in comm:3 dso:2 sym:14; do perf report -q --sort "${by%:*}" | sed -n "1,${by#*:}p" | tr -s ' ' | cut -c1-60; done
+  for by in comm:3 dso:2 sym:14; do perf report -i perf.data -q --sort "${by%:*}" | sed -n "1,${by#*:}p" | tr -s ' ' | cut -c1-60; done
 fi
 [ -z "${TRACE:-}" ] || { cp n1.log /tmp/storm-n1.log; cp result.json /tmp/storm-result.json; [ ! -e perf.data ] || cp perf.data /tmp/storm-perf.data; }
 python3 - <<'END'

@@ -115,7 +115,7 @@ impl Waits {
         elapsed: Duration,
     ) {
         let (loop_share, front) = (host_share, super::FRONT.load(Relaxed) as f64 / 1000.0);
-        let host_share = if crate::knob!("SUM", 1.0) > 0.0 { host_share + front } else { host_share.max(front) }.min(1.0);
+        let host_share = if crate::knob!("SUM", 1.0) > 0.0 { host_share + front } else { host_share }.min(1.0);
         self.host_share += (host_share - self.host_share) / 2.0;
         let busy = ((self.host_share - BUSY[0]) / (BUSY[1] - BUSY[0])).clamp(0.0, 1.0);
         self.pace.share_of_timeout =
