@@ -62,7 +62,7 @@ impl Inbox {
 
 impl Incoming {
     /// For how long its connection has been read without ever running dry. A request may have waited
-    /// in the socket for up to that long, which its timeout does not show.
+    /// in the socket for up to that long, which its timeout does not show. Just after a respite, this includes that.
     pub fn behind_for(&self) -> Duration {
         Duration::from_micros(self.0.agenda.behind_micros.load(Relaxed))
     }

@@ -25,6 +25,7 @@ mod hpack;
 mod huffman;
 mod incoming;
 mod refusals;
+mod respite;
 mod serve;
 mod session;
 mod unread;
@@ -63,6 +64,12 @@ pub trait Service {
     /// Is asked before each call is made. It may give an answer in its place, and the longest that this
     /// is to be held back, so that the caller does not try again at once.
     fn refuse(&mut self, _call: &Glance) -> Option<(&'static Refusal, Duration)> {
+        None
+    }
+
+    /// Is asked after each [`Self::refuse`], unless that call [was around a respite](Glance::is_around_respite).
+    /// It may say for how long the client is to begin no more calls.
+    fn ask_for_respite(&mut self) -> Option<Duration> {
         None
     }
 

@@ -3,7 +3,6 @@
 use std::io::{self, ErrorKind};
 use std::mem::MaybeUninit;
 use std::pin::{Pin, pin};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Wake, Waker, ready};
 use std::time::Duration;
@@ -13,7 +12,6 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::task::coop::unconstrained;
 use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
-use crate::agenda::{CONNECTION, Slot};
 use crate::frame::Splitter;
 use crate::session::Session;
 use crate::unread::Unread;
@@ -45,8 +43,7 @@ pub async fn serve(
     closing: impl Future<Output = ()>,
 ) -> io::Result<()> {
     let session = Session::new(limits, service);
-    let slot = Slot::new(CONNECTION, session.agenda.clone());
-    slot.wake_by_ref();
+    session.own_slot.wake_by_ref();
     let mut connection = Connection {
         socket,
         splitter: Splitter::default(),
@@ -57,7 +54,6 @@ pub async fn serve(
         silent_ticks: 0,
         unanswered_since: None,
         reading_since: None,
-        slot,
         tick: pin!(sleep(TICK)),
         refusals_due: None,
         due_back: None,
@@ -80,8 +76,7 @@ struct Connection<'a, T, S: Service, C> {
     unanswered_since: Option<Instant>,
     /// The first read since one found nothing, or when that was due.
     reading_since: Option<Instant>,
-    /// Wakes for the three below, so that a call pays for polling none of them.
-    slot: Arc<Slot>,
+    /// This and the next two wake the session's own slot.
     tick: Pin<&'a mut Sleep>,
     /// For all the refusals that are held.
     refusals_due: Option<Pin<Box<Sleep>>>,
@@ -175,6 +170,7 @@ where
         ready!(Pin::new(&mut self.socket).poll_read(context, &mut buffer))?;
         let now = Instant::now();
         let behind = now - *self.reading_since.insert(reading_since.unwrap_or(now));
+        let behind = behind + self.session.respite.on_read(now);
         self.session.agenda.behind_micros.store(behind.as_micros() as u64, Relaxed);
         let rest = self.feed(context, buffer.filled())?;
         self.backlog = (!rest.is_empty()).then(|| Bytes::copy_from_slice(rest));
@@ -236,13 +232,13 @@ where
     fn release_refusals_by(&mut self, deadline: Instant) {
         if self.refusals_due.as_ref().is_none_or(|timer| deadline < timer.deadline()) {
             self.refusals_due = Some(Box::pin(sleep_until(deadline)));
-            self.slot.wake_by_ref();
+            self.session.own_slot.wake_by_ref();
         }
     }
 
     fn tend(&mut self) -> io::Result<()> {
-        self.slot.begin_poll();
-        let waker = Waker::from(self.slot.clone());
+        self.session.own_slot.begin_poll();
+        let waker = Waker::from(self.session.own_slot.clone());
         let context = &mut Context::from_waker(&waker);
         if self.closing.take_if(|closing| closing.as_mut().poll(context).is_ready()).is_some() {
             self.session.close();
@@ -250,6 +246,7 @@ where
         if self.refusals_due.take_if(|timer| timer.as_mut().poll(context).is_ready()).is_some() {
             self.session.refusals.release();
         }
+        self.session.end_respite_if_due(context);
         while self.tick.as_mut().poll(context).is_ready() {
             self.tick.as_mut().reset(Instant::now() + TICK);
             self.silent_ticks += 1;

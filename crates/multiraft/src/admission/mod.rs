@@ -91,6 +91,8 @@ pub struct Admission {
     slow_bytes: Arc<Budget>,
     limits: Mutex<NodeLimits>,
     wait_limit: WaitLimit,
+    /// See [`Account::front_share`].
+    front_percent: AtomicUsize,
     taken_ids: TakenIds,
     /// How each limit on requests begins.
     first_limit: QueueLimit,
@@ -116,6 +118,7 @@ impl Admission {
             unary_writes: Budget::new(Limit::Requests, Load::default()),
             joined_retries: AtomicUsize::new(0),
             wait_limit: WaitLimit::default(),
+            front_percent: AtomicUsize::new(0),
             taken_ids: TakenIds::default(),
             first_limit,
             least_requests,
@@ -130,6 +133,14 @@ impl Admission {
     /// Writes with a shorter timeout than this are taken only as fast as they can be answered in time.
     pub fn limits_waits_below(&self) -> Duration {
         self.wait_limit.on_below()
+    }
+
+    pub fn set_front_share(&self, share: f64) {
+        self.front_percent.store((100.0 * share) as usize, Relaxed);
+    }
+
+    fn front_share(&self) -> f64 {
+        self.front_percent.load(Relaxed) as f64 / 100.0
     }
 
     /// The requests that a new write would queue behind. A unary write may be in both counts.
@@ -186,6 +197,11 @@ impl Account {
         let Some(most) = self.node.wait_limit.most_in_flight(timeout) else { return usize::MAX };
         let bound = HELD_PER_FREE * most.saturating_sub(self.node.queue_length());
         bound.saturating_sub(self.requests.used().requests).div_ceil(HELD_PER_FREE + 1)
+    }
+
+    /// The share of its time for which the front end's busiest thread has lately been awake.
+    pub fn front_share(&self) -> f64 {
+        self.node.front_share()
     }
 
     /// The requests that a write now has ahead of it.

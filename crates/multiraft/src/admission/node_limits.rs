@@ -82,6 +82,8 @@ impl NodeLimits {
             (std::mem::take(&mut self.elapsed), std::mem::take(&mut self.busiest_share));
         self.ledgers.iter_mut().for_each(|it| it.is_new = false);
         self.waits.add(std::mem::take(&mut self.forwarded));
+        // A write needs both in turn, so either can be what it waits for.
+        let share = (share + node.front_share()).min(1.0);
         self.waits.adapt(&node.wait_limit, node.queue_length(), share, elapsed);
         let stuck = self.ledgers.iter().map(|it| it.stuck).sum();
         let budgets = [(&node.requests, stuck), (&node.reads[0], 0), (&node.reads[1], 0)];
@@ -98,6 +100,22 @@ impl NodeLimits {
 mod tests {
     use super::*;
     use crate::admission::Load;
+
+    #[test]
+    fn a_busy_front_end_limits_waits_as_a_busy_loop_does() {
+        let is_limited = |front_share| {
+            let node = Admission::new(Load { requests: 4096, bytes: 1 << 30 });
+            node.set_front_share(front_share);
+            let mut limits = NodeLimits::new(node.first_limit);
+            let (ledger, ms) = (limits.add_ledger(), Duration::from_millis);
+            for _ in 0..10 {
+                limits.record_wait(500, ms(50));
+                limits.report(ledger, Tally::default(), 0, 0.1, ms(100), &node);
+            }
+            node.limits_waits_below() > ms(100)
+        };
+        assert_eq!([0.1, 0.9].map(is_limited), [false, true]);
+    }
 
     #[test]
     fn a_node_that_lost_its_leaders_in_an_overload_goes_by_the_writes_that_it_forwards() {

@@ -65,6 +65,7 @@ pub struct Driver {
     has_thread: Mutex<[bool; MOST_LOOPS]>,
     handle: Arc<HostHandle>,
     pools: Pools,
+    admission: Arc<Admission>,
     metrics: Arc<Metrics>,
     on_healed: Box<dyn Fn() + Send + Sync>,
 }
@@ -90,6 +91,7 @@ impl Driver {
             has_thread: Mutex::new(std::array::from_fn(|number| number == 0)),
             handle,
             pools,
+            admission: admission.clone(),
             metrics,
             on_healed,
         }

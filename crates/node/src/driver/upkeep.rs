@@ -45,6 +45,8 @@ impl Upkeep {
         }
         self.done_at = now;
         let (share, host_share) = (self.cpu.share_of(elapsed), self.weigh_loops(driver, elapsed));
+        let front_awake = driver.handle.front_pause.take_time_awake();
+        driver.admission.set_front_share(front_awake.div_duration_f64(elapsed));
         let mut hub = driver.hub.lock();
         hub.handle(clock::now(), Input::CpuUsed { share, host_share });
         let status = Status::of(&hub.supervisor);

@@ -35,12 +35,17 @@ pub fn start(pause: &Arc<Pause>) -> io::Result<Vec<Runtime>> {
 
 fn start_one(pause: Arc<Pause>) -> io::Result<Runtime> {
     let deliveries_seen = AtomicU64::new(0);
+    let meter = Arc::new(Mutex::new(Meter::default()));
+    pause.meters.lock().push(meter.clone());
+    let woken = meter.clone();
     // Unlike a current-thread runtime, this takes a wake-up without a system call unless it is parked.
     Builder::new_multi_thread()
         .worker_threads(1)
         .max_blocking_threads(4)
         .thread_name("front")
+        .on_thread_unpark(move || woken.lock().awake_since = Some(Instant::now()))
         .on_thread_park(move || {
+            meter.lock().fall_asleep(Instant::now());
             if let Some(deliveries) = pause.wait(deliveries_seen.load(Relaxed)) {
                 deliveries_seen.store(deliveries, Relaxed);
                 // A task that yields makes Tokio poll the sockets before this thread next pauses.
@@ -51,11 +56,30 @@ fn start_one(pause: Arc<Pause>) -> io::Result<Runtime> {
         .build()
 }
 
-/// How the loops tell the front end's threads when to work.
+/// How the loops tell the front end's threads when to work, and learn how busy they are.
 #[derive(Default)]
 pub struct Pause {
     state: Mutex<State>,
     ended: Condvar,
+    meters: Mutex<Vec<Arc<Mutex<Meter>>>>,
+}
+
+/// How long one thread has been awake since that was last taken.
+#[derive(Default)]
+struct Meter {
+    awake_for: Duration,
+    awake_since: Option<Instant>,
+}
+
+impl Meter {
+    fn fall_asleep(&mut self, now: Instant) {
+        self.awake_for += now - self.awake_since.take().unwrap_or(now);
+    }
+
+    fn take(&mut self, now: Instant) -> Duration {
+        let since = self.awake_since.as_mut().map_or(now, |since| std::mem::replace(since, now));
+        std::mem::take(&mut self.awake_for) + (now - since)
+    }
 }
 
 #[derive(Default)]
@@ -76,6 +100,12 @@ impl Pause {
         state.longest = longest;
         state.allowed_until = Some(now + PAUSES_PER_RENEWAL * longest);
         state.read_at = until_requests.checked_sub(longest / LEADS_PER_PERIOD).map(|it| now + it);
+    }
+
+    /// How long the busiest thread has been awake since the last call.
+    pub fn take_time_awake(&self) -> Duration {
+        let (now, meters) = (Instant::now(), self.meters.lock());
+        meters.iter().map(|meter| meter.lock().take(now)).max().unwrap_or_default()
     }
 
     /// Call it after waking the tasks that have replies to send.
@@ -105,6 +135,15 @@ mod tests {
     use tokio::net::UnixStream;
 
     use super::*;
+
+    #[test]
+    fn a_thread_counts_as_awake_even_if_it_never_gets_to_sleep() {
+        let (start, seconds) = (Instant::now(), Duration::from_secs);
+        let mut meter = Meter { awake_since: Some(start), ..Meter::default() };
+        assert_eq!([1, 3].map(|at| meter.take(start + seconds(at))), [1, 2].map(seconds));
+        meter.fall_asleep(start + seconds(4));
+        assert_eq!([8, 9].map(|at| meter.take(start + seconds(at))), [1, 0].map(seconds));
+    }
 
     #[test]
     fn sockets_are_read_in_each_round_however_long_a_pause_is_allowed() {

@@ -6,6 +6,7 @@
 pub mod buffers;
 pub mod by_pass;
 pub mod connections;
+mod flood;
 pub mod handshakes;
 pub mod provisional;
 pub mod read_limit;

@@ -2,6 +2,7 @@
 //!
 //! A plain stub that retries without a budget can send more writes than a node could even refuse as
 //! calls. So beyond a few in each period, those that there is no room for are refused here, unread.
+//! If they are a [flood](super::flood), the client is made to keep them.
 
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use flotilla_multiraft::admission::{Account, Load, Permit};
 use hyper::Request;
 use tokio::time::Instant;
 
+use super::flood::Flood;
 use super::slot::ConnectionSlot;
 use super::unary_writes;
 use crate::server::auth::RELAYED_FOR;
@@ -25,12 +27,34 @@ pub struct Screened<'a, S> {
     unread: Permit,
     examined: usize,
     period_ends: Instant,
+    flood: Flood,
 }
 
 impl<'a, S> Screened<'a, S> {
     pub fn new(service: S, slot: &'a ConnectionSlot, account: &'a Account) -> Self {
         let unread = slot.share_for_unread();
-        Screened { service, slot, account, unread, examined: 0, period_ends: Instant::now() }
+        Screened {
+            service,
+            slot,
+            account,
+            unread,
+            examined: 0,
+            flood: Flood::default(),
+            period_ends: Instant::now(),
+        }
+    }
+
+    /// Only of a write that is stale, or that there is no room for.
+    fn timeout_if_unwanted(&self, call: &Glance) -> Option<Duration> {
+        let timeout =
+            unary_writes::timeout(self.account, call.behind_for, || call.header("grpc-timeout"))?;
+        // A connection with no credentials has limits of its own, and must learn nothing of the node.
+        let is_direct = self.slot.read_limit().is_none() && call.header(RELAYED_FOR).is_none();
+        let is_unwanted = is_direct
+            && unary_writes::is_write(call.header(":path")?)
+            && (unary_writes::is_stale(call.behind_for, timeout)
+                || self.account.room_for_writes(timeout) <= call.new_calls);
+        is_unwanted.then_some(timeout)
     }
 
     fn may_examine(&mut self) -> bool {
@@ -52,15 +76,17 @@ impl<S: Service> Service for Screened<'_, S> {
     }
 
     fn refuse(&mut self, call: &Glance) -> Option<(&'static Refusal, Duration)> {
-        let timeout =
-            unary_writes::timeout(self.account, call.behind_for, || call.header("grpc-timeout"))?;
-        // A connection with no credentials has limits of its own, and must learn nothing of the node.
-        let is_direct = self.slot.read_limit().is_none() && call.header(RELAYED_FOR).is_none();
-        let is_refused = is_direct
-            && unary_writes::is_write(call.header(":path")?)
-            && (unary_writes::is_stale(call.behind_for, timeout)
-                || self.account.room_for_writes(timeout) <= call.new_calls && !self.may_examine());
+        let unwanted = self.timeout_if_unwanted(call);
+        if !call.is_around_respite {
+            self.flood.count(unwanted.is_some());
+        }
+        let timeout = unwanted?;
+        let is_refused = unary_writes::is_stale(call.behind_for, timeout) || !self.may_examine();
         is_refused.then(|| unary_writes::refuse_unread(self.account, timeout))
+    }
+
+    fn ask_for_respite(&mut self) -> Option<Duration> {
+        self.flood.judge(|| self.account.front_share())
     }
 
     fn charge_headers(&mut self, bytes: usize) -> bool {
