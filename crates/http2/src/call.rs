@@ -20,6 +20,8 @@ pub struct Call<S: Service> {
     /// What its `content-length` has yet to bring.
     pub bytes_due: Option<u64>,
     pub has_run: bool,
+    /// What its headers are charged, until its answer begins.
+    pub header_bytes: usize,
     /// See [`SendWindows`].
     pub credit: i64,
     /// Whether it is in line for the connection's window.
@@ -49,6 +51,7 @@ impl<S: Service> Call<S> {
         slot: Arc<Slot>,
         window: Option<ReceiveWindow>,
         bytes_due: Option<u64>,
+        header_bytes: usize,
         answer: S::Future,
     ) -> Call<S> {
         Call {
@@ -57,6 +60,7 @@ impl<S: Service> Call<S> {
             window,
             bytes_due,
             has_run: false,
+            header_bytes,
             credit: 0,
             is_starved: false,
             unsent: Bytes::new(),
@@ -69,6 +73,10 @@ impl<S: Service> Call<S> {
         let Some(due) = self.bytes_due else { return true };
         self.bytes_due = due.checked_sub(bytes as u64);
         self.bytes_due.is_some_and(|due| due == 0 || !ends)
+    }
+
+    pub fn is_answering(&self) -> bool {
+        matches!(self.answer, Answer::Begun(_))
     }
 
     pub fn is_held_back(&self) -> bool {

@@ -157,6 +157,8 @@ fn skip_priority(payload: &mut &[u8], stream: u32) -> Result<(), Violation> {
 }
 
 /// Cuts what a client sends into frames. Holds no memory between them.
+///
+/// Data without padding is not held at all, but passed on as it comes, as if its frames were shorter.
 #[derive(Default)]
 pub struct Splitter {
     preface_seen: usize,
@@ -185,13 +187,41 @@ impl Splitter {
                 wants_more = deliver(Frame::parse(frame)?)?;
                 continue;
             }
-            let missing = known_length(&self.partial)? - self.partial.len();
+            if let Some(frame) = self.take_data(&mut bytes)? {
+                wants_more = deliver(frame)?;
+                continue;
+            }
+            let missing = match self.partial.len() {
+                held @ ..HEADER_BYTES => HEADER_BYTES - held,
+                held => known_length(&self.partial)? - held,
+            };
             self.partial.extend_from_slice(take(&mut bytes, missing));
             if self.partial.len() == known_length(&self.partial)? {
                 wants_more = deliver(Frame::parse(&std::mem::take(&mut self.partial))?)?;
             }
         }
         Ok(bytes)
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.partial.capacity()
+    }
+
+    /// `None` unless a header of data without padding is held. That is left to describe the rest.
+    fn take_data<'a>(&mut self, bytes: &mut &'a [u8]) -> Result<Option<Frame<'a>>, Violation> {
+        let [_, _, _, DATA, flags, a, b, c, d] = self.partial[..] else { return Ok(None) };
+        let stream = u32::from_be_bytes([a, b, c, d]) & LARGEST;
+        if flags & PADDED != 0 || stream == 0 {
+            return Ok(None);
+        }
+        let length = known_length(&self.partial)? - HEADER_BYTES;
+        let data = take(bytes, length);
+        match (length - data.len()) as u32 {
+            0 => self.partial = Vec::new(),
+            left => self.partial[..3].copy_from_slice(&left.to_be_bytes()[1..]),
+        }
+        let ends = flags & END_STREAM != 0 && self.partial.is_empty();
+        Ok(Some(Frame::Data { stream, data, padding: 0, ends }))
     }
 }
 
@@ -221,6 +251,10 @@ impl Output {
 
     pub fn bytes(&self) -> &[u8] {
         &self.0
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.0.capacity()
     }
 
     pub fn is_full(&self) -> bool {
@@ -288,5 +322,33 @@ impl Output {
         self.0.reserve((HEADER_BYTES + payload.len()).max(Self::LEAST_BYTES));
         self.0.extend_from_slice(&[a, b, c, kind, flags, d, e, f, g]);
         self.0.extend_from_slice(payload);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn data_is_passed_on_as_it_comes_however_it_is_cut_and_ends_only_with_its_last_byte() {
+        let (sent, mut out) = (Vec::from_iter(0..=255), Output(PREFACE.to_vec()));
+        out.data(1, &sent[..100], false);
+        out.data(1, &[], false);
+        out.ping(&[7; 8]);
+        out.data(1, &sent[100..], true);
+        for piece_bytes in 1..=out.bytes().len() {
+            let (mut splitter, mut got, mut ended_at) = (Splitter::default(), vec![], vec![]);
+            for piece in out.bytes().chunks(piece_bytes) {
+                let rest = splitter.feed(piece, |frame| {
+                    if let Frame::Data { stream: 1, data, padding: 0, ends } = frame {
+                        got.extend_from_slice(data);
+                        ended_at.extend(ends.then_some(got.len()));
+                    }
+                    Ok(true)
+                });
+                assert!(rest == Ok(&[]) && splitter.held_bytes() <= 32);
+            }
+            assert_eq!((&got, &ended_at[..]), (&sent, &[256][..]), "in pieces of {piece_bytes}");
+        }
     }
 }

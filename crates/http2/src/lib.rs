@@ -12,7 +12,8 @@
 //!
 //! What a peer can make it hold is bounded: one read, one frame and one header block, the windows, the
 //! calls that [`Limits`] allows, a few thousand refusals, one piece of each answer, and what one write
-//! left unsent. So is the work that it does before the thread's other tasks get their turn.
+//! left unsent. [The service is told](Service::charge_unread) how much that is. The work that it does before the
+//! thread's other tasks get their turn is bounded too.
 //!
 //! It pushes nothing, ignores priorities and a request's trailers, and of the headers that it sends
 //! compresses only runs of refusals.
@@ -21,6 +22,7 @@ mod agenda;
 mod call;
 mod frame;
 mod head;
+mod held;
 mod hpack;
 mod huffman;
 mod incoming;
@@ -28,7 +30,6 @@ mod refusals;
 mod respite;
 mod serve;
 mod session;
-mod unread;
 mod window;
 
 use std::time::Duration;
@@ -79,10 +80,15 @@ pub trait Service {
         true
     }
 
-    /// Is told before each read how much of their requests the calls have left unread. While it returns
-    /// false the socket is not read, and after 200 ms of that the connection is ended.
+    /// Is told before each read how much memory the connection holds for what one end has yet to read or finish.
+    /// While it returns false the socket is not read, and after 200 ms of that the connection is ended.
     fn charge_unread(&mut self, _bytes: usize) -> bool {
         true
+    }
+
+    /// Is asked when that has returned false. True ends the connection at once.
+    fn is_overdrawn(&self) -> bool {
+        false
     }
 }
 

@@ -81,6 +81,10 @@ impl Refusals {
         self.held.is_empty()
     }
 
+    pub fn held_bytes(&self) -> usize {
+        self.held.capacity() * size_of::<Refused>()
+    }
+
     pub fn is_full(&self) -> bool {
         self.held.len() >= MOST_HELD
     }

@@ -13,8 +13,8 @@ use tokio::task::coop::unconstrained;
 use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
 use crate::frame::Splitter;
+use crate::held::Held;
 use crate::session::Session;
-use crate::unread::Unread;
 use crate::{Limits, Service};
 
 const READ_BYTES: usize = 64 << 10;
@@ -49,7 +49,7 @@ pub async fn serve(
         splitter: Splitter::default(),
         backlog: None,
         session,
-        unread: Unread::default(),
+        held: Held::default(),
         is_flushed: true,
         silent_ticks: 0,
         unanswered_since: None,
@@ -68,7 +68,7 @@ struct Connection<'a, T, S: Service, C> {
     /// What is left of the last read, if the session could not take it all.
     backlog: Option<Bytes>,
     session: Session<S>,
-    unread: Unread,
+    held: Held,
     /// TLS may hold back what it was given.
     is_flushed: bool,
     silent_ticks: u32,
@@ -148,8 +148,9 @@ where
     }
 
     fn may_read(&mut self, context: &mut Context) -> io::Result<bool> {
-        let bytes = self.session.unread_bytes();
-        let has_room = self.unread.charge(bytes, &mut self.session.service, context)?;
+        let backlog = self.backlog.as_ref().map_or(0, Bytes::len);
+        let bytes = self.session.held_bytes() + self.splitter.held_bytes() + backlog;
+        let has_room = self.held.charge(bytes, &mut self.session.service, context)?;
         Ok(has_room && self.session.takes_frames())
     }
 

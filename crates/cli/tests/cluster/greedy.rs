@@ -483,6 +483,38 @@ async fn frames_that_are_never_finished_do_not_pile_up_on_many_connections() {
 }
 
 #[tokio::test]
+async fn nothing_else_that_http2_holds_piles_up_on_many_connections() {
+    let mut cluster = Cluster::stopped(1, "memory = '128 MiB'");
+    cluster.found(1, 1).await;
+    let mut unknown = frame(77, 0, 0, &vec![0; 256 << 10]);
+    unknown.pop();
+    // Each added byte stands for a whole header, and the calls wait for their messages.
+    let bloated = [headers("/flotilla.v1.Store/Follow"), vec![0x93; 400]].concat();
+    let calls = Vec::from_iter((1..8).flat_map(|it| frame(HEADERS, 4, 2 * it + 1, &bloated)));
+    let admitted =
+        [opening(), frame(HEADERS, 4, 1, &headers("/flotilla.v1.Store/Stream"))].concat();
+    for (frames, connections) in [(unknown, 560), (calls, 250)] {
+        let mut sockets = Vec::new();
+        for _ in 0..connections {
+            let mut socket = TcpStream::connect(cluster.addr(0)).await.unwrap();
+            socket.set_nodelay(true).unwrap();
+            deliver(&mut socket, &admitted).await;
+            sockets.push(socket);
+        }
+        join_all(sockets.iter_mut().map(|socket| socket.write_all(&frames))).await;
+        let hang_ups = sockets.iter_mut().map(async |it| _ = it.read_to_end(&mut vec![]).await);
+        let mut hang_ups = FuturesUnordered::from_iter(hang_ups);
+        _ = tokio::time::timeout(Duration::from_secs(2), async {
+            while hang_ups.next().await.is_some() {}
+        })
+        .await;
+        let peak = cluster.peak_memory_bytes(0);
+        assert!(peak < 128 << 20, "{connections} connections took {} MiB", peak >> 20);
+    }
+    cluster.client().await.put("lobby", "topic", "boats").await.unwrap();
+}
+
+#[tokio::test]
 async fn relayed_followers_that_stop_reading_hold_up_no_other_call() {
     let (cluster, leader) = victim().await;
     let relay = endpoint(&cluster, (leader + 1) % 3);

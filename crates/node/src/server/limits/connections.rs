@@ -64,6 +64,7 @@ pub struct ConnectionBudget {
     capacity_bytes: usize,
     /// Apart from the rest, so that clients who read no replies keep nobody from connecting.
     unread: Arc<Budget>,
+    unread_bytes: usize,
     provisional: Arc<ProvisionalPool>,
 }
 
@@ -79,6 +80,7 @@ impl ConnectionBudget {
             credentials: ByPass::default(),
             capacity_bytes,
             unread: Budget::new(Limit::Buffers, Load::bytes(unread_bytes)),
+            unread_bytes,
             provisional: Arc::default(),
         }
     }
@@ -87,9 +89,14 @@ impl ConnectionBudget {
         self.budget.used().bytes
     }
 
-    /// One connection's share of the room for requests that wait until earlier replies have been read.
+    /// One connection's share of the room for what HTTP/2 holds until one end reads or finishes it.
     pub fn share_for_unread(&self) -> Permit {
         self.unread.share(1).permit()
+    }
+
+    /// A connection is charged after a read or a write, so many at once could overshoot without end.
+    pub fn is_unread_overdrawn(&self) -> bool {
+        self.unread.used().bytes > self.unread_bytes + self.unread_bytes / 2
     }
 
     /// More calls than this never fit.

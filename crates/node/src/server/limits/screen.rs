@@ -97,4 +97,8 @@ impl<S: Service> Service for Screened<'_, S> {
         self.unread.resize(Load::bytes(bytes));
         self.unread.room().bytes > 0
     }
+
+    fn is_overdrawn(&self) -> bool {
+        self.slot.is_unread_overdrawn()
+    }
 }

@@ -89,6 +89,10 @@ impl ConnectionSlot {
         self.node.share_for_unread()
     }
 
+    pub fn is_unread_overdrawn(&self) -> bool {
+        self.node.is_unread_overdrawn()
+    }
+
     /// For a call that has no credentials for any data, whether or not it needs them.
     pub fn note_unauthenticated(&self) {
         if self.permit.get().is_some() {

@@ -1,4 +1,5 @@
-//! Holds back a client whose calls leave more of their requests unread than the service has room for.
+//! Holds back a client that makes its connection hold more memory than the service has room for: requests
+//! that its calls leave unread, frames that it does not finish, large headers, and output that it does not read.
 //!
 //! A window cannot be taken back, so the socket is left unread instead. That also keeps the client's own
 //! window updates from being seen, and the calls may be waiting for just those. So a pause must end: when
@@ -13,20 +14,20 @@ use tokio::time::{Instant, Sleep, sleep};
 
 use crate::Service;
 
-/// So much may be left unread without being charged.
+/// So much may be held without being charged.
 const FREE_BYTES: usize = 16 << 10;
 const LONGEST_PAUSE: Duration = Duration::from_millis(200);
 /// The room comes and goes with other connections, which wake nobody.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
-pub struct Unread {
+pub struct Held {
     charged_bytes: usize,
     paused_since: Option<Instant>,
     ask_again: Option<Pin<Box<Sleep>>>,
 }
 
-impl Unread {
+impl Held {
     /// Returns whether the socket may be read.
     pub fn charge(
         &mut self,
@@ -45,9 +46,10 @@ impl Unread {
             self.paused_since = None;
             return Ok(true);
         }
-        match self.paused_since.get_or_insert_with(Instant::now).elapsed() < LONGEST_PAUSE {
+        let paused_for = self.paused_since.get_or_insert_with(Instant::now).elapsed();
+        match paused_for < LONGEST_PAUSE && !service.is_overdrawn() {
             true => Ok(false),
-            false => Err(io::Error::new(ErrorKind::OutOfMemory, "its calls leave too much unread")),
+            false => Err(io::Error::new(ErrorKind::OutOfMemory, "it holds too much memory")),
         }
     }
 }
