@@ -242,6 +242,7 @@ def run(binary, options):
         "cpu_us": cpu.total * us_per_write,
         "engine_us": (cpu.total - rest) * us_per_write,
         "rest_us": rest * us_per_write,
+        "syncs_per_s": (report["servers"] or {}).get("fsyncs_per_write", 0) * report["writes_per_s"] / options.nodes,
         "generator_cores": report["generator_cores"],
     } | fault
     print(f"  {'held' if report['holds'] else 'NOT HELD'}: {listed(figures)}")

@@ -105,3 +105,13 @@ where
         self(request)
     }
 }
+
+#[macro_export]
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
+            std::env::var($name).map_or($default, |it| it.parse().unwrap())
+        });
+        *VALUE
+    }};
+}

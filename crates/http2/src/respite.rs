@@ -49,7 +49,7 @@ impl Respite {
     /// Returns how long the client may have kept the calls of a read.
     pub fn on_read(&mut self, now: Instant) -> Duration {
         if let Respite::Draining { length, until } = self {
-            if now < *until.get_or_insert(now + DRAINS_WITHIN) {
+            if now < *until.get_or_insert(now + DRAINS_WITHIN.mul_f64(crate::knob!("DRAIN", 1.0))) {
                 return *length;
             }
             *self = Respite::None;

@@ -66,3 +66,13 @@ pub use worker::env::Outlook;
 
 /// The hasher's seed is fixed so that iteration order, and with it a simulation, repeats exactly.
 type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
+
+#[macro_export]
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
+            std::env::var($name).map_or($default, |it| it.parse().unwrap())
+        });
+        *VALUE
+    }};
+}

@@ -83,7 +83,7 @@ impl NodeLimits {
         self.ledgers.iter_mut().for_each(|it| it.is_new = false);
         self.waits.add(std::mem::take(&mut self.forwarded));
         // A write needs both in turn, so either can be what it waits for.
-        let share = (share + node.front_share()).min(1.0);
+        let share = (share + node.front_share() * crate::knob!("SUM", 1.0)).min(1.0);
         self.waits.adapt(&node.wait_limit, node.queue_length(), share, elapsed);
         let stuck = self.ledgers.iter().map(|it| it.stuck).sum();
         let budgets = [(&node.requests, stuck), (&node.reads[0], 0), (&node.reads[1], 0)];

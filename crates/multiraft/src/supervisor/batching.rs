@@ -84,10 +84,11 @@ impl Batching {
     pub fn fire(&mut self, now: Moment, in_flight: usize, neighbours: usize, config: &Config) {
         self.in_flight += ((in_flight as f64).min(2.0 * CROWD[1]) - self.in_flight) / 8.0;
         let affordable_s = neighbours as f64 / (FRAMES_PER_CORE_S * config.cores as f64);
-        let least_s = PERIOD_S[0] * (1.0 + ramp(self.cpu_share, FULL));
+        let share = self.cpu_share * (1.0 + crate::knob!("DEAR", 0.0) * ramp(self.in_flight, [crate::knob!("LO", 24.0), crate::knob!("HI", 48.0)]));
+        let least_s = PERIOD_S[0] * (1.0 + crate::knob!("MORE", 1.0) * ramp(share, FULL));
         let longest = Duration::from_secs_f64(affordable_s.clamp(least_s, PERIOD_S[1]));
         self.period = part(config.batch_delay.unwrap_or(longest), ramp(self.in_flight, CROWD));
-        self.rest = part(self.period, ramp(self.cpu_share, BUSY).max(ramp(affordable_s, SPARSE_S)));
+        self.rest = part(self.period, ramp(share, BUSY).max(ramp(affordable_s, SPARSE_S)));
         self.fires_at = now + self.period;
     }
 }

@@ -36,11 +36,11 @@ impl Flood {
 
     /// Returns the length of the respite, if one is due.
     pub fn judge(&mut self, front_share: impl FnOnce() -> f64) -> Option<Duration> {
-        if self.calls < LEAST_CALLS || self.since?.elapsed() < SHORTEST_TURN {
+        if self.calls < LEAST_CALLS || self.since?.elapsed() < SHORTEST_TURN.mul_f64(flotilla_http2::knob!("OPEN", 1.0)) {
             return None;
         }
         let Flood { calls, refused, .. } = std::mem::take(self);
-        (2 * refused > calls && front_share() >= BUSY).then(|| rand::random_range(RESPITE))
+        (2 * refused > calls && front_share() >= flotilla_http2::knob!("FBUSY", BUSY)).then(|| rand::random_range(RESPITE).mul_f64(flotilla_http2::knob!("SHUT", 1.0)))
     }
 }
 
