@@ -23,3 +23,14 @@ The four runs followed each other on one cluster, once each. One generator's fil
 - **A node synced 195 times a second,** against a limit of 1,000, and took at most 520 MB. The design with one loop cost 84 µs a write at this load, on 56 machines.
 
 ![The rack's cut and return](../../docs/scale/300-rack.svg)
+
+## 300 and 1,000 nodes on one machine
+
+`one-machine.py faults` ran once at each size, on a plain build of `9e768d46`, with 32 cores, data in memory and 1,000 writes/s of `chat`. It pauses, cuts off and kills a node and a rack, and then kills all for 8 s.
+
+| Nodes | The judge | Operations checked | Calls of `chat` that failed in their 60 s | All led again after the restart | Worst stall, that outage included |
+|---|---|---|---|---|---|
+| 300 | Passed | 273,290 | 0 | 3.9 s | 12.9 s |
+| 1,000 | Passed | 241,595 | 0 | 17.0 s | 27.7 s |
+
+[With one loop](scale-with-one-loop.md#on-one-machine), all were led again after 1.7 and 6.7 s. The difference was not traced.
