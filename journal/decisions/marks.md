@@ -19,3 +19,25 @@ No marked story turned out to hide a lost write. Within minutes the new mark cau
 
 A marked seed tells its story only while timing stays the same. One more byte in each message was enough for 12 of the 13 to pass. They still run every check, but they no longer
 show their issues. Each needs retelling as a story that sets up its faults by hand.
+
+## What a mark could still hide
+
+A review (H19 to H22) found that the mark looked only at the panic's text.
+
+| What it hid | Now |
+|---|---|
+| A node that had crashed, whose silence gave the very text that the mark excuses | The harness reports an exit as it is dropped, and the mark does not excuse that. A test whose issue is an exit must notice it itself |
+| The history of a story that the known failure ended early, or that never asked for the verdict | A marked story is judged as its cluster is dropped. Stories that allow replicas to diverge are not, and one with a TTL says that the judge has no model for it |
+| The seeds after the first that showed the issue | They run too, where a story is told by `tell`, `each_seed` or `resumes_in_time_with_each_of` |
+| Wrong answers in `refusals-after-surge` | It reads both generators' reports |
+
+The other choice was to call the verdict by hand in each marked story. Four had already forgotten to, so the mark does it. That made the mark a library as well as a macro.
+No marked story turned out to hide a lost write or a wrong answer.
+
+## Stories that had been replaced
+
+- **A purge beside a damaged replica** (H31) is back, beside the story of a log-only voter that replaced it. Two of its expectations were wrong, which is probably why it went: damage puts all three of the node's replicas
+  in quarantine, and a replica in quarantine takes no new entry. It again checks that the leader purges while the damaged node cannot.
+- **What was set aside** (H31) is told with the slow catch-up as well as the cut. Both pass.
+- **Followers 1.5 s apart** (H32) has its marked form again, under `long-link-beside-dead`.
+- The faults `upgrade` and `restore-and-power-loss` (H24) are in `make test`. They took 73 and 141 s on four cores.

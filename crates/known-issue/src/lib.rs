@@ -2,82 +2,71 @@
 //!
 //! The test asserts the promise, as it will once the bug is fixed, and still runs. The mark names
 //! an entry of docs/known-issues, and `scripts/known-issues.sh` checks that it is there.
+//!
+//! A mark holds for the test's own thread.
 
-use proc_macro::{Delimiter, Group, TokenStream, TokenTree};
+use std::any::Any;
+use std::cell::RefCell;
+use std::io::Write;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
-const USAGE: &str = "expected a known issue's id, then `fails_with = \"TEXT\"`, \
-    `stalls_up_to = SECONDS` or `stalls_until_healed`, and perhaps `sometimes`";
+pub use flotilla_known_issue_macro::known_issue;
 
-/// `#[known_issue("ID", FAILURE)]` passes if the test shows that one failure, and fails if it shows
-/// any other, or none. `FAILURE` is one of these:
-///
-/// - `fails_with = "TEXT"`: it panics with a message that holds the text.
-/// - `stalls_up_to = SECONDS`: in the simulator, writes resume after more than 5 s, but within that
-///   many. The story goes on to its end, with every other check.
-/// - `stalls_until_healed`: the same, for writes that resume only once the faults have ended.
-///
-/// With `sometimes` after that, for a bug that only some runs show, a pass is reported and tolerated.
-///
-/// It goes below `#[test]` or `#[tokio::test]`, on a test that returns nothing.
-#[proc_macro_attribute]
-pub fn known_issue(arguments: TokenStream, test: TokenStream) -> TokenStream {
-    let arguments: Vec<_> = arguments.into_iter().map(|it| it.to_string()).collect();
-    let words: Vec<_> = arguments.iter().map(String::as_str).filter(|it| *it != ",").collect();
-    let (words, may_pass) = match words.strip_suffix(&["sometimes"]) {
-        Some(words) => (words, true),
-        None => (&words[..], false),
-    };
-    let (id, shows) = match words {
-        [id, "fails_with", "=", text] => (id, panics_with(text)),
-        [id, "stalls_up_to", "=", limit] => {
-            (id, stalls(&format!("UpTo(::std::time::Duration::from_secs({limit}))")))
-        }
-        [id, "stalls_until_healed"] => (id, stalls("UntilHealed")),
-        _ => panic!("{USAGE}"),
-    };
-    let mut test: Vec<_> = test.into_iter().collect();
-    let body = test.pop().expect("a test has a body");
+struct Mark {
+    /// A panic whose message holds this is the known issue.
+    fails_with: Option<&'static str>,
+    has_shown: bool,
+    other_failures: Vec<String>,
+}
 
-    let mut marked = code("let test = ||");
-    marked.extend([body]);
+thread_local! {
+    static MARK: RefCell<Option<Mark>> = const { RefCell::new(None) };
+}
+
+/// What the attribute turns a test into. `test` says whether it needed an excuse of another kind.
+#[doc(hidden)]
+pub fn run(
+    id: &str,
+    fails_with: Option<&'static str>,
+    may_pass: bool,
+    test: impl FnOnce() -> bool,
+) {
+    MARK.set(Some(Mark { fails_with, has_shown: false, other_failures: Vec::new() }));
+    let mut shows = false;
+    past_the_known_failure(|| shows = test());
+    let Mark { has_shown, other_failures, .. } = MARK.take().expect("marks are not nested");
+    assert!(other_failures.is_empty(), "the mark does not excuse {other_failures:#?}");
+    shows |= has_shown;
+    assert!(shows || may_pass, "this test passes now: take off its mark, and the known issue {id}");
+    let outcome = if shows { "still shows" } else { "did not show this time" };
     // Unlike `eprintln!`, a write is not captured by the test harness.
-    marked.extend(code(&format!(
-        r#";
-        let shows = {shows};
-        if !shows && !{may_pass} {{
-            panic!("this test passes now: take off its mark, and the known issue {{:?}}", {id});
-        }}
-        let outcome = if shows {{ "still shows" }} else {{ "did not show this time" }};
-        let line = format!("known issue {{outcome}}: {{}}\n", {id});
-        let _ = ::std::io::Write::write_all(&mut ::std::io::stderr(), line.as_bytes());
-        "#
-    )));
-    test.push(TokenTree::Group(Group::new(Delimiter::Brace, marked)));
-    test.into_iter().collect()
+    _ = std::io::stderr().write_all(format!("known issue {outcome}: {id}\n").as_bytes());
 }
 
-/// Code that runs `test`, says whether it panicked with `text`, and passes on any other panic.
-fn panics_with(text: &str) -> String {
-    format!(
-        "match ::std::panic::catch_unwind(::std::panic::AssertUnwindSafe(test)) {{
-            Ok(()) => false,
-            Err(panic) => {{
-                let message = panic.downcast_ref::<String>().map(String::as_str);
-                let message = message.or(panic.downcast_ref::<&str>().copied());
-                if !message.is_some_and(|message| message.contains({text})) {{
-                    ::std::panic::resume_unwind(panic);
-                }}
-                true
-            }}
-        }}"
-    )
+/// Runs one of a test's cases, and returns even if that fails as the mark says, so that the others run.
+pub fn past_the_known_failure(case: impl FnOnce()) {
+    let Err(panic) = catch_unwind(AssertUnwindSafe(case)) else { return };
+    MARK.with_borrow_mut(|mark| match mark {
+        Some(mark) if mark.fails_with.is_some_and(|it| message(&*panic).contains(it)) => {
+            mark.has_shown = true;
+        }
+        _ => resume_unwind(panic),
+    });
 }
 
-/// Code that runs `test` with a stall excused, and says whether it had one.
-fn stalls(excuse: &str) -> String {
-    format!("::flotilla_sim::ExcusedStall::{excuse}.shows_in(test)")
+/// In a marked test, runs a check whose failure the mark does not excuse. In any other, does nothing.
+///
+/// It never panics, so a harness may call it as it is dropped, after the known failure has ended the test.
+pub fn check_despite_the_mark(check: impl FnOnce()) {
+    if MARK.with_borrow(Option::is_some)
+        && let Err(panic) = catch_unwind(AssertUnwindSafe(check))
+    {
+        let failure = message(&*panic).to_owned();
+        MARK.with_borrow_mut(|mark| mark.as_mut().map(|it| it.other_failures.push(failure)));
+    }
 }
 
-fn code(text: &str) -> TokenStream {
-    text.parse().expect("the text is made of whole tokens")
+fn message(panic: &(dyn Any + Send)) -> &str {
+    let formatted = panic.downcast_ref::<String>().map(String::as_str);
+    formatted.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default()
 }

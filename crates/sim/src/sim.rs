@@ -64,6 +64,8 @@ pub struct Sim {
     pub(crate) behind_together_until: Moment,
     /// Whether the cluster has been at rest at least once.
     pub(crate) has_settled: bool,
+    /// Whether the final check has begun, or is to be left out.
+    pub(crate) is_judged: bool,
     pub(crate) history: History,
     pub(crate) groups: Groups,
     pub(crate) coverage: Coverage,
@@ -105,6 +107,7 @@ impl Sim {
             disturbed_at: Moment(0),
             behind_together_until: Moment(0),
             has_settled: false,
+            is_judged: false,
             history: History::default(),
             groups: Groups::default(),
             coverage: Coverage::default(),
@@ -229,6 +232,10 @@ impl Drop for Sim {
         if std::thread::panicking() {
             let seconds = self.now().0 as f64 / 1e6;
             eprintln!("seed {} failed at {seconds:.6} s, under {:?}", self.seed.0, self.faults);
+        }
+        // A known issue may end its story early, and must not hide a lost write or a wrong answer.
+        if !self.is_judged && !self.groups.may_diverge() {
+            flotilla_known_issue::check_despite_the_mark(|| self.finish());
         }
     }
 }

@@ -10,13 +10,7 @@ import (
 	"flotilla/faults/shipped"
 )
 
-// excused gives the reason for each fault or scenario that `make test` leaves out, under "run NAME" or "clients NAME".
-var excused = map[string]string{
-	"run restore-and-power-loss": "it founds three more clusters on slow disks, which takes minutes",
-	"run upgrade":                "it waits for the cluster to be whole a dozen times, which takes minutes",
-}
-
-func TestEveryFaultAndScenarioIsInARunOrExcused(t *testing.T) {
+func TestEveryFaultAndScenarioIsInARun(t *testing.T) {
 	runs, err := readRuns("../../runs.txt")
 	if err != nil {
 		t.Fatal(err)
@@ -34,13 +28,8 @@ func TestEveryFaultAndScenarioIsInARunOrExcused(t *testing.T) {
 		}
 	}
 	for name, is := range isRun {
-		if !is && excused[name] == "" {
-			t.Errorf("%s is in no line of faults/runs.txt: add one, or excuse it here", name)
-		}
-	}
-	for name := range excused {
-		if is, exists := isRun[name]; is || !exists {
-			t.Errorf("%s needs no excuse", name)
+		if !is {
+			t.Errorf("%s is in no line of faults/runs.txt: add one", name)
 		}
 	}
 }

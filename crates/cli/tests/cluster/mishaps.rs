@@ -380,7 +380,12 @@ async fn a_cluster_whose_every_address_has_changed_serves_again_unaided() {
     old.nodes().for_each(|node| fs::rename(old.data_dir(node), new.data_dir(node)).unwrap());
     new.restart_all();
     eventually("it serves", async || {
-        assert!(!new.log_text(0).contains("When addresses change"), "the node has exited");
+        if new.log_text(0).contains("When addresses change") {
+            for node in new.nodes() {
+                new.await_failure(node).await;
+            }
+            panic!("the node has exited");
+        }
         new.run("get lobby topic --timeout 1s").await.stdout.trim() == "news"
     })
     .await;

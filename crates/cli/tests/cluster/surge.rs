@@ -1,5 +1,6 @@
 //! What is served in an overload, and what it leaves behind.
 
+use std::process::Stdio;
 use std::time::Duration;
 
 use flotilla_known_issue::known_issue;
@@ -38,7 +39,8 @@ async fn a_load_that_was_served_before_a_surge_is_served_after_it() {
         std::fs::write(&path, workload).unwrap();
         let (path, addrs) = (path.display(), cluster.addrs().join(","));
         let load = format!("--workload {path} --rate {rate} --duration {seconds}s --threads 1");
-        flotilla(&format!("bench --addr {addrs} {load}")).kill_on_drop(true).spawn().unwrap()
+        let mut bench = flotilla(&format!("bench --addr {addrs} {load} --json"));
+        bench.stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap()
     };
     let refused_after = async |seconds| {
         sleep(Duration::from_secs(seconds)).await;
@@ -47,10 +49,15 @@ async fn a_load_that_was_served_before_a_surge_is_served_after_it() {
     };
     let workload = include_str!("../../../../workloads/chat-steady.toml");
     let workload = workload.replace("10_000_000", "3_500_000");
-    let _steady = bench(&workload, 52_000, 330);
+    let steady = bench(&workload, 52_000, 330);
     let before = refused_after(150).await;
-    let _surge = bench(&workload.replace("followed = 1000", ""), 39_000, 50);
+    let surge = bench(&workload.replace("followed = 1000", ""), 39_000, 50);
     let (settled, last) = (refused_after(90).await, refused_after(90).await);
+    for bench in [steady, surge] {
+        let output = bench.wait_with_output().await.unwrap();
+        let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert_eq!(report["wrong_answers"], 0, "{}", report["wrong_answers_by_kind"]);
+    }
     assert_eq!(last - settled, 0, "refused from 40 s after the surge, and {before} before it");
 }
 

@@ -28,6 +28,10 @@ impl Groups {
         (!self.excused.contains(&shard)).then(|| self.models.entry(shard).or_default())
     }
 
+    pub(crate) fn may_diverge(&self) -> bool {
+        !self.excused.is_empty()
+    }
+
     pub(super) fn voters(&self, shard: ShardId) -> Option<&Voters> {
         self.models.get(&shard).filter(|_| !self.excused.contains(&shard))?.voters()
     }

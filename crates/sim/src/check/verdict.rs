@@ -19,6 +19,11 @@ impl Sim {
         self.check_outcome();
     }
 
+    /// For a marked story that checks its own answers, since the judge has no model of its writes.
+    pub fn leave_unjudged(&mut self) {
+        self.is_judged = true;
+    }
+
     pub(crate) fn end_faults(&mut self) {
         self.stop_load();
         self.heal_all();
@@ -27,6 +32,7 @@ impl Sim {
     }
 
     pub(crate) fn check_outcome(&mut self) {
+        self.is_judged = true;
         self.refill_spoiled_nodes();
         self.shape.client_loss = 0.0;
         self.learn_outcomes();

@@ -693,6 +693,14 @@ fn an_image_outvotes_no_write_when_the_followers_are_further_apart() {
     });
 }
 
+#[test]
+#[flotilla_known_issue::known_issue("long-link-beside-dead", fails_with = "no read was served")]
+fn followers_that_are_further_apart_serve_beside_an_image_before_its_cut_heals() {
+    the_followers_are_apart_by(ms(1500), |sim, _| {
+        assert!(sim.read(sim.whole_log(ROOM)).is_ok(), "no read was served");
+    });
+}
+
 fn the_followers_are_apart_by(delay: Duration, then: impl Fn(&mut Sim, &Fault)) {
     for seed in 0..40 {
         let sim = &mut Sim::new(Seed(seed), Shape::plain(3, 1));

@@ -4,7 +4,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_multiraft::Holdup;
+use flotilla_multiraft::{Holdup, StopReason};
 use flotilla_sim::{
     Change, Detail, FIRST_PURGING_SEED, Fault, Seed, Shape, Sim, ms, run_seed, secs,
 };
@@ -196,6 +196,31 @@ fn a_snapshot_that_is_wholly_on_the_wire_when_a_purge_ends_brings_nothing_back()
 }
 
 #[test]
+fn a_replica_that_cannot_be_repaired_keeps_its_bytes_and_its_node_says_why() {
+    each_seed(purging(3, LIMIT), |sim| {
+        append(sim, ROOM, "kept");
+        let (position, [leader, damaged, _]) = (add(sim, ROOM, "erased"), cast(sim, ROOM));
+        let slowness = sim.inject(Fault::SlowCatchUp(damaged, secs(3600)));
+        sim.stop_replica(damaged, ROOM, StopReason::Damaged);
+        sim.run_for(secs(3));
+        let in_tail = add(sim, ROOM, "in its tail");
+        erase(sim, ROOM, "in its tail", in_tail);
+        let time = erase(sim, ROOM, "erased", position);
+        sim.run_for(LIMIT + secs(5));
+        let status = sim.purge_status(damaged).unwrap();
+        // Damage puts all of the node's replicas in quarantine: both shards' and the directory's.
+        assert_eq!(status.holdup, Some(Holdup::Replicas { count: 3, first: ROOM }));
+        assert!(!status.overdue.is_zero() && status.through < Some(time));
+        assert!(holds(sim, damaged, "erased"));
+        assert!(!holds(sim, leader, "erased") && !holds(sim, leader, "in its tail"));
+
+        sim.heal(&slowness);
+        await_purge(sim, &sim.nodes(), time, &["erased", "in its tail"], LIMIT);
+        assert_eq!(sim.read_log(ROOM), ["kept"]);
+    });
+}
+
+#[test]
 fn a_log_only_voter_keeps_its_bytes_until_it_is_complete_and_its_node_says_why() {
     each_seed(purging(3, LIMIT), |sim| {
         append(sim, ROOM, "kept");
@@ -219,7 +244,16 @@ fn a_log_only_voter_keeps_its_bytes_until_it_is_complete_and_its_node_says_why()
 }
 
 #[test]
-fn what_was_set_aside_holds_a_purge_up_until_the_node_is_whole() {
+fn what_was_set_aside_holds_a_purge_up_until_the_node_is_reached() {
+    what_was_set_aside_holds_a_purge_up(|sim, damaged| sim.isolation(damaged));
+}
+
+#[test]
+fn what_was_set_aside_holds_a_purge_up_until_the_node_has_caught_up() {
+    what_was_set_aside_holds_a_purge_up(|_, damaged| Fault::SlowCatchUp(damaged, secs(3600)));
+}
+
+fn what_was_set_aside_holds_a_purge_up(hindrance: impl Fn(&Sim, NodeId) -> Fault) {
     let mut shape = purging(3, DAY).with_checkpoints_of(1 << 20);
     shape.config.checkpoint_interval = DAY;
     each_seed(shape, |sim| {
@@ -232,13 +266,13 @@ fn what_was_set_aside_holds_a_purge_up_until_the_node_is_whole() {
         sim.run_for(ms(100));
         let crash = sim.inject(Fault::Kill(damaged));
         sim.damage_batch(damaged, b"spoilt batch");
-        let cut = sim.inject(sim.isolation(damaged));
+        let hindrance = sim.inject(hindrance(sim, damaged));
         sim.heal(&crash);
         sim.run_for(secs(5));
         assert!(sim.host(damaged).unwrap().counters().quarantined > 0);
         assert!(!sim.purge(&[damaged], secs(20)) && holds(sim, damaged, "erased"));
 
-        sim.heal(&cut);
+        sim.heal(&hindrance);
         assert!(sim.purge(&[damaged], secs(60)) && !holds(sim, damaged, "erased"));
     });
 }

@@ -240,5 +240,7 @@ fn writes_are_taken_as_soon_as_a_flood_with_long_timeouts_ends() {
 fn a_quiet_caller_with_short_timeouts_is_served_beside_a_flood_with_long_ones() {
     let (mut sim, hasty) = flood_patiently();
     let served = sim.take_timely().iter().filter(|write| hasty.contains(write)).count();
+    // The story above times the backlog that the flood leaves.
+    sim.run_for(secs(7));
     assert!(2 * served >= hasty.len(), "it was shut out: {served} of {}", hasty.len());
 }

@@ -189,6 +189,7 @@ fn outages_that_are_too_short_to_be_noticed_age_no_record() {
 #[known_issue("single-crashes-delay-expiry", fails_with = "over a sixteenth late")]
 fn crashes_of_one_node_at_a_time_do_not_add_up_in_a_ttl() {
     let sim = &mut Sim::new(Seed(0), Shape::plain(3, 1));
+    sim.leave_unjudged();
     let (partition, ttl) = (sim.partition_in(ROOM), secs(40));
     let put = Mutation::PutWithTtl { key: "key".into(), value: "value".into(), ttl };
     let write = sim.new_write(partition.clone(), Vec::new(), vec![put]);

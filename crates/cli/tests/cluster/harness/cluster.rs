@@ -336,8 +336,8 @@ impl Cluster {
     pub fn is_running(&mut self, node: usize) -> bool {
         let Some(process) = &mut self.processes[node] else { return false };
         if process.try_wait().unwrap().is_some() {
-            assert!(self.was_removed(node), "node {node} exited");
             self.processes[node] = None;
+            assert!(self.was_removed(node), "node {node} exited");
         }
         self.processes[node].is_some()
     }
@@ -490,7 +490,11 @@ impl Drop for Cluster {
                     fs::read_to_string(self.log(node)).unwrap_or_default()
                 );
             }
-            assert!(std::thread::panicking(), "nodes exited: {exits:?}");
+        }
+        let none_exited = || assert!(exits.is_empty(), "nodes exited: {exits:?}");
+        match std::thread::panicking() {
+            true => flotilla_known_issue::check_despite_the_mark(none_exited),
+            false => none_exited(),
         }
     }
 }
