@@ -37,5 +37,17 @@ A node that is needed still exits: `bad-sector-stops-a-start`. It could be taugh
 It was a wrong guess that one readable page of a stamp is proof enough. An independent test (DB5) took a disk back by one batch, and made the newer page unreadable. The node counted at once, and an acknowledged write was lost.
 Now a stamp with an unreadable page proves nothing: `a_stamp_with_a_page_that_cannot_be_read_proves_no_old_copy`.
 
-A garbled page still does that harm, as `damaged-stamp-proves-a-copy`. It looks like one that a power cut tore while a start rewrote it for the same batch.
-Left to try: accept the other page only if the log ends beyond it. Such a power cut would then count as a reboot without `stamp_dir`.
+## So did one beside a garbled page
+
+That was left open as `damaged-stamp-proves-a-copy`, since a garbled page looks like one that a power cut tore while a start rewrote it for the same batch.
+
+**The fix.** Only a new batch takes the other page, and a start rewrites the newer page in place. The two are then at most one sync apart, and a sync is one checksummed group of the log.
+So a page that is alone proves a log only if that goes beyond it, by the boot that the page names. A torn write always leaves such a log, and an old copy never does. A blank page counts as a garbled one, so a new file gets both at once.
+
+**The same mistake elsewhere.** A start that accepted no proof overwrote only one page, so the other still proved the disk if the process died before its first batch. It now overwrites both.
+
+**Not chosen.** Calling every garbled page a reboot would have made some power cuts cost a vouch in spite of `stamp_dir`. A third page for the start's note would have changed the file.
+
+**The tests.** In `custody`: `a_stamp_with_a_flipped_bit_proves_no_old_copy`, and the three after it. The one that cuts the power at every step passes unchanged.
+
+**The cost.** One more sync of `stamp_dir` at an unproved start. A garbled older page now counts as a reboot.

@@ -15,6 +15,9 @@
 //! The second half is the proof. It is zero while the disk is in doubt, and formats 3 and 4 lack it.
 //! A batch's number alone would prove too much: a restored log writes the same numbers again, and a
 //! stamp stays behind when its volume moves to another machine.
+//!
+//! Only a new batch takes the other page. So the two are at most one sync apart, and a log that goes
+//! beyond one of them holds all that the other can have said.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -79,8 +82,8 @@ impl StampFiles {
     /// The disk may be old after all, so the stamps prove nothing until they are confirmed again.
     pub fn doubt(&mut self) -> io::Result<()> {
         self.is_confirmed = false;
-        // Either page may hold the proof.
-        self.write().and_then(|()| self.write())
+        let page = self.page();
+        self.all().try_for_each(|it| it.write_both(page))
     }
 
     /// The boot that last held the stamp in memory, and so has ended. Ask before the disk is judged.
@@ -100,12 +103,17 @@ impl StampFiles {
     /// Proves an incarnation that has no log yet. It has acknowledged nothing, and its directory may only
     /// be standing in for a volume that is not mounted. So each file keeps its newest page, until `begin`.
     pub(crate) fn announce(&mut self) -> io::Result<()> {
-        self.all().try_for_each(StampFile::mend)?;
-        self.confirm()
+        self.is_confirmed = true;
+        let page = self.page();
+        self.all().try_for_each(|file| {
+            file.mend()?;
+            if file.is_whole() { file.write(page) } else { file.write_both(page) }
+        })
     }
 
+    /// The stamp in memory comes last, since its being blank may be the reason to doubt the others.
     fn all(&mut self) -> impl Iterator<Item = &mut StampFile> {
-        [&mut self.local].into_iter().chain(&mut self.memory).chain(&mut self.elsewhere)
+        [&mut self.local].into_iter().chain(&mut self.elsewhere).chain(&mut self.memory)
     }
 
     /// Those that no copy of the data directory holds.
@@ -116,21 +124,25 @@ impl StampFiles {
     /// Makes every file say that the log ends so, whatever it said before.
     pub(crate) fn begin(&mut self, end: LogEnd, is_confirmed: bool) -> io::Result<()> {
         (self.end, self.is_confirmed) = (end, is_confirmed);
-        let incarnation = self.incarnation;
-        for file in self.all() {
+        let page = self.page();
+        self.all().try_for_each(|file| {
             file.mend()?;
-            file.set_back(incarnation, end.batch)?;
-        }
-        self.write()
+            file.set_back(page.incarnation, page.batch)?;
+            // Either page may hold a proof.
+            let is_blank = file.pages.iter().all(Option::is_none);
+            if is_confirmed && !is_blank { file.write(page) } else { file.write_both(page) }
+        })
+    }
+
+    fn page(&self) -> Page {
+        let LogEnd { batch, written_by, continued_by } = self.end;
+        let boots = self.is_confirmed.then_some([written_by, continued_by]);
+        Page { incarnation: self.incarnation, batch, boots }
     }
 
     fn write(&mut self) -> io::Result<()> {
-        let LogEnd { batch, written_by, continued_by } = self.end;
-        let boots = self.is_confirmed.then_some([written_by, continued_by]);
-        let page = Page { incarnation: self.incarnation, batch, boots };
-        self.local.write(page)?;
-        self.memory.iter_mut().try_for_each(|it| it.write(page))?;
-        self.elsewhere.iter_mut().try_for_each(|it| it.write(page).and_then(|()| it.file.sync()))
+        let page = self.page();
+        self.all().try_for_each(|it| it.write(page))
     }
 }
 
@@ -139,13 +151,15 @@ pub(crate) struct StampFile {
     file: Arc<dyn File>,
     pages: [Option<Page>; 2],
     next_page: usize,
+    /// Whether each write is.
+    is_synced: bool,
     /// Where it is, while it has a page that could not be read.
     spoilt: Option<Place>,
 }
 
 impl StampFile {
     /// Creates it, durably and blank, if it is missing.
-    pub fn open(place: &Place) -> io::Result<StampFile> {
+    pub fn open(place: &Place, is_synced: bool) -> io::Result<StampFile> {
         let (disk, name) = (&*place.disk, &place.name);
         let file = match disk.open(name) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
@@ -162,7 +176,11 @@ impl StampFile {
         let spoilt = has_bad_pages.then(|| place.clone());
         let pages = [0, PAGE_BYTES].map(|start| Page::decode(&bytes[start..][..2 * HALF_BYTES]));
         let [first, second] = pages.map(|page| page.map(|it| it.batch));
-        Ok(StampFile { file, pages, next_page: usize::from(first >= second), spoilt })
+        Ok(StampFile { file, pages, next_page: usize::from(first >= second), is_synced, spoilt })
+    }
+
+    fn is_whole(&self) -> bool {
+        self.pages.iter().all(Option::is_some)
     }
 
     /// Call before any write. To write part of a page, the kernel would have to read the rest.
@@ -196,8 +214,12 @@ impl StampFile {
         let is_met = |it: &Page| {
             it.batch <= end.batch && it.boots.is_some_and(|it| it.contains(&end.written_by))
         };
-        // A page that cannot be read may be the newer.
-        self.spoilt.is_none() && self.pages.iter().flatten().filter(newest).any(is_met)
+        // A page that is torn, garbled or blank may have been the newer, and spoken of the next sync.
+        let holds_next_sync = |it: &&Page| {
+            it.batch < end.batch && it.boots.is_some_and(|[_, running]| running == end.written_by)
+        };
+        let pages = self.pages.iter().flatten().filter(|it| self.is_whole() || holds_next_sync(it));
+        self.spoilt.is_none() && pages.filter(newest).any(is_met)
     }
 
     /// Whether the node has run on without the log of `incarnation` that ends so.
@@ -223,9 +245,23 @@ impl StampFile {
     }
 
     fn write(&mut self, page: Page) -> io::Result<()> {
-        let number = self.next_page;
+        let newer = 1 - self.next_page;
+        let is_same = |it: Page| (it.incarnation, it.batch) == (page.incarnation, page.batch);
+        let is_rewrite = self.is_whole() && self.pages[newer].is_some_and(is_same);
+        self.write_page(if is_rewrite { newer } else { self.next_page }, page)
+    }
+
+    /// The newer goes first. If it is alone, filling the other would make a proof of it.
+    fn write_both(&mut self, page: Page) -> io::Result<()> {
+        [1 - self.next_page, self.next_page]
+            .into_iter()
+            .try_for_each(|it| self.write_page(it, page))
+    }
+
+    fn write_page(&mut self, number: usize, page: Page) -> io::Result<()> {
         (self.pages[number], self.next_page) = (Some(page), 1 - number);
-        self.file.write_at((number * PAGE_BYTES) as u64, page.encode().as_flattened())
+        self.file.write_at((number * PAGE_BYTES) as u64, page.encode().as_flattened())?;
+        if self.is_synced { self.file.sync() } else { Ok(()) }
     }
 }
 

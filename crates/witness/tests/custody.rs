@@ -203,9 +203,48 @@ fn a_stamp_with_a_page_that_cannot_be_read_proves_no_old_copy() {
 }
 
 #[test]
-#[known_issue("damaged-stamp-proves-a-copy", fails_with = "the old copy is proved")]
 fn a_stamp_with_a_flipped_bit_proves_no_old_copy() {
     restore_beside_a_bad_stamp(|disk, at| disk.flip_bit("stamp", 8 * at));
+}
+
+#[test]
+fn a_stamp_with_a_blank_page_proves_no_old_copy() {
+    restore_beside_a_bad_stamp(|disk, at| {
+        disk.open("stamp").unwrap().write_at(at, &[0; 48]).unwrap()
+    });
+}
+
+#[test]
+fn a_start_that_finds_half_a_stamp_makes_no_proof_of_it_wherever_the_power_is_cut() {
+    let harms: [fn(&SimDisk, u64); 2] =
+        [|disk, at| disk.flip_bit("stamp", 8 * at), |disk, at| disk.spoil_sector("stamp", at)];
+    for (seed, step) in (0..40).flat_map(|seed| (0..20).map(move |step| (seed, step))) {
+        let other = Arc::new(SimDisk::new(!seed));
+        write_atomic(&*other, "neighbour", b"the device answers").unwrap();
+        let mut machine = Machine::new(seed, Some(&other));
+        (0..seed / 4 % 2).for_each(|_| machine.write().unwrap());
+        let copy = machine.volume.copy();
+        machine.write().unwrap();
+        harms[seed as usize % 2](&other, seed / 2 % 2 * PAGE_BYTES as u64);
+        machine.volume = copy.copy();
+        machine.reboot();
+        other.cut_power_after(step);
+        machine.try_start().ok();
+
+        other.power_loss();
+        machine.volume = copy;
+        machine.reboot();
+        assert!(machine.start().is_some(), "seed {seed}, step {step}");
+    }
+}
+
+#[test]
+fn a_start_that_accepts_no_proof_leaves_none_for_the_next() {
+    let mut machine = Machine::new(1, Some(&Arc::new(SimDisk::new(2))));
+    machine.safeguards.strict_rejoin = true;
+    machine.start();
+    machine.safeguards.strict_rejoin = false;
+    assert_eq!(machine.start(), Some(Unproved));
 }
 
 #[test]
