@@ -134,6 +134,49 @@ async fn move_a_volume_and_go_back([before, after]: [&str; 2], script: &str) {
     assert_eq!(topic(&cluster).await, "new");
 }
 
+/// Each node reads a file of its own in place of the device, in its first generation.
+async fn on_virtual_machines(config: &str) -> Cluster {
+    let mut cluster = Cluster::stopped(3, config);
+    cluster.nodes().for_each(|node| cluster.set_vm_generation(node, 7));
+    cluster.found(3, 2).await;
+    cluster.run("put lobby topic old").await.text();
+    cluster
+}
+
+#[tokio::test]
+async fn a_stamp_that_came_back_with_a_snapshot_of_the_machine_proves_nothing() {
+    for config in ["", "stamp_dir = 'stamps'"] {
+        let mut cluster = on_virtual_machines(config).await;
+        cluster.kill([1, 2]);
+        cluster.shell("mkdir -p stamps snapshot; cp -a node-1 tmpfs/ stamps snapshot").await;
+        cluster.restart(1);
+        cluster.run("put lobby topic new").await.text();
+
+        cluster.kill([0, 1]);
+        cluster
+            .shell("rm -r node-1; cd snapshot; cp -a node-1 stamps ..; cp -a tmpfs/. ../tmpfs/")
+            .await;
+        cluster.set_vm_generation(1, 8);
+        (1..3).for_each(|node| cluster.restart(node));
+        await_node(&cluster, 2, |it| it.unproved && it.waits_for == [1]).await;
+        cluster.restart(0);
+        assert_eq!(topic(&cluster).await, "new");
+    }
+}
+
+#[tokio::test]
+async fn a_process_that_is_loaded_from_a_snapshot_answers_nothing_until_it_is_confirmed() {
+    let mut cluster = on_virtual_machines("").await;
+    cluster.kill([0]);
+    assert_eq!(topic(&cluster).await, "old");
+    cluster.set_vm_generation(1, 8);
+    let read = cluster.run("get lobby topic --timeout 2s").await;
+    assert_eq!(read.status, Some(1), "{read:?}");
+    await_node(&cluster, 2, |it| it.unproved && it.waits_for == [1]).await;
+    cluster.restart(0);
+    assert_eq!(topic(&cluster).await, "old");
+}
+
 #[tokio::test]
 async fn a_node_that_has_another_nodes_longer_log_waits_while_its_peers_are_down() {
     let mut cluster = Cluster::with_config("checkpoint_interval = '1h'").await;

@@ -7,6 +7,8 @@ use flotilla_multiraft::{Frame, Input, Output, Supervisor};
 use flotilla_types::{Moment, Now};
 
 use super::wal_writer::{Batch, Log};
+use crate::lifecycle::failure::{self, Failure};
+use crate::os::vm_generation;
 
 pub struct Hub {
     pub supervisor: Supervisor,
@@ -35,6 +37,10 @@ impl Hub {
 
     /// Call it whenever the supervisor has added to `out`. Returns whether the log must be woken.
     pub(super) fn queue(&mut self, out: &mut Output, log: &Log) -> bool {
+        // Whatever passes was decided before any snapshot, so the machine that ran on had it to say too.
+        if vm_generation::has_changed() {
+            failure::stop(Failure::Reverted);
+        }
         self.frames.append(&mut out.frames);
         self.neighbours_changed |= std::mem::take(&mut out.neighbours_changed);
         let is_released = out.release.take().map(|release| log.release(release)).is_some();

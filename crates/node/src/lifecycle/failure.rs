@@ -62,6 +62,10 @@ pub enum Failure {
          If the error lasts, delete that file, and the next start counts as a reboot without it"
     )]
     UnreadableStamp(String),
+    #[error(
+        "this machine has been loaded from a snapshot, so the node starts again as after a reboot"
+    )]
+    Reverted,
     #[error(transparent)]
     Convicted(#[from] Conviction),
     #[error(
@@ -116,6 +120,9 @@ pub fn stop(failure: impl Into<Failure>) -> ! {
     process::log_last_words(&failure);
     if let Some(doubt) = failure.doubt() {
         let Err(obstacle) = rebirth::begin(doubt);
+        stop(obstacle);
+    } else if let Failure::Reverted = failure {
+        let Err(obstacle) = rebirth::restart();
         stop(obstacle);
     }
     process::exit(1)

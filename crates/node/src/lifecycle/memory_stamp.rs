@@ -1,13 +1,14 @@
 //! Where a node keeps the stamp that outlives its process, and not its machine's boot.
 //!
 //! ```text
-//! $RUNTIME_DIRECTORY or /dev/shm / flotilla-USER / HASH.stamp, of the node's address and directories
+//! $RUNTIME_DIRECTORY or /dev/shm / flotilla-USER / HASH.stamp, of the node's address, its directories and its machine's generation
 //! ```
 //!
 //! Deleting the file is always safe. The next start then counts as a reboot.
 //!
 //! A stamp from when the node had other directories would go on proving those as they were then, and a
-//! vouch fences nothing off. So it is deleted before the node takes part in anything.
+//! vouch fences nothing off. So it is deleted before the node takes part in anything. A machine that is
+//! loaded from a snapshot has a new generation, so the stamp that came back with it is left behind too.
 
 use std::fs::{self, File, TryLockError};
 use std::io;
@@ -18,6 +19,8 @@ use std::sync::Arc;
 use flotilla_disk::{RealDisk, claim_folder, private_folder};
 use flotilla_witness::{Place, STAMP_FILE_BYTES};
 use rustix::fs::FallocateFlags;
+
+use crate::os::vm_generation;
 
 /// `TMPFS_MAGIC` in statfs(2).
 const TMPFS: u64 = 0x0102_1994;
@@ -41,7 +44,7 @@ pub struct Nowhere {
 /// No other process can use the stamp for as long as this value lives.
 pub struct MemoryStamp {
     pub place: Place,
-    /// The node last ran on this machine with other directories, so a `stamp_dir` may be behind too.
+    /// The node last ran on this machine with other directories or in another generation, so a `stamp_dir` may be behind too.
     pub has_moved: bool,
     _lock: File,
 }
@@ -109,6 +112,9 @@ fn file_name(addr: &str, data_dir: &Path, stamp_dir: Option<&Path>) -> io::Resul
     for directory in [data_dir].into_iter().chain(stamp_dir) {
         let directory = PathBuf::from_iter(&std::path::absolute(directory)?);
         name += &format!("{:08x}", crc32fast::hash(directory.as_os_str().as_bytes()));
+    }
+    if let generation @ 1.. = vm_generation::at_start() {
+        name += &format!("-{generation:x}");
     }
     Ok(name + ".stamp")
 }

@@ -205,7 +205,7 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
     tokio::select! {
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
-        () = rebirth::when_condemned() => {}
+        () = rebirth::when_due() => {}
     }
     node.retire(&front, clients).await;
     Ok(())

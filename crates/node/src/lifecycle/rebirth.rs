@@ -15,7 +15,7 @@ use crate::lifecycle::data_dir::{self, Doubt};
 use crate::lifecycle::failure::{self, Failure};
 
 static DISK: OnceLock<Arc<RealDisk>> = OnceLock::new();
-static CONDEMNED: Notify = Notify::const_new();
+static MUST_RESTART: Notify = Notify::const_new();
 
 /// Names the data directory, once this process holds its lock.
 pub fn prepare(disk: Arc<RealDisk>) {
@@ -26,19 +26,24 @@ pub fn prepare(disk: Arc<RealDisk>) {
 pub fn begin(doubt: Doubt) -> Result<Infallible, Failure> {
     let disk = DISK.get().expect("only an open directory is found wanting");
     data_dir::condemn(disk, doubt).map_err(|error| Failure::DataDir(disk.root().into(), error))?;
+    restart()
+}
+
+/// The same, for an incarnation that goes on.
+pub fn restart() -> Result<Infallible, Failure> {
     if std::thread::current().name() == Some("main") {
         return start_again();
     }
     // The new process would inherit this thread's priority, so the main thread must start it.
-    CONDEMNED.notify_one();
+    MUST_RESTART.notify_one();
     loop {
         std::thread::park();
     }
 }
 
 /// For the main thread to await.
-pub async fn when_condemned() {
-    CONDEMNED.notified().await;
+pub async fn when_due() {
+    MUST_RESTART.notified().await;
     let Err(error) = start_again();
     failure::stop(error)
 }

@@ -9,3 +9,4 @@ pub mod machine;
 pub mod process;
 pub mod runtime;
 pub mod spare_time;
+pub mod vm_generation;

@@ -169,6 +169,21 @@ impl Cluster {
         self.data_dir(node).with_extension("clock")
     }
 
+    /// As a hypervisor does when it loads a snapshot. Call it before the node starts, too.
+    pub fn set_vm_generation(&self, node: usize, generation: u64) {
+        let mut page = [0; 4096];
+        page[..4].copy_from_slice(b"VCLK");
+        page[24..32].copy_from_slice(&(1u64 << 8).to_le_bytes());
+        page[104..112].copy_from_slice(&generation.to_le_bytes());
+        let mut options = fs::File::options();
+        let file = options.create(true).truncate(false).write(true).open(self.vmclock_file(node));
+        std::io::Write::write_all(&mut file.unwrap(), &page).unwrap();
+    }
+
+    fn vmclock_file(&self, node: usize) -> PathBuf {
+        self.data_dir(node).with_extension("vmclock")
+    }
+
     pub fn with_one_seed(nodes: usize, config: &str) -> Cluster {
         let mut cluster = Cluster::stopped(nodes, config);
         cluster.seeds = 1;
@@ -235,6 +250,7 @@ impl Cluster {
         command
             .env("CACHE_DIRECTORY", self.data_dir(node).with_extension("cache"))
             .env("RUNTIME_DIRECTORY", self.runtime_dir(node))
+            .env("FLOTILLA_VMCLOCK", self.vmclock_file(node))
             .envs(self.env.iter().copied())
             .current_dir(&self.dir)
             .args(["node", "--listen", &addr, "--http", &http, "--join", &join]);
