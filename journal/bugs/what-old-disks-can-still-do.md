@@ -39,7 +39,7 @@ What the first review called still fixable:
 | Checksums of keys and outcomes | Not built. It changes the stored values, and every lookup that misses |
 | A hypervisor's generation id | [Built later](reverted-machine-counted-at-once.md) |
 | A new epoch whenever no replica is proved | Not built. It saves no write, and only makes stale guards and cursors fail. Every power loss on all machines would then look like a recovery |
-| Keeping A's copy when it returns after a false vouch | Not built. A's stamp already convicts B then. To keep A's entries, a follower would have to quarantine itself in place of a truncation |
+| Keeping A's copy when it returns after a false vouch | [Built later](split-shard-stayed-down.md) |
 
 ## Forged dates
 

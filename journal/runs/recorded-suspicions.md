@@ -27,7 +27,7 @@ Those about the tests themselves (J56, H19 to H29, H31 and H32) are left out.
 | J17 | Stories fail with several loops | Marked here, in part | `restart-of-all`, for the vouch on slow disks. [Fourteen more fail](#several-loops), with no mark |
 | J18 | Stalls of 5.7 s at the peak | Not yet tried | It needs twelve machines |
 | J19 | 1,000 nodes restart in 17 s | Not yet tried | It is like `restart-of-all`, whose worst figure is lower |
-| J20 | A split shard stays down | Marked here | `split-shard-stays-down`. The story also takes the way out |
+| J20 | A split shard stays down | Fixed | [The fix](../bugs/split-shard-stayed-down.md) |
 | J21 | All nodes go back | Listed | `rollback-without-recover` |
 | J22 | A position from another history | Marked here | `foreign-position-passes`. The test is of the shard's check, which the gateway's offsets rely on too |
 | J23 | A flip in memory with no checksum | Listed | `unchecked-memory` |

@@ -187,6 +187,8 @@ pub struct Output {
     pub jobs: Vec<Job>,
     /// For the operator's log.
     pub malformed: Vec<MalformedCommand>,
+    /// Replicas that have fenced themselves, since that node has committed other entries of their shard.
+    pub split: Vec<(ShardId, NodeId)>,
     /// [`Supervisor::neighbours`](crate::Supervisor::neighbours) has a new answer.
     pub neighbours_changed: bool,
     /// A peer has proved that the disk is an old copy. The host does nothing more: the node must

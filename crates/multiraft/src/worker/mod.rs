@@ -135,6 +135,7 @@ impl Worker {
         out.replies.append(&mut made.answers.replies);
         out.lookups.append(&mut made.answers.lookups);
         out.malformed.append(&mut made.answers.malformed);
+        out.split.append(&mut made.answers.split);
     }
 
     /// Queues a request for a shard that this worker [owns](WorkerCount::owner).

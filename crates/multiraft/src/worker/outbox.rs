@@ -43,6 +43,7 @@ pub struct Answers {
     pub replies: Vec<(Ticket, Reply)>,
     pub lookups: Vec<(Ticket, ShardId, Lookup)>,
     pub malformed: Vec<MalformedCommand>,
+    pub split: Vec<(ShardId, NodeId)>,
 }
 
 /// How much this turn has done, of the things that one turn may do only so much of.

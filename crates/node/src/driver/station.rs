@@ -87,6 +87,14 @@ impl Station {
             let (shard, index, error) = (it.shard, it.index, it.error);
             tracing::error!(%shard, index, %error, "a committed command cannot be decoded");
         }
+        for (shard, other) in out.split.drain(..) {
+            tracing::error!(
+                %shard, %other,
+                "this node and another have committed different writes, so an old disk has been counted, \
+                 as after a false vouch. This copy is quarantined. If the shard stays down, copy every \
+                 data directory, and run `flotilla recover`, which keeps one history and loses the other"
+            );
+        }
         let has_replies = callers.are_owed();
         if has_replies {
             callers.deliver(handle);

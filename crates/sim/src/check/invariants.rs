@@ -83,6 +83,10 @@ impl Sim {
             active.insert(sent.shard);
             self.check_message(node, &sent);
         }
+        for &(shard, other) in &out.split {
+            let may_differ = self.groups.excused.contains(&shard);
+            assert!(may_differ, "n{node} takes s{shard} for split from n{other}");
+        }
         let pending = &self.machines[node].running().pending;
         let tickets = out.replies.iter().map(|it| it.0).chain(out.lookups.iter().map(|it| it.0));
         active.extend(tickets.filter_map(|ticket| Some(pending.get(&ticket.tag)?.0.shard)));

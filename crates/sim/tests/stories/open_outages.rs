@@ -84,7 +84,42 @@ fn a_shard_resumes_once_an_image_that_never_counted_has_gone() {
 }
 
 #[test]
-#[known_issue("split-shard-stays-down", fails_with = "the shard stays split")]
 fn a_shard_can_be_recovered_once_an_image_that_split_it_has_gone() {
     resumes_once_an_image_has_gone(true);
+}
+
+/// The image is still there when A returns, and has committed fewer entries than A, or more.
+#[test]
+fn the_node_that_was_away_keeps_the_writes_that_a_false_vouch_gave_up() {
+    for (seed, later_writes) in (0..10).flat_map(|seed| [(seed, 0), (seed, 5), (seed, 200)]) {
+        let sim = &mut Sim::new(Seed(seed), Shape::plain(3, 1));
+        let [a, b, c] = cast(sim, ROOM);
+        sim.inject(Fault::Kill(c));
+        sim.run_for(secs(2));
+        sim.back_up(b);
+        append_many(sim, ROOM, 100);
+        sim.run_for(secs(2));
+        let copy_on_a = |sim: &Sim| sim.replicas(ROOM).find(|it| it.0 == a).unwrap().1;
+        let before = copy_on_a(sim);
+        sim.inject(Fault::Kill(a));
+        bounce(sim, Fault::Restore(b, Restore::Blocks));
+        sim.heal(&Fault::Kill(c));
+        sim.run_for(secs(2));
+        sim.allow_divergence(ROOM);
+        sim.vouch(b);
+        sim.run_for(secs(5));
+        append_many(sim, ROOM, later_writes);
+
+        sim.heal(&Fault::Kill(a));
+        sim.run_for(secs(20));
+        let after = copy_on_a(sim);
+        let case = format!("seed {seed}, {later_writes} later writes");
+        assert_eq!(
+            (after.last_term, after.last_index),
+            (before.last_term, before.last_index),
+            "{case}"
+        );
+        assert!(!takes_a_write(sim), "{case}");
+        assert!(sim.recover_shards() > 0 && takes_a_write(sim), "{case}");
+    }
 }

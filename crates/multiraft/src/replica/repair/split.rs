@@ -1,0 +1,56 @@
+//! Two replicas that have committed different entries.
+//!
+//! Raft never allows that, so a disk that had forgotten something has been counted, as after a false vouch.
+//! Each history may hold acknowledged writes. The replica that finds out fences itself: it keeps its copy,
+//! no leader counts it, and `recover` sees that the two make no majority.
+
+use crate::format::message::{Body, Message};
+use crate::replica::Replica;
+use crate::replica::raft::entries::EntryId;
+use crate::worker::env::Env;
+use crate::worker::outbox::Outbox;
+
+impl Replica {
+    /// Returns whether `message` shows a split.
+    pub(in crate::replica) fn fence_if_split(
+        &mut self,
+        message: &Message,
+        env: &Env,
+        out: &mut Outbox,
+    ) -> bool {
+        let is_split = self.committed_by_both(message).is_some_and(|it| self.contradicts(it));
+        if is_split {
+            out.answers.split.push((self.shard, message.from.node));
+            self.fence(env, out);
+        }
+        is_split
+    }
+
+    /// The sender's entry at an index that both know to be committed. What it has not committed proves
+    /// nothing, since a deposed leader may go on sending that.
+    fn committed_by_both(&self, message: &Message) -> Option<EntryId> {
+        let ours = self.consensus.commit();
+        match message.body {
+            Body::Append { previous, commit, ref entries, .. } => {
+                let indexed = entries.as_slice().iter().zip(previous.index.next().onwards());
+                let ids = indexed.map(|(entry, index)| EntryId { term: entry.term, index });
+                [previous]
+                    .into_iter()
+                    .chain(ids)
+                    .take_while(|it| it.index <= commit.min(ours))
+                    .last()
+            }
+            Body::Vote { commit, .. } => (commit.index <= ours).then_some(commit),
+            _ => None,
+        }
+    }
+
+    fn contradicts(&self, theirs: EntryId) -> bool {
+        let log = self.consensus.entries();
+        match log.id_at(theirs.index) {
+            Some(ours) => ours != theirs && theirs != EntryId::default(),
+            // That term is forgotten, but terms never fall along a log.
+            None => theirs.term > log.applied_id().term,
+        }
+    }
+}
