@@ -18,6 +18,9 @@ it sets that log aside for good, since the rightful owner's shards may need it. 
 The field lies in bytes that release 0.2 checksums and ignores. So it is written before an upgrade is finalized too, and the way back stays open. A file `wal/owner` would have stopped 0.2's refills as a stray.
 The boot in the local stamp could tell the logs apart without a new field, but it is blank after each reboot.
 
+That departs from the rule that nothing new is written before finalizing, so it was checked against 0.2's source. Its decoder checksums the whole page and reads four fields. It writes 0 into each segment that it makes or recycles, which names nobody.
+When it begins a new incarnation it deletes the whole log or sets it aside, so no segment outlives its owner. The field is never sent. Gating it would only have left unfinalized clusters without the check.
+
 **Test.** `old_copies::a_node_that_has_another_nodes_longer_log_waits_while_its_peers_are_down`.
 
 **Cost and limit.** An operator must delete that `set-aside/`. A log whose every segment 0.2 made names nobody, until the node makes or recycles one.
