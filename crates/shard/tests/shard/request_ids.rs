@@ -131,3 +131,42 @@ fn positions_skipped_by_a_jump_are_never_handed_out() {
     replica.reload();
     assert_eq!(replica.write(append(1)), last + 1);
 }
+
+/// The engine asserts that a checkpoint's keys are in order, and such a failure would stop every replica.
+#[test]
+fn crowds_of_ids_with_odd_dates_keep_their_outcomes_through_every_move() {
+    use rand::{RngExt, SeedableRng};
+    for seed in 0..12 {
+        let mut dice = rand::rngs::SmallRng::seed_from_u64(seed);
+        let (mut replica, mut sent) = (Replica::in_memory(), Vec::new());
+        for _ in 0..8 {
+            for _ in 0..dice.random_range(1..4) {
+                // Around the edges of periods, of the window and of the lead.
+                let edges = [0, -1, -600_000, -65_536, -4096, 250, 2000, 60_000];
+                let date = replica.wall().0.strict_add_signed(edges[dice.random_range(0..8)]);
+                let date = date & !((1 << [0, 0, 10, 12, 16][dice.random_range(0..5)]) - 1);
+                let spread = [0, 1, 40, 5000][dice.random_range(0..4)];
+                for _ in 0..[1, 30, 1700][dice.random_range(0..3)] {
+                    let made = flotilla_types::WallTime(date - dice.random_range(0..=spread));
+                    let mut write = replica.new_write(made, put("key", 1));
+                    write.partition = format!("room {}", dice.random_range(0..5)).into();
+                    let format = [3, 4, 5, 6, 6][dice.random_range(0..5)];
+                    let outcome = replica.send_in_format(format, &write);
+                    sent.extend(
+                        outcome.ok().map(|it| (write, it)).filter(|_| dice.random_ratio(1, 20)),
+                    );
+                }
+            }
+            replica.now.0 += [0, 1, 3000, 70_000][dice.random_range(0..4)];
+            MOVES[dice.random_range(0..MOVES.len())](&mut replica);
+        }
+        replica.checkpoint();
+        for (write, first) in sent {
+            let again = replica.send(&write);
+            assert!(
+                again == Ok(first) || again == Err(Error::ExpiredRequestId),
+                "seed {seed}: {again:?}"
+            );
+        }
+    }
+}
