@@ -36,7 +36,7 @@ What the first review called still fixable:
 | Narrowing | Outcome |
 |---|---|
 | Checksums in packs that mix old and new records | Built. Such packs are no longer joined: `a_pack_with_checksums_is_not_joined_to_one_with_old_records`. It costs one more pack for each log from before 0.2. Those already mixed stay so |
-| Checksums of keys and outcomes | Not built. It changes the stored values, and every lookup that misses |
+| Checksums of keys and outcomes | [Built later](../decisions/checksums.md#keys-and-outcomes-before-their-checkpoint), up to the checkpoint |
 | A hypervisor's generation id | [Built later](reverted-machine-counted-at-once.md) |
 | A new epoch whenever no replica is proved | Not built. It saves no write, and only makes stale guards and cursors fail. Every power loss on all machines would then look like a recovery |
 | Keeping A's copy when it returns after a false vouch | [Built later](split-shard-stayed-down.md) |

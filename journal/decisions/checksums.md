@@ -83,6 +83,18 @@ Both together, with the other changes that lie between `15b32fb5^` and `53ed0130
 
 The ranges overlap, so the time is known only to be small: perhaps 0.3 µs of a write on three replicas. The 4.6% of disk is certain, and is the larger price.
 
+## Keys and outcomes before their checkpoint
+
+A review (J23) noted that an altered key looks absent, and that an altered outcome answers a retry wrongly. Both would also have been checkpointed.
+
+Each entry of a buffer now has 16 bits of XXH3 over its key, its lengths and its link, taken from the link's spare bits. Each remembered id has one bit of parity, taken from its version, and 22 bits of XXH3 over any longer outcome. So neither takes memory.
+Parity alone was tried first, and its test failed: a flipped offset leads to other bytes, which are even half of the time.
+Whatever reads one checks it, and a failure stops the process: the log still has the write, so a restart mends it, where a refill would need peers.
+The cost is a short hash whenever an entry is written or read, and was not measured. The tests flip every bit, in `buffer/page.rs` and `request_ids/set.rs`.
+
+An altered id that a retry misses is found only by the next checkpoint. Rows of the cache, indexes, filters and the keys in a compaction are still unchecked, and the marked test now flips one of those.
+A key that has gone cannot fail a check, so that would take a sum over each run's keys, carried through every rule that rewrites them. It was not built.
+
 ## What is left
 
 [The manual](../../docs/operating/disks.md#bad-memory) lists it. A flipped term, index or pointer makes a node act arbitrarily, and no group of three tolerates that: it takes four replicas, and

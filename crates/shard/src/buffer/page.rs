@@ -1,20 +1,27 @@
 //! An append-only run of changes, in the form that the engine stores them.
 //!
 //! ```text
-//! key length u16 │ value length u32, or all ones for a deletion │ previous Place │ key │ value
+//! key length u16 │ value length u32, or all ones for a deletion │ previous Place, 48 bits │ check u16 │ key │ value
 //! ```
 //!
 //! Pages never leave memory. One that is shared never changes, and the first reader that needs it
 //! in key order sorts it, on that reader's thread.
+//!
+//! The check covers the key and what comes before it. If it fails the process stops, since an altered key
+//! would pass for absent, and the next start rebuilds the buffer from the log.
 
 use std::ops::Range;
 use std::sync::OnceLock;
 
 use flotilla_types::prefetch::{Reach, prefetch, prefetch_end};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::keys::Key;
 
 const PREAMBLE: usize = 14;
+const CHECK_AT: usize = 12;
+/// The rest of a packed [`Place`] is its page.
+const OFFSET_BITS: u32 = 26;
 const DELETED: u32 = u32::MAX;
 
 /// Where an entry lies in a buffer.
@@ -25,7 +32,22 @@ pub(super) struct Place {
 }
 
 impl Place {
-    pub const NOWHERE: Place = Place { page: u32::MAX, offset: u32::MAX };
+    pub const NOWHERE: Place =
+        Place { page: (1 << (48 - OFFSET_BITS)) - 1, offset: (1 << OFFSET_BITS) - 1 };
+
+    #[inline]
+    fn pack(self) -> u64 {
+        assert!(self.page <= Place::NOWHERE.page && self.offset <= Place::NOWHERE.offset);
+        u64::from(self.page) << OFFSET_BITS | u64::from(self.offset)
+    }
+}
+
+/// Of the entry with which `bytes` begin.
+#[inline]
+fn check_of(bytes: &[u8], key: &[u8]) -> [u8; 2] {
+    let word = |at: usize| u64::from_le_bytes(bytes[at..][..8].try_into().expect("eight bytes"));
+    let seed = word(0) ^ (word(CHECK_AT - 8) >> 32).rotate_left(16);
+    (xxh3_64_with_seed(key, seed) as u16).to_le_bytes()
 }
 
 #[derive(Clone, Copy)]
@@ -116,8 +138,7 @@ impl Page {
         let mut preamble = [0; PREAMBLE];
         preamble[..2].copy_from_slice(&key_length.to_le_bytes());
         preamble[2..6].copy_from_slice(&DELETED.to_le_bytes());
-        preamble[6..10].copy_from_slice(&previous.page.to_le_bytes());
-        preamble[10..].copy_from_slice(&previous.offset.to_le_bytes());
+        preamble[6..].copy_from_slice(&previous.pack().to_le_bytes());
         self.bytes.extend_from_slice(&preamble);
         self.bytes.extend_from_slice(key);
         if let Some(write_value) = write_value {
@@ -125,6 +146,8 @@ impl Page {
             let length = (self.bytes.len() - start - PREAMBLE - key.len()) as u32;
             self.bytes[start + 2..start + 6].copy_from_slice(&length.to_le_bytes());
         }
+        let check = check_of(&self.bytes[start..], key);
+        self.bytes[start + CHECK_AT..start + PREAMBLE].copy_from_slice(&check);
     }
 
     #[inline]
@@ -132,6 +155,7 @@ impl Page {
         let bytes = &self.bytes[offset as usize..];
         let key_length = u16::from_le_bytes([bytes[0], bytes[1]]);
         let (key, rest) = bytes[PREAMBLE..].split_at(key_length.into());
+        assert!(bytes[CHECK_AT..PREAMBLE] == check_of(bytes, key), "a key was altered in memory");
         let value_length = self.word(offset + 2);
         Entry { key, value: (value_length != DELETED).then(|| &rest[..value_length as usize]) }
     }
@@ -139,7 +163,8 @@ impl Page {
     /// The entry of the same group that came before this one.
     #[inline]
     pub(super) fn previous(&self, offset: u32) -> Place {
-        Place { page: self.word(offset + 6), offset: self.word(offset + 10) }
+        let (low, high) = (self.word(offset + 6), self.word(offset + 8));
+        Place { page: high >> (OFFSET_BITS - 16), offset: low & Place::NOWHERE.offset }
     }
 
     /// Each entry with its offset, oldest first.
@@ -181,5 +206,22 @@ impl Page {
     #[inline]
     fn word(&self, offset: u32) -> u32 {
         u32::from_le_bytes(self.bytes[offset as usize..][..4].try_into().expect("four bytes"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_flipped_bit_of_a_key_or_its_preamble_goes_unnoticed() {
+        let previous = Place { page: 0x2a_0001, offset: 0x300_0002 };
+        for bit in 0..8 * (PREAMBLE + 3) {
+            let mut page = Page::default();
+            page.push(b"key", previous, Some(|out: &mut Vec<u8>| out.extend([7; 300])));
+            assert_eq!((page.entry(0).key, page.previous(0)), (&b"key"[..], previous));
+            page.bytes[bit / 8] ^= 1 << (bit % 8);
+            assert!(std::panic::catch_unwind(|| _ = page.entry(0)).is_err(), "bit {bit}");
+        }
     }
 }

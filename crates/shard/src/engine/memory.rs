@@ -54,6 +54,19 @@ impl MemEngine {
         found
     }
 
+    /// The same, in the keys.
+    pub fn flip_key_in_compaction(&self, text: &[u8]) -> bool {
+        let (mut current, mut found) = (self.0.lock(), false);
+        let output = compact(current.clone()).expect("it has been compacted before");
+        let flipped = output.into_iter().map(|(key, value)| {
+            let mut key = key.to_vec();
+            found |= crate::flip(&mut key, text);
+            (key.into(), value)
+        });
+        *current = Arc::new(Image(flipped.collect(), current.1.clone(), current.2.clone()));
+        found
+    }
+
     pub fn is_spoiled(&self) -> bool {
         !self.0.lock().1.lock().is_empty()
     }

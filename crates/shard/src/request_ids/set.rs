@@ -10,6 +10,7 @@ use flotilla_types::WallTime;
 use flotilla_types::codec::Decoder;
 use flotilla_types::prefetch::{prefetch, prefetch_end};
 use hashbrown::HashTable;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::outcome::{Encoded, Remembered};
 use crate::buffer::{GroupHash, widen};
@@ -22,6 +23,10 @@ const MOST_UNINDEXED: usize = 32;
 const STRETCH_MS: u64 = 32;
 /// Marks an offset into `details`. Without it, the number is a version.
 const DETAILED: u64 = 1 << 63;
+/// Makes the bits of an entry even. If they are not, the process stops, and the next start rebuilds the set.
+const PARITY: u64 = 1 << 62;
+/// The bits between an offset and the parity are a checksum of the details.
+const OFFSET: u64 = (1 << 40) - 1;
 /// A larger outcome is not kept for long in memory, once the engine has it.
 const SMALL_OUTCOME_BYTES: usize = 32;
 
@@ -136,21 +141,20 @@ impl IdSet {
             return None;
         }
         let unindexed = self.unindexed().iter().find(|entry| entry.0 == id);
-        let &(_, fingerprint, code) =
-            unindexed.or_else(|| self.index.as_ref()?.find(id, &self.entries))?;
-        Some(self.expand((fingerprint, code)))
+        Some(self.expand(unindexed.or_else(|| self.index.as_ref()?.find(id, &self.entries))?))
     }
 
     #[inline]
     pub fn insert(&mut self, id: ScopedId, Remembered { fingerprint, outcome }: Remembered) {
         let code = match outcome {
-            Encoded::Version(version) => version,
-            Encoded::Details(_) => {
+            Encoded::Version(version @ ..PARITY) => version,
+            _ => {
                 let offset = self.details.len() as u64;
                 outcome.encode(&mut self.details);
-                DETAILED | offset
+                DETAILED | checksum_of(&self.details[offset as usize..]) | offset
             }
         };
+        let code = code | (PARITY * u64::from(is_odd(id, fingerprint, code)));
         if self.entries.len() == self.entries.capacity() {
             // Doubling would leave a node's ids in nearly twice the memory that is counted for them.
             self.reserve(4 + self.entries.len() / 4);
@@ -182,19 +186,36 @@ impl IdSet {
 
     /// In no particular order.
     pub fn iter(&self) -> impl Iterator<Item = (ScopedId, Remembered<'_>)> {
-        self.entries.iter().map(|&(id, fingerprint, code)| (id, self.expand((fingerprint, code))))
+        self.entries.iter().map(|entry| (entry.0, self.expand(entry)))
     }
 
     #[inline]
-    fn expand(&self, (fingerprint, code): (Option<Fingerprint>, [u8; 8])) -> Remembered<'_> {
+    fn expand(&self, &(id, fingerprint, code): &Entry) -> Remembered<'_> {
         let code = u64::from_ne_bytes(code);
+        assert!(!is_odd(id, fingerprint, code), "{ALTERED}");
         if code & DETAILED == 0 {
-            return Remembered { fingerprint, outcome: Encoded::Version(code) };
+            return Remembered { fingerprint, outcome: Encoded::Version(code & !PARITY) };
         }
-        let details = &self.details[(code ^ DETAILED) as usize..];
-        let outcome = Encoded::decode(&mut Decoder(details)).expect("insert encoded it");
+        let details = &self.details[(code & OFFSET) as usize..];
+        let rest = &mut Decoder(details);
+        let outcome = Encoded::decode(rest).expect(ALTERED);
+        let checksum = checksum_of(&details[..details.len() - rest.0.len()]);
+        assert!(checksum == code & (PARITY - 1) & !OFFSET, "{ALTERED}");
         Remembered { fingerprint, outcome }
     }
+}
+
+const ALTERED: &str = "a request's outcome was altered in memory";
+
+#[inline]
+fn is_odd(id: ScopedId, fingerprint: Option<Fingerprint>, code: u64) -> bool {
+    let words = id.0.as_chunks().0.iter().fold(0, |sum, word| sum ^ u32::from_ne_bytes(*word));
+    let halves = fingerprint.map_or(0, |it| it.low.get() ^ it.high.map_or(0, |it| it.get()));
+    (u64::from(words ^ halves) ^ code).count_ones() % 2 == 1
+}
+
+fn checksum_of(details: &[u8]) -> u64 {
+    xxh3_64(details) & (PARITY - 1) & !OFFSET
 }
 
 #[inline]
@@ -205,4 +226,26 @@ fn hash_of(id: ScopedId) -> u32 {
 #[inline]
 fn stretch_of(id: ScopedId) -> u64 {
     id.time().0 / STRETCH_MS
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_flipped_bit_of_an_id_or_its_outcome_reaches_a_retry_or_a_checkpoint() {
+        let (id, details) = (ScopedId([3; 20]), Encoded::Details(&[1, 0, 9]));
+        for (outcome, bits) in [(Encoded::Version(77), 8 * 28), (details, 8 * 32)] {
+            for bit in 0..bits {
+                let mut set = IdSet::default();
+                set.insert(id, Remembered { fingerprint: None, outcome });
+                assert_eq!(set.get(id).unwrap().outcome, outcome);
+                let (id, _, code) = &mut set.entries[0];
+                let mut bytes = id.0.iter_mut().chain(code).chain(&mut set.details);
+                *bytes.nth(bit / 8).unwrap() ^= 1 << (bit % 8);
+                let read = std::panic::catch_unwind(|| set.iter().for_each(drop));
+                assert!(read.is_err(), "bit {bit} of {outcome:?}");
+            }
+        }
+    }
 }

@@ -171,8 +171,9 @@ fn a_checksum_survives_every_move_of_its_value() {
 #[test]
 fn a_value_whose_name_is_altered_is_not_served_under_the_other_name() {
     let mut replica = after(MemEngine::new(), &[put("key", 9), append(9)]);
-    assert!(replica.shard.flip_in_buffer(b"key") && replica.shard.flip_in_buffer(b"log"));
     replica.checkpoint();
+    assert!([b"key", b"log"].iter().all(|it| replica.engine.flip_key_in_compaction(*it)));
+    replica.view = replica.engine.view();
     let get = Query::Get { partition: ROOM, key: "jey".into() };
     let read =
         Query::Read { partition: ROOM, log: "mog".into(), range: LogRange::LATEST, limit: 9 };
@@ -230,10 +231,30 @@ fn values_of_formats_3_and_4_are_read_beside_new_ones_and_stay_unchecked() {
 }
 
 #[test]
-#[known_issue("unchecked-memory", fails_with = "it looks absent")]
+#[should_panic = "a key was altered in memory"]
 fn an_item_whose_key_is_altered_in_a_buffer_is_not_taken_for_absent() {
     let mut replica = after(MemEngine::new(), &[put(TRUTH, 3)]);
     assert!(replica.shard.flip_in_buffer(TRUTH.as_bytes()));
+    let get = Query::Get { partition: ROOM, key: TRUTH.into() };
+    let answer = finish(replica.shard.read(get, &replica.view));
+    assert_ne!(answer, Ok(Answer::Item(None)), "it looks absent");
+}
+
+#[test]
+#[should_panic = "a key was altered in memory"]
+fn a_key_that_is_altered_in_a_buffer_is_not_checkpointed() {
+    let mut replica = after(MemEngine::new(), &[put(TRUTH, 3)]);
+    assert!(replica.shard.flip_in_buffer(TRUTH.as_bytes()));
+    replica.checkpoint();
+}
+
+#[test]
+#[known_issue("unchecked-memory", fails_with = "it looks absent")]
+fn an_item_whose_key_is_altered_in_a_compaction_is_not_taken_for_absent() {
+    let mut replica = after(MemEngine::new(), &[put(TRUTH, 3)]);
+    replica.checkpoint();
+    assert!(replica.engine.flip_key_in_compaction(TRUTH.as_bytes()));
+    replica.view = replica.engine.view();
     let get = Query::Get { partition: ROOM, key: TRUTH.into() };
     let answer = finish(replica.shard.read(get, &replica.view));
     assert_ne!(answer, Ok(Answer::Item(None)), "it looks absent");
