@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use foldhash::HashSet;
 use parking_lot::Mutex;
@@ -9,10 +10,12 @@ use parking_lot::Mutex;
 use crate::version::Version;
 use crate::{Key, Snapshot};
 
+const SECOND_TRY_WITHIN: Duration = Duration::from_secs(600);
+
 /// Some ranges of a snapshot, for a reader that may take long and can begin again.
 ///
 /// It keeps only those ranges from being freed. On a disk that is short of room it keeps only what its
-/// reader has yet to pass, and if that is still too much it is withdrawn.
+/// reader has yet to pass, and if that is still too much it is withdrawn. So it is if a purge would be late.
 #[derive(Debug)]
 pub struct Excerpt {
     /// In order, and apart.
@@ -20,6 +23,8 @@ pub struct Excerpt {
     /// Where the part of each that is still wanted begins.
     wanted_from: Mutex<Vec<Key>>,
     state: Mutex<State>,
+    /// It follows one that a purge withdrew, so no purge withdraws it. Otherwise it might never end.
+    is_second_try: bool,
 }
 
 #[derive(Debug)]
@@ -82,6 +87,8 @@ impl Excerpt {
 pub(crate) struct Holders {
     snapshots: Mutex<Vec<Weak<Snapshot>>>,
     excerpts: Mutex<Vec<Weak<Excerpt>>>,
+    /// When a purge withdrew each of those that have yet to begin again, and its ranges.
+    interrupted: Mutex<Vec<(Duration, Vec<Range<Key>>)>>,
 }
 
 impl Holders {
@@ -93,13 +100,33 @@ impl Holders {
         assert!(ranges.is_sorted_by(|a, b| a.end <= b.start), "the ranges are out of order");
         let state = Mutex::new(State::Whole(snapshot));
         let wanted_from = Mutex::new(ranges.iter().map(|range| range.start.clone()).collect());
-        let excerpt = Arc::new(Excerpt { ranges: ranges.to_vec(), wanted_from, state });
+        let is_second_try =
+            self.interrupted.lock().extract_if(.., |it| it.1 == ranges).next().is_some();
+        let excerpt =
+            Arc::new(Excerpt { ranges: ranges.to_vec(), wanted_from, state, is_second_try });
         add(&self.excerpts, &excerpt);
         excerpt
     }
 
     pub fn narrow_excerpts(&self, newest: &Arc<Version>) {
         living(&self.excerpts).iter().for_each(|excerpt| excerpt.narrow_unless_of(newest));
+    }
+
+    /// Withdraws the first tries that still need something from before `epoch`.
+    pub fn withdraw_before(&self, epoch: u32, now: Duration) {
+        for excerpt in living(&self.excerpts) {
+            excerpt.let_go_of_what_is_passed();
+            let is_old = |it: Arc<Snapshot>| it.version.runs().any(|run| run.epoch() < epoch);
+            if !excerpt.is_second_try && excerpt.snapshot().is_some_and(is_old) {
+                self.interrupted.lock().push((now, excerpt.ranges.clone()));
+                *excerpt.state.lock() = State::Withdrawn;
+            }
+        }
+    }
+
+    /// A reader that comes much later, such as the next scrub, is a first try again.
+    pub fn forget_interrupted(&self, now: Duration) {
+        self.interrupted.lock().retain(|it| now < it.0 + SECOND_TRY_WITHIN);
     }
 
     /// Withdraws excerpts, the oldest by preference, so that the rest keep no more than `most_bytes`

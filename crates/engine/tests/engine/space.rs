@@ -270,7 +270,6 @@ fn a_log_that_lies_in_several_partitions_keeps_its_order_when_they_are_small_eno
 }
 
 #[test]
-#[known_issue("purge-beside-a-copy", fails_with = "the purge is late")]
 fn a_purge_ends_in_time_beside_a_slow_reader() {
     let mut rig = Rig::roomy();
     let family = [PLAIN][..].into()..[PLAIN + 1][..].into();
@@ -279,4 +278,44 @@ fn a_purge_ends_in_time_beside_a_slow_reader() {
     rig.store.purge(Duration::from_secs(60));
     rig.idle(60);
     assert_eq!(rig.find(b"a secret"), [], "the purge is late");
+}
+
+/// The first try is withdrawn, and the second outlasts the next purge.
+fn purge_beside_a_copy_that_begins_again() -> (Rig, bool) {
+    let mut rig = Rig::roomy();
+    let family = [[PLAIN][..].into()..[PLAIN + 1][..].into()];
+    let mut tries = Vec::new();
+    for secret in [b"first secret", b"later secret"] {
+        tries.push(rig.commit(&[], &puts(PLAIN, 0..1, secret)).unwrap().excerpt(&family));
+        rig.commit(&[], &[(key(PLAIN, 0), None)].into()).unwrap();
+        rig.store.purge(Duration::from_secs(60));
+        rig.idle(60);
+    }
+    assert!(tries[0].snapshot().is_none() && tries[1].snapshot().is_some());
+    let was_in_time = rig.find(b"later secret").is_empty();
+    (rig, was_in_time)
+}
+
+#[test]
+fn purges_interrupt_a_copy_only_once_and_end_when_it_does() {
+    let (mut rig, _) = purge_beside_a_copy_that_begins_again();
+    rig.idle(5);
+    assert!(!rig.store.is_purging() && rig.find(b" secret").is_empty());
+}
+
+#[test]
+#[known_issue("purge-beside-a-copy", fails_with = "the purge is late")]
+fn a_purge_ends_in_time_beside_a_copy_that_lasts_from_the_one_before() {
+    assert!(purge_beside_a_copy_that_begins_again().1, "the purge is late");
+}
+
+#[test]
+fn a_purge_that_has_no_deadline_waits_for_a_reader() {
+    let mut rig = Rig::roomy();
+    let family = [PLAIN][..].into()..[PLAIN + 1][..].into();
+    let excerpt = rig.commit(&[], &puts(PLAIN, 0..1, b"a secret")).unwrap().excerpt(&[family]);
+    rig.commit(&[], &[(key(PLAIN, 0), None)].into()).unwrap();
+    rig.store.purge(Duration::ZERO);
+    rig.idle(600);
+    assert!(rig.store.is_purging() && excerpt.snapshot().is_some());
 }
