@@ -32,7 +32,12 @@ Without a log it has acknowledged nothing, so the volume has forgotten nothing. 
 
 **Tests.** In `custody`: `a_start_on_an_empty_directory_that_joins_nothing_does_not_make_the_volume_old`, and the one after it.
 
-**Limit.** If the empty directory joins its cluster, the volume does count as old. Its replicas may have been replaced by then, and no stamp says whether they were. That part stays a known issue.
+**If the empty directory joins its cluster,** it needs both pages. It now keeps the volume's last stamp in a third, until it is a full member of all its shards. A volume that reaches that stamp is unproved, as after a reboot, so it can be vouched for. An older copy is still exposed.
+Some of its replicas may have been replaced meanwhile, but that took both their peers, and a removed replica harms nobody. Release 0.2 ignores the third page.
+
+**Tests.** `a_volume_that_is_mounted_late_beside_a_dead_peer_can_be_vouched_for`, and two in `custody`. Two others there demanded the verdict that the marked test forbade, after the same steps. Their empty directory now becomes whole first.
+
+**Cost.** The late volume still waits for a vouch beside a dead peer.
 
 ## Damage that has passed
 

@@ -14,3 +14,19 @@ A start that finds such a stamp, and none of its own, is unproved whatever its `
 **What was rejected.** One stamp for each address. Two clusters that take turns on a developer's ports would each look restored. Deleting the others at once, since a mistaken start that exits would cost the right one its proof.
 
 **The cost.** A change of path counts as a reboot even with a `stamp_dir`. A stamp on another machine, or in another user's folder, is out of reach: that is `stamp-on-another-machine`.
+
+## Stamps that a start cannot see
+
+That left other machines, other users, another `RUNTIME_DIRECTORY` and a former `stamp_dir`.
+
+**The fix.** The data directory lists where it has had stamps, with each machine's id, until peers have confirmed it. A vouch first deletes the others. It is refused if one is on another machine, cannot be deleted, or is held by a running node.
+The operator then deletes the stamp and the list. Release 0.2 ignores that file.
+
+**Not chosen.** Deleting them at the start would let a clone that never counts cost the original its proof. A stamp that lapses after some time, with a vouch that waits as long, would end the bug everywhere.
+But a vouch must take effect within 5 s, so the stamp would have to lapse sooner, and any process that was down for 5 s beside a dead peer would stop its shards.
+
+**The tests.** `a_vouch_leaves_no_proof_in_a_former_stamp_dir`, the one after it, and those in `stamp_places`. The other machine is only a line in the list.
+
+**The cost.** One more step before a vouch for a volume that has changed machines.
+
+**What stays open.** Two machines with one id, or none, and a volume that last ran under 0.2. At the vouch, the move then looks just like a reboot, which must be vouched for. At the old copy's start, it looks just like a restart, which must count at once. So nothing can refuse either.

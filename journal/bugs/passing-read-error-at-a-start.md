@@ -51,3 +51,11 @@ So a page that is alone proves a log only if that goes beyond it, by the boot th
 **The tests.** In `custody`: `a_stamp_with_a_flipped_bit_proves_no_old_copy`, and the three after it. The one that cuts the power at every step passes unchanged.
 
 **The cost.** One more sync of `stamp_dir` at an unproved start. A garbled older page now counts as a reboot.
+
+## A spare segment
+
+**The fix.** If a stamp outside the disk names the last batch that can have been acknowledged, and the readable log ends exactly there, later segments hold nothing. A start replaces those that it cannot read, and goes on. In every other case it fails as before, with nothing changed.
+
+**The tests.** `a_spare_that_cannot_be_read_is_replaced_only_if_the_rest_is_known_to_hold_every_write` spoils every page in turn. `a_node_that_is_needed_starts_with_a_bad_sector_in_a_spare_segment` has lost its mark.
+
+**What stays open.** After a reboot with no `stamp_dir`, a spare cannot be told from the segment with the last writes, which is W1. The marked test now reboots. Doing without the unused end of the segment in use, or a `membership` that peers could supply, is possible and was not built.

@@ -13,7 +13,7 @@ use flotilla_multiraft::{
 use flotilla_placement::ClusterMap;
 use flotilla_shard::Engine;
 use flotilla_types::{BatchNo, Incarnation, Moment, NodeId, ShardId};
-use flotilla_wal::{OpenError, Wal};
+use flotilla_wal::{OpenError, Reach, Wal};
 use flotilla_witness::{Custody, Place, Safeguards, StampFiles};
 
 use crate::admission::FrontEnd;
@@ -334,11 +334,12 @@ impl Sim {
         let mut recovery = Recovery::begin(config, identity, self.dice.bits(), engine.view())?;
         let from = recovery.replay_from();
         let must_reach = recovery.must_reach().max(custody.must_reach());
+        let reach = Reach { must_reach, last_acknowledged: custody.last_acknowledged(&stamps) };
         let (disk, options, lifts_cap) = (data.disk.clone(), self.shape.log, recovery.lifts_cap());
         self.check_cap_at_start(node, lifts_cap);
         let replay = |no, payload| recovery.replay(no, payload, &OneCore);
         let owner = Some(identity.incarnation);
-        let wal = match Wal::open_for(owner, disk, options, lifts_cap, from, must_reach, replay) {
+        let wal = match Wal::open_for(owner, disk, options, lifts_cap, from, reach, replay) {
             _ if self.machines[node].disk_has_failed() => return Err("a trap".into()),
             Err(OpenError::Damaged(damage)) => return Err(damage.into()),
             Err(error @ OpenError::Foreign) => return Err(error.into()),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use flotilla_disk::{Disk, PAGE_BYTES, SimDisk};
 use flotilla_types::BatchNo;
-use flotilla_wal::{DIRECTORY, OpenError, Options, Wal};
+use flotilla_wal::{DIRECTORY, OpenError, Options, Reach, Wal};
 
 const SMALL: Options = Options { segment_bytes: 32 << 10, cap_bytes: 512 << 10 };
 
@@ -68,4 +68,34 @@ fn a_log_of_which_nothing_can_be_read_is_left_as_it_is_and_the_error_names_a_fil
     assert!(matches!(open(&disk), Err(OpenError::Io(error)) if error.to_string().contains(".log")));
     disk.mend_sectors();
     assert_eq!(open(&disk).unwrap().last(), BatchNo(6));
+}
+
+#[test]
+fn a_spare_that_cannot_be_read_is_replaced_only_if_the_rest_is_known_to_hold_every_write() {
+    let (sound, pages) = written();
+    let mut replaced = 0;
+    for ((path, at), known) in pages.iter().flat_map(|it| [(it, 5), (it, 6), (it, 7)]) {
+        let disk = Arc::new(sound.image());
+        disk.spoil_sector(path, *at);
+        let reach = Reach { must_reach: BatchNo(6), last_acknowledged: Some(BatchNo(known)) };
+        match Wal::open_for(None, disk.clone(), SMALL, false, BatchNo(1), reach, |_, _| {}) {
+            Ok(mut wal) => {
+                assert_eq!((known, wal.last()), (6, BatchNo(6)), "byte {at} of {path}");
+                for number in 7..=30 {
+                    wal.append(BatchNo(number), &[Bytes::from(vec![0; 3000])]);
+                    wal.sync().unwrap();
+                }
+                drop(wal);
+                disk.power_loss();
+                assert_eq!(open(&disk).unwrap().last(), BatchNo(30));
+                replaced += 1;
+            }
+            Err(error) => {
+                assert!(error.is_bad_sector(), "{error}");
+                disk.mend_sectors();
+                assert_eq!(open(&disk).unwrap().last(), BatchNo(6));
+            }
+        }
+    }
+    assert!(replaced > 0);
 }

@@ -18,6 +18,9 @@
 //!
 //! Only a new batch takes the other page. So the two are at most one sync apart, and a log that goes
 //! beyond one of them holds all that the other can have said.
+//!
+//! A third page may keep the first half of the last stamp of a volume that an empty directory has *displaced*,
+//! until that directory is whole. It proves nothing, and only spares that volume from being called old.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -29,8 +32,11 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::BootId;
 
 const HALF_BYTES: usize = 24;
+const DISPLACED_AT: usize = 2 * PAGE_BYTES;
+/// Without a third page.
+const USUAL_BYTES: usize = PAGE_BYTES + 2 * HALF_BYTES;
 /// The most that a stamp file holds.
-pub const STAMP_FILE_BYTES: u64 = (PAGE_BYTES + 2 * HALF_BYTES) as u64;
+pub const STAMP_FILE_BYTES: u64 = (DISPLACED_AT + 2 * HALF_BYTES) as u64;
 
 /// A file in the root of a disk.
 #[derive(Clone, Debug)]
@@ -100,6 +106,41 @@ impl StampFiles {
         Some(&self.elsewhere.as_ref()?.spoilt.as_ref()?.name)
     }
 
+    /// The last batch that the node can have acknowledged, if a stamp that may prove the disk says so.
+    pub(crate) fn last_acknowledged(&self) -> Option<BatchNo> {
+        let file = self.proof().filter(|it| it.is_whole() && it.spoilt.is_none())?;
+        let is_ours = |it: &Page| it.incarnation == self.incarnation;
+        let newest = file.pages.iter().flatten().max_by_key(|it| it.batch)?;
+        (file.pages.iter().flatten().all(is_ours) && newest.boots.is_some()).then_some(newest.batch)
+    }
+
+    /// A `stamp_dir` that proves nothing may have replaced one that still proves the disk as it is
+    /// now. Only the peers can fence that off, so the stamp in memory is then not enough.
+    pub(crate) fn proof(&self) -> Option<&StampFile> {
+        self.elsewhere.as_ref().or(self.memory.as_ref())
+    }
+
+    /// Call before an incarnation's first log takes the files over.
+    pub(crate) fn keep_displaced(&mut self) -> io::Result<()> {
+        let incarnation = self.incarnation;
+        for file in self.memory.iter_mut().chain(&mut self.elsewhere) {
+            let others = file.pages.iter().flatten().filter(|it| it.incarnation != incarnation);
+            let newest = others.filter(|it| it.has_log()).max_by_key(|it| it.batch).copied();
+            if let Some(page) = newest.filter(|_| file.displaced.is_none()) {
+                file.mend()?;
+                file.displaced = Some(Page { boots: None, ..page });
+                write_displaced(&*file.file, file.displaced)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Call once the disk is judged.
+    pub(crate) fn displaced(&self) -> Displaced {
+        let files = self.outside().filter(|it| it.displaced.is_some());
+        Displaced(files.map(|it| it.file.clone()).collect())
+    }
+
     /// Proves an incarnation that has no log yet. It has acknowledged nothing, and its directory may only
     /// be standing in for a volume that is not mounted. So each file keeps its newest page, until `begin`.
     pub(crate) fn announce(&mut self) -> io::Result<()> {
@@ -128,6 +169,10 @@ impl StampFiles {
         self.all().try_for_each(|file| {
             file.mend()?;
             file.set_back(page.incarnation, page.batch)?;
+            // It is back, and the two pages speak for it from now on.
+            if file.displaced.take_if(|it| it.incarnation == page.incarnation).is_some() {
+                write_displaced(&*file.file, None)?;
+            }
             // Either page may hold a proof.
             let is_blank = file.pages.iter().all(Option::is_none);
             if is_confirmed && !is_blank { file.write(page) } else { file.write_both(page) }
@@ -146,11 +191,28 @@ impl StampFiles {
     }
 }
 
+/// The files that have a third page.
+#[derive(Debug, Default)]
+pub(crate) struct Displaced(Vec<Arc<dyn File>>);
+
+impl Displaced {
+    pub fn forget(&mut self) -> io::Result<()> {
+        self.0.drain(..).try_for_each(|file| write_displaced(&*file, None))
+    }
+}
+
+fn write_displaced(file: &dyn File, page: Option<Page>) -> io::Result<()> {
+    let fields = page.map(Page::encode).unwrap_or_default();
+    file.write_at(DISPLACED_AT as u64, fields.as_flattened())?;
+    file.sync()
+}
+
 #[derive(Debug)]
 pub(crate) struct StampFile {
     file: Arc<dyn File>,
     pages: [Option<Page>; 2],
     next_page: usize,
+    displaced: Option<Page>,
     /// Whether each write is.
     is_synced: bool,
     /// Where it is, while it has a page that could not be read.
@@ -164,7 +226,7 @@ impl StampFile {
         let file = match disk.open(name) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 let file = disk.create(name)?;
-                file.write_at(0, &[0; STAMP_FILE_BYTES as usize])?;
+                file.write_at(0, &[0; USUAL_BYTES])?;
                 file.sync()?;
                 disk.sync_dir("")?;
                 file
@@ -174,9 +236,17 @@ impl StampFile {
         let (mut bytes, has_bad_pages) = read_what_is_left(disk, name)?;
         bytes.resize(STAMP_FILE_BYTES as usize, 0);
         let spoilt = has_bad_pages.then(|| place.clone());
-        let pages = [0, PAGE_BYTES].map(|start| Page::decode(&bytes[start..][..2 * HALF_BYTES]));
+        let page_at = |start: usize| Page::decode(&bytes[start..][..2 * HALF_BYTES]);
+        let (pages, displaced) = ([0, PAGE_BYTES].map(page_at), page_at(DISPLACED_AT));
         let [first, second] = pages.map(|page| page.map(|it| it.batch));
-        Ok(StampFile { file, pages, next_page: usize::from(first >= second), is_synced, spoilt })
+        Ok(StampFile {
+            file,
+            pages,
+            next_page: usize::from(first >= second),
+            displaced,
+            is_synced,
+            spoilt,
+        })
     }
 
     fn is_whole(&self) -> bool {
@@ -186,7 +256,8 @@ impl StampFile {
     /// Call before any write. To write part of a page, the kernel would have to read the rest.
     fn mend(&mut self) -> io::Result<()> {
         let Some(Place { disk, name }) = self.spoilt.take() else { return Ok(()) };
-        let mut bytes = [0; STAMP_FILE_BYTES as usize];
+        let mut bytes = [0; USUAL_BYTES];
+        self.displaced = None;
         for (page, bytes) in self.pages.iter().zip(bytes.chunks_mut(PAGE_BYTES)) {
             let fields = page.map(Page::encode).unwrap_or_default();
             bytes[..2 * HALF_BYTES].copy_from_slice(fields.as_flattened());
@@ -224,7 +295,9 @@ impl StampFile {
 
     /// Whether the node has run on without the log of `incarnation` that ends so.
     pub fn has_outrun(&self, incarnation: Incarnation, end: LogEnd) -> bool {
-        self.pages.iter().flatten().any(|it| match it.incarnation == incarnation {
+        let displaced = self.displaced.filter(|it| it.incarnation == incarnation);
+        let pages = displaced.map_or(self.pages, |it| [Some(it), None]);
+        pages.iter().flatten().any(|it| match it.incarnation == incarnation {
             true => it.batch > end.batch,
             // A new incarnation finds its predecessor's stamp, and replaces that before its first batch.
             false => end.batch > BatchNo(0) && it.has_log(),

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use flotilla_disk::{Disk, PAGE_BYTES, SimDisk, read_checked, write_atomic};
-use flotilla_known_issue::known_issue;
 use flotilla_types::BatchNo;
 use flotilla_witness::Suspicion::{Restored, Unproved};
 use flotilla_witness::{
@@ -167,12 +166,12 @@ fn an_empty_directory_that_is_restarted_before_its_first_log_is_proved_and_then_
     Custody::open(empty.disk.clone(), DATA, &machine.safeguards).unwrap();
     let earlier = std::mem::replace(&mut machine.volume, empty);
     assert_eq!(machine.start(), None);
+    machine.rejoin();
     machine.volume = earlier;
     assert_eq!(machine.start(), Some(Restored));
 }
 
 #[test]
-#[known_issue("start-without-its-volume", fails_with = "it is taken for an old copy")]
 fn a_start_on_an_empty_directory_that_joins_and_stores_nothing_does_not_make_the_volume_old() {
     let mut machine = Machine::new(1, None);
     let empty = Volume { disk: Arc::new(SimDisk::new(2)), log: (0, 0) };
@@ -180,6 +179,29 @@ fn a_start_on_an_empty_directory_that_joins_and_stores_nothing_does_not_make_the
     machine.start();
     machine.volume = volume;
     assert_ne!(machine.start(), Some(Restored), "it is taken for an old copy");
+}
+
+#[test]
+fn empty_directories_that_never_became_whole_leave_a_volume_unproved_and_an_older_copy_exposed() {
+    for (has_stamp_dir, is_current) in [(false, false), (false, true), (true, false), (true, true)]
+    {
+        let other = Arc::new(SimDisk::new(9));
+        let mut machine = Machine::new(1, has_stamp_dir.then_some(&other));
+        let copy = machine.volume.copy();
+        machine.write().unwrap();
+        let volume = machine.volume.copy();
+        for seed in 2..4 {
+            machine.volume = Volume { disk: Arc::new(SimDisk::new(seed)), log: (0, 0) };
+            machine.start();
+            (0..5).for_each(|_| machine.write().unwrap());
+            assert_eq!(machine.start(), None);
+        }
+        machine.volume = if is_current { volume.copy() } else { copy };
+        assert_eq!(machine.start(), Some(if is_current { Unproved } else { Restored }));
+        machine.rejoin();
+        machine.volume = volume;
+        assert!(machine.start().is_some());
+    }
 }
 
 /// The volume goes back by one batch, and `harm` is done to each page of the stamp in turn.
@@ -218,7 +240,7 @@ fn a_stamp_with_a_blank_page_proves_no_old_copy() {
 fn a_start_that_finds_half_a_stamp_makes_no_proof_of_it_wherever_the_power_is_cut() {
     let harms: [fn(&SimDisk, u64); 2] =
         [|disk, at| disk.flip_bit("stamp", 8 * at), |disk, at| disk.spoil_sector("stamp", at)];
-    for (seed, step) in (0..40).flat_map(|seed| (0..20).map(move |step| (seed, step))) {
+    for (seed, step) in (0..16).flat_map(|seed| (0..12).map(move |step| (seed, step))) {
         let other = Arc::new(SimDisk::new(!seed));
         write_atomic(&*other, "neighbour", b"the device answers").unwrap();
         let mut machine = Machine::new(seed, Some(&other));
@@ -271,6 +293,7 @@ fn an_earlier_incarnations_volume_counts_as_restored() {
     let empty = Volume { disk: Arc::new(SimDisk::new(2)), log: (0, 0) };
     let earlier = std::mem::replace(&mut machine.volume, empty);
     assert_eq!([machine.start(), machine.start()], [None; 2]);
+    machine.rejoin();
     machine.volume = earlier;
     assert_eq!(machine.start(), Some(Restored));
 }

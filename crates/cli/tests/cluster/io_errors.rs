@@ -38,11 +38,23 @@ async fn a_node_heals_unaided_from_a_bad_sector_in_its_identity() {
 }
 
 #[tokio::test]
-#[known_issue("bad-sector-stops-a-start", fails_with = "node 2 exited")]
 async fn a_node_that_is_needed_starts_with_a_bad_sector_in_a_spare_segment() {
+    starts_though_needed_with_a_bad_spare(false).await;
+}
+
+#[tokio::test]
+#[known_issue("bad-sector-stops-a-start", fails_with = "node 2 exited")]
+async fn a_node_that_is_needed_starts_with_a_bad_sector_in_a_spare_segment_after_a_reboot() {
+    starts_though_needed_with_a_bad_spare(true).await;
+}
+
+async fn starts_though_needed_with_a_bad_spare(reboots: bool) {
     let (mut cluster, faults) = on_failing_disks().await;
     cluster.await_proved().await;
     cluster.kill([1, 2]);
+    if reboots {
+        cluster.empty_tmpfs(2);
+    }
     let spare = "node-2/wal/$(ls node-2/wal | grep log$ | tail -n 1)";
     cluster.shell(&format!("rm node-2.log; ln {spare} {}/unreadable", faults.display())).await;
     cluster.restart(2);

@@ -98,6 +98,30 @@ async fn the_copy_that_a_moved_volume_left_behind_is_not_proved_by_its_old_stamp
     move_a_volume_and_go_back(["stamp_dir = 'stamps'", "stamp_dir = 'later-stamps'"], "true").await;
 }
 
+/// The stamp in memory is gone, as after a reboot, so only the former `stamp_dir` is left.
+#[tokio::test]
+async fn a_vouch_leaves_no_proof_in_a_former_stamp_dir() {
+    let configs = ["stamp_dir = 'stamps'", "stamp_dir = 'later-stamps'"];
+    move_a_volume_and_go_back(configs, "rm -r tmpfs/node-1").await;
+}
+
+#[tokio::test]
+async fn a_volume_that_knows_it_has_left_another_machine_refuses_a_vouch_until_told_that_the_stamp_is_gone()
+ {
+    let mut cluster = Cluster::start().await;
+    cluster.run("put lobby topic news").await.text();
+    cluster.cut_power([1, 2]);
+    let list = flotilla_disk::with_checksum(b"earlier /dev/shm/flotilla-0/its.stamp\n");
+    std::fs::write(cluster.data_dir(1).join("stamp-places"), list).unwrap();
+    cluster.restart(1);
+    await_node(&cluster, 2, |it| it.waits_for == [3]).await;
+    cluster.run("vouch 2 --yes").await.fails(1, "machine-id is \"earlier\"");
+    assert!(cluster.status().await.nodes[1].unproved);
+    cluster.shell("rm node-1/stamp-places").await;
+    cluster.run("vouch 2 --yes").await.text();
+    assert_eq!(topic(&cluster).await, "news");
+}
+
 #[tokio::test]
 #[known_issue("stamp-on-another-machine", fails_with = "the old copy answers")]
 async fn the_copy_that_a_volume_left_on_another_machine_is_not_proved_by_the_stamp_there() {
@@ -198,5 +222,21 @@ async fn a_node_that_has_another_nodes_longer_log_waits_while_its_peers_are_down
     let is_kept = async || cluster.log_text(0).contains("are kept until you delete them");
     eventually("it has been refilled", is_kept).await;
     cluster.shell("diff -r foreign node-0/set-aside/1-wal").await;
+    assert_eq!(topic(&cluster).await, "news");
+}
+
+#[tokio::test]
+async fn a_volume_that_is_mounted_late_beside_a_dead_peer_can_be_vouched_for() {
+    let mut cluster = Cluster::start().await;
+    cluster.run("put lobby topic news").await.text();
+    cluster.kill([1, 2]);
+    cluster.shell("mv node-1 unmounted; rm node-1.log").await;
+    cluster.restart(1);
+    eventually("it has joined", async || cluster.log_text(1).contains("recovered")).await;
+    cluster.kill([1]);
+    cluster.shell("rm -r node-1; mv unmounted node-1").await;
+    cluster.restart(1);
+    await_node(&cluster, 2, |it| it.waits_for == [3]).await;
+    cluster.run("vouch 2 --yes").await.text();
     assert_eq!(topic(&cluster).await, "news");
 }

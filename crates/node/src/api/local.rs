@@ -17,6 +17,7 @@ use flotilla_shard::{Command, Engine};
 use flotilla_types::{Answer, Error, MaxAgeRules, NodeId, Query, ShardId, Write, Written};
 
 use crate::driver::{Call, HostHandle, Mailbox};
+use crate::lifecycle::stamp_places::StampPlaces;
 use crate::os::{clock, process};
 use crate::purge::Purges;
 use crate::server::limits::refusals::Refusals;
@@ -29,6 +30,7 @@ pub struct Storage {
     pub engine: Arc<OnceLock<Arc<dyn Engine>>>,
     pub reserve_bytes: u64,
     pub purges: Arc<Purges>,
+    pub stamp_places: Arc<StampPlaces>,
 }
 
 impl Local {
@@ -140,10 +142,17 @@ impl LocalNode for Local {
         self.0.input(Input::Order(shard, Order::Replica(ReplicaOrder::Excuse)));
     }
 
-    async fn vouch(&self) -> Option<Condition> {
+    async fn vouch(&self) -> Option<Result<Condition, String>> {
         let condition = self.0.inspect(|host| host.condition()).await?;
+        if condition.unproved && !condition.restored {
+            let places = self.1.stamp_places.clone();
+            let deleted = tokio::task::spawn_blocking(move || places.delete_others()).await.ok()?;
+            if let Err(refusal) = deleted {
+                return Some(Err(refusal.to_string()));
+            }
+        }
         self.0.input(Input::Vouch);
-        Some(condition)
+        Some(Ok(condition))
     }
 
     fn peers(&self) -> Vec<PeerReport> {

@@ -9,7 +9,7 @@ use flotilla_control::{
 use flotilla_multiraft::{Cores, Host, Identity, Input, Recovery};
 use flotilla_placement::ClusterMap;
 use flotilla_shard::Engine;
-use flotilla_wal::{OpenError, Wal};
+use flotilla_wal::{OpenError, Reach, Wal};
 use flotilla_witness::{StampFiles, set_aside};
 use mio::Poll;
 use tokio::runtime::Handle;
@@ -150,6 +150,7 @@ impl Node {
             residence.clear().map_err(Failure::Stamp)?;
         }
         memory_stamp::remove_left_behind(&seat.addr).map_err(Failure::Stamp)?;
+        self.stamp_places.add_own().map_err(Failure::Stamp)?;
         self.rows.get_or_init(|| host.row_cache().clone());
         let (disk, metrics) = (self.data_dir.disk.clone(), self.metrics.clone());
         runtime.spawn(self.purges.clone().run(disk, engine.clone(), wal.purger(), metrics));
@@ -206,7 +207,8 @@ impl Node {
         Box::new(move || {
             let node = self.clone();
             runtime.spawn_blocking(move || {
-                if let Err(error) = node.data_dir.on_healed(refilled) {
+                let tidied = node.data_dir.on_healed(refilled);
+                if let Err(error) = tidied.and_then(|()| node.stamp_places.forget_others()) {
                     tracing::warn!(%error, "cannot tidy the data directory");
                 }
             });
@@ -230,10 +232,12 @@ impl Node {
         let mut recovery = Recovery::begin(config.host(), identity, rand::random(), engine.view())?;
         let (owner, from) = (Some(identity.incarnation), recovery.replay_from());
         let must_reach = recovery.must_reach().max(self.data_dir.must_reach);
+        let last_acknowledged = self.data_dir.custody.lock().last_acknowledged(stamps);
+        let reach = Reach { must_reach, last_acknowledged };
         let (disk, lifts_cap) = (self.data_dir.disk.clone(), recovery.lifts_cap());
         let replay = |number, payload| recovery.replay(number, payload, &ThreadForEach);
         let mut wal =
-            Wal::open_for(owner, disk, self.config.log(), lifts_cap, from, must_reach, replay)?;
+            Wal::open_for(owner, disk, self.config.log(), lifts_cap, from, reach, replay)?;
         recovery.succeed(stamps.predecessor());
         let suspicion = self.data_dir.suspicion(recovery.log_end(wal.last()), stamps);
         if let Some(suspicion) = suspicion.map_err(Failure::Stamp)? {

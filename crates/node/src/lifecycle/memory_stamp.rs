@@ -44,6 +44,7 @@ pub struct Nowhere {
 /// No other process can use the stamp for as long as this value lives.
 pub struct MemoryStamp {
     pub place: Place,
+    pub path: PathBuf,
     /// The node last ran on this machine with other directories or in another generation, so a `stamp_dir` may be behind too.
     pub has_moved: bool,
     _lock: File,
@@ -96,10 +97,11 @@ impl MemoryStamp {
         })?;
         // So that no later write can fail, however full the tmpfs gets.
         rustix::fs::fallocate(&lock, FallocateFlags::empty(), 0, STAMP_FILE_BYTES)?;
-        let is_blank = fs::read(path)?.iter().all(|&byte| byte == 0);
+        let is_blank = fs::read(&path)?.iter().all(|&byte| byte == 0);
         Ok(MemoryStamp {
             has_moved: is_blank && !left_behind(folder, &name)?.is_empty(),
             place: Place { disk: Arc::new(RealDisk::new(folder)?), name },
+            path,
             _lock: lock,
         })
     }

@@ -11,6 +11,7 @@ pub mod failure;
 mod hosting;
 mod memory_stamp;
 mod rebirth;
+pub mod stamp_places;
 
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
@@ -34,6 +35,7 @@ use self::addresses::{Addresses, Doors};
 use self::data_dir::DataDir;
 use self::failure::Failure;
 use self::memory_stamp::MemoryStamp;
+use self::stamp_places::StampPlaces;
 use crate::Config;
 use crate::api::http;
 use crate::api::local::{Local, Storage};
@@ -80,6 +82,7 @@ struct Node {
     build: Build,
     config: Config,
     data_dir: DataDir,
+    stamp_places: Arc<StampPlaces>,
     /// Makes every outgoing connection.
     dialer: Dialer,
     membership: watch::Receiver<Option<Membership>>,
@@ -134,6 +137,11 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
         .map_err(|error| Failure::DataDir(path.clone(), error))?;
     let (data_dir, stamps) = DataDir::open(&path, &safeguards, &config)
         .map_err(|error| Failure::DataDir(path, error))?;
+    let in_memory = memory_stamp.as_ref().ok().map(|it| it.path.clone());
+    let on_disk = config.stamp_dir().map(|it| it.join(Config::stamp_name(&addresses.advertise)));
+    let stamp_places =
+        StampPlaces::new(data_dir.disk.clone(), in_memory.into_iter().chain(on_disk));
+    let stamp_places = Arc::new(stamp_places.map_err(Failure::Stamp)?);
     let _memory_stamp = memory_stamp.inspect_err(|nowhere| tracing::warn!("{nowhere}"));
     rebirth::prepare(data_dir.disk.clone());
     let doors = addresses.bind()?;
@@ -165,6 +173,7 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
         engine: Arc::clone(&engine),
         reserve_bytes,
         purges: purges.clone(),
+        stamp_places: stamp_places.clone(),
     };
     let control =
         Control::open(settings, data_dir.custody.clone(), disk, Local(host.clone(), storage))?;
@@ -188,6 +197,7 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
         build,
         config,
         data_dir,
+        stamp_places,
         dialer: addresses.shortcut(dialer),
         host,
         purges,

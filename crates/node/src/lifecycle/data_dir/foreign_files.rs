@@ -10,13 +10,22 @@ use std::path::{Path, PathBuf};
 
 use flotilla_disk::{Disk, RealDisk};
 
+use crate::lifecycle::stamp_places;
+
 const WAL: &str = flotilla_wal::DIRECTORY;
 const ENGINE: &str = super::ENGINE;
 const SET_ASIDE: &str = flotilla_witness::set_aside::DIRECTORY;
 const STRAYS: &str = "strays";
 /// A node replaces or removes these, if it cannot read them.
-const SMALL_FILES: [&str; 6] =
-    ["identity", "identity.condemned", "membership", "founding", "seat", "recovery"];
+const SMALL_FILES: [&str; 7] = [
+    "identity",
+    "identity.condemned",
+    "membership",
+    "founding",
+    "seat",
+    "recovery",
+    stamp_places::FILE,
+];
 
 /// The first file that a new incarnation in `root` would move or delete, though Flotilla did not write it.
 pub fn in_the_way(root: &Path) -> io::Result<Option<PathBuf>> {

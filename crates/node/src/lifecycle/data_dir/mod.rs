@@ -3,6 +3,7 @@
 //! ```text
 //! lock                    held by the running node
 //! identity, stamp         its incarnation and how far its log is synced, in the witness's custody
+//! stamp-places            where its other stamps are
 //! membership, seat        the node's seat and map, kept by the control plane
 //! wal/                    the shared log
 //! state/                  the engine
