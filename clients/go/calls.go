@@ -206,9 +206,13 @@ func (c *Client) onReply(l *link, reply *pb.Reply, now time.Time) {
 
 func (c *Client) onFailure(k *call, l *link, failure *pb.Error, now time.Time) {
 	k.failures++
+	wasInDoubt := k.inDoubt
 	// "Not applied" speaks for one attempt. An earlier one may still take effect.
 	k.inDoubt = k.isWrite() && (k.inDoubt || failure.Outcome != pb.Error_NOT_APPLIED) && !isRecorded(failure)
 	k.err = errorFrom(l.addr, failure)
+	if failure.UsableDateMs != 0 && !wasInDoubt {
+		k.err = &misdated{k.err, failure.UsableDateMs}
+	}
 	switch overloaded := failure.Reason == pb.Error_OVERLOADED; {
 	case failure.Reason == pb.Error_NOT_LEADER:
 		c.redirect(k, l, c.routes.addrs[failure.Leader], now)

@@ -66,6 +66,14 @@ type OverloadedError struct {
 func (e *OverloadedError) Error() string { return fmt.Sprintf("overloaded, at the limit %q", e.Limit) }
 func (e *OverloadedError) Unwrap() error { return ErrOverloaded }
 
+// misdated is the refusal of a request id's date, for a call of which no attempt can take effect.
+type misdated struct {
+	error
+	usableMs uint64
+}
+
+func (e *misdated) Unwrap() error { return e.error }
+
 // finalReasons are those that no retry can change.
 var finalReasons = map[pb.Error_Reason]error{
 	pb.Error_GUARD_FAILED:       ErrGuardFailed,

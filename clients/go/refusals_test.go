@@ -142,3 +142,21 @@ func TestAWriteWithAnyGuardThatIsInDoubtAndThenRefusedGetsItsOutcome(t *testing.
 		}
 	}
 }
+
+func TestAWriteGetsANewIDOnlyIfItIsOursAndNoAttemptCanTakeEffect(t *testing.T) {
+	t.Parallel()
+	ending := func(first pb.Error_Outcome, batch flotilla.Batch) error {
+		script := make(chan *pb.Error, 3)
+		script <- &pb.Error{Outcome: first, Reason: pb.Error_NO_QUORUM}
+		script <- &pb.Error{Reason: pb.Error_EXPIRED_REQUEST_ID, UsableDateMs: 7}
+		script <- &pb.Error{Outcome: pb.Error_NOT_APPLIED, Reason: pb.Error_NOT_A_COUNTER}
+		node := &refusingNode{refusal: func() *pb.Error { return <-script }}
+		node.replicas = []string{serveStore(t, node)}
+		batch.Mutations = []flotilla.Mutation{flotilla.Delete("key")}
+		_, err := connectWithTimeout(t, node.replicas[0], time.Minute).Write(t.Context(), "room", batch)
+		return err
+	}
+	equal(t, errors.Is(ending(pb.Error_NOT_APPLIED, flotilla.Batch{}), flotilla.ErrNotACounter), true)
+	equal(t, errors.Is(ending(pb.Error_OUTCOME_UNKNOWN, flotilla.Batch{}), flotilla.ErrExpiredID), true)
+	equal(t, errors.Is(ending(pb.Error_NOT_APPLIED, flotilla.Batch{ID: flotilla.NewRequestID()}), flotilla.ErrExpiredID), true)
+}

@@ -153,16 +153,22 @@ func milliseconds(span time.Duration) (uint64, error) {
 
 // NewRequestID returns a UUIDv7 dated by the clock as it is now. Use it and not [uuid.NewV7], whose
 // dates never go back: once the clock has been ahead, its ids are refused until the process restarts.
-func NewRequestID() uuid.UUID {
+func NewRequestID() uuid.UUID { return requestIDAt(uint64(time.Now().UnixMilli())) }
+
+func requestIDAt(ms uint64) uuid.UUID {
 	id := uuid.New()
-	copy(id[:6], binary.BigEndian.AppendUint64(nil, uint64(time.Now().UnixMilli()))[2:])
+	copy(id[:6], binary.BigEndian.AppendUint64(nil, ms)[2:])
 	id[6] = 0x70 | id[6]&0x0f
 	return id
 }
 
+// mostNewIDs is over 1, since a date that one leader has named may not suit the next.
+const mostNewIDs = 3
+
 // Write applies a batch, and returns the effect of each mutation.
 func (c *Client) Write(ctx context.Context, partition string, batch Batch) ([]Effect, error) {
-	if batch.ID == uuid.Nil {
+	isOurID, began := batch.ID == uuid.Nil, time.Now()
+	if isOurID {
 		batch.ID = NewRequestID()
 	}
 	// A node would refuse a far larger batch without saying that it was not applied.
@@ -176,6 +182,16 @@ func (c *Client) Write(ctx context.Context, partition string, batch Batch) ([]Ef
 		}
 	}
 	reply, unknown, err := c.do(ctx, partition, batch.call(partition))
+	for range mostNewIDs {
+		refusal, isMisdated := err.(*misdated)
+		if !isMisdated || !isOurID {
+			break
+		}
+		ctx, cancel := context.WithDeadline(ctx, began.Add(c.options.Timeout))
+		batch.ID = requestIDAt(refusal.usableMs)
+		reply, unknown, err = c.do(ctx, partition, batch.call(partition))
+		cancel()
+	}
 	if unknown {
 		err = fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 	}

@@ -58,11 +58,38 @@ hour more than the window. The window has always been part of the stamp, so repl
 **What is left.** All clocks ahead, or two by more than that limit, or a leader that has not heard the right one. That is also so for a moment while the right node links again, and a write
 stamped then makes the shard forget every id that is past the others' window. The marked test is `right_ids_are_taken_while_most_clocks_stay_ahead`, in `shard`, where no voter is right.
 
-## The shard names a date: built, and not yet taken
+## The shard names a date
 
-Both refusals carried a usable date: the shard's clock, or the end of the forgotten dates, which a leader took however far ahead it was. The three clients, the commands and the gateway then sent the write once more with a new id,
-if they had made the old one and no attempt was in doubt. A forwarding node left the date out once an attempt of its own was in doubt.
+A review proposed the last option of the table above for all three cases.
 
-The Rust client and `put` then wrote to a node that was a day ahead or behind, and Python did with its own clock a day off. The gateway's tests, the simulator and the fault runs were not run to the end with it, so it was left out.
+**Fix.** Both refusals carry `usable_date_ms`: the shard's clock, or the end of the forgotten dates if that lies among them. A leader takes an id of just that date however far ahead it is.
+The three clients, the commands, imports, restores of a partition and the gateway then send the write again with a new id, if they made the old one and none of its attempts is in doubt.
+A forwarding node leaves the date out once an attempt of its own is in doubt, and nodes of 0.2 never pass it on. What a command does is unchanged, so no format is.
 
-It would cost a second round trip while clocks are wrong. Ids dated by clocks that are ahead would also make those dates repeat for callers' own ids, which it cannot help.
+**Why no write runs twice.** Every attempt with the old id has been answered with a refusal, and the last one took no effect either. Nobody else has that id. An attempt that was given up unanswered counts as in doubt.
+This assumes that nothing between a client and a node repeats a call by itself. A proxy that did could hide an attempt, if the first copy was applied and the second refused for its date.
+
+**Tests.** `clocks::a_shipped_client_writes_though_every_nodes_clock_has_always_been_wrong`, `a_write_gets_a_new_id_only_if_no_attempt_can_take_effect`,
+`no_date_for_a_new_id_is_passed_on_after_an_unknown_outcome`, one each in Go, Python, `shard` and the gateway, and three stories in `clocks`.
+In the simulator's seeds from 4,000,062,000,000 clients redate too. The history keeps one record for all of a write's ids, so the judges see a doubled one.
+
+**Cost.** While clocks are wrong each write takes two round trips, and an expired one takes two entries of the log. Ids that are dated by clocks which are ahead are forgotten in their turn, so those dates repeat for callers' own ids once the clocks are set.
+While dates repeat, the new ids all have one date, and stay on disk until it has passed. Each write then costs a read, and the speed of that was not measured. Rust's `Error` has a further variant, which no call returns.
+
+**Changed in review.** The first version made only one new id. But a date that the log named may not suit a leader whose clocks disagree, so it now makes up to three.
+And Python's pipeline took an id for its own unless told otherwise, so one forgotten argument would have replaced a caller's.
+
+**Not taken.** Keeping the offset in the client saves the round trip, but shards differ, and it would go on dating ids wrongly after the clocks were set. Searching for a date by halving needs no new field, but a node of 0.2 can hide an attempt behind `EXPIRED_REQUEST_ID`.
+
+## No fix exists for a caller's own id
+
+Nobody but the caller knows whether such an id was sent before, so no client may replace it. The shard must then take it or refuse it, and in each case two runs look the same:
+
+| Entry | It must be taken | It must be refused |
+|---|---|---|
+| `clocks-behind` | The id is right, and every clock that the leader has heard is an hour behind | Those clocks are right, and the id is an hour ahead |
+| `clocks-ahead` | The id is right, and every clock has been an hour ahead since the founding | The clocks are right, and the id is a retry of an hour ago, whose outcome is forgotten |
+| `dates-repeat` | The id is fresh | It is a retry, [as above](#dates-that-come-a-second-time) |
+
+In the first, taking both would double no write. It would let any client have ids kept for as long as it likes, which the API promises to refuse.
+A write whose earlier attempt is in doubt fails likewise, but only that one write. A plain stub can use the date as the shipped clients do.

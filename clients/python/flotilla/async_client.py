@@ -109,10 +109,11 @@ class AsyncClient:
         }
         guards = [guard for guard in batch.guards if isinstance(guard, pb.Guard)]
         if len(guards) == len(batch.guards):
-            reply = await self._pipeline.call(BATCH, pb.BatchRequest(guards=guards, **fields))
+            plain = pb.BatchRequest(guards=guards, **fields)
+            reply = await self._pipeline.call(BATCH, plain, is_own_id=not request_id)
         else:
             request = pb.BatchIfRequest(conditions=map(to_condition, batch.guards), **fields)
-            reply = await self._pipeline.call(BATCH_IF, request)
+            reply = await self._pipeline.call(BATCH_IF, request, is_own_id=not request_id)
         return [Effect(each.version, each.counter) for each in reply.effects or [reply]]
 
     async def put(
@@ -138,7 +139,7 @@ class AsyncClient:
             value=to_bytes(value),
             if_version=if_version,
         )
-        reply: pb.WriteReply = await self._pipeline.call(PUT, request)
+        reply: pb.WriteReply = await self._pipeline.call(PUT, request, is_own_id=True)
         return reply.version
 
     async def delete(self, partition: Data, key: Data, *, if_version: int | None = None) -> None:
@@ -165,7 +166,7 @@ class AsyncClient:
             log=to_bytes(log),
             record=to_bytes(record),
         )
-        reply: pb.WriteReply = await self._pipeline.call(APPEND, request)
+        reply: pb.WriteReply = await self._pipeline.call(APPEND, request, is_own_id=True)
         return reply.version
 
     async def erase(self, partition: Data, log: Data, position: int) -> int:

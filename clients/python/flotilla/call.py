@@ -66,6 +66,7 @@ class Call:
     # For a probe that asks whether this node has been deposed. It is dropped if it fails.
     doubts: "Link | None" = None
     unanswered_on: object = None  # The stream that has been given it and has yet to answer.
+    new_ids_left = 0  # Only a write whose id was made for it has any.
     in_doubt = False  # An attempt may have been applied. Only the write's outcome ends the doubt.
     failure, failed_at = pb.Error(reason=pb.Error.UNSPECIFIED), ""  # The last, and its address.
 

@@ -59,8 +59,15 @@ class ClientTest(unittest.TestCase):
     def test_writes_resume_once_the_clients_clock_is_right_again(self):
         client = self.connect(self.start().addrs)
         with mock.patch("time.time_ns", return_value=time.time_ns() + 86_400 * 10**9):
-            self.assert_refused("FUTURE_REQUEST_ID", client.put, "room", "topic", "Boats")
-        client.put("room", "topic", "Boats")
+            batch, ahead = flotilla.Batch().put("topic", "Boats"), flotilla.new_request_id()
+            self.assert_refused("FUTURE_REQUEST_ID", client.write, "room", batch, ahead)
+        client.write("room", batch, flotilla.new_request_id())
+
+    def test_writes_take_effect_once_while_the_clocks_disagree(self):
+        client = self.connect(self.start().addrs)
+        for count, days in enumerate([0, 1, -1], 1):
+            with mock.patch("time.time_ns", return_value=time.time_ns() + days * 86_400 * 10**9):
+                self.assertEqual(client.increment("room", "count"), count)
 
     def test_keys_are_guarded_counted_and_scanned_across_pages(self):
         client = self.connect(self.start().addrs)

@@ -11,6 +11,7 @@ use flotilla_types::{
 };
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, timeout_at};
 
 use crate::follow::Hub;
 use crate::known::Known;
@@ -23,6 +24,8 @@ use crate::{
 
 /// When it is full, callers wait.
 const COMMAND_QUEUE: usize = 1024;
+/// A date that one leader has named may not suit the next, whose clock differs.
+const MOST_NEW_IDS: usize = 3;
 
 /// A connection to a cluster. Clones are cheap, and share it.
 ///
@@ -59,7 +62,8 @@ impl Client {
     pub fn new(routes: Routes, options: Options) -> Client {
         let options = Options { timeout: options.timeout.min(LONGEST_TIMEOUT), ..options };
         let (commands, queue) = mpsc::channel(COMMAND_QUEUE);
-        let pipeline = Pipeline::new(routes, options.clone());
+        let mut pipeline = Pipeline::new(routes, options.clone());
+        pipeline.tells_dates = true;
         let known = pipeline.known().clone();
         tokio::spawn(serve(pipeline, queue));
         Client {
@@ -295,6 +299,27 @@ impl Client {
 
     /// Applies a batch, all or nothing, and at most once for its id.
     pub async fn write(&self, write: Write) -> Result<Written, Error> {
+        self.send(write).await.map_err(Error::undated)
+    }
+
+    /// Likewise, but goes on while clocks are wrong: if the shard refuses the id's date, and no attempt can
+    /// take effect, `write.id` is replaced.
+    ///
+    /// Use it only for an id that is new, or whose earlier calls all ended as not applied. With any other,
+    /// the write could take effect twice.
+    pub async fn write_or_redate(&self, write: &mut Write) -> Result<Written, Error> {
+        let deadline = Instant::now() + self.timeout();
+        let mut outcome = self.send(write.clone()).await;
+        for _ in 0..MOST_NEW_IDS {
+            let Err(Error::Misdated { usable, .. }) = outcome else { break };
+            write.id = RequestId::from_parts(usable, &rand::random());
+            let again = timeout_at(deadline, self.send(write.clone()));
+            outcome = again.await.unwrap_or(Err(Error::Interrupted));
+        }
+        outcome.map_err(Error::undated)
+    }
+
+    async fn send(&self, write: Write) -> Result<Written, Error> {
         match self.call(Request::Write(write)).await? {
             Response::Written(written) => Ok(written),
             Response::Answer(_) => Err(Error::Interrupted),
@@ -322,8 +347,9 @@ impl Client {
         mutation: Mutation,
     ) -> Result<Effect, Error> {
         let (id, guards) = (RequestId::generate(), Vec::from_iter(guard));
-        let written =
-            self.write(Write { id, partition, guards, mutations: [mutation].into() }).await?;
+        let written = self
+            .write_or_redate(&mut Write { id, partition, guards, mutations: [mutation].into() })
+            .await?;
         Ok(written.effects[0])
     }
 

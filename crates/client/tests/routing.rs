@@ -702,3 +702,15 @@ async fn a_subscription_is_not_ended_while_a_large_reply_is_arriving() {
     let events = tokio::time::timeout(Duration::from_secs(6), all.next()).await;
     assert!(events.is_err(), "{events:?}");
 }
+
+#[tokio::test]
+async fn a_write_gets_a_new_id_only_if_no_attempt_can_take_effect() {
+    let misdated = Error::Misdated { is_expired: true, usable: flotilla_types::WallTime(7) };
+    for (first, failure) in
+        [(Error::NoQuorum, None), (Error::Interrupted, Some(Error::ExpiredRequestId))]
+    {
+        let cluster = Cluster::start();
+        cluster.state().script.extend([Step::Fail(first), Step::Fail(misdated.clone())]);
+        assert_eq!(append(&cluster.client(PATIENT).await).await.err(), failure);
+    }
+}

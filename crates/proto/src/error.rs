@@ -57,6 +57,10 @@ impl From<Error> for v1::Error {
             Error::Denied => Reason::Denied,
             Error::Interrupted | Error::Unreachable { in_doubt: true, .. } => Reason::Interrupted,
             Error::ExpiredRequestId => Reason::ExpiredRequestId,
+            Error::Misdated { is_expired, usable } => {
+                wire.usable_date_ms = usable.0;
+                if is_expired { Reason::ExpiredRequestId } else { Reason::FutureRequestId }
+            }
         };
         wire.set_reason(reason);
         wire
@@ -88,6 +92,14 @@ impl From<v1::Error> for Error {
             Reason::Overloaded => Error::Overloaded(Limit::ALL[wire.limit() as usize]),
             Reason::DiskFull => Error::DiskFull,
             Reason::DeadlinePassed => Error::DeadlinePassed,
+            reason @ (Reason::FutureRequestId | Reason::ExpiredRequestId)
+                if wire.usable_date_ms != 0 =>
+            {
+                Error::Misdated {
+                    is_expired: reason == Reason::ExpiredRequestId,
+                    usable: flotilla_types::WallTime(wire.usable_date_ms),
+                }
+            }
             Reason::FutureRequestId => Error::FutureRequestId,
             Reason::NoSuchRecord => Error::NoSuchRecord,
             Reason::TimeOutOfOrder => Error::TimeOutOfOrder,
@@ -148,6 +160,7 @@ fn code(error: &Error) -> Code {
         Error::Unauthenticated => Code::Unauthenticated,
         Error::Denied => Code::PermissionDenied,
         Error::ExpiredRequestId => Code::Unknown,
+        Error::Misdated { .. } => code(&error.clone().undated()),
     }
 }
 
@@ -192,6 +205,8 @@ mod tests {
             Denied,
             Interrupted,
             ExpiredRequestId,
+            Misdated { is_expired: true, usable: flotilla_types::WallTime(7) },
+            Misdated { is_expired: false, usable: flotilla_types::WallTime(7) },
         ] {
             let status = status_from_error(error.clone());
             let outcome = status.metadata().get(metadata::OUTCOME).unwrap();

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use flotilla_types::{MaxAgeRules, ShardTime, limits};
+use flotilla_types::{MaxAgeRules, ShardTime, WallTime, limits};
 
 use crate::header::Header;
 use crate::lifetimes::{Lifetimes, PAUSE};
@@ -15,6 +15,11 @@ impl Shard {
     /// As of the last command.
     pub fn time(&self) -> ShardTime {
         self.header.time
+    }
+
+    /// A date that new request ids can have, by `clock` or else by the latest stamp.
+    pub fn usable_id_date(&self, clock: Option<WallTime>) -> WallTime {
+        self.header.ids.forgotten().first_free(clock.unwrap_or(self.header.ids.wall()))
     }
 
     /// The rules that were last [set](crate::Command::set_max_ages).

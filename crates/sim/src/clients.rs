@@ -10,12 +10,15 @@ use std::time::Duration;
 use flotilla_multiraft::subscribe::StreamId;
 use flotilla_multiraft::{Operation, Reply, Request, Ticket};
 use flotilla_shard::Command;
-use flotilla_types::{Answer, Effects, Error, Limit, Moment, NodeId, Query, ShardId, limits};
+use flotilla_types::{
+    Answer, Effects, Error, Limit, Moment, NodeId, Query, ShardId, Write, limits,
+};
 
 use crate::check::{ReadRecord, Tick, WriteNo, is_decision};
 use crate::coverage::Rare;
 use crate::dice::{ms, secs, us};
 use crate::driver::ProcessEvent;
+use crate::redating::Redating;
 use crate::sim::{Event, Sim};
 use crate::trace::trace;
 
@@ -83,6 +86,7 @@ pub(crate) struct Clients {
     /// The calls of [`Sim::send_as`] that are open, with their deadlines.
     lone_writes: BTreeMap<u64, (WriteNo, Moment)>,
     timely: Vec<WriteNo>,
+    pub redating: Option<Redating>,
 }
 
 impl Clients {
@@ -190,7 +194,7 @@ impl Sim {
         self.clients.awaited = (call, None);
         self.run_until(ms(1), 2 * STORY_PATIENCE, |sim| !sim.clients.calls.contains_key(&call));
         match self.clients.awaited.1.take() {
-            Some(Reply::Failed(error)) => Err(error),
+            Some(Reply::Failed(error)) => Err(error.undated()),
             Some(reply) => Ok(reply),
             None => Err(Error::Interrupted),
         }
@@ -225,12 +229,17 @@ impl Sim {
         if !self.dice.chance(self.shape.client_loss) {
             let asker = Asker::Call { client, call: number, attempt };
             self.send_attempt(node, Attempt { asker, shard, ask, timeout });
+        } else if let Ask::Write(write) = ask {
+            self.count_attempt(write);
         }
         let wait = if self.host(node).is_some() { timeout } else { timeout / 8 };
         self.agenda.after(wait, Event::Client(ClientEvent::Retry { call: number, attempt }));
     }
 
     fn send_attempt(&mut self, node: NodeId, attempt: Attempt) {
+        if let Ask::Write(write) = attempt.ask {
+            self.count_attempt(write);
+        }
         let delay = self.dice.span(us(10), self.shape.network.live_delay);
         let machine = self.machine_for_client(node);
         self.plan(machine, delay, ProcessEvent::Request(attempt));
@@ -259,7 +268,14 @@ impl Sim {
             self.clients.timely.push(write);
         }
         let Some(call) = self.clients.calls.get(&number) else { return };
-        let route = (call.client, call.shard);
+        let (route, ask) = ((call.client, call.shard), call.ask.clone());
+        if let (&Ask::Write(write), Reply::Failed(error)) = (&ask, &reply)
+            && self.redate_after(write, error)
+        {
+            self.clients.hints.insert(route, from);
+            let retry = ClientEvent::Retry { call: number, attempt };
+            return self.agenda.after(us(100), Event::Client(retry));
+        }
         match &reply {
             Reply::Failed(error) if error.is_retryable() => {
                 match error {
@@ -276,7 +292,7 @@ impl Sim {
                     .after(pause, Event::Client(ClientEvent::Retry { call: number, attempt }));
             }
             _ => {
-                self.workload.learn(&call.ask, &reply, &self.history);
+                self.workload.learn(&ask, &reply, &self.history);
                 self.clients.hints.insert(route, from);
                 self.clients.calls.remove(&number);
             }
@@ -293,9 +309,10 @@ impl Sim {
         let operation = match &attempt.ask {
             Ask::Read(query) => Operation::Read(query.clone()),
             Ask::Write(write) => {
+                let id = self.present_id(*write);
                 let record = &mut self.history.writes[write.0];
                 record.attempts.push(began);
-                Operation::Write(Command::write(&record.write))
+                Operation::Write(Command::write(&Write { id, ..record.write.clone() }))
             }
         };
         trace!(
@@ -340,7 +357,7 @@ impl Sim {
                 );
             }
             (Ask::Write(write), Reply::Failed(error)) => {
-                self.check_refusal(node, write, error);
+                self.check_refusal(node, write, &error.clone().undated());
                 self.history.failed(write, error, began, ended);
             }
             (Ask::Read(query), Reply::Answer(answer)) => {
@@ -367,7 +384,7 @@ impl Sim {
 
     /// No clock may make an id expire early, and one alone must not make a right id seem future.
     fn check_refusal(&mut self, node: NodeId, write: WriteNo, error: &Error) {
-        let made = self.history.writes[write.0].write.id.time();
+        let made = self.present_id(write).time();
         let path = match error {
             Error::ExpiredRequestId => {
                 let (age, window) = (self.true_time() - made, self.shape.config.request_id_window);

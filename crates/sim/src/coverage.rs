@@ -57,6 +57,7 @@ rare_paths! {
     RetryAnswered: "a retry was given the first outcome",
     IdExpired: "an expired request id was refused",
     IdFromFuture: "a request id from the future was refused",
+    Redated: "a write whose date was refused got a new id",
     GuardFailed: "a guard or an increment failed",
     NoQuorum: "a request was refused for want of a quorum",
     Overloaded: "a request was refused for overload",

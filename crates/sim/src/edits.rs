@@ -79,7 +79,7 @@ impl Sim {
     /// can be learnt by a retry, and nothing signs.
     fn editing_write(&mut self, partition: Bytes) -> WriteNo {
         let (id, signs) =
-            (RequestId::from_parts(self.true_time(), &self.dice.bytes()), self.shape.ids_expire());
+            (RequestId::from_parts(self.true_time(), &self.dice.bytes()), self.may_lose_outcomes());
         let count = if self.dice.chance(0.3) { self.dice.within(2..=3) } else { 1 };
         let mut mutations =
             Vec::from_iter((0..count).map(|_| self.editing_mutation(&partition, !signs)));

@@ -150,12 +150,17 @@ impl Sim {
     /// A write whose outcome might never be learnt must sign the ledger. A wrong clock may let an id
     /// in once, and no retry of it ever again.
     fn add_write(&mut self, mut write: Write, sign: bool) -> WriteNo {
-        if sign || self.shape.ids_expire() || write.id.time() != self.true_time() {
+        if sign || self.may_lose_outcomes() || write.id.time() != self.true_time() {
             write
                 .mutations
                 .push(Mutation::Append { log: LEDGER, record: write.id.0.to_vec().into() });
         }
         self.history.add_write(write)
+    }
+
+    /// Whether even a write whose id began with the right date may be refused at every retry.
+    pub(crate) fn may_lose_outcomes(&self) -> bool {
+        self.shape.ids_expire() || self.clients.redating.is_some()
     }
 
     pub fn start_load(&mut self) {

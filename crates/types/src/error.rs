@@ -1,6 +1,6 @@
 //! Why a request did not succeed.
 
-use crate::{Limit, NodeId};
+use crate::{Limit, NodeId, WallTime};
 
 /// Each error says that this attempt was not applied, or that its outcome is unknown.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -43,6 +43,11 @@ pub enum Error {
     Interrupted,
     #[error("outcome unknown: the request id is too old for the shard to remember")]
     ExpiredRequestId,
+    /// One of the two refusals of a request id's date, with a date that the shard would take. Only nodes and
+    /// the client's own code see it.
+    #[doc(hidden)]
+    #[error("{}", self.clone().undated())]
+    Misdated { is_expired: bool, usable: WallTime },
     /// Made only by a client. `tried` gives each address, and what went wrong there.
     #[error("{}: cannot reach {tried}", if *in_doubt { "outcome unknown" } else { "not applied" })]
     Unreachable { tried: Box<str>, in_doubt: bool },
@@ -106,10 +111,26 @@ impl Error {
         )
     }
 
+    /// Without any offer of a date for a new id, which is safe only if no other attempt can take effect.
+    #[doc(hidden)]
+    pub fn undated(self) -> Error {
+        match self {
+            Error::Misdated { is_expired: true, .. } => Error::ExpiredRequestId,
+            Error::Misdated { is_expired: false, .. } => Error::FutureRequestId,
+            other => other,
+        }
+    }
+
     /// Whether the write may have taken effect.
     pub fn is_outcome_unknown(&self) -> bool {
         use Error::*;
-        matches!(self, Interrupted | ExpiredRequestId | Unreachable { in_doubt: true, .. })
+        matches!(
+            self,
+            Interrupted
+                | ExpiredRequestId
+                | Misdated { is_expired: true, .. }
+                | Unreachable { in_doubt: true, .. }
+        )
     }
 
     /// Whether it is the outcome of the request id, and so of every attempt that was made with it.

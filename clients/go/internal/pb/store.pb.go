@@ -2838,7 +2838,11 @@ type Error struct {
 	UnconfirmedNode uint32 `protobuf:"varint,20,opt,name=unconfirmed_node,json=unconfirmedNode,proto3" json:"unconfirmed_node,omitempty"`
 	AbsentNode      uint32 `protobuf:"varint,21,opt,name=absent_node,json=absentNode,proto3" json:"absent_node,omitempty"`
 	// In place of `absent_node`, if that node is back without its data.
-	EmptiedNode   uint32 `protobuf:"varint,30,opt,name=emptied_node,json=emptiedNode,proto3" json:"emptied_node,omitempty"`
+	EmptiedNode uint32 `protobuf:"varint,30,opt,name=emptied_node,json=emptiedNode,proto3" json:"emptied_node,omitempty"`
+	// FUTURE_REQUEST_ID and EXPIRED_REQUEST_ID: a date that the shard would take, or 0. With one, this
+	// attempt had no effect. If every other attempt with the id was NOT_APPLIED too, the write may be
+	// sent again with a new id of exactly this date.
+	UsableDateMs  uint64 `protobuf:"varint,40,opt,name=usable_date_ms,json=usableDateMs,proto3" json:"usable_date_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2939,6 +2943,13 @@ func (x *Error) GetAbsentNode() uint32 {
 func (x *Error) GetEmptiedNode() uint32 {
 	if x != nil {
 		return x.EmptiedNode
+	}
+	return 0
+}
+
+func (x *Error) GetUsableDateMs() uint64 {
+	if x != nil {
+		return x.UsableDateMs
 	}
 	return 0
 }
@@ -3948,7 +3959,7 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\x0fReadManyRequest\x12'\n" +
 	"\x05calls\x18\x02 \x03(\v2\x11.flotilla.v1.CallR\x05calls\"=\n" +
 	"\rReadManyReply\x12,\n" +
-	"\areplies\x18\x01 \x03(\v2\x12.flotilla.v1.ReplyR\areplies\"\xde\a\n" +
+	"\areplies\x18\x01 \x03(\v2\x12.flotilla.v1.ReplyR\areplies\"\x84\b\n" +
 	"\x05Error\x124\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x1a.flotilla.v1.Error.OutcomeR\aoutcome\x121\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x19.flotilla.v1.Error.ReasonR\x06reason\x12\x18\n" +
@@ -3960,7 +3971,8 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\x10unconfirmed_node\x18\x14 \x01(\rR\x0funconfirmedNode\x12\x1f\n" +
 	"\vabsent_node\x18\x15 \x01(\rR\n" +
 	"absentNode\x12!\n" +
-	"\femptied_node\x18\x1e \x01(\rR\vemptiedNode\"/\n" +
+	"\femptied_node\x18\x1e \x01(\rR\vemptiedNode\x12$\n" +
+	"\x0eusable_date_ms\x18( \x01(\x04R\fusableDateMs\"/\n" +
 	"\aOutcome\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x00\x12\x0f\n" +
 	"\vNOT_APPLIED\x10\x01\"\xc0\x02\n" +

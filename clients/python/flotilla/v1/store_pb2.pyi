@@ -119,7 +119,7 @@ class Effect(_message.Message):
     def __init__(self, version: _Optional[int] = ..., counter: _Optional[int] = ...) -> None: ...
 
 class Error(_message.Message):
-    __slots__ = ["absent_node", "emptied_node", "guard", "leader", "limit", "message", "outcome", "reason", "unconfirmed_node", "version"]
+    __slots__ = ["absent_node", "emptied_node", "guard", "leader", "limit", "message", "outcome", "reason", "unconfirmed_node", "usable_date_ms", "version"]
     class Limit(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     class Outcome(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
@@ -166,6 +166,7 @@ class Error(_message.Message):
     UNAUTHENTICATED: Error.Reason
     UNCONFIRMED_NODE_FIELD_NUMBER: _ClassVar[int]
     UNSPECIFIED: Error.Reason
+    USABLE_DATE_MS_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
     absent_node: int
     emptied_node: int
@@ -176,8 +177,9 @@ class Error(_message.Message):
     outcome: Error.Outcome
     reason: Error.Reason
     unconfirmed_node: int
+    usable_date_ms: int
     version: int
-    def __init__(self, outcome: _Optional[_Union[Error.Outcome, str]] = ..., reason: _Optional[_Union[Error.Reason, str]] = ..., message: _Optional[str] = ..., leader: _Optional[int] = ..., guard: _Optional[int] = ..., version: _Optional[int] = ..., limit: _Optional[_Union[Error.Limit, str]] = ..., unconfirmed_node: _Optional[int] = ..., absent_node: _Optional[int] = ..., emptied_node: _Optional[int] = ...) -> None: ...
+    def __init__(self, outcome: _Optional[_Union[Error.Outcome, str]] = ..., reason: _Optional[_Union[Error.Reason, str]] = ..., message: _Optional[str] = ..., leader: _Optional[int] = ..., guard: _Optional[int] = ..., version: _Optional[int] = ..., limit: _Optional[_Union[Error.Limit, str]] = ..., unconfirmed_node: _Optional[int] = ..., absent_node: _Optional[int] = ..., emptied_node: _Optional[int] = ..., usable_date_ms: _Optional[int] = ...) -> None: ...
 
 class FollowReply(_message.Message):
     __slots__ = ["records", "trimmed_before"]

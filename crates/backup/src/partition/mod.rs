@@ -397,7 +397,9 @@ impl Target<'_> {
             guards: [own].into_iter().chain(guards.into_iter().flatten()).collect(),
             mutations: mutations.into_iter().chain([note]).collect(),
         };
-        Ok(self.despite_overload(|| self.client.write(write.clone())).await?.effects[count].version)
+        // An overload is reported only if no attempt can take effect.
+        let send = || async { self.client.write_or_redate(&mut write.clone()).await };
+        Ok(self.despite_overload(send).await?.effects[count].version)
     }
 
     async fn despite_overload<T, F: Future<Output = Result<T, types::Error>>>(

@@ -135,3 +135,15 @@ async fn a_restored_key_of_a_quiet_shard_has_only_what_was_left_of_its_ttl() {
     eventually("7 s have passed", async || is_gone("clock").await).await;
     assert!(is_gone("invite").await);
 }
+
+#[tokio::test]
+async fn a_shipped_client_writes_though_every_nodes_clock_has_always_been_wrong() {
+    for seconds in [-DAY, DAY] {
+        let mut cluster = Cluster::stopped(1, "");
+        cluster.fake_clocks();
+        crate::harness::faketime::set_offset(&cluster.clock_file(0), seconds);
+        cluster.found(1, 1).await;
+        assert_eq!(cluster.client().await.increment("room", "count", 1).await, Ok(1));
+        cluster.run("put room topic boats").await.text();
+    }
+}

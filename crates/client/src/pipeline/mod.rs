@@ -71,6 +71,8 @@ pub struct Pipeline<T> {
     /// No call reaches its deadline, or runs out of patience, before this.
     next_sweep: Instant,
     finished: Vec<Completion<T>>,
+    /// Whether a write of which no attempt can take effect may end as `Misdated`.
+    pub(crate) tells_dates: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -109,6 +111,7 @@ impl<T> Pipeline<T> {
             next_tick: now + TICK,
             next_sweep: now,
             finished: Vec::new(),
+            tells_dates: false,
         }
     }
 
@@ -347,6 +350,7 @@ impl<T> Pipeline<T> {
 
     fn on_error(&mut self, tag: Tag, node: NodeId, error: Error, now: Instant) {
         let Some(call) = self.calls.get(tag) else { return };
+        let error = if self.tells_dates && !call.in_doubt { error } else { error.undated() };
         call.failures += 1;
         call.in_doubt |= call.is_write && error.is_outcome_unknown();
         let (shard, failures) = (call.shard, call.failures);

@@ -24,15 +24,21 @@ async fn write(
     call.caller.hold(MUTATION_BYTES * (guards.len() + mutations.len()))?;
     let given = Params(&call.uri).parsed("request_id")?;
     let id = given.unwrap_or_else(RequestId::generate);
-    let write = Write { id, partition: names(&call.uri).0, guards, mutations: mutations.into() };
+    let mut write =
+        Write { id, partition: names(&call.uri).0, guards, mutations: mutations.into() };
+    let client = &call.caller.session.client;
+    let outcome = match given {
+        Some(_) => client.write(write.clone()).await,
+        None => client.write_or_redate(&mut write).await,
+    };
     let with_id = |error| {
         let failure = match error {
             Error::FutureRequestId if given.is_some() => Failure::invalid(error),
             _ => Failure::from(error),
         };
-        failure.with_field("request_id", id.to_string())
+        failure.with_field("request_id", write.id.to_string())
     };
-    let written = call.caller.session.client.write(write).await.map_err(with_id)?;
+    let written = outcome.map_err(with_id)?;
     let mut reply = describe(&written);
     reply["shard"] = written.shard.0.into();
     reply["term"] = written.term.into();

@@ -86,7 +86,7 @@ impl Stream {
         let due = state.lifetime.due_after(last.time);
         Ok(match self.has_come(due).await? {
             Some(true) => Life::Ended(ending),
-            // No gateway that can write at all is further ahead than this.
+            // With only its own clock to go by, the gateway allows for what a node would.
             None if due <= wall_time(Timestamp::now() - REQUEST_ID_LEAD) => {
                 Life::Ended(Ending { is_only_by_date: true, ..ending })
             }

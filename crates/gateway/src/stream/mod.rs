@@ -123,8 +123,8 @@ impl Stream {
         mutations: Vec<Mutation>,
     ) -> Result<Option<Written>, Error> {
         let (id, partition) = (RequestId::generate(), self.partition.clone());
-        let write = Write { id, partition, guards, mutations: mutations.into() };
-        match self.session.client.write(write).await {
+        let mut write = Write { id, partition, guards, mutations: mutations.into() };
+        match self.session.client.write_or_redate(&mut write).await {
             Err(Error::GuardFailed { .. }) => Ok(None),
             outcome => outcome.map(Some),
         }

@@ -114,7 +114,7 @@ impl Front {
             };
             let error = match attempt {
                 Ok(reply) => return Ok(reply),
-                Err(error) => error,
+                Err(error) => search.discount(error),
             };
             let asked = search.node;
             let pause = search.next(&error);
@@ -213,6 +213,11 @@ impl Search {
     fn new(replicas: Vec<NodeId>, us: NodeId) -> Search {
         let node = if replicas.contains(&us) { us } else { replicas[0] };
         Search { node, replicas, attempts: 0, guess: 0, outcome_unknown: false, unconfirmed: None }
+    }
+
+    /// An earlier attempt that may take effect rules out a new id.
+    fn discount(&self, error: Error) -> Error {
+        if self.outcome_unknown { error.undated() } else { error }
     }
 
     /// Moves on after a failure. Returns how long to pause first, or `None` to give up.
@@ -379,6 +384,16 @@ mod tests {
         search.next(&Error::NotLeader { leader: Some(NodeId(2)) });
         assert_eq!(search.node, NodeId(2));
         assert_eq!(search.verdict(Error::NoQuorum), waits);
+    }
+
+    #[test]
+    fn no_date_for_a_new_id_is_passed_on_after_an_unknown_outcome() {
+        let refusal = Error::Misdated { is_expired: true, usable: flotilla_types::WallTime(7) };
+        let mut search = search();
+        search.next(&Error::NoQuorum);
+        assert_eq!(search.discount(refusal.clone()), refusal);
+        search.next(&Error::Interrupted);
+        assert_eq!(search.discount(refusal), Error::ExpiredRequestId);
     }
 
     #[test]

@@ -39,6 +39,11 @@ impl Dates {
         self.0.iter().any(|range| range.contains(&date))
     }
 
+    /// The first date from `date` on that it does not hold.
+    pub fn first_free(&self, date: WallTime) -> WallTime {
+        self.0.iter().find(|range| range.contains(&date)).map_or(date, |range| range.end)
+    }
+
     pub fn within(&self, bounds: Range<WallTime>) -> impl Iterator<Item = Range<WallTime>> {
         let clip = move |it: &Range<WallTime>| it.start.max(bounds.start)..it.end.min(bounds.end);
         self.0.iter().map(clip).filter(|range| !range.is_empty())

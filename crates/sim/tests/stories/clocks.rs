@@ -271,3 +271,47 @@ fn a_leader_that_was_removed_while_paused_may_refuse_an_id_by_clocks_that_are_al
     });
     assert!(refusals.sum::<u64>() > 0);
 }
+
+/// Clocks that are wrong from the founding on are believed at once.
+#[test]
+fn clients_that_redate_write_once_whichever_clocks_are_wrong() {
+    for (wrong, error_ms) in [(3, YEAR_MS), (3, -YEAR_MS), (2, YEAR_MS), (2, -YEAR_MS)] {
+        let mut sim = Sim::founding(Seed(0), with_short_window());
+        sim.let_clients_redate();
+        let nodes = sim.nodes();
+        let step = mislead(&mut sim, &nodes[..wrong], false, error_ms);
+        sim.wait_until_settled();
+        let mut writes = keep_writing(&mut sim, 15);
+        assert!(sim.coverage().count(Rare::Redated) > 0);
+        sim.heal(&step);
+        writes.extend(keep_writing(&mut sim, 15));
+        writes.into_iter().for_each(|write| _ = sim.call(write));
+        assert_eq!(sim.read_log(ROOM).len(), 30);
+        sim.finish();
+    }
+}
+
+#[test]
+fn clients_that_redate_write_once_while_forgotten_dates_pass_again() {
+    tell(with_short_window(), |sim| {
+        sim.let_clients_redate();
+        let mut writes = keep_writing(sim, 120);
+        mislead(sim, &sim.nodes(), true, -100_000);
+        writes.extend(keep_writing(sim, 120));
+        assert!(sim.coverage().count(Rare::Redated) > 0);
+        writes.into_iter().for_each(|write| _ = sim.call(write));
+        assert_eq!(sim.read_log(ROOM).len(), 240);
+    });
+}
+
+#[test]
+fn a_write_whose_reply_was_lost_gets_no_new_id_when_its_own_expires() {
+    tell(with_short_window(), |sim| {
+        sim.let_clients_redate();
+        let write = sim.new_append(ROOM, "once");
+        sim.send_to(cast(sim, ROOM)[0], write);
+        sim.run_for(secs(10));
+        assert_eq!(sim.call(write), Err(Error::ExpiredRequestId));
+        assert_eq!(sim.read_log(ROOM), ["once"]);
+    });
+}

@@ -102,7 +102,7 @@ impl Drop {
         let write = self.target.checked(Vec::new(), [drop.clone()])?;
         let client = self.options.connect().await?;
         let found = holds_any(&client, partition, drop).await.context("nothing was dropped")?;
-        let written = send(&client, write).await?;
+        let written = send(&client, &self.target, write).await?;
         if let Some(log) = &self.log {
             note_if_a_key(&client, partition, log).await;
         }

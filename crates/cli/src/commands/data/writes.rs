@@ -122,7 +122,7 @@ impl Target {
         mutations: impl IntoIterator<Item = Mutation>,
     ) -> anyhow::Result<Written> {
         let write = self.checked(guards, mutations)?;
-        send(&options.connect().await?, write).await
+        send(&options.connect().await?, self, write).await
     }
 
     pub fn checked(
@@ -138,9 +138,13 @@ impl Target {
 }
 
 /// Explains a failed guard, and names the id of a write whose outcome is unknown.
-pub async fn send(client: &Client, write: Write) -> anyhow::Result<Written> {
-    let (id, guards) = (write.id, write.guards.clone());
-    match client.write(write).await {
+pub async fn send(client: &Client, target: &Target, mut write: Write) -> anyhow::Result<Written> {
+    let outcome = match target.request_id {
+        Some(_) => client.write(write.clone()).await,
+        None => client.write_or_redate(&mut write).await,
+    };
+    let Write { id, guards, .. } = write;
+    match outcome {
         Err(error @ Error::GuardFailed { guard, version }) => {
             // A reused request id is answered for its first write, whose guards may differ.
             let Some(guard) = guards.get(guard as usize) else { return Err(error.into()) };
@@ -195,7 +199,7 @@ impl Delete {
         let guards = if is_guarded { own } else { guard(Condition::Exists) };
         let write = self.target.checked(guards, [delete])?;
         let client = self.options.connect().await?;
-        let written = match send(&client, write.clone()).await {
+        let written = match send(&client, &self.target, write.clone()).await {
             Ok(written) if !self.only_if.if_absent => {
                 return print(
                     &self.options,
@@ -209,7 +213,8 @@ impl Delete {
             Err(error)
                 if !is_guarded && error.downcast_ref() == Some(&Error::reused_request_id()) =>
             {
-                let written = send(&client, Write { guards: Vec::new(), ..write }).await?;
+                let written =
+                    send(&client, &self.target, Write { guards: Vec::new(), ..write }).await?;
                 let text = "already done by an earlier attempt".into();
                 return print(&self.options, &written, json!({ "deleted": null }), text);
             }
@@ -222,7 +227,7 @@ impl Delete {
             // A failure names no shard, term or leader, so JSON gets them from a write that changes nothing.
             Err(_) if self.options.json => {
                 let (id, guards) = (RequestId::generate(), guard(Condition::Absent));
-                client.write(Write { id, guards, ..write }).await.ok()
+                client.write_or_redate(&mut Write { id, guards, ..write }).await.ok()
             }
             Err(_) => None,
         };
@@ -268,7 +273,7 @@ impl Trim {
         let trim = Mutation::Trim { log: self.log.clone(), before };
         let trim = self.target.checked(Vec::new(), [trim])?;
         let client = self.options.connect().await?;
-        let written = send(&client, trim).await?;
+        let written = send(&client, &self.target, trim).await?;
         note_if_a_key(&client, &self.target.partition, &self.log).await;
         let mark = written.effects[0].version;
         let fields = json!({ "trimmed_before": mark });

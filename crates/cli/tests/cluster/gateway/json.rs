@@ -1,6 +1,6 @@
 //! Keys and batches.
 
-use flotilla_types::RequestId;
+use flotilla_types::{RequestId, WallTime};
 use serde_json::json;
 
 use super::Gateway;
@@ -54,17 +54,24 @@ async fn a_gateways_keys_and_batches_are_guarded_and_a_mistake_in_one_writes_not
 }
 
 #[tokio::test]
-async fn a_gateway_whose_clock_is_ahead_blames_a_caller_only_for_an_id_that_the_caller_gave() {
+async fn a_gateway_whose_clock_is_wrong_writes_once_and_refuses_only_an_id_that_the_caller_gave() {
     let (cluster, clock) = (Cluster::start().await, tempfile::NamedTempFile::new().unwrap());
-    faketime::set_offset(clock.path(), 3600);
-    let mut command = Gateway::command(&cluster, "");
-    command.envs(faketime::environment(clock.path()));
-    let gateway = Gateway::spawn(&cluster, command).await;
-    gateway.send("PUT stream/room", &[], "a").await.fails(503, "the gateway's clock");
-    let refused = gateway.send("DELETE key/room/key", &[], "").await.is(503).json();
-    let with_id =
-        format!("DELETE key/room/key?request_id={}", refused["request_id"].as_str().unwrap());
-    gateway.send(&with_id, &[], "").await.fails(400, "from the future");
+    let step = r#"[{"op": "increment", "key": "count", "delta": 1}]"#;
+    for (seconds, count) in [(3600, "1"), (-3600, "2")] {
+        faketime::set_offset(clock.path(), seconds);
+        let mut command = Gateway::command(&cluster, "");
+        command.envs(faketime::environment(clock.path()));
+        let gateway = Gateway::spawn(&cluster, command).await;
+        gateway.send(&format!("PUT stream/room{count}"), &[], "a").await.is(201);
+        gateway.send("POST batch/room", &[], step).await.is(200);
+        let counted = cluster.client().await.increment("room", "count", 0).await.unwrap();
+        assert_eq!(counted.to_string(), count);
+
+        let ahead = WallTime(RequestId::generate().time().0 + 3_600_000);
+        let with_id =
+            format!("DELETE key/room/key?request_id={}", RequestId::from_parts(ahead, &[7; 10]));
+        gateway.send(&with_id, &[], "").await.fails(400, "from the future");
+    }
 }
 
 #[tokio::test]

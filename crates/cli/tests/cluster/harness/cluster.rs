@@ -165,7 +165,7 @@ impl Cluster {
         .await;
     }
 
-    fn clock_file(&self, node: usize) -> PathBuf {
+    pub fn clock_file(&self, node: usize) -> PathBuf {
         self.data_dir(node).with_extension("clock")
     }
 

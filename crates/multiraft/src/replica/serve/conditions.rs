@@ -1,6 +1,6 @@
 //! Whether a leader may take a write, by its members' disks and clocks.
 
-use flotilla_shard::{Command, FAR_AHEAD};
+use flotilla_shard::{Command, FAR_AHEAD, Shard};
 use flotilla_types::{Error, Limit, ShardId, limits};
 
 use crate::replica::group::Group;
@@ -31,6 +31,7 @@ impl Conditions {
         self,
         group: Group,
         command: &Command,
+        state: &Shard,
         env: &Env,
         out: &mut Outbox,
     ) -> Result<(), Error> {
@@ -39,14 +40,19 @@ impl Conditions {
         // The mark of a maximum age is never garbage.
         let needs_room = !command.only_frees_space() || (is_rationed && command.sets_max_age());
         let rationed_bytes = out.spent.rationed_bytes + Ration::cost_of(command);
+        // While dates that the shard has forgotten pass again, this one may be far ahead.
+        let usable = || state.usable_id_date(Some(wall.latest));
         if env.backlogged {
             Err(Error::Overloaded(Limit::Storage))
         } else if needs_room && is_short {
             Err(judged_by_majority(group, Error::DiskFull, env))
         } else if is_rationed && rationed_bytes > env.ration_bytes {
             Err(Error::Overloaded(Limit::Storage))
-        } else if wall.is_ahead_by(group, limits::REQUEST_ID_LEAD, command, env) {
-            Err(judged_by_majority(group, Error::FutureRequestId, env))
+        } else if wall.is_ahead_by(group, limits::REQUEST_ID_LEAD, command, env)
+            && command.id().is_some_and(|id| id.time() != usable())
+        {
+            let refusal = Error::Misdated { is_expired: false, usable: usable() };
+            Err(judged_by_majority(group, refusal, env))
         } else if env.ahead_id_bytes >= env.config.ahead_id_bytes
             && wall.is_ahead_by(group, FAR_AHEAD, command, env)
         {

@@ -215,7 +215,7 @@ impl Replica {
         };
         let verdict = match deadline <= env.now {
             true => Err(Error::DeadlinePassed),
-            false => conditions.admit(self.group(), &command, env, out),
+            false => conditions.admit(self.group(), &command, &self.state, env, out),
         };
         if let Err(error) = verdict {
             out.fail(ticket, error);

@@ -30,7 +30,9 @@ pub struct Cluster {
 
 impl Store for Cluster {
     async fn write(&self, write: impl Fn() -> Write) -> Result<u64, Error> {
-        let written = self.insist(|| self.client.write(write())).await?;
+        // An overload is reported only if no attempt can take effect.
+        let send = || async { self.client.write_or_redate(&mut write()).await };
+        let written = self.insist(send).await?;
         Ok(written.effects.last().map_or(0, |effect| effect.version))
     }
 
