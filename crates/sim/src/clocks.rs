@@ -40,26 +40,27 @@ impl Sim {
     /// again as it gets after any other failure.
     pub(crate) fn may_be_misled(&self, node: NodeId, shard: ShardId) -> bool {
         let report = self.host(node).and_then(|host| host.shard_report(shard));
+        let began = self.machines[node].process.as_ref().map_or(self.now(), |it| it.turn_began);
         let seems_behind = |voter| match voter == self.machines[node].id {
             true => self.machines[node].process.as_ref().is_some_and(|it| it.ran_behind),
-            false => self.is_behind(voter) || self.now() < self.machines[voter].seems_behind_until,
+            false => self.is_behind(voter) || began < self.machines[voter].seems_behind_until,
         };
         // The turn that refused the id may also have removed the replica.
         let before = || self.machines[node].process.as_ref()?.voters_before_turn.get(&shard);
         report.map(|it| it.voters).or_else(|| before().cloned()).is_some_and(|voters| {
-            (self.were_behind_together() || voters == [self.machines[node].id])
+            (self.were_behind_together(began) || voters == [self.machines[node].id])
                 && may_refuse(voters.into_iter().map(seems_behind))
         })
     }
 
     /// Clocks that were behind only one after another are no excuse.
-    fn were_behind_together(&self) -> bool {
-        self.are_behind(self.nodes()) || self.now() < self.behind_together_until
+    fn were_behind_together(&self, at: Moment) -> bool {
+        self.are_behind(self.nodes()) || at < self.behind_together_until
     }
 
     /// Call before a turn's workers run.
     pub(crate) fn note_voters(&mut self, node: NodeId) {
-        let may_matter = self.were_behind_together();
+        let may_matter = self.were_behind_together(self.now());
         let process = self.machines[node].running();
         let asked = process.pending.values().take_while(|_| may_matter).map(|it| it.0.shard);
         process.voters_before_turn =

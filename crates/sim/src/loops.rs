@@ -28,6 +28,7 @@ pub(crate) struct Loop {
     due_at: Moment,
     pub rests_until: Moment,
     turn: Option<Turn>,
+    began_at: Moment,
     began_behind: bool,
     /// For its next turn, each with its worker.
     calls: Vec<(usize, Call)>,
@@ -49,6 +50,7 @@ impl Loop {
             due_at: Moment::NEVER,
             rests_until: Moment(0),
             turn: None,
+            began_at: Moment(0),
             began_behind: false,
             calls: Vec::new(),
         };
@@ -197,7 +199,7 @@ impl Sim {
                 Call::Wish(stream, wish) => worker.wish(now.moment, stream, wish),
             }
         }
-        own.began_behind = is_behind;
+        (own.began_at, own.began_behind) = (now.moment, is_behind);
         own.turn = supervisor.begin_turn(now, &mut workers, out);
         own.turn.is_some()
     }
@@ -214,6 +216,7 @@ impl Sim {
         workers.iter_mut().for_each(|worker| worker.run(&turn, out));
         supervisor.end_turn(now, turn, &mut workers, out);
         process.ran_behind = own.began_behind;
+        process.turn_began = process.started + (own.began_at - Moment(0));
         process.turns += u64::from(place == 0);
         own.due_at = Moment::NEVER;
         let latest = |time: fn(&Supervisor, usize) -> Moment| {

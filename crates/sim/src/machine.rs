@@ -210,6 +210,8 @@ pub(crate) struct Process {
     pub loops: Vec<Loop>,
     /// The wall clock was far behind when the turn began that has ended last.
     pub ran_behind: bool,
+    /// When it did. A pause may have held it up since.
+    pub turn_began: Moment,
     /// While clocks are behind: the voters of each shard that had a request, before that turn ran.
     pub voters_before_turn: BTreeMap<ShardId, Vec<NodeId>>,
     /// When it exits at the latest, after SIGTERM.
@@ -302,6 +304,7 @@ impl Sim {
             custody,
             started,
             ran_behind: false,
+            turn_began: started,
             voters_before_turn: BTreeMap::new(),
             retire_by: None,
             job_threads: Vec::new(),
