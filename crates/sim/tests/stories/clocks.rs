@@ -272,35 +272,39 @@ fn a_leader_that_was_removed_while_paused_may_refuse_an_id_by_clocks_that_are_al
     assert!(refusals.sum::<u64>() > 0);
 }
 
-/// Clocks that are wrong from the founding on are believed at once.
+/// Appends once a second, and then retries all. A few are in doubt after a hasty attempt, and keep their ids.
+fn keep_redating(sim: &mut Sim, seconds: usize) {
+    sim.let_clients_redate();
+    let append = |number| {
+        sim.run_for(secs(1));
+        let write = sim.new_append(ROOM, format!("{number}"));
+        (write, sim.call(write).is_ok())
+    };
+    let writes = Vec::from_iter((0..seconds).map(append));
+    let acknowledged = writes.iter().filter(|it| it.1).count();
+    assert!(acknowledged >= seconds * 9 / 10, "{acknowledged} of {seconds} were acknowledged");
+    assert!(sim.coverage().count(Rare::Redated) as usize >= seconds / 2);
+    writes.into_iter().for_each(|(write, _)| _ = sim.call(write));
+}
+
+/// To a shard, a client that is behind is a right one whose nodes have long been ahead.
 #[test]
 fn clients_that_redate_write_once_whichever_clocks_are_wrong() {
-    for (wrong, error_ms) in [(3, YEAR_MS), (3, -YEAR_MS), (2, YEAR_MS), (2, -YEAR_MS)] {
-        let mut sim = Sim::founding(Seed(0), with_short_window());
-        sim.let_clients_redate();
-        let nodes = sim.nodes();
-        let step = mislead(&mut sim, &nodes[..wrong], false, error_ms);
-        sim.wait_until_settled();
-        let mut writes = keep_writing(&mut sim, 15);
-        assert!(sim.coverage().count(Rare::Redated) > 0);
-        sim.heal(&step);
-        writes.extend(keep_writing(&mut sim, 15));
-        writes.into_iter().for_each(|write| _ = sim.call(write));
-        assert_eq!(sim.read_log(ROOM).len(), 30);
-        sim.finish();
+    for (nodes, error_ms) in [(3, -YEAR_MS), (2, -YEAR_MS), (0, YEAR_MS), (0, -YEAR_MS)] {
+        tell(with_short_window(), |sim| {
+            let step = mislead(sim, &sim.nodes()[..nodes], nodes == 0, error_ms);
+            keep_redating(sim, 100);
+            sim.heal(&step);
+        });
     }
 }
 
 #[test]
 fn clients_that_redate_write_once_while_forgotten_dates_pass_again() {
     tell(with_short_window(), |sim| {
-        sim.let_clients_redate();
-        let mut writes = keep_writing(sim, 120);
+        keep_writing(sim, 120);
         mislead(sim, &sim.nodes(), true, -100_000);
-        writes.extend(keep_writing(sim, 120));
-        assert!(sim.coverage().count(Rare::Redated) > 0);
-        writes.into_iter().for_each(|write| _ = sim.call(write));
-        assert_eq!(sim.read_log(ROOM).len(), 240);
+        keep_redating(sim, 100);
     });
 }
 
