@@ -13,3 +13,17 @@
 **Cost.** More reads on a stream that is behind.
 
 **Tried, and left.** Counting from the read's beginning is simpler, but a disk that takes over half a second would then never serve a follower.
+
+## A relayed `Follow` did the same
+
+**Found by** an independent test, as a lead.
+
+**How it showed.** A stub read a forwarded `Follow` at ten replies a second. It was sent a record 3 s after the erasure was acknowledged.
+
+**Cause.** Replies waited in the 64 KiB window of the call to the leader. That call was ended only after a whole second with no read.
+
+**Fix.** It is ended, and made again from the cursor, once its replies may have waited for half a second, which is since it was last found empty.
+
+**Test.** `follow::a_relayed_follower_that_reads_slowly_is_not_sent_what_was_erased_meanwhile`.
+
+**Cost.** A follower that stays behind waits about 50 ms in each half second, and the leader reads up to a window and a page again.

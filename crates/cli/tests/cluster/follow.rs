@@ -151,6 +151,30 @@ async fn a_relayed_follower_that_stops_reading_lets_go_of_the_leader_and_misses_
     assert!(forwarded().await > before, "its call to node {leader} was kept");
 }
 
+#[tokio::test]
+async fn a_relayed_follower_that_reads_slowly_is_not_sent_what_was_erased_meanwhile() {
+    let cluster = Cluster::start().await;
+    let (client, (_, other)) = (cluster.client().await, leader_and_other(&cluster).await);
+    let endpoint = endpoint(&cluster, other).initial_stream_window_size(1000);
+    let mut stub = StoreClient::new(endpoint.connect().await.unwrap());
+    let mut replies = stub.follow(follow_from(0)).await.unwrap().into_inner();
+    let mut kept = Vec::new();
+    for _ in 0..30 {
+        kept.push(client.append("lobby", "messages", vec![7; 1000]).await.unwrap());
+    }
+    let secret = client.append("lobby", "messages", "secret").await.unwrap();
+    client.erase("lobby", "messages", secret).await.unwrap();
+    kept.push(client.append("lobby", "messages", "last").await.unwrap());
+
+    let mut received = Vec::new();
+    while received.last() != kept.last() {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        let records = replies.message().await.unwrap().unwrap().records;
+        received.extend(records.iter().map(|record| record.position));
+    }
+    assert_eq!(received, kept);
+}
+
 /// They share its connection, and each keeps a page waiting at the node.
 #[tokio::test]
 async fn a_clients_followers_that_are_not_read_leave_room_for_its_calls() {
