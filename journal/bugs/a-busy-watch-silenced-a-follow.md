@@ -25,3 +25,18 @@ While a discarded record is read again, watches wait, for at most half a second.
 **Test.** `prompt_readers::a_short_pause_does_not_reset_a_forwarded_watch`.
 
 **Cost.** A stream with both kinds is charged 80 KiB twice for a leader. Each forwarded reply changes tasks once more, which was not timed.
+
+## A direct stream had it too
+
+**Found by** an independent test, as a lead from F6. It was reproduced in a session against a played host, and not on a real node.
+
+**Cause.** A page was read only when the client had nothing to take, and sent only when the backlog was empty. A live record waited behind the watch's events until it was too old to send.
+
+**Fix.** The backlog has a lane for follows, which goes first once the watches are 0.1 s behind. If a follow is joining and watches have had events each time that the client asked for half a second, they are held back for up to half a second.
+
+**Tests.** `a_follow_joins_and_goes_live_beside_a_watch_that_keeps_the_client_busy` and `a_record_overtakes_a_watch_only_once_that_is_behind`.
+
+**Cost.** On a stream that is behind, a record can come before a key's change that was committed earlier. That was never promised, and forwarded streams did it already. While a follow cannot join, such a stream's watches get half of the time.
+
+**Wrong guesses.** Lanes alone do not serve a client that takes over half a second for a reply: whatever is fetched meanwhile is stale. Nor did turns, at first, since the follow was added to the host just as such a wait began. That add now waits for the turn.
+A watch that is reading its state still waits until the other watches' events are sent, or one of them is ended for its backlog.

@@ -25,3 +25,13 @@ A reply holds at least one record, so a user's unread streams can still fill tha
 **Other ways, not built.** Ending every unread call, as a pause that counts as no failure, would add a million quiet follows again after each pause of a second. Keeping the rest of a page in the session saves reads, but an unread stream then holds it.
 
 **A mistake.** At first `Follow` got the smaller replies too, so its first reply no longer had a whole page, and two of the cluster's tests failed. It keeps whole pages, since its unread relays are ended anyway.
+
+## Small replies slowed a reader that pauses
+
+**Found by** an independent test. A stub that paused after each reply got a quarter of what release 0.2.0 gave it through a forwarding node, since each reply was one of the leader's 32 KiB.
+
+**Fix.** The forwarding node reads ahead, and joins what is ready, up to the size that its own room allows a direct stream.
+
+**Test.** `prompt_readers::a_reader_that_pauses_after_each_reply_gets_large_ones_through_a_forwarding_node`. Before, no reply had over 29 keys of 1 kB.
+
+**Cost.** An unread call holds up to 1/128 of the room that is left, where it held one reply. Telling the leader that room instead was not built: a burst of new streams would each be told of the same room.

@@ -14,7 +14,7 @@ Independent tests of release 0.2.0 left these suspicions. Each run below was mad
 | `get` adds a newline in a pipe | [Fixed already](../bugs/get-added-a-newline-in-a-pipe.md) | Reading |
 | A forwarder or a tunnel stays with the wrong node or cluster | Fixed already, by `flotilla-node-id` | Reading |
 | `ReadMany` does not limit forwarded answers | Fixed already: they can be refused | Reading |
-| A forwarded `Follow` passes on erased bytes from its window | Likely, and not run. It checks no reply's age, as `Subscribe` does | Reading |
-| A follow waits behind a busy watch on a direct stream | Likely, and not run. A page is sent only when the backlog is empty | Reading |
+| A forwarded `Follow` passes on erased bytes from its window | Reproduced, and [fixed](../bugs/erased-record-waited-in-a-page.md#a-relayed-follow-did-the-same) | A run |
+| A follow waits behind a busy watch on a direct stream | [Fixed](../bugs/a-busy-watch-silenced-a-follow.md#a-direct-stream-had-it-too) | A unit test |
 | Any broken pipe gives exit status 0 | The code still says so. No pipe but standard output was tried | Reading |
 | A scan loads all marks of drops, and guards with drops are quadratic | The code is unchanged. Both cost time or memory, and give no wrong answer | Reading |

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use flotilla_client::{Event, LogRange, Subscription};
 use flotilla_proto::v1::store_client::StoreClient;
+use flotilla_proto::v1::subscriptions_client::SubscriptionsClient;
 use flotilla_proto::v1::{self, reply};
 use flotilla_types::{Mutation, Query};
 use futures::future::join_all;
@@ -145,4 +146,24 @@ async fn a_reader_that_pauses_keeps_its_forwarded_follows() {
             event => assert!(matches!(event, Event::CaughtUp { .. }), "{event:?}"),
         }
     }
+}
+
+#[tokio::test]
+async fn a_reader_that_pauses_after_each_reply_gets_large_ones_through_a_forwarding_node() {
+    let (cluster, client) = one_node("memory = '2 GiB'").await;
+    let put =
+        |key: usize| Mutation::Put { key: key.to_string().into(), value: vec![7; 1000].into() };
+    client.write(batch("room", (0..3000).map(put))).await.unwrap();
+    let add = vec![v1::Subscription::new(1, Subscription::prefix("room", ""))];
+    let requests = futures::stream::iter([v1::SubscribeRequest { add, ..Default::default() }]);
+    let endpoint = endpoint(&cluster, 0).initial_stream_window_size(1 << 16);
+    let mut stub = SubscriptionsClient::new(endpoint.connect().await.unwrap());
+    let mut replies = stub.subscribe(requests).await.unwrap().into_inner();
+    let (mut events, mut largest) = (0, 0);
+    while events < 3000 && largest < 200 {
+        sleep(Duration::from_millis(100)).await;
+        let count = replies.message().await.unwrap().unwrap().events.len();
+        (events, largest) = (events + count, largest.max(count));
+    }
+    assert!(largest >= 200, "no reply had over {largest} keys of 1 kB");
 }

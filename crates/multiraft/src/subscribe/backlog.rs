@@ -3,6 +3,8 @@
 //! An event is *discarded* if it finds no room, or if it is a record that has waited too long or has
 //! since been edited. Its subscription then ends, and loses all else that it has here, so what it has been
 //! given is always a prefix of its events.
+//!
+//! Events leave in the order in which they came, until the watches fall behind. Then those of follows go first.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -15,6 +17,8 @@ use crate::Map;
 
 /// No record is kept waiting for longer. A watch's events may be, since they end at the latest anyway.
 pub const LONGEST_WAIT: Duration = Duration::from_millis(500);
+/// Watches whose first event has waited this long are behind.
+const LAG: Duration = Duration::from_millis(100);
 const MOST_BYTES: usize = 16 << 20;
 /// A stream has this much however short of room its node is.
 const LEAST_BYTES: usize = 8 << 10;
@@ -24,8 +28,11 @@ pub(super) const TOO_SLOW: Error = Error::Overloaded(Limit::Buffers);
 
 #[derive(Default)]
 pub(super) struct Backlog {
-    queue: VecDeque<Entry>,
-    /// Of the changes in it. Other events are bounded by the number of subscriptions.
+    /// Also any subscription's end, which has nothing to wait for, since its earlier events are skipped.
+    of_follows: VecDeque<Entry>,
+    of_watches: VecDeque<Entry>,
+    last_number: u64,
+    /// Of the changes in them. Other events are bounded by the number of subscriptions.
     bytes: usize,
     /// Subscriptions whose events are skipped, until the last is past.
     ended: Map<u64, ()>,
@@ -35,7 +42,14 @@ pub(super) struct Backlog {
     pub discarded: Vec<u64>,
 }
 
+#[derive(Clone, Copy)]
+pub(super) enum Lane {
+    Follows,
+    Watches,
+}
+
 struct Entry {
+    number: u64,
     audience: Audience,
     since: Moment,
     /// `None` follows the last that can come for its one subscription.
@@ -43,7 +57,7 @@ struct Entry {
 }
 
 /// What an event for one subscription is counted as.
-pub(super) fn weight(event: &Event) -> usize {
+pub fn weight(event: &Event) -> usize {
     EVENT_BYTES + event.bytes()
 }
 
@@ -53,7 +67,29 @@ fn held_bytes(audience: &Audience, event: &Event) -> usize {
 
 impl Backlog {
     pub fn is_empty(&self) -> bool {
-        self.queue.is_empty()
+        self.of_follows.is_empty() && self.of_watches.is_empty()
+    }
+
+    pub fn has(&self, lane: Lane) -> bool {
+        match lane {
+            Lane::Follows => !self.of_follows.is_empty(),
+            Lane::Watches => !self.of_watches.is_empty(),
+        }
+    }
+
+    #[inline]
+    fn queue(&mut self, lane: Lane) -> &mut VecDeque<Entry> {
+        match lane {
+            Lane::Follows => &mut self.of_follows,
+            Lane::Watches => &mut self.of_watches,
+        }
+    }
+
+    #[inline]
+    fn enqueue(&mut self, lane: Lane, audience: Audience, since: Moment, event: Option<Event>) {
+        self.last_number += 1;
+        let number = self.last_number;
+        self.queue(lane).push_back(Entry { number, audience, since, event });
     }
 
     pub fn bytes(&self) -> usize {
@@ -61,7 +97,8 @@ impl Backlog {
     }
 
     pub fn longest_wait(&self, now: Moment) -> Duration {
-        self.queue.front().map_or(Duration::ZERO, |first| now - first.since.min(now))
+        let firsts = [&self.of_follows, &self.of_watches].into_iter().filter_map(VecDeque::front);
+        now - firsts.map(|it| it.since).fold(now, Moment::min)
     }
 
     #[inline]
@@ -71,7 +108,14 @@ impl Backlog {
 
     /// For registered subscriptions. `most_bytes` is what the node has room for here.
     #[inline]
-    pub fn push(&mut self, mut audience: Audience, event: Event, now: Moment, most_bytes: usize) {
+    pub fn push(
+        &mut self,
+        lane: Lane,
+        mut audience: Audience,
+        event: Event,
+        now: Moment,
+        most_bytes: usize,
+    ) {
         if !self.ended.is_empty() {
             audience.retain(|id| !self.has_ended(*id));
         }
@@ -83,7 +127,7 @@ impl Backlog {
             return audience.into_iter().for_each(|id| self.end(id, TOO_SLOW));
         }
         self.bytes = bytes;
-        self.queue.push_back(Entry { audience, since: now, event: Some(event) });
+        self.enqueue(lane, audience, now, Some(event));
     }
 
     pub fn note_edit(&mut self, id: u64, position: u64) {
@@ -108,13 +152,15 @@ impl Backlog {
         if let (None, Some(error)) = (self.ended.insert(id, ()), error) {
             self.refuse(id, error);
         }
-        self.queue.push_back(Entry { audience: smallvec![id], since: Moment::NEVER, event: None });
+        // In this lane it overtakes nothing.
+        self.enqueue(Lane::Watches, smallvec![id], Moment::NEVER, None);
     }
 
     /// Gives back the room of events that will be skipped, unless finding them would take long.
     pub fn free_discarded(&mut self) {
-        if self.queue.len() <= 1024 {
-            self.queue.retain(|Entry { audience, event, .. }| {
+        let queues = [&mut self.of_follows, &mut self.of_watches];
+        for queue in queues.into_iter().filter(|it| it.len() <= 1024) {
+            queue.retain(|Entry { audience, event, .. }| {
                 let is_unwanted = audience.iter().all(|id| self.ended.contains_key(id));
                 let freed = event.as_ref().filter(|it| it.is_change() && is_unwanted);
                 freed.inspect(|event| self.bytes -= held_bytes(audience, event)).is_none()
@@ -124,14 +170,32 @@ impl Backlog {
 
     /// Ends a subscription that is not registered, and so has nothing here.
     pub fn refuse(&mut self, id: u64, error: Error) {
-        let event = Some(Event::Ended(error));
-        self.queue.push_back(Entry { audience: smallvec![id], since: Moment::NEVER, event });
+        self.enqueue(Lane::Follows, smallvec![id], Moment::NEVER, Some(Event::Ended(error)));
+    }
+
+    #[inline]
+    fn next_lane(&self, now: Moment, holds_watches: bool) -> Lane {
+        let goes_first = |it: &Entry| {
+            let is_behind = now - it.since.min(now) > LAG;
+            self.of_follows.front().is_none_or(|other| it.number < other.number && !is_behind)
+        };
+        match !holds_watches && self.of_watches.front().is_some_and(goes_first) {
+            true => Lane::Watches,
+            false => Lane::Follows,
+        }
     }
 
     /// The next event, for as many of its subscriptions as could each be sent a copy in `room_bytes`, or for one.
     #[inline]
-    pub fn pop(&mut self, now: Moment, room_bytes: usize) -> Option<(Audience, Event)> {
-        while let Some(Entry { mut audience, since, event }) = self.queue.pop_front() {
+    pub fn pop(
+        &mut self,
+        now: Moment,
+        room_bytes: usize,
+        holds_watches: bool,
+    ) -> Option<(Audience, Event)> {
+        while let lane = self.next_lane(now, holds_watches)
+            && let Some(Entry { number, mut audience, since, event }) = self.queue(lane).pop_front()
+        {
             let Some(event) = event else {
                 self.ended.remove(&audience[0]);
                 continue;
@@ -153,14 +217,16 @@ impl Backlog {
             if audience.len() > most {
                 let rest = Audience::from_iter(audience.drain(most..));
                 self.bytes += held_bytes(&rest, &event);
-                self.queue.push_front(Entry { audience: rest, since, event: Some(event.clone()) });
+                let event = Some(event.clone());
+                self.queue(lane).push_front(Entry { number, audience: rest, since, event });
             }
             if !audience.is_empty() {
                 return Some((audience, event));
             }
         }
         self.edited.clear();
-        self.queue.shrink_to(4);
+        self.of_follows.shrink_to(4);
+        self.of_watches.shrink_to(4);
         self.ended.shrink_to_fit();
         None
     }

@@ -93,6 +93,10 @@ impl Joining {
         }
     }
 
+    pub fn is_follow(&self) -> bool {
+        matches!(self.wanted.target, Target::Log { .. })
+    }
+
     pub fn name_bytes(&self) -> usize {
         self.wanted.partition.len() + self.wanted.name.len()
     }

@@ -21,13 +21,14 @@ mod session;
 mod table;
 #[cfg(test)]
 mod tests;
+mod turns;
 
 use flotilla_types::{Error, Event, ShardId, ShardTime, Subscription};
 use smallvec::SmallVec;
 
-pub use self::backlog::LONGEST_WAIT;
+pub use self::backlog::{LONGEST_WAIT, weight};
 pub use self::changes::Changes;
-pub use self::session::{Delivery, Session};
+pub use self::session::{Delivery, Session, delivery_bytes};
 use crate::feed;
 
 /// Never used twice on one host.

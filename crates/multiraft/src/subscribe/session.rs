@@ -15,9 +15,10 @@ use flotilla_types::{
 };
 use smallvec::smallvec;
 
-use super::backlog::{Backlog, TOO_SLOW, weight};
+use super::backlog::{Backlog, Lane, TOO_SLOW, weight};
 use super::expiries::Expiries;
 use super::joining::Joining;
+use super::turns::Turn;
 use super::{Audience, LONGEST_WAIT, Notice, Wish};
 use crate::Map;
 
@@ -52,6 +53,11 @@ const OVERLOAD_PATIENCE: Duration = Duration::from_secs(1);
 const BLOCKED_SHARE: usize = 8;
 const NO_MEMORY: Error = Error::Overloaded(Limit::Connections);
 
+/// The size at which a delivery ends, on a node with so much room.
+pub fn delivery_bytes(room_bytes: usize) -> usize {
+    (room_bytes / PARTS_OF_ROOM).clamp(LEAST_DELIVERY_BYTES, DELIVERY_BYTES)
+}
+
 /// One message to the client.
 #[derive(Debug, Default)]
 pub struct Delivery {
@@ -80,6 +86,8 @@ impl Delivery {
 #[derive(Default)]
 pub struct Session {
     joining: Map<u64, Joining>,
+    joining_follows: usize,
+    turn: Turn,
     /// Ids of those that are joining. Any may since have been cancelled.
     to_ask: VecDeque<u64>,
     to_read: VecDeque<u64>,
@@ -111,6 +119,8 @@ pub struct Session {
     delivered_at: Option<Moment>,
     /// When the client last asked after a long time.
     unblocked_at: Moment,
+    /// The client counts as slow for a while after a delivery has waited for longer than a record may.
+    slow_until: Moment,
     /// All the time that deliveries have waited for the client. The session's own clock leaves it out.
     blocked: Duration,
     /// By that clock, none that is joining is overdue before this.
@@ -138,11 +148,11 @@ impl Session {
 
     /// Sizes deliveries and pages for the room that the node has, and to `most_bytes`.
     pub fn set_room_for_deliveries(&mut self, room_bytes: usize, most_bytes: usize) {
-        self.most_delivery_bytes = Some(most_bytes.min(room_bytes / PARTS_OF_ROOM));
+        self.most_delivery_bytes = Some(most_bytes.min(delivery_bytes(room_bytes)));
     }
 
     fn delivery_bytes(&self) -> usize {
-        self.most_delivery_bytes.unwrap_or(usize::MAX).clamp(LEAST_DELIVERY_BYTES, DELIVERY_BYTES)
+        self.most_delivery_bytes.unwrap_or(DELIVERY_BYTES)
     }
 
     /// Of the changes that wait for the client.
@@ -164,6 +174,7 @@ impl Session {
     pub fn add(&mut self, id: u64, shard: ShardId, wanted: Subscription) {
         let joining = Joining::new(wanted, shard);
         self.held_bytes += Self::SUBSCRIPTION_BYTES + joining.name_bytes();
+        self.joining_follows += usize::from(joining.is_follow());
         self.joining.insert(id, joining);
         self.to_ask.push_back(id);
     }
@@ -264,13 +275,22 @@ impl Session {
 
     /// Whether [`Self::take`] may have something.
     pub fn has_news(&self) -> bool {
-        self.owes_heartbeat || !self.backlog.is_empty()
+        self.owes_heartbeat
+            || self.backlog.has(Lane::Follows)
+            || self.backlog.has(Lane::Watches) && !self.holds_watches()
+    }
+
+    fn holds_watches(&self) -> bool {
+        self.turn.holds_watches_until().is_some()
     }
 
     /// Call it only when the client can take a message. An error ends the stream.
     pub fn take(&mut self, now: Moment) -> Result<Option<Delivery>, Error> {
         let blocked = self.delivered_at.take().map_or(Duration::ZERO, |then| now.max(then) - then);
         self.blocked += blocked;
+        if blocked > LONGEST_WAIT {
+            self.slow_until = now + 2 * LONGEST_WAIT;
+        }
         if blocked > PAGE_PATIENCE {
             self.unblocked_at = now;
         }
@@ -280,18 +300,22 @@ impl Session {
         self.answers_wait_since.take_if(|_| self.answers.is_empty());
         self.end_hung_reads(now);
         self.end_unserved(now);
+        self.turn.advance(now, self.joining_follows > 0, self.backlog.has(Lane::Watches));
         let mut delivery =
             Delivery { waited: self.backlog.longest_wait(now), ..Delivery::default() };
         let (mut bytes, mut bytes_of_one_copy) = (0, 0);
         while bytes < DELIVERY_BYTES && bytes_of_one_copy < self.delivery_bytes() {
             let (room_bytes, before) = (DELIVERY_BYTES - bytes, delivery.events.len());
-            if let Some((audience, event)) = self.backlog.pop(now, room_bytes) {
+            if let Some((audience, event)) = self.backlog.pop(now, room_bytes, self.holds_watches())
+            {
                 bytes += weight(&event) * audience.len();
                 delivery.events.push((audience, event));
             } else if let Some((id, answer)) = self.answers.pop_front() {
                 bytes += self.deliver_answer(id, answer, now, room_bytes, &mut delivery.events);
             } else {
-                delivery.progress.extend(std::mem::take(&mut self.progress));
+                if self.backlog.is_empty() {
+                    delivery.progress.extend(std::mem::take(&mut self.progress));
+                }
                 break;
             }
             bytes_of_one_copy +=
@@ -316,7 +340,7 @@ impl Session {
         if now >= self.paused_until {
             match room {
                 Ok(()) => {
-                    self.ask(self.own_time(now), wishes);
+                    self.ask(now, wishes);
                     self.read(now, reads);
                 }
                 Err(limit) => {
@@ -342,7 +366,8 @@ impl Session {
         let wait = if self.awaits_poll { POLL_PATIENCE } else { POLL_INTERVAL };
         let resumes_at = if now < self.paused_until { self.paused_until } else { Moment::NEVER };
         let overdue_at = self.overdue_at.map_or(Moment::NEVER, |it| it + self.blocked);
-        self.polled_at.map_or(now, |then| then + wait).min(resumes_at).min(overdue_at)
+        let turns_at = self.turn.holds_watches_until().unwrap_or(Moment::NEVER);
+        self.polled_at.map_or(now, |then| then + wait).min(resumes_at).min(overdue_at).min(turns_at)
     }
 
     fn own_time(&self, now: Moment) -> Moment {
@@ -366,6 +391,7 @@ impl Session {
     ) {
         if let Event::Record(_) = event {
             return self.backlog.push(
+                Lane::Follows,
                 Audience::from_slice(audience),
                 event.clone(),
                 now,
@@ -391,7 +417,8 @@ impl Session {
         if self.has_outgrown_room(key_bytes) {
             self.end_for_memory(id);
         }
-        self.backlog.push(smallvec![id], event, now, most_bytes);
+        let lane = if let Event::TrimmedBefore(_) = event { Lane::Follows } else { Lane::Watches };
+        self.backlog.push(lane, smallvec![id], event, now, most_bytes);
     }
 
     fn has_outgrown_room(&self, key_bytes_before: usize) -> bool {
@@ -407,6 +434,7 @@ impl Session {
 
     fn stop_joining(&mut self, id: u64) -> Option<Joining> {
         let joining = self.joining.remove(&id)?;
+        self.joining_follows -= usize::from(joining.is_follow());
         self.changed_bytes -= joining.state.as_ref().map_or(0, |state| state.bytes());
         Some(joining)
     }
@@ -423,15 +451,18 @@ impl Session {
         if needs_state && !joining.is_cancelled {
             (joining.through, joining.state) = (through, Some(Box::default()));
             if joining.wanted.target == Target::Prefix {
-                self.backlog.push(smallvec![id], Event::Reset, now, 0);
+                self.backlog.push(Lane::Watches, smallvec![id], Event::Reset, now, 0);
             }
             return self.to_read.push_back(id);
         }
         let Joining { shard, is_cancelled, .. } = *joining;
+        let lane = if joining.is_follow() { Lane::Follows } else { Lane::Watches };
         self.stop_joining(id);
         match is_cancelled {
             true => self.backlog.discarded.push(id),
-            false => self.backlog.push(smallvec![id], Event::CaughtUp { shard, through }, now, 0),
+            false => {
+                self.backlog.push(lane, smallvec![id], Event::CaughtUp { shard, through }, now, 0)
+            }
         }
     }
 
@@ -449,9 +480,14 @@ impl Session {
         }
     }
 
-    fn ask(&mut self, own_time: Moment, wishes: &mut Vec<Wish>) {
+    fn ask(&mut self, now: Moment, wishes: &mut Vec<Wish>) {
+        let own_time = self.own_time(now);
         let mut by_shard = BTreeMap::<ShardId, Vec<_>>::new();
+        // The records that come with the answer would go stale, and each time, so it waits for its turn.
+        let is_too_early =
+            now < self.slow_until && self.delivered_at.is_some() && self.turn != Turn::Anyones;
         while self.asked < MOST_ASKED
+            && !is_too_early
             && let Some(id) = self.to_ask.pop_front()
         {
             let Some(joining) = self.joining.get_mut(&id) else { continue };
@@ -511,7 +547,7 @@ impl Session {
         is_patient
     }
 
-    /// The backlog must be empty, since the page's events follow all that is there. Returns their size.
+    /// Only watches' events may be left in the backlog, since a page follows its own. Returns its size.
     fn deliver_answer(
         &mut self,
         id: u64,
@@ -527,6 +563,10 @@ impl Session {
             _ if audience.is_empty() => {}
             // Until it is registered, a subscription hears of no edit.
             Ok(Answer::Log(_)) if is_stale => {}
+            // It is read again, and must not keep a follow's read waiting meanwhile.
+            Ok(Answer::Item(_) | Answer::Scan(_)) if self.backlog.has(Lane::Watches) => {
+                self.to_read.extend(audience.drain(..))
+            }
             Ok(answer) if began >= self.unblocked_at => {
                 return self.deliver_page(audience, answer, self.own_time(now), room_bytes, events);
             }
@@ -574,7 +614,7 @@ impl Session {
         }
         let key_bytes = self.key_bytes();
         page.iter().for_each(|event| self.expiries.note(id, shard, event));
-        let time = self.times.get(&shard).copied();
+        let time = self.times.get(&shard).copied().filter(|_| is_watch);
         events.extend(page.into_iter().map(|event| (audience.clone(), event)));
         while let Some((id, key)) = time.and_then(|time| self.expiries.first_due(shard, time)) {
             let event = Event::Absent(key);

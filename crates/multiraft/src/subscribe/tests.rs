@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use flotilla_types::{
-    Answer, Error, Event, Limit, LogPage, LogRange, Moment, Query, Record, ShardId, Subscription,
+    Answer, Error, Event, Item, Limit, LogPage, LogRange, Moment, Query, Record, ShardId,
+    Subscription,
 };
 
 use super::{Audience, Notice, Session, Wish};
@@ -225,4 +226,73 @@ fn a_node_that_is_short_of_room_sends_and_reads_less_at_a_time() {
     assert!(deliveries(&mut session).is_empty());
     session.start(Moment(0) + Duration::from_millis(50), Ok(()), &mut Vec::new(), &mut reads);
     assert!(matches!(reads[1], (0, _, Query::Read { range: LogRange::From(5), limit: 1, .. })));
+}
+
+/// A client takes a delivery each `pause`, while a watch has `bytes` of new events for each. Returns what
+/// subscription 0 is sent in 4 s, and how many events the watch is.
+fn beside_a_busy_watch(
+    session: &mut Session,
+    pause: Duration,
+    bytes: usize,
+) -> (Vec<Event>, usize) {
+    let (mut now, mut followed, mut watched) = (Moment(0), Vec::new(), 0);
+    let notice = |id, event| Notice::Event(Audience::from_slice(&[id]), ShardId(0), event);
+    let mut client_was_away = true;
+    while now < Moment(0) + Duration::from_secs(4) {
+        if client_was_away {
+            let item = Event::Item(Item::new("key".into(), vec![7; bytes / 4].into(), 1));
+            session.on_notices(
+                vec![(); 4].iter().map(|()| notice(9, item.clone())).collect(),
+                usize::MAX,
+                now,
+            );
+            now = now + pause;
+        }
+        let delivery = session.take(now).unwrap();
+        client_was_away = delivery.is_some();
+        for (id, event) in delivery.into_iter().flat_map(|mut it| it.unshared()) {
+            if id == 0 { followed.push(event) } else { watched += 1 }
+        }
+        let (mut wishes, mut reads) = (Vec::new(), Vec::new());
+        session.start(now, Ok(()), &mut wishes, &mut reads);
+        now = now + Duration::from_millis(1);
+        reads.iter().for_each(|read| session.on_answer(read.0, page(&record(3, 10), false)));
+        let answers = wishes.iter().flat_map(|wish| match wish {
+            Wish::Poll => vec![Notice::Polled { is_sure: true, workers: 1 }],
+            Wish::Add(..) if followed.contains(&Event::Record(record(3, 10))) => vec![
+                notice(0, Event::Record(record(4, 10))),
+                Notice::Joined { id: 0, through: 9, needs_state: false },
+            ],
+            _ => Vec::new(),
+        });
+        session.on_notices(answers.collect(), usize::MAX, now);
+    }
+    (followed, watched)
+}
+
+#[test]
+fn a_follow_joins_and_goes_live_beside_a_watch_that_keeps_the_client_busy() {
+    for (pause_ms, bytes) in [(50, 100), (50, 1_200_000), (300, 100), (600, 1_500_000)] {
+        let mut session = following(&[3], |id| Notice::Behind { id, through: 9 });
+        let (followed, watched) =
+            beside_a_busy_watch(&mut session, Duration::from_millis(pause_ms), bytes);
+        let [read, remembered] = [3, 4].map(|it| Event::Record(record(it, 10)));
+        assert_eq!(followed, [read, remembered, Event::CaughtUp { shard: ShardId(0), through: 9 }]);
+        assert!(watched > 8, "the watch had {watched} events");
+    }
+}
+
+#[test]
+fn a_record_overtakes_a_watch_only_once_that_is_behind() {
+    for (waited_ms, order) in [(50, [9, 0]), (200, [0, 9])] {
+        let mut session =
+            following(&[0], |id| Notice::Joined { id, through: 0, needs_state: false });
+        let events = [(9, Event::Absent("key".into())), (0, Event::Record(record(1, 1)))];
+        let notices =
+            events.map(|(id, it)| Notice::Event(Audience::from_slice(&[id]), ShardId(0), it));
+        session.on_notices(notices.into(), usize::MAX, Moment(0));
+        let mut delivery =
+            session.take(Moment(0) + Duration::from_millis(waited_ms)).unwrap().unwrap();
+        assert!(delivery.unshared().map(|it| it.0).eq(order));
+    }
 }

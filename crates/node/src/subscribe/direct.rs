@@ -12,16 +12,14 @@ use flotilla_types::{Error, Event, Moment, Query, ShardId, Subscription};
 use parking_lot::Mutex;
 use tokio::time::{Instant, Sleep, sleep};
 
+use super::most_reply_bytes;
 use crate::api::{Context, Front};
 use crate::driver::{Call, Mailbox, Subscriber, Wishes, new_stream_id};
 use crate::os::clock;
-use crate::server::limits::connections::RELAY_WINDOW_BYTES;
 use crate::server::limits::refusals::refuse;
 
 /// The session has given a read up by then.
 const READ_PATIENCE: std::time::Duration = std::time::Duration::from_secs(4);
-/// Of a delivery to a node that forwards it, whose room is not known here.
-const RELAYED_BYTES: usize = RELAY_WINDOW_BYTES as usize / 2;
 
 pub struct Direct {
     front: Arc<Front>,
@@ -57,8 +55,7 @@ impl Direct {
 
     /// For a `Subscribe` stream, which may be left unread for long. Its replies shrink with the room.
     pub fn with_small_replies(mut self, context: &Context) -> Direct {
-        self.most_delivery_bytes =
-            Some(if context.is_relayed { RELAYED_BYTES } else { usize::MAX });
+        self.most_delivery_bytes = Some(most_reply_bytes(context));
         self
     }
 

@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_client::{Client, Key, Options, Subscriptions};
 use flotilla_control::Membership;
-use flotilla_multiraft::subscribe::{Audience, Delivery, LONGEST_WAIT};
+use flotilla_multiraft::subscribe::{Audience, Delivery, LONGEST_WAIT, delivery_bytes, weight};
 use flotilla_security::Dialer;
 use flotilla_types::{Error, Event, Subscription, Target};
 use foldhash::HashMap;
@@ -22,7 +22,9 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, Interval, MissedTickBehavior, Sleep, interval_at, sleep};
 
 use super::leaders::Leaders;
+use super::most_reply_bytes;
 use crate::api::{Context, Front};
+use crate::server::limits::buffers::Buffers;
 
 /// With the client's own slack, a subscription that finds no leader is ended within 5 s.
 const LONGEST_SEARCH: Duration = Duration::from_millis(3500);
@@ -82,6 +84,8 @@ pub struct Forwarding {
     /// meanwhile, and the record would be stale again each time.
     rereading: Option<Pin<Box<Sleep>>>,
     leaders: Arc<Leaders>,
+    buffers: Buffers,
+    most_reply_bytes: usize,
     heartbeat: Interval,
 }
 
@@ -106,6 +110,8 @@ impl Forwarding {
             lanes: std::array::from_fn(lane),
             turns: [Lane::Follows, Lane::Watches],
             leaders,
+            buffers: context.buffers.clone(),
+            most_reply_bytes: most_reply_bytes(context),
             rereading: None,
             _client: client,
             keys: HashMap::default(),
@@ -153,18 +159,17 @@ impl Forwarding {
         if let Some(away) = self.delivered_at.take().map(|it| it.elapsed()) {
             self.lanes.iter_mut().for_each(|it| it.excuse(away));
         }
-        while events.is_empty() {
-            let mut has_worked = false;
-            for _ in 0..self.turns.len() {
-                if events.is_empty() {
-                    has_worked |= self.poll_lane(self.turns[0], context, &mut events).is_ready();
-                    self.turns.reverse();
-                }
-            }
-            if !has_worked {
-                ready!(poll_timely_tick(&mut self.heartbeat, context));
-                break;
-            }
+        let most_bytes = delivery_bytes(self.buffers.room_bytes()).min(self.most_reply_bytes);
+        let (mut bytes, mut idle_lanes) = (0, 0);
+        while bytes < most_bytes && idle_lanes < self.turns.len() {
+            let before = events.len();
+            let has_worked = self.poll_lane(self.turns[0], context, &mut events).is_ready();
+            idle_lanes = if has_worked { 0 } else { idle_lanes + 1 };
+            bytes += events[before..].iter().map(|(_, event)| weight(event)).sum::<usize>();
+            self.turns.reverse();
+        }
+        if events.is_empty() {
+            ready!(poll_timely_tick(&mut self.heartbeat, context));
         }
         self.delivered_at = Some(Instant::now());
         self.heartbeat.reset();

@@ -3,8 +3,8 @@
 //! All that they hold is charged to the stream's user, whether or not it reads: each call with its window,
 //! and each reply from its first bytes. The leaders charge that user too.
 //!
-//! A stream that is not read only holds its calls back, by their windows. Each has a task that keeps one
-//! whole reply ready, and so knows how long that has waited. The leader keeps one more, from a share that
+//! A stream that is not read only holds its calls back, by their windows. Each has a task that keeps a
+//! delivery's worth of whole replies ready, and so knows how long they have waited. The leader keeps one more, from a share that
 //! the user's other calls need too. Only if one of those finds no room are the unread calls ended.
 
 use std::convert::Infallible;
@@ -16,6 +16,7 @@ use std::time::Duration;
 use axum::body::Body;
 use bytes::Bytes;
 use flotilla_multiraft::admission::Permit;
+use flotilla_multiraft::subscribe::delivery_bytes;
 use flotilla_proto::metadata::NO_FORWARD;
 use flotilla_proto::v1::{SubscribeReply, SubscribeRequest, event};
 use flotilla_proto::{decode, error_from_status, status_from_error};
@@ -46,6 +47,8 @@ const UNREAD_AFTER: Duration = Duration::from_secs(1);
 const PROMPT_AFTER: Duration = Duration::from_secs(1);
 /// How often the stream is told that a large reply is still arriving.
 const SIGN_INTERVAL: Duration = Duration::from_millis(250);
+/// Of one call, however small they are.
+const MOST_READY: usize = 32;
 const NO_ROOM: Error = Error::Overloaded(Limit::Buffers);
 
 type Requests = Request<BoxStream<'static, SubscribeRequest>>;
@@ -126,7 +129,8 @@ impl Leaders {
             buffers: context.buffers.clone(),
             behind_since: None,
         };
-        let ((ready, mut arrivals), lacks_room) = (mpsc::channel(1), upstream.lacks_room.clone());
+        let ((ready, mut arrivals), lacks_room) =
+            (mpsc::channel(MOST_READY), upstream.lacks_room.clone());
         let task =
             AbortOnDropHandle::new(tokio::spawn(reader.run(ready, lacks_room.clone(), held)));
         let mut served_at = None;
@@ -151,18 +155,28 @@ impl Reader {
         lacks_room: Arc<Notify>,
         _held: impl Send,
     ) {
+        // Of the replies since the stream last took them all.
+        let mut ahead_bytes = 0;
         loop {
+            let is_full = ahead_bytes >= delivery_bytes(self.buffers.room_bytes());
             let is_in_the_way = async {
                 sleep(UNREAD_AFTER).await;
                 lacks_room.notified().await;
             };
             let place = tokio::select! {
                 biased;
-                Ok(place) = ready.reserve() => place,
+                Ok(mut places) = ready.reserve_many(if is_full { MOST_READY } else { 1 }) => {
+                    places.next().expect("some were reserved")
+                }
                 () = is_in_the_way => return,
             };
             match self.next().await {
-                Ok(arrival) => place.send(Ok(arrival)),
+                Ok(arrival) => {
+                    let were_all_taken = ready.capacity() == MOST_READY - 1;
+                    ahead_bytes =
+                        arrival.message.len() + if were_all_taken { 0 } else { ahead_bytes };
+                    place.send(Ok(arrival));
+                }
                 Err(status) => {
                     if error_from_status(&status) == Some(NO_ROOM) {
                         lacks_room.notify_waiters();

@@ -80,6 +80,10 @@ impl Buffers {
         self.0.permit()
     }
 
+    pub fn room_bytes(&self) -> usize {
+        self.0.room().bytes
+    }
+
     /// A budget that no other call can take from. The permit pays for it, and must outlast its use.
     pub fn set_aside(&self, bytes: usize) -> Result<(Buffers, Permit), Limit> {
         let permit = self.0.acquire(Load::bytes(bytes))?;
