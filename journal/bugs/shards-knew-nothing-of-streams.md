@@ -49,4 +49,30 @@ An independent test then broke it. Each row has a test in `shard/tests/shard/str
 | GB7 | An append to 4,000 ended streams held every node for up to 65 s, since each drop went through all the batch's facts | The facts of keys are kept in order |
 | GB9 | A drop of an expired stream's log forgot its end, so the gateway took later records for the stream's | That drop takes the stream's keys too |
 
-An independent test (LB2) showed that GB3's fix refuses a drop that 0.2 makes, even one that matches no key, and blamed guards for it. The message now names the cause, and the refusal is the open issue `many-streams-refuse-a-drop`.
+An independent test (LB2) showed that GB3's fix refuses a drop that 0.2 makes, even one that matches no key, and blamed guards for it. 
+Now only the streams under the prefix count, and they are freed from the states that the search has read, with no read of their keys. Each counts 128 bytes and its names against 16 MiB, which is about 120,000 with short names.
+The tests are `all_keys_can_be_dropped_beside_thousands_of_streams_that_can_expire` and `a_drop_frees_only_the_streams_under_its_prefix_and_keeps_what_else_its_batch_did`.
+
+Beyond that it is still refused, which is what is left of `many-streams-refuse-a-drop`. Neither of these was built:
+
+| Option | Why not |
+|---|---|
+| No limit | The drop writes a state for each stream at once, on every replica and at each replay. Millions would take a small node past its memory at each start |
+| One mark that readers apply to the states | A stream is freed only by a drop between its note and its end, so every such drop's time would have to be kept. Reads, compaction, the feed and snapshots would all need them, and a mistake in any loses records |
+
+## What can be done for streams of format 5
+
+`streams-of-format-5` has two parts.
+
+**Until the upgrade is finalized, no fix exists.** A replica of 0.2 must reach the same state from the same entries, so no shard can refuse, renew or expire by a stream's keys. A gateway can only read afterwards, and these pairs of runs read the same:
+
+| Run | The other | They need |
+|---|---|---|
+| A stream is idle for longer than its TTL, and then gRPC appends and the TTL passes in the shard's time | The same dates, but the gap was an outage, which does not count. The append came in time, and a second one keeps the stream alive in both | The first records gone, or kept. No call shows the shard's time of a record |
+| gRPC drops a log with no type, and appends | It appends, and trims all that came before | A repeated post stored, or taken for a duplicate |
+
+An append to a closed stream is acknowledged by a leader of 0.2 before any gateway can hear of it.
+
+**Afterwards a fix exists, and was not built.** It is to note every old stream as the upgrade is finalized. Nothing lists streams, so that is a seek in each partition of each shard, and the rules would begin to hold only as it got there.
+Reading `config` for each append to a log with no note would hold at once, but makes every append to a cold room wait for the disk, for good, in each cluster that was ever in format 5.
+

@@ -6,12 +6,16 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use flotilla_types::{ShardTime, limits};
+use flotilla_types::{ShardTime, limits, stream_keys};
 
 use crate::drops::Drops;
+use crate::facts::NamedLog;
 use crate::keys::{self, Key, Partition, Parts, Space};
 use crate::values::{self, LogState, StoredItem};
 use crate::{Direction, EngineError, View};
+
+/// What a stream whose keys are dropped counts for, besides its name and its partition's.
+const STREAM_BYTES: usize = 128;
 
 /// As it is stored. It may have expired, and the caller must check it.
 pub(crate) fn item(
@@ -78,25 +82,31 @@ pub(crate) fn log_marks(partition: Partition) -> Range<Key> {
     partition.logs_dropped()..partition.keys_dropped(&[])
 }
 
-/// The logs whose streams will end after `now`. It stops at one more than a batch may change.
+/// The logs whose streams will end after `now` and have their keys under one of `prefixes`, and the bytes that
+/// they count for. It stops once those are more than a batch may read.
 pub(crate) fn ending_streams(
     view: &dyn View,
     partition: Partition,
+    prefixes: &[Key],
     now: ShardTime,
-) -> Result<Vec<Key>, EngineError> {
-    let (marks, mut dropped_at, mut logs) = (log_marks(partition), 0, Vec::new());
+) -> Result<(Vec<NamedLog>, usize), EngineError> {
+    let (marks, mut dropped_at, mut drops) = (log_marks(partition), 0, Drops::default());
+    prefixes.iter().for_each(|prefix| drops.insert(prefix.clone(), u64::MAX));
+    let (mut logs, mut bytes) = (Vec::new(), 0);
     view.scan(&marks, Direction::Forward, &mut |key, stored| {
         if *key == *marks.start {
             dropped_at = values::number(stored)?;
-        } else if let Some(end) = LogState::decode(stored)?.after_drop(dropped_at).stream_end
-            && now < end
-            && end != ShardTime::NEVER
+        } else if let state = LogState::decode(stored)?.after_drop(dropped_at)
+            && state.stream_end.is_some_and(|end| now < end && end != ShardTime::NEVER)
+            && let name = Parts::of(key)?.name
+            && drops.hide(&stream_keys::name(name, ""), 0)
         {
-            logs.push(Key::from_slice(key));
+            logs.push((name.into(), state));
+            bytes += STREAM_BYTES + partition.name.len() + name.len();
         }
-        Ok(logs.len() <= limits::BATCH_OPERATIONS)
+        Ok(bytes <= limits::BATCH_READ_BYTES)
     })?;
-    Ok(logs)
+    Ok((logs, bytes))
 }
 
 /// The marks of the keys that `partition` has dropped.

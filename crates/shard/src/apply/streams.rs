@@ -22,7 +22,7 @@ use crate::change::Listener;
 use crate::checksum::Value;
 use crate::command::{Batch, Change};
 use crate::facts::{Facts, Need};
-use crate::keys::{Key, Partition, Parts};
+use crate::keys::{Key, Partition};
 use crate::request_ids::Outcome;
 use crate::stream_terms::{Lifetime, Terms};
 use crate::values::LogState;
@@ -107,15 +107,15 @@ impl Shard {
             .map(|()| !facts.is_over_limit())
         };
         let drops_many =
-            |it: &(_, _)| matches!(it.1, Change::DropKeys) && stream_keys::spans_streams(it.0);
-        if batch.changes.iter().any(drops_many) {
-            learn(facts, vec![Need::EndingStreams(partition.logs_dropped())])?;
+            |it: &&(_, _)| matches!(it.1, Change::DropKeys) && stream_keys::spans_streams(it.0);
+        let prefixes =
+            Box::<[Key]>::from_iter(batch.changes.iter().filter(drops_many).map(|it| it.0.into()));
+        let drops_partition =
+            || batch.changes.iter().any(|it| matches!(it.1, Change::DropPartition));
+        if !prefixes.is_empty() && !drops_partition() {
+            learn(facts, vec![Need::EndingStreams { marks: partition.logs_dropped(), prefixes }])?;
         }
-        let ending = facts.ending_streams.clone().unwrap_or_default();
         let mut touched = touched(batch);
-        for log in &ending {
-            touched.entry(Parts::of(log).expect("it is a log's key").name).or_default();
-        }
         if !learn(facts, touched.keys().map(|log| Need::Log(partition.log(log))).collect())? {
             return Ok(Vec::new());
         }
@@ -198,8 +198,19 @@ impl Shard {
             return Err(Error::closed_stream());
         }
         self.carry_out(partition, &whole, &effects, steps, tell);
+        self.free_ending_streams(partition, streams, facts);
         streams.iter().for_each(|stream| self.note_end_of(partition, stream, facts));
         Ok(Effects::from_slice(&effects[added..]))
+    }
+
+    /// Their keys have been dropped, so their logs are plain ones. `streams` may have been given new keys.
+    fn free_ending_streams(&mut self, partition: Partition, streams: &[Stream], facts: &mut Facts) {
+        for (name, found) in facts.ending_streams.take().unwrap_or_default() {
+            if streams.binary_search_by(|it| it.name[..].cmp(&name)).is_err() {
+                let state = *facts.logs.get(&partition.log(&name)).unwrap_or(&found);
+                self.put_log(partition, &name, LogState { stream_end: None, ..state });
+            }
+        }
     }
 
     fn has_ended(&self, stream: &Stream, facts: &Facts) -> bool {

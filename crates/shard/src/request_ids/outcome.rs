@@ -196,7 +196,7 @@ pub(crate) fn reads_too_much() -> Error {
     let limit = limits::BATCH_READ_BYTES;
     Error::Invalid(format!(
         "the keys that the batch guards or increments hold over {limit} bytes, \
-         or it may drop the keys of over 4,096 streams that can expire"
+         or it drops the keys of too many streams that can expire: drop longer prefixes first"
     ))
 }
 

@@ -265,16 +265,57 @@ fn a_drop_of_an_expired_streams_log_does_not_bring_the_stream_back() {
     assert!(!has(room, "config"));
 }
 
-#[test]
-#[flotilla_known_issue::known_issue("many-streams-refuse-a-drop", fails_with = "4,096 streams")]
-fn all_keys_can_be_dropped_beside_thousands_of_streams_that_can_expire() {
-    let room = &mut Replica::in_memory();
+/// Each has one record, and is named by its number in `digits` digits.
+fn room_of_streams(count: usize, digits: usize) -> Room {
+    let mut room = Replica::in_memory();
     let Mutation::Put { value, .. } = config("100", "null", false) else { unreachable!() };
-    for number in 0..4100 {
-        let log = Bytes::from(number.to_string());
+    for number in 0..count {
+        let log = Bytes::from(format!("{number:0digits$}"));
         let key = |part| stream_keys::name(&log, part).into();
         let alive = Mutation::PutWithTtl { key: key("alive"), value: Bytes::new(), ttl: TTL };
-        send(room, &[Mutation::Put { key: key("config"), value: value.clone() }, alive]);
+        let config = Mutation::Put { key: key("config"), value: value.clone() };
+        send(&mut room, &[config, alive, Mutation::Append { log, record: Bytes::new() }]);
     }
+    room
+}
+
+fn has_records(room: &Room, log: &'static str) -> bool {
+    let query = Query::Read { partition: ROOM, log: log.into(), range: LogRange::LATEST, limit: 1 };
+    matches!(room.read(query), Answer::Log(page) if !page.records.is_empty())
+}
+
+#[test]
+fn all_keys_can_be_dropped_beside_thousands_of_streams_that_can_expire() {
+    let room = &mut room_of_streams(4100, 4);
     send(room, &[Mutation::DropKeys { prefix: Bytes::new() }]);
+    room.wait(TTL * 2);
+    assert!(has_records(room, "0000") && has_records(room, "4099"));
+}
+
+#[test]
+fn a_drop_frees_only_the_streams_under_its_prefix_and_keeps_what_else_its_batch_did() {
+    for relocate in MOVES {
+        let room = &mut room_of_streams(20, 3);
+        relocate(room);
+        let drop = Mutation::DropKeys { prefix: "flotilla/stream/3:01".into() };
+        let trim = Mutation::Trim { log: "011".into(), before: u64::MAX };
+        let Mutation::Put { value, .. } = config("100", "null", false) else { unreachable!() };
+        let key = |part| stream_keys::name(b"013", part).into();
+        let alive = Mutation::PutWithTtl { key: key("alive"), value: Bytes::new(), ttl: TTL };
+        let again = Mutation::Put { key: key("config"), value };
+        send(room, &[trim, drop, Mutation::DropLog { log: "012".into() }, again, alive]);
+        relocate(room);
+        assert_eq!(
+            ["009", "011", "012", "013"].map(|it| has_records(room, it)),
+            [true, false, false, true]
+        );
+        room.wait(TTL * 2);
+        assert_eq!(["009", "010", "013"].map(|it| has_records(room, it)), [false, true, false]);
+    }
+}
+
+#[test]
+#[flotilla_known_issue::known_issue("many-streams-refuse-a-drop", fails_with = "too many streams")]
+fn all_keys_can_be_dropped_beside_streams_whose_names_come_to_megabytes() {
+    send(&mut room_of_streams(27_000, 500), &[Mutation::DropKeys { prefix: Bytes::new() }]);
 }
