@@ -13,6 +13,7 @@ mod budget;
 mod failure;
 mod http;
 mod json;
+mod screen;
 mod sessions;
 mod stream;
 

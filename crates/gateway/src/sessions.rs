@@ -4,7 +4,7 @@
 
 use std::collections::HashMap;
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -14,13 +14,14 @@ use flotilla_types::ClusterId;
 use futures::future::{FutureExt, Shared};
 use parking_lot::{Mutex, RwLock};
 use rand::seq::IteratorRandom;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::Settings;
 use crate::budget::Budget;
 use crate::failure::Failure;
+use crate::screen::Screen;
 use crate::stream::Streams;
 
 /// New tokens that are put to the nodes at once. Each failure keeps its place for `TRIAL_PAUSE`, so that
@@ -31,6 +32,8 @@ const TRIAL_PAUSE: Duration = Duration::from_millis(250);
 const TRIAL_TIME: Duration = Duration::from_secs(3);
 /// Requests that wait for a trial, and trials that wait for a place. More are refused.
 const STRANGERS: usize = 2048;
+/// Of those trials, the ones whose token has failed the screen.
+const SUSPECTS: usize = 64;
 /// Between two checks that the nodes still accept a token.
 const RECHECK: Duration = Duration::from_secs(2);
 /// Between two choices of spare addresses.
@@ -65,6 +68,8 @@ pub struct Sessions {
     on_trial: tokio::sync::Mutex<HashMap<String, Shared<oneshot::Receiver<Verdict>>>>,
     trials: Semaphore,
     strangers: Semaphore,
+    suspects: Semaphore,
+    screen: Screen,
 }
 
 impl Sessions {
@@ -87,6 +92,8 @@ impl Sessions {
             on_trial: Default::default(),
             trials: Semaphore::new(TRIALS),
             strangers: Semaphore::new(STRANGERS),
+            suspects: Semaphore::new(SUSPECTS),
+            screen: Screen::new(),
         };
         match &sessions.cluster_ca {
             Some(ca) => drop(Dialer::anonymous(ca)?),
@@ -124,10 +131,8 @@ impl Sessions {
         sender: oneshot::Sender<Verdict>,
     ) {
         let name = String::from(token.reveal());
-        let place = match self.strangers.try_acquire() {
-            Ok(_waiting) => timeout(self.options.timeout, self.trials.acquire()).await.ok(),
-            Err(_) => None,
-        };
+        let place =
+            timeout(self.options.timeout, self.await_turn(&token, &ca)).await.ok().flatten();
         let trial = async {
             place.as_ref().ok_or_else(crowded)?;
             let dialer = Dialer::with_token(&ca, &token).map_err(unavailable)?;
@@ -141,6 +146,24 @@ impl Sessions {
         sender.send(verdict).ok();
         sleep(pause).await;
         self.on_trial.lock().await.remove(&name);
+    }
+
+    /// `None` if too many wait. A token that passes the screen needs no place, since there are few such.
+    async fn await_turn(&self, token: &Token, ca: &Path) -> Option<Option<SemaphorePermit<'_>>> {
+        if let Ok(place) = self.trials.try_acquire() {
+            return Some(Some(place));
+        }
+        let _waiting = self.strangers.try_acquire().ok()?;
+        let _suspect = match self.screen.passes(token, ca, &self.all_addrs()).await {
+            Some(true) => return Some(None),
+            Some(false) => Some(self.suspects.try_acquire().ok()?),
+            None => None,
+        };
+        self.trials.acquire().await.ok().map(Some)
+    }
+
+    fn all_addrs(&self) -> Vec<String> {
+        [&self.addrs[..], &self.spare_addrs.read()].concat()
     }
 
     async fn admit(
@@ -186,8 +209,7 @@ impl Sessions {
         loop {
             let cluster = self.cluster.get().copied();
             let options = Options { timeout: TRIAL_TIME, cluster, ..options.clone() };
-            let addrs = [&self.addrs[..], &self.spare_addrs.read()].concat();
-            let routes = Routes::discover(&addrs, &options).await?;
+            let routes = Routes::discover(&self.all_addrs(), &options).await?;
             // Another token's first call may have met another cluster meanwhile.
             if *self.cluster.get_or_init(|| routes.cluster()) == routes.cluster() {
                 let addrs = routes.nodes().map(|(_, addr)| String::from(addr));

@@ -99,8 +99,11 @@ impl Dialer {
     }
 
     pub fn connect_lazy(&self, endpoint: Endpoint) -> Channel {
-        let inner = endpoint.connect_with_connector_lazy(Connector(self.clone(), None));
-        Channel { inner, authorization: self.authorization.clone() }
+        self.channel(endpoint.connect_with_connector_lazy(Connector(self.clone(), None)))
+    }
+
+    fn channel(&self, inner: transport::Channel) -> Channel {
+        Channel { inner, is_secured: self.tls.is_some(), authorization: self.authorization.clone() }
     }
 
     async fn resolve(&self, host_and_port: &str) -> io::Result<Vec<SocketAddr>> {
@@ -129,7 +132,7 @@ impl Dialer {
         let (has_spoken, liveness) = watch::channel(false);
         let connector = Connector(self.clone(), Some((target, has_spoken)));
         let inner = endpoint.connect_with_connector(connector).await.map_err(io::Error::other)?;
-        Ok((Channel { inner, authorization: self.authorization.clone() }, Liveness(liveness)))
+        Ok((self.channel(inner), Liveness(liveness)))
     }
 
     /// A bare connection to any address of `HOST:PORT`.
@@ -229,7 +232,16 @@ impl Service<Uri> for Connector {
 #[derive(Clone, Debug)]
 pub struct Channel {
     inner: transport::Channel,
+    is_secured: bool,
     authorization: Option<HeaderValue>,
+}
+
+impl Channel {
+    /// The same connection, for another's calls. Its dialer must be one that speaks TLS.
+    pub fn showing(self, token: &Token) -> Channel {
+        assert!(self.is_secured, "a token only ever travels under TLS");
+        Channel { authorization: Some(token.header()), ..self }
+    }
 }
 
 impl Service<Request<Body>> for Channel {

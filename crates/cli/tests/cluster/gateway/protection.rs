@@ -1,6 +1,5 @@
 //! Who may call a gateway, and how much they can make it hold.
 
-use flotilla_known_issue::known_issue;
 use futures::future::join_all;
 use rustix::process::Signal;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -184,9 +183,7 @@ async fn a_body_within_all_of_a_gateways_limits_is_taken() {
     gateway.send(&format!("PUT stream/room/{log}"), &[JSON], &body).await.is(201);
 }
 
-/// On a busy machine the gateway may read the right token before most of the wrong ones.
 #[tokio::test]
-#[known_issue("wrong-tokens-delay-right-ones", fails_with = "the right token waits", sometimes)]
 async fn wrong_tokens_do_not_keep_a_new_caller_out() {
     let mut cluster = Cluster::stopped(1, "");
     cluster.secure().await;
