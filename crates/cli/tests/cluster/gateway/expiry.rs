@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use flotilla_client::{Client, LogRange};
 use flotilla_known_issue::known_issue;
-use flotilla_types::WallTime;
+use flotilla_types::{Error, WallTime};
 use jiff::Timestamp;
 use tempfile::NamedTempFile;
 use tokio::time::{Instant, sleep};
@@ -80,6 +80,75 @@ async fn in_format_5_other_clients_appends_keep_a_stream_and_go_with_it_once_the
         assert_eq!(client.scan_prefix("room", "flotilla/").await.unwrap(), []);
     })
     .await;
+}
+
+#[tokio::test]
+async fn other_clients_appends_keep_a_stream_whatever_became_of_its_record_of_use_and_go_with_it() {
+    let cluster = Cluster::start().await;
+    let (gateway, client) = (Gateway::start(&cluster, "").await, cluster.client().await);
+    let story = async |room| {
+        let head = async || gateway.send(&format!("HEAD stream/{room}"), &[], "").await;
+        gateway.send(&format!("PUT stream/{room}"), &[TEXT, "stream-ttl: 10"], "").await.is(201);
+        let (began, mut written) = (Instant::now(), String::from("a"));
+        match room {
+            "plain" | "aged" => client.append(room, "stream", "a").await.unwrap(),
+            _ => client.append_at(room, "stream", "a", WallTime(1 << 40)).await.unwrap(),
+        };
+        if room.ends_with("aged") {
+            cluster.run(&format!("drop {room} --log {USED}")).await.text();
+        }
+        eventually("the gateway's only renewal has run out", async || {
+            client.append(room, "stream", "b").await.unwrap();
+            written.push('b');
+            began.elapsed() > Duration::from_secs(11)
+        })
+        .await;
+        let last_use = Instant::now();
+        client.append(room, "stream", "c").await.unwrap();
+        assert_eq!(head().await.is(200).headers["stream-ttl"], "10", "{room}");
+        assert_eq!(text(&client, room).await, written + "c");
+
+        eventually("it has expired", async || head().await.status == 404).await;
+        assert!(last_use.elapsed() > Duration::from_secs(9), "{room}");
+        assert!(client.list_logs(room, None, 0).await.unwrap().names.is_empty(), "{room}");
+        assert_eq!(client.scan_prefix(room, "flotilla/").await.unwrap(), []);
+    };
+    futures::future::join_all(["plain", "aged", "imported", "imported-and-aged"].map(story)).await;
+}
+
+#[tokio::test]
+async fn later_records_stay_though_the_earlier_or_the_record_of_use_were_dropped_and_an_erasure_revives_nothing()
+ {
+    let cluster = Cluster::start().await;
+    let (gateway, client) = (Gateway::start(&cluster, "").await, cluster.client().await);
+    let story = async |room| {
+        gateway.send(&format!("PUT stream/{room}"), &[TEXT, "stream-ttl: 1"], "old").await.is(201);
+        eventually("it has expired", async || renewal(&client, room).await.is_none()).await;
+        let batch = async |steps: &str| cluster.run(&format!("batch {room} {steps}")).await.text();
+        match room {
+            "trimmed" => _ = batch("drop-log stream append stream new").await,
+            "dropped" => _ = (batch("drop-log stream").await, batch("append stream new").await),
+            "aged" => {
+                _ = (batch(&format!("drop-log {USED}")).await, batch("append stream new").await)
+            }
+            _ => {
+                batch(&format!("append stream new drop-log {USED}")).await;
+                client.append_at(room, USED, "", WallTime(1 << 40)).await.unwrap();
+            }
+        }
+        for _ in 0..2 {
+            sleep(Duration::from_millis(1500)).await;
+            assert_eq!(gateway.get(&format!("stream/{room}")).await.is(200).body, "new", "{room}");
+        }
+    };
+    futures::future::join_all(["trimmed", "dropped", "aged", "renumbered"].map(story)).await;
+
+    gateway.send("PUT stream/erased", &[TEXT, "stream-ttl: 1"], "old").await.is(201);
+    // The first record takes the last of the versions that its stream's making does.
+    let position = client.put("erased", "next", "").await.unwrap() - 1;
+    eventually("it has expired", async || renewal(&client, "erased").await.is_none()).await;
+    assert_eq!(client.erase("erased", "stream", position).await, Err(Error::NoSuchRecord));
+    gateway.get("stream/erased").await.is(404);
 }
 
 #[tokio::test]

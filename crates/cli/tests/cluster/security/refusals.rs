@@ -2,31 +2,18 @@
 
 use flotilla_client::{Client, Event, Options, Subscription};
 use flotilla_control::AdminError;
-use flotilla_proto::DESCRIPTOR_SET;
 use flotilla_proto::v1::admin_client::AdminClient;
 use flotilla_security::NODE_NAME;
 use flotilla_types::{Error, MaxAgeRule};
-use prost::Message;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tonic::body::Body;
 use tonic::codegen::{Service, http};
 
 use super::*;
+use crate::every_method::methods;
 use crate::harness::{eventually, run};
 use crate::subscribe::{Plain, Via};
-
-/// Every method that the binary's descriptors name, so that new ones are tested unasked.
-fn methods() -> Vec<String> {
-    let mut paths = Vec::new();
-    for file in prost_types::FileDescriptorSet::decode(DESCRIPTOR_SET).unwrap().file {
-        for service in &file.service {
-            let service_path = format!("/{}.{}", file.package(), service.name());
-            paths.extend(service.method.iter().map(|m| format!("{service_path}/{}", m.name())));
-        }
-    }
-    paths
-}
 
 /// Sends no message, so that a call that is let in does nothing.
 async fn knock(channel: &mut Channel, path: &str) -> Code {
@@ -46,7 +33,7 @@ async fn each_method_admits_only_the_roles_that_it_is_for() {
         secured.all_say(&unlisted, Code::Unauthenticated).await
     })
     .await;
-    let mut paths = methods();
+    let mut paths = Vec::from_iter(methods().into_iter().map(|(path, _)| path));
     paths.push("/flotilla.v1.Future/Method".into());
 
     for stranger in [Dialer::default(), secured.anonymous(), secured.token("guess"), unlisted] {
