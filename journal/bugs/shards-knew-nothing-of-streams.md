@@ -68,7 +68,7 @@ Beyond that it is still refused, which is what is left of `many-streams-refuse-a
 
 | Run | The other | They need |
 |---|---|---|
-| A stream is idle for longer than its TTL, and then gRPC appends and the TTL passes in the shard's time | The same dates, but the gap was an outage, which does not count. The append came in time, and a second one keeps the stream alive in both | The first records gone, or kept. No call shows the shard's time of a record |
+| A stream with a TTL of 100 s is made at 0 s. gRPC appends at 120 s, the shard is down from 125 to 175 s, and a gateway is asked at 180 s | The outage is from 25 to 75 s. Dates, keys and the shard's present time are the same, and no call shows a record's own shard time | The first records gone, or kept |
 | gRPC drops a log with no type, and appends | It appends, and trims all that came before | A repeated post stored, or taken for a duplicate |
 
 An append to a closed stream is acknowledged by a leader of 0.2 before any gateway can hear of it.

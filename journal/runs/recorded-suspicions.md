@@ -44,7 +44,7 @@ Those about the tests themselves (J56, H19 to H29, H31 and H32) are left out.
 | J34 | One user harms others | Marked here | `patient-callers-win`. HTTP/2's shared buffers and floods of `locate` were not tried |
 | J35 | Unread forwarded subscriptions | Fixed | [The fix](../bugs/unread-forwarded-subscriptions.md), which covers this case by reading |
 | J36 | Requests with no bound on their work | Not seen, for erasures | See [the leads](leads-of-streams-clients-and-limits.md) |
-| J37 | A flood of wrong tokens | Marked here | `wrong-tokens-delay-right-ones`. The cost of accepting connections was not measured again |
+| J37 | A flood of wrong tokens | Fixed | [The fix](../bugs/wrong-tokens-delayed-right-ones.md). The cost of accepting connections was not measured again |
 | J38 | Changes of rules delay expiry | Listed | `queued-rules-delay-expiry` |
 | J39 | Old ids can be forged | Listed | `old-ids-can-be-forged` |
 | J40 | A small node passes `memory` | Reproduced, with no marked test | See [the leads](leads-of-streams-clients-and-limits.md) |
