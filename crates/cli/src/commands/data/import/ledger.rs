@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! Lines of a word and hexadecimal numbers:
+//! pages   how many other keys hold the runs and claims that come before these, if any do
 //! run     opening: entries, hash │ all: entries, hash │ file │ its latest time      oldest first
 //! claim   name, or 0 │ file │ run
 //! tail    time │ spills │ hash...
@@ -9,6 +10,7 @@
 //!
 //! Release 0.2 wrote only runs, with no word: `name │ opening: entries, hash │ all: entries, hash`.
 
+use std::collections::HashSet;
 use std::fmt::Write;
 
 use bytes::Bytes;
@@ -28,6 +30,10 @@ pub struct Ledger {
     pub claims: Vec<Claim>,
     /// `None` if there is no run, or release 0.2 wrote the last.
     pub tail: Option<Tail>,
+    /// They never change. Without them, some 9,000 parts would fill the key.
+    pub pages: u64,
+    paged_runs: usize,
+    unpaged_claims: Vec<Claim>,
 }
 
 /// The entries that one file gave, and any that a longer copy of it added.
@@ -103,8 +109,10 @@ impl Ledger {
         let is_news = !self.claims.iter().any(covers);
         if is_news {
             // A file that had no name takes only one.
-            self.claims.retain(|it| (it.part, it.file) != (None, claim.file));
-            self.claims.push(claim);
+            for claims in [&mut self.claims, &mut self.unpaged_claims] {
+                claims.retain(|it| (it.part, it.file) != (None, claim.file));
+                claims.push(claim);
+            }
         }
         is_news
     }
@@ -114,19 +122,58 @@ impl Ledger {
         self.claims.iter().rev().filter(|it| it.file == 0).map(|it| it.part)
     }
 
-    pub fn encode(&self) -> Bytes {
-        let runs = self.runs.iter().map(|&Run { opening, all, file, latest_ms }| {
-            line("run", [opening.entries, opening.hash, all.entries, all.hash, file, latest_ms])
-        });
+    /// Returns the number of a new page, and its bytes, if the key would hold over `most_lines`.
+    pub fn turn_page(&mut self, most_lines: usize) -> Option<(u64, Bytes)> {
+        (self.runs.len() - self.paged_runs + self.unpaged_claims.len() > most_lines)
+            .then_some(())?;
+        // The last run may still grow.
+        let page = self.unpaged_lines(self.runs.len() - 1).collect::<String>();
+        (self.pages, self.paged_runs) = (self.pages + 1, self.runs.len() - 1);
+        self.unpaged_claims.clear();
+        Some((self.pages - 1, page.into()))
+    }
+
+    fn unpaged_lines(&self, end_of_runs: usize) -> impl Iterator<Item = String> {
+        let runs = self.runs[self.paged_runs..end_of_runs].iter().map(
+            |&Run { opening, all, file, latest_ms }| {
+                line("run", [opening.entries, opening.hash, all.entries, all.hash, file, latest_ms])
+            },
+        );
         let claim = |it: &Claim| line("claim", [it.part.unwrap_or(0), it.file, it.run as u64]);
+        runs.chain(self.unpaged_claims.iter().map(claim))
+    }
+
+    pub fn encode(&self) -> Bytes {
+        let pages = (self.pages > 0).then(|| line("pages", [self.pages]));
         let tail = self.tail.iter().map(|Tail { time_ms, spills, hashes }| {
             line("tail", [time_ms, spills].into_iter().chain(hashes).copied())
         });
-        runs.chain(self.claims.iter().map(claim)).chain(tail).collect::<String>().into()
+        pages
+            .into_iter()
+            .chain(self.unpaged_lines(self.runs.len()))
+            .chain(tail)
+            .collect::<String>()
+            .into()
     }
 
+    /// Completes what was decoded from the key. `None` if the two do not fit together.
+    pub fn after(mut self, pages: Vec<Ledger>) -> Option<Ledger> {
+        let runs = Vec::from_iter(pages.iter().flat_map(|it| it.runs.iter().copied()));
+        self.paged_runs = runs.len();
+        self.runs.splice(..0, runs);
+        // As `note` did, though it could not change a page. Release 0.2 knew no file's hash.
+        let mut later = HashSet::<u64>::from_iter(self.claims.iter().map(|it| it.file));
+        let paged = pages.into_iter().flat_map(|it| it.claims).rev();
+        let paged = Vec::from_iter(
+            paged.filter(|it| later.insert(it.file) || it.part.is_some() || it.file == 0),
+        );
+        self.claims.splice(..0, paged.into_iter().rev());
+        self.claims.iter().all(|it| it.run < self.runs.len()).then_some(self)
+    }
+
+    /// The key, or one page.
     pub fn decode(value: &[u8]) -> Option<Ledger> {
-        let Ledger { mut runs, mut claims, mut tail } = Ledger::default();
+        let Ledger { mut runs, mut claims, mut tail, mut pages, .. } = Ledger::default();
         let digest = |entries, hash| Digest { entries, hash };
         let claim = |part, file, run| Claim { part: Some(part).filter(|&it| it != 0), file, run };
         for line in str::from_utf8(value).ok()?.lines() {
@@ -135,9 +182,8 @@ impl Ledger {
                 ("run", &[a, b, c, d, file, latest_ms]) => {
                     runs.push(Run { opening: digest(a, b), all: digest(c, d), file, latest_ms })
                 }
-                ("claim", &[part, file, run]) if run < runs.len() as u64 => {
-                    claims.push(claim(part, file, run as usize))
-                }
+                ("pages", &[count]) => pages = count,
+                ("claim", &[part, file, run]) => claims.push(claim(part, file, run as usize)),
                 ("tail", &[time_ms, spills, ref hashes @ ..]) => {
                     tail = Some(Tail { time_ms, spills, hashes: hashes.into() })
                 }
@@ -149,7 +195,7 @@ impl Ledger {
                 _ => return None,
             }
         }
-        Some(Ledger { runs, claims, tail })
+        Some(Ledger { runs, unpaged_claims: claims.clone(), claims, tail, pages, paged_runs: 0 })
     }
 }
 

@@ -197,3 +197,18 @@ async fn a_part_that_comes_late_puts_no_key_over_that_of_a_later_part() {
     model.keys.borrow_mut().get_mut(&("room".into(), "role".into())).unwrap().value = "live".into();
     assert!(!import(2, "role").await, "it was put over a live value");
 }
+
+#[tokio::test]
+async fn no_key_grows_with_the_number_of_parts() {
+    let model = Model { writes_left: Cell::new(u64::MAX), ..Model::default() };
+    let line = |part: usize| {
+        let time = WallTime(1 << 40 | part as u64);
+        [("room".into(), Mutation::AppendAt { log: "log".into(), record: "hi".into(), time })]
+    };
+    for part in (0..200).chain([0, 100, 199]) {
+        model.run(&line(part), Some(part), 10).await.unwrap();
+    }
+    assert_eq!(model.written.borrow().len(), 200);
+    let largest = model.keys.borrow().values().map(|it| it.value.len()).max().unwrap();
+    assert!(largest < 1000, "a key holds {largest} bytes");
+}

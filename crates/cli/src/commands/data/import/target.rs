@@ -287,6 +287,9 @@ impl Target {
                 notes.push(Mutation::Put { key: self.spill_key(number), value });
             }
         }
+        if let Some((number, value)) = ledger.turn_page(importer.batch_entries) {
+            notes.push(Mutation::Put { key: self.page_key(number), value });
+        }
         notes.push(Mutation::Put { key: self.key().into(), value: ledger.encode() });
         notes
     }
@@ -300,6 +303,10 @@ impl Target {
 
     fn spill_key(&self, number: u64) -> Bytes {
         format!("{}/{number}", self.key()).into()
+    }
+
+    fn page_key(&self, number: u64) -> Bytes {
+        format!("{}/page-{number}", self.key()).into()
     }
 
     fn write(&self, id: RequestId, batch: &[Entry], notes: &[Mutation]) -> Write {
@@ -317,6 +324,16 @@ impl Target {
         let key = self.key().into();
         let stored = store.get(&self.partition, &key).await?;
         let stored = stored.and_then(|item| Some((Ledger::decode(&item.value)?, item.version)));
+        let mut pages = Vec::new();
+        for number in 0..stored.as_ref().map_or(0, |(ledger, _)| ledger.pages) {
+            let key = self.page_key(number);
+            let page = store.get(&self.partition, &key).await?;
+            pages.push(
+                page.and_then(|it| Ledger::decode(&it.value))
+                    .with_context(|| meddled_with(&key))?,
+            );
+        }
+        let stored = stored.and_then(|(ledger, version)| Some((ledger.after(pages)?, version)));
         let has_our_run = |(ledger, _): &(Ledger, u64)| {
             self.at.is_none_or(|Place { run: at, done, .. }| {
                 ledger.runs.get(at).is_some_and(|run| {
