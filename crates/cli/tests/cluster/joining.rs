@@ -1,9 +1,17 @@
 //! Nodes that are started wrongly, or that others cannot reach, do a cluster no harm.
 
+use std::time::{Duration, Instant};
+
+use flotilla_control::MEMBERSHIP_FILE;
+use flotilla_placement::NodeState;
+use flotilla_proto::internal::v1::Newcomer;
+use flotilla_proto::internal::v1::control_client::ControlClient;
+use flotilla_types::FormatVersion;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{JoinHandle, JoinSet};
 
-use crate::harness::{Cluster, eventually};
+use crate::harness::{Cluster, PATIENCE, eventually};
+use crate::recover::map_of;
 
 async fn await_settled(cluster: &Cluster, states: &[&str]) {
     eventually(&format!("the nodes are {states:?}, and nothing moves"), async || {
@@ -135,4 +143,36 @@ async fn shards_wait_and_say_so_until_a_disk_has_room_for_them() {
     cluster.configure(CONFIG);
     cluster.restart(3);
     await_settled(&cluster, &["active", "active", "dead", "active"]).await;
+}
+
+/// The member is given back the map that it had before the removal, and is asked before it can fetch another.
+#[tokio::test]
+async fn a_member_that_has_yet_to_hear_of_a_removal_does_not_hand_that_seat_out_again() {
+    let mut cluster = Cluster::stopped(4, "");
+    cluster.found(4, 8).await;
+    let leaving = cluster.addr(3);
+    let state = |cluster: &Cluster| map_of(cluster, 0).nodes()[3].state;
+    let mut decommission = crate::backup::begin(&cluster, "decommission 4");
+    while state(&cluster) == NodeState::Active {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    let file = cluster.data_dir(0).join(MEMBERSHIP_FILE);
+    let before = std::fs::read(&file).unwrap();
+    decommission.wait().await.unwrap();
+    cluster.await_removal(3).await;
+    cluster.kill([0]);
+    std::fs::write(&file, before).unwrap();
+    cluster.restart(0);
+    let began = Instant::now();
+    let mut member = loop {
+        match ControlClient::connect(format!("http://{}", cluster.addr(0))).await {
+            Ok(member) => break member,
+            Err(error) => assert!(began.elapsed() < PATIENCE, "{error}"),
+        }
+        tokio::time::sleep(Duration::from_millis(2)).await;
+    };
+    let newest_format = FormatVersion::newest().0;
+    let answer = member.join(Newcomer { addr: leaving, newest_format, ..Default::default() }).await;
+    // A new seat needs a node that can be dialled.
+    assert!(answer.is_err(), "it was given the removed seat");
 }
