@@ -1,10 +1,10 @@
-# A restored room's positions fall below its stored cursors (partly open)
+# A restored room's positions fall below its stored cursors
 
 An independent test found it (P3). After `--partition lobby --as` another name, five new messages at 25 to 29 counted as read, since the restored cursor was 3,039.
 
 **Cause.** The restore appends at the target shard's next positions, and cannot know which values are positions.
 
-**Test.** `partition_restore::a_position_that_was_stored_in_a_partition_skips_nothing_after_its_restore` shows the fix. The one after it is marked for [what is left](../../docs/known-issues/backups.md).
+**Test.** `partition_restore::a_position_that_was_stored_in_a_partition_skips_nothing_after_its_restore` shows the fix. The one after it shows the refusal below.
 
 The target's counter must first pass the source's. These ways were weighed by reading the code, and the last was built:
 
@@ -15,5 +15,8 @@ The target's counter must first pass the source's. These ways were weighed by re
 **Cost.** Whoever may write one partition can do that, so it reaches at most 2^36 into the shard's span, however often it is asked. That is a sixteenth of what a recovery skips.
 In a shard that was raised so far, a position of an unrelated history passes once in 128 times.
 
-**What is left.** A shard cannot go into a later epoch than its cluster, whose next recovery would then hand the same positions out again. There, and before the upgrade is finalized, the command only warns.
-Refusing would leave no way to get the room back. Raising the whole cluster's epoch needs an administrator, resets every feed, and was not tried.
+**A backup of a later epoch.** A shard cannot go into a later epoch than its cluster, whose next recovery would then hand the same positions out again. There, for an unrelated history, and before the upgrade is finalized,
+the command at first only warned. We thought that refusing would leave no way to get the room back. That was wrong: `recover --epoch` raises a whole cluster's epoch and loses nothing.
+So the command now sees from its claim's version whether the shard has passed the backup's counter. If not, it takes the claim back and names that command.
+
+That costs an administrator's help and a reset of every feed, which is why the restore does not do it unasked. A restore that release 0.2 began is still finished, with the warning.

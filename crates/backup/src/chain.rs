@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use flotilla_shard::{ChunkHead, Merge, Merged, Removals, check_chunk};
 use flotilla_types::codec::Malformed;
-use flotilla_types::{Epoch, ShardId};
+use flotilla_types::{Epoch, FormatVersion, ShardId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::manifest::{MANIFEST, Manifest, ShardCopy};
@@ -28,6 +28,8 @@ pub struct Archive {
     pub(crate) id: u64,
     /// How many each shard has.
     pub(crate) chunks: Vec<u32>,
+    /// What a cluster must have in force to take them.
+    pub(crate) format: FormatVersion,
 }
 
 /// The chunks of a whole copy of one shard.
@@ -155,13 +157,15 @@ impl Chain {
                 meter.pace(chunk.len()).await;
             }
             meter.finish_shard();
-            Ok((chunks, hash as u32, Epoch::of(counter)))
+            let format = reader.layers.iter().map(|it| it.format).max();
+            Ok((chunks, hash as u32, Epoch::of(counter), format))
         });
         let (found, newest) = (found.await?, &mut self.links[0].1);
         // Before format 5, a recovery could leave the map in an earlier epoch than the shards.
         newest.epoch = found.iter().map(|it| it.2).fold(newest.epoch, Epoch::max);
         let id = found.iter().fold(newest.id, |id, it| id ^ u64::from(it.1));
-        Ok(Archive { chain: self, id, chunks: found.iter().map(|it| it.0).collect() })
+        let format = found.iter().filter_map(|it| it.3).fold(FormatVersion::OLDEST, Ord::max);
+        Ok(Archive { chain: self, id, format, chunks: found.iter().map(|it| it.0).collect() })
     }
 }
 

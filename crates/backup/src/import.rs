@@ -5,14 +5,18 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
+use flotilla_proto::error_from_status;
 use flotilla_proto::v1::import_request::Step;
 use flotilla_proto::v1::{ImportReply, ImportRequest};
-use flotilla_types::{Epoch, MaxAgeRule, ShardId, TokenMap};
+use flotilla_types::{Epoch, FormatVersion, MaxAgeRule, ShardId, TokenMap};
 use tokio::sync::Semaphore;
+use tonic::Code;
 
-use crate::leaders::Leaders;
+use crate::leaders::{Leaders, Setback};
 use crate::manifest::Manifest;
 use crate::pace::Meter;
+use crate::window::Window;
 use crate::{Archive, Error, Settings, Warning, for_each_shard};
 
 /// Each has one chunk in flight.
@@ -30,6 +34,7 @@ struct Restore<'a> {
     /// For each shard of the cluster, the one in the backup that had its tokens.
     sources: Vec<ShardId>,
     epoch: Epoch,
+    window: Window,
 }
 
 /// Changes nothing unless every shard is blank, or holds part of this very backup. Returns the epoch
@@ -42,7 +47,8 @@ pub async fn restore(
     let epoch = archive.chain.newest().epoch.plus(EPOCHS_SKIPPED).max(least_epoch);
     let leaders = Leaders::connect(settings).await?;
     let sources = sources(archive.chain.newest(), &leaders.tokens())?;
-    let mut restore = Restore { archive, settings, leaders, sources, epoch };
+    let mut restore = Restore { archive, settings, leaders, sources, epoch, window: Window::new() };
+    restore.check_format().await?;
     let found = restore.pass("checking", None).await?;
     if found.iter().all(|shard| shard.finished) {
         return Err(Error::AlreadyRestored);
@@ -93,6 +99,17 @@ impl Restore<'_> {
         (0..self.shard_count()).map(ShardId)
     }
 
+    /// A node would refuse the chunks too, but by then no shard would serve.
+    async fn check_format(&self) -> Result<(), Error> {
+        if self.archive.format > FormatVersion::OLDEST {
+            let admin = self.settings.admin(self.leaders.cluster());
+            if admin.status().await.map_err(Error::Status)?.format < self.archive.format.0 {
+                return Err(Error::NotFinalized);
+            }
+        }
+        Ok(())
+    }
+
     /// Before any record comes, since a longer age may be what spares it from a shorter one. A rule
     /// that the new cluster has for the very same logs stands. Returns a version of the map that has them all.
     async fn add_max_ages(&self) -> Result<u64, Error> {
@@ -139,7 +156,7 @@ impl Restore<'_> {
         while let Some(chunk) = file.next_chunk().await? {
             if number == taken {
                 meter.pace(chunk.len()).await;
-                taken = self.step(shard, Some(Step::Chunk(chunk))).await?.chunks;
+                taken = self.send(shard, chunk).await?.chunks;
             }
             number += 1;
             if taken < number {
@@ -147,6 +164,16 @@ impl Restore<'_> {
             }
         }
         Ok(())
+    }
+
+    async fn send(&self, shard: ShardId, chunk: Bytes) -> Result<ImportReply, Error> {
+        loop {
+            let turn = self.window.admit(chunk.len()).await;
+            match self.step(shard, Some(Step::Chunk(chunk.clone()))).await {
+                Err(Error::Overdue(_)) if !turn.was_alone() => {}
+                reply => return reply,
+            }
+        }
     }
 
     async fn finish(
@@ -170,9 +197,18 @@ impl Restore<'_> {
 
     async fn step(&self, shard: ShardId, step: Option<Step>) -> Result<ImportReply, Error> {
         let (backup, epoch) = (self.archive.id, self.epoch.0.into());
-        let message = ImportRequest { shard: shard.0, backup, step, epoch };
+        let message = ImportRequest { shard: shard.0, backup, step: step.clone(), epoch };
         let attempt = self.leaders.call(shard, async |mut node, watch| {
-            Ok(watch.over(node.import(watch.request(message.clone()))).await?.into_inner())
+            match watch.over(node.import(watch.request(message.clone()))).await {
+                Err(Setback::Node(status))
+                    if matches!(step, Some(Step::Chunk(_)))
+                        && status.code() == Code::DeadlineExceeded
+                        && error_from_status(&status).is_none() =>
+                {
+                    Err(Error::Overdue(shard).into())
+                }
+                reply => Ok(reply?.into_inner()),
+            }
         });
         attempt.await
     }

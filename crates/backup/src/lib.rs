@@ -16,6 +16,7 @@ mod receipts;
 mod s3_client;
 mod shard_file;
 mod watch;
+mod window;
 
 use std::io;
 
@@ -79,8 +80,8 @@ pub struct Report {
 #[derive(Debug, thiserror::Error)]
 pub enum Warning {
     #[error(
-        "the partition's new positions may be below its old ones, since the backup is of a later \
-         epoch or the upgrade is not finalized; drop any keys that hold positions"
+        "the partition's new positions may be below its old ones, since an earlier release began \
+         this restore; drop any keys that hold positions"
     )]
     LowerPositions,
     #[error("{}", Error::HalfRestored)]
@@ -112,12 +113,18 @@ pub enum Warning {
 pub enum Error {
     #[error(transparent)]
     Connect(#[from] ConnectError),
+    #[error("cannot learn the cluster's format")]
+    Status(#[source] AdminError),
     #[error("cannot copy the maximum ages")]
     MaxAges(#[from] AdminError),
     #[error("no node that answers has the cluster's latest map. It is safe to run this again")]
     StaleRoutes,
     #[error("shard {0}: {1}")]
     Shard(ShardId, String),
+    #[error(
+        "shard {0}: one chunk took over a minute to reach its node. Run this nearer to the nodes"
+    )]
+    Overdue(ShardId),
     /// Waiting would not have helped.
     #[error("shard {0}: {1}")]
     Refused(ShardId, String),
@@ -177,6 +184,21 @@ pub enum Error {
          that was written. Restore it --as another"
     )]
     WrittenMeanwhile,
+    #[error(
+        "the partition was dropped while it was being restored, and stays empty. Run this again to restore it anew"
+    )]
+    DroppedMeanwhile,
+    #[error(
+        "the partition's new positions would be below its old ones, so a stored cursor would skip records. Nothing \
+         was restored. Begin a later epoch with `flotilla recover --epoch {0} --accept-data-loss`, which loses nothing \
+         while every shard has a leader, but resets each change feed. Then run this again"
+    )]
+    LowerPositions(Epoch),
+    #[error(
+        "the backup holds data of a later format than the cluster's. Nothing was changed: upgrade every node, run \
+         `flotilla upgrade --finalize`, and restore again"
+    )]
+    NotFinalized,
     #[error("the partition's restore stopped, and a rerun would add nothing twice")]
     Call(#[from] flotilla_types::Error),
     #[error("{0}:// is not supported. Give a directory, or s3://BUCKET/PREFIX")]

@@ -2,8 +2,8 @@
 
 use bytes::{Buf, Bytes, BytesMut};
 use flotilla_shard::{MAX_CHUNK_BYTES, check_chunk};
-use flotilla_types::ShardId;
 use flotilla_types::codec::Malformed;
+use flotilla_types::{FormatVersion, ShardId};
 use object_store::buffered::BufWriter;
 use tokio::io::AsyncWriteExt;
 use xxhash_rust::xxh3::Xxh3;
@@ -46,7 +46,7 @@ impl FileWriter {
     pub async fn push(&mut self, chunk: Bytes) -> Result<(), Error> {
         let number = self.tally.summary.chunks;
         let compress = move || {
-            check_chunk(&chunk, number).map(|()| zstd::bulk::compress(&chunk, COMPRESSION_LEVEL))
+            check_chunk(&chunk, number).map(|_| zstd::bulk::compress(&chunk, COMPRESSION_LEVEL))
         };
         let frame = aside(compress).await.map_err(|it| holds(&self.name, it))??;
         self.tally.add(&frame);
@@ -74,6 +74,8 @@ pub struct FileReader {
     /// What has been read beyond the frames in the tally.
     buffer: BytesMut,
     tally: Tally,
+    /// The latest that its chunks so far need.
+    pub format: FormatVersion,
 }
 
 impl FileReader {
@@ -85,7 +87,15 @@ impl FileReader {
     ) -> Result<FileReader, Error> {
         let (folder, file, (buffer, tally)) =
             (folder.clone(), copy.file(shard), Default::default());
-        let reader = FileReader { folder, file, copy, read_bytes, buffer, tally };
+        let reader = FileReader {
+            folder,
+            file,
+            copy,
+            read_bytes,
+            buffer,
+            tally,
+            format: FormatVersion::OLDEST,
+        };
         match reader.folder.length(&reader.file).await? {
             None => Err(reader.damage("is missing")),
             Some(length) if length != copy.summary.bytes => {
@@ -117,9 +127,12 @@ impl FileReader {
                 Some(chunk) => chunk.or(Err(Malformed("a chunk cannot be decompressed")))?.into(),
                 None => frame,
             };
-            check_chunk(&chunk, number).map(|()| Some(chunk))
+            check_chunk(&chunk, number).map(|format| (chunk, format))
         };
-        aside(open).await.map_err(|it| holds(&self.folder.name(&self.file), it))
+        let (chunk, format) =
+            aside(open).await.map_err(|it| holds(&self.folder.name(&self.file), it))?;
+        self.format = self.format.max(format);
+        Ok(Some(chunk))
     }
 
     async fn next_frame(&mut self) -> Result<Option<Bytes>, Error> {

@@ -46,7 +46,7 @@ impl RestoreStep<'_> {
     pub fn check(self) -> Result<(), Malformed> {
         match self {
             RestoreStep::Chunk(chunk) | RestoreStep::Head(chunk) => {
-                open_chunk(chunk)?.check_entries()
+                open_chunk(chunk)?.check_entries().map(drop)
             }
             _ => Ok(()),
         }
@@ -294,7 +294,8 @@ impl Shard {
 }
 
 /// Checks, without a shard to put it in, that a restore would take `chunk` as its `number`th.
-pub fn check_chunk(chunk: &[u8], number: u32) -> Result<(), Malformed> {
+/// Returns the format that a cluster needs for it.
+pub fn check_chunk(chunk: &[u8], number: u32) -> Result<FormatVersion, Malformed> {
     let chunk = open_chunk(chunk)?;
     if chunk.number != number {
         return Err(OUT_OF_ORDER);

@@ -19,8 +19,8 @@ use bytes::Bytes;
 use flotilla_client::Client;
 use flotilla_shard::{Content, visit_chunk};
 use flotilla_types::{
-    self as types, Condition, Guard, LogRange, Mutation, RESTORE_KEY as PROGRESS_KEY, RecordKind,
-    RequestId, Token, WallTime, Write,
+    self as types, Condition, Epoch, Guard, LogRange, Mutation, RESTORE_KEY as PROGRESS_KEY,
+    RecordKind, RequestId, Token, WallTime, Write,
 };
 use futures::future::try_join_all;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -179,10 +179,15 @@ impl Partition {
                 }
                 Some(_) => return Err(Error::OtherRestore),
                 None if target.is_empty().await? => {
+                    if has_taken_part {
+                        return Err(Error::DroppedMeanwhile);
+                    }
                     let claim =
                         Progress { hash: self.hash, unplanned: 0, steps: 0, counter: self.counter }
                             .put();
-                    target.write(Condition::Absent, claim, Vec::new()).await.map(|_| false)
+                    let claimed = target.write(Condition::Absent, claim, Vec::new()).await;
+                    has_taken_part = claimed.is_ok();
+                    claimed.map(|_| false)
                 }
                 None if target.progress().await?.is_some() => Ok(false),
                 None => match (self.compare(&target).await?, has_taken_part) {
@@ -217,9 +222,23 @@ impl Partition {
         has_lower_positions: &mut bool,
     ) -> Result<bool, Error> {
         let end = Mutation::Delete { key: PROGRESS_KEY };
-        if (progress.unplanned, progress.steps) == (0, 0) && !target.is_empty().await? {
-            target.write(Condition::Version(version), end, Vec::new()).await?;
-            return Err(Error::PartitionNotEmpty);
+        if (progress.unplanned, progress.steps) == (0, 0) {
+            // The shard went past the backup's counter, if it could, only after it had given the claim its version.
+            if version <= self.counter {
+                version =
+                    target.write(Condition::Version(version), progress.put(), Vec::new()).await?;
+            }
+            let refusal = match target.is_empty().await? {
+                false => Some(Error::PartitionNotEmpty),
+                true if version < self.counter => {
+                    Some(Error::LowerPositions(Epoch::of(self.counter).plus(1)))
+                }
+                true => None,
+            };
+            if let Some(refusal) = refusal {
+                target.write(Condition::Version(version), end, Vec::new()).await?;
+                return Err(refusal);
+            }
         }
         let plan = Plan::new(self, progress.unplanned);
         if progress.steps >= plan.len() {

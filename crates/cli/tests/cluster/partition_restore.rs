@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_client::Client;
-use flotilla_known_issue::known_issue;
 use flotilla_types::{LogRange, WallTime};
 
 use crate::backup::{add_large_room, begin, new_cluster, new_directory};
@@ -219,20 +218,20 @@ async fn a_partitions_restore_that_release_0_2_left_unfinished_ends_with_no_doub
 #[tokio::test]
 async fn a_position_that_was_stored_in_a_partition_skips_nothing_after_its_restore() {
     let (old, new) = tokio::join!(new_cluster(1, 1), new_cluster(1, 1));
-    restore_a_stored_position(&old, &new).await;
+    restore_a_stored_position(&old, &new, None).await;
 }
 
 #[tokio::test]
-#[known_issue("restored-room-reuses-positions", fails_with = "is not past the stored cursor")]
 async fn a_stored_position_skips_nothing_after_a_restore_into_an_earlier_epoch() {
     let (_parent, directory) = new_directory();
     let (old, new) = tokio::join!(new_cluster(1, 1), new_cluster(1, 1));
     new.run(&format!("backup {}", directory.display())).await.text();
     old.run(&format!("restore {}", directory.display())).await.text();
-    restore_a_stored_position(&old, &new).await;
+    restore_a_stored_position(&old, &new, Some("recover --epoch 33 --accept-data-loss")).await;
 }
 
-async fn restore_a_stored_position(old: &Cluster, new: &Cluster) {
+/// If there is `advice`, the restore must first be refused with it.
+async fn restore_a_stored_position(old: &Cluster, new: &Cluster, advice: Option<&str>) {
     let (_parent, directory) = new_directory();
     let client = old.client().await;
     for _ in 0..50 {
@@ -241,7 +240,13 @@ async fn restore_a_stored_position(old: &Cluster, new: &Cluster) {
     let cursor = client.append("room", "messages", "read").await.unwrap();
     client.put("room", "cursor/ada", cursor.to_string()).await.unwrap();
     old.run(&format!("backup {}", directory.display())).await.text();
-    new.run(&format!("restore {} --partition room", directory.display())).await.text();
+    let restore = format!("restore {} --partition room", directory.display());
+    if let Some(advice) = advice {
+        new.run(&restore).await.fails(1, advice);
+        assert_eq!(new.client().await.scan_prefix("room", "").await.unwrap(), []);
+        new.run(advice).await.text();
+    }
+    new.run(&restore).await.text();
     let unread = new.client().await.append("room", "messages", "unread").await.unwrap();
     assert!(unread > cursor, "{unread} is not past the stored cursor, {cursor}");
 }
@@ -276,4 +281,20 @@ async fn a_partition_that_was_backed_up_half_restored_is_not_restored_as_whole()
         .run(&format!("restore {place} --partition room --as copy"))
         .await
         .fails(1, "half restored");
+}
+
+#[tokio::test]
+async fn a_restore_that_is_running_does_not_undo_a_drop() {
+    let (cluster, (_parent, directory)) = (new_cluster(1, 1).await, new_directory());
+    let (client, place) = (cluster.client().await, directory.display());
+    add_large_room(&client).await;
+    cluster.run(&format!("backup {place}")).await.text();
+    let restore =
+        begin(&cluster, &format!("restore {place} --partition large --as copy --rate 200KiB"));
+    client.follow("copy", "messages", 0).next().await.unwrap();
+    cluster.run("drop copy").await.text();
+    // If it had ended by then, the drop has nothing to fear.
+    let output = restore.wait_with_output().await.unwrap();
+    assert!(read_all(&client, "copy").await.is_empty(), "it came back: {output:?}");
+    assert_eq!(client.scan_prefix("copy", "").await.unwrap(), []);
 }

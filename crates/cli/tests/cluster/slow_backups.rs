@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use flotilla_known_issue::known_issue;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -55,7 +54,6 @@ async fn a_call_that_falls_silent_is_waited_for_while_its_node_serves_the_shard(
 
 /// Each chunk alone would take ten seconds. Whether they share the link evenly is up to the transport.
 #[tokio::test]
-#[known_issue("restore-is-overdue-on-a-narrow-link", fails_with = "overdue", sometimes)]
 async fn a_restore_ends_though_many_shards_share_a_narrow_link() {
     let (near, (_parent, directory)) = (new_cluster(1, 32).await, new_directory());
     let client = near.client().await;

@@ -119,6 +119,20 @@ async fn a_cluster_of_format_5_takes_no_chunk_that_has_a_write_of_format_6() {
     .await;
 }
 
+#[tokio::test]
+async fn a_backup_of_format_6_is_refused_by_a_cluster_of_format_5_before_any_shard_is_asked() {
+    let (new, (_parent, directory)) =
+        (crate::backup::new_cluster(1, 1).await, crate::backup::new_directory());
+    new.run("put room key value").await.text();
+    new.run(&format!("backup {}", directory.display())).await.text();
+    in_format_5(async |old| {
+        old.run(&format!("restore {}", directory.display()))
+            .await
+            .fails(1, "Nothing was changed: upgrade every node");
+    })
+    .await;
+}
+
 /// Runs `test` on a cluster that has been upgraded from release 0.2, and not finalized.
 pub async fn in_format_5(test: impl AsyncFnOnce(&Cluster)) {
     let _turn = FIXTURE_ADDR_TURN.lock().await;

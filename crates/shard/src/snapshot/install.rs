@@ -116,8 +116,8 @@ impl<'a> Chunk<'a> {
     }
 
     /// Checks each entry, as [`Shard::absorb`] does.
-    pub fn check_entries(mut self) -> Result<(), Malformed> {
-        self.decode_entries(Slot(0), |_, _| {})
+    pub fn check_entries(mut self) -> Result<FormatVersion, Malformed> {
+        self.decode_entries(Slot(0), |_, _| {}).map(|()| self.format)
     }
 
     /// Checks each entry. Returns a chunk with only those that are of no partition, and the keys that the

@@ -141,7 +141,7 @@ fn a_value_that_is_altered_in_a_snapshot_is_neither_installed_nor_restored_nor_h
         chunk.extend(crc32fast::hash(&chunk).to_le_bytes());
         let mut receiver = Replica::in_memory();
         let refusal = Err(codec::Malformed("a value in a chunk fails its checksum"));
-        assert_eq!(check_chunk(&chunk, 0), refusal);
+        assert_eq!(check_chunk(&chunk, 0).map(drop), refusal);
         assert_eq!(RestoreStep::Chunk(&chunk).check(), refusal);
         assert_eq!(Replica::in_memory().install(&[chunk.into()]), refusal.map_err(Into::into));
 
