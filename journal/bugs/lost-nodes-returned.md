@@ -32,4 +32,8 @@ Nobody can switch off the machine on which the command runs. For a node that ran
 `lost-nodes-return`. Take two runs. In one, C is dead and A and B restart, or with a `stamp_dir` reboot: they must serve within 5 s. In the other, C and the operator are behind a cut, and C is recovered: they must not.
 No packet reaches the machines of A and B in either, so they do the same in both. Nor can `recover` hold back, since it hears the same silence as when those machines are destroyed.
 An independent test (DB2) showed that a reboot does not help either if all of a shard's nodes were lost. They confirm each other, as they must after a power loss.
-On the command's own machine that could be fixed, since each finds the file and could wait for `vouch`. That was not tried.
+The two runs are again a power loss on those three beside a dead fourth, and the same behind a cut with a `recover` on its far side.
+
+On the command's own machine that is fixed. `recover` writes the ids of all the nodes that are gone in each one's file, and a node does not start if they include all of one of its shards'
+(`all_of_a_shards_nodes_that_were_lost_on_the_commands_machine_stay_down`). Waiting for `vouch` was turned down: it would need a new state in the rejoin, and `vouch` says that a disk is current, which is the wrong question.
+The cost is that after a `recover` that changed nothing, such a node starts only once the file that it names is deleted.

@@ -2,22 +2,27 @@
 //!
 //! Switching a machine off matters because it erases the stamp that proves the node's disk current. So each
 //! node leaves a file where any process of its user finds it, and `recover` writes in that of a lost node.
-//! The node's next start then counts as a reboot.
+//! The node's next start then counts as a reboot. That is not enough if all of a shard's nodes were lost, since
+//! they would confirm each other. Such a node does not start.
 //!
 //! ```text
 //! /dev/shm/flotilla-USER/nodes/CLUSTER-NODE-HASH     of its address. Empty unless the node was declared lost
+//! lost NODE...                                       all that were gone by then. A line for each `recover`
 //! ```
 //!
 //! `recover` writes and then finds the port closed. A node opens the port and then reads. So one sees the other.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::time::SystemTime;
 
 use flotilla_disk::{claim_folder, users_folder};
-use flotilla_placement::NodeInfo;
-use flotilla_types::ClusterId;
+use flotilla_placement::{ClusterMap, NodeInfo};
+use flotilla_types::{ClusterId, NodeId};
+
+use crate::ControlError;
 
 /// The oldest empty files beyond these are deleted. `recover` then takes their nodes for another machine's.
 const KEPT_FILES: usize = 4096;
@@ -46,8 +51,20 @@ impl Residence {
         self.0.is_file()
     }
 
-    pub(crate) fn declare_lost(&self) -> io::Result<()> {
-        File::options().write(true).open(&self.0)?.write_all(b"lost\n")
+    pub(crate) fn declare_lost(&self, gone: &BTreeSet<NodeId>) -> io::Result<()> {
+        let ids = String::from_iter(gone.iter().map(|node| format!(" {node}")));
+        File::options().append(true).open(&self.0)?.write_all(format!("lost{ids}\n").as_bytes())
+    }
+
+    /// For a node that was declared lost. Fails unless each of its shards has a node that was not.
+    pub fn check_witnesses(&self, map: &ClusterMap, me: NodeId) -> Result<(), ControlError> {
+        let text = fs::read_to_string(&self.0).unwrap_or_default();
+        let gone = BTreeSet::from_iter(text.split_whitespace().flat_map(str::parse).map(NodeId));
+        let mut groups = map.shards().flat_map(|it| [map.replicas(it), map.previous_replicas(it)]);
+        match groups.any(|it| it.contains(&me) && it.iter().all(|node| gone.contains(node))) {
+            true => Err(ControlError::DeclaredLost(self.0.clone())),
+            false => Ok(()),
+        }
     }
 
     /// Call once no stamp proves the node's disk.

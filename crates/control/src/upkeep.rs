@@ -11,8 +11,10 @@ use std::time::Duration;
 
 use flotilla_placement::{ClusterMap, NodeInfo, NodeState};
 use flotilla_types::{FormatVersion, NodeId, ShardId};
+use futures::StreamExt;
 use futures::future::join_all;
-use rand::seq::IteratorRandom;
+use futures::stream::FuturesUnordered;
+use rand::seq::{IteratorRandom, SliceRandom};
 use tokio::time::{Instant, timeout};
 
 use crate::control::Shared;
@@ -30,6 +32,7 @@ const INVITE_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) const INVITED_WITHIN: Duration = Duration::from_millis(1250);
 /// How often, within `dead_after`, a node has others dial it, and room is sought for shards.
 const CHECKS: u32 = 5;
+const DEAD_ASKED_AT_ONCE: usize = 16;
 
 pub(crate) async fn run<L: LocalNode>(node: &Shared<L>) {
     tokio::join!(
@@ -264,15 +267,28 @@ async fn invite_the_removed<L: LocalNode>(node: &Shared<L>) {
 }
 
 /// A dead node is nobody's neighbour, yet the cluster may have been recovered from it. It cannot invite the
-/// nodes that joined in its absence, so they must ask.
+/// nodes that joined in its absence, so they must ask. A silent one delays the question to no other.
 async fn ask_the_dead<L: LocalNode>(node: &Shared<L>) {
+    let (mut asks, mut asked) = (FuturesUnordered::new(), BTreeSet::new());
     loop {
-        node.rest(LOOK_EVERY).await;
         let Membership { node: me, map } = node.member();
-        let seat = spread::dead_seats(&map, me).choose(&mut rand::rng());
-        if let Some(seat) = seat {
-            spread::ask_if_removed(node, &seat.addr).await;
+        let unasked = spread::dead_seats(&map, me).filter(|seat| !asked.contains(&seat.id));
+        let mut unasked = Vec::from_iter(unasked.cloned());
+        unasked.shuffle(&mut rand::rng());
+        for NodeInfo { id, addr, .. } in unasked.into_iter().take(DEAD_ASKED_AT_ONCE - asked.len())
+        {
+            asked.insert(id);
+            asks.push(async move {
+                spread::ask_if_removed(node, &addr).await;
+                id
+            });
         }
+        let answers = async {
+            while let Some(id) = asks.next().await {
+                asked.remove(&id);
+            }
+        };
+        tokio::join!(timeout(LOOK_EVERY, answers), node.rest(LOOK_EVERY)).0.ok();
     }
 }
 

@@ -118,10 +118,11 @@ fn is_left_behind(map: &ClusterMap, shard: ShardId, copy: &Remnant) -> bool {
     copy.quarantined && map.possible_holders(shard).all(|node| node != copy.node)
 }
 
-/// A copy that a running node keeps from before a move is the last resort, and competes only with its like.
-/// It can lend nothing, so it counts only if it is the best.
+/// A copy that a running node keeps from before a move competes only with its like, and with members that are
+/// unsound and cannot go on. It can lend nothing, so it counts only if it is the best.
 fn add_kept_copy(map: &ClusterMap, shard: ShardId, remains: &mut Remains, kept: &Remains) {
-    if remains.0.iter().all(|it| is_left_behind(map, shard, it)) {
+    let is_no_better = |it: &Remnant| is_left_behind(map, shard, it) || it.damaged || it.diverged;
+    if remains.0.iter().all(is_no_better) && remains.needs_rescue() {
         let all = Remains([&remains.0[..], &kept.0].concat());
         remains.0.extend(all.survivor().and_then(|best| kept.on(best.node)).cloned());
     }
@@ -133,7 +134,13 @@ fn drop_outlived_copies(map: &ClusterMap, shard: ShardId, remains: &mut Remains)
     let is_left_behind = |it: &Remnant| is_left_behind(map, shard, it);
     let sound = remains.0.iter().filter(|it| !it.damaged && !it.diverged);
     let latest = sound.map(|it| (it.epoch, it.last_term)).max().unwrap_or_default();
-    remains.0.retain(|it| !(is_left_behind(it) && it.epoch < latest.0 && it.last_term < latest.1));
+    // The shard may be on its way back to that node.
+    let had = map.previous_replicas(shard);
+    let is_outlived = |it: &Remnant| {
+        let is_only_a_target = it.quarantined && !had.is_empty() && !had.contains(&it.node);
+        (is_left_behind(it) || is_only_a_target) && it.epoch < latest.0 && it.last_term < latest.1
+    };
+    remains.0.retain(|it| !is_outlived(it));
     // Nor may one that adds nothing make the shard wait for the voters that it knew.
     let is_whole = |it: &&Remnant| !it.damaged && !it.diverged && it.log_only.is_none();
     let current = remains.0.iter().filter(|it| !is_left_behind(it)).filter(is_whole);
@@ -219,5 +226,23 @@ mod tests {
         let mut remains = Remains(vec![replica(former, 0, 2, 9)]);
         add_kept_copy(&map, shard, &mut remains, &Remains(vec![replica(NodeId(5), 0, 2, 18)]));
         assert_eq!(remains.survivor().unwrap().last_index, 18);
+
+        // A damaged member hides none, unless a restart makes it run again.
+        for (quarantined, chosen) in [(true, former), (false, holder)] {
+            let member = Remnant { damaged: true, quarantined, ..replica(holder, 0, 2, 20) };
+            let mut remains = Remains(vec![member]);
+            add_kept_copy(&map, shard, &mut remains, &Remains(vec![replica(former, 0, 2, 18)]));
+            assert_eq!(remains.survivor().unwrap().node, chosen);
+        }
+
+        // The old copy does not win either while its node waits for the shard again.
+        let (mut map, mut gone) = (map.clone(), map.node(map.replicas(shard)[1]).unwrap().clone());
+        gone.state = flotilla_placement::NodeState::Removed;
+        map.apply(&flotilla_placement::Planner::new(Default::default()).plan(&map, vec![gone]))
+            .unwrap();
+        assert!(map.replicas(shard).contains(&former));
+        let mut remains = Remains(vec![replica(former, 0, 2, 90), replica(holder, 1, 1 << 28, 9)]);
+        drop_outlived_copies(&map, shard, &mut remains);
+        assert_eq!(remains.survivor().unwrap().node, holder);
     }
 }

@@ -61,11 +61,13 @@ impl Recovery {
         if !on.is_empty() && !self.are_disks_gone {
             return Err(RecoverError::SwitchedOn(on.iter().map(|node| node.0).collect()));
         }
+        let removed = self.map.nodes().iter().filter(|seat| seat.state == NodeState::Removed);
+        let gone = removed.map(|seat| seat.id).chain(self.lost.iter().copied()).collect();
         let mut is_any_here = false;
         for machine in machines {
             if let Machine::This(residence) = machine {
                 is_any_here = true;
-                residence.declare_lost().map_err(|error| {
+                residence.declare_lost(&gone).map_err(|error| {
                     RecoverError::Interrupted(format!("cannot write in /dev/shm: {error}"))
                 })?;
             }

@@ -133,7 +133,8 @@ impl Node {
         // Where there can be no such file, `recover` finds none either, and takes this for another machine.
         let residence = Residence::of(map.cluster(), seat).ok();
         let declared_lost = residence.filter(|it| it.take_up().unwrap_or_else(|_| it.exists()));
-        if declared_lost.is_some() {
+        if let Some(residence) = &declared_lost {
+            residence.check_witnesses(&map, node)?;
             tracing::warn!(
                 "`recover` has declared this node lost, so this start counts as a reboot"
             );
