@@ -7,7 +7,7 @@
 **Cause.** A replica was deleted as soon as its group was whole elsewhere.
 
 **Fix.** It now leaves its seat, but stays on the disk for an hour, recorded as fenced. The running node counts it nowhere. Any start finds it in quarantine, where `recover` can use it, and a whole group tells it to go again.
-That takes no new format. A purge, a bad block in it, a disk that runs short, or the shard's return deletes it at once.
+That takes no new format. A purge that is asked for, a bad block in it, a disk that runs short, or the shard's return deletes it at once.
 
 **Test.** `recovery_limits::snapshots_from_before_and_after_a_move_keep_every_earlier_write`.
 
@@ -18,18 +18,22 @@ An independent test (DB3) then lost all of a shard's new nodes, and `recover` be
 
 The fix also caused a loss (DB4). Once such a shard had been begun afresh, a later `recover` preferred the old copy's longer log to three sound replicas.
 It now ignores a quarantined copy on a node that the map does not name, if a sound replica has both a later epoch and a later term
-(`a_copy_that_a_move_left_behind_does_not_outrank_a_shard_that_was_begun_afresh_since`). By reading, the old copy can still win if its node was down at the first `recover`, has since been given the shard again,
-and has yet to get its snapshot at the second. That was not tried.
+(`a_copy_that_a_move_left_behind_does_not_outrank_a_shard_that_was_begun_afresh_since`). The old copy could still win if its node was down at the first `recover`, had since been given the shard again,
+and had yet to get its snapshot at the second. So a node to which the shard is only moving counts as one that the map does not name. The same test has the case.
 
 Such a copy also made `recover` wait for its old voters (DB6). It is now ignored too if a sound replica has committed all that it holds.
 
 An independent test (LB1) then moved a shard twice, and restarted a node with the older copy. That copy, now in quarantine, hid the later one on a running node, so `recover` lost a write that it could have kept.
-Kept copies now compete whenever all that was found was itself left behind. The unit test above has the case. A damaged member still hides them.
+Kept copies now compete whenever all that was found was itself left behind. The unit test above has the case. They also compete beside members that are all damaged or diverged, unless those can go on without a rescue.
 
 At first a replica was kept only if its node's map had moved the shard away. DB3's test then failed once in three runs. By reading, a small shard can move before its old node has that map.
+
+A review then saw that a node's own daily purge deleted the copies too, so any set of snapshots had a chance of meeting one. Such a round has a third of `erase_within`, and now gives a quarter of that to the copies' hour.
+A copy that had caught up for the round before it left holds nothing that the round must remove, so moves that go on do not hold a round up. Deleting a copy now counts as a change, or an idle node would have skipped the next round's sifting.
+The test is the story `a_purge_that_has_time_waits_for_a_copy_that_a_move_left_behind`.
 
 **Turned down.** Leaving the replica in its seat would have shown in `status`, `/stoppable`, `/readyz` and the neighbours, and held up purges.
 
 ## What remains
 
-`snapshots-miss-a-move`, for a set that takes longer than the replica is kept. A node is not told of snapshots, so to it a run with such a set is the same as one with none. There it must delete in the end, and at once for a purge.
+`snapshots-miss-a-move`, for a set that takes longer than the replica is kept. A node is not told of snapshots, so to it a run with such a set is the same as one with none. There it must delete in the end, and at once for `purge --wait`, which promises that nothing removed is left. It cannot know what has been removed from a shard that it no longer hears of.

@@ -8,10 +8,11 @@ A review found J9 and J21.
 
 All the nodes that the node knows are gone. Its disk and all that it hears are the same whether they were destroyed, or replaced by nodes that are out of reach. Only the operator can know which.
 An independent test (V9) showed the other side: nodes that it never knew exit only if they ask it, and [nobody asked a dead node](nobody-asked-a-dead-survivor.md). They now do, and serve only until it answers (`unknown-nodes-serve`).
+At first they asked one dead node at a time, and gave it 2 s. They now ask 16 at once, and give each 10 s, so neither silent ones nor a slow link hide the survivor.
 
 ## Every node goes back (J21)
 
-Once all the machines have rebooted on their copies, nothing that any of them holds differs from a power loss at the moment of the copies. Only beginning an epoch after every such power loss would keep the two apart.
+Once all the machines have rebooted on their copies, nothing that any of them holds differs from a power loss at the moment of the copies. So a shard now [skips versions after both](rollback-reused-versions.md).
 
 ## Nodes that the survivor never knew (V9)
 

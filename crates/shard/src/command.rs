@@ -11,6 +11,7 @@
 //! 7 write   the same bytes, from format 6 on: see `Batch::is_of_format_6`
 //! 2 jump    count of versions to skip │ epoch to reach
 //! 6 start   count of versions to skip │ epoch │ its offset       a jump that starts a span
+//! 9 skip    count of versions to skip     from format 6 on. It starts a span too, but undoes nothing
 //! 3 ages    the list of rules for maximum ages
 //! 4 restore backup's id │ 0 (ask), 1 (claim) │ epoch, 2 │ chunk, 3 (finish) │ count of chunks,
 //!           or 4 │ a chunk's head
@@ -36,7 +37,7 @@ use smallvec::SmallVec;
 use crate::RestoreStep;
 use crate::checksum::Value;
 use crate::fetch::READ_BYTES;
-use crate::header::LEAP;
+use crate::header::{LEAP, LEAST_SKIP};
 use crate::keys::decode_name;
 use crate::request_ids::IdExpiry;
 use crate::scoped_id::ScopedId;
@@ -50,6 +51,7 @@ const RESTORE: u8 = 4;
 const WRITE: u8 = 5;
 const START_EPOCH: u8 = 6;
 const WRITE_OF_FORMAT_6: u8 = 7;
+const SKIP: u8 = 9;
 
 const PUT: u8 = 1;
 const DELETE: u8 = 2;
@@ -159,6 +161,19 @@ impl Command {
         let mut body = Vec::new();
         [count, start.epoch().0.into(), start.offset()].into_iter().for_each(|it| body.varint(it));
         Command { counts_time: false, ..Command::chore(START_EPOCH, &body) }
+    }
+
+    /// Skips whatever versions a shard may have handed out since copies of all its disks were made. It goes on
+    /// from a place that `random` picks, so that two starts from the same copies differ. It takes format 6.
+    pub fn skip(random: u32) -> Command {
+        let mut body = Vec::new();
+        body.varint(LEAST_SKIP + u64::from(random));
+        Command { counts_time: false, ..Command::chore(SKIP, &body) }
+    }
+
+    #[inline]
+    pub fn is_skip(stamped: &[u8]) -> bool {
+        stamped.first() == Some(&(SEALED + SKIP))
     }
 
     /// Whether applying a stamped command may take a shard into an epoch that a recovery or restore began.
@@ -548,6 +563,7 @@ pub(crate) fn decode<'a>(
             let (count, epoch) = (decoder.varint()?, decoder.varint32()?.try_into()?);
             Body::StartEpoch(count, EpochStart::from_parts(epoch, decoder.varint()?)?)
         }
+        (SKIP, true) => Body::StartEpoch(decoder.varint()?, EpochStart::default()),
         (SET_MAX_AGES, _) => Body::SetMaxAges(MaxAgeRules::decode(decoder)?),
         (RESTORE, _) => Body::Restore(decoder.varint()?, decode_step(decoder)?),
         _ => return Err(Malformed("unknown kind of command").into()),

@@ -21,6 +21,8 @@ use crate::spans::Spans;
 /// The least that a shard skips when it has lost some history. The epoch normally takes it further,
 /// but this holds even for a shard that has used up an epoch.
 pub(crate) const LEAP: u64 = 1 << 40;
+/// The least that a shard skips when none of its disks is known to be current. An epoch has room for 1,000 of those.
+pub(crate) const LEAST_SKIP: u64 = 1 << 32;
 /// Jumps stop here, which leaves more versions than any shard will use and a spare bit above them.
 pub(crate) const LONGEST_JUMP: u64 = 1 << 61;
 /// How far into its span a shard goes at a client's word. With its real writes, that stays well within a [`LEAP`].
@@ -48,7 +50,7 @@ pub(crate) struct Header {
     pub era: u32,
     /// Most shards have none.
     pub lifetimes: Option<Box<OwnLifetimes>>,
-    /// None until a recovery or a restore.
+    /// None until a recovery, a restore or a skip.
     pub spans: Option<Box<Spans>>,
     pub origin: Origin,
 }
@@ -104,12 +106,12 @@ impl Header {
         })
     }
 
-    /// Whether the shard came from `counter` to where it is by writes alone. A recovery or a restore may
-    /// have undone some of what was there.
+    /// Whether the shard came from `counter` to where it is by writes and skips alone. A recovery or a restore
+    /// may have undone some of what was there, and each goes further than a [`LEAP`] or into another epoch.
     pub fn came_from(&self, counter: u64) -> bool {
         self.counter.checked_sub(counter).is_some_and(|gap| gap < LEAP)
             && Epoch::of(counter) == Epoch::of(self.counter)
-            && self.spans.as_ref().is_none_or(|spans| spans.start() <= counter)
+            && self.spans.as_ref().is_none_or(|spans| spans.has_been_at(counter))
     }
 
     /// Refuses a cursor or a trim that could pass over records which its sender has not seen.

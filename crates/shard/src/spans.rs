@@ -1,6 +1,6 @@
 //! The positions that a shard's history has used, by which it tells a cursor of its own from another's.
 //!
-//! Each recovery or restore ends one span and starts the next at a random place, so another history's
+//! Each recovery, restore or skip ends one span and starts the next at a random place, so another history's
 //! positions almost never fall within one. A cursor from there could pass over records that its reader has
 //! never seen, wherever else it falls: beyond the next position, or between two spans.
 //!
@@ -49,6 +49,11 @@ impl Spans {
     /// Of the present span.
     pub fn start(&self) -> u64 {
         self.start
+    }
+
+    /// Whether the shard has stood at `counter`, which is not beyond its own.
+    pub fn has_been_at(&self, counter: u64) -> bool {
+        self.start <= counter || self.ended.iter().any(|it| (it.start..=it.last).contains(&counter))
     }
 
     /// Every position that has been handed out is above this.

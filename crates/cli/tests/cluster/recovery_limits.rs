@@ -252,9 +252,8 @@ async fn a_shard_that_loses_all_its_replicas_goes_on_from_one_that_it_left_behin
     panic!("no room has moved");
 }
 
-#[tokio::test]
-#[known_issue("lost-nodes-return", fails_with = "left: \"old\"")]
-async fn all_of_a_shards_nodes_that_were_lost_and_have_rebooted_serve_no_new_client() {
+/// Returns the lost nodes. None is left running.
+async fn lose_all_of_a_shards_nodes() -> (Cluster, Vec<usize>) {
     let mut cluster = Cluster::stopped(4, "");
     cluster.found(4, 1).await;
     cluster.run("put room key old").await.text();
@@ -265,20 +264,52 @@ async fn all_of_a_shards_nodes_that_were_lost_and_have_rebooted_serve_no_new_cli
     recover_without(&cluster, &lost).await;
     cluster.run("put room key new").await.text();
     cluster.kill(survivors);
+    (cluster, lost)
+}
+
+#[tokio::test]
+async fn all_of_a_shards_nodes_that_were_lost_on_the_commands_machine_stay_down() {
+    let (mut cluster, lost) = lose_all_of_a_shards_nodes().await;
+    for _ in 0..2 {
+        lost.iter().for_each(|&node| cluster.restart(node));
+        for &node in &lost {
+            cluster.await_failure(node).await;
+            assert!(cluster.log_text(node).contains("has declared this node lost, with all"));
+        }
+    }
+}
+
+#[tokio::test]
+#[known_issue("lost-nodes-return", fails_with = "left: \"old\"")]
+async fn all_of_a_shards_nodes_that_were_lost_and_have_rebooted_serve_no_new_client() {
+    let (mut cluster, lost) = lose_all_of_a_shards_nodes().await;
     put_on_other_machines(&cluster, &lost);
     lost.into_iter().for_each(|node| cluster.restart(node));
     assert_ne!(cluster.run("get room key").await.stdout.trim(), "old");
 }
 
 #[tokio::test]
-#[known_issue("rollback-without-recover", fails_with = "was handed out again")]
 async fn a_cluster_whose_every_node_went_back_hands_out_no_version_twice() {
-    let mut cluster = one_shard("").await;
+    go_back_without_recover("").await;
+}
+
+#[tokio::test]
+#[known_issue("rollback-without-recover", fails_with = "was handed out again", sometimes)]
+async fn a_cluster_that_went_back_with_its_stamps_hands_out_no_version_twice() {
+    go_back_without_recover("stamp_dir = 'stamps'").await;
+}
+
+async fn go_back_without_recover(config: &str) {
+    let mut cluster = one_shard(config).await;
+    // Otherwise the next start would skip too, and as likely as not further.
+    cluster.await_proved().await;
     cluster.kill(0..3);
+    cluster.shell("mkdir -p stamps; cp -a stamps copied-stamps").await;
     cluster.shell("for n in 0 1 2; do cp -a node-$n copy-$n; done").await;
     cluster.restart_all();
     let first = cluster.client().await.put("room", "key", "ann").await.unwrap();
     cluster.cut_power(0..3);
+    cluster.shell("rm -r stamps; mv copied-stamps stamps").await;
     cluster.shell("for n in 0 1 2; do rm -r node-$n; mv copy-$n node-$n; done").await;
     cluster.restart_all();
     let second = cluster.client().await.put("room", "key", "bob").await.unwrap();

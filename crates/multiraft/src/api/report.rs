@@ -67,6 +67,8 @@ counters! {
     snapshots_installed,
     /// Times that a replica here skipped to its leader's log.
     rebases,
+    /// Replicas that had been kept after a move.
+    departed_deleted,
     /// Times that one was then sent what it had skipped, and needed no snapshot.
     gaps_filled,
     /// Of the engine, that failed a checksum or could not be read.
@@ -147,6 +149,8 @@ pub struct Report {
     pub handed_over: Vec<(ShardId, NodeId)>,
     /// The replicas that may lack something that was committed when the last purge began.
     pub not_caught_up: Vec<ShardId>,
+    /// The same for those that are kept after a move. They never catch up, so the order to do so deletes them.
+    pub departed_behind: Vec<ShardId>,
     pub condition: Condition,
     /// The silent peers that replicas here wait to be confirmed by.
     pub waits_for: Vec<AwaitedPeer>,

@@ -143,13 +143,18 @@ impl Stage {
 /// Stays the same for as long as nothing can have become garbage.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 struct Changes {
-    counts: [u64; 3],
+    counts: [u64; 4],
     snapshots: u64,
 }
 
 impl Changes {
     fn of(Report { counters, condition, .. }: &Report) -> Changes {
-        let counts = [counters.entries_applied, counters.replicas, counters.rebases];
+        let counts = [
+            counters.entries_applied,
+            counters.replicas,
+            counters.rebases,
+            counters.departed_deleted,
+        ];
         Changes { counts, snapshots: condition.purge.snapshots_begun }
     }
 }
@@ -312,9 +317,18 @@ impl Purger {
                 let is_early = *looks < 3 || waited < IDLE_INTERVAL;
                 self.holdup = holdup.and(if is_early { self.holdup } else { holdup });
                 let patience = if round.is_hurried { HURRIED_PATIENCE } else { self.sixths(1) / 4 };
-                if holdup.is_none() {
+                // A set of snapshots may need them, and they go by themselves.
+                let stay = (self.sixths(1) / 2).saturating_sub(HURRIED_PATIENCE);
+                if round.is_hurried || waited >= stay {
+                    to_order.extend(&report.departed_behind);
+                }
+                if holdup.is_none() && report.departed_behind.is_empty() {
                     inputs.push(Input::Purge(PurgeOrder::CaughtUp));
-                } else if !is_early && waited >= patience && self.next_partial_at <= now.moment {
+                } else if holdup.is_some()
+                    && !is_early
+                    && waited >= patience
+                    && self.next_partial_at <= now.moment
+                {
                     (round.is_partial, self.next_partial_at) = (true, now.moment + self.sixths(4));
                 } else {
                     return Some(round);

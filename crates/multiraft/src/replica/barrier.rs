@@ -46,9 +46,16 @@ impl Barrier {
     }
 
     pub fn is_passed(&self, group: Group, round: u64) -> bool {
-        group.stopped.is_none()
-            && !group.is_quarantined
-            && group.membership.has_quorum(|voter| self.is_level_with(group, voter, round))
+        !group.is_quarantined && self.reached(group) == Some(round)
+    }
+
+    /// The round for which it has applied enough, if any.
+    pub fn reached(&self, group: Group) -> Option<u64> {
+        let round = self.0.as_ref().filter(|_| group.stopped.is_none())?.number;
+        group
+            .membership
+            .has_quorum(|voter| self.is_level_with(group, voter, round))
+            .then_some(round)
     }
 
     fn is_level_with(&self, group: Group, voter: &Member, round: u64) -> bool {

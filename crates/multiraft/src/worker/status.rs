@@ -16,9 +16,11 @@ impl Worker {
     pub fn add_to_report(&self, outlook: &Outlook, part: usize, report: &mut Report) {
         let env = outlook.env(self.brief.synced);
         self.replicas.part(part, Self::REPORT_PARTS).for_each(|it| it.add_to_report(&env, report));
-        // They never catch up, so the order to do so deletes them. Last, since one may leave between two parts.
+        // Last, since one may leave between two parts.
         if part + 1 == Self::REPORT_PARTS {
-            report.not_caught_up.extend(self.replicas.departed_shards());
+            report
+                .departed_behind
+                .extend(self.replicas.departed_behind(report.condition.purge.round));
         }
     }
 

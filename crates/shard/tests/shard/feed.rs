@@ -208,6 +208,26 @@ fn a_cursor_from_another_history_gets_a_reset_and_one_from_a_later_epoch_gets_no
 }
 
 #[test]
+fn a_skip_resets_only_a_cursor_that_has_seen_lost_writes() {
+    for (writes, lost) in [(0, 0), (1, 0), (1, 1)] {
+        let (lists, mut cursor) = (ChangeLists::default(), Vec::new());
+        let [mut ahead, mut replica] = [writes + lost, writes].map(|count| {
+            let mut replica = Replica::in_memory();
+            (0..count).for_each(|_| _ = replica.write(put("old", 1)));
+            replica
+        });
+        ahead.checkpoint();
+        pages(&ahead, &lists, &mut cursor, "");
+        (0..2).for_each(|random| _ = replica.propose(Command::skip(random)).unwrap());
+        replica.write(put("new", 1));
+        let kinds = kinds(pages(&replica, &lists, &mut cursor, ""));
+        let puts = kinds.iter().filter(|it| it.0 == Kind::Put).count();
+        assert_eq!(puts, 1 + lost, "{kinds:?}");
+        assert_eq!(matches!(kinds[0].0, Kind::Reset(_)), lost > 0);
+    }
+}
+
+#[test]
 fn a_stored_cursor_of_the_first_format_goes_on_in_the_middle_of_its_log() {
     let mut replica = Replica::in_memory();
     (0..3).for_each(|_| _ = replica.write(append(10)));

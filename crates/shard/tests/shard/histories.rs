@@ -121,6 +121,18 @@ fn cursors_of_a_shards_own_past_and_of_writes_that_it_lost_stay_good() {
 }
 
 #[test]
+fn a_skip_spoils_no_cursor_of_the_past_and_takes_none_that_would_pass_over_records() {
+    let skip = |random| {
+        let mut shard = with_records(3);
+        shard.propose(Command::skip(random)).unwrap();
+        (append_to(&mut shard), shard)
+    };
+    let ((lower, shard), (higher, _)) = (skip(0), skip(u32::MAX));
+    assert!(lower > 1 << 32 && !takes_cursor(&shard, LogRange::From(higher + 1)));
+    assert!([0, 4, 1000, lower + 1].into_iter().all(|it| takes_cursor(&shard, LogRange::From(it))));
+}
+
+#[test]
 fn a_shard_that_was_never_recovered_takes_any_cursor() {
     let mut shard = with_records(3);
     assert!(takes_cursor(&shard, LogRange::From(1 << 50)));

@@ -283,3 +283,24 @@ fn no_seed_that_purges_under_faults_leaves_its_secret_behind() {
         run_seed(Seed(seed), Detail::Nothing);
     }
 }
+
+#[test]
+fn a_purge_that_has_time_waits_for_a_copy_that_a_move_left_behind() {
+    let mut shape = purging(4, secs(600));
+    shape.config.keep_moved_for = secs(35);
+    let sim = &mut Sim::new(Seed(1), shape);
+    let ([_, _, old], position) = (cast(sim, ROOM), add(sim, ROOM, "moved"));
+    let is_kept = |sim: &mut Sim| sim.host(old).unwrap().report().departed_behind.contains(&ROOM);
+    // The next round begins 400 s after the last.
+    let round = |sim: &mut Sim| sim.host(old).unwrap().condition().purge.round;
+    let first = round(sim);
+    assert!(sim.run_until(secs(1), secs(500), |sim| round(sim) != first));
+    sim.run_for(secs(385));
+    let before = round(sim);
+    assert!(sim.change(Change::Dead(old)));
+    sim.run_for(secs(10));
+    erase(sim, ROOM, "moved", position);
+    sim.run_for(secs(20));
+    assert!(round(sim) != before && is_kept(sim), "it was deleted early");
+    assert!(sim.run_until(secs(1), secs(200), |sim| !holds(sim, old, "moved")));
+}

@@ -1,7 +1,9 @@
 //! A machine that has rebooted cannot tell itself from an old image, and a process that has restarted can.
 
-use flotilla_sim::{Fault, Rare, Restore, Shape, Sim, ms, secs, with_and_without_a_stamp_file};
-use flotilla_types::{NodeId, ShardId};
+use flotilla_sim::{
+    Fault, Rare, Restore, Seed, Shape, Sim, ms, secs, with_and_without_a_stamp_file,
+};
+use flotilla_types::{Mutation, NodeId, ShardId};
 
 use crate::disks::bounce;
 use crate::{ROOM, append, cast, tell};
@@ -200,4 +202,32 @@ fn a_replica_whose_disk_has_just_stalled_stands_if_rebooted_peers_must_match_its
         sim.heal(&hang);
         assert!(sim.run_until(ms(10), secs(2), |sim| sim.leader(ROOM).is_some()));
     });
+}
+
+fn next_position(sim: &mut Sim) -> u64 {
+    let append = Mutation::Append { log: "probe".into(), record: "record".into() };
+    let write = sim.new_write(sim.partition_in(ROOM), Vec::new(), vec![append]);
+    sim.call(write).unwrap()[0].version
+}
+
+/// It cannot be told from a rollback. Whoever leads first may die at any moment.
+#[test]
+fn a_shard_skips_versions_after_a_power_loss_on_all_its_nodes_and_not_on_fewer() {
+    for seed in 0..60 {
+        let sim = &mut Sim::new(Seed(seed), Shape::plain(3, 1));
+        for count in [1, 2, 3, 3, 2] {
+            let (nodes, before) = (cast(sim, ROOM), next_position(sim));
+            nodes[..count].iter().for_each(|&node| _ = sim.inject(Fault::PowerLoss(node)));
+            sim.heal_all();
+            assert!(sim.run_until(ms(1), secs(10), |sim| sim.leader(ROOM).is_some()));
+            let first = sim.leader(ROOM).unwrap();
+            sim.run_for(ms(seed % 4));
+            sim.inject(sim.isolation(first));
+            sim.run_for(secs(3));
+            sim.heal_all();
+            sim.run_for(secs(5));
+            let gap = next_position(sim) - before;
+            assert_eq!(gap > 1 << 32, count == 3, "seed {seed}: {gap} after {count} nodes");
+        }
+    }
 }

@@ -270,7 +270,9 @@ impl Message {
             },
             50 => Body::Altered,
             51 => Body::Synced { through: LogIndex::decode(input)? },
-            13 | 14 | 52 | 53 => Body::Rejoin(RejoinMessage::decode(tag, input, section, term)?),
+            13 | 14 | 52 | 53 | 54 => {
+                Body::Rejoin(RejoinMessage::decode(tag, input, section, term)?)
+            }
             15..=17 | 40 | 41 => Body::Scrub(ScrubMessage::decode(tag, input)?),
             30..=33 => Body::LogOnly(LogOnlyMessage::decode(tag, input, term)?),
             44 | 45 => Body::Loan(LoanMessage::decode(tag, input, section, term)?),

@@ -14,8 +14,14 @@ use crate::replica::raft::numbers::{LogIndex, Term};
 pub enum RejoinMessage {
     /// The sender is rejoining strictly, and asks where the receiver stands.
     Enquire { round: u64 },
-    /// The answer. `membership` is as of `commit`.
-    Attest { round: u64, last: EntryId, commit: LogIndex, membership: Box<Membership> },
+    /// The answer. `membership` is as of `commit`. From version 6, it says if the sender's disk may have gone back too.
+    Attest {
+        round: u64,
+        last: EntryId,
+        commit: LogIndex,
+        membership: Box<Membership>,
+        is_unproved: bool,
+    },
     /// The receiver has reported a better log than the sender's, which ends here, but cannot stand. From version 6.
     AskForRest { after: EntryId },
     /// The answer: some of the entries that follow.
@@ -26,8 +32,12 @@ impl RejoinMessage {
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
         match *self {
             Self::Enquire { round } => put(out, 13, &[round]),
-            Self::Attest { round, last, commit, ref membership } => {
-                put(out, 14, &[round, last.term.0, last.index.0, commit.0]);
+            Self::Attest { round, last, commit, ref membership, is_unproved } => {
+                put(
+                    out,
+                    if is_unproved { 54 } else { 14 },
+                    &[round, last.term.0, last.index.0, commit.0],
+                );
                 membership.encode(out);
             }
             Self::AskForRest { after } => put(out, 52, &[after.term.0, after.index.0]),
@@ -46,11 +56,12 @@ impl RejoinMessage {
     ) -> Result<RejoinMessage, Malformed> {
         Ok(match tag {
             13 => Self::Enquire { round: input.varint()? },
-            14 => Self::Attest {
+            14 | 54 => Self::Attest {
                 round: input.varint()?,
                 last: EntryId::decode(input)?,
                 commit: LogIndex::decode(input)?,
                 membership: Box::new(Membership::decode(input)?),
+                is_unproved: tag == 54,
             },
             52 => Self::AskForRest { after: EntryId::decode(input)? },
             53 => {

@@ -34,6 +34,7 @@ fn every_message_round_trips_and_keeps_its_bytes() {
             last: id,
             commit: LogIndex(7),
             membership: Box::new(membership.clone()),
+            is_unproved: false,
         }),
         Body::Scrub(ScrubMessage::Scrub { index: LogIndex(8) }),
         Body::Scrub(ScrubMessage::Digest { index: LogIndex(8), digest: u128::MAX - 9 }),

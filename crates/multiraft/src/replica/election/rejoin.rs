@@ -22,6 +22,7 @@ use crate::replica::group::{Group, group};
 use crate::replica::raft::entries::EntryId;
 use crate::replica::raft::membership::{Member, Membership, ReplicaId};
 use crate::replica::raft::numbers::{LogIndex, Term};
+use crate::replica::repair::rollback::Rollback;
 use crate::supervisor::health::Health;
 use crate::worker::env::Env;
 use crate::worker::outbox::{Outbox, Route};
@@ -105,7 +106,7 @@ impl Replica {
     /// may have lost that voter, whoever has confirmed the replicas that it did hold.
     pub fn inherit_rejoin(&mut self, earlier: Option<Replica>, env: &Env, out: &mut Outbox) {
         match earlier.filter(|earlier| earlier.is_member(self.id)) {
-            Some(earlier) => self.rejoin = earlier.rejoin,
+            Some(earlier) => (self.rejoin, self.rollback) = (earlier.rejoin, earlier.rollback),
             None if self.group().is_voter() => {
                 self.rejoin_strictly(env.vouches);
                 out.notes.doubts_disk = true;
@@ -210,6 +211,7 @@ impl Replica {
         if env.vouches > rejoin.vouches {
             // An operator has vouched for the disk, so it has forgotten nothing.
             out.notes.dropped_messages |= rejoin.rules.is_asking();
+            self.rollback.on_confirmed(self.consensus.term());
             return;
         }
         if rejoin.rules.is_asking() {
@@ -219,6 +221,7 @@ impl Replica {
             let may_conclude = witnesses.others().next().is_some() || excuses_all;
             if may_conclude && let Some(term) = rejoin.rules.conclude(&witnesses) {
                 self.consensus.enter_term_without_vote(Term(term));
+                self.rollback.on_confirmed(self.consensus.term());
                 rejoin.ask_at = Moment::NEVER;
                 out.notes.dropped_messages = true;
             } else if env.review.is_some() || rejoin.ask_at <= env.now {
@@ -315,20 +318,25 @@ impl Replica {
         let membership = Box::new(self.committed_membership());
         self.record_changes(env, out);
         self.doubts.record(group!(self), &mut self.disk, env, out);
-        let message = self
-            .group()
-            .message(from, Body::Rejoin(RejoinMessage::Attest { round, last, commit, membership }));
+        let is_unproved = (self.rejoin.is_some() || self.rollback.is_possible())
+            && env.is_in_force(FormatVersion::V6);
+        let report = RejoinMessage::Attest { round, last, commit, membership, is_unproved };
+        let message = self.group().message(from, Body::Rejoin(report));
         out.send(Route::AfterSync, self.shard, &message);
         out.notes.has_attested = true;
     }
 
     pub(in crate::replica) fn on_attest(&mut self, message: Message, env: &Env, out: &mut Outbox) {
         let Some(rejoin) = self.rejoin.as_mut().filter(|it| it.rules.is_asking()) else { return };
-        let Body::Rejoin(RejoinMessage::Attest { round, last, commit, membership }) = message.body
+        let Body::Rejoin(RejoinMessage::Attest { round, last, commit, membership, is_unproved }) =
+            message.body
         else {
             return;
         };
         rejoin.rules.on_report(message.from, round, message.term.0, last);
+        if !is_unproved && rejoin.membership.get(message.from).is_some_and(Member::votes) {
+            self.rollback = Rollback::RuledOut;
+        }
         if commit > rejoin.commit {
             if *membership != rejoin.membership {
                 rejoin.membership = *membership;

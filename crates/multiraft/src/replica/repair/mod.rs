@@ -4,6 +4,7 @@ pub mod borrow;
 mod quarantine;
 pub mod reread;
 pub mod rescue;
+pub mod rollback;
 pub mod scrub;
 mod split;
 pub mod stopped;

@@ -20,6 +20,7 @@ use crate::replica::Replica;
 use crate::replica::group::group;
 use crate::replica::raft::membership::{Membership, ReplicaId};
 use crate::replica::raft::numbers::Term;
+use crate::replica::repair::rollback::Rollback;
 use crate::replica::replication::leadership::Leadership;
 use crate::replica::time::WallBounds;
 use crate::storage::unsafe_recovery::AFRESH_TERMS;
@@ -68,6 +69,7 @@ impl Replica {
         self.go_on_alone(&PAST_A_SURVIVOR, high_water, env);
         // The peers that a strict rejoin waits for will never answer.
         self.rejoin = None;
+        self.rollback = Rollback::RuledOut;
         self.loan = None;
         // Even if it had diverged, its state is the shard's from now on.
         self.scrub = Default::default();

@@ -55,6 +55,8 @@ pub struct Leadership {
     pub newborns: Newborns,
     /// What it proposes from now on is of this epoch, or a later one.
     pub epoch: Epoch,
+    /// It has proposed a skip, if its group may have gone back.
+    pub has_skipped: bool,
     /// Where it last proposed maximum ages.
     pub max_ages_index: LogIndex,
     /// When it will propose the map's, if it is waiting to.
@@ -84,6 +86,7 @@ impl Leadership {
             reconfiguration: Reconfiguration::default(),
             newborns: Newborns::default(),
             epoch: Epoch(0),
+            has_skipped: false,
             max_ages_index: LogIndex::ZERO,
             max_ages_at: None,
             queued_since: None,
@@ -198,6 +201,7 @@ impl Replica {
         self.continue_transfer(lead, env, out);
         if lead.transfer.is_none() && self.stopped.is_none() {
             self.follow_epoch(lead, env);
+            self.skip_lost_versions(lead, env);
             self.follow_max_ages(lead, env, out);
             self.propose_waiting(lead, env, out);
             self.reconfigure(lead, env);

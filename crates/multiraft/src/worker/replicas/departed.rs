@@ -20,14 +20,20 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Departed {
-    /// Each with the time until which it is kept.
-    replicas: BTreeMap<ShardId, (Box<Replica>, Moment)>,
+    replicas: BTreeMap<ShardId, Stay>,
     look_at: Moment,
+}
+
+struct Stay {
+    replica: Box<Replica>,
+    until: Moment,
+    /// The round of a purge for which it had caught up before it left.
+    caught_up_for: Option<u64>,
 }
 
 impl Departed {
     pub fn get_mut(&mut self, shard: ShardId) -> Option<&mut Replica> {
-        self.replicas.get_mut(&shard).map(|(replica, _)| &mut **replica)
+        self.replicas.get_mut(&shard).map(|it| &mut *it.replica)
     }
 
     pub fn wake_at(&self) -> Moment {
@@ -36,12 +42,15 @@ impl Departed {
 }
 
 impl Replicas {
-    pub fn departed_shards(&self) -> impl Iterator<Item = ShardId> {
-        self.departed.replicas.keys().copied()
+    /// Those that may hold what was removed before this `round` of a purge began.
+    pub fn departed_behind(&self, round: u64) -> impl Iterator<Item = ShardId> {
+        let behind =
+            self.departed.replicas.iter().filter(move |it| it.1.caught_up_for != Some(round));
+        behind.map(|(&shard, _)| shard)
     }
 
     pub fn departed_replica(&self, shard: ShardId) -> Option<&Replica> {
-        self.departed.replicas.get(&shard).map(|(replica, _)| &**replica)
+        self.departed.replicas.get(&shard).map(|it| &*it.replica)
     }
 
     /// For a replica that its group has removed, and that has left its seat.
@@ -51,14 +60,17 @@ impl Replicas {
         if shard == ShardId::DIRECTORY || env.is_disk_scarce || replica.stop_reason().is_some() {
             return self.delete(&replica);
         }
+        let caught_up_for = replica.caught_up_for();
         replica.fence(env, &mut self.out);
         let until = env.now + env.config.keep_moved_for;
-        self.departed.replicas.insert(shard, (Box::new(replica), until));
+        self.departed
+            .replicas
+            .insert(shard, Stay { replica: Box::new(replica), until, caught_up_for });
     }
 
     /// Seats it again, in quarantine, as a start would.
     pub fn recall_departed(&mut self, shard: ShardId, env: &Env) {
-        if let Some((mut replica, _)) = self.departed.replicas.remove(&shard) {
+        if let Some(Stay { mut replica, .. }) = self.departed.replicas.remove(&shard) {
             replica.undo_removal(env.me.incarnation);
             self.tombstones.remove(&shard);
             self.out.notes.membership_changed = true;
@@ -69,8 +81,8 @@ impl Replicas {
     /// Those in these slots go at the next look.
     pub fn end_stay_of_departed(&mut self, is_damaged: impl Fn(SlotRange) -> bool) {
         let damaged =
-            self.departed.replicas.values_mut().filter(|it| is_damaged(it.0.slot_range()));
-        damaged.for_each(|(_, until)| *until = Moment(0));
+            self.departed.replicas.values_mut().filter(|it| is_damaged(it.replica.slot_range()));
+        damaged.for_each(|it| it.until = Moment(0));
     }
 
     pub(super) fn expire_departed(&mut self, env: &Env) {
@@ -78,8 +90,11 @@ impl Replicas {
             return;
         }
         self.departed.look_at = env.now + LOOK_EVERY;
-        let due =
-            self.departed.replicas.iter().filter(|(_, it)| env.is_disk_scarce || it.1 <= env.now);
+        let due = self
+            .departed
+            .replicas
+            .iter()
+            .filter(|(_, it)| env.is_disk_scarce || it.until <= env.now);
         Vec::from_iter(due.map(|(&shard, _)| shard))
             .into_iter()
             .for_each(|it| self.delete_departed(it));
@@ -87,9 +102,10 @@ impl Replicas {
 
     /// Call before the shard has a replica here again.
     pub(super) fn delete_departed(&mut self, shard: ShardId) {
-        if let Some((replica, _)) = self.departed.replicas.remove(&shard) {
+        if let Some(Stay { replica, .. }) = self.departed.replicas.remove(&shard) {
             self.delete(&replica);
             self.changes.note(shard, true);
+            self.out.counters.departed_deleted += 1;
         }
     }
 

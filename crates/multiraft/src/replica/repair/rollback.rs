@@ -1,0 +1,65 @@
+//! A group none of whose disks is proved current may have gone back as a whole, to copies of one moment.
+//!
+//! Nothing tells that from a power loss on all its machines. So after either, its leader first has the shard skip
+//! the versions and positions that it may have handed out since. One voter whose disk is proved spares it that.
+
+use std::time::Duration;
+
+use flotilla_shard::Command;
+use flotilla_types::{FormatVersion, ShardId};
+
+use crate::replica::Replica;
+use crate::replica::raft::numbers::Term;
+use crate::replica::replication::leadership::Leadership;
+use crate::replica::time::WallBounds;
+use crate::worker::env::Env;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rollback {
+    /// Or a skip has made it harmless.
+    RuledOut,
+    /// It has yet to learn how far the other disks go.
+    Unconfirmed,
+    /// A skip of this term or an earlier one may have been in the copies, and so does not count.
+    PossibleThrough(Term),
+}
+
+impl Rollback {
+    pub fn is_possible(self) -> bool {
+        self != Rollback::RuledOut
+    }
+
+    /// No log of the group has a later `term`.
+    pub fn on_confirmed(&mut self, term: Term) {
+        if *self == Rollback::Unconfirmed {
+            *self = Rollback::PossibleThrough(term);
+        }
+    }
+
+    pub fn on_skip_applied(&mut self, term: Term) {
+        if matches!(*self, Rollback::PossibleThrough(copied) if copied < term) {
+            *self = Rollback::RuledOut;
+        }
+    }
+}
+
+impl Replica {
+    /// For a replica that was found on an unproved disk. The directory's versions reach no client.
+    pub fn suspect_rollback(&mut self) {
+        if self.shard != ShardId::DIRECTORY {
+            self.rollback = Rollback::Unconfirmed;
+        }
+    }
+
+    /// Call before a leader proposes any write.
+    pub(in crate::replica) fn skip_lost_versions(&mut self, lead: &mut Leadership, env: &Env) {
+        if !env.is_in_force(FormatVersion::V6) {
+            self.rollback = Rollback::RuledOut;
+        }
+        if self.rollback.is_possible() && !std::mem::replace(&mut lead.has_skipped, true) {
+            let random = self.group().jitter(Duration::from_micros(1 << 32), env).as_micros();
+            let skip = Command::skip(random as u32);
+            self.propose_commands(lead, [skip], WallBounds::of(self.group(), env), env);
+        }
+    }
+}
