@@ -46,6 +46,7 @@ pub struct Sought {
     pub shard: ShardId,
     /// What the call's request takes meanwhile. Each attempt charges that for itself.
     pub request_bytes: usize,
+    pub is_read: bool,
 }
 
 pub struct Headers {
@@ -78,7 +79,7 @@ impl Front {
         via: &Forwarder,
         context: &Context,
         Membership { node: us, map, .. }: &Membership,
-        Sought { shard, request_bytes }: Sought,
+        Sought { shard, request_bytes, is_read }: Sought,
         mut here: impl FnMut() -> Here,
         there: impl Fn(Hop) -> There,
     ) -> Result<T, Error>
@@ -89,7 +90,8 @@ impl Front {
         if !context.may_forward {
             return here().await;
         }
-        let mut search = Search::new(map.possible_holders(shard).collect(), *us);
+        let mut search =
+            Search { is_read, ..Search::new(map.possible_holders(shard).collect(), *us) };
         // A replica here knows the leader better than any earlier search.
         let is_elsewhere = search.node != *us;
         if is_elsewhere {
@@ -205,6 +207,7 @@ struct Search {
     /// The place in `replicas` of the last guess.
     guess: usize,
     outcome_unknown: bool,
+    is_read: bool,
     /// It says more than the absent node's silence, which may be what ends the search.
     unconfirmed: Option<Error>,
 }
@@ -212,7 +215,15 @@ struct Search {
 impl Search {
     fn new(replicas: Vec<NodeId>, us: NodeId) -> Search {
         let node = if replicas.contains(&us) { us } else { replicas[0] };
-        Search { node, replicas, attempts: 0, guess: 0, outcome_unknown: false, unconfirmed: None }
+        Search {
+            node,
+            replicas,
+            attempts: 0,
+            guess: 0,
+            outcome_unknown: false,
+            is_read: false,
+            unconfirmed: None,
+        }
     }
 
     /// An earlier attempt that may take effect rules out a new id.
@@ -255,7 +266,12 @@ impl Search {
 
     /// What to tell the client, when `last` ended the last attempt.
     fn verdict(&self, last: Error) -> Error {
-        if self.outcome_unknown && !last.is_recorded() && !last.is_outcome_unknown() {
+        // The deadline may cut a read's last attempt short, which casts no doubt on the earlier answers.
+        if let Some(waits) =
+            self.unconfirmed.as_ref().filter(|_| self.is_read && leads_nowhere(&last))
+        {
+            waits.clone()
+        } else if self.outcome_unknown && !last.is_recorded() && !last.is_outcome_unknown() {
             Error::Interrupted
         } else if leads_nowhere(&last) && !self.outcome_unknown {
             self.unconfirmed.clone().unwrap_or(last)
@@ -384,6 +400,10 @@ mod tests {
         search.next(&Error::NotLeader { leader: Some(NodeId(2)) });
         assert_eq!(search.node, NodeId(2));
         assert_eq!(search.verdict(Error::NoQuorum), waits);
+
+        search.next(&Error::Interrupted);
+        assert_eq!(search.verdict(Error::Interrupted), Error::Interrupted);
+        assert_eq!(Search { is_read: true, ..search }.verdict(Error::Interrupted), waits);
     }
 
     #[test]

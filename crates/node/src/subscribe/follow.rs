@@ -114,7 +114,7 @@ impl Front {
         let shard = membership.map.tokens().shard_of(&wanted.partition);
         let here = || self.follow_here(context, shard, wanted.clone());
         let there = |hop| self.follow_there(context, hop, wanted.clone());
-        let sought = Sought { shard, request_bytes: wanted.encoded_len() };
+        let sought = Sought { shard, request_bytes: wanted.encoded_len(), is_read: true };
         self.at_leader(&self.relay, context, membership, sought, here, there).await
     }
 

@@ -171,7 +171,7 @@ impl Many<'_> {
             led_first(&group, self.there(hop, &group).await?).map_err(status_from_error)
         };
         // The whole request is charged already.
-        let sought = Sought { shard, request_bytes: 0 };
+        let sought = Sought { shard, request_bytes: 0, is_read: true };
         let search = front.at_leader(&front.forwarder, context, membership, sought, here, there);
         if group.iter().all(|read| read.shard == shard) {
             return (search.await.unwrap_or_else(|it| fail(&group, it)), Vec::new());

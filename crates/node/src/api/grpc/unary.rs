@@ -32,7 +32,8 @@ impl Front {
             Operation::Read(_) => None,
         };
         let shard = first.shard;
-        let sought = Sought { shard, request_bytes: bytes_of(&request) };
+        let is_read = matches!(request, Request::Read(_));
+        let sought = Sought { shard, request_bytes: bytes_of(&request), is_read };
         // Without a replica here it may never be wanted, and nothing counts its memory.
         let is_here = membership.map.possible_holders(shard).any(|it| it == membership.node);
         let mut first = is_here.then_some(first);
@@ -45,9 +46,7 @@ impl Front {
         };
         let there = |hop| self.call_peer(hop, &context.account, request.clone(), fingerprint);
         match self.at_leader(&self.forwarder, context, membership, sought, here, there).await {
-            Err(Error::Interrupted) if matches!(request, Request::Read(_)) => {
-                Err(Error::DeadlinePassed)
-            }
+            Err(Error::Interrupted) if is_read => Err(Error::DeadlinePassed),
             result => result,
         }
     }
