@@ -164,7 +164,11 @@ impl Stream {
             };
             // A restore writes keys last, so this may only seem to be a bare log.
             let (client, is_bare) = (&self.session.client, config.is_none() && page.end > Some(0));
-            if is_bare && client.get(self.partition.clone(), RESTORE_KEY).await?.is_some() {
+            // It gives TTLs last of all, which would cut a renewal short.
+            let is_renewed = matches!(state, Ok(State { lifetime: Lifetime::Idle(_), .. }));
+            if (is_bare || is_renewed)
+                && client.get(self.partition.clone(), RESTORE_KEY).await?.is_some()
+            {
                 let why = "the partition is being restored; let `flotilla restore` finish";
                 return Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, why));
             }

@@ -33,3 +33,14 @@ async fn a_half_restored_stream_is_not_served_and_regains_its_lifetime_at_the_en
     let whole = gateway.get("stream/copy/talk").await.is(200);
     assert!(whole.body.len() == 800 << 10 && whole.headers.contains_key("stream-closed"));
 }
+
+#[tokio::test]
+async fn a_stream_is_not_renewed_while_a_restore_has_yet_to_give_it_its_ttl() {
+    let cluster = new_cluster(1, 1).await;
+    let gateway = Gateway::start(&cluster, "").await;
+    gateway.send("PUT stream/room/talk", &[TEXT, "stream-ttl: 3600"], "kept").await.is(201);
+    cluster.run("put room flotilla/restore unfinished").await.text();
+    gateway.get("stream/room/talk").await.fails(503, "being restored");
+    cluster.run("delete room flotilla/restore").await.text();
+    gateway.get("stream/room/talk").await.is(200);
+}
