@@ -304,6 +304,8 @@ async fn keys_that_release_0_2_imported_are_neither_put_again_nor_taken_for_a_la
     assert_eq!(import("back", 2, "trains").await, "trains");
     assert_eq!(import("back", 1, "boats").await, "trains");
     assert_eq!(import("back", 3, "boats").await, "boats");
+    cluster.run("put back topic live").await.text();
+    assert_eq!(import("back", 4, "boats").await, "boats");
 
     import("rerun", 1, "boats").await;
     import("rerun", 2, "trains").await;

@@ -361,7 +361,9 @@ impl Target {
             }
             self.tail.extend(&tail.hashes);
         }
-        if self.log.is_none() && !ledger.runs.iter().all(|run| importer.file.is_after(run)) {
+        // The tail has nothing of what release 0.2 imported.
+        let is_later = |run: &Run| run.file == 0 || importer.file.is_after(run);
+        if self.log.is_none() && !ledger.runs.iter().all(is_later) {
             self.keys_in.extend(&self.tail);
         }
         if self.log.is_none() {
