@@ -12,4 +12,9 @@
 node can take the replica, it does, since three copies matter more.
 
 **Tried later, and undone.** If no replica was gone, such a move waited until a `resume`. The marked test of `rebuild-on-drained-nodes` then passed. But `any_history_in_uneven_racks` failed, since shards were left unplaced,
-which would hold up a decommission with a false complaint about room. After a death no plan can help: a shard on a dead node and a drained one needs the drained one, wherever it is rebuilt.
+which would hold up a decommission with a false complaint about room.
+
+**Fixed for a decommission.** The controller now plans it first, and refuses it if any shard would then need a drained node (`a_decommission_is_refused_if_only_a_drained_node_could_take_a_replica_from_beside_another`).
+
+**What remains has no fix.** After a death no plan can help: a shard on a dead node and a drained one needs the drained one, wherever it is rebuilt.
+It does so from the instant of the death, and the operator may stop the node in that same instant. The marked test now has a death.

@@ -315,6 +315,6 @@ fn nodes_that_were_safe_to_stop_stay_so_though_one_is_the_last_of_its_rack() {
     };
     let drained = [[1, 2], [1, 5]].into_iter().find(|&pair| !holds_both(&map, pair)).unwrap();
     change(&mut map, drained.map(|id| node(id, 3, Drained)));
-    change(&mut map, [node(4, 3, Leaving)]);
+    change(&mut map, [node(4, 3, Dead)]);
     assert!(!holds_both(&map, drained), "a shard needs a drained node");
 }
