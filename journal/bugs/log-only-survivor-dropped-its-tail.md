@@ -20,3 +20,4 @@ The file is the operator's and not the node's, since the node's disk may be the 
 
 The writes are not in the shard: `log-only-survivor`. Take two runs that differ only in the gap. In one, a put in the tail is new. In the other it is the retry of a put in the gap, whose key was deleted after it.
 The survivor's disk is the same, and the key must exist in the first and not in the second. So not even a write with no guard can be applied.
+A tail that follows no gap is replayed, unless it is damaged (`state_that_tail_follows`). In L5 the state ended at entry 41, and the tail began at 129.

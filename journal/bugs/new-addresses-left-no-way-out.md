@@ -9,10 +9,22 @@ restore. The message points there. Every other message that advises `init`, a re
 
 **Test.** `mishaps::a_cluster_whose_every_address_has_changed_is_moved_as_the_guide_says_and_loses_nothing`, with loopback addresses in place of the namespace.
 
-**Cost.** None. Seats still cannot be given new addresses, so the way out copies all the data, and the cluster is down meanwhile. That is a
-[known issue](../../docs/known-issues/README.md).
-
 **Why a node cannot take a new address unaided.** Clone every disk of a running cluster, as for a test, and start the clones at new addresses where they cannot reach the
 originals. They hold the same bytes, flags and silence from the old addresses as a cluster that has moved. If the second serves, so does the first, as the same cluster in the
-same epoch, and any client that reaches both is given two histories. Today the address is what refuses every such clone. So a move needs an operator's word,
-in a command that does not exist yet, and that must rewrite the map without the directory. We have not written it.
+same epoch, and any client that reaches both is given two histories. Today the address is what refuses every such clone. So a move needs an operator's word.
+
+## `--moved-from`
+
+That word is now a flag that names the node's old address, so it does nothing at later starts, nor in a clone that is made afterwards. `control/moved.rs` says how the seeds make the new map. The way out above remains for a cluster that has also lost a node.
+
+| Option | Verdict |
+|---|---|
+| Nodes dial new addresses under their old names, until the directory has committed the change | They would serve in the old epoch meanwhile, and certificates would not match |
+| A command rewrites each stopped directory | Each node has its own version of the map, and whichever started first would make the directory go on from a stale one |
+| A command collects the maps, and hands out the new one | One more command, whose rerun after an interruption must agree with its first run. A map that follows from the addresses alone needs no coordinator |
+| A bare `--moved` | It would stay in unit files, and let every later clone through |
+
+**Tests.** `mishaps::a_cluster_whose_every_address_has_changed_serves_again_on_its_operators_word`, `a_clone_that_is_said_to_have_moved_takes_no_seat_in_a_cluster_that_has_not`, and that in `moved.rs`.
+The first replaces a marked test that asked for the same with no word from the operator, which the two runs above rule out.
+
+**Cost.** Every node that is not dead must come, with a new address. Feeds are reset, and the rules for maximum ages await confirmation, since the disks may be old copies.

@@ -32,6 +32,9 @@ A review then saw that a node's own daily purge deleted the copies too, so any s
 A copy that had caught up for the round before it left holds nothing that the round must remove, so moves that go on do not hold a round up. Deleting a copy now counts as a change, or an idle node would have skipped the next round's sifting.
 The test is the story `a_purge_that_has_time_waits_for_a_copy_that_a_move_left_behind`.
 
+An independent test (CC1) found that `decommission` was refused for lack of room during that hour. A node's bytes included the copies, and its count of replicas did not, so every replica seemed larger.
+Nodes now report that count too (`copies_that_moves_have_left_behind_make_no_replica_seem_larger`).
+
 **Turned down.** Leaving the replica in its seat would have shown in `status`, `/stoppable`, `/readyz` and the neighbours, and held up purges.
 
 ## What remains

@@ -24,3 +24,4 @@ Records have no fix. In one run Bob's record reached the others, and was acknowl
 A reader then asks for what follows 7. In the first run it has Bob's record, which must stay at 7 and must not come again. In the second it lacks it. Only a refusal suits both, and that stops every reader that pages past 7, for good.
 
 A shard that keeps its majority through a rollback commits such a tail by an ordinary election, before any `recover`, so its keys are not renewed.
+Renewing them with [the skip](rollback-reused-versions.md) would do so after every power loss too, where the tail holds acknowledged writes, whose versions must stand. Remembering those keys until a `recover` would mend it, and was not tried.

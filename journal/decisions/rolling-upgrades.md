@@ -26,6 +26,7 @@ The directory's leader now asks every seat for its mark as it decides, which cov
 
 A gap remains, since a node can be emptied and started with the old binary just after it has answered. It is then given a map of the old format, and may link. Its links end as
 their other ends get the new map, and it exits at its next fetch of one. Meanwhile it may store a command that it cannot decode. That stops its replica, and changes no answer.
+A review listed this as an outage (J53). But the node cannot stay in any case: started a moment later, it is refused at once. Closing the gap would take a question that cannot be overtaken by an emptied disk.
 
 ## Two ways for a format to fall
 

@@ -13,12 +13,13 @@ Five runs failed:
 
 ## Leads
 
-None of these has been repeated or traced.
+The first two have not been repeated or traced. Those of `status`, restores and imports [are fixed](../bugs/leads-of-restores-and-imports.md).
 
 - At `780e030e`, one run with snapshots in turn was not whole after 90 s either, and stalled for 10.7 s. It shared three cores with another run.
 - Purges took 56 and 85 s after a needless `recover`, and 31 s after a restart. They usually take 4 to 10 s.
-- Once, `recover` failed beside frozen nodes, and nothing was served afterwards.
+- Once, `recover` failed beside frozen nodes, and nothing was served afterwards. In 24 more runs, one to three of five nodes were frozen before or during it, in half of them just after reboots. Every shard served after each thaw.
+  By reading it takes a freeze between a fence and its rescue, after which the manual says to run it again.
 - `status` showed no shard as leaderless during an interrupted restore.
-- Twice, a decommissioned node was still running at the end of a run.
+- Twice, a decommissioned node was still running at the end of a run. One that was frozen, cut off or killed meanwhile exited within half a second of its return. One that was emptied waits, and logs why, as it is meant to.
 - By reading, a running `restore --partition` undoes a drop, and an import's ledger outgrows its key at about 9,000 parts.
 - A backup of format 6 that is restored into a cluster of format 5 is refused only once the shards have been claimed. They then serve nothing until the upgrade is finalized and the restore is run again.

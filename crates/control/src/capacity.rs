@@ -18,8 +18,14 @@ impl ReplicaSize {
     /// The median over the nodes, since one that is being filled or emptied says little.
     pub fn estimate(survey: &Survey) -> ReplicaSize {
         let holders = survey.reports.values().filter(|report| report.replicas > 0);
-        let mut sizes: Vec<_> =
-            holders.filter_map(|it| Some(it.disk?.data_bytes / u64::from(it.replicas))).collect();
+        let mut sizes: Vec<_> = holders
+            .filter_map(|it| {
+                Some(
+                    it.disk?.data_bytes
+                        / (u64::from(it.replicas) + u64::from(it.departed_replicas)),
+                )
+            })
+            .collect();
         sizes.sort_unstable();
         ReplicaSize(sizes.get(sizes.len() / 2).map_or(1, |&bytes| bytes.max(1)) as f64)
     }
@@ -66,5 +72,13 @@ mod tests {
         let reports = [report(1, 4500, 5500), report(2, 4500, 3500), report(3, 100, 19_900)];
         let found = capacities(&map(1, 4), &Survey { reports: reports.into() });
         assert_eq!(found.into_values().collect::<Vec<_>>(), [75, 60, 150, 60]);
+    }
+
+    #[test]
+    fn copies_that_moves_have_left_behind_make_no_replica_seem_larger() {
+        let disk = Some(DiskUsage { data_bytes: 4000, free_bytes: 4000 });
+        let report = NodeReport { replicas: 24, departed_replicas: 16, disk, ..Default::default() };
+        let survey = Survey { reports: [(NodeId(1), report)].into() };
+        assert_eq!(ReplicaSize::estimate(&survey).times(1), 100);
     }
 }

@@ -23,6 +23,7 @@ mod join;
 mod local;
 mod longer_ages;
 mod max_ages;
+mod moved;
 mod new_rack;
 mod one_cluster;
 mod outlook;

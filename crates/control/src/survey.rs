@@ -213,6 +213,12 @@ impl Survey {
             moving: count(&|shard| !map.previous_replicas(shard).is_empty()),
             unplaced: map.unplaced(),
             crowded: map.crowded(),
+            restoring: self
+                .reports
+                .values()
+                .map(|it| it.restoring)
+                .fold(0, u32::saturating_add)
+                .min(map.shard_count()),
             purged_through_ms: present(map).map(purged).min().flatten(),
             max_ages_unconfirmed: map.proposed_max_ages().is_some(),
             directory_leader: leaders.get(&ShardId::DIRECTORY).map(|node| node.0),
@@ -315,6 +321,8 @@ pub(crate) async fn own_report<L: LocalNode>(
         handed_over: report.handed_over.iter().map(|(shard, to)| (shard.0, to.0)).collect(),
         epoch: report.epoch.0.into(),
         epoch_start: Some(node.member().map.epoch_start().0),
+        restoring: report.restoring,
+        departed_replicas: report.departed,
         in_older_epoch: report.in_older_epoch.iter().map(|shard| shard.0).collect(),
         under_replicated: report.under_replicated.iter().map(|shard| shard.0).collect(),
         stale_max_ages: report.stale_max_ages.iter().map(|shard| shard.0).collect(),

@@ -27,6 +27,9 @@ pub struct Args {
     /// The address at which others reach this node [default: --listen]
     #[arg(long, value_name = "ADDR", value_parser = parse_addr)]
     advertise: Option<String>,
+    /// The address that it advertised before every node's changed. The cluster then begins a new epoch
+    #[arg(long, value_name = "ADDR", value_parser = parse_addr)]
+    moved_from: Option<String>,
     /// Some nodes of the cluster, which may include this one
     #[arg(long, value_name = "ADDR,...", value_delimiter = ',', required = true)]
     #[arg(value_parser = parse_addr)]
@@ -53,8 +56,19 @@ pub struct Args {
 
 /// Returns only if the arguments are unusable.
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let Args { data_dir, listen, advertise, join, rack, new_rack, http, config, certs, insecure } =
-        args;
+    let Args {
+        data_dir,
+        listen,
+        advertise,
+        moved_from,
+        join,
+        rack,
+        new_rack,
+        http,
+        config,
+        certs,
+        insecure,
+    } = args;
     let load = |path: PathBuf| {
         Config::load(&path).map_err(|error| Failure::Usage(format!("{}: {error}", path.display())))
     };
@@ -65,6 +79,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         data_dir,
         listen,
         advertise,
+        moved_from,
         join,
         rack,
         new_rack,

@@ -76,11 +76,15 @@ fn summary(status: &ClusterStatus) -> String {
          {shards} shards: {leaderless} leaderless, {under_replicated} under-replicated, {moving} moving",
         status.nodes.len(),
     );
-    let lacks_of_room = [
+    let problems = [
         (status.unplaced, "wait for a node with room for a replica: add nodes or disk"),
         (status.crowded, "have too many replicas in one rack: add nodes to the smaller racks"),
+        (
+            status.restoring,
+            "serve nothing until `flotilla restore` has finished: if it has stopped, run it again",
+        ),
     ];
-    for (shards, problem) in lacks_of_room.into_iter().filter(|&(shards, _)| shards > 0) {
+    for (shards, problem) in problems.into_iter().filter(|&(shards, _)| shards > 0) {
         text += &format!("\n{shards} shards {problem}");
     }
     if status.max_ages_unconfirmed {

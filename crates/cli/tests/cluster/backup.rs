@@ -132,6 +132,8 @@ async fn an_interrupted_restore_serves_nothing_and_can_be_run_again() {
     first.kill().await.unwrap();
     new.run("get large key").await.fails(1, "being restored");
     new.run("put large key value").await.fails(1, "being restored");
+    let says_so = async || new.run("status").await.text().contains("shards serve nothing until");
+    eventually("`status` says so", says_so).await;
 
     let mut second = begin(&new, &format!("{restore} --rate 1MiB"));
     new.kill([0]);

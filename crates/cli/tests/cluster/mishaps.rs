@@ -4,7 +4,6 @@ use std::fs;
 
 use flotilla_control::stored_map;
 use flotilla_disk::RealDisk;
-use flotilla_known_issue::known_issue;
 use flotilla_types::ShardId;
 
 use crate::harness::{Cluster, Load, eventually};
@@ -372,23 +371,42 @@ async fn either_of_two_nodes_outlasts_a_damaged_membership() {
 }
 
 #[tokio::test]
-#[known_issue("all-addresses-change", fails_with = "the node has exited")]
-async fn a_cluster_whose_every_address_has_changed_serves_again_unaided() {
-    let (mut old, mut new) = (Cluster::start().await, Cluster::stopped(3, ""));
-    old.run("put lobby topic news").await.text();
+async fn a_cluster_whose_every_address_has_changed_serves_again_on_its_operators_word() {
+    let (mut old, mut new) = (Cluster::start().await, Cluster::with_one_seed(3, ""));
+    let load = Load::start(&old, 200).await;
+    load.progress(10).await;
+    let acknowledged = load.stop().await;
+    old.run("max-age --prefix room 1day").await.text();
     old.kill(old.nodes());
-    old.nodes().for_each(|node| fs::rename(old.data_dir(node), new.data_dir(node)).unwrap());
+    for node in old.nodes() {
+        new.shell(&format!("cp -a {} node-{node}", old.data_dir(node).display())).await;
+        new.set_flags(node, &format!("--moved-from {}", old.addr(node)));
+    }
+    [0, 1].into_iter().for_each(|node| new.restart(node));
+    let waits = async || new.log_text(0).contains(&format!("were at {} have yet", old.addr(2)));
+    eventually("the seed names the node that is missing", waits).await;
+    new.restart(2);
+    new.await_whole().await;
+    acknowledged.verify(&new).await;
+    let version = new.client().await.put("lobby", "topic", "moved").await.unwrap();
+    assert_eq!(version >> 44, 1, "it has not begun an epoch");
+
+    // The directory goes on, and the flag does no harm at later starts.
+    new.run("max-age --confirm").await.text();
+    new.kill(new.nodes());
     new.restart_all();
-    eventually("it serves", async || {
-        if new.log_text(0).contains("When addresses change") {
-            for node in new.nodes() {
-                new.await_failure(node).await;
-            }
-            panic!("the node has exited");
-        }
-        new.run("get lobby topic --timeout 1s").await.stdout.trim() == "news"
-    })
-    .await;
+    assert!(new.run("max-age --prefix room").await.text().starts_with("1day"));
+    assert_eq!(new.run("get lobby topic").await.text().trim(), "moved");
+}
+
+#[tokio::test]
+async fn a_clone_that_is_said_to_have_moved_takes_no_seat_in_a_cluster_that_has_not() {
+    let (mut old, mut new) = (Cluster::start().await, Cluster::stopped(1, ""));
+    old.kill([2]);
+    new.shell(&format!("cp -a {} node-0", old.data_dir(2).display())).await;
+    new.set_flags(0, &format!("--moved-from {}", old.addr(2)));
+    new.set_join(&old.addrs());
+    new.try_node(0, 0).await.fails(1, "has no seat for this disk");
 }
 
 #[tokio::test]

@@ -141,6 +141,8 @@ pub struct Report {
     pub moving: Vec<ShardId>,
     /// Of those, the ones that have yet to begin `epoch`.
     pub in_older_epoch: Vec<ShardId>,
+    /// How many of them a restore has claimed, and not finished.
+    pub restoring: u32,
     /// Of those, the ones that have yet to apply the map's maximum ages.
     pub stale_max_ages: Vec<ShardId>,
     /// Of those, the ones that are in use, with their requests a second.
@@ -151,6 +153,8 @@ pub struct Report {
     pub not_caught_up: Vec<ShardId>,
     /// The same for those that are kept after a move. They never catch up, so the order to do so deletes them.
     pub departed_behind: Vec<ShardId>,
+    /// How many are kept in all.
+    pub departed: u32,
     pub condition: Condition,
     /// The silent peers that replicas here wait to be confirmed by.
     pub waits_for: Vec<AwaitedPeer>,

@@ -18,6 +18,7 @@ impl Worker {
         self.replicas.part(part, Self::REPORT_PARTS).for_each(|it| it.add_to_report(&env, report));
         // Last, since one may leave between two parts.
         if part + 1 == Self::REPORT_PARTS {
+            report.departed += self.replicas.departed_count() as u32;
             report
                 .departed_behind
                 .extend(self.replicas.departed_behind(report.condition.purge.round));

@@ -67,6 +67,7 @@ pub struct Options {
     pub listen: String,
     /// The same as `listen`, unless given.
     pub advertise: Option<String>,
+    pub moved_from: Option<String>,
     pub join: Vec<String>,
     pub rack: String,
     pub new_rack: bool,
@@ -127,7 +128,7 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
     let addresses = Addresses::resolve(&options)?;
     let dialer = security.as_deref().map(Security::dialer).unwrap_or_default();
     let dialer = dialer.bound_to(addresses.source());
-    let Options { build, data_dir: path, join, rack, new_rack, config, .. } = options;
+    let Options { build, data_dir: path, moved_from, join, rack, new_rack, config, .. } = options;
     let memory_stamp = MemoryStamp::claim(&addresses.advertise, &path, config.stamp_dir());
     let place = memory_stamp.as_ref().ok().map(|it| it.place.clone());
     let mut safeguards = config.safeguards(&addresses.advertise, place).map_err(Failure::Stamp)?;
@@ -153,6 +154,7 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
     let settings = Settings {
         build,
         advertise,
+        moved_from,
         join,
         rack,
         new_rack,

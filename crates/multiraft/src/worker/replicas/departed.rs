@@ -42,6 +42,10 @@ impl Departed {
 }
 
 impl Replicas {
+    pub fn departed_count(&self) -> usize {
+        self.departed.replicas.len()
+    }
+
     /// Those that may hold what was removed before this `round` of a purge began.
     pub fn departed_behind(&self, round: u64) -> impl Iterator<Item = ShardId> {
         let behind =

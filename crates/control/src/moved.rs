@@ -1,0 +1,140 @@
+//! Gives a cluster whose every address has changed a map with the new ones, on its operator's word.
+//!
+//! A node that is started with `--moved-from` has no seat, and so no host, until that map exists. Its seeds ask all
+//! that wait for their stored maps. Once every live node of the newest has answered, the new map follows from that one
+//! and the addresses alone, so whoever makes it makes the same. The others then take their seats in it.
+//!
+//! Clones of all the disks would pass too, so the map begins an epoch, at a place that the addresses decide. The directory
+//! may hold a version that no node has stored, so the map leaps as after a recovery.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use flotilla_placement::{ClusterMap, Delta, NodeInfo, NodeState, leap_past};
+use flotilla_types::{EpochStart, NodeId};
+use futures::{StreamExt, stream};
+use tonic::Status;
+
+use crate::control::Shared;
+use crate::dial::{Client, FAN_OUT, call};
+use crate::{Membership, wire};
+
+const ASK_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// What this node tells another that has moved. Its map is left out if the asker has the same.
+pub(crate) fn describe<L>(
+    node: &Shared<L>,
+    asker: &wire::MovedQuestion,
+) -> Result<wire::MovedNode, Status> {
+    let left = node.seat.left_behind.as_ref().filter(|it| it.map.cluster().0 == asker.cluster);
+    let Membership { node: me, map } =
+        left.ok_or(Status::failed_precondition("it has not moved"))?;
+    let is_known = (map.epoch_start().0, map.version()) == (asker.epoch_start, asker.version);
+    let map = if is_known { Default::default() } else { map.encode().into() };
+    Ok(wire::MovedNode { node: me.0, addr: node.settings.advertise.clone(), map })
+}
+
+/// For a node that had the map `own` at its old address.
+pub(crate) async fn make_map<L>(node: &Shared<L>, own: &ClusterMap) -> Result<ClusterMap, Status> {
+    let mut addrs = node.waiting.lock().clone();
+    addrs.extend(node.settings.join.iter().chain([&node.settings.advertise]).cloned());
+    let question = wire::MovedQuestion {
+        cluster: own.cluster().0,
+        epoch_start: own.epoch_start().0,
+        version: own.version(),
+    };
+    let ask = |addr: String| async move {
+        let ask = |mut peer: Client| async move { peer.find_moved(question).await };
+        call(&node.settings.dialer, &addr, ASK_TIMEOUT, ask).await.ok()
+    };
+    let answers: Vec<_> = stream::iter(addrs).map(ask).buffer_unordered(FAN_OUT).collect().await;
+    let mut found = BTreeMap::new();
+    for wire::MovedNode { node: id, addr, map } in answers.into_iter().flatten() {
+        let map = (!map.is_empty()).then(|| ClusterMap::decode(&map)).transpose();
+        let map = map.map_err(|error| Status::internal(error.to_string()))?;
+        if let Some((other, _)) =
+            found.insert(NodeId(id), (addr.clone(), map)).filter(|it| it.0 != addr)
+        {
+            return Err(Status::unavailable(format!(
+                "{addr} and {other} are both node {id}. Stop one"
+            )));
+        }
+    }
+    readdress(own, &found).map_err(Status::unavailable)
+}
+
+/// `found` has each node's new address, and its map unless that is `own`.
+fn readdress(
+    own: &ClusterMap,
+    found: &BTreeMap<NodeId, (String, Option<ClusterMap>)>,
+) -> Result<ClusterMap, String> {
+    let is_live = |seat: &&NodeInfo| !matches!(seat.state, NodeState::Dead | NodeState::Removed);
+    let recency = |map: &&ClusterMap| (map.epoch(), map.version(), map.epoch_start().0);
+    // A node that need not answer must have no say, or two seeds could make different maps.
+    let mut newest = own;
+    loop {
+        let theirs =
+            newest.nodes().iter().filter(is_live).filter_map(|it| found.get(&it.id)?.1.as_ref());
+        match theirs.max_by_key(recency) {
+            Some(map) if recency(&map) > recency(&newest) => newest = map,
+            _ => break,
+        }
+    }
+    let (mut nodes, mut missing) = (Vec::new(), Vec::new());
+    for seat in newest.nodes().iter().filter(is_live) {
+        match found.get(&seat.id) {
+            Some((addr, _)) => nodes.push(NodeInfo { addr: addr.clone(), ..seat.clone() }),
+            None => missing.push(seat.addr.as_str()),
+        }
+    }
+    if !missing.is_empty() {
+        return Err(format!(
+            "the nodes that were at {} have yet to be started with --moved-from",
+            missing.join(", ")
+        ));
+    }
+    let dead = newest.nodes().iter().filter(|seat| seat.state == NodeState::Dead);
+    let taken = BTreeSet::from_iter(dead.map(|seat| &seat.addr));
+    if let Some(seat) = nodes.iter().find(|seat| taken.contains(&seat.addr)) {
+        return Err(format!(
+            "a dead node has a seat at {}. Give node {} another address",
+            seat.addr, seat.id
+        ));
+    }
+    let addrs = Vec::from_iter(nodes.iter().map(|it| it.addr.as_str())).join(" ");
+    let random = u64::from(crc32fast::hash(addrs.as_bytes())) << 11;
+    let epoch = EpochStart::drawn(newest.epoch().plus(1), random);
+    let mut map = newest.clone();
+    map.apply(&Delta { nodes, epoch, ..map.next_delta() })
+        .expect("the delta was made for this map");
+    map.leap(leap_past(map.version()), Default::default());
+    Ok(map)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_node_makes_the_same_map_from_the_newest_and_none_while_a_live_node_is_missing() {
+        let old = crate::fixtures::map(1, 4);
+        let (mut new, dead) =
+            (old.clone(), NodeInfo { state: NodeState::Dead, ..old.nodes()[3].clone() });
+        new.apply(&Delta { nodes: vec![dead], ..old.next_delta() }).unwrap();
+        let found = |ids: &[u32], host: &str| {
+            let node = |&id: &u32| {
+                (
+                    NodeId(id),
+                    (format!("{host}-{id}"), Some(if id == 2 { &new } else { &old }.clone())),
+                )
+            };
+            BTreeMap::from_iter(ids.iter().map(node))
+        };
+        assert!(readdress(&old, &found(&[1, 2, 4], "new")).unwrap_err().contains("node-3"));
+        let made = readdress(&old, &found(&[1, 2, 3, 4], "new")).unwrap();
+        assert_eq!(made.encode(), readdress(&new, &found(&[1, 2, 3], "new")).unwrap().encode());
+        assert!(made.nodes().iter().map(|it| &it.addr).eq(["new-1", "new-2", "new-3", "node-4"]));
+        let clones = readdress(&old, &found(&[1, 2, 3], "clone")).unwrap();
+        assert!(made.epoch() > new.epoch() && made.disowns(NodeId(1), clones.epoch_start()));
+    }
+}
