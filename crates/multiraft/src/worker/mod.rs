@@ -12,6 +12,7 @@ pub mod replicas;
 mod status;
 mod subscribers;
 pub mod throttle;
+pub mod trickle;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -23,6 +24,7 @@ use self::mail::Mail;
 use self::multi_append::{Receiver, Sender};
 use self::replicas::Replicas;
 use self::throttle::{Throttle, Verdict};
+use self::trickle::Trickle;
 use crate::subscribe::StreamId;
 use crate::supervisor::checkpoint::Stride;
 use crate::{Operation, Output, Request, Turn, WorkerCount};
@@ -47,6 +49,8 @@ pub struct Worker {
     /// The one under way, or else the last.
     review: Arc<Review>,
     throttle: Throttle<Request>,
+    /// Of the writes that the throttle has refused.
+    trickle: Trickle,
     /// The streams that have polled since the last turn, and whether all their shards are confirmed.
     polled: Vec<(StreamId, bool)>,
 }
@@ -88,6 +92,7 @@ impl Worker {
             neighbours: BTreeSet::new(),
             review: Arc::default(),
             throttle: Throttle::new(now),
+            trickle: Trickle::default(),
             polled: Vec::new(),
         }
     }
@@ -103,6 +108,8 @@ impl Worker {
         let mut mail = std::mem::take(&mut self.mail);
         mail.drain(..).for_each(|mail| self.read(mail, env));
         self.mail = mail;
+        self.trickle.renew(env);
+        self.replicas.out.trickle.renew(env);
         self.throttle.workers = env.busy_workers.max(1);
         self.tend_throttle(env.now, brief.pressure);
         self.queue_due_probes(env.now);
@@ -169,6 +176,12 @@ impl Worker {
     fn on_verdict(&mut self, verdict: Verdict<Request>) {
         match verdict {
             Verdict::Pass(request) => self.sender.queue(request),
+            Verdict::Refuse(request)
+                if matches!(&request.operation, Operation::Write(command)
+                    if self.trickle.take(request.shard, command.len())) =>
+            {
+                self.sender.queue(request)
+            }
             Verdict::Refuse(Request { ticket, .. }) => {
                 self.replicas.out.fail(ticket, Error::Overloaded(Limit::Storage))
             }

@@ -14,6 +14,7 @@ use crate::replica::LastWrites;
 use crate::replica::pool::Pool;
 use crate::replica::raft::membership::ReplicaId;
 use crate::subscribe::registry::Registry;
+use crate::worker::trickle::Trickle;
 use crate::{Job, MalformedCommand, Map, Reply, Ticket};
 
 #[derive(Default)]
@@ -32,6 +33,8 @@ pub struct Outbox {
     pub subscriptions: Registry,
     /// The leaders that wait to propose long lists of maximum ages in a later turn, by when they were due.
     pub list_queue: BTreeSet<(Moment, ShardId)>,
+    /// Of the writes that a majority has no room for.
+    pub trickle: Trickle,
     pub counters: Counters,
     pub spare_entries: Pool,
     pub last_writes: LastWrites,

@@ -17,9 +17,21 @@ fn cluster(seed: u64) -> Sim {
 
 /// Writes `bytes` to each shard in turn, one in each `gap`. Returns the longest that a shard took none.
 fn write_for(sim: &mut Sim, time: Duration, gap: Duration, bytes: usize) -> Duration {
+    write_beside(sim, time, gap, bytes, |_| {})
+}
+
+/// The same, with something else done before each.
+fn write_beside(
+    sim: &mut Sim,
+    time: Duration,
+    gap: Duration,
+    bytes: usize,
+    meanwhile: impl Fn(&mut Sim),
+) -> Duration {
     let (began, mut longest) = (sim.now(), Duration::ZERO);
     let mut shards: Vec<_> = (0..SHARDS).map(|_| (began, Vec::new())).collect();
     for shard in (0..SHARDS).cycle().take(time.div_duration_f64(gap) as usize) {
+        meanwhile(sim);
         let (served_at, writes) = &mut shards[shard as usize];
         if writes.extract_if(.., |write| sim.is_acknowledged(*write)).count() > 0 {
             *served_at = sim.now();
@@ -306,5 +318,32 @@ fn a_catch_up_ends_though_the_follower_is_over_its_share_of_what_waits_for_reads
         sim.inject(Fault::BadNetwork(slow, quality));
         sim.run_for(secs(10));
         sim.finish();
+    }
+}
+
+/// One shard is sent far more than the nodes that it needs can checkpoint. The others are sent small writes.
+fn stall_beside_large_values(seed: u64, value_bytes: usize) -> Duration {
+    let mut sim = cluster(seed);
+    let [a, b, c] = cast(&sim, ROOM);
+    let (slow, dead) = [(a, b), (b, c), (b, a)][seed as usize % 3];
+    sim.inject(Fault::SlowDisk(slow, ms(400)));
+    sim.inject(Fault::SlowCheckpoints(slow, secs(20)));
+    sim.inject(Fault::Kill(dead));
+    sim.run_for(secs(4));
+    let stall = write_beside(&mut sim, secs(30), ms(100), 10, |sim| {
+        if let Some(leader) = sim.leader(ROOM) {
+            let large = sim.new_append(ROOM, vec![7; value_bytes]);
+            sim.send_to(leader, large);
+        }
+    });
+    sim.finish();
+    stall
+}
+
+#[test]
+fn large_values_on_a_slow_disk_that_is_needed_starve_no_shard() {
+    for (seed, bytes) in (0..24).zip([20_000, 100_000, 400_000, 1 << 20].into_iter().cycle()) {
+        let stall = stall_beside_large_values(seed, bytes);
+        assert!(is_in_time(stall), "{stall:?} beside values of {bytes} bytes, with seed {seed}");
     }
 }

@@ -3,6 +3,7 @@
 use flotilla_shard::{Command, FAR_AHEAD, Shard};
 use flotilla_types::{Error, Limit, ShardId, limits};
 
+use crate::format::frame::Heartbeat;
 use crate::replica::group::Group;
 use crate::replica::raft::membership::Member;
 use crate::replica::time::WallBounds;
@@ -15,6 +16,8 @@ use crate::worker::ration::Ration;
 pub struct Conditions {
     pub wall: WallBounds,
     is_short: bool,
+    /// Of the writes that have been admitted, and are not in the log yet.
+    pub batched_bytes: usize,
 }
 
 impl Conditions {
@@ -22,7 +25,7 @@ impl Conditions {
     pub fn of(group: Group, env: &Env) -> Conditions {
         // The directory is small, and it takes a write there to add the nodes that bring more room.
         let is_short = group.shard != ShardId::DIRECTORY && !has_disk_room(group, env);
-        Conditions { wall: WallBounds::of(group, env), is_short }
+        Conditions { wall: WallBounds::of(group, env), is_short, batched_bytes: 0 }
     }
 
     /// Charges the turn's ration, if the shard is on one.
@@ -35,14 +38,14 @@ impl Conditions {
         env: &Env,
         out: &mut Outbox,
     ) -> Result<(), Error> {
-        let Conditions { wall, is_short } = self;
+        let Conditions { wall, is_short, batched_bytes } = self;
         let is_rationed = is_short && has_spent_half_of_reserve(group, env);
         // The mark of a maximum age is never garbage.
         let needs_room = !command.only_frees_space() || (is_rationed && command.sets_max_age());
         let rationed_bytes = out.spent.rationed_bytes + Ration::cost_of(command);
         // While dates that the shard has forgotten pass again, this one may be far ahead.
         let usable = || state.usable_id_date(Some(wall.latest));
-        if env.backlogged {
+        if !has_log_room(group, command.len(), batched_bytes, env, out) {
             Err(Error::Overloaded(Limit::Storage))
         } else if needs_room && is_short {
             Err(judged_by_majority(group, Error::DiskFull, env))
@@ -64,6 +67,44 @@ impl Conditions {
             Ok(())
         }
     }
+}
+
+/// Whether the nodes that a write needs can log it. Large writes are refused first, and at the stop each shard keeps
+/// a [trickle](crate::worker::trickle). So none of those nodes becomes congested, which would stop all its shards.
+#[inline]
+fn has_log_room(
+    group: Group,
+    bytes: usize,
+    batched_bytes: usize,
+    env: &Env,
+    out: &mut Outbox,
+) -> bool {
+    // No heartbeat need have told of these yet.
+    let on_the_way = || bytes + batched_bytes + group.consensus.entries().unapplied_bytes();
+    let fits = |it: &Heartbeat| {
+        // Up to a quarter of a checkpoint beyond the stop.
+        let percent = 125_usize.saturating_sub(it.pressure.into());
+        !it.health.congested
+            && it.pressure < 100
+            && (!it.health.keeps_room
+                || on_the_way() <= env.config.checkpoint_bytes / 100 * percent)
+    };
+    holds_where_needed(group, env, fits)
+        || holds_where_needed(group, env, |it| !it.health.congested)
+            && out.trickle.take(group.shard, bytes)
+}
+
+/// Whether it `holds` of this node, and of each voter in reach that the others cannot commit without.
+#[inline]
+fn holds_where_needed(group: Group, env: &Env, holds: impl Fn(&Heartbeat) -> bool) -> bool {
+    let stands_in = |member: &Member| {
+        member.id == group.id
+            || env.heartbeat_of(member).is_some_and(|it| holds(it) && !it.health.disk_stalled)
+    };
+    let mut voters = group.others().filter(|it| it.votes());
+    holds(&env.heartbeat)
+        && (group.membership.has_quorum(stands_in)
+            || voters.all(|it| env.heartbeat_of(it).is_none_or(&holds)))
 }
 
 /// For a refusal that rests on the voters' disks or clocks. A leader may have just lost sight

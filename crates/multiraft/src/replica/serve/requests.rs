@@ -108,7 +108,7 @@ impl Replica {
         if self.waiting.is_empty() || !self.has_room_for_write(lead, env) {
             return;
         }
-        let conditions = Conditions::of(self.group(), env);
+        let mut conditions = Conditions::of(self.group(), env);
         let mut backlog = self.consensus.entries().unapplied_bytes();
         let mut index = self.consensus.last().index;
         let mut commands = SmallVec::<[Command; 2]>::new();
@@ -139,6 +139,7 @@ impl Replica {
             {
                 index = index.next();
                 backlog += command.len();
+                conditions.batched_bytes += command.len();
                 commands.push(command);
             }
         }
