@@ -170,7 +170,7 @@ known-stalls: build faults-tool
 	$(run) -nodes 3 -shards 400 -rooms 256 -rate 40000 -only power-loss-all,rolling-restart,crawling-link -heals-late -known-issue "slow-replay" -up-to 9s
 	$(run) -nodes 3 -shards 400 -rooms 256 -rate 40000 -stamp-dir -only power-loss-all,rolling-restart,crawling-link -heals-late -known-issue "slow-replay" -up-to 9s
 	$(run) -nodes 3 -shards 40000 -memory '2 GiB' -bulky -rooms 256 -rate 50000 -only pause-as-another-returns -known-issue "large-node-returns" -up-to 9s
-	$(run) -nodes 3 -shards 400 -rooms 256 -rate 40000 -only slow-applier -known-issue "slow-reads-beside-dead" -up-to 13s
+	target/release/faults run -seed 1 -nodes 3 -shards 400 -rooms 256 -rate 40000 -only slow-applier
 	$(run) -nodes 30 -shards 4000 -rate 15000 -only kill-all,power-loss-all -known-issue "restart-of-all" -up-to 10s
 	$(run) -nodes 30 -shards 4000 -rate 15000 -stamp-dir -only kill-all,power-loss-all -known-issue "restart-of-all" -up-to 10s
 	$(run) -nodes 3 -shards 400 -rate 40000 -only power-loss-all,rolling-restart,crawling-link -known-issue "unexplained-delays" -up-to 13s

@@ -21,10 +21,16 @@ A replica may exceed its share by one append, or by what is on its way of a catc
 
 ## Beside a dead node
 
-This is open. The fault `slow-applier` at 40,000 operations/s on 400 shards and four idle cores stalled shards for 7 to 11 s, in five runs of five. In the one that was read closely,
+This was `slow-reads-beside-dead`. The fault `slow-applier` at 40,000 operations/s on 400 shards and four idle cores stalled shards for 7 to 11 s, in five runs of five. In the one that was read closely,
 87 replicas on the slow node became log-only as the third died, and about as many shards went on. Most others stopped some 2 s later, until the fault ended.
 
 That fits the cost above, which the simulator shows by itself: with reads of up to 4 s a write waited 13 to 21 s. A follower is rebased only if it lacks an entry that its leader has applied.
 One whose backlog fills after the third has died has acknowledged every such entry, so writes wait for its reads.
-Rebasing it all the same would leave what it skipped on the leader's disk alone. It could become log-only without skipping anything, but that changes the protocol, and was not tried.
-`progress::writes_go_on_while_the_only_live_follower_applies_slowly` is expected to fail.
+Rebasing it all the same would leave what it skipped on the leader's disk alone.
+
+**Fix.** The leader now asks for a rebase even so. The follower holds the base, and so skips nothing: it becomes log-only where it stands, and replays its own tail.
+That takes no new message or record. An older follower only answers, and waits as before.
+
+**Test.** `progress::writes_go_on_while_the_only_live_follower_applies_slowly`.
+
+**Cost.** That follower's tail grows on its disk for as long as it cannot keep up, and it must replay that before it can serve. If the leader dies meanwhile, and the third returns far behind, the shard waits for one of them.

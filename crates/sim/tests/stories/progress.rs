@@ -246,7 +246,6 @@ fn a_drain_ends_beside_two_disks_that_ail() {
 
 /// The follower acknowledged all that is committed, so there is nothing that it could skip.
 #[test]
-#[known_issue("slow-reads-beside-dead", stalls_up_to = 35)]
 fn writes_go_on_while_the_only_live_follower_applies_slowly() {
     tell(Shape::plain(3, 1).with_checkpoints_of(64 << 10), |sim| {
         let [leader, slow, dead] = cast(sim, ROOM);

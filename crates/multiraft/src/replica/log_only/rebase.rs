@@ -110,6 +110,8 @@ impl Replica {
         if message.term >= self.consensus.term() && self.may_skip_to(base, message.from, membership)
         {
             self.rebase(message.term, base, membership, env, out);
+        } else if self.consensus.follows(message.from, message.term) {
+            self.store_backlog_if_full(message.from, env, out);
         }
         // The leader is answered as if it had asked whether we hold the base.
         let (commit, replicated, entries) = (base.index, LogIndex::ZERO, Run::default());
@@ -255,7 +257,7 @@ fn follower_to_rebase(
     let may_rebase = |&(id, third): &(ReplicaId, ReplicaId)| {
         let matched = group.consensus.follower(id).matched;
         let is_awaited = match is_backlogged(id) {
-            true => matched < entries.applied(),
+            true => matched < entries.last(),
             false => {
                 lead.followers.needs().any(|to| to == id) && matched.next() < entries.first_cached()
             }

@@ -2,11 +2,12 @@
 //!
 //! Beyond a bound it tells its leader to send no more, and so lags in the log and not in memory. There is
 //! one bound for each shard, and a lower one while all the node's shards together hold too much. If its
-//! group then cannot commit without it, it is rebased like any follower that is far behind. If both
-//! followers are that slow, writers wait for the quicker.
+//! group then cannot commit without it, it is rebased like any follower that is far behind, or if it has
+//! nothing to skip, becomes log-only where it stands. If both followers are that slow, writers wait for the quicker.
 
 use super::followers::StoppedFollower;
 use crate::StopReason;
+use crate::format::log_only::LogOnly;
 use crate::format::message::Body;
 use crate::replica::Replica;
 use crate::replica::raft::membership::ReplicaId;
@@ -78,6 +79,22 @@ impl Replica {
         };
         self.has_said_full = true;
         self.tell_synced(leader, body, env, out);
+    }
+
+    /// For when writes wait for this follower. Its backlog becomes a tail, which it replays at its own pace.
+    /// It skips nothing, so this need be durable only with the first checkpoint that stores any of that.
+    pub(in crate::replica) fn store_backlog_if_full(
+        &mut self,
+        leader: ReplicaId,
+        env: &Env,
+        out: &mut Outbox,
+    ) {
+        if self.stopped.is_none() && self.is_backlog_full(env) {
+            let applied = self.consensus.entries().applied_id();
+            self.stop_as(LogOnly::new(StopReason::Replaying, applied, self.state.slot()));
+            self.has_said_full = false;
+            self.tell_synced(leader, Body::Pong { commit: self.consensus.commit() }, env, out);
+        }
     }
 
     /// For when the read that a full backlog waited for has ended.
