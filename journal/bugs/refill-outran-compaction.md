@@ -1,4 +1,4 @@
-# A fast refill can outrun compaction (open)
+# A fast refill could outrun compaction
 
 **The suspicion** was that two large compactions take both threads during a refill, so that small ones wait until writes are refused. That is not the cause, but trying it showed another.
 
@@ -21,7 +21,13 @@ At a debt of 1 a node takes no entries. In the three rows that reached it, that 
 
 **No real node has shown it.** One with checkpoints of 8 MiB, its data in memory, and partitions forced to 1 GiB was refilled with 2 GB at 145 MB/s. It had at most 57 runs in a partition, and a debt of 0.02. No store of the model's size was tried.
 
-**A fix was tried and not kept.** A catch-up that no shard waits for was held back above a debt of a half, on any disk. In the model the debt then stayed at 0.54, and the refill took up to twice as long.
+**A first fix was not kept.** A catch-up that no shard waits for was held back above a debt of a half, on any disk. In the model the debt then stayed at 0.54, and the refill took up to twice as long.
 But the simulator's `catch_up::a_voter_that_drops_entries_now_and_then_during_its_refill_is_refilled` failed, since its catch-up no longer ended, and a node that stays in debt would never be refilled.
 
-**Test.** The marked `resources::a_refill_on_a_quick_disk_waits_while_compaction_is_far_behind` is given a debt of 0.9, and shows that the catch-up goes on. The story before it passes on a slow disk.
+**That was a wrong guess.** The story failed for [another bug](a-copy-began-again-and-again.md), which the change of timing had only uncovered.
+
+**Fix.** It was `refill-outruns-compaction`. Above a debt of 0.85, a node grants no catch-up that no shard waits for. Writers are slowed from 0.75, so a cluster at its limit stays below that. The model was not run again.
+
+**Test.** `resources::a_refill_on_a_quick_disk_waits_while_compaction_is_far_behind`.
+
+**Cost.** A refill goes no faster than compaction. A node that live writes alone keep above 0.85 is not refilled until they ease.

@@ -6,6 +6,7 @@ use flotilla_types::{BatchNo, FormatVersion, Moment, NodeId};
 
 use super::Supervisor;
 use super::desk::Desk;
+use super::pressure::CATCH_UP_YIELDS;
 use super::sessions::Session;
 use crate::catch_up::{Notice, Reach, Surroundings};
 use crate::format::frame::Heartbeat;
@@ -237,7 +238,8 @@ impl Supervisor {
             (self.counters.unflushed_bytes as usize) < self.config.catch_up_yields_bytes();
         let is_applying = self.desks.total(|it| it.gap_bytes) < self.config.stopped_backlog_bytes();
         let is_slow = self.config.is_slow_sync(self.syncs.usual_wait);
-        let holds_back = self.vitals.health.keeps_room && !self.intake.is_awaited()
+        let is_in_debt = self.vitals.pressure.compaction > CATCH_UP_YIELDS;
+        let holds_back = (self.vitals.health.keeps_room || is_in_debt) && !self.intake.is_awaited()
             || is_slow && self.syncs.unsynced_bytes >= SLOW_CATCH_UP_BYTES;
         let room_for =
             self.least_urgency_for_disk().filter(|_| is_keeping_up && is_applying && !holds_back);

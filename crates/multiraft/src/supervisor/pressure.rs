@@ -18,6 +18,9 @@ use crate::Config;
 pub const THROTTLED: f64 = 0.5;
 /// Above this, writers get less than they have been getting.
 pub const SLOWED: f64 = 0.75;
+/// A debt of compaction above this holds back any catch-up that no shard waits for. Writers have
+/// been slowed before, so they cannot hold the debt here for ever.
+pub const CATCH_UP_YIELDS: f64 = 0.85;
 
 /// What the driver measures.
 #[derive(Clone, Copy, Debug)]

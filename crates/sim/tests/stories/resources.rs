@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use flotilla_known_issue::known_issue;
 use flotilla_sim::{Fault, Rare, Seed, Shape, Sim, ms, secs};
 use flotilla_types::{Answer, Error, Limit, Mutation, ShardId, limits};
 
@@ -104,7 +103,6 @@ fn a_refill_on_a_slow_disk_waits_while_compaction_is_far_behind() {
 }
 
 #[test]
-#[known_issue("refill-outruns-compaction", fails_with = "it took")]
 fn a_refill_on_a_quick_disk_waits_while_compaction_is_far_behind() {
     a_refill_waits_for_compaction(ms(1));
 }
