@@ -18,3 +18,4 @@ While a replica waits for the report or the log of a node whose sync has taken o
 **A wrong guess.** The first story took a node that campaigns to have confirmed both peers. In seed 122 one question had been dropped, and the disk hung before it was asked again.
 
 **What remains** is `reboot-waits`: the owner hangs before it has reported, or dies before its entries are fetched. The shard also waits, and says so, if no rejoining log ends within what the owner has in memory.
+The marked `open_outages::a_shard_resumes_after_a_power_loss_though_no_log_joins_that_on_a_disk_which_then_hangs` shows that. One log there would have to be cut, and the other needs entries from the hung disk.

@@ -38,4 +38,12 @@ Appends at 80 MB/s stopped with 203 MiB left of a reserve of 1 GiB, and no node 
 
 **Not chosen,** by reasoning alone. A fixed floor of free space would let one long catch-up take all the room above it in vain. Only rebasing would leave a replica that lacks one entry unable to apply the deletes that free its disk.
 
-**What remains.** A vote and a term's first entry must be synced. So a disk with no room at all, or a WAL at its cap, is as good as a second dead node until a checkpoint ends. So is a congested node that has spent its reserve.
+**What remains.** A vote and a term's first entry must be synced. So a disk with no room at all, or a WAL at its cap, is as good as a second dead node until a checkpoint ends. The marked `open_outages::reads_go_on_beside_a_dead_node_and_one_whose_wal_is_full` shows that. Only a WAL beyond its cap could end it.
+
+## One large append spent the reserve
+
+**Found by** a review of the fix above. A follower with a slow checkpoint took one append of four checkpoints' size. When its leader died it neither stood nor took a term's first entry, so no read was served.
+
+**Fix.** Beyond the reserve it still does both until its WAL is full, for appends of under a page. One that lacks more than that, and cannot be rebased, still waits for its checkpoint.
+
+**Test.** `open_outages::reads_go_on_beside_a_dead_node_and_one_that_has_spent_its_reserve`. **Cost.** A page or two of log for each election.

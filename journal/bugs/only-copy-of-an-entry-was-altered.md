@@ -13,3 +13,5 @@
 **Cost.** One search of the WAL for each such flip.
 
 **What remains.** If the bit flips in the instant between sealing and logging, the WAL's copy is bad too. The shard then waits for the third, as in `damage-beside-dead`, since that may hold the only good copy.
+The same holds if the WAL has let go of the entry, which the simulator can stage: the marked `open_outages::writes_resume_beside_a_dead_node_though_an_entry_is_altered_and_no_wal_has_a_good_copy`.
+The last checkpoint may still have a good copy then, until the next one. Reading it from there was not tried.

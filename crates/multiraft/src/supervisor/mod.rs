@@ -251,7 +251,7 @@ impl Supervisor {
                 < self.config.scarce_disk_bytes().end,
             busy_workers: self.desks.busy(self.vitals.now.moment),
             backlogged: self.is_backlogged(),
-            has_log_reserve: self.has_log_reserve(),
+            log_reserve_bytes: self.log_reserve_bytes(),
             ration_bytes: self.vitals.ration.bytes(),
             buffers_full: self.vitals.buffers_full,
             stopped_backlog_full: self.vitals.stopped_backlog_full,

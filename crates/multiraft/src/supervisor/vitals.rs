@@ -223,10 +223,17 @@ impl Supervisor {
         fits.then_some(Urgency::Stalled)
     }
 
-    pub(super) fn has_log_reserve(&self) -> bool {
+    /// One large append can spend all of the reserve. A vote and an empty entry fit until the log is full.
+    pub(super) fn log_reserve_bytes(&self) -> usize {
         let (config, reserve_bytes) = (&self.config, self.config.checkpoint_bytes / 2);
-        (self.counters.unflushed_bytes as usize) < config.congested_bytes() + reserve_bytes
-            && self.syncs.unsynced_bytes < config.unsynced_bytes + reserve_bytes
+        let is_left = (self.counters.unflushed_bytes as usize)
+            < config.congested_bytes() + reserve_bytes
+            && self.syncs.unsynced_bytes < config.unsynced_bytes + reserve_bytes;
+        match is_left {
+            true => usize::MAX,
+            false if self.is_log_full() => 0,
+            false => flotilla_wal::footprint(0),
+        }
     }
 
     pub(super) fn is_log_full(&self) -> bool {

@@ -83,8 +83,8 @@ pub struct Facts {
     pub busy_workers: usize,
     /// Checkpoints are falling behind, so new writes are refused.
     pub backlogged: bool,
-    /// If the node is congested, it has room for a little more.
-    pub has_log_reserve: bool,
+    /// The largest append with which it may still open a term, if the node is congested.
+    pub log_reserve_bytes: usize,
     /// What is left of the [ration](crate::worker::ration).
     pub ration_bytes: usize,
     /// Nothing is applied until a checkpoint has taken some. A short entry can store a great deal.

@@ -260,6 +260,35 @@ fn a_voter_that_drops_entries_now_and_then_during_its_refill_is_refilled() {
     });
 }
 
+/// Each pause has it taken for dead, and the copy takes far longer than the time between two.
+fn refill_a_node_that_keeps_pausing(loss: fn(NodeId) -> Fault) {
+    refill_a_busy_shard(2 << 20, loss, |sim, node, step| match step % 200 {
+        175 => drop(sim.inject(Fault::Pause(node))),
+        195 => sim.heal(&Fault::Pause(node)),
+        _ => {}
+    });
+}
+
+#[test]
+fn a_node_that_pauses_now_and_then_is_refilled() {
+    refill_a_node_that_keeps_pausing(Fault::Kill);
+    refill_a_node_that_keeps_pausing(Fault::Wipe);
+}
+
+/// The preferred leader keeps going away. Each time that it is back, the shard could return to it.
+#[test]
+fn a_copy_ends_though_leadership_could_keep_moving() {
+    refill_a_busy_shard(16 << 20, Fault::Wipe, |sim, emptied, step| {
+        let preferred = sim.map().replicas(ROOM)[0];
+        assert_ne!(preferred, emptied);
+        match step % 200 {
+            100 => drop(sim.inject(Fault::CompactionDebt(preferred, 0.8))),
+            170 => sim.heal(&Fault::CompactionDebt(preferred, 0.8)),
+            _ => {}
+        }
+    });
+}
+
 /// Until then it has one copy, and then two.
 #[test]
 fn a_busy_shard_that_the_log_outruns_is_refilled_after_a_recovery_too() {

@@ -1,8 +1,9 @@
 //! Outages that are still open. Each story is told without its trigger too, and must then pass.
 
 use flotilla_known_issue::known_issue;
-use flotilla_sim::{Fault, Restore, Seed, Shape, Sim, secs};
-use flotilla_types::NodeId;
+use flotilla_multiraft::Memory;
+use flotilla_sim::{Fault, Restore, Seed, Shape, Sim, ms, secs};
+use flotilla_types::{NodeId, ShardId};
 
 use crate::clones::takes_a_write;
 use crate::disks::bounce;
@@ -122,4 +123,105 @@ fn the_node_that_was_away_keeps_the_writes_that_a_false_vouch_gave_up() {
         assert!(!takes_a_write(sim), "{case}");
         assert!(sim.recover_shards() > 0 && takes_a_write(sim), "{case}");
     }
+}
+
+/// One append takes a follower whose checkpoint is slow far beyond its reserve. Then the leader dies.
+fn is_read_beside_a_follower_that_has_logged(checkpoints: usize, cap_in_checkpoints: u64) {
+    const CHECKPOINT_BYTES: usize = 64 << 10;
+    let mut shape = Shape::plain(3, 1).with_checkpoints_of(CHECKPOINT_BYTES);
+    shape.log.cap_bytes = cap_in_checkpoints * CHECKPOINT_BYTES as u64;
+    for seed in 0..20 {
+        let sim = &mut Sim::new(Seed(seed), shape.clone());
+        let [leader, _, slow] = cast(sim, ROOM);
+        sim.inject(Fault::SlowCheckpoints(slow, secs(30)));
+        append(sim, ROOM, &"x".repeat(checkpoints * CHECKPOINT_BYTES));
+        sim.run_for(secs(2));
+        sim.inject(Fault::Kill(leader));
+        sim.run_for(secs(5));
+        let read = sim.read(sim.whole_log(ROOM));
+        sim.finish();
+        assert!(read.is_ok(), "no read was served");
+    }
+}
+
+#[test]
+fn reads_go_on_beside_a_dead_node_and_one_that_has_spent_its_reserve() {
+    is_read_beside_a_follower_that_has_logged(4, 32);
+}
+
+#[test]
+#[known_issue("full-disk-beside-dead", fails_with = "no read was served")]
+fn reads_go_on_beside_a_dead_node_and_one_whose_wal_is_full() {
+    is_read_beside_a_follower_that_has_logged(5, 10);
+}
+
+/// Only the leader has the entry, since its follower refuses each copy. Another shard's writes then push it out of the WAL.
+fn resumes_with_an_entry_that_the_wal_lacks(is_altered: bool) {
+    let sim = &mut Sim::new(Seed(0), Shape::plain(3, 2));
+    let [leader, follower, dead] = cast(sim, ROOM);
+    sim.inject(Fault::Kill(dead));
+    sim.run_for(secs(2));
+    sim.garble(follower, "the truth");
+    let write = sim.new_append(ROOM, "the truth");
+    sim.send_to(leader, write);
+    append_many(sim, ShardId(1), 500);
+    assert!(!is_altered || sim.flip(leader, ROOM, Memory::Entries, "the truth"));
+    sim.garble(follower, "nothing more");
+    let resumes = takes_a_write(sim);
+    sim.heal_all();
+    sim.run_for(secs(20));
+    sim.expect_engine_mended(leader);
+    sim.finish();
+    assert!(resumes, "no write was taken");
+}
+
+#[test]
+fn writes_resume_beside_a_dead_node_with_an_entry_that_no_wal_holds() {
+    resumes_with_an_entry_that_the_wal_lacks(false);
+}
+
+#[test]
+#[known_issue("damage-beside-dead", fails_with = "no write was taken")]
+fn writes_resume_beside_a_dead_node_though_an_entry_is_altered_and_no_wal_has_a_good_copy() {
+    resumes_with_an_entry_that_the_wal_lacks(true);
+}
+
+/// Of the other two logs, one parts from the best, and one ends before what its owner has in memory.
+fn resumes_after_a_power_loss_with_three_different_logs(hangs: bool) {
+    let mut shape = Shape::plain(3, 1);
+    shape.config.log_only_after = secs(3600);
+    shape.log.cap_bytes = 64 << 20;
+    let sim = &mut Sim::new(Seed(0), shape);
+    let [parted, best, behind] = cast(sim, ROOM);
+    sim.inject(Fault::SlowCatchUp(behind, secs(10_000)));
+    let absence = sim.inject(Fault::Kill(behind));
+    append_many(sim, ROOM, 100);
+    sim.heal(&absence);
+    sim.inject(sim.isolation(parted));
+    let only_the_leaders = sim.new_append(ROOM, "unknown");
+    sim.send_to(parted, only_the_leaders);
+    sim.run_for(secs(40));
+    let term = sim.replicas(ROOM).map(|(_, it)| it.term).max().unwrap();
+    sim.cut_power_everywhere();
+    sim.heal_all();
+    let campaigns = |sim: &mut Sim| sim.replicas(ROOM).any(|(_, it)| it.term > term);
+    assert!(sim.run_until(ms(1) / 50, secs(10), campaigns));
+    if hangs {
+        sim.inject(Fault::HungDisk(best));
+    }
+    sim.run_for(secs(5));
+    let read = sim.read(sim.whole_log(ROOM));
+    sim.finish();
+    assert!(read.is_ok(), "no read was served");
+}
+
+#[test]
+fn a_shard_resumes_after_a_power_loss_that_left_three_different_logs() {
+    resumes_after_a_power_loss_with_three_different_logs(false);
+}
+
+#[test]
+#[known_issue("reboot-waits", fails_with = "no read was served")]
+fn a_shard_resumes_after_a_power_loss_though_no_log_joins_that_on_a_disk_which_then_hangs() {
+    resumes_after_a_power_loss_with_three_different_logs(true);
 }

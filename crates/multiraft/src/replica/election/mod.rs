@@ -218,7 +218,7 @@ impl Replica {
         // A congested node could serve only reads, and each campaign would add to a log that is full.
         // A stalled one leaves the shard to the others, unless one of them has yet to take part.
         let is_stalled = env.trouble.is_some_and(Reason::is_stall) && self.asker.is_none();
-        let is_full = env.health.congested && !self.may_use_reserve(env);
+        let is_full = env.health.congested && !self.may_use_reserve(0, env);
         let is_able = !(is_full || is_stalled && can_elect_without(self.group(), self.id, env));
         // The gate holds back the votes of others, but a sole voter needs none.
         let is_able = is_able && !would_lead_in_vain(self.group(), env);

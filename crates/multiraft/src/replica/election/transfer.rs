@@ -221,7 +221,9 @@ pub fn choose_leader(
         is_held_up,
         may_go_round: lead.was_handed && !env.health.catching_up && !is_held_up,
         cut_for: env.cut_for,
-        is_steady: is_tick && lead.since + STEADY_TIME <= env.now,
+        is_steady: is_tick
+            && lead.since + STEADY_TIME <= env.now
+            && !lead.followers.needs().any(|to| lead.followers.is_copying_to(to)),
         others_can_commit: group.membership.has_quorum(|it| has_stayed(it, env) && can_commit(it)),
         others_can_elect: can_elect_without(group, group.id, env),
         even_share: env.even_share,

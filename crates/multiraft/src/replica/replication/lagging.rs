@@ -6,6 +6,7 @@
 //! when the follower reaches them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use flotilla_shard::{SnapshotReader, View};
 
@@ -18,10 +19,13 @@ use crate::format::multi_append::Append;
 use crate::format::run::Run;
 use crate::replica::Replica;
 use crate::replica::raft::entries::EntryId;
-use crate::replica::raft::membership::ReplicaId;
+use crate::replica::raft::membership::{Member, ReplicaId};
 use crate::replica::raft::numbers::LogIndex;
 use crate::worker::env::Env;
 use crate::worker::outbox::Outbox;
+
+/// How long a snapshot waits for a follower that has fallen silent. It keeps its state's files meanwhile.
+const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(10);
 
 impl Replica {
     /// Starts or ends the follower's catch-up, as its position calls for.
@@ -111,6 +115,29 @@ impl Replica {
             lead.followers.end_lag(id);
             out.notes.needs.push((self.shard, id, Notice::Ended(lag.kind())));
             self.consensus.resume(id);
+        }
+    }
+
+    /// For one that is out of reach, or is being discarded. A snapshot cannot be taken up where it stopped,
+    /// so it outlasts a short silence. It ends with its session in any case.
+    pub(super) fn leave_follower(
+        &mut self,
+        lead: &mut Leadership,
+        member: &Member,
+        env: &Env,
+        out: &mut Outbox,
+    ) {
+        let (id, absence) =
+            (member.id, env.peers.absence(member.id.node, env.heartbeat.awake, env.config));
+        let keeps_snapshot = lead.followers.is_copying_to(id)
+            && absence < SNAPSHOT_PATIENCE
+            && !self.group().is_discarded(member);
+        if !keeps_snapshot {
+            lead.followers.end_refill(self.group(), id, out);
+        }
+        if !keeps_snapshot || !matches!(lead.followers.lag(id), Some(Lag::FromSnapshot(_))) {
+            self.end_lag(lead, id, out);
+            self.consensus.pause(id);
         }
     }
 

@@ -14,6 +14,7 @@ use self::leadership::Leadership;
 use super::Replica;
 use crate::Channel;
 use crate::format::message::{Body, Message};
+use crate::format::run::Run;
 use crate::replica::raft::Standing;
 use crate::replica::raft::entries::EntryId;
 use crate::replica::raft::membership::ReplicaId;
@@ -30,11 +31,12 @@ impl Replica {
         env: &Env,
         out: &mut Outbox,
     ) {
-        let (replicated, has_entries) = match &message.body {
-            Body::Append { replicated, entries, .. } => (*replicated, entries.as_slice().len() > 0),
-            Body::Ping { replicated, .. } => (*replicated, false),
+        let (replicated, entries) = match &message.body {
+            Body::Append { replicated, entries, .. } => (*replicated, entries.as_slice()),
+            Body::Ping { replicated, .. } => (*replicated, Run::default()),
             _ => return,
         };
+        let (has_entries, bytes) = (entries.len() > 0, entries.byte_len());
         if has_entries && self.refuses_entries(env) {
             return self.tell_stopped(message.from, env, out);
         }
@@ -45,7 +47,7 @@ impl Replica {
         // A leader serves no read until it has committed an entry of its term.
         let opens_term = || {
             self.consensus.last().term < message.term
-                && self.may_use_reserve(env)
+                && self.may_use_reserve(bytes, env)
                 && self.has_room_in_batch(env, out)
         };
         // Bulk frames are bounded by our own grants.
@@ -122,8 +124,9 @@ impl Replica {
     }
 
     /// A congested node still helps to open a term, in a group that has no majority without it.
-    pub(super) fn may_use_reserve(&self, env: &Env) -> bool {
-        env.has_log_reserve && !self.membership.has_quorum(|it| it.id != self.id && env.is_up(it))
+    pub(super) fn may_use_reserve(&self, bytes: usize, env: &Env) -> bool {
+        bytes < env.log_reserve_bytes
+            && !self.membership.has_quorum(|it| it.id != self.id && env.is_up(it))
     }
 
     /// Congestion is judged between turns, so one turn must not overrun a small log by itself.
@@ -172,9 +175,7 @@ impl Replica {
             let Some(health) =
                 env.health_of(&member).filter(|_| !self.group().is_discarded(&member))
             else {
-                self.end_lag(lead, member.id, out);
-                lead.followers.end_refill(self.group(), member.id, out);
-                self.consensus.pause(member.id);
+                self.leave_follower(lead, &member, env, out);
                 continue;
             };
             if lead.followers.stopped(member.id).is_some_and(|it| it.is_full) {

@@ -28,7 +28,7 @@ pub struct Group {
     pub may_go_round: bool,
     /// Why the leader's capacity was last cut.
     pub cut_for: Reason,
-    /// The leader has led for a while.
+    /// The leader has led for a while, and is sending no snapshot, which its successor would have to begin again.
     pub is_steady: bool,
     /// Whether the other voters are a majority, counting those that make progress, and those that are prompt.
     pub others_can_commit: bool,

@@ -198,6 +198,11 @@ impl Followers {
         self.refills().find_map(|(to, captured)| (to == id).then_some(captured))
     }
 
+    /// Whether a snapshot has been captured for `id`, and has yet to be installed.
+    pub fn is_copying_to(&self, id: ReplicaId) -> bool {
+        matches!(self.lag(id), Some(Lag::FromSnapshot(_))) || self.refill(id).flatten().is_some()
+    }
+
     pub fn set_refill(&mut self, id: ReplicaId, captured: Option<LogIndex>) {
         self.take_refill(id);
         self.refills.push((id, captured));
