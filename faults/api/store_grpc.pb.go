@@ -108,8 +108,8 @@ type StoreClient interface {
 	// Up to 1,000 reads of any partitions.
 	ReadMany(ctx context.Context, in *ReadManyRequest, opts ...grpc.CallOption) (*ReadManyReply, error)
 	// Streams a log's committed records in order, with no gap or repeat, until it fails: when this
-	// node stops, when it finds no leader within 4 s of the last reply,
-	// when it or the leader is overloaded, when a restore
+	// node stops, when it finds no leader within 4 s of the last reply, when no majority confirms the
+	// leader within 2 s, when it or the leader is overloaded, when a restore
 	// begins, or, if forwarding is off, when leadership moves.
 	// It leaves out erased records and markers, and does not send a record again when it is replaced.
 	// To resume, call again with `from` one past the last position received.
@@ -361,8 +361,8 @@ type StoreServer interface {
 	// Up to 1,000 reads of any partitions.
 	ReadMany(context.Context, *ReadManyRequest) (*ReadManyReply, error)
 	// Streams a log's committed records in order, with no gap or repeat, until it fails: when this
-	// node stops, when it finds no leader within 4 s of the last reply,
-	// when it or the leader is overloaded, when a restore
+	// node stops, when it finds no leader within 4 s of the last reply, when no majority confirms the
+	// leader within 2 s, when it or the leader is overloaded, when a restore
 	// begins, or, if forwarding is off, when leadership moves.
 	// It leaves out erased records and markers, and does not send a record again when it is replaced.
 	// To resume, call again with `from` one past the last position received.

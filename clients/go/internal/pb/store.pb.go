@@ -184,7 +184,7 @@ const (
 	Error_TIME_OUT_OF_ORDER Error_Reason = 16 // FAILED_PRECONDITION
 	// Final.
 	Error_INVALID            Error_Reason = 9  // INVALID_ARGUMENT
-	Error_DISK_FULL          Error_Reason = 10 // RESOURCE_EXHAUSTED. Deletes and trims are still accepted.
+	Error_DISK_FULL          Error_Reason = 10 // RESOURCE_EXHAUSTED. Deletes and trims get it last: see docs/using/api.md.
 	Error_FUTURE_REQUEST_ID  Error_Reason = 11 // INVALID_ARGUMENT. The id is over a minute ahead of the servers' clocks.
 	Error_EXPIRED_REQUEST_ID Error_Reason = 12 // UNKNOWN. The outcome is unknown, and will stay so.
 	Error_UNAUTHENTICATED    Error_Reason = 13 // UNAUTHENTICATED. No TLS, or no known token or client certificate.
