@@ -93,7 +93,8 @@ impl Sim {
     /// As if a read of the shard's state had just failed on `node`.
     pub fn stop_replica(&mut self, node: NodeId, shard: ShardId, reason: StopReason) {
         self.fail_read(node, Some(shard), error_for(reason));
-        self.run_for(self.shape.turn_time);
+        // A worker's turn takes time too, and one may be under way.
+        self.run_for(self.shape.turn_time * if self.shape.workers.is_empty() { 1 } else { 4 });
     }
 
     /// As if a compaction had just met the damage on `node`.

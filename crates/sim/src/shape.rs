@@ -6,7 +6,7 @@ use flotilla_multiraft::Config;
 use flotilla_multiraft::admission::{LEAST_REQUEST_LIMIT, Load};
 use flotilla_types::{NodeId, limits};
 
-use crate::dice::{Dice, ms, secs, us};
+use crate::dice::{Dice, Seed, ms, secs, us};
 use crate::network::Quality;
 
 const KIB: usize = 1024;
@@ -118,6 +118,13 @@ impl Shape {
             _ => shape,
         };
         if dice.chance(0.2) { shape.with_little_room() } else { shape }
+    }
+
+    /// A story's seeds, each with its shape. In the last, nodes have several workers, as real ones do.
+    pub fn tellings(self) -> impl Iterator<Item = (Seed, Shape)> {
+        let workers = if self.workers.is_empty() { MIXED_WORKERS } else { self.workers };
+        let last = (Seed(5), Shape { workers, ..self.clone() });
+        (0..5).map(move |seed| (Seed(seed), self.clone())).chain([last])
     }
 
     pub(crate) fn with_random_loops(mut self, dice: &mut Dice) -> Shape {

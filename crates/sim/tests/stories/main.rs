@@ -45,7 +45,7 @@ mod stopped;
 mod storage;
 
 use flotilla_known_issue::past_the_known_failure;
-use flotilla_sim::{Seed, Shape, Sim};
+use flotilla_sim::{Shape, Sim};
 use flotilla_types::{NodeId, ShardId};
 
 const ROOM: ShardId = ShardId(0);
@@ -60,8 +60,8 @@ fn tell(shape: Shape, story: impl Fn(&mut Sim)) {
 
 /// The same without the final check, for a story in which `recover` may lose writes.
 fn each_seed(shape: Shape, story: impl Fn(&mut Sim)) {
-    for seed in 0..5 {
-        past_the_known_failure(|| story(&mut Sim::new(Seed(seed), shape.clone())));
+    for (seed, shape) in shape.tellings() {
+        past_the_known_failure(|| story(&mut Sim::new(seed, shape)));
     }
 }
 
