@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use flotilla_placement::{NodeInfo, NodeState};
+use flotilla_placement::{ClusterMap, NodeInfo, NodeState};
 use flotilla_proto::metadata::addressed;
 use flotilla_types::FormatVersion;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -29,11 +29,7 @@ pub(crate) async fn finalize<L: LocalNode>(node: &Shared<L>) -> Result<FormatVer
     let Snapshot { map, survey, .. } = &*survey::shared(node).await;
     let newest = survey.reports.values().map(|report| report.newest_format).max();
     let format = newest.ok_or_else(|| Status::unavailable("no node has answered"))?;
-    if let Some(nodes) = name_those_without(map.nodes(), survey, |_| true) {
-        return Err(Status::failed_precondition(format!(
-            "there is no answer from {nodes}. Every node must be up, or be decommissioned"
-        )));
-    }
+    check_all_answer(map, survey)?;
     if let Some(nodes) = name_those_without(map.nodes(), survey, |it| it.newest_format >= format) {
         return Err(Status::failed_precondition(format!(
             "{nodes} cannot speak format {format}. Upgrade every node first"
@@ -51,6 +47,19 @@ pub(crate) async fn finalize<L: LocalNode>(node: &Shared<L>) -> Result<FormatVer
     stream::iter(marks).buffer_unordered(FAN_OUT).try_collect::<Vec<_>>().await?;
     controller::submit(node, Kind::Format(format)).await?;
     Ok(FormatVersion(format))
+}
+
+/// A refusal says that nothing has changed. So once any node is marked, the call is only put off.
+fn check_all_answer(map: &ClusterMap, survey: &Survey) -> Result<(), Status> {
+    let Some(nodes) = name_those_without(map.nodes(), survey, |_| true) else { return Ok(()) };
+    let why =
+        format!("there is no answer from {nodes}. Every node must be up, or be decommissioned");
+    Err(match survey.reports.values().any(|it| it.directory_format > map.format().0) {
+        true => {
+            Status::aborted(format!("finalizing has begun, and has ended the way back, but {why}"))
+        }
+        false => Status::failed_precondition(why),
+    })
 }
 
 /// The directory's own check, since a node may have joined or been emptied after the others were marked.
@@ -102,22 +111,26 @@ fn name_those_without(
 
 #[cfg(test)]
 mod tests {
-    use flotilla_placement::{ClusterMap, Planner};
+    use flotilla_placement::Planner;
     use flotilla_types::{MaxAgeRules, NodeId};
 
     use super::*;
     use crate::fixtures::map;
     use crate::policy::decide;
 
-    /// The format after `changes`, when the first nodes answer with their newest and their directory's.
-    fn decided(map: &ClusterMap, answers: &[(u32, u32)], changes: &[Kind]) -> u32 {
+    /// The first nodes answer with their newest format and their directory's.
+    fn survey(answers: &[(u32, u32)]) -> Survey {
         let report = |&(newest_format, directory_format)| wire::NodeReport {
             newest_format,
             directory_format,
             ..Default::default()
         };
-        let survey =
-            Survey { reports: (1..).map(NodeId).zip(answers.iter().map(report)).collect() };
+        Survey { reports: (1..).map(NodeId).zip(answers.iter().map(report)).collect() }
+    }
+
+    /// The format after `changes`.
+    fn decided(map: &ClusterMap, answers: &[(u32, u32)], changes: &[Kind]) -> u32 {
+        let survey = survey(answers);
         let mut planner = Planner::new(crate::capacity::capacities(map, &survey));
         let outcome =
             decide(map, &survey, &mut planner, &mut Default::default(), changes, 0).outcome;
@@ -134,6 +147,13 @@ mod tests {
         let overtaken = [Kind::Join(newcomer), Kind::Format(6)];
         assert_eq!(decided(map, &[(6, 6); 3], &overtaken), 5, "one has joined");
         assert_eq!(decided(map, &[(6, 6); 3], &finalize), 6);
+    }
+
+    #[test]
+    fn a_silent_node_refuses_finalizing_only_while_the_way_back_is_open() {
+        let code = |answers| check_all_answer(&map(1, 3), &survey(answers)).unwrap_err().code();
+        assert_eq!(code(&[(6, 5), (6, 5)]), tonic::Code::FailedPrecondition);
+        assert_eq!(code(&[(6, 6), (6, 5)]), tonic::Code::Aborted);
     }
 
     #[test]

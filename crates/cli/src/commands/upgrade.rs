@@ -49,6 +49,7 @@ pub fn summary(status: &ClusterStatus) -> String {
     let advice = newest.map(|format| {
         let (able, all) = (up().filter(|it| it.newest_format == format).count(), status.nodes.len());
         match able == all {
+            _ if up().any(|it| it.directory_format == format) => format!("\nfinalizing format {format} has begun, and has ended the way back: run `flotilla upgrade --finalize` again"),
             true => format!("\nevery node can speak format {format}: `flotilla upgrade --finalize` puts it in force, and ends the way back"),
             false => format!("\n{able} of {all} nodes can speak format {format}"),
         }
