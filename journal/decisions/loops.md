@@ -93,3 +93,25 @@ None loses a write or answers wrongly. Most miss a count, a precondition or a ti
 - In a retry storm of guarded writes on nodes of different sizes, useful work falls to 70% of the capacity, where the story wants 80%. An earlier run, of appends, had two seconds with none.
 - Vouching on slow disks, with one node behind and one away, does not resume every shard in time.
 - A node whose checkpoints crawl still leads two shards after 8 s.
+
+## The stories that failed with several workers
+
+A review (J17) asked for each to be traced. Fourteen failed at `a3e3e539`. To tell a cause in the loops from a lucky seed, each was told again from 20 other first seeds, with one worker and with several.
+
+| Story | Failed of 20, with one and with several | Cause |
+|---|---|---|
+| A damaged replica is repaired without the third | 0, 16 | The harness waited one turn for a replica to stop, and a worker's turn takes time too. Mended |
+| An unreadable old state asks for no gap | 0, 17 | The same |
+| A successor takes over at once after a change of membership | 0, 17 | The order to stand came while its link was new, and was ignored as possibly stale, by design. The handover is tried again, well within the 5 s. It showed in about one moment of 17 |
+| One bad block costs only its shards | 0, 6 | A compaction and a read reported neighbouring ranges of one block, so the metric counted two. The repair was the same |
+| The retry of a finished write is not logged | 0, 5 | A checkpoint had taken the outcome out of memory. The retry was logged and had no effect. The manual had promised more, and was wrong |
+| A snapshot does not queue behind a large one | 5, 19 | Its set-up did not hold: the replica had caught up too soon |
+| A scrub without room accuses nobody | 18, 18 | It compares two counts of two or three scrubs, and passes by its seeds |
+| A dead node's shards elect first | 6, 4 | A count of visits, near its limit |
+| A leader seldom spoils its handover | 3, 5 | A fourth term: `slow-disk-elections` |
+| Followers on lossy links | 9, 5 | A marked story whose stall depends on the seed |
+| Two storms of retries | 6 and 3, 13 and 9 | **A weakness of the product,** and worse with loops: a shard was silent for 3 s, or useful work fell to a quarter. It is `unary-storm` |
+| Followers do not split the vote; leaders stay put while reads queue | 0, 0 | One extra term, and one round of handovers, in that seed alone. Not traced further |
+
+None lost a write or answered wrongly. Every story that `tell` or `each_seed` tells now has a sixth telling with several workers, so `make test` covers them.
+That added one failure, the vouch on slow disks, which already has a marked story with several loops. Its unmarked story keeps its workers on one loop.

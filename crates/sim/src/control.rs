@@ -1,5 +1,6 @@
 //! Stands in for the control plane: redraws the map with the real planner, and tells nodes of it late.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,10 +27,13 @@ pub enum Change {
     Resume(NodeId),
 }
 
+/// These begin in the format before the newest, and half of them may finalize the upgrade among their faults.
+pub const UPGRADING_SEEDS: Range<u64> = 4_000_080_000_000..4_000_081_000_000;
+
 pub(crate) fn founding_map(shape: &Shape, machines: &Machines) -> Arc<ClusterMap> {
     let seats = machines.iter().map(|machine| seat(shape, machine)).collect();
     let map = found(ClusterId(1), seats, shape.shards, DEFAULT_NEIGHBOURS);
-    Arc::new(map.expect("the shape is valid").with_format(FormatVersion::newest()))
+    Arc::new(map.expect("the shape is valid").with_format(shape.format))
 }
 
 fn seat(shape: &Shape, machine: &Machine) -> NodeInfo {
@@ -80,6 +84,10 @@ impl Sim {
         for node in self.nodes_in(NodeState::Drained) {
             self.set_state(node, NodeState::Active);
         }
+    }
+
+    pub(crate) fn finalize_upgrade(&mut self) {
+        self.publish(Delta { format: FormatVersion::newest(), ..self.map.next_delta() });
     }
 
     pub(crate) fn begin_epoch(&mut self) {

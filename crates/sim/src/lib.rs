@@ -42,7 +42,7 @@ mod workload;
 pub use check::WriteNo;
 pub use check::stalls::{ExcusedStall, is_in_time};
 pub use clocks::TimeSource;
-pub use control::Change;
+pub use control::{Change, UPGRADING_SEEDS};
 pub use coverage::{Coverage, Rare};
 pub use dice::{Seed, ms, secs};
 pub use disaster::Fate;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use flotilla_multiraft::Config;
 use flotilla_multiraft::admission::{LEAST_REQUEST_LIMIT, Load};
-use flotilla_types::{NodeId, limits};
+use flotilla_types::{FormatVersion, NodeId, limits};
 
 use crate::dice::{Dice, Seed, ms, secs, us};
 use crate::network::Quality;
@@ -20,6 +20,8 @@ pub struct Shape {
     /// Nodes are dealt out to this many racks. With 0, each is a rack of its own.
     pub racks: u32,
     pub shards: u32,
+    /// At founding.
+    pub format: FormatVersion,
     pub config: Config,
     /// Each process has one of these numbers of workers. If it is empty, one, whose turns take no time.
     pub workers: &'static [usize],
@@ -76,6 +78,7 @@ impl Shape {
             nodes,
             racks: 0,
             shards,
+            format: FormatVersion::newest(),
             most_loops: usize::MAX,
             workers: if std::env::var_os("FLOTILLA_SIM_LOOPS").is_some() {
                 MIXED_WORKERS
@@ -194,6 +197,7 @@ impl Shape {
             nodes,
             racks: dice.pick(&[0, 0, 3]),
             shards,
+            format: FormatVersion::newest(),
             most_loops: usize::MAX,
             workers: &[],
             strict_rejoin: dice.chance(0.1),

@@ -144,7 +144,7 @@ fn writes_resume_on_slower_disks_after_a_power_loss_on_all_with_one_behind_and_o
 #[test]
 fn vouching_resumes_writes_on_slower_disks_after_a_power_loss_on_all_with_one_behind_and_one_away()
 {
-    all_lose_power_with_one_behind(secs(1), ms(700), shape());
+    all_lose_power_with_one_behind(secs(1), ms(700), Shape { most_loops: 1, ..shape() });
 }
 
 /// Only some timings show it.

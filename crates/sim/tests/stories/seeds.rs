@@ -1,16 +1,26 @@
 //! A sample of the improvised runs. `flotilla-sim run` does many more.
 
 use std::io::sink;
+use std::ops::Range;
 
 use flotilla_known_issue::known_issue;
-use flotilla_sim::{Detail, Seed, run_seed, run_seed_with_output};
+use flotilla_sim::{Detail, Seed, UPGRADING_SEEDS, run_seed, run_seed_with_output};
 
 #[test]
 fn no_seed_breaks_a_promise() {
-    const THREADS: u64 = 4;
+    run_seeds(0..300);
+}
+
+#[test]
+fn no_seed_breaks_a_promise_before_or_while_an_upgrade_is_finalized() {
+    run_seeds(UPGRADING_SEEDS.start..UPGRADING_SEEDS.start + 100);
+}
+
+fn run_seeds(seeds: Range<u64>) {
+    const THREADS: usize = 4;
     std::thread::scope(|scope| {
         for first in 0..THREADS {
-            let seeds = (first..300).step_by(THREADS as usize);
+            let seeds = seeds.clone().skip(first).step_by(THREADS);
             scope.spawn(|| seeds.for_each(|seed| _ = run_seed(Seed(seed), Detail::Nothing)));
         }
     });
