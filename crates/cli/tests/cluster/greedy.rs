@@ -313,6 +313,7 @@ async fn answers_that_a_client_leaves_unread_do_not_pile_up() {
     };
     let mut followers = join_all((0..GREED).map(|_| ask())).await;
 
+    assert!(followers.iter().any(|(it, _)| it.is_ok()), "the whole burst timed out");
     // Each has been sent the first bytes of its record, or turned away.
     // A node that has had no time for either ends the call within 5 s, and is asked again.
     let mut is_late = false;

@@ -242,7 +242,7 @@ fn beside_a_busy_watch(
         if client_was_away {
             let item = Event::Item(Item::new("key".into(), vec![7; bytes / 4].into(), 1));
             session.on_notices(
-                vec![(); 4].iter().map(|()| notice(9, item.clone())).collect(),
+                [(); 4].iter().map(|()| notice(9, item.clone())).collect(),
                 usize::MAX,
                 now,
             );
