@@ -45,6 +45,7 @@ An independent test then broke it. Each row has a test in `shard/tests/shard/str
 | GB3 | After a drop of all keys the log still expired. I had thought that harmless, but reads no longer renewed it | Such a drop looks through the states of the partition's logs, however many, and frees the streams. With over 4,096 that can expire, it is refused |
 | GB4 | `alive` always outlasts a date by some milliseconds, and an append in those left all the records behind | If the two agree within 5 s, that append ends the stream. Clocks that are ahead can so drop it 5 s early |
 | GB5 | An import that put a closed stream's keys first could not add its records | An import's writes are not refused. A mirror of the feed must put those keys last |
+| GC7 | So any import could lengthen any closed stream | Only one that guards on the stream's `config` is let in. The command does so once it has found that very line among the keys that imports gave the room. It costs a closed stream one refusal and two reads |
 | GB6 | A batch that trimmed all and appended made a log with no type forget its producers, though nobody saw it empty | Within a batch, only a drop ends it |
 | GB7 | An append to 4,000 ended streams held every node for up to 65 s, since each drop went through all the batch's facts | The facts of keys are kept in order |
 | GB9 | A drop of an expired stream's log forgot its end, so the gateway took later records for the stream's | That drop takes the stream's keys too |

@@ -47,6 +47,12 @@ impl Shard {
         Some(self.header.ids_due().min(data_due)).filter(|&due| due != ShardTime::NEVER)
     }
 
+    /// Whether a gateway's stream may yet end for want of use.
+    #[inline]
+    pub fn has_idle_streams(&self) -> bool {
+        self.header.idle_streams_end().is_some_and(|end| self.header.time < end)
+    }
+
     /// While any record or key has yet to expire, the most time that should pass without a command.
     /// What none has counted can be lost, which makes them that much late.
     #[inline]

@@ -185,6 +185,16 @@ impl Header {
         self.lifetimes.get_or_insert_default().has_streams = true;
     }
 
+    #[inline]
+    pub fn idle_streams_end(&self) -> Option<ShardTime> {
+        self.lifetimes.as_ref()?.idle_streams_end
+    }
+
+    pub fn note_idle_stream(&mut self, end: ShardTime) {
+        let latest = &mut self.lifetimes.get_or_insert_default().idle_streams_end;
+        *latest = Some(end).max(*latest);
+    }
+
     /// Whether any log's records may expire other than by a rule.
     #[inline]
     pub fn has_own_ages(&self) -> bool {
@@ -208,13 +218,17 @@ impl Header {
         out.push(
             u8::from(self.lifetimes.is_some())
                 | u8::from(self.spans.is_some()) << 1
-                | u8::from(self.has_streams()) << 2,
+                | u8::from(self.has_streams()) << 2
+                | u8::from(self.idle_streams_end().is_some()) << 4,
         );
         if let Some(lifetimes) = &self.lifetimes {
             lifetimes.encode(out);
         }
         if let Some(spans) = &self.spans {
             spans.encode(out);
+        }
+        if let Some(end) = self.idle_streams_end() {
+            out.varint(end.0);
         }
         self.origin.encode(out);
     }
@@ -242,6 +256,9 @@ impl Header {
         }
         if parts & 2 != 0 {
             header.spans = Some(Spans::decode(decoder, header.counter)?.into());
+        }
+        if parts & 16 != 0 {
+            header.note_idle_stream(ShardTime(decoder.varint()?));
         }
         header.origin = Origin::decode(decoder)?;
         if header.counter > LARGEST_COUNTER || header.last_drop > header.counter {

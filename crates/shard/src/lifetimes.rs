@@ -25,8 +25,10 @@ pub(crate) struct OwnLifetimes {
     /// Those that may still be running.
     ttls: Lifetimes,
     puts_with_ttls: Writes,
-    /// The header stores it.
+    /// The header stores this and the next.
     pub has_streams: bool,
+    /// By then, every stream that uses renew has ended.
+    pub idle_streams_end: Option<ShardTime>,
 }
 
 impl OwnLifetimes {
@@ -67,7 +69,12 @@ impl OwnLifetimes {
 
     pub fn decode(input: &mut Decoder) -> Result<OwnLifetimes, Malformed> {
         let (ages, ttls) = (Lifetimes::decode(input)?, Lifetimes::decode(input)?);
-        Ok(OwnLifetimes { ages, ttls, puts_with_ttls: Writes::decode(input)?, has_streams: false })
+        Ok(OwnLifetimes {
+            ages,
+            ttls,
+            puts_with_ttls: Writes::decode(input)?,
+            ..OwnLifetimes::default()
+        })
     }
 }
 

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use flotilla_types::limits::REQUEST_ID_LEAD;
-use flotilla_types::{Condition, Error, Guard, LogRange, Mutation, Record, WallTime};
+use flotilla_types::{Condition, Error, Guard, Limit, LogRange, Mutation, Record, WallTime};
 use jiff::Timestamp;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -33,6 +33,9 @@ pub(super) enum Life {
     Running,
     /// `alive` has gone, but other clients' appends have kept the stream in use.
     Prolonged,
+    /// The same, unless they came after its end, which only `used` could have told. Nothing renews it,
+    /// or they would expire with it. So it ends once they stop, and they all stay.
+    Doubted,
     Ended(Ending),
 }
 
@@ -90,6 +93,7 @@ impl Stream {
             None if due <= wall_time(Timestamp::now() - REQUEST_ID_LEAD) => {
                 Life::Ended(Ending { is_only_by_date: true, ..ending })
             }
+            _ if used_end == 0 => Life::Doubted,
             _ => Life::Prolonged,
         })
     }
@@ -185,7 +189,8 @@ impl Stream {
                 // If the guard fails, so will the creation's.
                 let is_new = unchanged(self.key("config"), None);
                 self.write(vec![is_new], self.note_use().into()).await?;
-                let now = self.last_renewal().await?.time;
+                // A clock that is ahead would shorten it for good.
+                let now = self.last_renewal().await?.time.min(wall_time(Timestamp::now()));
                 Duration::from_millis(wall_time(date).0.saturating_sub(now.0))
             }
         };
@@ -195,6 +200,7 @@ impl Stream {
     /// The start of a batch that applies only while the stream has not expired, and counts as a use.
     pub(super) fn touch(&self, state: &State, life: Life) -> (Option<Guard>, Vec<Mutation>) {
         let renewal = match state.lifetime {
+            _ if life == Life::Doubted => return (None, Vec::new()),
             Lifetime::Unlimited => return (None, Vec::new()),
             Lifetime::Idle(seconds) => self.keep_alive(Duration::from_secs(seconds)),
             Lifetime::Until(_) => None,
@@ -208,11 +214,19 @@ impl Stream {
     pub(super) async fn renew(&self, state: &State, life: Life) -> Result<bool, Error> {
         let Lifetime::Idle(seconds) = state.lifetime else { return Ok(true) };
         let (is_alive, mutations) = self.touch(state, life);
+        if mutations.is_empty() {
+            return Ok(true);
+        }
         let mut guards = vec![unchanged(self.key("config"), state.version)];
         guards.extend(is_alive);
         let mut outcome = self.write(guards.clone(), mutations).await.map(|it| it.is_some());
         if outcome == Err(Error::DiskFull) {
-            outcome = self.renew_in_no_room(state, guards, Duration::from_secs(seconds)).await;
+            outcome = match self.renew_in_no_room(state, guards, Duration::from_secs(seconds)).await
+            {
+                // The ration is spent. The shard's time stands still meanwhile.
+                Err(Error::Overloaded(Limit::Storage)) => Ok(true),
+                outcome => outcome,
+            };
         }
         match outcome {
             Err(Error::Denied | Error::DiskFull) => Ok(true),

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use flotilla_types::{Guard, Mutation};
 
 use super::content::Format;
+use super::expiry::Life;
 use super::requests::{CLOSED, Create, EXPIRES_AT, Lifetime, NEXT_OFFSET, TTL};
 use super::state::{Seen, State, tail_of};
 use super::{ATTEMPTS, Stream, contended};
@@ -51,6 +52,13 @@ pub async fn head(call: Call) -> Result<Response, Failure> {
 pub async fn delete(call: Call) -> Result<StatusCode, Failure> {
     let stream = Stream::of(&call)?;
     for _ in 0..ATTEMPTS {
+        // One whose date has passed is not found, but may still have its records.
+        let seen = stream.look(None, &[]).await?;
+        if let Life::Ended(ending) = seen.life
+            && !stream.expire(&seen.state, ending).await?
+        {
+            continue;
+        }
         let (seen, guards) = stream.hold(&[]).await?;
         // In this order the log's trim mark is beyond even the last offset, which is then refused.
         let mut drops = vec![stream.drop_keys(), Mutation::DropLog { log: stream.log.clone() }];

@@ -3,6 +3,8 @@
 //! It stands still while the replica knows no leader, or no majority whose disks answer. A shard that
 //! is down cannot take a longer maximum age, so that time must not count against the shorter one.
 //!
+//! Nor can a shard without room record the use of a stream, so it is as good as down while one could expire.
+//!
 //! An outage is noticed only after it has begun, so the time since then is taken back. If commands have
 //! counted it already, later ones count that much less.
 
@@ -12,6 +14,7 @@ use flotilla_types::{Moment, NodeId};
 
 use crate::replica::group::Group;
 use crate::replica::raft::membership::Member;
+use crate::replica::serve::conditions::has_disk_room;
 use crate::worker::env::Env;
 
 pub struct Uncounted {
@@ -26,6 +29,8 @@ pub struct Uncounted {
     was_down: bool,
     /// It stands still for a stalled disk, whose wait had been counted until then.
     awaits_disk: bool,
+    /// It stands still for want of room, though deletes commit.
+    awaits_room: bool,
 }
 
 impl Uncounted {
@@ -35,14 +40,16 @@ impl Uncounted {
         runs_under: None,
         was_down: true,
         awaits_disk: false,
+        awaits_room: false,
     };
 
     /// A leader keeps its place while the disks that it needs hang, but its shard is down all the same.
     #[inline]
-    pub fn run_if_up(&mut self, group: Group, env: &Env) {
+    pub fn run_if_up(&mut self, group: Group, has_idle_streams: bool, env: &Env) {
         let is_as_it_was = env.review.is_none() && self.runs_under.is_some();
         let answers = |voter: &Member| env.health_of(voter).is_some_and(|it| !it.disk_stalled);
-        let leader = group.consensus.leader().map(|it| it.node);
+        self.awaits_room = has_idle_streams && !has_disk_room(group, env);
+        let leader = group.consensus.leader().map(|it| it.node).filter(|_| !self.awaits_room);
         let leader = leader.filter(|_| is_as_it_was || group.membership.has_quorum(answers));
         match (self.runs_under, leader) {
             (None, Some(leader)) => self.start(leader, env),
@@ -69,7 +76,7 @@ impl Uncounted {
     /// may halt the measure again.
     #[inline]
     pub fn resume(&mut self, env: &Env) {
-        if self.runs_under.is_none() {
+        if self.runs_under.is_none() && !self.awaits_room {
             self.start(env.me.node, env);
         }
     }

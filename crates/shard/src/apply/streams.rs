@@ -5,7 +5,7 @@
 //!
 //! - Its records expire at the very moment that `alive` does.
 //! - An append renews `alive`, if the stream has a TTL.
-//! - An append is refused while the stream is closed, unless it is an import's or a restore's.
+//! - An append is refused while the stream is closed, unless it is a restore's, or an import's with a guard on the `config`.
 //! - An append after the stream's end begins a plain log, and first drops the stream's keys. A stream with no
 //!   `config` has ended once its log is empty.
 //!
@@ -192,8 +192,12 @@ impl Shard {
         // A copy may have brought the keys before the records.
         let is_of_an_import =
             batch.guards.first().is_some_and(|it| it.0.starts_with(IMPORT_PREFIX.as_bytes()));
-        if !(is_of_an_import || batch.is_of_a_restore())
-            && closed.iter().any(|it| self.terms_in_force(it, facts).is_closed)
+        let is_its_own = |stream: &Stream| {
+            let config = stream_keys::name(&stream.name, "config");
+            is_of_an_import && batch.guards.iter().any(|it| it.0 == config)
+        };
+        if !batch.is_of_a_restore()
+            && closed.iter().any(|it| self.terms_in_force(it, facts).is_closed && !is_its_own(it))
         {
             return Err(Error::closed_stream());
         }
@@ -247,8 +251,8 @@ impl Shard {
     /// `facts` are as the batch has left them.
     fn note_end_of(&mut self, partition: Partition, stream: &Stream, facts: &Facts) {
         let old = facts.logs[&stream.log];
-        let has_rules =
-            self.terms_in_force(stream, facts) != Terms::default() || stream.is_bare(facts);
+        let terms = self.terms_in_force(stream, facts);
+        let has_rules = terms != Terms::default() || stream.is_bare(facts);
         let mut new = LogState { stream_end: has_rules.then(|| self.end_of(stream, facts)), ..old };
         if let Some(end) = old.ended_by(self.header.time) {
             if !has_rules
@@ -262,6 +266,9 @@ impl Shard {
         }
         // A read of buffered records relies on finding the state of a log that can end beside them.
         let can_end = new.stream_end.is_some_and(|end| end != ShardTime::NEVER);
+        if let (Lifetime::Idle(_), Some(end)) = (terms.lifetime, new.stream_end) {
+            self.header.note_idle_stream(end);
+        }
         if new != old || can_end {
             self.header.note_stream();
             self.put_log(partition, &stream.name, new);

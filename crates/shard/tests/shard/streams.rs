@@ -229,6 +229,10 @@ fn an_import_fills_a_closed_stream_whose_keys_came_first() {
     let room = &mut Replica::in_memory();
     send(room, &[config("null", "null", true)]);
     let guards = vec![Guard { key: "flotilla/import/log".into(), condition: Condition::Absent }];
+    let blind = Write { guards: guards.clone(), ..room.new_write(room.wall(), append(1)) };
+    assert_eq!(room.send_in_format(6, &blind).unwrap_err(), Error::closed_stream());
+    let Mutation::Put { key, .. } = config("null", "null", true) else { unreachable!() };
+    let guards = [guards, vec![Guard { key, condition: Condition::Exists }]].concat();
     let write = Write { guards, ..room.new_write(room.wall(), append(1)) };
     room.send_in_format(6, &write).unwrap();
 }

@@ -205,6 +205,29 @@ async fn a_stream_is_renewed_and_can_be_deleted_on_nearly_full_disks() {
 }
 
 #[tokio::test]
+async fn a_stream_outlasts_full_disks_that_refuse_its_writer_and_expires_afterwards() {
+    let mut cluster = Cluster::start().await;
+    let (gateway, client) = (Gateway::start(&cluster, "").await, cluster.client().await);
+    gateway.send("PUT stream/room", &[TEXT, "stream-ttl: 10"], "a").await.is(201);
+    let mut restart_with = |config| {
+        cluster.kill(cluster.nodes());
+        cluster.configure(config);
+        cluster.restart_all();
+    };
+    restart_with("disk_reserve = '1 PiB'");
+    for _ in 0..24 {
+        sleep(Duration::from_millis(500)).await;
+        client.append("room", "stream", "b").await.ok();
+        // These commit, and so would count time.
+        client.delete("room", "key").await.unwrap();
+    }
+    assert_eq!(client.append("room", "stream", "b").await.unwrap_err(), Error::DiskFull);
+    assert!(text(&client, "room").await.starts_with('a'));
+    restart_with("");
+    eventually("it has expired", async || text(&client, "room").await.is_empty()).await;
+}
+
+#[tokio::test]
 async fn a_gateway_whose_clock_is_past_a_streams_date_neither_hides_it_nor_shortens_its_life() {
     let (cluster, clock) = (Cluster::start().await, NamedTempFile::new().unwrap());
     let right = Gateway::start(&cluster, "").await;
@@ -225,13 +248,42 @@ async fn a_name_is_free_once_its_date_has_passed_but_no_read_drops_records_on_th
     cluster.fake_clocks();
     cluster.found(1, 1).await;
     let (gateway, client) = (gateway_with_clock(&cluster, &clock, 0).await, cluster.client().await);
-    gateway.send("PUT stream/room", &[TEXT, &expires_in(200)], "old").await.is(201);
+    for room in ["room", "other"] {
+        gateway.send(&format!("PUT stream/{room}"), &[TEXT, &expires_in(200)], "old").await.is(201);
+    }
     cluster.set_clock(0, 300).await;
     let later = gateway_with_clock(&cluster, &clock, 300).await;
     eventually("it has expired", async || later.get("stream/room").await.status == 404).await;
     assert_eq!(text(&client, "room").await, "old");
     later.send("PUT stream/room", &[TEXT], "new").await.is(201);
     assert_eq!(text(&client, "room").await, "new");
+    later.send("DELETE stream/other", &[], "").await.is(404);
+    assert_eq!(text(&client, "other").await, "");
+}
+
+/// Its date is 305 s away, and the node is 300 s ahead as it is made.
+async fn outlasts_a_clock_that_was_ahead(gateways_lead: i64) {
+    let (mut cluster, clock) = (Cluster::stopped(1, ""), NamedTempFile::new().unwrap());
+    cluster.fake_clocks();
+    cluster.found(1, 1).await;
+    let gateway = gateway_with_clock(&cluster, &clock, gateways_lead).await;
+    cluster.set_clock(0, 300).await;
+    gateway.send("PUT stream/room", &[TEXT, &expires_in(305)], "a").await.is(201);
+    faketime::set_offset(clock.path(), 0);
+    cluster.set_clock(0, 0).await;
+    sleep(Duration::from_secs(7)).await;
+    assert_eq!(text(&cluster.client().await, "room").await, "a", "it ended before its date");
+}
+
+#[tokio::test]
+async fn a_stream_that_is_made_while_the_nodes_clocks_are_ahead_lasts_until_its_date() {
+    outlasts_a_clock_that_was_ahead(0).await;
+}
+
+#[tokio::test]
+#[known_issue("date-is-set-by-wrong-clocks", fails_with = "it ended before its date")]
+async fn a_stream_that_is_made_while_every_clock_is_ahead_lasts_until_its_date() {
+    outlasts_a_clock_that_was_ahead(300).await;
 }
 
 #[tokio::test]
@@ -348,6 +400,25 @@ async fn in_format_5_a_gap_that_reads_had_filled_does_not_end_a_busy_stream_with
         eventually("it has run out", async || renewal(&client, "room").await.is_none()).await;
         client.append("room", "stream", "b").await.unwrap();
         assert!(gateway.send("HEAD stream/room", &[], "").await.headers.contains_key("stream-ttl"));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_read_after_the_upgrade_does_not_let_later_records_expire_with_a_stream_of_format_5() {
+    in_format_5(async |cluster| {
+        let (gateway, client) = (Gateway::start(cluster, "").await, cluster.client().await);
+        gateway.send("PUT stream/room", &[TEXT, "stream-ttl: 2"], "old").await.is(201);
+        cluster.run(&format!("drop room --log {USED}")).await.text();
+        eventually("it has expired", async || renewal(&client, "room").await.is_none()).await;
+        cluster.run("upgrade --finalize").await.text();
+        client.append("room", "stream", "new").await.unwrap();
+        gateway.get("stream/room").await.is(200);
+        let has_ended = async || {
+            !gateway.send("HEAD stream/room", &[], "").await.headers.contains_key("stream-ttl")
+        };
+        eventually("it has ended", has_ended).await;
+        assert!(text(&client, "room").await.ends_with("new"));
     })
     .await;
 }

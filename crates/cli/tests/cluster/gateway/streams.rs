@@ -198,6 +198,28 @@ async fn a_closed_stream_takes_no_append_by_any_route() {
 }
 
 #[tokio::test]
+async fn an_import_fills_a_closed_stream_only_if_an_import_brought_it() {
+    let (cluster, file) = (Cluster::start().await, tempfile::NamedTempFile::new().unwrap());
+    let (gateway, client) = (Gateway::start(&cluster, "").await, cluster.client().await);
+    gateway.send("PUT stream/room", &[TEXT, "stream-closed: true"], "").await.is(201);
+    let import = async |line: serde_json::Value| {
+        std::fs::write(file.path(), line.to_string()).unwrap();
+        cluster.run(&format!("import {}", file.path().display())).await
+    };
+    let key = "flotilla/stream/6:stream/config";
+    let config = client.get("room", key).await.unwrap().unwrap().value;
+    let config = str::from_utf8(&config).unwrap();
+    import(serde_json::json!({"partition": "copy", "key": key, "value": config})).await.text();
+    import(serde_json::json!({"partition": "room", "key": "topic", "value": "news"})).await.text();
+
+    let record = |room| serde_json::json!({"partition": room, "log": "stream", "time_ms": 1_u64 << 40, "value": "a"});
+    import(record("room")).await.fails(1, "closed stream");
+    import(record("copy")).await.text();
+    assert_eq!(gateway.get("stream/copy").await.is(200).body, "a");
+    assert_eq!(gateway.get("stream/room").await.is(200).body, "");
+}
+
+#[tokio::test]
 async fn a_gateway_that_is_told_to_stop_ends_its_event_streams_cleanly() {
     let cluster = Cluster::start().await;
     let mut gateway = Gateway::start(&cluster, "").await;

@@ -8,7 +8,7 @@ use std::collections::HashSet;
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
-use flotilla_types::{Condition, Error, Guard, Mutation, RequestId, Write};
+use flotilla_types::{Condition, Error, Guard, Mutation, RequestId, Write, stream_keys};
 use tokio::sync::Semaphore;
 
 use super::Counts;
@@ -60,6 +60,8 @@ pub struct Target {
     later_keys: HashSet<u64>,
     /// `None` until an entry has been imported or passed over.
     at: Option<Place>,
+    /// Holds while the log is the closed stream that an import made it. Its shard then lets the records in.
+    own_stream: Option<Guard>,
 }
 
 #[derive(Clone, Copy)]
@@ -95,6 +97,7 @@ impl Target {
             keys_in,
             later_keys: HashSet::new(),
             at: None,
+            own_stream: None,
         }
     }
 
@@ -153,14 +156,34 @@ impl Target {
                     }
                     importer.counts.imported.update(|count| count + batch.len() as u64);
                 }
+                Err(Error::GuardFailed { guard: 1.., .. }) => self.own_stream = None,
                 Err(Error::GuardFailed { .. }) => {
                     self.read_ledger(importer).await.with_context(|| self.name(line))?;
                 }
                 // Halving finds the line.
                 Err(Error::TimeOutOfOrder) if batch.len() > 1 => most = batch.len() / 2,
+                Err(error) if error == Error::closed_stream() && self.own_stream.is_none() => {
+                    let guard = self.imported_config(&importer.store).await?;
+                    self.own_stream = Some(guard.ok_or(error).with_context(|| self.name(line))?);
+                }
                 Err(error) => return Err(error).with_context(|| self.name(line)),
             }
         }
+    }
+
+    /// A guard on the `config` of the log's stream, if an import gave it its value.
+    async fn imported_config(&self, store: &impl Store) -> anyhow::Result<Option<Guard>> {
+        let Some(log) = &self.log else { return Ok(None) };
+        let (key, keys) = (stream_keys::name(log, "config").into(), progress_key(None));
+        let config = store.get(&self.partition, &key).await?;
+        let stored = store.get(&self.partition, &keys.clone().into()).await?;
+        let Some((config, ledger)) = config.zip(stored.and_then(|it| Ledger::decode(&it.value)))
+        else {
+            return Ok(None);
+        };
+        let line = dated_hash(hash(0, &[&key, &config.value]), 0);
+        let is_imported = self.read_tail(store, &keys, &ledger).await?.contains(&line);
+        Ok(is_imported.then_some(Guard { key, condition: Condition::Version(config.version) }))
     }
 
     fn name(&self, line: u64) -> String {
@@ -284,7 +307,7 @@ impl Target {
             batch.iter().for_each(|entry| tail.push(entry.time_ms(), entry.hash()));
             if tail.hashes.len() >= importer.batch_entries {
                 let (number, value) = tail.spill();
-                notes.push(Mutation::Put { key: self.spill_key(number), value });
+                notes.push(Mutation::Put { key: spill_key(&self.key(), number), value });
             }
         }
         if let Some((number, value)) = ledger.turn_page(importer.batch_entries) {
@@ -295,14 +318,7 @@ impl Target {
     }
 
     fn key(&self) -> String {
-        match &self.log {
-            Some(log) => format!("{LEDGER_PREFIX}{:016x}", hash(0, &[log])),
-            None => format!("{LEDGER_PREFIX}keys"),
-        }
-    }
-
-    fn spill_key(&self, number: u64) -> Bytes {
-        format!("{}/{number}", self.key()).into()
+        progress_key(self.log.as_ref())
     }
 
     fn page_key(&self, number: u64) -> Bytes {
@@ -311,10 +327,11 @@ impl Target {
 
     fn write(&self, id: RequestId, batch: &[Entry], notes: &[Mutation]) -> Write {
         let condition = self.version.map_or(Condition::Absent, Condition::Version);
+        let unchanged = Guard { key: self.key().into(), condition };
         Write {
             id,
             partition: self.partition.clone(),
-            guards: vec![Guard { key: self.key().into(), condition }],
+            guards: [unchanged].into_iter().chain(self.own_stream.clone()).collect(),
             mutations: batch.iter().map(|it| &it.mutation).chain(notes).cloned().collect(),
         }
     }
@@ -351,16 +368,7 @@ impl Target {
                 tail.push(record.time.0, dated_hash(hash(0, &[log, &record.value]), record.time.0));
             }
         }
-        self.tail.clear();
-        if let Some(tail) = &ledger.tail {
-            for number in 0..tail.spills {
-                let key = self.spill_key(number);
-                let stored = store.get(&self.partition, &key).await?;
-                let spill = stored.and_then(|item| decode_spill(&item.value));
-                self.tail.extend(spill.with_context(|| meddled_with(&key))?);
-            }
-            self.tail.extend(&tail.hashes);
-        }
+        self.tail = self.read_tail(store, &self.key(), &ledger).await?;
         // The tail has nothing of what release 0.2 imported.
         let is_later = |run: &Run| run.file == 0 || importer.file.is_after(run);
         if self.log.is_none() && !ledger.runs.iter().all(is_later) {
@@ -372,6 +380,37 @@ impl Target {
         (self.ledger, self.version) = (ledger, Some(version));
         Ok(())
     }
+
+    /// All the hashes in the tail of `ledger`, which the key `progress` holds.
+    async fn read_tail(
+        &self,
+        store: &impl Store,
+        progress: &str,
+        ledger: &Ledger,
+    ) -> anyhow::Result<Vec<u64>> {
+        let Some(tail) = &ledger.tail else { return Ok(Vec::new()) };
+        let mut hashes = Vec::new();
+        for number in 0..tail.spills {
+            let key = spill_key(progress, number);
+            let stored = store.get(&self.partition, &key).await?;
+            let spill = stored.and_then(|item| decode_spill(&item.value));
+            hashes.extend(spill.with_context(|| meddled_with(&key))?);
+        }
+        hashes.extend(&tail.hashes);
+        Ok(hashes)
+    }
+}
+
+/// Of a log, or of the partition's keys.
+fn progress_key(log: Option<&Bytes>) -> String {
+    match log {
+        Some(log) => format!("{LEDGER_PREFIX}{:016x}", hash(0, &[log])),
+        None => format!("{LEDGER_PREFIX}keys"),
+    }
+}
+
+fn spill_key(progress: &str, number: u64) -> Bytes {
+    format!("{progress}/{number}").into()
 }
 
 fn meddled_with(key: &Bytes) -> String {

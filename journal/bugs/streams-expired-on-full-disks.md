@@ -1,0 +1,26 @@
+# Streams in use expired on nearly full disks
+
+**Found by** an independent test (GC2, GC5), after the fix of G10.
+
+**How it showed.** A gRPC writer was refused as `DISK_FULL` for 14 s, and its stream, with a TTL of 8 s, lost 22 of 27 records.
+Below half of the reserve, 2,500 of 3,000 streams expired under live readers, and reads got 429.
+
+**Cause.** A use counts only if it is written. Only a gateway wrote one after a refusal, and that came out of the ration for deletes, which allows about 100 a second.
+
+**Fix.** A shard's time stands still while it has no room for puts and holds a stream that uses renew. That is the rule for outages: time in which nobody can prolong a thing does not count against it.
+The header notes when the last such stream ends, so other shards, and this one afterwards, are as they were. A read is served though the ration refuses its renewal.
+
+| Option | Why not |
+|---|---|
+| The leader logs a use for each refused append | A new command, out of the same ration. It mends only the first case |
+| Longer renewals while disks are full | The first round of 3,000 still takes longer than a TTL of 30 s |
+| A second clock for streams alone | Every reader and compaction compares an expiry with the shard's one time |
+| Renew each stream as it falls due | A shard has no index of what expires when |
+| Stop the time of every shard that has had a stream | Almost any use of a gateway makes one, and ageing is how a full cluster gets room back |
+
+**Cost.** In such a shard nothing expires until there is room: no key, and no record by its age. If every shard has such a stream, a full cluster no longer frees itself, and an operator must trim, lower an age or add space.
+The header grows by a varint, in format 6.
+
+**Test.** `a_stream_outlasts_full_disks_that_refuse_its_writer_and_expires_afterwards`.
+
+**Wrong guess.** The first version looked at the disks only when a node's health changed. After a restart the shard learns of its stream later than that, from its log, and the test caught it.
