@@ -19,7 +19,7 @@ impl Sim {
         self.check_outcome();
     }
 
-    /// For a marked story that checks its own answers, since the judge has no model of its writes.
+    /// For a marked story whose writes the judge has no model of, or that fails one of its checks.
     pub fn leave_unjudged(&mut self) {
         self.is_judged = true;
     }

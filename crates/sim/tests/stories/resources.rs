@@ -454,3 +454,17 @@ fn the_first_checkpoint_after_a_restart_does_not_save_a_hot_shards_whole_replay_
     assert!(counters.entries_applied >= 80 && counters.buffered_bytes < 20 << 20);
     assert_eq!(sim.checkpoints(follower), before + 1);
 }
+
+/// The cap is the least that a node accepts.
+#[test]
+#[flotilla_known_issue::known_issue("large-writes-pass-log-cap", fails_with = "over its cap")]
+fn a_burst_of_large_writes_keeps_each_log_within_its_cap() {
+    let sim = &mut Sim::new(Seed(0), Shape::plain(3, 12).with_checkpoints_of(128 << 10));
+    // The simulator checks the cap at every turn, so it cannot go on.
+    sim.leave_unjudged();
+    for shard in (0..12).map(ShardId) {
+        let write = sim.new_append(shard, "x".repeat(limits::VALUE_BYTES));
+        sim.send_to(sim.leader(shard).unwrap(), write);
+    }
+    sim.run_for(secs(2));
+}
