@@ -245,6 +245,7 @@ impl Supervisor {
             },
             suspicion: self.suspicion,
             vouches: self.vouches,
+            last_sync: self.syncs.last_wait,
             awaits_witnesses: !self.gate.check.is_open(),
             health: self.vitals.health,
             is_disk_scarce: self.vitals.storage.usable_bytes()

@@ -14,7 +14,7 @@ pub struct Syncs {
     pub unsynced_bytes: usize,
     /// The shorter wait of the last two syncs, so that one hiccup does not count.
     pub usual_wait: Duration,
-    last_wait: Duration,
+    pub last_wait: Duration,
     /// When each was issued, and its size.
     unsynced: VecDeque<(Moment, usize)>,
     /// When a node that relies on its disk must have synced something.

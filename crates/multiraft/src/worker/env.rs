@@ -74,6 +74,8 @@ pub struct Facts {
     pub suspicion: Option<Suspicion>,
     /// How often an operator has ended a suspicion, since the start.
     pub vouches: u32,
+    /// How long the last one took.
+    pub last_sync: Duration,
     /// The node has just started, and a neighbour may yet prove its disk old.
     pub awaits_witnesses: bool,
     pub health: Health,

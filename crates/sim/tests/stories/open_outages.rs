@@ -98,6 +98,10 @@ fn the_node_that_was_away_keeps_the_writes_that_a_false_vouch_gave_up() {
         sim.inject(Fault::Kill(c));
         sim.run_for(secs(2));
         sim.back_up(b);
+        // The image then forgets a vote too, so both histories could have the same term.
+        if seed % 2 == 1 {
+            bounce(sim, Fault::Kill(a));
+        }
         append_many(sim, ROOM, 100);
         sim.run_for(secs(2));
         let copy_on_a = |sim: &Sim| sim.replicas(ROOM).find(|it| it.0 == a).unwrap().1;
@@ -106,7 +110,7 @@ fn the_node_that_was_away_keeps_the_writes_that_a_false_vouch_gave_up() {
         bounce(sim, Fault::Restore(b, Restore::Blocks));
         sim.heal(&Fault::Kill(c));
         sim.run_for(secs(2));
-        sim.allow_divergence(ROOM);
+        sim.map().clone().shards().for_each(|shard| sim.allow_divergence(shard));
         sim.vouch(b);
         sim.run_for(secs(5));
         append_many(sim, ROOM, later_writes);
