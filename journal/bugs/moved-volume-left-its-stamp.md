@@ -27,6 +27,6 @@ But a vouch must take effect within 5 s, so the stamp would have to lapse sooner
 
 **The tests.** `a_vouch_leaves_no_proof_in_a_former_stamp_dir`, the one after it, and those in `stamp_places`. The other machine is only a line in the list.
 
-**The cost.** One more step before a vouch for a volume that has changed machines.
+**The cost.** One more step before a vouch for a volume that has changed machines. `flotilla local --nodes 1` takes that step itself, as it does the vouch.
 
 **What stays open.** Two machines with one id, or none, and a volume that last ran under 0.2. At the vouch, the move then looks just like a reboot, which must be vouched for. At the old copy's start, it looks just like a restart, which must count at once. So nothing can refuse either.

@@ -24,5 +24,6 @@ mod telemetry;
 mod transport;
 
 pub use config::{Config, ConfigError};
+pub use lifecycle::stamp_places::FILE as STAMP_PLACES_FILE;
 pub use lifecycle::{Options, run};
 pub use os::process::raise_file_limit;

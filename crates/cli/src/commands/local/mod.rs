@@ -216,6 +216,8 @@ async fn found_and_await_leaders(
             && vouch::waits_alone(node)
             && !node.restored
         {
+            // The folder may have been copied from another machine, whose own cluster goes on apart.
+            _ = std::fs::remove_file(dir.join("node-1").join(flotilla_node::STAMP_PLACES_FILE));
             admin.vouch(node.id, &node.addr).await?;
         } else if status.nodes.iter().any(vouch::waits_alone)
             && !std::mem::replace(&mut has_advised, true)
