@@ -12,6 +12,9 @@ The purge then wipes the free space and ends, claims nothing, and `status` names
 **What stays open.** The block's own segment is kept whole. The first marked test turned out to have its removed value in that very segment, so it still fails. To punch out the segment's other pages,
 the engine would have to know that no old snapshot reads them. A purge that claims nothing also keeps the WAL. Beyond 64 such blocks, whole partitions are passed over.
 
+Punching those pages would not be enough either. A block shares pages with its neighbours and with the segment's index, and a write to such a page could tear what is a last copy. The index would first have to move to a blob of its own, which changes the format. That was not built.
+For removed bytes within the bad block itself no fix exists. The error may pass, and then the block's other keys are owed, or it may last.
+
 **The tests.** `a_purge_removes_what_lies_far_from_a_block_that_cannot_be_read`, the model `purges_go_around_bad_sectors_and_give_nothing_up`, and the marked `a_purge_removes_what_shares_a_segment_with_a_block_that_cannot_be_read`.
 
 **The cost.** Up to two more partitions for each block.

@@ -38,3 +38,6 @@ That is no proof that nothing would do. An old value could be sent out of its tu
 Either needs a link that keeps up with the writes, as a refill does anyway, and a new format of snapshots and backups. Neither was built.
 
 Two cheaper ways were tried on the marked test, which has 50 MB on a disk of 130 MiB. Keeping a copy until writers would begin to be slowed still withdrew every try. Keeping it until the reserve took the room below where they are slowed, which two tests forbid. Neither was kept.
+
+A third way was a review's: never withdraw a copy's second try, and count what it holds as used. It held 59 MiB, since the runs that it keeps have garbage of their own. The vacant space fell to 1 MiB, and a commit failed for want of room.
+Pacing the writers to the copy would avoid that failure, but this test's reader stands still, so they would stop. It was not kept.

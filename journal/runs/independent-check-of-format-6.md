@@ -13,10 +13,10 @@ Five runs failed:
 
 ## Leads
 
-The first two have not been repeated or traced. Those of `status`, restores and imports [are fixed](../bugs/leads-of-restores-and-imports.md).
+The first has not been repeated or traced. Those of `status`, restores and imports [are fixed](../bugs/leads-of-restores-and-imports.md).
 
 - At `780e030e`, one run with snapshots in turn was not whole after 90 s either, and stalled for 10.7 s. It shared three cores with another run.
-- Purges took 56 and 85 s after a needless `recover`, and 31 s after a restart. They usually take 4 to 10 s.
+- Purges took 56 and 85 s after a needless `recover`, and 31 s after a restart. They usually take 4 to 10 s. [Those times fit a slow catch-up](leads-on-disks.md#slow-purges).
 - Once, `recover` failed beside frozen nodes, and nothing was served afterwards. In 24 more runs, one to three of five nodes were frozen before or during it, in half of them just after reboots. Every shard served after each thaw.
   By reading it takes a freeze between a fence and its rescue, after which the manual says to run it again.
 - `status` showed no shard as leaderless during an interrupted restore.

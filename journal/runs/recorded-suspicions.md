@@ -87,7 +87,7 @@ Those about the tests themselves (J56, H19 to H29, H31 and H32) are left out.
 | H35 | Another client's retry of `flotilla delete` is refused | No broken promise | It is a different write under the same id, which must be refused |
 | H36 | Clients round ages differently | Fixed | [The fix](../bugs/ages-differed-between-clients.md). Times before 1970 were not tried |
 | H37 | A recorded `INVALID` stays unknown | No broken promise | "Unknown" is true, though less exact than it could be |
-| H38 | More input may put keys out of order | Not yet tried | It is a guess, and both known cases are fixed |
+| H38 | More input may put keys out of order | Not reproduced | See [the leads](leads-on-disks.md) |
 | H39 | A peer's forged frame can stop a node | No broken promise | security.md says that nodes trust each other fully |
 | H40 | The feed sends deleted data late; later pages hold earlier records | No broken promise | The removal follows, so the copy ends exact. A read from a time misses nothing |
 | H41 | An expired stream's records linger | Listed | `expired-stream-lingers`. Bytes that a retry sends again arrive after the purge, as purging.md says |
