@@ -304,3 +304,30 @@ fn a_purge_that_has_time_waits_for_a_copy_that_a_move_left_behind() {
     assert!(round(sim) != before && is_kept(sim), "it was deleted early");
     assert!(sim.run_until(secs(1), secs(200), |sim| !holds(sim, old, "moved")));
 }
+
+/// It may leave just after a round has last looked at it. Its node then applies nothing more.
+#[test]
+fn a_replica_that_moves_away_during_a_purge_is_removed_by_the_next() {
+    for (gap, purges_first) in (0..40).flat_map(|step| [true, false].map(|it| (ms(50 * step), it)))
+    {
+        let sim = &mut Sim::new(Seed(0), Shape { erase_within: Some(DAY), ..Shape::plain(7, 1) });
+        let position = add(sim, ROOM, "erased");
+        sim.run_for(secs(3));
+        let directory = sim.map().replicas(ShardId::DIRECTORY).to_vec();
+        let leaving = *cast(sim, ROOM).iter().rfind(|it| !directory.contains(it)).unwrap();
+        for is_purge in [purges_first, !purges_first] {
+            match is_purge {
+                true => _ = sim.purge(&[leaving], Duration::ZERO),
+                false => assert!(sim.change(Change::Dead(leaving))),
+            }
+            sim.run_for(gap);
+        }
+        let has_left = |sim: &mut Sim| sim.replicas(ROOM).all(|(node, _)| node != leaving);
+        assert!(sim.run_until(ms(100), secs(60), has_left));
+        sim.run_for(secs(10));
+
+        erase(sim, ROOM, "erased", position);
+        assert!(sim.purge(&[leaving], secs(20)));
+        assert!(!holds(sim, leaving, "erased"), "{gap:?} apart, purge first: {purges_first}");
+    }
+}
