@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::process::Stdio;
 
+use flotilla_known_issue::known_issue;
 use flotilla_types::LogRange;
 use serde_json::json;
 
@@ -351,4 +352,22 @@ async fn a_part_that_overlaps_the_last_undoes_no_live_write_though_it_is_later_t
     import("february", 2, ["topic", "eve"]).await.json();
     cluster.run("put room topic live").await.text();
     import("more", 2, ["pin", "topic"]).await.fails(1, "its key has been changed since");
+}
+
+#[tokio::test]
+#[known_issue("keys-repeat-an-old-import", fails_with = "left: \"live\"")]
+async fn a_later_part_puts_its_keys_though_they_are_just_those_that_release_0_2_imported() {
+    let (cluster, file) = (Cluster::start().await, tempfile::NamedTempFile::new().unwrap());
+    let import = async |month: u64| {
+        let key = json!({"partition": "room", "key": "topic", "value": "boats"});
+        let record =
+            json!({"partition": "room", "log": "log", "time_ms": START_MS + month, "value": 1});
+        let command = save(file.path(), [key.to_string(), record.to_string()]);
+        cluster.run(&format!("{command} --part {month}")).await.text();
+    };
+    import(1).await;
+    age_ledgers(&cluster, "room").await;
+    cluster.run("put room topic live").await.text();
+    import(2).await;
+    assert_eq!(cluster.run("get room topic").await.text(), "boats");
 }
