@@ -192,6 +192,8 @@ type ClusterStatus struct {
 	Unplaced uint32 `protobuf:"varint,10,opt,name=unplaced,proto3" json:"unplaced,omitempty"`
 	// Shards with more replicas in one rack than they should have, as the other racks have no room.
 	Crowded uint32 `protobuf:"varint,11,opt,name=crowded,proto3" json:"crowded,omitempty"`
+	// Shards that have a leader, but refuse all calls until `flotilla restore` has finished.
+	Restoring uint32 `protobuf:"varint,33,opt,name=restoring,proto3" json:"restoring,omitempty"`
 	// The directory has been recovered, and no rule for maximum ages is in force until `ConfirmMaxAges`.
 	MaxAgesUnconfirmed bool `protobuf:"varint,70,opt,name=max_ages_unconfirmed,json=maxAgesUnconfirmed,proto3" json:"max_ages_unconfirmed,omitempty"`
 	// The least of the nodes' `purged_through_ms`. Unset if any is, as while a node does not answer.
@@ -298,6 +300,13 @@ func (x *ClusterStatus) GetUnplaced() uint32 {
 func (x *ClusterStatus) GetCrowded() uint32 {
 	if x != nil {
 		return x.Crowded
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetRestoring() uint32 {
+	if x != nil {
+		return x.Restoring
 	}
 	return 0
 }
@@ -1722,7 +1731,7 @@ var File_flotilla_v1_admin_proto protoreflect.FileDescriptor
 const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x17flotilla/v1/admin.proto\x12\vflotilla.v1\"\x0f\n" +
-	"\rStatusRequest\"\x80\x04\n" +
+	"\rStatusRequest\"\x9e\x04\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -1737,7 +1746,8 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\x05nodes\x18\b \x03(\v2\x17.flotilla.v1.NodeStatusR\x05nodes\x12\x1a\n" +
 	"\bunplaced\x18\n" +
 	" \x01(\rR\bunplaced\x12\x18\n" +
-	"\acrowded\x18\v \x01(\rR\acrowded\x120\n" +
+	"\acrowded\x18\v \x01(\rR\acrowded\x12\x1c\n" +
+	"\trestoring\x18! \x01(\rR\trestoring\x120\n" +
 	"\x14max_ages_unconfirmed\x18F \x01(\bR\x12maxAgesUnconfirmed\x12/\n" +
 	"\x11purged_through_ms\x18P \x01(\x04H\x01R\x0fpurgedThroughMs\x88\x01\x01\x12\x16\n" +
 	"\x06format\x18Z \x01(\rR\x06formatB\x13\n" +
