@@ -28,4 +28,7 @@ A blank machine hears from nobody, and is told to `init`. In one run there never
 Two histories part at Monday's copies, and each is recovered. Later, disks of both are started. The operator gave up the first in one run, and the second in the other, and every disk is the same in both.
 So no node can know which to empty. The same goes for a node with replicas that missed a `recover`: its testimony that the others went back is right if they were restored by mistake, and wrong if they were restored on purpose.
 
-More could still be done, and was not tried. `status` could show a disk of a higher epoch as apart, and `recover` could take the operator's word that the rollback was meant.
+A disk of a higher epoch used to show as up, and `recover` went on from its map. Nodes now report every epoch of their history, so a survey counts such a node as down, and `recover` refuses addresses of both histories
+(`a_disk_from_a_later_epoch_that_was_given_up_does_not_pass_for_a_member`). A client that meets both has the same two runs before it as a node has.
+
+`recover` could take the operator's word that a rollback was meant, and have an absent node's replicas given up. That was not tried: `--lost` already says so, at the price of that node's seat.

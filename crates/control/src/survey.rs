@@ -105,8 +105,10 @@ impl Survey {
                 };
                 heard.lock().extend(&report.neighbours_up);
                 let disowns = |start| map.disowns(seat.id, EpochStart(start));
-                (report.id == seat.id.0 && !report.epoch_start.is_some_and(disowns))
-                    .then_some((seat.id, report))
+                let epochs = Vec::from_iter(report.epoch_starts.iter().copied().map(EpochStart));
+                let is_apart =
+                    report.epoch_start.is_some_and(disowns) || map.has_parted_from(&epochs);
+                (report.id == seat.id.0 && !is_apart).then_some((seat.id, report))
             });
         }
         let answers: Vec<_> = stream::iter(asks).buffer_unordered(FAN_OUT).collect().await;
@@ -321,6 +323,7 @@ pub(crate) async fn own_report<L: LocalNode>(
         handed_over: report.handed_over.iter().map(|(shard, to)| (shard.0, to.0)).collect(),
         epoch: report.epoch.0.into(),
         epoch_start: Some(node.member().map.epoch_start().0),
+        epoch_starts: node.member().map.epochs().iter().map(|it| it.0).collect(),
         restoring: report.restoring,
         departed_replicas: report.departed,
         in_older_epoch: report.in_older_epoch.iter().map(|shard| shard.0).collect(),

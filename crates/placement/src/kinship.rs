@@ -49,7 +49,20 @@ impl ClusterMap {
         !matches!(self.kinship(node, theirs), Kinship::Kin | Kinship::Ahead)
     }
 
-    /// The same for a disk whose map is of format 5, and so names no epoch on its links. A node reports its
+    /// Whether a disk that has been through just these epochs, and is ahead, has missed the last of this map's.
+    pub fn has_parted_from(&self, theirs: &[EpochStart]) -> bool {
+        let ours = self.epoch_start();
+        theirs.last().is_some_and(|it| it.epoch() > ours.epoch())
+            && ours.offset() != 0
+            && !theirs.contains(&ours)
+    }
+
+    /// Where each of its epochs began, in order.
+    pub fn epochs(&self) -> &[EpochStart] {
+        &self.epochs
+    }
+
+    /// The same as `disowns` for a disk whose map is of format 5, and so names no epoch on its links. A node reports its
     /// epoch only once it has stored a map of format 6, and such a map has every seat that an earlier one had.
     pub fn disowns_format_5(&self, node: NodeId) -> bool {
         self.format() >= FormatVersion::V6

@@ -164,7 +164,6 @@ async fn the_real_cluster_goes_on_once_a_stale_node_that_was_recovered_by_mistak
 }
 
 #[tokio::test]
-#[known_issue("abandoned-disk-unjudged", fails_with = "it passes for a member")]
 async fn a_disk_from_a_later_epoch_that_was_given_up_does_not_pass_for_a_member() {
     let mut cluster = Cluster::start().await;
     copy_all(&mut cluster, "monday").await;
@@ -175,8 +174,12 @@ async fn a_disk_from_a_later_epoch_that_was_given_up_does_not_pass_for_a_member(
     cluster.shell("rm -r node-2; cp -a tuesday-2 node-2").await;
     cluster.restart(2);
     let sound = flotilla_control::Admin::new(vec![cluster.addr(0)], crate::harness::PATIENCE);
-    eventually("it is up", async || sound.status().await.unwrap().nodes[2].up).await;
-    assert!(map_of(&cluster, 2).epoch().0 < 1000, "it passes for a member");
+    let own = flotilla_control::Admin::new(vec![cluster.addr(2)], crate::harness::PATIENCE);
+    eventually("it is up", async || own.status().await.unwrap().nodes[2].up).await;
+    assert!(!sound.status().await.unwrap().nodes[2].up, "it passes for a member");
+    cluster.run("recover --accept-data-loss").await.fails(1, "different recoveries");
+    let recovered = run(&format!("recover --dry-run --addr {}", cluster.addr(0))).await;
+    assert_eq!(recovered.status, Some(0), "{recovered:?}");
 }
 
 #[tokio::test]

@@ -25,7 +25,7 @@ const NEWS_WAIT: Duration = INVITED_WITHIN.saturating_mul(2);
 /// The address with the newest map, once a node that has just come back has had time to be invited and
 /// fetch one. By its old map, nodes that were replaced long ago would seem lost.
 ///
-/// Fails if the addresses are of two clusters, since only the operator knows which is meant.
+/// Fails if the addresses are of two clusters, or of two histories of one, since only the operator knows which is meant.
 pub(super) async fn best_informed<'a>(
     dialer: &Dialer,
     addrs: &'a [String],
@@ -40,7 +40,13 @@ pub(super) async fn best_informed<'a>(
     {
         return Err(RecoverError::TwoClusters(first, other));
     }
-    Ok(maps.iter().map(|(addr, map)| (recency(map), *addr)).max().map(|(_, addr)| addr))
+    let Some((best, newest)) = maps.iter().max_by_key(|(addr, map)| (recency(map), *addr)) else {
+        return Ok(None);
+    };
+    match maps.iter().find(|(_, map)| newest.check_history(map.epoch_start()).is_err()) {
+        Some((other, _)) => Err(RecoverError::TwoHistories(best.to_string(), other.to_string())),
+        None => Ok(Some(best)),
+    }
 }
 
 /// The epoch comes first, since a history that was given up may have reached a higher version.

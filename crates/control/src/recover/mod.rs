@@ -101,6 +101,11 @@ pub enum RecoverError {
         .0.0, .0.1, .1.0, .1.1
     )]
     TwoClusters((String, ClusterId), (String, ClusterId)),
+    #[error(
+        "{0} and {1} have been through different recoveries, and nothing shows which history was given up. \
+         Stop the nodes of that one and empty them, or leave them out of --addr"
+    )]
+    TwoHistories(String, String),
     #[error("node {0} is alive; use `flotilla decommission`, or switch it off for good first")]
     Alive(NodeId),
     #[error(
