@@ -235,7 +235,8 @@ mod tests {
 
         // A damaged member hides none, unless a restart makes it run again.
         for (quarantined, chosen) in [(true, former), (false, holder)] {
-            let member = Remnant { damaged: true, quarantined, ..replica(holder, 0, 2, 20) };
+            let member =
+                Remnant { serial: 1, damaged: true, quarantined, ..replica(holder, 0, 2, 20) };
             let mut remains = Remains(vec![member]);
             add_kept_copy(&map, shard, &mut remains, &Remains(vec![replica(former, 0, 2, 18)]));
             assert_eq!(remains.survivor().unwrap().node, chosen);
