@@ -10,6 +10,7 @@
 | `status` showed nothing amiss while an interrupted restore kept every shard from serving | The shards had leaders | It counts them as `restoring`, and says what to do. As `leaderless` they would have invited a `recover` | The first interruption in `backup.rs` |
 | A stream lost its records 12 s after a read had renewed its TTL of 20 s (GC1) | The gateway served it once its `config` was in, and the restore's last step then gave it the backup's TTL | A stream with a TTL gets 503 until the restore has ended | `a_stream_is_not_renewed_while_a_restore_has_yet_to_give_it_its_ttl` |
 | Once 0.2 had imported a room's keys, a later part that repeated a line was refused for good (GC6) | The runs of 0.2 have no time, so no file counted as later than all | They are passed over, since the ledger has none of their lines to compare | `keys_that_release_0_2_imported_are_neither_put_again_nor_taken_for_a_later_parts` |
+| From a machine whose clock was a day behind, `restore --partition` gave a day's records an older one's time (KB1) | It took them for dated in the future. Until ids were redated, the refusal of its id had stopped it | Before it changes any time, it learns the shard's from the refusal of an id | `a_restore_from_a_machine_whose_clock_is_behind_keeps_the_records_times` |
 
 A part whose keys are just those that 0.2 imported is still taken for a rerun. That release kept neither a name nor a time for keys, so a rerun and such a part leave the same ledger, and only one may undo a live write.
 

@@ -47,6 +47,7 @@ pub struct Partition {
     mutations: Vec<Mutation>,
     /// Those that the records had.
     positions: Vec<u64>,
+    times: Vec<WallTime>,
     hash: u64,
     /// Of its keys and records, in the backup.
     last_version: u64,
@@ -135,15 +136,14 @@ impl Partition {
             None => {}
         }
         let mut counts = RestoredPartition { keys: mutations.len(), ..Default::default() };
-        let mut positions = Vec::new();
+        let (mut positions, mut times) = (Vec::new(), Vec::new());
         for (log, records) in logs {
-            positions.extend(records.iter().rev().map(|it| it.0));
-            let (mut times, values): (Vec<_>, Vec<_>) =
-                records.into_iter().rev().map(|it| it.1).unzip();
-            counts.records += times.len();
-            counts.redated += put_in_order(&mut times, WallTime::now());
-            let append = |(time, record)| Mutation::AppendAt { log: log.clone(), record, time };
-            mutations.extend(times.into_iter().zip(values).map(append));
+            counts.records += records.len();
+            for (position, (time, record)) in records.into_iter().rev() {
+                positions.push(position);
+                times.push(time);
+                mutations.push(Mutation::AppendAt { log: log.clone(), record, time });
+            }
         }
         if mutations.is_empty() {
             return Err(Error::NoSuchPartition);
@@ -152,7 +152,26 @@ impl Partition {
         let hash =
             mutations.iter().flat_map(parts).fold(0, |hash, part| xxh3_64_with_seed(part, hash));
         let counter = copy.counter.max(last_version);
-        Ok(Partition { mutations, positions, hash, last_version, counter, counts })
+        let mut partition =
+            Partition { mutations, positions, times, hash, last_version, counter, counts };
+        partition.redate(WallTime::now());
+        Ok(partition)
+    }
+
+    /// Gives the records the times that they had, as far as a log takes those at `now`.
+    fn redate(&mut self, now: WallTime) {
+        let records = &mut self.mutations[self.counts.keys..][..self.counts.records];
+        let mut originals = self.times.iter().copied();
+        self.counts.redated = 0;
+        for log in records.chunk_by_mut(|a, b| parts(a)[0] == parts(b)[0]) {
+            let mut times = Vec::from_iter(originals.by_ref().take(log.len()));
+            self.counts.redated += put_in_order(&mut times, now);
+            for (record, new) in log.iter_mut().zip(times) {
+                if let Mutation::AppendAt { time, .. } = record {
+                    *time = new;
+                }
+            }
+        }
     }
 
     pub fn counts(&self) -> RestoredPartition {
@@ -161,12 +180,16 @@ impl Partition {
 
     /// Changes nothing unless the partition `name` is empty, or holds an unfinished restore of this.
     pub async fn restore(
-        &self,
+        mut self,
         name: Bytes,
         settings: &Settings<'_>,
     ) -> Result<RestoredPartition, Error> {
         let client = Client::connect(settings.addrs, settings.client.clone()).await?;
         let target = Target { client, name, settings };
+        // It may be this machine's clock that is wrong.
+        if self.counts.redated > 0 {
+            self.redate(target.present().await?.max(WallTime::now()));
+        }
         let meter = Meter::new("writing", 1, settings.bytes_per_s, settings.progress);
         let (mut has_taken_part, mut has_lower_positions) = (false, false);
         // Another run at once makes a guard on the progress key fail.
@@ -327,6 +350,25 @@ impl Target<'_> {
             return Ok(None);
         };
         Ok(Some((Progress::parse(&item.value).ok_or(Error::PartitionNotEmpty)?, item.version)))
+    }
+
+    /// By the shard's clocks, which name it when they refuse an id from the future. Release 0.2 names none.
+    async fn present(&self) -> Result<WallTime, Error> {
+        const FAR_FUTURE: WallTime = WallTime(1 << 46);
+        let ask = || async {
+            let mut probe = Write {
+                id: RequestId::from_parts(FAR_FUTURE, &Default::default()),
+                partition: self.name.clone(),
+                guards: vec![Guard { key: PROGRESS_KEY, condition: Condition::Version(1 << 62) }],
+                mutations: [Mutation::Delete { key: PROGRESS_KEY }].into_iter().collect(),
+            };
+            match self.client.write_or_redate(&mut probe).await {
+                Ok(_) | Err(types::Error::GuardFailed { .. }) => Ok(probe.id.time()),
+                Err(types::Error::FutureRequestId) => Ok(WallTime::now()),
+                Err(error) => Err(error),
+            }
+        };
+        self.despite_overload(ask).await
     }
 
     /// But for the progress key.

@@ -7,7 +7,7 @@ use flotilla_client::Client;
 use flotilla_types::{LogRange, WallTime};
 
 use crate::backup::{add_large_room, begin, new_cluster, new_directory};
-use crate::harness::{Cluster, eventually, read_all};
+use crate::harness::{Cluster, PATIENCE, eventually, faketime, finish, flotilla, read_all};
 
 async fn messages(client: &Client, room: &str) -> Vec<(WallTime, Bytes)> {
     read_all(client, room).await.into_iter().map(|it| (it.time, it.value)).collect()
@@ -297,4 +297,22 @@ async fn a_restore_that_is_running_does_not_undo_a_drop() {
     let output = restore.wait_with_output().await.unwrap();
     assert!(read_all(&client, "copy").await.is_empty(), "it came back: {output:?}");
     assert_eq!(client.scan_prefix("copy", "").await.unwrap(), []);
+}
+
+#[tokio::test]
+async fn a_restore_from_a_machine_whose_clock_is_behind_keeps_the_records_times() {
+    let (cluster, (parent, directory)) = (new_cluster(1, 1).await, new_directory());
+    let (client, place, clock) =
+        (cluster.client().await, directory.display(), parent.path().join("clock"));
+    client.append_at("room", "messages", "old", WallTime(1000)).await.unwrap();
+    client.append("room", "messages", "new").await.unwrap();
+    cluster.run(&format!("backup {place}")).await.text();
+    faketime::set_offset(&clock, -86_400);
+    let mut restore = flotilla(&format!(
+        "restore {place} --partition room --as copy --addr {} --timeout {PATIENCE:?}",
+        cluster.addr(0)
+    ));
+    restore.envs(faketime::environment(&clock));
+    finish(restore).await.text();
+    assert_eq!(messages(&client, "copy").await, messages(&client, "room").await);
 }
