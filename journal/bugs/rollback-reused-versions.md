@@ -9,6 +9,9 @@
 **Fix.** In format 6 a shard goes on from a random place at least 2^32 further, after both. Each replica that is found on an unproved disk suspects a rollback. A report from a voter whose disk is proved ends that, and so does applying a skip of a later term
 than any disk had. A leader that still suspects one proposes the skip before any write. The skip starts a span, as a recovery does, so a cursor from a second start on the same copies is refused where it would pass over records.
 
+An independent test (DC4) found that one more reboot let such a cursor in again. A shard took any position of the epoch in which its first span ended, and skips stay in that epoch. It now takes only those before its second span.
+The allowance for lost writes past a span's end, 2^28, would also have taken one such cursor in 16. After a span that a skip began it is 2^17, so a reader of more lost writes than that is refused, and starts again.
+
 **Tests.** `recovery_limits::a_cluster_whose_every_node_went_back_hands_out_no_version_twice`, the story `a_shard_skips_versions_after_a_power_loss_on_all_its_nodes_and_not_on_fewer`, and the shard's two tests whose names begin with `a_skip`.
 
 **Cost.** Versions and positions leap after a reboot of all of a shard's machines, and take five bytes from then on. The shard then refuses a position beyond its next, as a recovered one does. An epoch has room for a thousand skips, after which
