@@ -14,7 +14,7 @@
 **Fix.** A leader judges each write by the nodes that its shard cannot commit without.
 
 - Beside a slow disk that has fallen behind, it refuses a write that could, with the shard's backlog, go a quarter of a checkpoint beyond the stop.
-- At the stop, and past the throttle, each shard takes one small write a second. A node's leaders take a 64th of a checkpoint a second that way.
+- At the stop, and past the throttle, each shard takes a kilobyte or more of small writes a second, and each partition one. A node's leaders take a 64th of a checkpoint a second that way.
 
 **Test.** `slow_disks::large_values_on_a_slow_disk_that_is_needed_starve_no_shard`.
 
@@ -24,7 +24,9 @@
 
 **Cost.** Each write looks up its followers' heartbeats once more. A node at its stop goes on towards congestion, though slowly. A write that needs a congested follower is refused, where it used to wait.
 
-**What remains.** The room is half a checkpoint. It lasts 32 s at the full trickle of one leader, and far less if checkpoints are so small that each sync's page counts. A node that is three checkpoints behind still takes no entries.
+**What remains.** The room is half a checkpoint. By arithmetic it lasts 32 s at the full trickle of one leader, and far less if checkpoints are so small that each sync's page counts. A node that is three checkpoints behind still takes no entries.
 
-**Measured,** with that test's seed, whose checkpoints are no larger than its values. Three runs of the old code failed, and in the two that were read the longest stalls were 42 and 37 s. In one run of the new code the slow node was never congested,
-and the shards that were looked at took a write about every second. But busy rooms won those, so the probes of nine shards waited 5 to 13.5 s. With checkpoints eight times as large, the old code passed.
+**Measured,** with that test's seed, whose checkpoints are no larger than its values. Three runs of the old code failed, and in the two that were read the longest stalls were 42 and 37 s. With checkpoints eight times as large, the old code passed.
+The first version gave each shard one write a second. In its one run the slow node was never congested,
+and the shards that were looked at took a write about every second. But busy rooms won those, so the probes of nine shards waited 5 to 13.5 s. Hence the limit for each partition.
+With that, the one run that was made passed, with a longest stall of 4.1 s.

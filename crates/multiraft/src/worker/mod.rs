@@ -178,7 +178,7 @@ impl Worker {
             Verdict::Pass(request) => self.sender.queue(request),
             Verdict::Refuse(request)
                 if matches!(&request.operation, Operation::Write(command)
-                    if self.trickle.take(request.shard, command.len())) =>
+                    if self.trickle.take(request.shard, command)) =>
             {
                 self.sender.queue(request)
             }

@@ -45,7 +45,7 @@ impl Conditions {
         let rationed_bytes = out.spent.rationed_bytes + Ration::cost_of(command);
         // While dates that the shard has forgotten pass again, this one may be far ahead.
         let usable = || state.usable_id_date(Some(wall.latest));
-        if !has_log_room(group, command.len(), batched_bytes, env, out) {
+        if !has_log_room(group, command, batched_bytes, env, out) {
             Err(Error::Overloaded(Limit::Storage))
         } else if needs_room && is_short {
             Err(judged_by_majority(group, Error::DiskFull, env))
@@ -74,13 +74,13 @@ impl Conditions {
 #[inline]
 fn has_log_room(
     group: Group,
-    bytes: usize,
+    command: &Command,
     batched_bytes: usize,
     env: &Env,
     out: &mut Outbox,
 ) -> bool {
     // No heartbeat need have told of these yet.
-    let on_the_way = || bytes + batched_bytes + group.consensus.entries().unapplied_bytes();
+    let on_the_way = || command.len() + batched_bytes + group.consensus.entries().unapplied_bytes();
     let fits = |it: &Heartbeat| {
         // Up to a quarter of a checkpoint beyond the stop.
         let percent = 125_usize.saturating_sub(it.pressure.into());
@@ -91,7 +91,7 @@ fn has_log_room(
     };
     holds_where_needed(group, env, fits)
         || holds_where_needed(group, env, |it| !it.health.congested)
-            && out.trickle.take(group.shard, bytes)
+            && out.trickle.take(group.shard, command)
 }
 
 /// Whether it `holds` of this node, and of each voter in reach that the others cannot commit without.
