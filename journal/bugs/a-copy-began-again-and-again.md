@@ -15,6 +15,9 @@ So a copy that took longer than the time between two such events never ended.
 
 **Tests.** In `catch_up`: `a_node_that_pauses_now_and_then_is_refilled` and `a_copy_ends_though_leadership_could_keep_moving`.
 
+**A wrong guess.** Both stories first passed without the fix, since the pause was too short and the cut in capacity backed off. Once mended, the first showed that a new learner's snapshot was still given up:
+its leader took any silence for a change of process. It now goes by the link alone.
+
 **Cost.** A sender keeps a snapshot's files for up to 10 s after its receiver has died silently. A slow leader keeps the shards that it is copying.
 
 **What remains.** A broken connection, an election, and a leader that must leave still begin the copy again.

@@ -174,6 +174,11 @@ impl Peers {
         self.peers.get(&node).filter(|peer| peer.up_since.is_some())
     }
 
+    /// Of its latest link. A silence does not change it, since the same process is at the other end.
+    pub fn linked_at(&self, node: NodeId) -> Option<Moment> {
+        self.peers.get(&node).map(|peer| peer.linked_at)
+    }
+
     /// The node that holds `member`, if it is up and still has the member's disk.
     pub fn holding(&self, member: &Member) -> Option<&Peer> {
         self.up(member.id.node).filter(|peer| peer.incarnation == member.incarnation)

@@ -263,7 +263,7 @@ fn a_voter_that_drops_entries_now_and_then_during_its_refill_is_refilled() {
 /// Each pause has it taken for dead, and the copy takes far longer than the time between two.
 fn refill_a_node_that_keeps_pausing(loss: fn(NodeId) -> Fault) {
     refill_a_busy_shard(2 << 20, loss, |sim, node, step| match step % 200 {
-        175 => drop(sim.inject(Fault::Pause(node))),
+        140 => drop(sim.inject(Fault::Pause(node))),
         195 => sim.heal(&Fault::Pause(node)),
         _ => {}
     });
@@ -275,15 +275,15 @@ fn a_node_that_pauses_now_and_then_is_refilled() {
     refill_a_node_that_keeps_pausing(Fault::Wipe);
 }
 
-/// The preferred leader keeps going away. Each time that it is back, the shard could return to it.
+/// The preferred leader's disk keeps filling. Each time that it has room again, the shard could return to it.
 #[test]
 fn a_copy_ends_though_leadership_could_keep_moving() {
-    refill_a_busy_shard(16 << 20, Fault::Wipe, |sim, emptied, step| {
+    refill_a_busy_shard(2 << 20, Fault::Kill, |sim, emptied, step| {
         let preferred = sim.map().replicas(ROOM)[0];
         assert_ne!(preferred, emptied);
         match step % 200 {
-            100 => drop(sim.inject(Fault::CompactionDebt(preferred, 0.8))),
-            170 => sim.heal(&Fault::CompactionDebt(preferred, 0.8)),
+            100 => drop(sim.inject(Fault::FullDisk(preferred))),
+            170 => sim.heal(&Fault::FullDisk(preferred)),
             _ => {}
         }
     });

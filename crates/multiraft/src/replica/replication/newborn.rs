@@ -29,7 +29,7 @@ struct Newborn {
 }
 
 fn linked_at(id: ReplicaId, env: &Env) -> Option<Moment> {
-    env.peers.up(id.node).map(|peer| peer.linked_at)
+    env.peers.linked_at(id.node)
 }
 
 impl Newborns {
