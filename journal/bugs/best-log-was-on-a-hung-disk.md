@@ -19,3 +19,6 @@ While a replica waits for the report or the log of a node whose sync has taken o
 
 **What remains** is `reboot-waits`: the owner hangs before it has reported, or dies before its entries are fetched. The shard also waits, and says so, if no rejoining log ends within what the owner has in memory.
 The marked `open_outages::a_shard_resumes_after_a_power_loss_though_no_log_joins_that_on_a_disk_which_then_hangs` shows that. One log there would have to be cut, and the other needs entries from the hung disk.
+
+**A review of the fix** found a gap, by reading. A sole voter leads before its term is synced, so after a crash it could give other entries the same ids as those that it had sent this way.
+It now answers only once its vote is synced. No test stages that.

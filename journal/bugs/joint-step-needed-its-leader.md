@@ -15,3 +15,6 @@
 **What else was tried.** The review let a leaderless follower commit the entry unasked, and the simulator caught a commit that no majority had synced. Its second trial had the follower assume that the leader had synced. That passed, but a leader of 0.2.0 makes no such promise, hence the message.
 
 **What remains.** Until a follower has the closing entry, the shard has two voters' worth of safety, and `status` counts it as under-replicated.
+
+**A review of the fix** found a soft spot, by reading. Entries that a replica keeps through a snapshot count as durable before their batch is synced, so it could have committed the closing entry early.
+It now waits for that batch too. No harm to a client was found, and no test stages it.

@@ -275,7 +275,12 @@ impl Replica {
         out: &mut Outbox,
     ) {
         let (log, first) = (self.consensus.entries(), previous.index.next());
-        if self.consensus.holds(previous) && (log.first_cached()..=log.last()).contains(&first) {
+        // A sole voter leads before its term is synced, and after a crash could use the same ids again.
+        let is_sole = self.membership.has_quorum(|it| it.id == self.id);
+        if self.consensus.holds(previous)
+            && (log.first_cached()..=log.last()).contains(&first)
+            && (!is_sole || self.disk.has_synced_vote(env))
+        {
             let entries = log.from(first).first_chunk(env.config.chunk_bytes());
             let commit = self.consensus.commit();
             self.tell(from, Body::Rejoin(RejoinMessage::Rest { previous, commit, entries }), out);

@@ -47,7 +47,8 @@ impl Replica {
         {
             return;
         }
-        if self.consensus.durable() < id.index {
+        // What a snapshot's replica takes over counts as durable at once, but is so only with its vote.
+        if self.consensus.durable() < id.index || !self.disk.has_synced_vote(env) {
             self.synced_by_leader = Some(id);
             return;
         }
