@@ -58,3 +58,13 @@ That is a known issue, whose test is `writes_do_not_wait_for_a_slow_replay_when_
 In `1b7edd95` the two share five times `checkpoint_bytes`: reads shrink as the buffers fill, and nothing is applied beyond the sum. With checkpoints that take 0.5 and 3 s, the story above then held 6.4 and 5.7 times, against 7.0 and 7.0.
 Writes resumed in time, but the buffers still grew once the bound had been passed, which was not traced. So it was not kept.
 The rows now give up their last sixteenth before a node passes `memory`, which covers a third of the excess.
+
+## A replay that kept pace never ended either
+
+**Found by** an independent test, as a lead. On full cores a replica stayed log-only for 50 s after its catch-up, until the load stopped. The simulator then showed it; that run itself was not traced.
+
+**Cause.** A replay ended only in a moment when nothing committed was left to apply. If most writes need a read, more commit during each, and that moment never comes, however close it stays.
+
+**Fix.** It ends once the rest is in memory, changes no members, and is no more than 1,024 entries and a chunk. The replica applies those as any follower does.
+
+**Test.** `a_voter_that_keeps_pace_with_writes_that_all_need_reads_becomes_complete`. **Cost.** None known.

@@ -14,6 +14,7 @@ use crate::replica::Replica;
 use crate::replica::raft::entries::EntryId;
 use crate::replica::raft::numbers::LogIndex;
 use crate::replica::repair::stopped::Stopped;
+use crate::replica::replication::backlog::LONG_BACKLOG;
 use crate::worker::env::Env;
 use crate::worker::outbox::Outbox;
 use crate::{Job, MalformedCommand, StopReason};
@@ -175,11 +176,26 @@ impl Replica {
             let log_only = stopped.log_only.as_mut().expect("it is log-only");
             log_only.base = self.consensus.entries().applied_id();
         }
-        if replayed == obeyed && stopped.reason == StopReason::Replaying {
+        if stopped.reason == StopReason::Replaying
+            && replayed <= obeyed
+            && self.can_apply_rest_as_usual(obeyed, env)
+        {
             self.end_log_only(out);
             self.uncounted.restart(env);
             self.announce_complete(env, out);
         }
+    }
+
+    /// Whether what is left is no more than any follower may have waiting for a read. Entries commit
+    /// during each read, so under load there may never be a moment when nothing is left.
+    fn can_apply_rest_as_usual(&self, obeyed: LogIndex, env: &Env) -> bool {
+        let entries = self.consensus.entries();
+        let rest = entries.range(entries.applied().next()..obeyed.next());
+        let most_bytes = env.config.chunk_bytes().min(env.config.max_unapplied_bytes());
+        rest.len() as u64 <= LONG_BACKLOG
+            && rest.byte_len() <= most_bytes.min(env.read_backlog_share_bytes.unwrap_or(usize::MAX))
+            // It has obeyed those already.
+            && rest.iter().all(|it| it.kind != EntryKind::Membership)
     }
 
     /// `entries` follow on from the state. Returns how many it could apply.

@@ -16,7 +16,7 @@ use crate::worker::env::Env;
 use crate::worker::outbox::Outbox;
 
 /// With so many committed entries behind a read, a replica would be slow to answer if it led.
-const LONG_BACKLOG: u64 = 1024;
+pub const LONG_BACKLOG: u64 = 1024;
 
 impl StoppedFollower {
     /// It runs, and will ask for more by itself.

@@ -1,7 +1,7 @@
 //! Keeping followers in step with the leader, without heartbeats.
 
 pub mod altered;
-mod backlog;
+pub mod backlog;
 pub mod fast_path;
 pub mod followers;
 mod joint_end;
