@@ -63,3 +63,13 @@ The two that were left elected it, and the one that was behind became log-only, 
 Entries 97 to 150 were in no log in reach, and what they did was only in the damaged state. So no fix is possible while the third is away, if a committed entry needs what is damaged.
 A replica also stops for a bad block that no entry needs, if it has a leader to refill it, and stays stopped when that leader goes. It could then serve its other keys, which was not tried.
 A larger `log_cap` makes it rarer. The test is `writes_resume_though_the_only_current_state_in_reach_is_damaged`.
+
+## Nothing said for whom a shard waited
+
+**Found by** a review. A shard with a majority could take no writes while `status` showed it as merely under-replicated, or as leaderless with no reason.
+
+**Fix.** Each leader, stopped or not, reports which node its shard waits for and why: a catch-up, a checkpoint, room, a stalled disk, or the return of the only sound copy. `status` adds those up, and gives the remedy.
+
+**Test.** `a_shard_that_has_a_majority_and_takes_no_writes_says_for_whom_it_waits`. **Cost.** A pass over each leader's voters for each report.
+
+**What remains.** A caller's error still names no node. A write that waits in the log ends as `INTERRUPTED`, or its caller gives up first. Naming one takes a new case of the error in the forwarder and three clients, for which there was no time.

@@ -213,6 +213,7 @@ impl Survey {
             leaderless: count(&|shard| !leaders.contains_key(&shard)),
             under_replicated: self.at_risk(map, &leaders).len() as u32,
             moving: count(&|shard| !map.previous_replicas(shard).is_empty()),
+            stalls: tally(self.reports.values().flat_map(|it| it.stalls.clone())),
             unplaced: map.unplaced(),
             crowded: map.crowded(),
             restoring: self
@@ -287,6 +288,14 @@ pub(crate) fn present(map: &ClusterMap) -> impl Iterator<Item = &NodeInfo> {
     map.nodes().iter().filter(|seat| seat.state != NodeState::Removed)
 }
 
+fn tally(counts: impl Iterator<Item = (String, u32)>) -> std::collections::HashMap<String, u32> {
+    counts.fold(Default::default(), |mut sums, (name, count)| {
+        let sum: &mut u32 = sums.entry(name).or_default();
+        *sum = sum.saturating_add(count);
+        sums
+    })
+}
+
 fn leadership(Report { counters, condition, .. }: &Report) -> v1::Leadership {
     let changes = counters.leader_changes.since(Default::default());
     v1::Leadership {
@@ -311,6 +320,7 @@ pub(crate) async fn own_report<L: LocalNode>(
         let peers = report.waits_for.iter().filter(|peer| peer.is_emptied() == is_emptied);
         peers.map(|peer| peer.node().0).collect()
     };
+    let stalled = report.stalled.iter().filter(|(shard, _)| *shard != ShardId::DIRECTORY);
     Some(wire::NodeReport {
         id: me.0,
         release: node.settings.build.release.into(),
@@ -346,6 +356,7 @@ pub(crate) async fn own_report<L: LocalNode>(
         unproved: condition.unproved,
         restored: condition.restored,
         rejoining_replicas: counters.rejoining as u32,
+        stalls: tally(stalled.map(|(_, stall)| (stall.to_string(), 1))),
         waits_for: awaited(false),
         waits_for_emptied: awaited(true),
         stopped_replicas: counters.stopped as u32,

@@ -51,6 +51,7 @@ pub use host::Host;
 pub use host::bad_memory::Memory;
 pub use purge::{Files, Holdup, Horizon, PurgeStatus, Purger};
 pub use replica::raft::membership::Membership;
+pub use replica::stall::Stall;
 pub use storage::job::{Done, FetchFor, Job, JobError, JobKind, ReadFailure};
 pub use storage::recovery::{Recovery, RecoveryError};
 pub use storage::salvage::{SalvageError, salvage};

@@ -87,6 +87,9 @@ fn summary(status: &ClusterStatus) -> String {
     for (shards, problem) in problems.into_iter().filter(|&(shards, _)| shards > 0) {
         text += &format!("\n{shards} shards {problem}");
     }
+    for (stall, shards) in std::collections::BTreeMap::from_iter(&status.stalls) {
+        text += &format!("\n{shards} shards wait for {stall}");
+    }
     if status.max_ages_unconfirmed {
         text += &format!("\n{}", flotilla_control::UNCONFIRMED);
     }

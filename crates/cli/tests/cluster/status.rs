@@ -142,3 +142,19 @@ async fn a_node_that_is_slow_to_report_is_not_called_down_while_it_makes_the_maj
         assert!(status["nodes"][2]["up"] == true, "it is called down: {status}");
     }
 }
+
+#[tokio::test]
+async fn status_names_the_node_that_shards_wait_for() {
+    let mut cluster = Cluster::start().await;
+    let full = cluster.id(0).await;
+    cluster.kill([0]);
+    cluster.configure("disk_reserve = '1000 TiB'");
+    cluster.restart(0);
+    cluster.await_proved().await;
+    cluster.kill([2]);
+    eventually("it says why no write is taken", async || {
+        let text = cluster.run("status").await.text();
+        text.contains(&format!("shards wait for node {full} to have room"))
+    })
+    .await;
+}

@@ -10,7 +10,7 @@ use flotilla_witness::Duplicate;
 use crate::Pressure;
 use crate::catch_up::IoUrgency;
 use crate::supervisor::balance::{Capacity, LeaderChanges, Reason};
-use crate::{Membership, StopReason, StoppableVerdict};
+use crate::{Membership, Stall, StopReason, StoppableVerdict};
 
 macro_rules! counters {
     ($($(#[$doc:meta])* $name:ident,)*) => {
@@ -155,6 +155,8 @@ pub struct Report {
     pub departed_behind: Vec<ShardId>,
     /// How many are kept in all.
     pub departed: u32,
+    /// The shards that it was elected for, and that take no writes.
+    pub stalled: Vec<(ShardId, Stall)>,
     pub condition: Condition,
     /// The silent peers that replicas here wait to be confirmed by.
     pub waits_for: Vec<AwaitedPeer>,
