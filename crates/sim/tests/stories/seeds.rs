@@ -129,7 +129,7 @@ fn two_sound_voters_elect_a_leader_though_the_third_keeps_asking_and_hears_no_an
 }
 
 #[test]
-#[known_issue("narrow-link-stalls", stalls_up_to = 8, sometimes)]
+#[known_issue("large-write-blocks", stalls_up_to = 8, sometimes)]
 fn writes_resume_though_every_nodes_link_is_narrow() {
     run_seed(Seed(4_000_051_002_445), Detail::Nothing);
 }
@@ -141,7 +141,7 @@ fn writes_resume_though_one_link_is_narrow_and_the_other_two_nodes_are_far_apart
 }
 
 #[test]
-#[known_issue("narrow-link-stalls", stalls_up_to = 15, sometimes)]
+#[known_issue("large-write-blocks", stalls_up_to = 15, sometimes)]
 fn writes_resume_though_two_nodes_links_are_narrow() {
     run_seed(Seed(4_000_034_732_489), Detail::Nothing);
 }

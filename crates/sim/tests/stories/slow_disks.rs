@@ -113,7 +113,7 @@ fn two_busy_slow_disks_resume_within_six_syncs() {
 }
 
 #[test]
-#[known_issue("slow-disk-elections", fails_with = "with syncs of 4 s", sometimes)]
+#[known_issue("slow-disk-beside-dead", fails_with = "with syncs of 4 s", sometimes)]
 fn two_busy_disks_whose_syncs_take_up_to_four_seconds_resume_within_six_syncs() {
     let stall = longest_stall_beside_dead(10, 2, secs(4));
     assert!(stall <= secs(24), "{stall:?} with syncs of 4 s");
@@ -199,7 +199,7 @@ fn a_slow_follower_seldom_needs_over_five_seconds_to_replace_a_hung_leader() {
 }
 
 #[test]
-#[known_issue("slow-disk-elections", stalls_up_to = 6, sometimes)]
+#[known_issue("slow-disk-beside-dead", stalls_up_to = 6, sometimes)]
 fn a_slow_follower_replaces_a_leader_whose_disk_hangs_behind_a_cut() {
     replace_hung_leader_in_time(&[secs(1)]);
 }
