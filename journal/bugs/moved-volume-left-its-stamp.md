@@ -22,6 +22,9 @@ That left other machines, other users, another `RUNTIME_DIRECTORY` and a former 
 **The fix.** The data directory lists where it has had stamps, with each machine's id, until peers have confirmed it. A vouch first deletes the others. It is refused if one is on another machine, cannot be deleted, or is held by a running node.
 The operator then deletes the stamp and the list. Release 0.2 ignores that file.
 
+**What that missed.** An independent test (DC1) left a `stamp_dir` unmounted, and the vouch took its stamp for deleted. Mounted again, it proved an image. A vouch is now refused if a listed stamp on a disk is not found, or if a start had to make it anew.
+The same test found that `flotilla local` exited on a folder from another machine (DC2).
+
 **Not chosen.** Deleting them at the start would let a clone that never counts cost the original its proof. A stamp that lapses after some time, with a vouch that waits as long, would end the bug everywhere.
 But a vouch must take effect within 5 s, so the stamp would have to lapse sooner, and any process that was down for 5 s beside a dead peer would stop its shards.
 

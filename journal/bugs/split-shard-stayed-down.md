@@ -11,7 +11,7 @@ That uses only the record of a fence, so it works in format 5 too.
 
 **A wrong guess.** The review proposed any conflict at or below the follower's commit index. But a pre-vote can teach a replica a commit of a later term without raising its own, and the deposed leader may then still send it something else. That would fence a sound replica.
 
-**What the first fix missed.** On real processes the image had forgotten a vote as well, so both histories had a leader in term 4. Their entries then looked the same, nothing was logged, and C went on with a state that differed from A's.
+**What the first fix missed.** An independent test found this too, as DC3. On real processes the image had forgotten a vote as well, so both histories had a leader in term 4. Their entries then looked the same, nothing was logged, and C went on with a state that differed from A's.
 So a replica that is vouched for before its peers have reported now skips 1,024 terms. The story forgets a vote in half of its seeds.
 That costs the election a sync, and made the story of a vouch on disks of 700 ms too late. So it is left out if the node's last sync took over an eighth of `disk_stall_after`, and a split can then still go unnoticed.
 

@@ -240,7 +240,7 @@ fn a_stamp_with_a_blank_page_proves_no_old_copy() {
 fn a_start_that_finds_half_a_stamp_makes_no_proof_of_it_wherever_the_power_is_cut() {
     let harms: [fn(&SimDisk, u64); 2] =
         [|disk, at| disk.flip_bit("stamp", 8 * at), |disk, at| disk.spoil_sector("stamp", at)];
-    for (seed, step) in (0..16).flat_map(|seed| (0..12).map(move |step| (seed, step))) {
+    for (seed, step) in (0..40).flat_map(|seed| (0..20).map(move |step| (seed, step))) {
         let other = Arc::new(SimDisk::new(!seed));
         write_atomic(&*other, "neighbour", b"the device answers").unwrap();
         let mut machine = Machine::new(seed, Some(&other));

@@ -140,6 +140,7 @@ impl Node {
             );
             self.data_dir.custody.lock().accept_no_proof();
         }
+        self.stamp_places.add_own().map_err(Failure::Stamp)?;
         let (mut host, wal) =
             self.recover(&config, Identity { node, incarnation }, &*engine, &mut stamps)?;
         self.data_dir.put_back_strays();
@@ -151,7 +152,6 @@ impl Node {
             residence.clear().map_err(Failure::Stamp)?;
         }
         memory_stamp::remove_left_behind(&seat.addr).map_err(Failure::Stamp)?;
-        self.stamp_places.add_own().map_err(Failure::Stamp)?;
         self.rows.get_or_init(|| host.row_cache().clone());
         let (disk, metrics) = (self.data_dir.disk.clone(), self.metrics.clone());
         runtime.spawn(self.purges.clone().run(disk, engine.clone(), wal.purger(), metrics));

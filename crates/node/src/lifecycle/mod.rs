@@ -140,8 +140,7 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
         .map_err(|error| Failure::DataDir(path, error))?;
     let in_memory = memory_stamp.as_ref().ok().map(|it| it.path.clone());
     let on_disk = config.stamp_dir().map(|it| it.join(Config::stamp_name(&addresses.advertise)));
-    let stamp_places =
-        StampPlaces::new(data_dir.disk.clone(), in_memory.into_iter().chain(on_disk));
+    let stamp_places = StampPlaces::new(data_dir.disk.clone(), in_memory, on_disk);
     let stamp_places = Arc::new(stamp_places.map_err(Failure::Stamp)?);
     let _memory_stamp = memory_stamp.inspect_err(|nowhere| tracing::warn!("{nowhere}"));
     rebirth::prepare(data_dir.disk.clone());

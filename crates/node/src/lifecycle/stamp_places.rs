@@ -7,6 +7,9 @@
 //! ```text
 //! stamp-places   | a line for each: the machine's id or "-", a space, and the path |, checksummed. An operator may delete it
 //! ```
+//!
+//! A stamp in `stamp_dir` has "disk " before that. If it is not there, its disk may only be unmounted. So once
+//! a start has had to make it anew, a line that begins with "missing " stands for the earlier one.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -18,12 +21,14 @@ use parking_lot::Mutex;
 
 pub const FILE: &str = "stamp-places";
 const UNKNOWN_MACHINE: &str = "-";
+const ON_DISK: &str = "disk ";
+const MISSING: &str = "missing ";
 
 #[derive(Debug, thiserror::Error)]
 #[error(
     "it may have left a stamp that would let an old copy of its disk count: {trouble}. Bring the absent \
-     node back instead. Or delete that stamp, unless its machine has rebooted or is gone for good and it \
-     was in memory. Then delete `{FILE}` from this node's data directory, and vouch again"
+     node back instead. Or make sure that the stamp is gone for good, as one in memory is after a \
+     reboot. Then delete `{FILE}` from this node's data directory, and vouch again"
 )]
 pub struct LeftBehind {
     trouble: String,
@@ -34,31 +39,42 @@ pub struct StampPlaces {
     machine: String,
     /// The lines of this process's own stamps.
     own: Vec<String>,
+    on_disk: Option<PathBuf>,
     writing: Mutex<()>,
 }
 
 impl StampPlaces {
     pub fn new(
         disk: Arc<RealDisk>,
-        stamps: impl IntoIterator<Item = PathBuf>,
+        in_memory: Option<PathBuf>,
+        on_disk: Option<PathBuf>,
     ) -> io::Result<StampPlaces> {
         let id = fs::read_to_string("/etc/machine-id").unwrap_or_default();
         let machine = id.split_whitespace().next().unwrap_or(UNKNOWN_MACHINE).to_owned();
-        let line = |path| Ok(format!("{machine} {}", fs::canonicalize(path)?.display()));
-        let own = stamps.into_iter().map(line).collect::<io::Result<_>>()?;
-        Ok(StampPlaces { disk, machine, own, writing: Mutex::default() })
+        let line = |(kind, path): (&str, &Option<PathBuf>)| {
+            let path = fs::canonicalize(path.as_ref()?);
+            Some(path.map(|path| format!("{kind}{machine} {}", path.display())))
+        };
+        let own = [("", &in_memory), (ON_DISK, &on_disk)].into_iter().filter_map(line);
+        let own = own.collect::<io::Result<_>>()?;
+        Ok(StampPlaces { disk, machine, own, on_disk, writing: Mutex::default() })
     }
 
-    /// Call before the node takes part in anything.
+    /// Call before the disk is judged, which writes to the stamps.
     pub fn add_own(&self) -> io::Result<()> {
         let _writing = self.writing.lock();
         // An unreadable list must neither stop the node nor pass for an empty one.
         let mut lines = self.read().unwrap_or_else(|_| vec![String::new()]);
-        let missing = Vec::from_iter(self.own.iter().filter(|it| !lines.contains(it)).cloned());
-        if missing.is_empty() {
+        let is_blank = |path| fs::read(path).is_ok_and(|it| it.iter().all(|&byte| byte == 0));
+        let is_made_anew = self.on_disk.as_ref().is_some_and(is_blank);
+        let listed = self.own.iter().filter(|it| is_made_anew && lines.contains(it));
+        let lost = listed.filter_map(|it| Some(format!("{MISSING}{}", it.strip_prefix(ON_DISK)?)));
+        let new =
+            Vec::from_iter(self.own.iter().cloned().chain(lost).filter(|it| !lines.contains(it)));
+        if new.is_empty() {
             return Ok(());
         }
-        lines.extend(missing);
+        lines.extend(new);
         self.write(&lines)
     }
 
@@ -77,14 +93,27 @@ impl StampPlaces {
         let of_list = |error| LeftBehind { trouble: format!("`{FILE}`: {error}") };
         for line in self.read().map_err(of_list)?.iter().filter(|it| !self.own.contains(it)) {
             self.delete(line).map_err(|trouble| LeftBehind { trouble })?;
+            // Otherwise the next try would miss it.
+            self.strike_off(line).map_err(of_list)?;
         }
+        // An operator may have deleted the list.
         self.forget_others().map_err(of_list)
     }
 
+    fn strike_off(&self, line: &str) -> io::Result<()> {
+        let _writing = self.writing.lock();
+        self.write(&Vec::from_iter(self.read()?.into_iter().filter(|it| it != line)))
+    }
+
     fn delete(&self, line: &str) -> Result<(), String> {
-        let (machine, path) = line.split_once(' ').ok_or("the list of its stamps was damaged")?;
+        let place = line.strip_prefix(ON_DISK).or(line.strip_prefix(MISSING));
+        let (machine, path) =
+            place.unwrap_or(line).split_once(' ').ok_or("the list of its stamps was damaged")?;
         if machine != self.machine {
             return Err(format!("{path:?}, on the machine whose /etc/machine-id is {machine:?}"));
+        }
+        if line.starts_with(MISSING) || place.is_some() && !Path::new(path).exists() {
+            return Err(format!("{path:?} was not found, and its disk may only be unmounted"));
         }
         delete_unless_held(path.as_ref()).map_err(|error| format!("{path:?}: {error}"))
     }
@@ -118,7 +147,7 @@ mod tests {
     fn start(root: &Path, name: &str) -> StampPlaces {
         let (disk, stamp) = (Arc::new(RealDisk::new(root).unwrap()), root.join(name));
         fs::write(&stamp, "proof").unwrap();
-        let places = StampPlaces::new(disk, [stamp]).unwrap();
+        let places = StampPlaces::new(disk, Some(stamp), None).unwrap();
         places.add_own().unwrap();
         places
     }
@@ -134,6 +163,26 @@ mod tests {
         held.unlock().unwrap();
         places.delete_others().unwrap();
         assert_eq!(names.map(|name| root.path().join(name).exists()), [false, false, true]);
+    }
+
+    #[test]
+    fn a_stamp_dir_that_is_not_mounted_refuses_a_vouch_whether_or_not_another_is_named() {
+        for later in ["first.stamp", "second.stamp"] {
+            let root = tempfile::tempdir().unwrap();
+            let start = |name: &str, bytes: &[u8]| {
+                let (disk, stamp) =
+                    (Arc::new(RealDisk::new(&root).unwrap()), root.path().join(name));
+                fs::write(&stamp, bytes).unwrap();
+                let places = StampPlaces::new(disk, None, Some(stamp)).unwrap();
+                places.add_own().map(|()| places).unwrap()
+            };
+            start("first.stamp", &[0; 48]);
+            start("first.stamp", b"proof").delete_others().unwrap();
+            fs::remove_file(root.path().join("first.stamp")).unwrap();
+            start(later, &[0; 48]);
+            let refusal = start(later, b"unproved").delete_others().unwrap_err();
+            assert!(refusal.to_string().contains("unmounted"));
+        }
     }
 
     #[test]
