@@ -39,4 +39,7 @@ An independent test then broke it.
 | Z2 | The check for U9 was skipped if the file was later than any run | Only if it is later than all |
 | OA3 | The check for U8 missed a part of 0.2 whose keys the next part, imported by this release, had carried on. Its rerun brought deleted keys back | A part that 0.2 named is refused once any later file has given keys. The test is `a_part_from_release_0_2_is_not_put_again_once_the_next_has_carried_its_keys_on`. It costs nothing: 0.2 refused that rerun too |
 | OA8 | A part that had failed was run again after the next, and put its keys over that one's | It stops at a line that would replace a value from a file with later records. The test is `a_part_that_comes_late_puts_no_key_over_that_of_a_later_part`. Such a file costs a read for each key. Skipping the line was the other option, but files that are split by room have no order |
-| GB8 | That late part still replaced a value that had been written live after the later part's | It replaces only what earlier files gave. It still puts a key that has been deleted, which looks like one that never was there, and a file with no records is later than none. Such a line is new, and is put as any new line is |
+| GB8 | That late part still replaced a value that had been written live after the later part's | It replaces only what earlier files gave. Nor does it put a key that a file gave and that has since been deleted: the ledger keeps the hash of each key's name too, which is 17 more bytes for each |
+
+What is left of GB8 is `undated-part-is-overwritten`, for which no fix exists. A file of keys alone is imported, and then one with records. The first may be the users as they were before that history, or after it.
+The two runs have the same files and commands, and need different values. Refusing both would break the first, which is the usual order.

@@ -196,6 +196,24 @@ async fn a_part_that_comes_late_puts_no_key_over_that_of_a_later_part() {
 
     model.keys.borrow_mut().get_mut(&("room".into(), "role".into())).unwrap().value = "live".into();
     assert!(!import(2, "role").await, "it was put over a live value");
+
+    for key in ["role", "topic"] {
+        model.keys.borrow_mut().remove(&("room".into(), key.into()));
+        assert!(!import(2, key).await, "it brought a deleted key back");
+    }
+    assert!(import(2, "new").await);
+}
+
+#[tokio::test]
+#[flotilla_known_issue::known_issue("undated-part-is-overwritten", fails_with = "it was put over")]
+async fn a_part_that_comes_late_puts_no_key_over_that_of_a_later_part_with_no_records() {
+    let model = Model { writes_left: Cell::new(u64::MAX), ..Model::default() };
+    let role = |value: &'static str| Mutation::Put { key: "role".into(), value: value.into() };
+    let record =
+        Mutation::AppendAt { log: "log".into(), record: "hi".into(), time: WallTime(1 << 40) };
+    model.run(&[("room".into(), role("member"))], Some(3), 2).await.unwrap();
+    let late = model.run(&[role("admin"), record].map(|it| ("room".into(), it)), Some(2), 2).await;
+    assert!(late.is_err(), "it was put over a later value");
 }
 
 #[tokio::test]

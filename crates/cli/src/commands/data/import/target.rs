@@ -58,6 +58,8 @@ pub struct Target {
     keys_in: HashSet<u64>,
     /// Of those lines, the ones that later files gave.
     later_keys: HashSet<u64>,
+    /// If there are such, the names of all the keys that are in.
+    names_in: HashSet<u64>,
     /// `None` until an entry has been imported or passed over.
     at: Option<Place>,
     /// Holds while the log is the closed stream that an import made it. Its shard then lets the records in.
@@ -96,6 +98,7 @@ impl Target {
             tail,
             keys_in,
             later_keys: HashSet::new(),
+            names_in: HashSet::new(),
             at: None,
             own_stream: None,
         }
@@ -182,7 +185,7 @@ impl Target {
             return Ok(None);
         };
         let line = dated_hash(hash(0, &[&key, &config.value]), 0);
-        let is_imported = self.read_tail(store, &keys, &ledger).await?.contains(&line);
+        let is_imported = self.read_tail(store, &keys, &ledger).await?.0.contains(&line);
         Ok(is_imported.then_some(Guard { key, condition: Condition::Version(config.version) }))
     }
 
@@ -242,7 +245,7 @@ impl Target {
     }
 
     /// The first line that repeats one that is in, though its key has since been deleted, or given a value that no import gave it.
-    /// Or, if a later file came first, that would replace a value which no earlier one gave.
+    /// Or, if a later file came first, that would replace a value which no earlier one gave, or undo a deletion.
     async fn first_to_undo_a_write(
         &self,
         store: &impl Store,
@@ -258,6 +261,10 @@ impl Target {
                 if is_repeat && !present.is_some_and(|hash| self.keys_in.contains(&hash)) {
                     let why =
                         "the same line was imported before, and its key has been changed since";
+                    return Ok(Some((entry.line, why)));
+                }
+                if present.is_none() && self.names_in.contains(&hash(0, &[key])) {
+                    let why = "a file with later records came first, and the key has been deleted since it was imported";
                     return Ok(Some((entry.line, why)));
                 }
                 let is_later = |it| self.later_keys.contains(&it) || !self.keys_in.contains(&it);
@@ -305,6 +312,10 @@ impl Target {
             }
             let tail = ledger.tail.get_or_insert_default();
             batch.iter().for_each(|entry| tail.push(entry.time_ms(), entry.hash()));
+            tail.names.extend(batch.iter().filter_map(|entry| match &entry.mutation {
+                Mutation::Put { key, .. } => Some(hash(0, &[key])),
+                _ => None,
+            }));
             if tail.hashes.len() >= importer.batch_entries {
                 let (number, value) = tail.spill();
                 notes.push(Mutation::Put { key: spill_key(&self.key(), number), value });
@@ -368,7 +379,8 @@ impl Target {
                 tail.push(record.time.0, dated_hash(hash(0, &[log, &record.value]), record.time.0));
             }
         }
-        self.tail = self.read_tail(store, &self.key(), &ledger).await?;
+        let (hashes, names) = self.read_tail(store, &self.key(), &ledger).await?;
+        self.tail = hashes;
         // The tail has nothing of what release 0.2 imported.
         let is_later = |run: &Run| run.file == 0 || importer.file.is_after(run);
         if self.log.is_none() && !ledger.runs.iter().all(is_later) {
@@ -377,27 +389,32 @@ impl Target {
         if self.log.is_none() {
             self.later_keys.extend(importer.file.later_in(&ledger, &self.tail));
         }
+        if !self.later_keys.is_empty() {
+            self.names_in.extend(names);
+        }
         (self.ledger, self.version) = (ledger, Some(version));
         Ok(())
     }
 
-    /// All the hashes in the tail of `ledger`, which the key `progress` holds.
+    /// All the hashes and names in the tail of `ledger`, which the key `progress` holds.
     async fn read_tail(
         &self,
         store: &impl Store,
         progress: &str,
         ledger: &Ledger,
-    ) -> anyhow::Result<Vec<u64>> {
-        let Some(tail) = &ledger.tail else { return Ok(Vec::new()) };
-        let mut hashes = Vec::new();
+    ) -> anyhow::Result<(Vec<u64>, Vec<u64>)> {
+        let Some(tail) = &ledger.tail else { return Ok(Default::default()) };
+        let (mut hashes, mut names) = (Vec::new(), tail.names.clone());
         for number in 0..tail.spills {
             let key = spill_key(progress, number);
             let stored = store.get(&self.partition, &key).await?;
             let spill = stored.and_then(|item| decode_spill(&item.value));
-            hashes.extend(spill.with_context(|| meddled_with(&key))?);
+            let spill = spill.with_context(|| meddled_with(&key))?;
+            hashes.extend(spill.0);
+            names.extend(spill.1);
         }
         hashes.extend(&tail.hashes);
-        Ok(hashes)
+        Ok((hashes, names))
     }
 }
 
