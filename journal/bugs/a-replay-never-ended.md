@@ -68,3 +68,14 @@ The rows now give up their last sixteenth before a node passes `memory`, which c
 **Fix.** It ends once the rest is in memory, changes no members, and is no more than 1,024 entries and a chunk. The replica applies those as any follower does.
 
 **Test.** `a_voter_that_keeps_pace_with_writes_that_all_need_reads_becomes_complete`. **Cost.** None known.
+
+## Only spare memory is lent
+
+**Fix** of `replay-memory`. The node tells its host ten times a second how much it could take before all but the rows reach seven eighths of `memory`. Replays that writes wait for read more than their share only out of that.
+
+**Test.** `replays_that_writes_wait_for_take_no_more_memory_than_starts_a_checkpoint_if_none_is_spare`. The marked test that it replaces asked for both bounds at once, which nothing can give: over 3 MB, at 256 KiB for each read of 400 ms, is 5 s before the election is counted.
+The stories with memory to spare keep the 5 s. No real node was run in this state.
+
+**Cost.** On a node whose memory is full, such writes wait as they did before the larger reads: 10.2 s in that story. The figure that the host has can be as old as the allocator's last look, which is shorter the less room there is.
+
+**Not taken.** A fixed share for these reads would cost every node that wait, or smaller checkpoints.
