@@ -47,7 +47,7 @@ Those about the tests themselves (J56, H19 to H29, H31 and H32) are left out.
 | J37 | A flood of wrong tokens | Fixed | [The fix](../bugs/wrong-tokens-delayed-right-ones.md). The cost of accepting connections was not measured again |
 | J38 | Changes of rules delay expiry | Listed | `queued-rules-delay-expiry` |
 | J39 | Old ids can be forged | Listed | `old-ids-can-be-forged` |
-| J40 | A small node passes `memory` | Reproduced, with no marked test | See [the leads](leads-of-streams-clients-and-limits.md) |
+| J40 | A small node passes `memory` | Marked here | `small-node-passes-memory`. [Two fixes failed](../bugs/small-node-passed-its-memory.md) |
 | J41 | Damage ends a node at each start | Fixed | [The fix](../bugs/lone-founder-exited.md). A bad sector in the WAL [is fixed](../bugs/bad-sector-kept-a-node-down.md) |
 | J42 | Fixed | [The fix](../bugs/stray-file-stopped-a-refill.md) |
 | J43 | Outages age records | Marked here | `brief-outages-age-records` is what [the fix](../bugs/noticing-an-outage-aged-records.md) left |
