@@ -35,3 +35,9 @@ Beside 300 silent connections that came again whenever they were hung up on, 15 
 
 Until its request has come, nothing tells a probe from such a flood, and more room would only need a larger one. So it stays open.
 The tests are `strangers::a_flood_on_the_http_port_from_another_address_fails_no_health_probe`, and the one after it, which is expected to fail.
+
+## Why `handshake-flood` has no fix
+
+Take two runs in which the same connections come from one address, faster than the node can shake hands. They differ only in which one is the client's. A flood can replay a client's first message,
+and credentials come only after the node has signed its answer. So the node chooses the same connections in both runs, and in one of them leaves the client out. More CPU raises the rate that this takes, and no more.
+On the `--http` port the same holds for which silent connection to close. A secret in the first message would tell them apart, but plain gRPC libraries and probes send none.

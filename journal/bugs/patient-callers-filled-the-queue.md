@@ -8,11 +8,11 @@
 
 **Fix.** On a busy host, a connection with eight or more requests in flight counts as no more patient than 5 s. Once waits have been over 250 ms for a second, it counts as no more patient than the hastiest quiet connection, down to 100 ms.
 
-**Test.** `writes_are_taken_as_soon_as_a_flood_with_long_timeouts_ends`, which lost its mark.
+**Test.** `writes_are_taken_as_soon_as_a_flood_with_long_timeouts_ends`, which lost its mark. One try on a real node did not show the bug with either build, so only the simulator shows the gain.
 
 **Cost.** Such a connection is refused as `OVERLOADED` once the queue is 1.25 s long, whatever its timeout, and far sooner beside a hasty caller.
 
 **What stays open.** The quiet caller now gets 10 of its 50 writes, and its test asks for half. A wait is known only once it is over, and by then the queue has grown to seconds. A flood from hundreds of connections with a few writes each is not held back either.
 
-**Tried, and failed.** Foreseeing the wait, as the queue's length over the last pace, gave it 9 of 50: while a queue grows, that pace is the rate of arrival. It also refused 52 writes beside a slow disk.
+**Tried, and failed.** Foreseeing the wait, as the queue's length over the last pace, gave it 9 of 50: while a queue grows, that pace is the rate of arrival. It also refused 52 writes beside a slow disk, and left `storm-on-narrow-links` failing.
 Ordering writes by their deadlines was not built, since those in the way are in the log already.

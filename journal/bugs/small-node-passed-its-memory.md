@@ -12,7 +12,10 @@ These are the peaks in MiB, of that node and the others. Each row is one run of 
 | 128 | Only the puts | 150, 135, 142 | 2,257 |
 | 128 | Only the appends, or only the reads | At most 109 | |
 | 256 | All kinds, twice | 254, 193, 217 and 214, 197, 203 | 1,435 and 1,133 |
-REALISTIC
+| 512 | All kinds | 368, 303, 312 | 1,378 |
+| 2,048 | All kinds, with 1,200 unread streams, for 20 s | 485, 229, 321 | 93 |
+
+The last row's few entries were not traced. At 2 GiB the scripts of X1, X2, X3, X5 and X11 took a node to at most 147 MiB, in one run each.
 
 **Cause.** No one budget. About 23 MiB are the program's own pages. Followers with no client pass 128 too: one had 88 MiB live in its heap, of which 34 were a few blocks of over 2 MiB.
 Some thirty buffers have a fixed size or floor of 1 to 32 MiB, in the WAL, the links, the engine and the front end, so that the largest message fits. The shares leave them nothing.
