@@ -8,6 +8,7 @@
 //	ID append ROOM LABEL SIZE PUTS    a record of LABEL, padded with dots, and as many puts of it in one batch
 //	ID latest ROOM                    the last record
 //	ID follow ROOM                    every record, as an answer each
+//	ID step ROOM KIND LAST            a step of the tour in tour.go, whose answer goes in POSITION
 //
 //	ID ok POSITION LABEL              0 and - if there is no record
 //	ID failed TEXT                    not applied

@@ -84,3 +84,19 @@ func TestALimitOnLargeCallsExcusesOnlyOneThatTimedOutWithinIt(t *testing.T) {
 		}
 	}
 }
+
+func TestATouristNoticesAWriteThatRanTwiceAndAStaleRead(t *testing.T) {
+	right := []uint64{5, 5, 6, 6, 6, 6, 1, 8, 8, 1, 1, 9, 0, 0}
+	for wrong, got := range map[int]uint64{-1: 0, 2: 5, 3: 5, 6: 2, 8: 9, 13: 1} {
+		tourist := &tourist{}
+		for i, position := range right {
+			if i == wrong {
+				position = got
+			}
+			tourist.judge(tour[i], answer{outcome: ok, position: position}, 0)
+		}
+		if isFaulty := len(tourist.verdict.Violations) > 0; isFaulty != (wrong >= 0) {
+			t.Errorf("with %d at step %d: %v", got, wrong, tourist.verdict.Violations)
+		}
+	}
+}

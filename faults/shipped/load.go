@@ -48,9 +48,13 @@ func labelOf(record string) string { return strings.TrimRight(record, ".") }
 
 // roomsOn returns a room for each of a new cluster's shards.
 func roomsOn(shards int, prefix string) []*room {
+	return roomsNamed(shards, func(i int) string { return fmt.Sprint(prefix, "/", i) })
+}
+
+func roomsNamed(shards int, candidate func(int) string) []*room {
 	rooms := make([]*room, shards)
 	for i, missing := 0, shards; missing > 0; i++ {
-		name := fmt.Sprint(prefix, "/", i)
+		name := candidate(i)
 		if shard := xxh3.HashString(name) >> 32 * uint64(shards) >> 32; rooms[shard] == nil {
 			rooms[shard], missing = &room{name: name}, missing-1
 		}

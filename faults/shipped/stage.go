@@ -46,10 +46,11 @@ type stage struct {
 
 type player struct {
 	Client
-	machine *network.Machine
-	session session
-	rooms   []*room
-	verdict Verdict
+	machine  *network.Machine
+	session  session
+	rooms    []*room
+	tourists []*tourist
+	verdict  Verdict
 }
 
 // Play runs a scenario against all the clients at once. It leaves the nodes' logs in dir.
@@ -174,6 +175,10 @@ func (s *stage) judge(addr string) error {
 	}
 	defer conn.Close()
 	for _, p := range s.players {
+		for _, t := range p.tourists {
+			p.verdict.Violations = append(p.verdict.Violations, t.verdict.Violations...)
+			p.verdict.longest = max(p.verdict.longest, t.verdict.longest)
+		}
 		for _, r := range p.rooms {
 			log, err := readLog(api.NewStoreClient(conn), r.name)
 			if err != nil {

@@ -1,7 +1,10 @@
 //! Lets the suite in `faults/shipped`, which defines its input and output, drive the Rust client.
 
 use bytes::Bytes;
-use flotilla_client::{Client, Error, Followed, LogRange, Mutation, Options, RequestId, Write};
+use flotilla_client::{
+    Answer, Client, Condition, Error, Followed, Guard, Item, LogRange, Mutation, Options, Query,
+    RequestId, Write,
+};
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let addrs = std::env::args().nth(1).ok_or("no addresses")?;
@@ -46,6 +49,10 @@ async fn serve(client: &Client, words: &[&str]) -> Result<(), Error> {
             [record] => answer(record.position, &record.value),
             _ => answer(0, b"-"),
         },
+        ["step", _, kind, last] => answer(
+            take_step(client, partition, kind, last.parse().expect("a version")).await?,
+            b"-",
+        ),
         _ => {
             let mut follower = client.follow(partition, log, 0);
             while let Followed::Record(record) = follower.next().await? {
@@ -54,4 +61,46 @@ async fn serve(client: &Client, words: &[&str]) -> Result<(), Error> {
         }
     }
     Ok(())
+}
+
+async fn take_step(client: &Client, room: Bytes, kind: &str, last: u64) -> Result<u64, Error> {
+    let version = |item: Option<&Item>| item.map_or(0, |it| it.version);
+    Ok(match kind {
+        "put" => client.put(room, "key", "").await?,
+        "get" => version(client.get(room, "key").await?.as_ref()),
+        "put-if" => client.put_if(room, "key", "", Condition::Version(last)).await?,
+        "scan" => version(client.scan(room, "", None, 0).await?.items.first()),
+        "scan-back" => version(client.reverse_scan(room, "", None, 0).await?.items.first()),
+        "get-many" => {
+            let get = Query::Get { partition: room, key: "key".into() };
+            match client.read_many([get]).await.remove(0)? {
+                Answer::Item(item) => version(item.as_ref()),
+                _ => 0,
+            }
+        }
+        "count-if" => {
+            let guards = vec![Guard { key: "key".into(), condition: Condition::Exists }];
+            let mutations = [Mutation::Increment { key: "count".into(), delta: 1 }].into();
+            let write = Write { id: RequestId::generate(), partition: room, guards, mutations };
+            client.write(write).await?.effects[0].counter.unwrap_or(0) as u64
+        }
+        "add" => client.append(room, "notes", "").await?,
+        "read-log" => {
+            let page = client.read_log(room, "notes", LogRange::LATEST, 1, false).await?;
+            page.records.first().map_or(0, |it| it.position)
+        }
+        "logs" => client.list_logs(room, None, 0).await?.names.len() as u64,
+        "partitions" => {
+            let (mut count, mut cursor) = (0, None);
+            loop {
+                let page = client.list_partitions(room.clone(), cursor, 0).await?;
+                (count, cursor) = (count + page.names.len() as u64, page.next);
+                if cursor.is_none() {
+                    break count;
+                }
+            }
+        }
+        "erase" => client.erase(room, "notes", last).await?,
+        _ => client.drop_partition(room).await.map(|()| 0)?,
+    })
 }
