@@ -6,11 +6,12 @@
 
 **Cause.** Ids expire by the [confirmed time](../decisions/clocks.md), which rises only with the shard's own. Time that the shard has lost passes for a step of the clocks, until the probation is over.
 
-**Why it is open.** No fix was built. These were considered:
+**Tried.** A leader also refused an id that was past its window by the slowest voter's clock. The marked story then passed. But its twin, `a_fresh_id_is_taken_after_every_node_has_restarted_with_its_clock_ahead`,
+had an id of 39 ms called expired, and so did an older story. The API promises that no clock does that, so the change was not kept. These were considered too:
 
 | Option | Why not |
 |---|---|
-| The leader also refuses ids that are too old by the voters' clocks | Clocks that are stepped forward together would stop every right client at once. The manual promises otherwise, and the stories in `clocks` check it |
+| Believe the clock that a process starts with, and doubt only the steps that it sees | The twin fails just the same |
 | Believe the clocks once a client's id agrees with them | A node dates the ids of writes that bring none, and some clients share the servers' time source |
 | Credit the outage by the time since boot | It helps only if some replica's machine did not reboot, and needs a new field in the stamp. Machines that boot with wrong clocks look just like those that were off |
 
@@ -18,3 +19,6 @@
 
 **No whole fix exists.** In one run every machine is off for 20 s, and then an id of 21 s ago arrives. In another they reboot at once with clocks 20 s ahead, and a fresh id arrives from a right client.
 The disks, the clocks, the times since boot and the request are the same. The first must be refused and the second taken.
+The two stories tell just that pair, with processes in place of machines. To take the old id is the lesser harm: its caller was told that the outcome is unknown, and it runs at most once.
+
+**That does not cover** an outage through which some replica's machine stayed up. Its boot clock proves how long that was. Using it needs a command that advances the confirmed time, and each node's readings kept across restarts. That was not built.

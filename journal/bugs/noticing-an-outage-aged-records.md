@@ -17,5 +17,20 @@ And up to two heartbeat intervals, 250 ms, if writes were stamped in them and an
 **Cost.** Each outage or crash of a leader can make things up to three heartbeats later still, since an idle link shows no more exactly when it last worked.
 A shard that has a leader for only moments between its outages does not age at all. A replica is 8 bytes larger, and a write tests one more flag.
 
+## Outages that end before a peer is given up on
+
+**How it showed.** In the simulator both followers were paused for 400 ms in each second. A record with an age of 30 s went after 27 s with a majority.
+
+**Cause.** A replica took back a silence only if it looked at its measure during it. An idle one looks about once a second, or once an hour.
+
+**Fix.** A node keeps each peer's last 64 silences of over two heartbeats. When a replica next looks, it takes back the time in which those left no majority.
+
+**Tests.** The stories `outages_that_end_before_a_peer_is_given_up_on_age_no_record` and `silences_of_one_follower_at_a_time_delay_no_expiry`.
+
+**Cost.** A loaded machine whose heartbeats come over 250 ms apart looks just the same, so data expires later by the time for which a majority's did. A write compares one more number.
+
+**Not taken.** Visiting every replica after each silence would cost 13,000 visits for a hiccup. A sum for each peer needs no list, but cannot show whether two silences overlapped.
+
 **No whole fix exists for `brief-outages-age-records`.** An idle leader is cut off between two heartbeats in one run, and not in another. Every node gets the same messages at the same times.
-Counting none of the time between heartbeats would stop all expiry. Longer silences could be left out, such as a pause of 400 ms, but they look like a loaded machine, whose data would then be late. That was not built.
+Counting none of the time between heartbeats would stop all expiry. The marked story is `outages_that_miss_no_heartbeat_age_no_record`.
+Three cases could be told, and still count: silences before a peer's last 64, those before its link was last made, and a pause of the node itself of under 750 ms.

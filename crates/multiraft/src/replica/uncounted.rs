@@ -6,14 +6,18 @@
 //! Nor can a shard without room record the use of a stream, so it is as good as down while one could expire.
 //!
 //! An outage is noticed only after it has begun, so the time since then is taken back. If commands have
-//! counted it already, later ones count that much less.
+//! counted it already, later ones count that much less. An idle replica may not look until a brief outage
+//! is over, so its node keeps a record of those.
 
 use std::time::Duration;
 
 use flotilla_types::{Moment, NodeId};
 
+use crate::format::run::{Entry, EntryKind, Run};
 use crate::replica::group::Group;
+use crate::replica::raft::entries::EntryId;
 use crate::replica::raft::membership::Member;
+use crate::replica::raft::numbers::{LogIndex, Term};
 use crate::replica::serve::conditions::has_disk_room;
 use crate::worker::env::Env;
 
@@ -31,6 +35,8 @@ pub struct Uncounted {
     awaits_disk: bool,
     /// It stands still for want of room, though deletes commit.
     awaits_room: bool,
+    /// That term's leader had stamped its entries up to this one before the measure last began.
+    arrived: EntryId,
 }
 
 impl Uncounted {
@@ -41,6 +47,7 @@ impl Uncounted {
         was_down: true,
         awaits_disk: false,
         awaits_room: false,
+        arrived: EntryId { term: Term(0), index: LogIndex::ZERO },
     };
 
     /// A leader keeps its place while the disks that it needs hang, but its shard is down all the same.
@@ -55,7 +62,7 @@ impl Uncounted {
             (None, Some(leader)) => self.start(leader, env),
             (Some(last), _) if leader != Some(last) => {
                 let outage = majority_absence(group, env).max(absence(last, env));
-                self.settle(outage, env);
+                self.settle(outage, group, env);
                 self.runs_under = leader;
                 self.awaits_disk = outage.is_zero() && !group.membership.has_quorum(answers);
             }
@@ -87,6 +94,22 @@ impl Uncounted {
         (self.micros, self.as_of, self.was_down) = (0, env.unpaused, true);
     }
 
+    /// The leader of `term` has sent `entries`. In an idle shard their commit is told up to a second later.
+    #[inline]
+    pub fn on_append(&mut self, term: Term, previous: EntryId, entries: Run<&[u8]>, env: &Env) {
+        let last = EntryId { term, index: previous.index + entries.len() as u64 };
+        if last > self.arrived && entries.iter().any(is_stamped) {
+            self.restart(env);
+            self.arrived = last;
+        }
+    }
+
+    /// Whether the entry at `index` may have been stamped since the measure last began.
+    #[inline]
+    pub fn may_overlap(&self, index: LogIndex, entry: Entry) -> bool {
+        is_stamped(entry) && (entry.term != self.arrived.term || index > self.arrived.index)
+    }
+
     /// Whether it was running when it was last read.
     pub fn is_running(&self) -> bool {
         !self.was_down
@@ -98,7 +121,7 @@ impl Uncounted {
             true => majority_absence(group, env),
             false => Duration::ZERO,
         };
-        self.settle(silence, env);
+        self.settle(silence, group, env);
         Duration::from_micros(self.micros.max(0) as u64)
     }
 
@@ -117,10 +140,14 @@ impl Uncounted {
 
     /// Brings the measure up to date, for a shard that has now been down for `outage`.
     #[inline]
-    fn settle(&mut self, outage: Duration, env: &Env) {
+    fn settle(&mut self, outage: Duration, group: Group, env: &Env) {
         let elapsed = env.unpaused.0.saturating_sub(self.as_of.0) as i64;
         if self.runs_under.is_some() {
             self.micros += elapsed;
+            if env.peers.has_any_silence_ended_since(self.as_of) {
+                self.micros -=
+                    self.brief_outages(env.unpaused - outage, group, env).as_micros() as i64;
+            }
             if !outage.is_zero() {
                 let outage = outage.min(LONGEST_UNNOTICED).as_micros() as i64;
                 self.micros -= if self.was_down { outage.min(elapsed) } else { outage };
@@ -129,6 +156,39 @@ impl Uncounted {
         }
         self.was_down = self.runs_under.is_none() || !outage.is_zero();
     }
+
+    /// For how long before `until` there was no majority, in outages that it has yet to leave out.
+    #[cold]
+    fn brief_outages(&self, until: Moment, group: Group, env: &Env) -> Duration {
+        let mut silences = Vec::new();
+        for node in group.membership.voters().map(|voter| voter.id.node) {
+            silences.extend(env.peers.silences(node, self.as_of).map(|span| (node, span)));
+        }
+        let Some(earliest) = silences.iter().map(|(_, span)| span.start).min() else {
+            return Duration::ZERO;
+        };
+        // One that is absent now may have been so during another's silence.
+        for node in group.membership.voters().map(|voter| voter.id.node) {
+            let absence = absence(node, env).min(env.unpaused - earliest);
+            silences.push((node, env.unpaused - absence..env.unpaused));
+        }
+        let from = if self.was_down { self.as_of } else { earliest };
+        let edges = silences.iter().flat_map(|(_, span)| [span.start, span.end]);
+        let mut edges = Vec::from_iter(edges.map(|edge| edge.max(from).min(until)));
+        edges.sort_unstable();
+        let was_heard = |voter: &Member, at: Moment| {
+            !silences.iter().any(|(node, span)| *node == voter.id.node && span.contains(&at))
+        };
+        let spans = edges.windows(2).filter(|it| it[0] < it[1]);
+        let outages =
+            spans.filter(|it| !group.membership.has_quorum(|voter| was_heard(voter, it[0])));
+        outages.map(|it| it[1] - it[0]).sum()
+    }
+}
+
+#[inline]
+pub fn is_stamped(entry: Entry) -> bool {
+    entry.kind == EntryKind::Command && !entry.data.is_empty()
 }
 
 /// No outage takes longer to notice, even on a distant link. A voter may have been away for longer

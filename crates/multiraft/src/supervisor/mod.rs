@@ -236,7 +236,7 @@ impl Supervisor {
             me: self.me,
             seed: self.seed,
             now: self.vitals.now.moment,
-            unpaused: self.vitals.now.steady - self.vitals.paused_for,
+            unpaused: self.vitals.unpaused(),
             wall: self.vitals.now.wall,
             log: LogSpan {
                 oldest: self.retention.wanted().max(self.vitals.storage.oldest_batch),

@@ -10,7 +10,9 @@
 //! Heartbeats do pass a large append that comes in pieces, but its shard waits all the same. So that wait is
 //! excused within the same limit, and beyond it the peer makes no progress.
 
-use std::ops::RangeInclusive;
+use std::collections::VecDeque;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_types::{Incarnation, Moment, NodeId, WallTime};
@@ -27,6 +29,8 @@ const BACKLOG_TIME: Duration = Duration::from_millis(60);
 const IDLE_ECHO_HEARTBEATS: u32 = 3;
 /// After this many heartbeat intervals of silence, a peer has missed one.
 const OVERDUE_HEARTBEATS: u32 = 2;
+/// An idle shard may count any earlier ones toward its ages.
+const MOST_SILENCES: usize = 64;
 /// A few of the batching timer's longest periods.
 const BUSY_GAP: Duration = Duration::from_millis(15);
 /// The most that is excused where another leader would be no quicker, and how long that is remembered.
@@ -55,6 +59,8 @@ pub struct Peers {
     backlog_until: Moment,
     /// As of the turn's beginning, some peer has missed a heartbeat, or has only just been given up on.
     is_any_overdue: bool,
+    /// When the last of all peers' `silences` ended.
+    silence_ended: Moment,
 }
 
 #[derive(Clone, Debug)]
@@ -98,6 +104,10 @@ pub struct Peer {
     hears_us: bool,
     /// It was silent, or we were, and until then its frames may be old ones.
     backlog_until: Moment,
+    /// When it missed heartbeats, but was heard again before it was given up on. On the unpaused clock.
+    silences: Arc<VecDeque<Range<Moment>>>,
+    /// Its link broke while it was prompt, so it was within reach until it was last heard.
+    broke_off: bool,
 }
 
 impl Peer {
@@ -112,6 +122,7 @@ impl Peer {
         match self.up_since {
             Some(_) if is_overdue => awake - self.alive_at,
             Some(_) => Duration::ZERO,
+            None if self.broke_off => awake - self.alive_at,
             None => awake - self.echoed,
         }
     }
@@ -234,6 +245,33 @@ impl Peers {
         self.peers.get(&node).map_or(Duration::MAX, |peer| peer.absence(awake, config))
     }
 
+    /// Call before a heartbeat from `node` is taken in.
+    pub fn end_silence(&mut self, node: NodeId, awake: Moment, unpaused: Moment, config: &Config) {
+        let Some(peer) = self.peers.get_mut(&node).filter(|it| it.up_since.is_some()) else {
+            return;
+        };
+        let silence = peer.absence(awake, config);
+        if !silence.is_zero() {
+            let silences = Arc::make_mut(&mut peer.silences);
+            if silences.len() == MOST_SILENCES {
+                silences.pop_front();
+            }
+            silences.push_back(unpaused - silence..unpaused);
+            self.silence_ended = unpaused;
+        }
+    }
+
+    #[inline]
+    pub fn has_any_silence_ended_since(&self, since: Moment) -> bool {
+        self.silence_ended > since
+    }
+
+    /// Those of `node` that have ended since then, on the unpaused clock.
+    pub fn silences(&self, node: NodeId, since: Moment) -> impl Iterator<Item = Range<Moment>> {
+        let silences = self.peers.get(&node).into_iter().flat_map(|it| it.silences.iter().rev());
+        silences.take_while(move |it| it.end > since).cloned()
+    }
+
     /// Call as each turn begins.
     pub fn note_overdue(&mut self, awake: Moment, config: &Config) {
         self.is_any_overdue = self.peers.values().any(|peer| {
@@ -292,6 +330,8 @@ impl Peers {
             heard: false,
             hears_us: false,
             backlog_until: Moment(0),
+            silences: Arc::default(),
+            broke_off: false,
         };
         self.peers.insert(node, peer);
         self.changed = true;
@@ -302,6 +342,7 @@ impl Peers {
     pub fn on_link_down(&mut self, node: NodeId) {
         if let Some(peer) = self.peers.get_mut(&node) {
             peer.heard = false;
+            peer.broke_off |= peer.up_since.is_some() && peer.lag.is_zero();
             self.changed |= peer.up_since.take().is_some();
         }
     }
@@ -340,7 +381,7 @@ impl Peers {
         let gap = awake - std::mem::replace(&mut large.seen_at, awake);
         large.took = large.took.saturating_sub(gap).min(awake - peer.echoed);
         large.excused = large.excused.min(large.took);
-        peer.heard = true;
+        (peer.heard, peer.broke_off) = (true, false);
         peer.hears_us = header.hears_you;
         peer.up_since = peer.hears_us.then(|| peer.up_since.unwrap_or(now));
         !was_up && peer.hears_us

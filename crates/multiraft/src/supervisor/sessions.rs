@@ -89,6 +89,7 @@ impl Supervisor {
         if payload.len() >= LARGE_FRAME_BYTES || has_pieces {
             self.peers.on_large_frame(peer, payload.len(), awake);
         }
+        self.peers.end_silence(peer, awake, self.vitals.unpaused(), &self.config);
         if self.peers.on_heartbeat(peer, &header, now, awake) {
             link.resync();
         }

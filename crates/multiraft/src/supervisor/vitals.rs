@@ -59,6 +59,10 @@ pub struct Vitals {
 }
 
 impl Vitals {
+    pub fn unpaused(&self) -> Moment {
+        self.now.steady - self.paused_for
+    }
+
     pub fn note_hold_up(&mut self, awake: Moment) {
         (self.reads_held_up_at, self.reads_ail_until) = (awake, awake + AILING_TIME);
     }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use flotilla_known_issue::known_issue;
-use flotilla_sim::{Change, Fault, Seed, Shape, Sim, ms, secs};
-use flotilla_types::{Answer, Error, Moment, Mutation, Query};
+use flotilla_sim::{Change, Fault, Seed, Shape, Sim, TimeSource, ms, secs};
+use flotilla_types::{Answer, Error, Moment, Mutation, NodeId, Query};
 
 use crate::{ROOM, append, cast, each_seed};
 
@@ -164,31 +164,75 @@ fn an_id_whose_window_has_passed_in_an_outage_is_refused() {
     assert!(sim.call(late) == Err(Error::ExpiredRequestId), "an expired id was not refused");
 }
 
+/// The other run of that pair: the nodes are back at once, with clocks that are 20 s ahead.
 #[test]
-#[known_issue("brief-outages-age-records", fails_with = "it expired early")]
-fn outages_that_are_too_short_to_be_noticed_age_no_record() {
+fn a_fresh_id_is_taken_after_every_node_has_restarted_with_its_clock_ahead() {
+    let mut shape = Shape::plain(3, 1);
+    shape.config.request_id_window = secs(5);
+    let sim = &mut Sim::new(Seed(0), shape);
+    append(sim, ROOM, "first");
+    let fresh = sim.new_append(ROOM, "fresh");
+    let crashes = Vec::from_iter(sim.nodes().into_iter().map(|it| sim.inject(Fault::Kill(it))));
+    sim.inject(Fault::TimeSource(TimeSource {
+        nodes: sim.nodes(),
+        clients: true,
+        error_ms: 20_000,
+    }));
+    crashes.iter().for_each(|crash| sim.heal(crash));
+    append(sim, ROOM, "from a client on the same time source");
+    sim.call(fresh).unwrap();
+}
+
+fn pause_both_followers_again_and_again(outage: Duration, between: Duration) {
     each_seed(Shape::plain(3, 1), |sim| {
         let mut due = append_with_age(sim, secs(30));
         while sim.now() + secs(3) < due {
             let [_, followers @ ..] = cast(sim, ROOM);
             followers.into_iter().for_each(|node| _ = sim.inject(Fault::Pause(node)));
-            sim.run_for(ms(400));
-            due = due + ms(400);
+            sim.run_for(outage);
+            due = due + outage;
             sim.heal_all();
-            sim.run_for(ms(600));
+            sim.run_for(between);
         }
         // A write brings the shard's time up to date.
         let delete = vec![Mutation::Delete { key: "key".into() }];
         let write = sim.new_write(sim.partition_in(ROOM), Vec::new(), delete);
         sim.call(write).unwrap();
         assert_eq!(sim.read_log(ROOM), ["record"], "it expired early");
+        // Each outage may seem to have begun a heartbeat sooner.
+        assert_goes_within(sim, due, secs(8));
     });
 }
 
 #[test]
-#[known_issue("single-crashes-delay-expiry", fails_with = "over a sixteenth late")]
-fn crashes_of_one_node_at_a_time_do_not_add_up_in_a_ttl() {
-    let sim = &mut Sim::new(Seed(0), Shape::plain(3, 1));
+fn outages_that_end_before_a_peer_is_given_up_on_age_no_record() {
+    pause_both_followers_again_and_again(ms(400), ms(600));
+}
+
+#[test]
+#[known_issue("brief-outages-age-records", fails_with = "it expired early")]
+fn outages_that_miss_no_heartbeat_age_no_record() {
+    pause_both_followers_again_and_again(ms(100), ms(400));
+}
+
+#[test]
+fn silences_of_one_follower_at_a_time_delay_no_expiry() {
+    each_seed(Shape::plain(3, 1), |sim| {
+        let due = append_with_age(sim, secs(30));
+        while sim.now() + secs(3) < due {
+            for node in &cast(sim, ROOM)[1..] {
+                let pause = sim.inject(Fault::Pause(*node));
+                sim.run_for(ms(400));
+                sim.heal(&pause);
+                sim.run_for(ms(300));
+            }
+        }
+        assert_goes_within(sim, due, secs(1));
+    });
+}
+
+fn crash_one_leader_after_another(seed: u64, crash: fn(NodeId) -> Fault, between: Duration) {
+    let sim = &mut Sim::new(Seed(seed), Shape::plain(3, 1));
     sim.leave_unjudged();
     let (partition, ttl) = (sim.partition_in(ROOM), secs(40));
     let put = Mutation::PutWithTtl { key: "key".into(), value: "value".into(), ttl };
@@ -199,15 +243,31 @@ fn crashes_of_one_node_at_a_time_do_not_add_up_in_a_ttl() {
         sim.read(get).unwrap() != Answer::Item(None)
     };
     let mut due = sim.now() + ttl;
-    while sim.now() + secs(3) < due {
+    while sim.now() + secs(3).max(between) < due {
         let ([leader, ..], crashed) = (cast(sim, ROOM), sim.now());
-        sim.inject(Fault::Kill(leader));
+        sim.inject(crash(leader));
         assert!(exists(sim), "it went early");
         // The whole time without an answer is excused.
         due = due + (sim.now() - crashed);
         sim.heal_all();
-        sim.run_for(secs(2));
+        sim.run_for(between);
     }
     sim.run_for(due + ttl / 16 + ttl / 1000 - sim.now());
     assert!(!exists(sim), "it is over a sixteenth late");
+}
+
+#[test]
+fn crashes_of_one_node_at_a_time_do_not_add_up_in_a_ttl() {
+    (0..20).for_each(|seed| crash_one_leader_after_another(seed, Fault::Kill, secs(2)));
+}
+
+#[test]
+fn power_losses_of_one_node_at_a_time_do_not_add_up_in_a_ttl() {
+    (0..20).for_each(|seed| crash_one_leader_after_another(seed, Fault::PowerLoss, secs(4)));
+}
+
+#[test]
+#[known_issue("single-crashes-delay-expiry", fails_with = "over a sixteenth late")]
+fn power_losses_in_quick_succession_do_not_add_up_in_a_ttl() {
+    (0..20).for_each(|seed| crash_one_leader_after_another(seed, Fault::PowerLoss, ms(500)));
 }

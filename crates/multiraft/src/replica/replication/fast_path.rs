@@ -214,6 +214,7 @@ impl Replica {
             && append.entries.is_intact();
         if is_routine {
             self.replicated = append.replicated;
+            self.uncounted.on_append(append.address.term, append.previous, append.entries, env);
             self.consensus.extend(
                 append.previous,
                 append.entries,

@@ -64,6 +64,11 @@ impl Replica {
             return;
         }
         self.replicated = replicated;
+        if let Body::Append { previous, ref entries, .. } = message.body
+            && message.term >= self.consensus.term()
+        {
+            self.uncounted.on_append(message.term, previous, entries.as_slice(), env);
+        }
         self.answer_probe_early(&message, env, out);
         if self.is_pre_candidate_against(&message, env) {
             return self.consensus.step_as_pre_candidate(message);
