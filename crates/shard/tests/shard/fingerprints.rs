@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
+use flotilla_known_issue::known_issue;
 use flotilla_shard::{Command, Engine};
 use flotilla_types::{Condition, Guard, Mutation, Write};
 
@@ -71,6 +72,16 @@ fn another_write_with_the_same_id_is_refused_wherever_the_id_is_kept() {
 
 #[test]
 fn no_other_write_with_the_same_id_is_taken_for_a_retry() {
+    reuse_an_id_with_half_the_fingerprint(6);
+}
+
+#[test]
+#[known_issue("ids-from-before-the-upgrade", fails_with = "acknowledged, and never applied")]
+fn no_other_write_is_taken_for_a_retry_of_one_in_format_5() {
+    reuse_an_id_with_half_the_fingerprint(5);
+}
+
+fn reuse_an_id_with_half_the_fingerprint(first_format: u8) {
     let (mut replica, mut seen) = (Replica::in_memory(), HashMap::new());
     let write = replica.new_write(START, append(1));
     let numbered = |number: u32| {
@@ -84,7 +95,7 @@ fn no_other_write_with_the_same_id_is_taken_for_a_retry() {
     let [first, other] = most_alike.unwrap_or([0, 1]).map(numbered);
     for move_state in MOVES {
         let mut replica = Replica::in_memory();
-        let outcome = replica.send_in_format(6, &first);
+        let outcome = replica.send_in_format(first_format, &first);
         move_state(&mut replica);
         assert_eq!(
             replica.send_in_format(6, &other),
