@@ -16,6 +16,6 @@ Independent tests of release 0.2.0 left these suspicions. Each run below was mad
 | `ReadMany` does not limit forwarded answers | Fixed already: they can be refused | Reading |
 | A forwarded `Follow` passes on erased bytes from its window | Reproduced, and [fixed](../bugs/erased-record-waited-in-a-page.md#a-relayed-follow-did-the-same) | A run |
 | A follow waits behind a busy watch on a direct stream | [Fixed](../bugs/a-busy-watch-silenced-a-follow.md#a-direct-stream-had-it-too) | A unit test |
-| Any broken pipe gives exit status 0 | The code still says so. No pipe but standard output was tried | Reading |
+| Any broken pipe gives exit status 0 | Reproduced, and [fixed](../bugs/closed-pipe-hid-a-failure.md) | A run |
 | A scan loads all marks of drops, and guards with drops are quadratic | The code is unchanged. Both cost time or memory, and give no wrong answer | Reading |
 | At 550 ms each way between nodes, a forwarded follow never caught up, where 0.2.0 served it | Seen once, and not repeated. A forwarding node gives a ping 1 s | Reading |

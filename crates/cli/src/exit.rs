@@ -21,7 +21,7 @@ pub enum Failure {
 /// Prints a command's error, if any, on stderr.
 pub fn report(result: anyhow::Result<()>) -> ExitCode {
     let Err(error) = result else { return ExitCode::SUCCESS };
-    // As in `flotilla follow room log | head`.
+    // As in `flotilla follow room log | head`. A command whose status is a verdict gives that first.
     if error.downcast_ref().is_some_and(|io: &io::Error| io.kind() == io::ErrorKind::BrokenPipe) {
         return ExitCode::SUCCESS;
     }

@@ -173,22 +173,22 @@ impl Args {
         shown: &Report,
         steps: &[Report],
     ) -> anyhow::Result<()> {
-        self.options.print(result, result)?;
+        let printed = self.options.print(result, result);
         if let Some(path) = &self.report {
             std::fs::write(path, html(&result.to_string(), shown, steps)?)
                 .with_context(|| format!("cannot write {}", path.display()))?;
         }
         ensure!(shown.wrong_answers == 0, "{} wrong answers", shown.wrong_answers);
-        Ok(())
+        printed
     }
 }
 
 async fn verify(path: &Path, options: &ClientOptions) -> anyhow::Result<()> {
     let read_back = Sample::load(path)?.verify(&options.addr, options.client_options()).await?;
-    options.print(&read_back, read_back)?;
+    let printed = options.print(&read_back, read_back);
     ensure!(read_back.lost == 0, "{} acknowledged writes are lost", read_back.lost);
     ensure!(read_back.unreadable == 0, "{} writes could not be read", read_back.unreadable);
-    Ok(())
+    printed
 }
 
 /// Each node's gRPC address, and its HTTP address.

@@ -4,7 +4,6 @@ use std::io::{BufWriter, Write};
 use std::path::PathBuf;
 
 use anyhow::Context;
-use bytes::Bytes;
 use bytesize::ByteSize;
 use flotilla_disk::RealDisk;
 use flotilla_types::BatchNo;
@@ -44,38 +43,41 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     );
 
     let mut out = BufWriter::new(std::io::stdout().lock());
-    let mut records = Ok(0);
+    // The exit status is the verdict, so the check goes on even if nobody reads the records.
+    let (mut count, mut printed) = (Ok(0), Ok(()));
     let inspection = flotilla_wal::inspect(&RealDisk::for_reading(dir), |no, batch| {
-        if let Ok(so_far) = records {
-            records = check_batch(&args, no, &batch, &mut out).map(|count| so_far + count);
+        let Ok(so_far) = count else { return };
+        let records = flotilla_multiraft::describe_batch(&batch);
+        if let (Ok(records), Ok(())) = (&records, &printed) {
+            printed = print_batch(&args, no, batch.len(), records, &mut out);
         }
+        count = records.map(|it| so_far + it.len()).with_context(|| format!("batch {no}"));
     });
-    let records = records?;
+    let count = count?;
     let inspection = inspection.context("the log fails verification (is the node stopped?)")?;
-    print_summary(&args, &inspection, records, &mut out)?;
+    printed?;
+    print_summary(&args, &inspection, count, &mut out)?;
     Ok(out.flush()?)
 }
 
-/// Decodes a batch, prints it if asked to, and counts its records.
-fn check_batch(
+/// Only if it is asked for.
+fn print_batch(
     args: &Args,
     no: BatchNo,
-    batch: &Bytes,
+    bytes: usize,
+    records: &[String],
     out: &mut impl Write,
-) -> anyhow::Result<usize> {
-    let records =
-        flotilla_multiraft::describe_batch(batch).with_context(|| format!("batch {no}"))?;
+) -> std::io::Result<()> {
     match args.from.map_or(args.records, |from| no.0 >= from) {
-        false => {}
+        false => Ok(()),
         true if args.json => {
-            writeln!(out, "{}", json!({"batch": no, "bytes": batch.len(), "records": records}))?
+            writeln!(out, "{}", json!({"batch": no, "bytes": bytes, "records": records}))
         }
         true => {
-            writeln!(out, "batch {no}, {} bytes", batch.len())?;
-            records.iter().try_for_each(|record| writeln!(out, "  {record}"))?;
+            writeln!(out, "batch {no}, {bytes} bytes")?;
+            records.iter().try_for_each(|record| writeln!(out, "  {record}"))
         }
     }
-    Ok(records.len())
 }
 
 fn print_summary(

@@ -40,6 +40,8 @@ async fn bench_passes_right_answers_and_notices_a_write_that_is_gone() {
     cluster.run("delete bench-0 cursor-0").await.text();
     let outcome = cluster.run(&verify).await;
     assert!(outcome.status == Some(1) && outcome.stderr.contains("are lost"), "{outcome:?}");
+    let unread = format!("{verify} --addr {}", cluster.addr(0));
+    crate::harness::run_into_a_closed_pipe(&unread).await.fails(1, "are lost");
 }
 
 #[tokio::test]

@@ -3,7 +3,7 @@
 use serde_json::json;
 use tokio::process::Command;
 
-use crate::harness::{BINARY, Cluster, Outcome, finish, run};
+use crate::harness::{BINARY, Cluster, Outcome, finish, run, run_into_a_closed_pipe};
 
 /// Runs `script` in a shell, where `f` is the command. With `on_a_terminal`, its output goes to one.
 pub async fn shell(cluster: &Cluster, script: &str, on_a_terminal: bool) -> Outcome {
@@ -176,4 +176,36 @@ async fn a_value_that_is_copied_through_a_pipe_keeps_its_bytes() {
         shell(&cluster, "f get room original | f put room copy -", false).await.text();
         assert_eq!(client.get("room", "copy").await.unwrap().unwrap().value, value);
     }
+}
+
+#[tokio::test]
+async fn a_closed_pipe_hides_neither_a_failed_read_nor_a_damaged_log() {
+    let mut cluster = Cluster::stopped(1, "");
+    cluster.found(1, 1).await;
+    // More than `inspect` buffers.
+    let client = cluster.client().await;
+    for _ in 0..300 {
+        client.append("room", "log", "hay").await.unwrap();
+    }
+    for record in ["a-needle", "more", "and-more"] {
+        client.append("room", "log", record).await.unwrap();
+    }
+    let logs = cluster.data_dir(0).with_extension("logs");
+    std::fs::write(&logs, format!("{}\tlog\nroom\tlog\n", "x".repeat(2000))).unwrap();
+    let read = format!("read --many {} --addr {}", logs.display(), cluster.addr(0));
+    run_into_a_closed_pipe(&read).await.fails(1, "could not be read");
+
+    cluster.kill([0]);
+    let inspect = format!("inspect {}", cluster.data_dir(0).display());
+    let log = run(&format!("{inspect} --json")).await.json();
+    assert_eq!(run_into_a_closed_pipe(&format!("{inspect} --records")).await.status, Some(0));
+    for segment in log["segments"].as_array().unwrap() {
+        let path = cluster.data_dir(0).join(segment["path"].as_str().unwrap());
+        let mut bytes = std::fs::read(&path).unwrap();
+        while let Some(at) = bytes.windows(8).position(|it| it == b"a-needle") {
+            bytes[at] = b'A';
+        }
+        std::fs::write(path, bytes).unwrap();
+    }
+    run_into_a_closed_pipe(&format!("{inspect} --records")).await.fails(1, "damaged");
 }

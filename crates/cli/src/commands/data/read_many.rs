@@ -35,10 +35,13 @@ pub async fn run(
     let (mut pages, mut failures) =
         (futures::stream::iter(logs).map(read).buffered(limits::MANY_READS), 0);
     let options = Arc::new(options.clone());
-    while let Some((page, name)) = pages.next().await {
+    let mut printed = Ok(());
+    while printed.is_ok()
+        && let Some((page, name)) = pages.next().await
+    {
         let (was_read, options) = (page.is_ok(), options.clone());
         // A pipe that blocked this thread would time out the reads in flight.
-        tokio::task::spawn_blocking(move || print(page, name, edits, &options)).await??;
+        printed = tokio::task::spawn_blocking(move || print(page, name, edits, &options)).await?;
         match was_read {
             true => many.note_progress(),
             false => failures += 1,
@@ -47,7 +50,7 @@ pub async fn run(
     if failures > 0 {
         bail!("{failures} of the logs could not be read");
     }
-    Ok(())
+    printed
 }
 
 fn print(

@@ -57,6 +57,15 @@ pub async fn run(line: &str) -> Outcome {
     finish(flotilla(line)).await
 }
 
+/// As at the left of `| true`.
+pub async fn run_into_a_closed_pipe(line: &str) -> Outcome {
+    let (mut command, (_, pipe)) = (flotilla(line), std::io::pipe().unwrap());
+    let child = command.stdout(pipe).stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let Output { status, stderr, .. } = child.wait_with_output().await.unwrap();
+    let stderr = String::from_utf8_lossy(&stderr).into();
+    Outcome { status: status.code(), stdout: String::new(), stderr }
+}
+
 pub async fn finish(mut command: Command) -> Outcome {
     let output = tokio::time::timeout(2 * PATIENCE, command.kill_on_drop(true).output()).await;
     let Output { status, stdout, stderr } =
