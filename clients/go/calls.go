@@ -57,6 +57,7 @@ type call struct {
 	doubts              *link              // For a probe that asks whether this node has been deposed. It is dropped if it fails.
 	unansweredOn        pb.StoreClient     // The stream that has been given it and has yet to answer.
 	failures, redirects int
+	received            int64 // Its link's count of bytes, when it was last looked at.
 	// An attempt may have been applied. Only the write's outcome ends the doubt.
 	inDoubt bool
 
@@ -80,12 +81,16 @@ func (k *call) isProbe() bool { return k.done == nil }
 // isMiddling reports whether enough such calls would crowd the stream.
 func (k *call) isMiddling() bool { return k.size > scoutBytes && !k.isLarge() }
 
-// patience is shorter for a probe, which stands for a call that has waited already.
-func (k *call) patience() time.Duration {
-	if k.isProbe() {
-		return patience / 2
+// dueAt is when an attempt that begins now is first looked at. A probe stands for a call that has waited already.
+// That look sends no read again, so a read's earlier waits count.
+func (k *call) dueAt(now time.Time) time.Time {
+	switch {
+	case k.isProbe():
+		return now.Add(patience / 2)
+	case k.isWrite():
+		return now.Add(patience)
 	}
-	return patience
+	return now.Add(max(patience-now.Sub(k.began), recheckPause))
 }
 
 // abandonAttempt stops waiting for the present attempt. A small one may still succeed.
@@ -160,6 +165,12 @@ func (c *Client) finish(k *call, reply *pb.Reply, err error) {
 // route sends a call to its shard's leader, or holds it until that is found.
 func (c *Client) route(k *call) {
 	leader := c.leaderOf(k.shard)
+	if k.ignoredBy != nil && k.ignoredBy.addr == leader && !k.isLarge() && time.Since(k.began) >= patience {
+		if via := c.wayRound(k.shard, k.ignoredBy, time.Now()); via != nil {
+			via.forward(k, time.Now())
+			return
+		}
+	}
 	if c.searches[k.shard] != nil || !c.send(k, leader) {
 		c.hold(k, leader)
 	}
@@ -252,6 +263,9 @@ func (c *Client) redirect(k *call, l *link, hint string, now time.Time) {
 	switch {
 	case needsForwarding && l.isAnswering():
 		l.forward(k, now)
+		if hintIsUseless {
+			c.detours[k.shard] = detour{leader, l, now}
+		}
 		// A leader that answers is probably only slow, and other calls should not wait for this one.
 		if hintIsUseless && leader.isAnswering() && c.searches[k.shard] != nil {
 			c.endSearch(k.shard, l.addr, now)

@@ -114,6 +114,7 @@ type Client struct {
 	lastTag  uint64
 	searches map[int]*search   // By shard.
 	doubted  map[int]time.Time // The shards whose leader was lately doubted, and when.
+	detours  map[int]detour    // The latest of each shard.
 	// When a long search last succeeded, which gives the others hope.
 	recovered time.Time
 	budget    budget
@@ -143,8 +144,8 @@ func Connect(ctx context.Context, addrs []string, options Options) (*Client, err
 		links:       map[string]*link{},
 		calls:       map[uint64]*call{},
 		searches:    map[int]*search{},
-		doubted:     map[int]time.Time{},
-		budget:      retriesPerSecond,
+		doubted:     map[int]time.Time{}, detours: map[int]detour{},
+		budget: retriesPerSecond,
 	}
 	// Seeds that lose the race may still be using the other client.
 	scout := &Client{options: options, seeds: c.seeds}

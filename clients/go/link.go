@@ -268,9 +268,9 @@ func (l *link) nextMessage(now time.Time) *pb.StreamRequest {
 		case k.isMiddling() && !l.window.hasRoom():
 			l.crowd = append(l.crowd, k)
 		case k.unansweredOn == l.store: // That copy will be answered, and another would only queue behind it.
-			k.place, k.due = sent, now.Add(k.patience())
+			k.place, k.due = sent, k.dueAt(now)
 		default:
-			k.place, k.due, k.unansweredOn = sent, now.Add(k.patience()), l.store
+			k.place, k.due, k.unansweredOn = sent, k.dueAt(now), l.store
 			if k.isMiddling() {
 				l.window.onSent(k.size, now)
 			}

@@ -15,6 +15,8 @@ const (
 	tick = 50 * time.Millisecond
 	// recheckPause is how often a call that is overdue, or large, is looked at.
 	recheckPause = 500 * time.Millisecond
+	// A link that brings arrivingBytes in that time may be bringing a large reply.
+	arrivingBytes = 16 << 10
 )
 
 // watch checks for silence and deadlines, until the client is closed.
@@ -38,6 +40,7 @@ func (c *Client) watch() {
 // sweep returns when to sweep again.
 func (c *Client) sweep(now time.Time) time.Time {
 	next := c.endSearchesForSlowLeaders(now, now.Add(min(recheckPause, c.options.Timeout)))
+	maps.DeleteFunc(c.detours, func(_ int, it detour) bool { return now.Sub(it.at) >= patience })
 	maps.DeleteFunc(c.doubted, func(_ int, since time.Time) bool { return now.Sub(since) >= patience/2 })
 	for _, k := range c.calls {
 		due := k.deadline
@@ -71,12 +74,22 @@ func (c *Client) recheck(k *call, now time.Time) {
 	isFlowing := k.flow != nil && k.flow.isFlowing(now)
 	// A sound node forwards a large call itself, which beats starting it again.
 	mayMove := !isScout && !isFlowing && !(k.isLarge() && k.link.isAnswering() && k.link.isServing(now))
+	via := c.wayRound(k.shard, k.link, now)
+	if mayMove && via != nil && k.flow != nil && k.flow.waitOutPause() {
+		mayMove = false
+	}
+	before := k.received
+	k.received = k.link.received.Load()
+	mayBeArriving := !k.isWrite() && k.received-before >= arrivingBytes
 	switch {
 	case mayMove && c.leaderOf(k.shard) != k.link.addr:
 		k.abandonAttempt()
 		c.route(k)
 	case k.link.isBehind(k, now):
 		c.doubt(k, now)
+	case via != nil && !isScout && !k.isLarge() && !k.isProbe() && !mayBeArriving && c.budget.spend():
+		k.abandonAttempt()
+		via.forward(k, now)
 	case isScout || !stays && c.budget.spend():
 		k.abandonAttempt()
 		k.unansweredOn = nil
@@ -85,6 +98,20 @@ func (c *Client) recheck(k *call, now time.Time) {
 	case stays && s == nil && (k.isLarge() || c.budget.spend()):
 		c.route(c.probeFor(k))
 	}
+}
+
+// A detour is made when a node names a leader that has not answered us.
+type detour struct {
+	leader, via *link
+	at          time.Time
+}
+
+// wayRound returns a node that has just named this leader, and forwarded to it for us.
+func (c *Client) wayRound(shard int, leader *link, now time.Time) *link {
+	if it := c.detours[shard]; it.leader == leader && now.Sub(it.at) < patience/2 && it.via.isAnswering() {
+		return it.via
+	}
+	return nil
 }
 
 // doubt asks another replica, since a node that works through old calls may have been deposed meanwhile,

@@ -48,11 +48,24 @@ type flow struct {
 	bulk            *bulk
 	received, pings int64
 	since           time.Time // Of that count of bytes.
+	spareLooks      int       // Those that found more bytes, less those spent in waiting.
+}
+
+// waitOutPause reports whether to keep what has been sent. That is worth as long a wait as it took.
+func (f *flow) waitOutPause() bool {
+	if f.spareLooks == 0 {
+		return false
+	}
+	f.spareLooks--
+	return true
 }
 
 // isFlowing reports whether the node is taking in a call, as it shows by signs of life.
 func (f *flow) isFlowing(now time.Time) bool {
 	if received := f.bulk.received.Load(); received != f.received {
+		if f.received > 0 {
+			f.spareLooks++
+		}
 		f.received, f.since = received, now
 	}
 	// A ping shows a longer pause, which its answer could hide between two looks.
@@ -63,7 +76,7 @@ func (f *flow) isFlowing(now time.Time) bool {
 
 // forward uses the stream's own connection, so that its pings speak for this call too.
 func (l *link) forward(k *call, now time.Time) {
-	k.place, k.link, k.due = sent, l, now.Add(k.patience())
+	k.place, k.link, k.due = sent, l, k.dueAt(now)
 	l.forwardingUntil = now.Add(patience)
 	// A write should hear "not applied" before we stop waiting. A read's reply may be long.
 	until := k.deadline

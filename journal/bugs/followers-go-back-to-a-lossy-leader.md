@@ -17,12 +17,26 @@ had a follower that waited over 5 s, and up to 8.0. Of 16 new ones, the longest 
 
 **Cost.** After a failover, each follower's first page comes on the stream of calls, where small calls wait behind it.
 
-**What is left.** Calls, and so also a follower's read. Traces of Python's slow ones, with 40% lost on the way out, show two causes that add up:
+## Calls
 
-- A node that was lost for 1 to 3 s is heard again just before it would be out of reach, and all held calls go back to it.
-- The way out then stalls in TCP's backoff, while followers' heartbeats still arrive. They count as signs of life, so the node is never lost, and a read stays where it is.
+**Cause.** Traces of the Go client, with 40% lost on the way out, showed that nearly every long wait was a read's. The way out stalls in TCP's backoff while heartbeats still arrive, so the node is never lost.
+The read stays, and its probes are forwarded by another node within a second. But that node's hint makes the leader the best guess again at once, so the read never saw anywhere else to go, even for 10 s.
+And a call that had been held got its full 2 s again when the node was heard.
 
-A read that moved after 2 s, as a write does, would still have taken over 5 s in those traces. Not counting those bytes would take a slow link for a silent one again.
-A node that was lately lost would have to be passed over for a relay, at the cost of relaying after every short pause. That has not been tried.
+**Fix.** A client remembers, for a second, which node has forwarded round a shard's leader. An overdue call goes the same way, for a retry token, as does an old one that this leader has ignored before.
+A read stays while its link brings 32 KiB a second, which may be its reply. Its first 2 s count from when it began.
 
-**Test.** Both scenarios, marked in `faults/runs.txt`. The mark excuses only the wait.
+| Go clients, for 50 s with 35% lost both ways or 40% on the way out | Waited over 5 s | Longest |
+|---|---|---|
+| Before | 8 of 20 | Timed out at 10 s |
+| A node that had ignored the call got only 0.5 s more, and a read then moved | 9 of 40 | Timed out |
+| The fix, but for old calls that were ignored before | 0 of 20 | 4.9 s |
+
+**Wrong guess.** The second row. It followed earlier traces of Python, which had blamed calls that went back to a node that was lately lost.
+
+**Tests.** `a_read_goes_round_a_leader_that_answers_only_pings`, and the same in Go and Python.
+
+**Cost.** A read that a slow leader keeps, with a probe behind it, for over 3 s is sent a second time.
+
+**What is left.** A large write stays on such a link for as long as some bytes pass, and can time out: about two of six did, before and after, with a quarter lost. The client would have to compare the pace of its bytes with its deadline.
+And waits that are each under 2 s can still add up, so both scenarios keep their mark in `faults/runs.txt`.

@@ -60,6 +60,7 @@ class Call:
     failures = redirects = 0
     link: "Link"  # If queued or sent.
     due = 0.0  # Likewise: when it is next looked at.
+    received = 0  # Its link's count of bytes, at the last look.
     unary: asyncio.Task[pb.Reply] | None = None  # An attempt that is not on a stream.
     flow: Flow | None = None  # Of a large one, while it has a connection.
     ignored_by: "Link | None" = None  # The last that left it unanswered.
@@ -105,6 +106,10 @@ class Call:
             self.unary.cancel()
 
     def mark_sent(self, link: "Link", now: float) -> None:
-        # A probe stands for a call that has waited already.
         self.place, self.link = SENT, link
-        self.due = now + (PATIENCE if self.future else PATIENCE / 2)
+        if not self.future:  # A probe stands for a call that has waited already.
+            self.due = now + PATIENCE / 2
+        elif self.is_write:
+            self.due = now + PATIENCE
+        else:  # That look sends no read again, so its earlier waits count.
+            self.due = max(self.began + PATIENCE, now + RECHECK)

@@ -48,3 +48,18 @@ class BalancerTest(unittest.IsolatedAsyncioTestCase):
                 large = client.put("room", "key", bytes(200_000))
                 await asyncio.gather(large, client.get("room", "key"))
             self.assertFalse(balancer.loses)
+
+
+class DeafLeader(FakeNode):
+    """Answers only pings, as when the way to it has stalled while heartbeats still arrive."""
+
+    def answer(self, call):
+        return pb.Reply(tag=call.tag), 3600
+
+
+class DetourTest(unittest.IsolatedAsyncioTestCase):
+    async def test_a_read_goes_round_a_leader_that_answers_only_pings(self):
+        async with DeafLeader() as leader, Balancer([]) as follower:
+            leader.replicas, leader.others = [1, 2, 0], [follower]
+            async with flotilla.AsyncClient(leader.addr, timeout=30) as client:
+                await client.get("room", "key")

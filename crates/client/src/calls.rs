@@ -9,7 +9,7 @@ use slab::Slab;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::unary::Bulk;
+use crate::unary::{Bulk, RECHECK};
 
 /// Names a call in all its attempts: a serial number above a slot in the table. A late reply cannot
 /// be taken for that of a later call in the same slot.
@@ -46,6 +46,7 @@ pub struct Call<T> {
     pub partition: Token,
     /// The owner of that token, by the present routes.
     pub shard: ShardId,
+    pub began: Instant,
     pub deadline: Instant,
     pub place: Place,
     pub failures: u32,
@@ -57,6 +58,8 @@ pub struct Call<T> {
     pub doubts: Option<NodeId>,
     /// The stream that has been given it and has yet to answer, or 0.
     pub unanswered_on: u32,
+    /// Its link's count of bytes, at the last look.
+    pub received: u64,
     /// The attempt under way, if it is not on a stream.
     pub unary: Option<AbortOnDropHandle<()>>,
     /// The connection of that attempt, if the call is large.
@@ -88,9 +91,15 @@ impl<T> Call<T> {
         self.token.is_none()
     }
 
-    /// A probe stands for a call that has waited already.
-    pub fn patience(&self) -> Duration {
-        if self.is_probe() { PATIENCE / 2 } else { PATIENCE }
+    /// When an attempt that begins now is first looked at.
+    pub fn due_at(&self, now: Instant) -> Instant {
+        match (self.is_probe(), self.is_write) {
+            // It stands for a call that has waited already.
+            (true, _) => now + PATIENCE / 2,
+            (_, true) => now + PATIENCE,
+            // That look sends no read again, so its earlier waits count.
+            _ => (self.began + PATIENCE).max(now + RECHECK),
+        }
     }
 
     /// Stops waiting for the present attempt. A small one may still succeed.

@@ -53,6 +53,8 @@ pub struct Bulk {
     seen: Option<(u64, Instant)>,
     /// The `pinged_at` that it last saw.
     seen_ping: Option<u64>,
+    /// Those that found more bytes, less those spent in waiting.
+    spare_looks: u32,
 }
 
 impl Bulk {
@@ -68,18 +70,26 @@ impl Bulk {
             pinged_at,
             seen: None,
             seen_ping: None,
+            spare_looks: 0,
         }
     }
 
     /// Whether the node is taking in a call, as it shows by signs of life.
     pub fn is_flowing(&mut self, now: Instant) -> bool {
         let received = self.received.load(Relaxed);
-        self.seen.take_if(|&mut (seen, _)| seen != received);
+        self.spare_looks += u32::from(self.seen.take_if(|it| it.0 != received).is_some());
         let since = self.seen.get_or_insert((received, now)).1;
         // A ping shows a longer pause, which its answer could hide between two looks.
         let pinged_at = self.pinged_at.load(Relaxed);
         let has_paused = self.seen_ping.replace(pinged_at).is_some_and(|seen| seen != pinged_at);
         received > 0 && !has_paused && now < since + BULK_PAUSE
+    }
+
+    /// Whether to keep what has been sent. That is worth as long a wait as it took.
+    pub fn wait_out_pause(&mut self) -> bool {
+        let has_spare = self.spare_looks > 0;
+        self.spare_looks -= u32::from(has_spare);
+        has_spare
     }
 
     /// Returns once the connection seems to have died without a word.
@@ -114,7 +124,7 @@ impl Connection {
     pub fn forward<T>(&self, channel: Channel, tag: Tag, call: &mut Call<T>, now: Instant) {
         // A write should hear "not applied" before we stop waiting. A read's reply may be long.
         let until = if call.is_write { call.deadline.min(now + PATIENCE) } else { call.deadline };
-        call.place = Place::Sent(self.node, now + call.patience());
+        call.place = Place::Sent(self.node, call.due_at(now));
         // Tonic limits only the wait for a reply to begin. That grows, in case the read is slow.
         let patience = PATIENCE.max(self.timeout.saturating_sub(call.deadline - now) / 2);
         let begin_by = if self.is_shared { until.min(now + patience) } else { until };

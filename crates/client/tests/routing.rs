@@ -714,3 +714,12 @@ async fn a_write_gets_a_new_id_only_if_no_attempt_can_take_effect() {
         assert_eq!(append(&cluster.client(PATIENT).await).await.err(), failure);
     }
 }
+
+/// As when the way out has stalled, while heartbeats still arrive.
+#[tokio::test]
+async fn a_read_goes_round_a_leader_that_answers_only_pings() {
+    let cluster = Cluster::start();
+    cluster.state().script.extend((0..1000).map(|_| Step::Ignore));
+    let client = cluster.client(Duration::from_secs(30)).await;
+    client.read("room", "log", flotilla_client::LogRange::LATEST, 1).await.unwrap();
+}

@@ -25,6 +25,7 @@ use tokio::time::{Instant, timeout_at};
 
 use self::nodes::Nodes;
 use self::search::Search;
+use self::sweep::Detour;
 use crate::calls::{Call, Calls, Held, MOST_CALLS, PATIENCE, Place, Tag};
 use crate::connection::Event;
 use crate::encode::encode_call;
@@ -62,6 +63,8 @@ pub struct Pipeline<T> {
     searches: HashMap<ShardId, Search>,
     /// The shards whose leader was lately doubted, and when.
     doubted: HashMap<ShardId, Instant>,
+    /// The latest of each shard.
+    detours: HashMap<ShardId, Detour>,
     /// When a long search last succeeded, which gives the others hope.
     recovered: Instant,
     budget: Budget,
@@ -104,6 +107,7 @@ impl<T> Pipeline<T> {
             calls: Calls::new(),
             searches: HashMap::default(),
             doubted: HashMap::default(),
+            detours: HashMap::default(),
             recovered: now,
             budget: Budget::new(),
             doubts: Doubts::default(),
@@ -176,6 +180,7 @@ impl<T> Pipeline<T> {
             encoded: encode_call(tag, request).into(),
             partition,
             shard,
+            began: deadline - self.options.timeout,
             deadline,
             place: Place::Held,
             failures: 0,
@@ -183,6 +188,7 @@ impl<T> Pipeline<T> {
             ignored_by: NodeId(0),
             doubts: None,
             unanswered_on: 0,
+            received: 0,
             unary: None,
             bulk: None,
             is_write,
@@ -223,6 +229,16 @@ impl<T> Pipeline<T> {
     /// Sends a call to its shard's leader, or holds it until that is found.
     fn route(&mut self, tag: Tag, shard: ShardId, now: Instant) {
         let leader = self.nodes.leader(shard, now);
+        if !self.detours.is_empty()
+            && let Some(via) = self.way_round(shard, leader, now)
+            && let Some(call) = self.calls.get(tag)
+            && call.ignored_by == leader
+            && !call.is_large()
+            && now >= call.began + PATIENCE
+            && self.nodes.link(via).is_some_and(|link| link.forward(tag, call, now))
+        {
+            return;
+        }
         if self.searches.contains_key(&shard) || !self.send(tag, leader, now) {
             self.hold(tag, leader, now);
         }
@@ -392,7 +408,7 @@ impl<T> Pipeline<T> {
         call.redirects = call.redirects.saturating_add(1);
         let (shard, at_once) = (call.shard, call.redirects <= FREE_REDIRECTS);
         let hint = hint.filter(|&leader| leader != node);
-        let is_old = now + self.options.timeout >= call.deadline + PATIENCE;
+        let is_old = now >= call.began + PATIENCE;
         let is_replica = self.nodes.routes().replicas(shard).contains(&node);
         if is_replica && hint.is_none() {
             self.nodes.on_failed(node, now);
@@ -414,6 +430,9 @@ impl<T> Pipeline<T> {
         if needs_forwarding
             && self.nodes.usable(node, now).is_some_and(|link| link.forward(tag, call, now))
         {
+            if let Some(leader) = hint.filter(|_| hint_is_useless) {
+                self.detours.insert(shard, Detour { leader, via: node, at: now });
+            }
             // A leader that answers is probably only slow, and other calls should not wait for this one.
             if let Some(leader) = hint
                 && self.searches.contains_key(&shard)

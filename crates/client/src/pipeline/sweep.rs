@@ -8,6 +8,17 @@ use crate::calls::{Call, PATIENCE, Place, Tag};
 use crate::link::Link;
 use crate::unary::RECHECK;
 
+/// A link that brings this much between two looks at a read may be bringing a large reply.
+const ARRIVING_BYTES: u64 = 16 << 10;
+
+/// A node has named a leader that has not answered us, and forwarded to it.
+#[derive(Clone, Copy)]
+pub struct Detour {
+    pub leader: NodeId,
+    pub via: NodeId,
+    pub at: Instant,
+}
+
 impl<T> Pipeline<T> {
     /// Takes back the calls that were given to a node that is now lost. A large one that is on its
     /// way stays, as it may be the cause of the silence, and its probes will tell.
@@ -42,6 +53,7 @@ impl<T> Pipeline<T> {
         });
         self.next_sweep = next_sweep;
         self.doubted.retain(|_, since| now < *since + PATIENCE / 2);
+        self.detours.retain(|_, it| now < it.at + PATIENCE);
 
         for tag in overdue {
             let Some(call) = self.calls.get(tag) else { continue };
@@ -56,8 +68,10 @@ impl<T> Pipeline<T> {
     /// The node may only be slow, or the link, and then sending the call again would add to that.
     /// So a large call, or a read whose reply may be large, stays while a probe finds out.
     fn recheck(&mut self, tag: Tag, node: NodeId, now: Instant) {
-        let Some(call) = self.calls.get(tag) else { return };
-        let (shard, is_large) = (call.shard, call.is_large());
+        let Some(&mut Call { shard, .. }) = self.calls.get(tag) else { return };
+        let via = self.way_round(shard, node, now);
+        let call = self.calls.get(tag).expect("it is still there");
+        let is_large = call.is_large();
         call.place = Place::Sent(node, now + RECHECK);
         if is_large && let Some(link) = self.nodes.link(node).filter(|link| link.is_shared()) {
             // Later calls must not hide the silence of the node that has this one.
@@ -70,8 +84,13 @@ impl<T> Pipeline<T> {
         let is_flowing = call.bulk.as_mut().is_some_and(|bulk| bulk.is_flowing(now));
         // A sound node forwards a large call itself, which beats starting it again.
         let is_sound = |link: &mut Link| link.is_answering() && link.is_serving(now);
-        let may_move =
-            !(is_scout || is_flowing || is_large && self.nodes.link(node).is_some_and(is_sound));
+        let may_move = !(is_scout
+            || is_flowing
+            || is_large && self.nodes.link(node).is_some_and(is_sound)
+            || via.is_some() && call.bulk.as_mut().is_some_and(|bulk| bulk.wait_out_pause()));
+        let received = self.nodes.link(node).map_or(0, |link| link.received_bytes());
+        let arrived = received.saturating_sub(std::mem::replace(&mut call.received, received));
+        let may_be_arriving = !call.is_write && arrived >= ARRIVING_BYTES;
         if may_move && self.nodes.leader(shard, now) != node {
             call.abandon_attempt();
             return self.route(tag, shard, now);
@@ -79,7 +98,14 @@ impl<T> Pipeline<T> {
         if self.nodes.link(node).is_some_and(|link| link.is_behind(tag, now)) {
             return self.doubt(tag, shard, node, now);
         }
-        if is_scout || (!stays && self.budget.try_spend()) {
+        if let Some(link) = via.and_then(|via| self.nodes.link(via))
+            && !(is_scout || is_large || call.is_probe() || may_be_arriving)
+            && self.budget.try_spend()
+        {
+            call.abandon_attempt();
+            let is_sent = link.forward(tag, call, now);
+            assert!(is_sent, "it was answering a moment ago");
+        } else if is_scout || (!stays && self.budget.try_spend()) {
             call.abandon_attempt();
             call.unanswered_on = 0;
             self.nodes.on_failed(node, now);
@@ -88,6 +114,18 @@ impl<T> Pipeline<T> {
             let probe = self.probe_for(tag, None);
             self.route(probe, shard, now);
         }
+    }
+
+    /// A node that has just named this leader, and forwarded to it for us.
+    pub(super) fn way_round(
+        &mut self,
+        shard: ShardId,
+        leader: NodeId,
+        now: Instant,
+    ) -> Option<NodeId> {
+        let is_fresh = |it: &&Detour| it.leader == leader && now < it.at + PATIENCE / 2;
+        let via = self.detours.get(&shard).filter(is_fresh)?.via;
+        self.nodes.link(via)?.is_answering().then_some(via)
     }
 
     /// A node that works through old calls may have been deposed meanwhile, and not know. So another
