@@ -3,7 +3,6 @@ package flotilla_test
 import (
 	"context"
 	"net"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,17 +19,10 @@ func (*relayingNode) Read(context.Context, *pb.ReadRequest) (*pb.ReadReply, erro
 }
 
 // A deafNode answers only pings, as when the way to it has stalled while heartbeats still arrive.
-type deafNode struct {
-	pb.UnimplementedStoreServer
-	net.Listener
-	newest atomic.Pointer[net.Conn]
-	isMute atomic.Bool
-}
+type deafNode struct{ pairedNode }
 
-func (n *deafNode) Accept() (net.Conn, error) {
-	conn, err := n.Listener.Accept()
-	n.newest.Store(&conn)
-	return conn, err
+func (*deafNode) Routes(context.Context, *pb.RoutesRequest) (*pb.RoutesReply, error) {
+	return nil, context.Canceled
 }
 
 func (n *deafNode) Stream(stream pb.Store_StreamServer) error {
@@ -39,7 +31,7 @@ func (n *deafNode) Stream(stream pb.Store_StreamServer) error {
 		if err != nil {
 			return err
 		}
-		if len(message.Calls) == 0 && !n.isMute.Load() {
+		if len(message.Calls) == 0 {
 			stream.Send(&pb.StreamReply{})
 		}
 	}
@@ -47,13 +39,13 @@ func (n *deafNode) Stream(stream pb.Store_StreamServer) error {
 
 // Batch gives signs of life for 4 s, on its own connection alone, and then pauses.
 func (n *deafNode) Batch(context.Context, *pb.BatchRequest) (*pb.WriteReply, error) {
-	n.isMute.Store(true)
-	conn := *n.newest.Load()
+	conn := n.newest.Load()
+	n.filled.Store(conn)
 	for range 80 {
 		conn.Write([]byte("\x00\x00\x08\x06\x00\x00\x00\x00\x00any ping"))
 		time.Sleep(50 * time.Millisecond)
 	}
-	time.Sleep(1800 * time.Millisecond)
+	time.Sleep(2200 * time.Millisecond)
 	return &pb.WriteReply{Version: 7}, nil
 }
 
@@ -61,7 +53,7 @@ func (n *deafNode) Batch(context.Context, *pb.BatchRequest) (*pb.WriteReply, err
 func startDeafLeader(t *testing.T) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
-	leader, server := &deafNode{Listener: listener}, grpc.NewServer()
+	leader, server := &deafNode{pairedNode{Listener: listener}}, grpc.NewServer()
 	pb.RegisterStoreServer(server, leader)
 	go server.Serve(leader)
 	t.Cleanup(server.Stop)

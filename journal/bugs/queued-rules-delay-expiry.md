@@ -1,4 +1,4 @@
-# One user's changes of rules make others' data expire late (open)
+# One user's changes of rules make others' data expire late
 
 **Found by** a review of the journal (J38). It has not been shown on real processes.
 
@@ -6,7 +6,12 @@
 
 **Cause.** The time for which a shard [queues for a long list](changing-rules-stalled-every-shard.md#on-overloaded-cores) is left out of its own, since the list may raise an age. TTLs go by the same time.
 
-**Why it is open.** No fix was built, and late is the safer mistake. These were considered:
+**Fix.** In format 6, a leader that must stamp anything while it queues first logs a command of a few bytes, which stops the shard's *rules* at the time when the wait began. The shard's time then goes on.
+TTLs and logs' own ages run as usual. The next list starts the rules again, and a rule that it keeps catches up at once, so waits no longer add up. The command names the list's version, and does nothing in a shard that has that already.
+
+**Cost.** One small entry for each shard that has queued. Records under a rule are still late until the list comes, since the shard cannot know which rules it raises.
+
+**Not taken.**
 
 | Option | Why not |
 |---|---|
@@ -15,4 +20,7 @@
 | Count it once the list is in | Whatever was written during the wait would expire early |
 | A second time, for TTLs | A new format of the header and of every key with a TTL, and records would still be late |
 
-**Test.** `a_key_expires_on_time_while_a_list_of_ages_is_queued`, in `multiraft`, which is marked.
+**Tests.** `a_key_expires_on_time_while_a_list_of_ages_is_queued` and `a_write_in_the_queue_is_answered_and_an_age_that_is_being_raised_expires_nothing`, in `multiraft`.
+The shard's model draws the new command, among its restarts, snapshots and feeds.
+
+**What is left.** Format 5 has no such command, so the first test has a marked twin.

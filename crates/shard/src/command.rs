@@ -13,6 +13,7 @@
 //! 6 start   count of versions to skip │ epoch │ its offset       a jump that starts a span
 //! 9 skip    count of versions to skip     from format 6 on. It starts a span too, but undoes nothing
 //! 3 ages    the list of rules for maximum ages
+//! 10 stop   version of a list that is on its way                 from format 6 on
 //! 4 restore backup's id │ 0 (ask), 1 (claim) │ epoch, 2 │ chunk, 3 (finish) │ count of chunks,
 //!           or 4 │ a chunk's head
 //! ```
@@ -52,6 +53,7 @@ const WRITE: u8 = 5;
 const START_EPOCH: u8 = 6;
 const WRITE_OF_FORMAT_6: u8 = 7;
 const SKIP: u8 = 9;
+const STOP_MAX_AGES: u8 = 10;
 
 const PUT: u8 = 1;
 const DELETE: u8 = 2;
@@ -232,6 +234,14 @@ impl Command {
         let mut body = Vec::new();
         list.encode(&mut body);
         Command::chore(SET_MAX_AGES, &body)
+    }
+
+    /// The shard's rules expire nothing more until it takes another list, unless it has this version already.
+    /// Only from format 6 on.
+    pub fn stop_max_ages(version: u64) -> Command {
+        let mut body = Vec::new();
+        body.varint(version);
+        Command::chore(STOP_MAX_AGES, &body)
     }
 
     /// In bytes, the same before and after stamping.
@@ -452,6 +462,7 @@ pub(crate) enum Body<'a> {
     Jump(u64, Epoch),
     StartEpoch(u64, EpochStart),
     SetMaxAges(MaxAgeRules),
+    StopMaxAges(u64),
     Restore(u64, RestoreStep<'a>),
 }
 
@@ -565,6 +576,7 @@ pub(crate) fn decode<'a>(
         }
         (SKIP, true) => Body::StartEpoch(decoder.varint()?, EpochStart::default()),
         (SET_MAX_AGES, _) => Body::SetMaxAges(MaxAgeRules::decode(decoder)?),
+        (STOP_MAX_AGES, true) => Body::StopMaxAges(decoder.varint()?),
         (RESTORE, _) => Body::Restore(decoder.varint()?, decode_step(decoder)?),
         _ => return Err(Malformed("unknown kind of command").into()),
     };

@@ -2,7 +2,8 @@
 //!
 //! Stored as varints, in the order of the fields (format 5). The origin is a backup's id or 0, and
 //! after an id, `chunks taken << 1 | finished`. A byte says whether lifetimes (1) and spans (2) follow it,
-//! and whether it has streams (4, from format 6 on).
+//! whether it has streams (4), and whether the time at which its rules stopped (8) and the end of its idle
+//! streams (16) follow those. The last three are from format 6 on.
 //! In the engine, the number of the freeze follows. So does the count of a backup's chunks that the replica
 //! holds, if a restore is under way and has taken another number.
 
@@ -195,6 +196,23 @@ impl Header {
         *latest = Some(end).max(*latest);
     }
 
+    /// The rules for maximum ages have expired nothing since, and wait for the next list.
+    #[inline]
+    pub fn rules_stopped_at(&self) -> Option<ShardTime> {
+        self.lifetimes.as_ref()?.rules_stopped_at
+    }
+
+    /// Unless they have stopped already.
+    pub fn stop_rules(&mut self, time: ShardTime) {
+        self.lifetimes.get_or_insert_default().rules_stopped_at.get_or_insert(time);
+    }
+
+    pub fn start_rules(&mut self) {
+        self.lifetimes.take_if(|own| {
+            own.rules_stopped_at.take().is_some() && **own == OwnLifetimes::default()
+        });
+    }
+
     /// Whether any log's records may expire other than by a rule.
     #[inline]
     pub fn has_own_ages(&self) -> bool {
@@ -219,6 +237,7 @@ impl Header {
             u8::from(self.lifetimes.is_some())
                 | u8::from(self.spans.is_some()) << 1
                 | u8::from(self.has_streams()) << 2
+                | u8::from(self.rules_stopped_at().is_some()) << 3
                 | u8::from(self.idle_streams_end().is_some()) << 4,
         );
         if let Some(lifetimes) = &self.lifetimes {
@@ -229,6 +248,9 @@ impl Header {
         }
         if let Some(end) = self.idle_streams_end() {
             out.varint(end.0);
+        }
+        if let Some(time) = self.rules_stopped_at() {
+            out.varint(time.0);
         }
         self.origin.encode(out);
     }
@@ -259,6 +281,9 @@ impl Header {
         }
         if parts & 16 != 0 {
             header.note_idle_stream(ShardTime(decoder.varint()?));
+        }
+        if parts & 8 != 0 {
+            header.stop_rules(ShardTime(decoder.varint()?));
         }
         header.origin = Origin::decode(decoder)?;
         if header.counter > LARGEST_COUNTER || header.last_drop > header.counter {

@@ -25,10 +25,11 @@ pub(crate) struct OwnLifetimes {
     /// Those that may still be running.
     ttls: Lifetimes,
     puts_with_ttls: Writes,
-    /// The header stores this and the next.
+    /// The header stores this and the next two.
     pub has_streams: bool,
     /// By then, every stream that uses renew has ended.
     pub idle_streams_end: Option<ShardTime>,
+    pub rules_stopped_at: Option<ShardTime>,
 }
 
 impl OwnLifetimes {

@@ -21,6 +21,7 @@ use bytes::Bytes;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{MaxAgeRule, MaxAgeRules, ShardTime};
 
+use crate::header::Header;
 use crate::keys::{Parts, decode_name};
 use crate::pool::Pool;
 use crate::values::LogState;
@@ -72,10 +73,9 @@ impl MaxAgeHistory {
     ///
     /// Another's rule is theirs to pay for if it is kept with an exception of theirs that has gone.
     pub fn bytes_with(&self, list: &MaxAgeRules, is_theirs: impl Fn(&[u8]) -> bool) -> usize {
-        let Expiry { now, max_ages } = &self.0;
-        let past = max_ages.as_deref().unwrap_or(MaxAges::none()).replaced(list.clone(), *now);
+        let past = self.0.rules_under(list.clone());
         let present = MaxAges { lapsed: Vec::new(), ..past.clone() };
-        let present = present.replaced(MaxAgeRules::default(), ShardTime::NEVER);
+        let present = present.replaced(MaxAgeRules::default(), ShardTime::NEVER, ShardTime::NEVER);
         let has_gone = |scope: &Scope| !list.rules.iter().any(|it| Scope::of(it) == scope.names());
         let mut bytes = Vec::new();
         for lapsed in past.lapsed.iter().chain(&present.lapsed) {
@@ -94,10 +94,27 @@ impl MaxAgeHistory {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Expiry {
     pub now: ShardTime,
+    pub rules_stopped_at: Option<ShardTime>,
     pub max_ages: Option<Arc<MaxAges>>,
 }
 
 impl Expiry {
+    #[inline]
+    pub fn of(header: &Header, max_ages: Option<Arc<MaxAges>>) -> Expiry {
+        Expiry { now: header.time, rules_stopped_at: header.rules_stopped_at(), max_ages }
+    }
+
+    #[inline]
+    fn time_for_rules(&self) -> ShardTime {
+        self.rules_stopped_at.map_or(self.now, |time| time.min(self.now))
+    }
+
+    /// What the shard keeps, if it takes `list` now.
+    pub fn rules_under(&self, list: MaxAgeRules) -> MaxAges {
+        let present = self.max_ages.as_deref().unwrap_or(MaxAges::none());
+        present.replaced(list, self.time_for_rules(), self.now)
+    }
+
     /// The records that were appended to `log` before this have expired. `log` is its state's key.
     #[inline]
     pub fn expired_before(&self, log: &[u8], state: &LogState) -> ShardTime {
@@ -106,7 +123,12 @@ impl Expiry {
             (None, None) => ShardTime(0),
             (None, Some(max_ages)) => {
                 let Parts { partition, name, .. } = Parts::of(log).expect("it is a log's key");
-                max_ages.expired_before(partition.name, name, state.first_generation, self.now)
+                max_ages.expired_before(
+                    partition.name,
+                    name,
+                    state.first_generation,
+                    self.time_for_rules(),
+                )
             }
         };
         present.max(state.expired_before).max(state.ended_by(self.now).unwrap_or_default())
@@ -150,14 +172,15 @@ impl MaxAges {
         lapsed.map(|it| it.expired_before).fold(present.unwrap_or_default(), ShardTime::max)
     }
 
-    pub fn replaced(&self, list: MaxAgeRules, now: ShardTime) -> MaxAges {
+    /// The present rules have run `until` then.
+    fn replaced(&self, list: MaxAgeRules, until: ShardTime, now: ShardTime) -> MaxAges {
         let mut lapsed = self.lapsed.clone();
         for rule in &self.list.rules {
             let winners = self.list.rules.iter().filter(|other| rank(other) > rank(rule));
             let exceptions = winners.filter(|it| Scope::of(it).and(Scope::of(rule)).is_some());
             let owned = |it: &MaxAgeRule| Scope { prefix: it.prefix.clone(), log: it.log.clone() };
             let reach = Reach { scope: owned(rule), exceptions: exceptions.map(owned).collect() };
-            let (generation, expired_before) = (self.generation, now - rule.max_age);
+            let (generation, expired_before) = (self.generation, until - rule.max_age);
             let new = Lapsed { generation, expired_before, reach: reach.into() };
             lapsed.retain(|old| !new.outdoes(old));
             lapsed.push(new);

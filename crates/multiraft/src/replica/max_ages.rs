@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_shard::{Command, MaxAgeHistory};
-use flotilla_types::{MaxAgeRules, ShardId};
+use flotilla_types::{FormatVersion, MaxAgeRules, ShardId};
 
 use super::Replica;
 use super::replication::leadership::{Leadership, TICK_GRID};
-use crate::replica::group::Group;
+use crate::replica::group::{Group, group};
 use crate::replica::time::WallBounds;
 use crate::worker::env::Env;
 use crate::worker::outbox::Outbox;
@@ -77,7 +77,9 @@ impl Replica {
                 || out.list_queue.first().is_some_and(|&first| first < place)
             {
                 out.list_queue.insert(place);
-                lead.queued_since.get_or_insert(env.unpaused);
+                if lead.stopped_rules_for <= self.state.max_ages().version {
+                    lead.queued_since.get_or_insert(env.unpaused);
+                }
                 return;
             }
             out.list_queue.remove(&place);
@@ -91,6 +93,21 @@ impl Replica {
         );
         (lead.max_ages_at, lead.queued_since) = (None, None);
         lead.max_ages_index = self.consensus.entries().last();
+    }
+
+    /// Call before a command is stamped. The list may raise an age, so the time for which it is queued must
+    /// not count against the old one. Format 5 can only leave that time out, which delays TTLs too.
+    pub(super) fn spare_records_the_wait(&mut self, lead: &mut Leadership, env: &Env) {
+        let Some(since) = &mut lead.queued_since else { return };
+        let queued = env.unpaused - std::mem::replace(since, env.unpaused);
+        let left_out = self.uncounted.forget(queued, group!(self), env);
+        let can_stop = env.map.is_some_and(|map| map.format() >= FormatVersion::V6);
+        if let Some(list) = self.max_ages_to_take(env).filter(|_| can_stop) {
+            (lead.queued_since, lead.stopped_rules_for) = (None, list.version);
+            let wall = WallBounds::of(self.group(), env);
+            self.propose_commands(lead, [Command::stop_max_ages(list.version)], wall, env);
+            self.uncounted.give_back(left_out);
+        }
     }
 
     /// Whether a leader may have had a list queued for this shard.

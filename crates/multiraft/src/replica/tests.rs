@@ -5,8 +5,8 @@ use std::time::Duration;
 use flotilla_placement::{ClusterMap, DEFAULT_NEIGHBOURS, Delta, NodeInfo, NodeState, found};
 use flotilla_shard::{Command, Engine, MemEngine, RestoreStep, Shard, Slot};
 use flotilla_types::{
-    BatchNo, ClusterId, Epoch, Incarnation, MaxAgeRule, Moment, Mutation, NodeId, Now, RequestId,
-    ShardId, WallTime, Write,
+    BatchNo, ClusterId, Epoch, FormatVersion, Incarnation, MaxAgeRule, Moment, Mutation, NodeId,
+    Now, RequestId, ShardId, WallTime, Write,
 };
 
 use super::replication::fast_path::Sent;
@@ -356,9 +356,51 @@ fn a_turn_takes_few_long_lists_of_ages_and_the_wait_of_the_rest_ages_nothing() {
 }
 
 #[test]
-#[flotilla_known_issue::known_issue("queued-rules-delay-expiry", fails_with = "outlived its TTL")]
 fn a_key_expires_on_time_while_a_list_of_ages_is_queued() {
-    let (host, map, out) = (empty_host(), map_with_long_ages(), &mut Outbox::default());
+    let_a_key_expire_in_the_queue(map_with_long_ages().with_format(FormatVersion::V6));
+}
+
+#[test]
+#[flotilla_known_issue::known_issue("queued-rules-delay-expiry", fails_with = "outlived its TTL")]
+fn in_format_5_a_key_expires_on_time_while_a_list_of_ages_is_queued() {
+    let_a_key_expire_in_the_queue(map_with_long_ages());
+}
+
+#[test]
+fn a_write_in_the_queue_is_answered_and_an_age_that_is_being_raised_expires_nothing() {
+    let mut map = map_with_long_ages().with_format(FormatVersion::V6);
+    let (host, out, old) = (empty_host(), &mut Outbox::default(), map.max_ages().clone());
+    let raised = vec![MaxAgeRule { max_age: Duration::from_secs(3600), ..old.rules[0].clone() }];
+    map.apply(&Delta { max_ages: Some(raised), ..map.next_delta() }).unwrap();
+    let at = |seconds| env_at(seconds, &host, &map);
+    let mut leader = leader_of(three_voters(), &host.supervisor.env());
+    leader.uncounted.resume(&at(0));
+    let (wall, set) = (WallBounds::of(leader.group(), &at(0)), Command::set_max_ages(&old));
+    leader.as_leader(|it, lead| it.propose_commands(lead, [set], wall, &at(0)));
+    apply_all(&mut leader, &at(0));
+    let mut follow = |leader: &mut Replica, seconds, spent| {
+        out.spent.list_bytes = spent;
+        leader.as_leader(|it, lead| it.follow_max_ages(lead, &at(seconds), out));
+        apply_all(leader, &at(seconds));
+    };
+    [0, 5].into_iter().for_each(|seconds| follow(&mut leader, seconds, usize::MAX));
+
+    let (ticket, operation) = (Ticket { caller: 0, tag: 0 }, Operation::Write(Command::tick()));
+    let write = Request { ticket, shard: ShardId(0), deadline: Moment::NEVER, operation };
+    leader.waiting.push(write, at(70).now, &mut Outbox::default());
+    leader.as_leader(|it, lead| it.propose_waiting(lead, &at(70), &mut Outbox::default()));
+    let proposal = leader.role.leader().unwrap().proposals.unanswered()[0].index;
+    assert_eq!(proposal, leader.consensus.last().index);
+
+    follow(&mut leader, 80, usize::MAX);
+    follow(&mut leader, 100, 0);
+    assert_eq!((leader.state.max_ages(), leader.state.time().0), (map.max_ages(), 100_000));
+    // A rule that had expired anything would be kept.
+    assert_eq!(leader.state.max_age_history().bytes_with(&Default::default(), |_| true), 0);
+}
+
+fn let_a_key_expire_in_the_queue(map: ClusterMap) {
+    let (host, out) = (empty_host(), &mut Outbox::default());
     let at = |seconds| env_at(seconds, &host, &map);
     let mut leader = leader_of(three_voters(), &host.supervisor.env());
     leader.uncounted.resume(&at(0));

@@ -125,9 +125,16 @@ impl Uncounted {
         Duration::from_micros(self.micros.max(0) as u64)
     }
 
-    /// Takes off up to `time`.
-    pub fn forget(&mut self, time: Duration, group: Group, env: &Env) {
-        self.micros -= self.read(group, env).min(time).as_micros() as i64;
+    /// Takes off up to `time`, and returns how much.
+    pub fn forget(&mut self, time: Duration, group: Group, env: &Env) -> Duration {
+        let forgotten = self.read(group, env).min(time);
+        self.micros -= forgotten.as_micros() as i64;
+        forgotten
+    }
+
+    /// Undoes [`Self::forget`]. No command that was stamped between them may have begun a lifetime.
+    pub fn give_back(&mut self, forgotten: Duration) {
+        self.micros += forgotten.as_micros() as i64;
     }
 
     /// Leaves the fraction of a millisecond, or a busy shard's time would stand still.

@@ -180,7 +180,7 @@ impl Walker<'_> {
         let (Walk { view, expiry, .. }, key_of_state) = (self.walk, keys::log_of(key));
         let generation = expiry.max_ages.as_ref().map_or(0, |it| it.generation);
         let has_same_age = generation == since.generation && log.state.version < since.counter;
-        let then = Expiry { now: since.time, max_ages: expiry.max_ages.clone() };
+        let then = Expiry { now: since.time, ..expiry.clone() };
         let known_before = if has_same_age {
             then.expired_before(&key_of_state, &log.state)
         } else {

@@ -138,7 +138,7 @@ impl Sieve {
         self.headers.scan(Space::Headers.slot_range(slot), view, |key, stored| {
             if keys::is_header(key) {
                 let (header, _) = Header::decode_stored(stored)?;
-                let expiry = Expiry { now: header.time, max_ages: None };
+                let expiry = Expiry::of(&header, None);
                 self.owners.push(Owner { header, expiry });
             } else if let Some(owner) = self.owners.last_mut() {
                 owner.expiry.max_ages = Some(Arc::new(MaxAges::decode(&mut Decoder(stored))?));

@@ -110,7 +110,7 @@ impl Merge {
         // To judge a pack, the sieve reads only the keys of its erasures.
         marks.extend(edits.keys().map(|key| (key.clone(), Bytes::new())));
         let chunk = Some(begin_chunk(0, &header, &max_ages));
-        let expiry = Expiry { now: header.time, max_ages: Some(max_ages.into()) };
+        let expiry = Expiry::of(&header, Some(max_ages.into()));
         Ok(Merge {
             sieve: Sieve::of_shard(SLOT, header.clone(), expiry),
             header,

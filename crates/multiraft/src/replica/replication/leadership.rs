@@ -42,6 +42,8 @@ pub struct Leadership {
     pub proposals: Proposals,
     /// While maximum ages are queued or inherited: until when the wait has been taken off the shard's time, on `Env::unpaused`.
     pub queued_since: Option<Moment>,
+    /// The version of the last list for which it has stopped the shard's rules.
+    pub stopped_rules_for: u64,
     pub reads: ReadIndex,
     pub followers: Followers,
     pub read_budget: ReadBudget,
@@ -90,6 +92,7 @@ impl Leadership {
             max_ages_index: LogIndex::ZERO,
             max_ages_at: None,
             queued_since: None,
+            stopped_rules_for: 0,
             requests: 0,
             proposed: false,
             load: 0,

@@ -108,6 +108,8 @@ impl Replica {
         if self.waiting.is_empty() || !self.has_room_for_write(lead, env) {
             return;
         }
+        // It may take an index of its own.
+        self.spare_records_the_wait(lead, env);
         let mut conditions = Conditions::of(self.group(), env);
         let mut backlog = self.consensus.entries().unapplied_bytes();
         let mut index = self.consensus.last().index;

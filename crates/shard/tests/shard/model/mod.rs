@@ -108,6 +108,13 @@ impl<'a> World<'a> {
                         self.reference.data.set_rules(list.rules);
                     }
                 }
+                Step::StopMaxAges { newer_by } => {
+                    let version = self.twin.shard.max_ages().version + newer_by;
+                    self.propose(Command::stop_max_ages(version)).0.unwrap();
+                    if newer_by > 0 {
+                        self.reference.data.stop_rules();
+                    }
+                }
                 Step::Read(query) => self.read(query),
                 Step::ReadLater(query) if *query.partition() == ELSEWHERE => {}
                 Step::ReadLater(query) => {

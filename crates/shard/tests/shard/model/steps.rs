@@ -39,6 +39,10 @@ pub enum Step {
         newer_by: u64,
         rules: Vec<MaxAgeRule>,
     },
+    /// For a list whose version is this far above the shard's.
+    StopMaxAges {
+        newer_by: u64,
+    },
     Read(Query),
     /// Its lookup, if it needs one, runs only with the next `RunLookups`.
     ReadLater(Query),
@@ -101,6 +105,7 @@ pub fn history() -> impl Strategy<Value = Vec<Step>> {
         3 => error_ms.prop_map(|error_ms| Step::SetClock { error_ms }),
         3 => Just(Step::Chores),
         1 => (0..20u64).prop_map(Step::Jump),
+        2 => (0..3u64).prop_map(|newer_by| Step::StopMaxAges { newer_by }),
         3 => (0..3u64, rules()).prop_map(|(newer_by, rules)| Step::SetMaxAges { newer_by, rules }),
         6 => (partition(), log(), any::<Index>(), -1..2i64, limit()).prop_map(
             |(partition, log, record, offset_ms, limit)| {

@@ -28,6 +28,7 @@ pub struct Data {
     /// When each was last dropped, which trims the logs that it never had too.
     dropped: BTreeMap<Bytes, u64>,
     rules: Vec<MaxAgeRule>,
+    rules_stopped_at: Option<ShardTime>,
 }
 
 impl Data {
@@ -37,13 +38,19 @@ impl Data {
     }
 
     pub fn set_rules(&mut self, rules: Vec<MaxAgeRule>) {
-        self.rules = rules;
+        (self.rules, self.rules_stopped_at) = (rules, None);
         self.expire();
+    }
+
+    pub fn stop_rules(&mut self) {
+        self.rules_stopped_at.get_or_insert(self.time);
     }
 
     /// The last time at which everything still exists.
     pub fn next_expiry(&self) -> Option<ShardTime> {
-        let records = self.logs.iter().filter_map(|(name, log)| {
+        let running =
+            self.logs.iter().filter(|it| it.1.max_age.is_some() || self.rules_stopped_at.is_none());
+        let records = running.filter_map(|(name, log)| {
             Some(log.records.first()?.0 + max_age(&self.rules, name, log)?)
         });
         let items = self.items.values().map(|(_, last)| *last);
@@ -240,7 +247,8 @@ impl Data {
         self.items.retain(|_, (_, last)| *last >= self.time);
         for (name, log) in &mut self.logs {
             if let Some(age) = max_age(&self.rules, name, log) {
-                log.expire(age, self.time);
+                let stopped_at = self.rules_stopped_at.filter(|_| log.max_age.is_none());
+                log.expire(age, stopped_at.unwrap_or(self.time));
             }
         }
     }
