@@ -22,3 +22,5 @@ A caller that sends only the cluster's id still gets `INVALID`.
 
 A review found that their calls named only the cluster. Exports and imports now name the node too, and dial again when they reach another. So do a restore's calls between replicas,
 and the calls by which `recover`, `upgrade` and `top` ask one node. Surveys and purges already checked who had answered.
+
+`a_backup_leaves_the_node_that_had_the_leaders_address_for_a_while` tests the first of those. The others have no test.

@@ -1,11 +1,13 @@
 //! Calls reach a shard's leader, though its address leads to another node, or nowhere.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_proto::v1;
 use flotilla_proto::v1::store_client::StoreClient;
 use flotilla_types::{Event, Subscription};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::Notify;
 use tonic::transport::Channel;
 use tonic::{Code, Status};
 
@@ -42,16 +44,19 @@ async fn leader_and_followers(cluster: &Cluster, names: &NameServer) -> [usize; 
     [0, 1, 2].map(|step| (leader + step) % 3)
 }
 
-/// Passes on every connection, until the test ends.
-async fn relay(from: &str, to: String) {
-    let listener = TcpListener::bind(from).await.unwrap();
+/// Passes on every connection, until the test ends. Tells of the first.
+async fn relay(from: &str, to: String) -> Arc<Notify> {
+    let (listener, used) = (TcpListener::bind(from).await.unwrap(), Arc::new(Notify::new()));
+    let told = used.clone();
     tokio::spawn(async move {
         loop {
             let (mut near, _) = listener.accept().await.unwrap();
             let mut far = TcpStream::connect(&to).await.unwrap();
             tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+            used.notify_one();
         }
     });
+    told
 }
 
 /// While these are kept, a dial to `addr` gets no answer, since the listener's queue is full.
@@ -95,6 +100,29 @@ async fn a_client_and_a_forwarder_leave_the_node_that_had_the_leaders_address_fo
         eventually("a put is forwarded", async || put(&stub, "room").await.is_ok()).await;
     });
     command.text();
+}
+
+#[tokio::test]
+async fn a_backup_leaves_the_node_that_had_the_leaders_address_for_a_while() {
+    let (cluster, _servers) = named_cluster().await;
+    let ours = name_server(&cluster);
+    let [leader, other, third] = leader_and_followers(&cluster, &ours).await;
+    let (name, old_address) = (format!("n{leader}"), Cluster::stopped(3, "").addr(leader));
+    let misled = relay(&old_address, cluster.addr(other)).await;
+    ours.answer(&name, &[old_address]);
+
+    let directory = cluster.data_dir(0).with_extension("backup");
+    let backup =
+        format!("backup {} --addr {} --timeout 60s", directory.display(), cluster.addr(third));
+    let mend = async {
+        misled.notified().await;
+        ours.answer(&name, &[cluster.addr(leader)]);
+        std::future::pending().await
+    };
+    tokio::select! {
+        outcome = ours.run(&backup) => outcome.text(),
+        never = mend => never,
+    };
 }
 
 #[tokio::test]
