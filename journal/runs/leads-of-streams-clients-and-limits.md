@@ -7,7 +7,7 @@ Independent tests of release 0.2.0 left these suspicions. Each run below was mad
 | A watch keeps a lost value after `recover` | Reproduced, and [fixed](../bugs/a-watch-outlived-a-recovery.md) | A run |
 | J36: reads over erasures shut others out | Not seen. 1,000 cold reads over a million erased records took 4.8 s, and other calls at most 0.24 s. Listings over tombstones were not tried | A run |
 | J40: a small node passes `memory` | **Reproduced, and open.** Large appends, large reads, batches of 2,000 puts and 150 unread streams together took a node of 128 MiB to 201, and one of 256 MiB to 255. See [what was tried](../bugs/small-node-passed-its-memory.md) | A run |
-| J48: consumers of the feed had not caught up | Not tried | |
+| J48: consumers of the feed had not caught up | Not seen. With that seed, large values and nine faults in 150 s, at 800 operations/s, all six copies ended exact. The followers that missed records under 0.1 were not tried | A run |
 | Rust's `changes` uses old routes and an old epoch | Fixed already: it shares the client's | Reading |
 | The first part of a split page says "has nothing" | Fixed already, by `may_have_more` | Reading |
 | A batch's cursor covers later batches | [Fixed already](../bugs/batch-cursor-covered-later-batches.md) | Reading |

@@ -55,7 +55,7 @@ Those about the tests themselves (J56, H19 to H29, H31 and H32) are left out.
 | J45 | Clients wait over 5 s | Not yet tried | It needs starved cores, or a slow balancer |
 | J46 | One slow leader fills a client's queue | Marked here | `slow-shard-fills-the-client`. The slow link was not tried |
 | J47 | Not reproduced | In [one smaller run](leads-on-disks.md) |
-| J48 | Consumers had not caught up | Not yet tried | The fixes for slow consumers may explain it |
+| J48 | Consumers had not caught up | Not reproduced | In [one shorter run](leads-of-streams-clients-and-limits.md) |
 | J49 | Mass refusals with no fault | Not yet tried | One may be `refusals-after-surge` |
 | J50 | A storm on narrow links | Marked here | `storm-on-narrow-links`. Other gRPC libraries were not tried |
 | J51 | A rebuild onto drained nodes | Marked here | `rebuild-on-drained-nodes`. Plans that are not taken up again were not tried |
