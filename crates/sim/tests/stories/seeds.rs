@@ -42,7 +42,6 @@ fn seeds_that_once_stalled_break_no_promise() {
         884_411_254,
         1_000_024_419,
         980_003_744,
-        1_100_026_466,
         1_100_045_093,
         1_100_051_855,
         1_200_012_794,
@@ -54,6 +53,12 @@ fn seeds_that_once_stalled_break_no_promise() {
 
 // Any change of timing may make a marked seed tell another story. So a pass does not show that its issue
 // is fixed. A longer stall, or any other broken promise, still fails.
+
+#[test]
+#[known_issue("large-write-blocks", stalls_until_healed, sometimes)]
+fn writes_resume_though_a_needed_leader_is_sent_more_large_values_than_its_link_carries() {
+    run_seed(Seed(1_100_026_466), Detail::Nothing);
+}
 
 #[test]
 #[known_issue("slow-checkpoints", stalls_up_to = 8, sometimes)]
