@@ -255,12 +255,7 @@ impl Folder {
     }
 
     /// Of several processes that write the same file, only the first does. It is not told so.
-    pub async fn write_or_redate(
-        &self,
-        file: &str,
-        bytes: Vec<u8>,
-        lock: &Lock,
-    ) -> Result<(), Error> {
+    pub async fn write_first(&self, file: &str, bytes: Vec<u8>, lock: &Lock) -> Result<(), Error> {
         let (path, payload) = (self.path(file), bytes.clone().into());
         match self.place.store.put_opts(&path, payload, PutMode::Create.into()).await {
             Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => Ok(()),

@@ -147,7 +147,7 @@ pub fn manifest(
 /// Writes the manifest, unless another run has. Then it removes what the one that was written does not need.
 pub async fn complete(folder: &Folder, manifest: &Manifest, lock: &Lock) -> Result<(), Error> {
     manifest.check_tiling()?;
-    folder.write_or_redate(MANIFEST, manifest.encode(), lock).await?;
+    folder.write_first(MANIFEST, manifest.encode(), lock).await?;
     let written = Manifest::read(folder).await?.ok_or(Error::Incomplete)?;
     let needed: HashSet<_> =
         (0..).zip(&written.copies).map(|(shard, it)| it.file(ShardId(shard))).collect();
