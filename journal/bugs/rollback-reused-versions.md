@@ -17,6 +17,9 @@ The allowance for lost writes past a span's end, 2^28, would also have taken one
 **Cost.** Versions and positions leap after a reboot of all of a shard's machines, and take five bytes from then on. The shard then refuses a position beyond its next, as a recovered one does. An epoch has room for a thousand skips, after which
 the shard runs into the next, and its feeds are reset once. The write path gains a test of each entry's first byte.
 
+An independent test (DC5) met two more costs. After about eleven skips, a shard is further than `restore --partition` can take one of another cluster, which then needs `recover --epoch`.
+And the refusal of a position speaks of a recovery or a restore, though there was only a skip. Gateways of 0.2 know that error by its text, so the text stays.
+
 ## Options
 
 | Option | Verdict |

@@ -21,6 +21,10 @@ pub async fn put(mut call: Call) -> Result<Response, Failure> {
     let (stream, wanted) = (Stream::of(&call)?, Create::parse(&call.headers)?);
     let records = Format::of(&wanted.content_type).split(&body)?;
     call.caller.hold(records.len() * (MUTATION_BYTES + stream.log.len()))?;
+    // Nobody could renew it.
+    if matches!(wanted.lifetime, Lifetime::Idle(_)) {
+        stream.check_not_restoring().await?;
+    }
     for _ in 0..ATTEMPTS {
         let seen = stream.look(None, &[]).await?;
         let Some(guards) = stream.guards_for(&seen).await? else { continue };

@@ -163,14 +163,11 @@ impl Stream {
                 Err(_) => Life::Running,
             };
             // A restore writes keys last, so this may only seem to be a bare log.
-            let (client, is_bare) = (&self.session.client, config.is_none() && page.end > Some(0));
+            let is_bare = config.is_none() && page.end > Some(0);
             // It gives TTLs last of all, which would cut a renewal short.
             let is_renewed = matches!(state, Ok(State { lifetime: Lifetime::Idle(_), .. }));
-            if (is_bare || is_renewed)
-                && client.get(self.partition.clone(), RESTORE_KEY).await?.is_some()
-            {
-                let why = "the partition is being restored; let `flotilla restore` finish";
-                return Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, why));
+            if is_bare || is_renewed {
+                self.check_not_restoring().await?;
             }
             let before = std::mem::replace(&mut config, self.fetch(&key).await?);
             // The `config` is as absent after a stream's whole life as before. But a log that is trimmed
@@ -182,6 +179,14 @@ impl Stream {
             }
         }
         Err(contended())
+    }
+
+    pub(super) async fn check_not_restoring(&self) -> Result<(), Failure> {
+        if self.session.client.get(self.partition.clone(), RESTORE_KEY).await?.is_some() {
+            let why = "the partition is being restored; let `flotilla restore` finish";
+            return Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, why));
+        }
+        Ok(())
     }
 
     async fn still_has_end_of(&self, page: &LogPage) -> Result<bool, Error> {

@@ -41,6 +41,10 @@ async fn a_stream_is_not_renewed_while_a_restore_has_yet_to_give_it_its_ttl() {
     gateway.send("PUT stream/room/talk", &[TEXT, "stream-ttl: 3600"], "kept").await.is(201);
     cluster.run("put room flotilla/restore unfinished").await.text();
     gateway.get("stream/room/talk").await.fails(503, "being restored");
+    gateway
+        .send("PUT stream/room/new", &[TEXT, "stream-ttl: 8"], "")
+        .await
+        .fails(503, "being restored");
     cluster.run("delete room flotilla/restore").await.text();
     gateway.get("stream/room/talk").await.is(200);
 }
