@@ -59,3 +59,4 @@ So a page that is alone proves a log only if that goes beyond it, by the boot th
 **The tests.** `a_spare_that_cannot_be_read_is_replaced_only_if_the_rest_is_known_to_hold_every_write` spoils every page in turn. `a_node_that_is_needed_starts_with_a_bad_sector_in_a_spare_segment` has lost its mark.
 
 **What stays open.** After a reboot with no `stamp_dir`, a spare cannot be told from the segment with the last writes, which is W1. The marked test now reboots. Doing without the unused end of the segment in use, or a `membership` that peers could supply, is possible and was not built.
+A review found two more cases by reading, and neither was run. A start fails on the first pages of a segment that no replay needs. And a running node exits if a read of later batches crosses a bad page of such old ones. To drop that segment at once could cost a log-only voter its gap, for an error that may pass.
