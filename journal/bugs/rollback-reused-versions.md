@@ -9,9 +9,6 @@
 **Fix.** In format 6 a shard goes on from a random place at least 2^32 further, after both. Each replica that is found on an unproved disk suspects a rollback. A report from a voter whose disk is proved ends that, and so does applying a skip of a later term
 than any disk had. A leader that still suspects one proposes the skip before any write. The skip starts a span, as a recovery does, so a cursor from a second start on the same copies is refused where it would pass over records.
 
-An independent test (DC4) found that one more reboot let such a cursor in again. A shard took any position of the epoch in which its first span ended, and skips stay in that epoch. It now takes only those before its second span.
-The allowance for lost writes past a span's end, 2^28, would also have taken one such cursor in 16. After a span that a skip began it is 2^17, so a reader of more lost writes than that is refused, and starts again.
-
 **Tests.** `recovery_limits::a_cluster_whose_every_node_went_back_hands_out_no_version_twice`, the story `a_shard_skips_versions_after_a_power_loss_on_all_its_nodes_and_not_on_fewer`, and the shard's two tests whose names begin with `a_skip`.
 
 **Cost.** Versions and positions leap after a reboot of all of a shard's machines, and take five bytes from then on. The shard then refuses a position beyond its next, as a recovered one does. An epoch has room for a thousand skips, after which
@@ -34,3 +31,10 @@ And the refusal of a position speaks of a recovery or a restore, though there wa
 
 `rollback-without-recover`. Copies that include the stamps pass for a restart of the processes, byte for byte, and skipping at each restart of a whole cluster would be the only answer. Format 5 has no skip.
 The suspicion is only in memory. A node whose disk has been confirmed, and which restarts before the skip is committed, has forgotten it. Keeping its disk unproved until then would make it wait for an absent peer again after a `vouch`.
+
+If the lost history had skipped too, as it has when the copies were taken with the machines off, independent tests found two more ways in:
+
+- **DC4.** After one more skip, its cursors lie between two spans, and in epoch 0 a shard takes any such cursor. We made the shard refuse those, and undid that within the hour. Each shard draws its own skips, so a room that was restored
+  `--as` another then refused the cursors that it stored, after plain power losses (OB6). It still does in a cluster that has been recovered or restored. Taking a cursor that is below all of its log's records should allow both, and was not tried for lack of time.
+  The first attempt also cut the allowance past a span's end from 2^28, which takes one such cursor in 16, to 2^17.
+- **OB3.** `restore --partition` from its backup raises the counter within the present span, so the shard seems to have come from there, and the next increment leaves records out. That should start a span, and was not tried for lack of time.

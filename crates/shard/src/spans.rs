@@ -11,13 +11,9 @@
 use flotilla_types::Epoch;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 
-use crate::header::LEAP;
-
 /// A span may have gone on in writes that were lost. A cursor among those skips nothing, so it is taken if it
 /// is no further than this past the end. Another history's falls there once in 33,000 times.
 const LOST_WRITES: u64 = 1 << 28;
-/// The same odds for a span that a skip began, whose start is one of far fewer.
-const LOST_AFTER_A_SKIP: u64 = LOST_WRITES >> 11;
 /// Beyond this the oldest are joined, which only refuses less.
 const MOST_ENDED: usize = 64;
 
@@ -71,15 +67,9 @@ impl Spans {
         if cursor > self.start {
             return cursor <= next_position;
         }
-        // The span that it falls in or after.
-        let at = self.ended.iter().rposition(|it| it.start < cursor).unwrap_or(0);
-        let Span { start, last } = self.ended[at];
-        let follows_a_skip = at > 0
-            && start - self.ended[at - 1].last < LEAP
-            && Epoch::of(start) == Epoch::of(self.ended[at - 1].last);
         cursor <= self.floor()
-            || at == 0 && Epoch::of(cursor) <= Epoch::of(last)
-            || cursor <= last + if follows_a_skip { LOST_AFTER_A_SKIP } else { LOST_WRITES }
+            || Epoch::of(cursor) <= Epoch::of(self.ended[0].last)
+            || self.ended.iter().any(|it| it.start < cursor && cursor <= it.last + LOST_WRITES)
     }
 
     pub fn encode(&self, out: &mut Vec<u8>) {

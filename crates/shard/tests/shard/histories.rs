@@ -130,13 +130,6 @@ fn a_skip_spoils_no_cursor_of_the_past_and_takes_none_that_would_pass_over_recor
     let ((lower, shard), (higher, _)) = (skip(0), skip(u32::MAX));
     assert!(lower > 1 << 32 && !takes_cursor(&shard, LogRange::From(higher + 1)));
     assert!([0, 4, 1000, lower + 1].into_iter().all(|it| takes_cursor(&shard, LogRange::From(it))));
-
-    // Nor once it has gone past them.
-    let mut shard = shard;
-    shard.propose(Command::skip(u32::MAX)).unwrap();
-    let takes = |cursor| takes_cursor(&shard, LogRange::From(cursor));
-    assert!([0, 4, 1000, lower + 1, lower + 1000].into_iter().all(takes));
-    assert!(![lower + (1 << 20), higher + 1].into_iter().any(takes));
 }
 
 #[test]
