@@ -16,3 +16,5 @@ And after an outage had held a stream past its date, `DELETE` said 404 and left 
 **What is left** is `date-is-set-by-wrong-clocks`, in which the gateway's clock is ahead as well. Nothing can tell that when the stream is made.
 Expiry writes nothing and a shard has no index of what expires when, so it cannot find those streams when its clocks step back. Ending dated streams only when a gateway is asked would keep the records of every forgotten one.
 An append could lengthen the TTL, which would not help a stream that gets none. Neither was built.
+
+An independent test (KB4) showed the other side: a gateway that is an hour behind makes streams that last an hour too long. That looks just like nodes that are an hour ahead, in which the records must stay. It has a marked test under the same id.

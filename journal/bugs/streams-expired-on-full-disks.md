@@ -24,3 +24,14 @@ The header grows by a varint, in format 6.
 **Test.** `a_stream_outlasts_full_disks_that_refuse_its_writer_and_expires_afterwards`.
 
 **Wrong guess.** The first version looked at the disks only when a node's health changed. After a restart the shard learns of its stream later than that, from its log, and the test caught it.
+
+## A deleted stream stopped time for good
+
+An independent test (KB3) deleted a stream with a TTL of a day, and then filled the disks. The header's note stayed, and time could never reach it, so records that would have made room never expired.
+
+Now the leader stops its measure only once it has refused a write that may be a live stream's use, and only for as long as any stream had left, up to a day. Followers cannot know, so they still stop theirs.
+The test is `a_deleted_stream_does_not_stop_time_on_full_disks`.
+
+A count of streams in the header was the other option. Expiry writes nothing, so one expired stream would have kept the count above zero.
+
+**What is left.** The leader reads no disk for a write that it refuses. An append to a log whose state is only on disk counts as a use, so busy trimmed rooms can still stop time beside a deleted stream's note. That errs toward keeping data.

@@ -228,6 +228,35 @@ async fn a_stream_outlasts_full_disks_that_refuse_its_writer_and_expires_afterwa
 }
 
 #[tokio::test]
+async fn a_deleted_stream_does_not_stop_time_on_full_disks() {
+    let mut cluster = Cluster::stopped(1, "");
+    cluster.found(1, 1).await;
+    let (gateway, client) = (Gateway::start(&cluster, "").await, cluster.client().await);
+    gateway.send("PUT stream/room", &[TEXT, "stream-ttl: 86400"], "a").await.is(201);
+    gateway.send("DELETE stream/room", &[], "").await.is(204);
+    cluster.run("put lobby lease held --ttl 5s").await.text();
+    cluster.kill([0]);
+    cluster.configure("disk_reserve = '1 PiB'");
+    cluster.restart(0);
+    eventually("the lease expires", async || {
+        client.append("lobby", "stream", "b").await.ok();
+        client.get("lobby", "lease").await.unwrap().is_none()
+    })
+    .await;
+    assert_eq!(client.append("lobby", "stream", "b").await.unwrap_err(), Error::DiskFull);
+}
+
+#[tokio::test]
+#[known_issue("date-is-set-by-wrong-clocks", fails_with = "it outlived its date")]
+async fn a_stream_that_a_slow_gateway_makes_ends_at_its_date() {
+    let (cluster, clock) = (Cluster::start().await, NamedTempFile::new().unwrap());
+    let gateway = gateway_with_clock(&cluster, &clock, -300).await;
+    gateway.send("PUT stream/room", &[TEXT, &expires_in(2)], "a").await.is(201);
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(text(&cluster.client().await, "room").await, "", "it outlived its date");
+}
+
+#[tokio::test]
 async fn a_gateway_whose_clock_is_past_a_streams_date_neither_hides_it_nor_shortens_its_life() {
     let (cluster, clock) = (Cluster::start().await, NamedTempFile::new().unwrap());
     let right = Gateway::start(&cluster, "").await;
