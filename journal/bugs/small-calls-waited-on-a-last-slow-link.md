@@ -25,3 +25,6 @@ can stay on unary calls for good. Both are by reading. One client still took two
 So [the older, longer waits](../decisions/client-faults.md) still fail it: we saw that with the Go client of `c1f23eb`, and with a Rust client that does not take bytes for a sign of life.
 One that never forwards waited 7.2 s in one run, which the mark excuses, but it fails `a_leader_that_only_the_client_cannot_reach_is_reached_through_a_follower`.
 Python took two steps in 10 of 192 clients, and never three. Go took one in each of 160 clients.
+
+**Not yet tried.** A node interleaves its answers frame by frame, but the kernel then queues all of a large one. `TCP_NOTSENT_LOWAT` on clients' sockets would let a small answer pass a follower's.
+It would also slow wide links when the node's threads are late, and hold more of what slow readers leave unread.

@@ -52,7 +52,7 @@ Those about the tests themselves (J56, H19 to H29, H31 and H32) are left out.
 | J42 | Fixed | [The fix](../bugs/stray-file-stopped-a-refill.md) |
 | J43 | Outages age records | Marked here | `brief-outages-age-records` is what [the fix](../bugs/noticing-an-outage-aged-records.md) left |
 | J44 | Three earlier seeds stalled | Not yet tried | They [pass now](#seeds), and were never traced |
-| J45 | Clients wait over 5 s | Not yet tried | It needs starved cores, or a slow balancer |
+| J45 | Clients wait over 5 s | Seen only on starved cores | With four clusters on two cores, one scenario of 41 failed: a command waited 6.0 s in `silent-rack`, and 1.0 s when that ran alone. A slow balancer was not tried |
 | J46 | One slow leader fills a client's queue | Marked here | `slow-shard-fills-the-client`. The slow link was not tried |
 | J47 | Not reproduced | In [one smaller run](leads-on-disks.md) |
 | J48 | Consumers had not caught up | Not reproduced | In [one shorter run](leads-of-streams-clients-and-limits.md) |
