@@ -27,4 +27,6 @@ That word is now a flag that names the node's old address, so it does nothing at
 **Tests.** `mishaps::a_cluster_whose_every_address_has_changed_serves_again_on_its_operators_word`, `a_clone_that_is_said_to_have_moved_takes_no_seat_in_a_cluster_that_has_not`, and that in `moved.rs`.
 The first replaces a marked test that asked for the same with no word from the operator, which the two runs above rule out.
 
+An independent test (OB5) found that a node which later went back to an image from before the move exited at every start. It is now refilled, like any disk that an epoch has superseded.
+
 **Cost.** Every node that is not dead must come, with a new address. Feeds are reset, and the rules for maximum ages await confirmation, since the disks may be old copies.

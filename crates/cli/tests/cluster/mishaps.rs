@@ -397,6 +397,12 @@ async fn a_cluster_whose_every_address_has_changed_serves_again_on_its_operators
     new.restart_all();
     assert!(new.run("max-age --prefix room").await.text().starts_with("1day"));
     assert_eq!(new.run("get lobby topic").await.text().trim(), "moved");
+
+    // A node that goes back to before the move is refilled.
+    new.cut_power([2]);
+    new.shell(&format!("rm -r node-2; cp -a {} node-2", old.data_dir(2).display())).await;
+    new.restart(2);
+    new.await_whole().await;
 }
 
 #[tokio::test]
