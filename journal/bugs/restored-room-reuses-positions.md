@@ -19,4 +19,4 @@ In a shard that was raised so far, a position of an unrelated history passes onc
 the command at first only warned. We thought that refusing would leave no way to get the room back. That was wrong: `recover --epoch` raises a whole cluster's epoch and loses nothing.
 So the command now sees from its claim's version whether the shard has passed the backup's counter. If not, it takes the claim back and names that command.
 
-That costs an administrator's help and a reset of every feed, which is why the restore does not do it unasked. A restore that release 0.2 began is still finished, with the warning.
+That costs an administrator's help and a reset of every feed, which is why the restore does not do it unasked. Until the upgrade is finalized it also refuses many a restore `--as` another name in one cluster (OB4), and says that finalizing may be enough. A restore that release 0.2 began is still finished, with the warning.
