@@ -133,6 +133,27 @@ fn a_skip_spoils_no_cursor_of_the_past_and_takes_none_that_would_pass_over_recor
 }
 
 #[test]
+#[known_issue("rollback-without-recover", fails_with = "it would pass over a record")]
+fn a_cursor_of_a_lost_history_is_refused_after_a_further_skip_too() {
+    let mut shard = with_records(3);
+    shard.propose(Command::skip(0)).unwrap();
+    let lost = append_to(&mut shard) + (1 << 30);
+    shard.propose(Command::skip(0)).unwrap();
+    assert!(!takes_cursor(&shard, LogRange::From(lost)), "it would pass over a record");
+}
+
+/// It is of another shard, which skipped less far.
+#[test]
+#[known_issue("restored-room-refuses-cursors", fails_with = "it is below the whole log")]
+fn a_cursor_that_a_restored_room_had_stored_is_taken_though_it_falls_in_a_skip() {
+    let mut shard = blank_in(1, 1 << 35);
+    write(&mut shard, put("key", 1)).unwrap();
+    shard.propose(Command::skip(u32::MAX)).unwrap();
+    let stored = append_to(&mut shard) - (1 << 30);
+    assert!(takes_cursor(&shard, LogRange::From(stored)), "it is below the whole log");
+}
+
+#[test]
 fn a_shard_that_was_never_recovered_takes_any_cursor() {
     let mut shard = with_records(3);
     assert!(takes_cursor(&shard, LogRange::From(1 << 50)));
