@@ -69,6 +69,8 @@ The rows now give up their last sixteenth before a node passes `memory`, which c
 
 **Test.** `a_voter_that_keeps_pace_with_writes_that_all_need_reads_becomes_complete`. **Cost.** None known.
 
+A second independent test showed it on real processes, with reads of 400 ms. In one run each, side by side, the old code stayed log-only for 55 s, until the load was stopped. The new was complete after 35 s, under load.
+
 ## Only spare memory is lent
 
 **Fix** of `replay-memory`. The node tells its host ten times a second how much it could take before all but the rows reach seven eighths of `memory`. Replays that writes wait for read more than their share only out of that.
