@@ -13,3 +13,13 @@
 **Cost.** Each new epoch has all subscriptions added again, a plain stub's too. Until `recover` is run, the watch still has the lost value.
 
 **Not taken.** Ending a shard's subscriptions when it applies the new epoch is too late, since a reply may already have given their cursors that epoch.
+
+## After a rollback with no `recover`
+
+**Found by** an independent test (OB1). All nodes went back to copies, and 15 of 24 watches resumed with the lost value.
+
+**Cause.** Both histories had skipped from one counter, and so were close. A cursor from the lost one passed for a recent one of a quiet room.
+
+**Fix.** A watch resumes without its state only from a counter that the shard has been at, as the feed does.
+
+**Test.** `a_watch_of_a_lost_history_is_not_told_that_nothing_has_changed`.

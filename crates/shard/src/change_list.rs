@@ -172,9 +172,8 @@ impl Shard {
     ) -> Result<bool, Error> {
         let partition = self.served(partition)?;
         let (counter, lifetimes) = (self.header.counter, self.header.lifetimes.as_deref());
-        let Some(after) = after.filter(|&it| it <= counter && counter - it < LONGEST_QUIET) else {
-            return Ok(false);
-        };
+        let is_recent = |&it: &u64| self.header.came_from(it) && counter - it < LONGEST_QUIET;
+        let Some(after) = after.filter(is_recent) else { return Ok(false) };
         // Expiry writes nothing.
         if lifetimes.is_some_and(OwnLifetimes::has_ttls) {
             return Ok(false);

@@ -154,6 +154,21 @@ fn a_cursor_that_a_restored_room_had_stored_is_taken_though_it_falls_in_a_skip()
 }
 
 #[test]
+fn a_watch_of_a_lost_history_is_not_told_that_nothing_has_changed() {
+    let skipped = |random| {
+        let mut shard = with_records(3);
+        shard.propose(Command::skip(random)).unwrap();
+        shard
+    };
+    let (lost, mut shard) = (append_to(&mut skipped(0)), skipped(1 << 30));
+    let own = append_to(&mut shard);
+    let mut lists = ChangeLists::default();
+    crate::changes::checkpoint(&mut shard, &mut lists);
+    let is_unchanged = |after| shard.shard.is_unchanged(b"quiet", None, Some(after), &lists);
+    assert_eq!([own, lost].map(is_unchanged), [Ok(true), Ok(false)]);
+}
+
+#[test]
 fn a_shard_that_was_never_recovered_takes_any_cursor() {
     let mut shard = with_records(3);
     assert!(takes_cursor(&shard, LogRange::From(1 << 50)));
