@@ -59,10 +59,6 @@ impl Queue {
         self.entries.front().filter(|it| !matches!(it.1, Entry::Unread(_))).map(|it| it.0)
     }
 
-    pub fn waiting_since(&self) -> Option<Moment> {
-        self.entries.front().map(|it| it.0)
-    }
-
     pub fn has_page(&self) -> bool {
         self.has_page
     }

@@ -107,6 +107,8 @@ struct Fed {
     /// The serial of the page since which the queue has had every change, or 0.
     tapped: u64,
     asked: Option<Asked>,
+    /// When its last page came. The wait for the disk is not held against the consumer.
+    read_at: Moment,
     confirmed_at: Moment,
     confirmed_serial: u64,
     /// The counter and the applied index that it was last confirmed at.
@@ -241,6 +243,7 @@ impl Session {
                     let pause = Duration::from_secs_f64(page.read_bytes as f64 / SWEPT_BYTES_PER_S);
                     self.sweeps_at = self.sweeps_at.max(now) + pause;
                 }
+                fed.read_at = now;
                 fed.queue.fill(serial, Some(page), &mut self.held);
                 self.ready.extend(fed.becomes_ready().then_some(shard));
             }
@@ -451,7 +454,11 @@ impl Session {
             let Some(fed) = self.shards.get(&shard) else { continue };
             if fed.asked.is_some_and(|it| now >= it.at + ASK_PATIENCE) {
                 self.end(shard, Error::DeadlinePassed);
-            } else if fed.queue.waiting_since().is_some_and(|it| now >= it + LONGEST_KEPT) {
+            } else if fed
+                .queue
+                .ready_since()
+                .is_some_and(|it| now >= it.max(fed.read_at) + LONGEST_KEPT)
+            {
                 self.fall_behind(shard);
             } else if fed.tapped > 0 {
                 self.probe(shard, now);

@@ -131,3 +131,22 @@ fn a_consumer_that_has_part_of_its_first_page_is_not_taken_to_have_nothing() {
     assert_eq!(first.changes.len(), 6);
     assert_eq!(first.positions, [(ShardId(0), vec![0].into())]);
 }
+
+#[test]
+fn a_page_that_takes_long_to_read_is_not_thrown_away() {
+    let (mut rig, mut walks) = (Rig::new(1), Vec::new());
+    rig.run(50);
+    rig.confirm();
+    rig.session.start(rig.now, usize::MAX, &mut Vec::new(), &mut walks);
+    let wait = |rig: &mut Rig, seconds| {
+        for _ in 0..seconds {
+            rig.run(1000);
+            rig.confirm();
+        }
+    };
+    wait(&mut rig, 15);
+    let (reading, walk) = walks.pop().unwrap();
+    rig.session.on_page(reading, Ok(walk.run().unwrap()), rig.now);
+    wait(&mut rig, 4);
+    assert_eq!(rig.session.take_fell_behind(), 0);
+}

@@ -155,6 +155,8 @@ impl Walker<'_> {
                 }
             }
             if !more {
+                // Thousands of short logs would otherwise make a page of as many waits for the disk.
+                self.read_bytes += SEEK_BYTES;
                 return Ok(None);
             }
         }

@@ -356,3 +356,20 @@ fn a_stored_cursor_of_the_second_format_goes_on_in_the_middle_of_its_sweep() {
     position.rewind();
     assert!(position.is_sweeping() && !position.begins_sweep());
 }
+
+#[test]
+fn a_page_has_only_so_many_edited_logs_since_each_is_a_read_of_its_own() {
+    let mut replica = Replica::in_memory();
+    for number in 0..600 {
+        let log = Bytes::from(number.to_string());
+        let append = Mutation::Append { log: log.clone(), record: "hi".into() };
+        replica.write(append.clone());
+        replica.write(append);
+        replica.write(Mutation::Erase { log, position: replica.shard.counter() });
+    }
+    let position = Position::decode(ShardId(0), &[]).unwrap();
+    let request = PageRequest { position, prefix: Bytes::new(), page_bytes: 512 << 10 };
+    let page =
+        replica.shard.walk(request, &Default::default(), &replica.view).unwrap().run().unwrap();
+    assert!((100..=256).contains(&page.changes.len()), "{}", page.changes.len());
+}
