@@ -10,7 +10,7 @@
 
 **Test.** `gateway::protection::wrong_tokens_do_not_keep_a_new_caller_out`, which lost its mark.
 
-**Cost.** Up to 16 more handshakes a second in a flood. A token that only some nodes know yet may get 429 during one.
+**Cost.** Up to 16 more handshakes a second in a flood. A token that only some nodes know yet may get 429 during one. An independent test (KB2) found a crowd of 500 right tokens slower at a new gateway: about 300 were served within 5 s, against all before. Its control was as slow, so the cause is not confirmed. Those that pass the screen may crowd the nodes' handshakes.
 
 **What is left.** The screen takes up to 1,000 wrong tokens a second, by its pacing. That was not measured. Beyond it this is `handshake-flood`: nothing tells a right token from a wrong one before a node has seen it.
 
