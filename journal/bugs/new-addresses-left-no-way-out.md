@@ -29,4 +29,7 @@ The first replaces a marked test that asked for the same with no word from the o
 
 An independent test (OB5) found that a node which later went back to an image from before the move exited at every start. It is now refilled, like any disk that an epoch has superseded.
 
+It also found (OB8) that a disk from when the cluster had one node made the new map alone. No map is now made while a node that answers has a later one. One whose seeds have yet to start still can.
+And (OB7) a dead node is left behind even if its shards wait for it: `dead-node-is-not-moved`. Moving it only if it answers would let two seeds make different maps. Waiting for each dead node that the map still counts on should do, and was not tried for lack of time.
+
 **Cost.** Every node that is not dead must come, with a new address. Feeds are reset, and the rules for maximum ages await confirmation, since the disks may be old copies.

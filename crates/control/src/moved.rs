@@ -80,6 +80,12 @@ fn readdress(
             _ => break,
         }
     }
+    // These nodes' disks are all old, or that one is of a history that was given up.
+    let is_later =
+        |map: &Option<ClusterMap>| map.as_ref().is_some_and(|it| recency(&it) > recency(&newest));
+    if let Some((addr, _)) = found.values().find(|(_, map)| is_later(map)) {
+        return Err(format!("{addr} has a later map, and no live seat in this one"));
+    }
     let (mut nodes, mut missing) = (Vec::new(), Vec::new());
     for seat in newest.nodes().iter().filter(is_live) {
         match found.get(&seat.id) {
@@ -113,7 +119,35 @@ fn readdress(
 
 #[cfg(test)]
 mod tests {
+    use flotilla_known_issue::known_issue;
+
     use super::*;
+
+    fn all_with(map: &ClusterMap) -> BTreeMap<NodeId, (String, Option<ClusterMap>)> {
+        map.nodes()
+            .iter()
+            .map(|it| (it.id, (format!("new-{}", it.id), Some(map.clone()))))
+            .collect()
+    }
+
+    #[test]
+    fn a_disk_from_when_the_cluster_had_one_node_does_not_move_alone() {
+        let (old, mut grown) = (crate::fixtures::map(1, 1), crate::fixtures::map(1, 3));
+        grown.apply(&grown.next_delta()).unwrap();
+        let mut found = all_with(&grown);
+        found.insert(NodeId(1), ("new-1".into(), None));
+        assert!(readdress(&old, &found).unwrap_err().contains("has a later map"));
+    }
+
+    #[test]
+    #[known_issue("dead-node-is-not-moved", fails_with = "it was left behind")]
+    fn a_dead_node_that_still_has_replicas_moves_with_the_others() {
+        let mut map = crate::fixtures::map(1, 3);
+        let dead = NodeInfo { state: NodeState::Dead, ..map.nodes()[2].clone() };
+        map.apply(&Delta { nodes: vec![dead], ..map.next_delta() }).unwrap();
+        let made = readdress(&map, &all_with(&map)).unwrap();
+        assert!(made.node_at("new-3").is_some(), "it was left behind");
+    }
 
     #[test]
     fn every_node_makes_the_same_map_from_the_newest_and_none_while_a_live_node_is_missing() {
