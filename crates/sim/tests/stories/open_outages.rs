@@ -99,8 +99,13 @@ fn the_node_that_was_away_keeps_the_writes_that_a_false_vouch_gave_up() {
         sim.run_for(secs(2));
         sim.back_up(b);
         // The image then forgets a vote too, so both histories could have the same term.
-        if seed % 2 == 1 {
+        if seed % 4 == 1 {
             bounce(sim, Fault::Kill(a));
+        } else if seed % 4 == 3 {
+            // So could two vouches for it.
+            bounce(sim, Fault::PowerLoss(b));
+            sim.run_for(secs(2));
+            sim.vouch(b);
         }
         append_many(sim, ROOM, 100);
         sim.run_for(secs(2));

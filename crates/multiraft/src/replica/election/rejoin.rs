@@ -33,6 +33,8 @@ const ASK_FOR_REST_EVERY: Duration = Duration::from_millis(500);
 /// If a vouch is false, the next few terms may have had leaders already. Two histories with the same
 /// terms would pass for one, and their [split](crate::replica::repair) would go unnoticed.
 const VOUCH_LEAP: u64 = 1 << 10;
+/// Each boot adds a random part of this, since one image may be vouched for twice.
+const VOUCH_SPREAD: u64 = 1 << 14;
 
 pub struct Rejoin {
     rules: StrictRejoin<ReplicaId, EntryId>,
@@ -217,7 +219,8 @@ impl Replica {
                 rejoin.rules.is_asking() && rejoin.membership.voters().count() > 1;
             // A leap costs the election one more sync, which a slow disk cannot spare.
             if may_have_missed_terms && !env.config.is_slow_sync(env.last_sync) {
-                self.consensus.enter_term_without_vote(Term(self.consensus.term().0 + VOUCH_LEAP));
+                let leap = VOUCH_LEAP + env.seed % VOUCH_SPREAD;
+                self.consensus.enter_term_without_vote(Term(self.consensus.term().0 + leap));
             }
             out.notes.dropped_messages |= rejoin.rules.is_asking();
             self.rollback.on_confirmed(self.consensus.term());
