@@ -199,7 +199,9 @@ type ClusterStatus struct {
 	// The least of the nodes' `purged_through_ms`. Unset if any is, as while a node does not answer.
 	PurgedThroughMs *uint64 `protobuf:"varint,80,opt,name=purged_through_ms,json=purgedThroughMs,proto3,oneof" json:"purged_through_ms,omitempty"`
 	// The one in force: nodes store and send nothing that a later one adds.
-	Format        uint32 `protobuf:"varint,90,opt,name=format,proto3" json:"format,omitempty"`
+	Format uint32 `protobuf:"varint,90,opt,name=format,proto3" json:"format,omitempty"`
+	// For shards that have a majority but take no writes: whom they wait for, in words, and how many do.
+	Stalls        map[string]uint32 `protobuf:"bytes,130,rep,name=stalls,proto3" json:"stalls,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -330,6 +332,13 @@ func (x *ClusterStatus) GetFormat() uint32 {
 		return x.Format
 	}
 	return 0
+}
+
+func (x *ClusterStatus) GetStalls() map[string]uint32 {
+	if x != nil {
+		return x.Stalls
+	}
+	return nil
 }
 
 type NodeStatus struct {
@@ -1731,7 +1740,7 @@ var File_flotilla_v1_admin_proto protoreflect.FileDescriptor
 const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x17flotilla/v1/admin.proto\x12\vflotilla.v1\"\x0f\n" +
-	"\rStatusRequest\"\x9e\x04\n" +
+	"\rStatusRequest\"\x9a\x05\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -1750,7 +1759,11 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\trestoring\x18! \x01(\rR\trestoring\x120\n" +
 	"\x14max_ages_unconfirmed\x18F \x01(\bR\x12maxAgesUnconfirmed\x12/\n" +
 	"\x11purged_through_ms\x18P \x01(\x04H\x01R\x0fpurgedThroughMs\x88\x01\x01\x12\x16\n" +
-	"\x06format\x18Z \x01(\rR\x06formatB\x13\n" +
+	"\x06format\x18Z \x01(\rR\x06format\x12?\n" +
+	"\x06stalls\x18\x82\x01 \x03(\v2&.flotilla.v1.ClusterStatus.StallsEntryR\x06stalls\x1a9\n" +
+	"\vStallsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B\x13\n" +
 	"\x11_directory_leaderB\x14\n" +
 	"\x12_purged_through_ms\"\xc3\t\n" +
 	"\n" +
@@ -1935,7 +1948,7 @@ func file_flotilla_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_flotilla_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_flotilla_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_flotilla_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_flotilla_v1_admin_proto_goTypes = []any{
 	(TopRequest_Order)(0),          // 0: flotilla.v1.TopRequest.Order
 	(ChangeNodesRequest_Action)(0), // 1: flotilla.v1.ChangeNodesRequest.Action
@@ -1960,48 +1973,50 @@ var file_flotilla_v1_admin_proto_goTypes = []any{
 	(*SetMaxAgesReply)(nil),        // 20: flotilla.v1.SetMaxAgesReply
 	(*MaxAgesRequest)(nil),         // 21: flotilla.v1.MaxAgesRequest
 	(*MaxAgesReply)(nil),           // 22: flotilla.v1.MaxAgesReply
-	nil,                            // 23: flotilla.v1.PurgeRequest.TicketsEntry
-	nil,                            // 24: flotilla.v1.PurgeReply.TicketsEntry
-	nil,                            // 25: flotilla.v1.PurgeReply.WaitingForEntry
-	nil,                            // 26: flotilla.v1.Leadership.ChangesEntry
+	nil,                            // 23: flotilla.v1.ClusterStatus.StallsEntry
+	nil,                            // 24: flotilla.v1.PurgeRequest.TicketsEntry
+	nil,                            // 25: flotilla.v1.PurgeReply.TicketsEntry
+	nil,                            // 26: flotilla.v1.PurgeReply.WaitingForEntry
+	nil,                            // 27: flotilla.v1.Leadership.ChangesEntry
 }
 var file_flotilla_v1_admin_proto_depIdxs = []int32{
 	4,  // 0: flotilla.v1.ClusterStatus.nodes:type_name -> flotilla.v1.NodeStatus
-	13, // 1: flotilla.v1.NodeStatus.catch_up:type_name -> flotilla.v1.CatchUp
-	12, // 2: flotilla.v1.NodeStatus.leadership:type_name -> flotilla.v1.Leadership
-	0,  // 3: flotilla.v1.TopRequest.order:type_name -> flotilla.v1.TopRequest.Order
-	9,  // 4: flotilla.v1.TopReply.partitions:type_name -> flotilla.v1.PartitionLoad
-	23, // 5: flotilla.v1.PurgeRequest.tickets:type_name -> flotilla.v1.PurgeRequest.TicketsEntry
-	24, // 6: flotilla.v1.PurgeReply.tickets:type_name -> flotilla.v1.PurgeReply.TicketsEntry
-	25, // 7: flotilla.v1.PurgeReply.waiting_for:type_name -> flotilla.v1.PurgeReply.WaitingForEntry
-	26, // 8: flotilla.v1.Leadership.changes:type_name -> flotilla.v1.Leadership.ChangesEntry
-	1,  // 9: flotilla.v1.ChangeNodesRequest.action:type_name -> flotilla.v1.ChangeNodesRequest.Action
-	18, // 10: flotilla.v1.SetMaxAgesRequest.rules:type_name -> flotilla.v1.MaxAgeRule
-	18, // 11: flotilla.v1.MaxAgesReply.rules:type_name -> flotilla.v1.MaxAgeRule
-	18, // 12: flotilla.v1.MaxAgesReply.proposed:type_name -> flotilla.v1.MaxAgeRule
-	2,  // 13: flotilla.v1.Admin.Status:input_type -> flotilla.v1.StatusRequest
-	14, // 14: flotilla.v1.Admin.Locate:input_type -> flotilla.v1.LocateRequest
-	16, // 15: flotilla.v1.Admin.ChangeNodes:input_type -> flotilla.v1.ChangeNodesRequest
-	19, // 16: flotilla.v1.Admin.SetMaxAges:input_type -> flotilla.v1.SetMaxAgesRequest
-	19, // 17: flotilla.v1.Admin.ConfirmMaxAges:input_type -> flotilla.v1.SetMaxAgesRequest
-	21, // 18: flotilla.v1.Admin.MaxAges:input_type -> flotilla.v1.MaxAgesRequest
-	10, // 19: flotilla.v1.Admin.Purge:input_type -> flotilla.v1.PurgeRequest
-	7,  // 20: flotilla.v1.Admin.Top:input_type -> flotilla.v1.TopRequest
-	5,  // 21: flotilla.v1.Admin.FinalizeUpgrade:input_type -> flotilla.v1.FinalizeUpgradeRequest
-	3,  // 22: flotilla.v1.Admin.Status:output_type -> flotilla.v1.ClusterStatus
-	15, // 23: flotilla.v1.Admin.Locate:output_type -> flotilla.v1.Location
-	17, // 24: flotilla.v1.Admin.ChangeNodes:output_type -> flotilla.v1.ChangeNodesReply
-	20, // 25: flotilla.v1.Admin.SetMaxAges:output_type -> flotilla.v1.SetMaxAgesReply
-	20, // 26: flotilla.v1.Admin.ConfirmMaxAges:output_type -> flotilla.v1.SetMaxAgesReply
-	22, // 27: flotilla.v1.Admin.MaxAges:output_type -> flotilla.v1.MaxAgesReply
-	11, // 28: flotilla.v1.Admin.Purge:output_type -> flotilla.v1.PurgeReply
-	8,  // 29: flotilla.v1.Admin.Top:output_type -> flotilla.v1.TopReply
-	6,  // 30: flotilla.v1.Admin.FinalizeUpgrade:output_type -> flotilla.v1.FinalizeUpgradeReply
-	22, // [22:31] is the sub-list for method output_type
-	13, // [13:22] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	23, // 1: flotilla.v1.ClusterStatus.stalls:type_name -> flotilla.v1.ClusterStatus.StallsEntry
+	13, // 2: flotilla.v1.NodeStatus.catch_up:type_name -> flotilla.v1.CatchUp
+	12, // 3: flotilla.v1.NodeStatus.leadership:type_name -> flotilla.v1.Leadership
+	0,  // 4: flotilla.v1.TopRequest.order:type_name -> flotilla.v1.TopRequest.Order
+	9,  // 5: flotilla.v1.TopReply.partitions:type_name -> flotilla.v1.PartitionLoad
+	24, // 6: flotilla.v1.PurgeRequest.tickets:type_name -> flotilla.v1.PurgeRequest.TicketsEntry
+	25, // 7: flotilla.v1.PurgeReply.tickets:type_name -> flotilla.v1.PurgeReply.TicketsEntry
+	26, // 8: flotilla.v1.PurgeReply.waiting_for:type_name -> flotilla.v1.PurgeReply.WaitingForEntry
+	27, // 9: flotilla.v1.Leadership.changes:type_name -> flotilla.v1.Leadership.ChangesEntry
+	1,  // 10: flotilla.v1.ChangeNodesRequest.action:type_name -> flotilla.v1.ChangeNodesRequest.Action
+	18, // 11: flotilla.v1.SetMaxAgesRequest.rules:type_name -> flotilla.v1.MaxAgeRule
+	18, // 12: flotilla.v1.MaxAgesReply.rules:type_name -> flotilla.v1.MaxAgeRule
+	18, // 13: flotilla.v1.MaxAgesReply.proposed:type_name -> flotilla.v1.MaxAgeRule
+	2,  // 14: flotilla.v1.Admin.Status:input_type -> flotilla.v1.StatusRequest
+	14, // 15: flotilla.v1.Admin.Locate:input_type -> flotilla.v1.LocateRequest
+	16, // 16: flotilla.v1.Admin.ChangeNodes:input_type -> flotilla.v1.ChangeNodesRequest
+	19, // 17: flotilla.v1.Admin.SetMaxAges:input_type -> flotilla.v1.SetMaxAgesRequest
+	19, // 18: flotilla.v1.Admin.ConfirmMaxAges:input_type -> flotilla.v1.SetMaxAgesRequest
+	21, // 19: flotilla.v1.Admin.MaxAges:input_type -> flotilla.v1.MaxAgesRequest
+	10, // 20: flotilla.v1.Admin.Purge:input_type -> flotilla.v1.PurgeRequest
+	7,  // 21: flotilla.v1.Admin.Top:input_type -> flotilla.v1.TopRequest
+	5,  // 22: flotilla.v1.Admin.FinalizeUpgrade:input_type -> flotilla.v1.FinalizeUpgradeRequest
+	3,  // 23: flotilla.v1.Admin.Status:output_type -> flotilla.v1.ClusterStatus
+	15, // 24: flotilla.v1.Admin.Locate:output_type -> flotilla.v1.Location
+	17, // 25: flotilla.v1.Admin.ChangeNodes:output_type -> flotilla.v1.ChangeNodesReply
+	20, // 26: flotilla.v1.Admin.SetMaxAges:output_type -> flotilla.v1.SetMaxAgesReply
+	20, // 27: flotilla.v1.Admin.ConfirmMaxAges:output_type -> flotilla.v1.SetMaxAgesReply
+	22, // 28: flotilla.v1.Admin.MaxAges:output_type -> flotilla.v1.MaxAgesReply
+	11, // 29: flotilla.v1.Admin.Purge:output_type -> flotilla.v1.PurgeReply
+	8,  // 30: flotilla.v1.Admin.Top:output_type -> flotilla.v1.TopReply
+	6,  // 31: flotilla.v1.Admin.FinalizeUpgrade:output_type -> flotilla.v1.FinalizeUpgradeReply
+	23, // [23:32] is the sub-list for method output_type
+	14, // [14:23] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_flotilla_v1_admin_proto_init() }
@@ -2022,7 +2037,7 @@ func file_flotilla_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_flotilla_v1_admin_proto_rawDesc), len(file_flotilla_v1_admin_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -30,3 +30,6 @@
 The first version gave each shard one write a second. In its one run the slow node was never congested,
 and the shards that were looked at took a write about every second. But busy rooms won those, so the probes of nine shards waited 5 to 13.5 s. Hence the limit for each partition.
 With that, the one run that was made passed, with a longest stall of 4.1 s.
+
+An independent test (SB1) then showed that only tiny writes pass. Those of 1,500 and 4,000 bytes still waited 7 to 12 s, since they exceed a shard's share of the trickle, which is not saved up.
+That has a marked story under `slow-disk-beside-dead`. Letting a shard save its share was not tried.

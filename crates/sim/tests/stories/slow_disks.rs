@@ -322,7 +322,7 @@ fn a_catch_up_ends_though_the_follower_is_over_its_share_of_what_waits_for_reads
 }
 
 /// One shard is sent far more than the nodes that it needs can checkpoint. The others are sent small writes.
-fn stall_beside_large_values(seed: u64, value_bytes: usize) -> Duration {
+fn stall_beside_large_values(seed: u64, value_bytes: usize, small_bytes: usize) -> Duration {
     let mut sim = cluster(seed);
     let [a, b, c] = cast(&sim, ROOM);
     let (slow, dead) = [(a, b), (b, c), (b, a)][seed as usize % 3];
@@ -330,7 +330,7 @@ fn stall_beside_large_values(seed: u64, value_bytes: usize) -> Duration {
     sim.inject(Fault::SlowCheckpoints(slow, secs(20)));
     sim.inject(Fault::Kill(dead));
     sim.run_for(secs(4));
-    let stall = write_beside(&mut sim, secs(30), ms(100), 10, |sim| {
+    let stall = write_beside(&mut sim, secs(30), ms(100), small_bytes, |sim| {
         if let Some(leader) = sim.leader(ROOM) {
             let large = sim.new_append(ROOM, vec![7; value_bytes]);
             sim.send_to(leader, large);
@@ -341,9 +341,18 @@ fn stall_beside_large_values(seed: u64, value_bytes: usize) -> Duration {
 }
 
 #[test]
+#[known_issue("slow-disk-beside-dead", stalls_up_to = 30)]
+fn large_values_on_a_slow_disk_that_is_needed_starve_no_write_of_a_few_kilobytes() {
+    for seed in 0..3 {
+        let stall = stall_beside_large_values(seed, 400_000, 16_000);
+        assert!(is_in_time(stall), "{stall:?} with seed {seed}");
+    }
+}
+
+#[test]
 fn large_values_on_a_slow_disk_that_is_needed_starve_no_shard() {
     for (seed, bytes) in (0..24).zip([20_000, 100_000, 400_000, 1 << 20].into_iter().cycle()) {
-        let stall = stall_beside_large_values(seed, bytes);
+        let stall = stall_beside_large_values(seed, bytes, 10);
         assert!(is_in_time(stall), "{stall:?} beside values of {bytes} bytes, with seed {seed}");
     }
 }
