@@ -23,3 +23,14 @@ The first has not been repeated or traced. Those of `status`, restores and impor
 - Twice, a decommissioned node was still running at the end of a run. One that was frozen, cut off or killed meanwhile exited within half a second of its return. One that was emptied waits, and logs why, as it is meant to.
 - By reading, a running `restore --partition` undoes a drop, and an import's ledger outgrows its key at about 9,000 parts.
 - A backup of format 6 that is restored into a cluster of format 5 is refused only once the shards have been claimed. They then serve nothing until the upgrade is finalized and the restore is run again.
+
+## A second check
+
+An independent test recorded 21 runs at `a3e3e539`: 584 faults and 1.77 million answers. It found no stale read and no lost write, but for RB1. Seven runs failed, on a machine whose load was 160 to 240.
+
+| Runs | What failed | Verdict |
+|---|---|---|
+| Two, with needless `recover`s | Feeds stalled, and a replica stayed log-only for over 90 s | Slow disks. Very probably RC1, and a replay that never ended. Both have fixes |
+| One, with bursts and backups | Stalls of 20 to 28 s, and ten rooms were not read back in time | **Undecided,** and its disks are gone. Three repeats read every room back. One of them had a late feed, which was not traced |
+| One, with bursts and churn | A shard was `OVERLOADED` for 5.6 s | Not traced |
+| Three | Dated streams, and an error's text | The judge's mistakes, as far as they were examined |
