@@ -6,6 +6,7 @@
 
 - [A busy watch silenced a follow on the same forwarded stream](a-busy-watch-silenced-a-follow.md)
 - [A change of rules took effect twice, or was called refused, or never got through](a-change-of-rules-ran-twice.md)
+- [A copy began again and again, and never ended](a-copy-began-again-and-again.md)
 - [A leader that was full of connections kept new clients out](a-full-leader-keeps-new-clients-out.md)
 - [A header made every node report bad memory](a-header-reported-bad-memory.md)
 - [A very long duration crashed a command](a-long-duration-crashed-a-command.md)
@@ -14,6 +15,7 @@
 - [A forwarded page never crossed a long link](a-page-never-crossed-a-long-link.md)
 - [A reader's pause ended its forwarded follows](a-pause-ended-forwarded-follows.md)
 - [A leader that had missed a raise during a restore expired the restored records](a-raise-during-a-restore-was-missed.md)
+- [A read after the upgrade revived a stream of 0.2, and later records expired with it](a-read-revived-an-expired-stream.md)
 - [A rebase turned a dead disk and one bad block into lost data](a-rebase-lost-data-to-a-bad-block.md)
 - [A voter whose reads were slower than its checkpoints stayed log-only](a-replay-never-ended.md)
 - [A restart made a new voter doubt its peers all over again](a-restart-renewed-doubts.md)
@@ -55,6 +57,7 @@
 - [Chosen keys stalled every node](chosen-keys-stalled-every-node.md)
 - [After an outage longer than their timeout, clients stayed locked out of a busy shard](clients-locked-out-after-an-outage.md)
 - [Clients stayed with a starved node that had been deposed](clients-stayed-with-a-starved-node.md)
+- [A closed pipe hid a command's failure](closed-pipe-hid-a-failure.md)
 - [On a slow disk, commits waited for new segments of the log](commits-waited-for-new-segments.md)
 - [A compaction gave up a last copy that could be read again later](compaction-gave-up-a-last-copy.md)
 - [A compaction joined a log across a bad block](compaction-joined-a-log-across-a-bad-block.md)
@@ -71,6 +74,7 @@
 - [One cut link stopped forwarded calls for as long as it lasted](cut-link-stopped-forwarding.md)
 - [One flipped bit in `founding` cost a node all its votes](damaged-founding-map-cost-every-vote.md)
 - [Damage to the last log write passed for a torn write](damaged-last-write-passed-for-torn.md)
+- [A stream with a date ended early, and a DELETE left an ended one's records](dated-stream-ended-early.md)
 - [Nodes that were dead at the snapshots brought the abandoned history back](dead-nodes-kept-an-abandoned-history.md)
 - [`decommission` accepted dead nodes that a shard still needed](decommission-accepted-needed-nodes.md)
 - [A delayed change of maximum ages undid a later one](delayed-rule-undid-a-later-one.md)
@@ -88,6 +92,7 @@
 - [A command exited with 1 after its write, and with 0 without one](exit-status-did-not-tell-what-happened.md)
 - [A failed compaction was silent](failed-compaction-was-silent.md)
 - [A run of `recover` that failed late said nothing of what it had lost](failed-recover-said-nothing.md)
+- [A feed never passed a page that was slow to read](feed-never-passed-a-slow-page.md)
 - [A feed stayed on a node that was cut off](feed-stayed-on-a-cut-off-node.md)
 - [Go's and Python's feeds never got past four silent seeds](feeds-never-got-past-silent-seeds.md)
 - [A feed knew neither its client's epoch nor of new nodes](feeds-shared-nothing-with-their-client.md)
@@ -135,12 +140,14 @@
 - [The known issues of the release with format 4](known-issues-at-format-4.md)
 - [A large call waited on a dead connection](large-call-waited-on-a-dead-connection.md)
 - [Large calls of `ReadMany` each got a part](large-read-manys-got-parts.md)
+- [Large values on a slow disk starved every shard](large-values-starved-other-shards.md)
 - [One large write on narrow links deposed every leader in turn](large-write-deposed-every-leader.md)
 - [A large write went from node to node until it timed out](large-write-went-from-node-to-node.md)
 - [A last copy that held its own removal deleted itself](last-copy-removed-itself.md)
 - [An image from a leader's last moment outvoted the follower that held a write](last-moment-image-outvoted-a-write.md)
 - [A leader that refused every write kept its shards](leader-that-refused-writes-kept-its-shards.md)
 - [Leadership was passed round among equally slow nodes](leadership-passed-round-slow-nodes.md)
+- [A restore undid a drop, another claimed shards that it could not fill, and a ledger outgrew its key](leads-of-restores-and-imports.md)
 - [After `recover`, clients could not reach a survivor that was being decommissioned](leaving-survivor-was-unreachable.md)
 - [A node that outlived its neighbours reported an outage, and `recover` then forked the cluster](left-behind-node-led-recover-to-fork.md)
 - [A link between nodes outlived its certificate](link-outlived-its-certificate.md)
@@ -189,16 +196,20 @@
 - [Two replicas that `recover` passed over could act as the old group](passed-over-replicas-acted-as-the-old-group.md)
 - [A read error that passed during a start lost writes](passing-read-error-at-a-start.md)
 - [A read error that passed left a shard down](passing-read-error-left-a-shard-down.md)
+- [Patient callers filled the queue that all wait in](patient-callers-filled-the-queue.md)
 - [A node's pause did not count toward a subscription's 5 s](pause-did-not-count-toward-a-subscriptions-limit.md)
 - [In the image, most commands ignored Ctrl-C and SIGTERM](process-one-ignored-signals.md)
 - [A purge claimed what it could not judge](purge-claimed-what-it-could-not-judge.md)
+- [A purge skipped a replica that had moved away during the one before](purge-skipped-a-departed-replica.md)
+- [A purge waited for a copy until it was late](purge-waited-for-a-copy.md)
 - [`purge --wait` waited for a hung disk without limit](purge-waited-for-a-hung-disk.md)
 - [After a fork, a call on the blocking Python client never ended](python-call-hung-after-a-fork.md)
 - [Four ways in which a Python call never ended](python-calls-that-never-ended.md)
 - [The Python client's `close` and `connect` could hang for ever](python-close-hung.md)
 - [In Python, `drop_keys(room, None)` dropped every key](python-took-none-for-empty.md)
-- [One user's changes of rules make others' data expire late (open)](queued-rules-delay-expiry.md)
+- [One user's changes of rules make others' data expire late](queued-rules-delay-expiry.md)
 - [Keys in quiet shards long outlived their TTLs](quiet-shards-lost-time.md)
+- [A read timed out, and did not say that its shard waited for `vouch`](read-hid-why-its-shard-waited.md)
 - [A read from a time skipped records after all clocks fell behind](read-since-skipped-records.md)
 - [Reads of values that compress took a node far past `memory`](reads-of-values-that-compress.md)
 - [Reads that nobody waited for kept all others from the disk](reads-that-nobody-waited-for.md)
@@ -217,11 +228,12 @@
 - [A recovered directory put shorter ages back on every shard](recovered-directory-shortened-ages.md)
 - [The refill of a node gave up the only readable copy of a shard](refill-gave-up-the-only-readable-copy.md)
 - [A refill kept the entries of an abandoned replica with the same id](refill-kept-abandoned-entries.md)
-- [A fast refill can outrun compaction (open)](refill-outran-compaction.md)
+- [A fast refill could outrun compaction](refill-outran-compaction.md)
 - [A refill overshot the stop for a full disk, and could take the last byte](refill-took-the-last-byte.md)
 - [A token that may see no data took 443 MiB with reflection calls](reflection-calls-took-uncounted-memory.md)
 - [A candidate never learned that it no longer needed the voter that refused it](refusal-from-an-earlier-term-was-ignored.md)
 - [A feed that every node refused never fetched new routes](refused-feeds-kept-old-routes.md)
+- [`upgrade --finalize` said "refused" after it had ended the way back](refused-finalizing-ended-the-way-back.md)
 - [Rules for maximum ages ended all backups, and filled a node's memory](removed-rules-ended-backups.md)
 - [A replaced cluster took its backup back](replaced-cluster-took-its-backup-back.md)
 - [Requests behind unread replies were not counted](requests-behind-unread-replies.md)
@@ -232,10 +244,12 @@
 - [A leader that had missed the rules of a restore expired its records](restore-ended-under-old-rules.md)
 - [A restore is overdue on a narrow link](restore-is-overdue-on-a-narrow-link.md)
 - [A restore set its rules in another cluster](restore-set-rules-in-another-cluster.md)
-- [A restored room's positions fall below its stored cursors (partly open)](restored-room-reuses-positions.md)
+- [A restored room's positions fall below its stored cursors](restored-room-reuses-positions.md)
 - [`resume` succeeded, and the node was removed all the same](resume-passed-a-decommission.md)
 - [A dead node that returned could stay dead for good](returned-node-stayed-dead.md)
 - [A returning node applied an entry of every shard in one turn, and ran out of memory](returning-node-applied-too-much.md)
+- [A machine that was reverted with its memory counted at once](reverted-machine-counted-at-once.md)
+- [A cluster that went back to copies handed out its versions again](rollback-reused-versions.md)
 - [Rooms that shared a token stopped the feed](rooms-that-shared-a-token-stopped-the-feed.md)
 - [The Rust client failed a guard that held, and could panic for all its callers](rust-client-sent-what-the-protocol-lacks.md)
 - [A Rust client's followers waited for over 5 s on a lossy link](rust-followers-waited-on-a-lossy-link.md)
@@ -263,9 +277,11 @@
 - [A slow start shortened a command's timeout for good](slow-start-shortened-a-timeout-for-good.md)
 - [Backups and restores were given up while they made progress](slow-transfers-timed-out.md)
 - [Small calls waited on a client's last, slow link (open)](small-calls-waited-on-a-last-slow-link.md)
+- [Floods take a small node past its `memory`](small-node-passed-its-memory.md)
 - [A set of snapshots held no replica of a shard that was moving](snapshots-missed-a-move.md)
 - [Snapshots read the disk many times over, so a catch-up lasted as long as the load](snapshots-read-the-disk-many-times-over.md)
 - [A spare node exited at each start after a recovery had left two nodes](spare-node-could-not-return.md)
+- [A split shard had a leader, took no writes, and passed for healthy](split-shard-stayed-down.md)
 - [A deposed leader reported a move as settled](stale-leader-settled-a-move.md)
 - [A stalled leader was kept while one follower's disk was slow](stalled-leader-kept-beside-a-slow-disk.md)
 - [A starved node told followers that they had everything](starved-node-reassured-followers.md)
@@ -276,6 +292,7 @@
 - [A stranger's compressed headers stalled a secured node](strangers-headers-stalled-a-node.md)
 - [A stray file stopped a refill](stray-file-stopped-a-refill.md)
 - [A stream ended as "not applied" while writes on it took effect](stream-ended-as-not-applied.md)
+- [Streams in use expired on nearly full disks](streams-expired-on-full-disks.md)
 - [Records aged while a stuck loop kept their shard down](stuck-loop-aged-records.md)
 - [A subscriber of a blank cluster could skip what was then restored](subscriber-skipped-a-restore.md)
 - [A subscription's delays added up](subscription-delays-added-up.md)
@@ -312,6 +329,7 @@
 - [Writes waited for a catch-up while a learner was added](writes-wait-for-a-catch-up.md)
 - [Writes that waited for a leader were charged to nothing](writes-waited-for-a-leader-uncharged.md)
 - [Wrong clocks stopped writes](wrong-clocks-stopped-writes.md)
+- [Wrong tokens kept a new caller waiting at a gateway](wrong-tokens-delayed-right-ones.md)
 
 ## Earlier ones
 

@@ -117,3 +117,8 @@ In `a_node_that_dies_before_any_turn_has_seen_its_vouch_waits_again` the shard "
 - **J34.** The quiet caller got none of its 50 writes through, as expected. But the story's final check failed too: after the flood had ended, a shard took no write for over 5 s.
   That was not known. It has a marked story of its own, with the same load, and was not traced.
 - **J43.** Outages of 400 ms first seemed to age nothing, since the idle shard had yet to count that time. After one write, a record with an age of 30 s was gone, though the shard had had a majority for about 27 s.
+
+## Two more seeds
+
+Of 2,000 fresh seeds after the changes to a shard's time, two failed. Neither was traced. In 4000034062193 a shard stalls after a power loss, and every other check passes. It is marked as `unexplained-delays`.
+In 4000034062440 an election deposes a healthy leader, which ends the run before its history is judged. It has no mark.

@@ -298,3 +298,23 @@ impl Header {
         Ok((Header::decode(decoder)?, decoder.varint32()?))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use flotilla_known_issue::known_issue;
+
+    use super::*;
+
+    /// The next increment leaves out whatever lies below a counter that the shard came from.
+    #[test]
+    #[known_issue("rollback-without-recover", fails_with = "it joins the lost history")]
+    fn a_partitions_restore_does_not_make_a_lost_historys_backup_this_ones() {
+        let mut header = Header::new(TokenRange::ALL);
+        header.counter = 3;
+        header.start_epoch(1 << 32, EpochStart(0));
+        let lost = header.counter + (1 << 20);
+        assert!(!header.came_from(lost));
+        header.catch_up_with(lost);
+        assert!(!header.came_from(lost), "it joins the lost history");
+    }
+}

@@ -180,3 +180,9 @@ fn a_node_that_restarts_is_admitted_though_a_witness_still_hears_its_old_process
 fn a_rebooted_replica_resumes_once_vouched_for_beside_an_emptied_peer_that_its_shard_is_leaving() {
     run_seed(Seed(3_000_002_219_430), Detail::Nothing);
 }
+
+#[test]
+#[known_issue("unexplained-delays", stalls_up_to = 10, sometimes)]
+fn writes_resume_after_a_power_loss_beside_a_crowd_of_subscribers() {
+    run_seed(Seed(4_000_034_062_193), Detail::Nothing);
+}
