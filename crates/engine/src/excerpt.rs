@@ -133,7 +133,7 @@ impl Holders {
     /// beyond `newest`. Returns what they, and snapshots of long-past checkpoints, then keep.
     ///
     /// Takes time in proportion to the store's segments.
-    pub fn limit(&self, newest: &Version, most_bytes: u64) -> u64 {
+    pub fn limit(&self, newest: &Version, most_bytes: u64, now: Duration) -> u64 {
         let mut counted: HashSet<u64> = blobs(newest).map(|(id, _)| id).collect();
         let mut held_bytes = 0;
         for excerpt in living(&self.excerpts).iter().rev() {
@@ -142,9 +142,10 @@ impl Holders {
             let mut own: Vec<_> = blobs(&snapshot.version).collect();
             own.retain(|(id, _)| counted.insert(*id));
             let own_bytes: u64 = own.iter().map(|(_, bytes)| bytes).sum();
-            if held_bytes + own_bytes <= most_bytes {
+            if excerpt.is_second_try || held_bytes + own_bytes <= most_bytes {
                 held_bytes += own_bytes;
             } else {
+                self.interrupted.lock().push((now, excerpt.ranges.clone()));
                 *excerpt.state.lock() = State::Withdrawn;
                 own.iter().for_each(|(id, _)| _ = counted.remove(id));
             }

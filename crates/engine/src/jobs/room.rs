@@ -64,7 +64,7 @@ impl Room {
 
     /// What is left to work in, if it can do without the `held_bytes` that slow readers keep.
     pub fn without(self, held_bytes: u64) -> Room {
-        let held_bytes = if self.is_ample { held_bytes.min(self.borrowed_bytes) } else { 0 };
+        let held_bytes = held_bytes.min(self.borrowed_bytes);
         let borrowed_bytes = self.borrowed_bytes - held_bytes;
         Room { bytes: self.bytes - held_bytes, borrowed_bytes, ..self }
     }
