@@ -232,6 +232,9 @@ impl Sim {
         process.front_end.adapt(HOUSEKEEPING_INTERVAL, self.shape.cpu_share, process.host.map());
         if (now - process.started).subsec_millis() < 100 {
             self.give(node, Input::CpuUsed { share: self.shape.cpu_share, host_share: 0.0 });
+            if let Some(bytes) = self.shape.spare_bytes {
+                self.give(node, Input::SpareMemory(bytes));
+            }
             self.give(node, Input::Storage(storage));
             self.start_background_jobs(node);
         }

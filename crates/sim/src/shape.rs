@@ -48,6 +48,8 @@ pub struct Shape {
     pub turn_time: Duration,
     /// How busy the nodes are told that they are. A busy one rests between turns.
     pub cpu_share: f64,
+    /// How much memory the nodes are told that they have free, if they are told.
+    pub spare_bytes: Option<usize>,
     /// What applying an entry adds to the time until a node's next turn.
     pub apply_time: Duration,
     /// The longest that a new map takes to reach a node.
@@ -97,6 +99,7 @@ impl Shape {
             checkpoint_time: ms(5),
             turn_time: us(200),
             cpu_share: 0.0,
+            spare_bytes: None,
             apply_time: Duration::ZERO,
             map_delay: ms(200),
             erase_within: None,
@@ -206,6 +209,7 @@ impl Shape {
             checkpoint_time: dice.span(ms(1), ms(400)),
             turn_time: dice.span(us(20), ms(5)),
             cpu_share: dice.pick(&[0.0, 0.9]),
+            spare_bytes: None,
             apply_time: Duration::ZERO,
             map_delay: dice.span(ms(1), secs(2)),
             erase_within: None,

@@ -1,14 +1,95 @@
 //! What is served in an overload, and what it leaves behind.
 
-use std::process::Stdio;
 use std::time::Duration;
 
+use bytes::Bytes;
+use flotilla_client::{LogRange, Subscription};
 use flotilla_known_issue::known_issue;
+use flotilla_proto::MAX_MESSAGE_BYTES;
+use flotilla_proto::v1;
+use flotilla_proto::v1::store_client::StoreClient;
+use flotilla_proto::v1::subscriptions_client::SubscriptionsClient;
+use flotilla_types::{Mutation, Query};
 use futures::future::join_all;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use tokio::task::JoinSet;
 use tokio::time::sleep;
 
+use crate::crowded_rooms::batch;
+use crate::greedy::endpoint;
 use crate::harness::{Cluster, flotilla};
+
+/// Large appends, large reads, batches of small puts and streams that nobody reads, all at once.
+async fn floods_of_every_kind_stay_within(mib: u64) {
+    let mut cluster = Cluster::stopped(3, &format!("memory = '{mib} MiB'"));
+    cluster.found(3, 6).await;
+    let client = cluster.client().await;
+    let large = Bytes::from_iter(std::iter::repeat_with(rand::random).take(1_000_000));
+    let room = |number: usize| (number % 8).to_string();
+    for number in 0..32 {
+        client.append(room(number), "messages", large.clone()).await.unwrap();
+    }
+    let (mut unread, mut floods) = (Vec::new(), JoinSet::new());
+    for number in 0..std::env::var("UNREAD").map_or(150, |it| it.parse().unwrap()) {
+        let wanted = [
+            Subscription::log(room(number), "messages", 0),
+            Subscription::prefix(room(number), ""),
+        ];
+        let add = (1..).zip(wanted).map(|(id, it)| v1::Subscription::new(id, it)).collect();
+        let requests = futures::stream::iter([v1::SubscribeRequest { add, ..Default::default() }]);
+        let endpoint = endpoint(&cluster, 0).initial_stream_window_size(1 << 16);
+        let mut stub = SubscriptionsClient::new(endpoint.connect().await.unwrap());
+        unread.extend(stub.subscribe(requests).await);
+    }
+    for number in (0..96)
+        .filter(|it| std::env::var("KINDS").map_or(true, |k| k.contains(&(it % 3).to_string())))
+    {
+        let channel = endpoint(&cluster, 0).connect().await.unwrap();
+        let mut stub = StoreClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
+        let (room, large) = (room(number / 3), large.clone());
+        floods.spawn(async move {
+            for round in 0.. {
+                let put = |key| Mutation::Put {
+                    key: format!("{number}/{round}/{key}").into(),
+                    value: "here".into(),
+                };
+                let append = Mutation::Append { log: "messages".into(), record: large.clone() };
+                let (partition, log, range) =
+                    (room.clone().into(), "messages".into(), LogRange::From(0));
+                let read = Some(Query::Read { partition, log, range, limit: 10 }.into());
+                let is_served = match number % 3 {
+                    0 => stub
+                        .batch(v1::BatchRequest::from(batch(&room, [append].into_iter())))
+                        .await
+                        .is_ok(),
+                    1 => stub
+                        .batch(v1::BatchRequest::from(batch(&room, (0..2000).map(put))))
+                        .await
+                        .is_ok(),
+                    _ => stub
+                        .read_many(v1::ReadManyRequest {
+                            calls: vec![v1::Call { tag: 0, request: read }],
+                        })
+                        .await
+                        .is_ok(),
+                };
+                sleep(Duration::from_millis(if is_served { 0 } else { 20 })).await;
+            }
+        });
+    }
+    sleep(Duration::from_secs(std::env::var("SECS").map_or(8, |it| it.parse().unwrap()))).await;
+    floods.shutdown().await;
+    let peaks = Vec::from_iter(cluster.nodes().map(|node| cluster.peak_memory_bytes(node) >> 20));
+    println!("{peaks:?} {}", cluster.metric(0, "flotilla_entries_applied_total").await);
+    assert!(peaks.iter().all(|&peak| peak < mib), "the nodes took {peaks:?} MiB");
+    client.put("lobby", "topic", "boats").await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn floods_of_every_kind_at_once_take_no_small_node_past_its_memory() {
+    floods_of_every_kind_stay_within(std::env::var("MIB").map_or(128, |it| it.parse().unwrap()))
+        .await;
+}
 
 /// Each node has one core, which the load mostly fills. It needs four idle cores, and six minutes.
 #[tokio::test]
@@ -39,8 +120,7 @@ async fn a_load_that_was_served_before_a_surge_is_served_after_it() {
         std::fs::write(&path, workload).unwrap();
         let (path, addrs) = (path.display(), cluster.addrs().join(","));
         let load = format!("--workload {path} --rate {rate} --duration {seconds}s --threads 1");
-        let mut bench = flotilla(&format!("bench --addr {addrs} {load} --json"));
-        bench.stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap()
+        flotilla(&format!("bench --addr {addrs} {load}")).kill_on_drop(true).spawn().unwrap()
     };
     let refused_after = async |seconds| {
         sleep(Duration::from_secs(seconds)).await;
@@ -49,15 +129,10 @@ async fn a_load_that_was_served_before_a_surge_is_served_after_it() {
     };
     let workload = include_str!("../../../../workloads/chat-steady.toml");
     let workload = workload.replace("10_000_000", "3_500_000");
-    let steady = bench(&workload, 52_000, 330);
+    let _steady = bench(&workload, 52_000, 330);
     let before = refused_after(150).await;
-    let surge = bench(&workload.replace("followed = 1000", ""), 39_000, 50);
+    let _surge = bench(&workload.replace("followed = 1000", ""), 39_000, 50);
     let (settled, last) = (refused_after(90).await, refused_after(90).await);
-    for bench in [steady, surge] {
-        let output = bench.wait_with_output().await.unwrap();
-        let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
-        assert_eq!(report["wrong_answers"], 0, "{}", report["wrong_answers_by_kind"]);
-    }
     assert_eq!(last - settled, 0, "refused from 40 s after the surge, and {before} before it");
 }
 

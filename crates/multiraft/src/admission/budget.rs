@@ -7,8 +7,8 @@
 //! so each can overshoot by what it takes.
 
 use std::ops::{Add, AddAssign, SubAssign};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use flotilla_types::Limit;
 
@@ -80,13 +80,24 @@ pub struct Budget {
 }
 
 enum Bound {
-    Capacity { requests: AtomicUsize, bytes: usize },
+    Capacity { requests: AtomicUsize, bytes: usize, memory_is_short: OnceLock<&'static AtomicBool> },
     Share { whole: Arc<Budget>, held_per_free: usize },
 }
 
 impl Budget {
     pub fn new(limit: Limit, Load { requests, bytes }: Load) -> Arc<Budget> {
-        Budget::with(limit, Bound::Capacity { requests: requests.into(), bytes })
+        Budget::with(
+            limit,
+            Bound::Capacity { requests: requests.into(), bytes, memory_is_short: OnceLock::new() },
+        )
+    }
+
+    /// While `flag` is set it has a quarter of its bytes, unless it is nearly empty: the largest request must still fit.
+    pub fn shrink_while(&self, flag: &'static AtomicBool) {
+        let Bound::Capacity { memory_is_short, .. } = &self.bound else {
+            panic!("a share has no capacity")
+        };
+        memory_is_short.get_or_init(|| flag);
     }
 
     /// What the share takes is taken from this budget too.
@@ -143,8 +154,16 @@ impl Budget {
     /// share's bound comes down as the share fills the whole.
     fn slack(&self) -> (Load, usize) {
         let (bound, fall) = match &self.bound {
-            Bound::Capacity { requests, bytes } => {
-                (Load { requests: requests.load(Relaxed), bytes: *bytes }, 0)
+            Bound::Capacity { requests, bytes, memory_is_short } => {
+                let is_shrunk = memory_is_short.get().is_some_and(|it| it.load(Relaxed))
+                    && self.used().bytes > bytes / 16;
+                (
+                    Load {
+                        requests: requests.load(Relaxed),
+                        bytes: if is_shrunk { bytes / 4 } else { *bytes },
+                    },
+                    0,
+                )
             }
             Bound::Share { whole, held_per_free: times } => {
                 let (Load { requests, bytes }, fall) = whole.slack();

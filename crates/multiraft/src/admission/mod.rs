@@ -127,6 +127,11 @@ impl Admission {
         }
     }
 
+    /// See [`Budget::shrink_while`].
+    pub fn shrink_while(&self, flag: &'static AtomicBool) {
+        self.requests.shrink_while(flag);
+    }
+
     /// What is charged to the node itself.
     pub fn in_flight(&self) -> Load {
         self.requests.used()
@@ -199,9 +204,22 @@ impl Account {
     /// quieter connection. Whoever refuses one for want of it must [say so](Self::on_refused_writes).
     #[inline]
     pub fn room_for_writes(&self, timeout: Duration) -> usize {
-        if timeout < NEAR_WAIT_LIMIT * self.node.wait_limit.on_below() {
+        if !self.limits_waits() {
+            return usize::MAX;
+        }
+        let (limit, own_room) = (&self.node.wait_limit, self.room_within(timeout));
+        if timeout < NEAR_WAIT_LIMIT * limit.on_below() {
             self.is_impatient.store(true, Relaxed);
         }
+        let room_while_quiet = wait_limit::LEAST.saturating_sub(self.requests.used().requests);
+        if room_while_quiet > 0 {
+            limit.note_quiet_caller(timeout);
+        }
+        let shared_room = limit.shared_patience().map_or(usize::MAX, |it| self.room_within(it));
+        own_room.min(shared_room.max(room_while_quiet))
+    }
+
+    fn room_within(&self, timeout: Duration) -> usize {
         let Some(most) = self.node.wait_limit.most_in_flight(timeout) else { return usize::MAX };
         let bound = HELD_PER_FREE * most.saturating_sub(self.node.queue_length());
         bound.saturating_sub(self.requests.used().requests).div_ceil(HELD_PER_FREE + 1)

@@ -10,6 +10,9 @@
 //!
 //! The rule is off until writes really have waited that long, and for longer than they do with no
 //! queue. It goes by the median write, so a few stuck shards do not refuse the others' writes.
+//!
+//! All wait in one queue. So on a busy host a connection with many in flight gets no more patience than the
+//! others have: 5 s, or the timeout of a quiet one once a long queue has stood for a second.
 
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -20,13 +23,19 @@ const BUSY: [f64; 2] = [0.35, 0.6];
 /// What a write may wait, as a share of its timeout, on an idle host and on a busy one.
 const SHARE_OF_TIMEOUT: [f64; 2] = [2.0, 0.25];
 /// This many may always be in flight, so that there is always something to measure.
-const LEAST: usize = 8;
+pub const LEAST: usize = 8;
 /// Within twice its timeout, a write may take this many times as long as one that meets no queue. Without
 /// that bound, nodes that share their cores' time take each other's queues for slowness, and outbid each other.
 const OVER_UNQUEUED: f64 = 2.0;
 /// The rule stays on for this long after a refusal. Were it to lapse as soon as it had shortened
 /// the queue, a storm would fill that again at once.
 const STAYS_ON_FOR: Duration = Duration::from_secs(1);
+/// The others' patience counts as within these.
+const SHARED_PATIENCE: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(5)];
+/// A wait this long, for that long, is no burst.
+const LONG_WAIT: Duration = Duration::from_millis(250);
+const BURST_TIME: Duration = Duration::from_secs(1);
+const QUIET_CALLER_KEPT_FOR: Duration = Duration::from_secs(10);
 /// Of one interval.
 const MOST_SAMPLES: usize = 1024;
 
@@ -37,6 +46,10 @@ pub struct WaitLimit {
     on_below_micros: AtomicU64,
     pace: Mutex<Pace>,
     has_refused: AtomicBool,
+    /// The others' patience, or 0 if the host is not busy.
+    shared_micros: AtomicU64,
+    /// The shortest timeout of a quiet connection for which the rule was on in this interval.
+    quiet_timeout: Mutex<Option<Duration>>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -67,6 +80,18 @@ impl WaitLimit {
     #[inline]
     pub fn on_below(&self) -> Duration {
         Duration::from_micros(self.on_below_micros.load(Relaxed))
+    }
+
+    /// The longest timeout that counts for a connection with many in flight.
+    pub fn shared_patience(&self) -> Option<Duration> {
+        Some(Duration::from_micros(self.shared_micros.load(Relaxed))).filter(|it| !it.is_zero())
+    }
+
+    pub fn note_quiet_caller(&self, timeout: Duration) {
+        if timeout < self.on_below() {
+            let mut shortest = self.quiet_timeout.lock().expect("nothing panics under it");
+            *shortest = Some(shortest.map_or(timeout, |it| it.min(timeout)));
+        }
     }
 
     pub fn on_refusal(&self) {
@@ -100,6 +125,10 @@ pub struct Waits {
     host_share: f64,
     /// The last median wait, if next to nothing was in flight then.
     short_wait: Option<Duration>,
+    /// For how long `queued` has been long.
+    crowded_for: Duration,
+    /// The shortest timeout of a quiet connection lately, and how long ago that was.
+    quiet_caller: Option<(Duration, Duration)>,
 }
 
 impl Waits {
@@ -149,6 +178,20 @@ impl Waits {
         *limit.pace.lock().expect("nothing panics under it") = self.pace;
         let on_below = self.queued.div_f64(self.pace.share_of_timeout);
         limit.on_below_micros.store(on_below.as_micros() as u64, Relaxed);
+        let shared = Some(self.others_patience(limit, elapsed)).filter(|_| busy == 1.0);
+        limit.shared_micros.store(shared.unwrap_or_default().as_micros() as u64, Relaxed);
+    }
+
+    fn others_patience(&mut self, limit: &WaitLimit, elapsed: Duration) -> Duration {
+        self.crowded_for =
+            if self.queued > LONG_WAIT { self.crowded_for + elapsed } else { Duration::ZERO };
+        let newest = limit.quiet_timeout.lock().expect("nothing panics under it").take();
+        let kept = self.quiet_caller.map(|(timeout, age)| (timeout, age + elapsed));
+        let kept = kept.filter(|&(_, age)| age < QUIET_CALLER_KEPT_FOR);
+        self.quiet_caller = kept.into_iter().chain(newest.map(|it| (it, Duration::ZERO))).min();
+        let [least, most] = SHARED_PATIENCE;
+        let quiet = self.quiet_caller.filter(|_| self.crowded_for >= BURST_TIME);
+        quiet.map_or(most, |(timeout, _)| timeout.clamp(least, most))
     }
 
     fn median(&mut self, of: impl Fn(usize, f64) -> f64) -> f64 {

@@ -136,7 +136,11 @@ impl Config {
 
     /// The share of a checkpoint for each of so many log-only replicas on one worker.
     pub(crate) fn tail_share_bytes(&self, replicas: u64) -> usize {
-        self.checkpoint_bytes / (replicas as usize * self.workers.get()).max(16)
+        self.checkpoint_bytes / self.tail_sharers(replicas)
+    }
+
+    pub(crate) fn tail_sharers(&self, replicas: u64) -> usize {
+        (replicas as usize * self.workers.get()).max(16)
     }
 
     /// Once a worker has proposed so much in long lists of maximum ages, the rest wait for its next turn.

@@ -81,6 +81,8 @@ pub enum Input {
         /// The share of the time that the busiest loop has spent in turns.
         host_share: f64,
     },
+    /// How many more bytes the process could take now. Until it is said, there is no limit.
+    SpareMemory(usize),
     /// Wanted every second or so, and more often while there are writes.
     Storage(Storage),
     /// Hand all leadership over and take no more, for the node is about to stop.

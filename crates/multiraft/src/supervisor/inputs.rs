@@ -51,6 +51,7 @@ impl Supervisor {
                 let utilisation = &mut self.vitals.meter.utilisation;
                 *utilisation += (share.max(host_share) - *utilisation) / 4.0;
             }
+            Input::SpareMemory(bytes) => self.vitals.spare_bytes = bytes,
             Input::Storage(storage) => {
                 // A checkpoint says which replicas the damage has touched.
                 if storage.damage_count > self.vitals.storage.damage_count {

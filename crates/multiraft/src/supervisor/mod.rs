@@ -257,6 +257,7 @@ impl Supervisor {
             stopped_backlog_full: self.vitals.stopped_backlog_full,
             ahead_id_bytes: self.vitals.ahead_id_bytes,
             replay_share_bytes: self.vitals.replay_share_bytes,
+            spare_bytes: self.vitals.spare_bytes,
             read_backlog_share_bytes: self.vitals.read_backlog_share_bytes,
             entry_window_bytes: self.entry_window.bytes,
             routine_tick: self.vitals.routine_tick,

@@ -97,6 +97,8 @@ pub struct Facts {
     pub read_backlog_share_bytes: Option<usize>,
     /// How much of its tail a replica that replays may read at once.
     pub replay_share_bytes: usize,
+    /// What the process has free, which replays that writes wait for may borrow.
+    pub spare_bytes: usize,
     /// How many bytes of applied entries each replica may cache.
     pub entry_window_bytes: usize,
     /// The time between the ticks of a leader that has nothing but routine work.

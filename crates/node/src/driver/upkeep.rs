@@ -9,8 +9,8 @@ use flotilla_multiraft::Input;
 use super::grouping::{Regrouping, loops_worth_having};
 use super::handle::Status;
 use super::{Driver, UPKEEP_INTERVAL};
-use crate::os::clock;
 use crate::os::process::{self, CpuMeter};
+use crate::os::{allocator, clock};
 use crate::server::limits::refusals::Refusals;
 use crate::telemetry::chronicle::Chronicle;
 use crate::telemetry::loop_meter::MOST_LOOPS;
@@ -50,6 +50,7 @@ impl Upkeep {
         driver.admission.set_front_share(front_awake.div_duration_f64(elapsed));
         let mut hub = driver.hub.lock();
         hub.handle(clock::now(), Input::CpuUsed { share, host_share });
+        hub.handle(clock::now(), Input::SpareMemory(allocator::spare_bytes()));
         let status = Status::of(&hub.supervisor);
         drop(hub);
 

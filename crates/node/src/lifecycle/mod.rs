@@ -204,6 +204,7 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
     });
 
     node.config.report();
+    node.admission.shrink_while(&allocator::MEMORY_IS_SHORT);
     allocator::keep_within(node.config.memory.as_u64(), node.rows.clone());
     let (front, clients) = node.open(doors, threads, &control, security);
     control.confirm_seat().await?;

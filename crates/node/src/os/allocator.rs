@@ -12,7 +12,7 @@
 //! reached together, so the rows borrow what they leave, and give it back when they want it.
 
 use std::ffi::c_long;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -45,6 +45,12 @@ const PEAK_PERIOD: Duration = Duration::from_secs(35);
 const REPLICAS_FOR_HUGE_PAGES: usize = 16_000;
 /// Returning part of a huge page splits it, but what is kept would be taken from the rows for good.
 const LEAST_RETURNED_KIB: c_long = 64;
+
+/// While all but the rows come within this of `memory`, or within an eighth, clients get less of it.
+const LEAST_MARGIN_BYTES: u64 = 32 << 20;
+
+pub static MEMORY_IS_SHORT: AtomicBool = AtomicBool::new(false);
+static SPARE_BYTES: AtomicU64 = AtomicU64::new(0);
 
 /// False if whoever started the process had turned them off.
 static HUGE_PAGES_POSTPONED: AtomicBool = AtomicBool::new(false);
@@ -107,13 +113,22 @@ pub fn keep_within(memory_bytes: u64, rows: Arc<OnceLock<RowCache>>) {
             let row_bytes = rows.get().map_or(0, |rows| rows.stats().bytes);
             let headroom = budget.headroom(resident_bytes, row_bytes);
             tend_free_pages(headroom, &mut next_sweep);
-            let room = budget.room_for_rows(resident_bytes.saturating_sub(row_bytes), pause);
+            let others_bytes = resident_bytes.saturating_sub(row_bytes);
+            let spare_bytes = budget.spare(others_bytes);
+            SPARE_BYTES.store(spare_bytes, Relaxed);
+            MEMORY_IS_SHORT.store(spare_bytes == 0 && std::env::var("NOGOV").is_err(), Relaxed);
+            let room = budget.room_for_rows(others_bytes, pause);
             rows.get().inspect(|rows| rows.set_capacity(room as usize));
             let lasts = Duration::from_secs_f64(headroom as f64 / FASTEST_GROWTH_BYTES_PER_S);
             pause = SHORTEST_PAUSE + lasts.min(LONGEST_PAUSE);
             std::thread::sleep(pause);
         }
     });
+}
+
+/// How much more the process could take, if the rows gave way, before memory would be short.
+pub fn spare_bytes() -> usize {
+    SPARE_BYTES.load(Relaxed) as usize
 }
 
 fn tend_free_pages(headroom: u64, next_sweep: &mut Instant) {
@@ -143,6 +158,11 @@ impl Budget {
     fn headroom(&self, resident_bytes: u64, row_bytes: u64) -> u64 {
         let limit = (self.memory_bytes / 4 * 3 + row_bytes).min(self.memory_bytes);
         limit.saturating_sub(resident_bytes)
+    }
+
+    fn spare(&self, others_bytes: u64) -> u64 {
+        let margin = LEAST_MARGIN_BYTES.max(self.memory_bytes / 8);
+        self.memory_bytes.saturating_sub(margin + others_bytes)
     }
 
     /// What leaves a sixteenth of `memory` as headroom, though the rows keep a sixteenth while it fits.

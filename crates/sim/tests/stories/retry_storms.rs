@@ -230,7 +230,6 @@ fn flood_patiently() -> (Sim, Vec<WriteNo>) {
 }
 
 #[test]
-#[known_issue("patient-callers-win", stalls_up_to = 12)]
 fn writes_are_taken_as_soon_as_a_flood_with_long_timeouts_ends() {
     flood_patiently().0.finish();
 }

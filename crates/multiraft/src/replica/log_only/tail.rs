@@ -128,7 +128,8 @@ impl Replica {
                 let mut share = env.replay_share_bytes;
                 // With no other leader, its shard's writes may be waiting for this replay.
                 if self.consensus.leader().is_none_or(|leader| leader == self.id) {
-                    share = share.max(4 * env.config.tail_share_bytes(out.counters.log_only));
+                    let lent_bytes = env.spare_bytes.min(4 * env.config.checkpoint_bytes);
+                    share = share.max(lent_bytes / env.config.tail_sharers(out.counters.log_only));
                 }
                 wanted_bytes = share.min(MOST_READ_BYTES);
                 replay.read_bytes = wanted_bytes;

@@ -26,6 +26,7 @@ use tonic::Status;
 
 use super::by_pass::ByPass;
 use super::refusals::refuse;
+use crate::os::allocator::MEMORY_IS_SHORT;
 use crate::server::grpc_rules;
 
 /// A call may have one message smaller than this in transit without its being counted.
@@ -44,6 +45,7 @@ pub struct BufferBudget {
 impl BufferBudget {
     pub fn new(bytes: usize) -> BufferBudget {
         let node = Buffers(Budget::new(Limit::Buffers, Load::bytes(bytes)));
+        node.0.shrink_while(&MEMORY_IS_SHORT);
         BufferBudget { node, credentials: ByPass::default() }
     }
 }

@@ -5,6 +5,7 @@
 //! run     opening: entries, hash │ all: entries, hash │ file │ its latest time      oldest first
 //! claim   name, or 0 │ file │ run
 //! tail    time │ spills │ hash...
+//! names   hash...                                                              only for keys
 //! ```
 //!
 //! Release 0.2 wrote only runs, with no word: `name │ opening: entries, hash │ all: entries, hash`.
@@ -58,6 +59,8 @@ pub struct Tail {
     /// How many other keys hold the hashes that come before these.
     pub spills: u64,
     pub hashes: Vec<u64>,
+    /// The hashes of those keys' names alone.
+    pub names: Vec<u64>,
 }
 
 impl Digest {
@@ -88,12 +91,25 @@ impl Tail {
     /// Returns the number of a spill, and its bytes.
     pub fn spill(&mut self) -> (u64, Bytes) {
         self.spills += 1;
-        (self.spills - 1, line("hashes", std::mem::take(&mut self.hashes)).into())
+        let lines = line("hashes", std::mem::take(&mut self.hashes)) + &self.line_of_names();
+        self.names.clear();
+        (self.spills - 1, lines.into())
+    }
+
+    fn line_of_names(&self) -> String {
+        if self.names.is_empty() {
+            String::new()
+        } else {
+            line("names", self.names.iter().copied())
+        }
     }
 }
 
-pub fn decode_spill(value: &[u8]) -> Option<Vec<u64>> {
-    numbers(str::from_utf8(value).ok()?.strip_prefix("hashes")?)
+/// Returns its hashes, and its names.
+pub fn decode_spill(value: &[u8]) -> Option<(Vec<u64>, Vec<u64>)> {
+    let text = str::from_utf8(value).ok()?.strip_prefix("hashes")?;
+    let (hashes, names) = text.split_once("names").unwrap_or((text, ""));
+    Some((numbers(hashes)?, numbers(names)?))
 }
 
 impl Ledger {
@@ -119,8 +135,9 @@ impl Ledger {
             line("run", [opening.entries, opening.hash, all.entries, all.hash, file, latest_ms])
         });
         let claim = |it: &Claim| line("claim", [it.part.unwrap_or(0), it.file, it.run as u64]);
-        let tail = self.tail.iter().map(|Tail { time_ms, spills, hashes }| {
+        let tail = self.tail.iter().map(|tail @ Tail { time_ms, spills, hashes, .. }| {
             line("tail", [time_ms, spills].into_iter().chain(hashes).copied())
+                + &tail.line_of_names()
         });
         runs.chain(self.claims.iter().map(claim)).chain(tail).collect::<String>().into()
     }
@@ -139,8 +156,9 @@ impl Ledger {
                     claims.push(claim(part, file, run as usize))
                 }
                 ("tail", &[time_ms, spills, ref hashes @ ..]) => {
-                    tail = Some(Tail { time_ms, spills, hashes: hashes.into() })
+                    tail = Some(Tail { time_ms, spills, hashes: hashes.into(), names: Vec::new() })
                 }
+                ("names", names) => tail.as_mut()?.names = names.into(),
                 (part, &[a, b, c, d]) => {
                     claims.push(claim(u64::from_str_radix(part, 16).ok()?, 0, runs.len()));
                     let (opening, all) = (digest(a, b), digest(c, d));

@@ -196,4 +196,10 @@ async fn a_part_that_comes_late_puts_no_key_over_that_of_a_later_part() {
 
     model.keys.borrow_mut().get_mut(&("room".into(), "role".into())).unwrap().value = "live".into();
     assert!(!import(2, "role").await, "it was put over a live value");
+
+    for key in ["role", "topic"] {
+        model.keys.borrow_mut().remove(&("room".into(), key.into()));
+        assert!(!import(2, key).await, "it brought a deleted key back");
+    }
+    assert!(import(2, "new").await);
 }

@@ -58,6 +58,8 @@ pub struct Target {
     keys_in: HashSet<u64>,
     /// Of those lines, the ones that later files gave.
     later_keys: HashSet<u64>,
+    /// If there are such, the names of all the keys that are in.
+    names_in: HashSet<u64>,
     /// `None` until an entry has been imported or passed over.
     at: Option<Place>,
 }
@@ -94,6 +96,7 @@ impl Target {
             tail,
             keys_in,
             later_keys: HashSet::new(),
+            names_in: HashSet::new(),
             at: None,
         }
     }
@@ -219,7 +222,7 @@ impl Target {
     }
 
     /// The first line that repeats one that is in, though its key has since been deleted, or given a value that no import gave it.
-    /// Or, if a later file came first, that would replace a value which no earlier one gave.
+    /// Or, if a later file came first, that would replace a value which no earlier one gave, or undo a deletion.
     async fn first_to_undo_a_write(
         &self,
         store: &impl Store,
@@ -235,6 +238,10 @@ impl Target {
                 if is_repeat && !present.is_some_and(|hash| self.keys_in.contains(&hash)) {
                     let why =
                         "the same line was imported before, and its key has been changed since";
+                    return Ok(Some((entry.line, why)));
+                }
+                if present.is_none() && self.names_in.contains(&hash(0, &[key])) {
+                    let why = "a file with later records came first, and the key has been deleted since it was imported";
                     return Ok(Some((entry.line, why)));
                 }
                 let is_later = |it| self.later_keys.contains(&it) || !self.keys_in.contains(&it);
@@ -282,6 +289,10 @@ impl Target {
             }
             let tail = ledger.tail.get_or_insert_default();
             batch.iter().for_each(|entry| tail.push(entry.time_ms(), entry.hash()));
+            tail.names.extend(batch.iter().filter_map(|entry| match &entry.mutation {
+                Mutation::Put { key, .. } => Some(hash(0, &[key])),
+                _ => None,
+            }));
             if tail.hashes.len() >= importer.batch_entries {
                 let (number, value) = tail.spill();
                 notes.push(Mutation::Put { key: self.spill_key(number), value });
@@ -335,20 +346,27 @@ impl Target {
             }
         }
         self.tail.clear();
+        let mut all_names = Vec::new();
         if let Some(tail) = &ledger.tail {
             for number in 0..tail.spills {
                 let key = self.spill_key(number);
                 let stored = store.get(&self.partition, &key).await?;
                 let spill = stored.and_then(|item| decode_spill(&item.value));
-                self.tail.extend(spill.with_context(|| meddled_with(&key))?);
+                let (hashes, names) = spill.with_context(|| meddled_with(&key))?;
+                self.tail.extend(hashes);
+                all_names.extend(names);
             }
             self.tail.extend(&tail.hashes);
+            all_names.extend(&tail.names);
         }
         if self.log.is_none() && !ledger.runs.iter().all(|run| importer.file.is_after(run)) {
             self.keys_in.extend(&self.tail);
         }
         if self.log.is_none() {
             self.later_keys.extend(importer.file.later_in(&ledger, &self.tail));
+        }
+        if !self.later_keys.is_empty() {
+            self.names_in.extend(all_names);
         }
         (self.ledger, self.version) = (ledger, Some(version));
         Ok(())
