@@ -22,7 +22,7 @@ its leader took any silence for a change of process. It now goes by the link alo
 
 **What remains.** A broken connection, an election, and a leader that must leave still begin the copy again.
 
-## The tester's scenes
+## The scenes of the independent test
 
 Both were run at `a3e3e539`, twice each, with the judge and its FUSE disks on the same four cores as the nodes.
 
@@ -31,4 +31,4 @@ Both were run at `a3e3e539`, twice each, with the judge and its FUSE disks on th
 | Nodes away in turn, at 6 MiB/s | 35 s, and over 90 s | The copies went on steadily at 3 to 7 MB/s for each of two nodes, which is about the budget's floor. Each lacked 300 MB. The cores were full, and the threads that read snapshots waited for one four times as long as they ran |
 | Bursts of faults, with checkpoints of 512 KiB | 25 s at most | Checkpoints could just keep up with the load, and leaders moved every second. A node was sent 12 MB for seven shards of 0.8 MB |
 
-The first is slow by design, since a catch-up gives way to clients on full cores. The second fits the second cause. Neither run fell to the tester's 40 KiB/s, so that is not shown to have been this bug.
+The first is slow by design, since a catch-up gives way to clients on full cores. The second fits the second cause. Neither run fell to that test's 40 KiB/s, so that is not shown to have been this bug.
