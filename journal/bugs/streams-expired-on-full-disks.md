@@ -29,9 +29,10 @@ The header grows by a varint, in format 6.
 
 An independent test (KB3) deleted a stream with a TTL of a day, and then filled the disks. The header's note stayed, and time could never reach it, so records that would have made room never expired.
 
-Now the leader stops its measure only once it has refused a write that may be a live stream's use, and only for as long as any stream had left, up to a day. Followers cannot know, so they still stop theirs.
-The test is `a_deleted_stream_does_not_stop_time_on_full_disks`.
+This is open, as `deleted-stream-stops-time`.
+
+**Tried, and undone** (`50c492304`). The leader stopped its measure only once it had refused what might be a live stream's use, and only for as long as any stream had left.
+An independent test (SB3) then lost a stream with a TTL of 12 s under a writer that came every 9 s: a refusal bought only the remaining life. A new leader also forgot the refusal, so two drains did the same. The loss is worse than the delay.
+A refusal would have to buy a whole TTL, and be logged.
 
 A count of streams in the header was the other option. Expiry writes nothing, so one expired stream would have kept the count above zero.
-
-**What is left.** The leader reads no disk for a write that it refuses. An append to a log whose state is only on disk counts as a use, so busy trimmed rooms can still stop time beside a deleted stream's note. That errs toward keeping data.

@@ -25,3 +25,16 @@ The same runs were made again at `04d4545e`. They have no streams, so they do no
 | | p99, ms | 3.1, 3.3, 3.0, 3.2 | 3.5, 3.3, 3.6, 2.7 |
 
 Every run held its rate, with no error or wrong answer. Three of the four unary runs took 1 to 6% more CPU than the run before each, and the fourth a tenth less.
+
+## With checked keys, and the trickle
+
+The same runs compared `a3e3e539` with `4d2cd505`.
+
+| Load | Figure | `a3e3e539` | `4d2cd505` |
+|---|---|---|---|
+| `chat` | CPU for each write, µs | 27.8, 36.1, 38.5, 28.6 | 33.8, 35.7, 32.8, 37.8 |
+| | p99, ms | 10.0, 12.5, 13.3, 11.1 | 11.1, 12.2, 12.2, 12.4 |
+| Unary `puts` | CPU for each write, µs | 222, 264, 266, 230 | 259, 263, 264, 262 |
+| | p99, ms | 2.4, 3.1, 3.9, 2.6 | 2.9, 3.2, 3.1, 3.0 |
+
+Every run held its rate, with no error or wrong answer. The medians are 6 to 7% higher, but within the older build's range. That build had two fast runs, and the newer had none.

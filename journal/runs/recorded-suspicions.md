@@ -122,3 +122,11 @@ In `a_node_that_dies_before_any_turn_has_seen_its_vouch_waits_again` the shard "
 
 Of 2,000 fresh seeds after the changes to a shard's time, two failed. Neither was traced. In 4000034062193 a shard stalls after a power loss, and every other check passes. It is marked as `unexplained-delays`.
 In 4000034062440 an election deposes a healthy leader, which ends the run before its history is judged. It has no mark.
+
+Seed 1100026466 passed until those changes, and now meets `large-write-blocks`. It was marked, with no bound. Two reviews judged that a weakening, and it stands.
+An independent test (SB2) showed that a needed follower with slow reads now becomes log-only, after which a failover took over 95 s, against 4 to 8 s before. It is listed under `slow-replay`.
+
+## Two tests that failed by chance
+
+`a_backup_leaves_the_node_that_had_the_leaders_address_for_a_while` once found its address in use. The harness joined a counter to the process's id with a bitwise or, so addresses repeated after 256 clusters. It now adds them.
+`a_strangers_handshakes_take_a_small_share_of_a_core` once measured 0.26 cores against its limit of 0.25, beside other heavy work. That was not traced, and the test is unchanged.

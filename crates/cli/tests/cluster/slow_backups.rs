@@ -76,8 +76,10 @@ async fn restore_and_back_up(distant: Cluster) {
     near.run(&format!("backup {first}")).await.text();
     distant.run(&format!("restore {first}")).await.text();
     distant.run(&format!("backup {}", second.display())).await.text();
-    near.run(&format!("restore {} --partition room --as copy", second.display())).await.text();
-    assert!(read_all(&client, "copy").await[0].value == read_all(&client, "room").await[0].value);
+    let third = new_cluster(1, 1).await;
+    third.run(&format!("restore {}", second.display())).await.text();
+    let copy = read_all(&third.client().await, "room").await;
+    assert!(copy[0].value == read_all(&client, "room").await[0].value);
 }
 
 /// The storage library would give it up after 30 s.

@@ -3,7 +3,7 @@
 //! It stands still while the replica knows no leader, or no majority whose disks answer. A shard that
 //! is down cannot take a longer maximum age, so that time must not count against the shorter one.
 //!
-//! Nor can a shard without room record the use of a stream, so it is as good as down once it has refused one.
+//! Nor can a shard without room record the use of a stream, so it is as good as down while one could expire.
 //!
 //! An outage is noticed only after it has begun, so the time since then is taken back. If commands have
 //! counted it already, later ones count that much less. An idle replica may not look until a brief outage
@@ -52,10 +52,10 @@ impl Uncounted {
 
     /// A leader keeps its place while the disks that it needs hang, but its shard is down all the same.
     #[inline]
-    pub fn run_if_up(&mut self, group: Group, keeps_streams: bool, env: &Env) {
+    pub fn run_if_up(&mut self, group: Group, has_idle_streams: bool, env: &Env) {
         let is_as_it_was = env.review.is_none() && self.runs_under.is_some();
         let answers = |voter: &Member| env.health_of(voter).is_some_and(|it| !it.disk_stalled);
-        self.awaits_room = keeps_streams && !has_disk_room(group, env);
+        self.awaits_room = has_idle_streams && !has_disk_room(group, env);
         let leader = group.consensus.leader().map(|it| it.node).filter(|_| !self.awaits_room);
         let leader = leader.filter(|_| is_as_it_was || group.membership.has_quorum(answers));
         match (self.runs_under, leader) {

@@ -20,7 +20,7 @@ use flotilla_types::{Effects, Error, IMPORT_PREFIX, ShardTime, stream_keys};
 use super::plan::{Steps, forget_items};
 use crate::change::Listener;
 use crate::checksum::Value;
-use crate::command::{self, Batch, Body, Change, Command, Stamp};
+use crate::command::{Batch, Change};
 use crate::facts::{Facts, Need};
 use crate::keys::{Key, Partition};
 use crate::request_ids::Outcome;
@@ -74,27 +74,6 @@ impl Stream {
 }
 
 impl Shard {
-    /// If `command` may be the use of a live stream, the longest that any stream has left. It reads no disk, so
-    /// a log whose state is not in memory may be one.
-    pub fn life_at_stake(&self, command: &Command, view: &Arc<dyn View>) -> Option<Duration> {
-        let now = self.header.time;
-        let last_end = self.header.idle_streams_end().filter(|&end| now < end)?;
-        let bytes = &command.clone().stamp(Stamp::default())[..];
-        let (_, Body::Write(batch)) = command::decode(bytes, &self.header.ids).ok()? else {
-            return None;
-        };
-        let (partition, mut facts) = (self.partition_of(&batch), Facts::new(None, now));
-        let used = touched(&batch).into_iter().filter(|(_, it)| it.appends || it.changes_keys);
-        let needs = |need: &mut dyn FnMut(Need)| {
-            used.for_each(|(log, _)| need(Need::Log(partition.log(log))))
-        };
-        let is_known = self.gather_needs(partition, None, needs, &mut facts, bytes, view).is_ok();
-        let is_live = |end: ShardTime| now < end && end != ShardTime::NEVER;
-        let is_at_stake =
-            !is_known || facts.logs.values().any(|it| it.stream_end.is_some_and(is_live));
-        is_at_stake.then(|| last_end - now)
-    }
-
     #[inline]
     pub(super) fn may_touch_streams(&self, batch: &Batch) -> bool {
         let has_streams = self.header.has_streams();

@@ -228,22 +228,21 @@ async fn a_stream_outlasts_full_disks_that_refuse_its_writer_and_expires_afterwa
 }
 
 #[tokio::test]
+#[known_issue("deleted-stream-stops-time", fails_with = "the lease has not expired")]
 async fn a_deleted_stream_does_not_stop_time_on_full_disks() {
     let mut cluster = Cluster::stopped(1, "");
     cluster.found(1, 1).await;
     let (gateway, client) = (Gateway::start(&cluster, "").await, cluster.client().await);
     gateway.send("PUT stream/room", &[TEXT, "stream-ttl: 86400"], "a").await.is(201);
     gateway.send("DELETE stream/room", &[], "").await.is(204);
-    cluster.run("put lobby lease held --ttl 5s").await.text();
+    cluster.run("put lobby lease held --ttl 10s").await.text();
     cluster.kill([0]);
     cluster.configure("disk_reserve = '1 PiB'");
     cluster.restart(0);
-    eventually("the lease expires", async || {
-        client.append("lobby", "stream", "b").await.ok();
-        client.get("lobby", "lease").await.unwrap().is_none()
-    })
-    .await;
-    assert_eq!(client.append("lobby", "stream", "b").await.unwrap_err(), Error::DiskFull);
+    let is_full = async || client.append("lobby", "stream", "b").await == Err(Error::DiskFull);
+    eventually("the disk counts as full", is_full).await;
+    sleep(Duration::from_secs(12)).await;
+    assert!(client.get("lobby", "lease").await.unwrap().is_none(), "the lease has not expired");
 }
 
 #[tokio::test]

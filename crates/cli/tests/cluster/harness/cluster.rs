@@ -44,7 +44,8 @@ pub struct Cluster {
 
 fn fresh_host() -> Ipv4Addr {
     static HOSTS: AtomicU32 = AtomicU32::new(1);
-    let unique = (std::process::id() % 60_000 + 256) << 8 | HOSTS.fetch_add(1, Ordering::Relaxed);
+    let first = (std::process::id() % 60_000 + 256) << 8;
+    let unique = first + HOSTS.fetch_add(1, Ordering::Relaxed);
     Ipv4Addr::from_bits(127 << 24 | unique)
 }
 

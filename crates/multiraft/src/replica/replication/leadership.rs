@@ -44,8 +44,6 @@ pub struct Leadership {
     pub queued_since: Option<Moment>,
     /// The version of the last list for which it has stopped the shard's rules.
     pub stopped_rules_for: u64,
-    /// A use of a stream that was refused for want of room might have kept it until then, on `Env::unpaused`.
-    pub owes_streams_until: Moment,
     pub reads: ReadIndex,
     pub followers: Followers,
     pub read_budget: ReadBudget,
@@ -95,7 +93,6 @@ impl Leadership {
             max_ages_at: None,
             queued_since: None,
             stopped_rules_for: 0,
-            owes_streams_until: Moment(0),
             requests: 0,
             proposed: false,
             load: 0,

@@ -38,9 +38,6 @@ fn most_unapplied(leaders: u64) -> u64 {
     (4 * MAX_UNAPPLIED / leaders.max(1)).clamp(MAX_UNAPPLIED / 4, MAX_UNAPPLIED)
 }
 
-/// After its last refused use, a stream holds its shard's time for no longer than this, whatever its TTL.
-const LONGEST_OWED: Duration = Duration::from_secs(86_400);
-
 impl Replica {
     pub(in crate::replica) fn on_request(&mut self, request: Request, env: &Env, out: &mut Outbox) {
         let Request { ticket, deadline, .. } = request;
@@ -224,12 +221,6 @@ impl Replica {
             false => conditions.admit(self.group(), &command, &self.state, env, out),
         };
         if let Err(error) = verdict {
-            if error == Error::DiskFull
-                && let Some(life) = self.state.life_at_stake(&command, env.view)
-            {
-                lead.owes_streams_until = env.unpaused + life.min(LONGEST_OWED);
-                lead.tick_by(env.now);
-            }
             out.fail(ticket, error);
             return None;
         }
