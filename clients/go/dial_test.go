@@ -1,6 +1,7 @@
 package flotilla_test
 
 import (
+	"context"
 	"errors"
 	"net"
 	"os"
@@ -13,14 +14,27 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
 
 	flotilla "flotilla.example/flotilla.git/clients/go"
 	"flotilla.example/flotilla.git/clients/go/internal/pb"
 )
 
+// wholeRefusal also refuses a write that comes as a unary call.
+type wholeRefusal struct{ refusingNode }
+
+func (n *wholeRefusal) Batch(ctx context.Context, _ *pb.BatchRequest) (*pb.WriteReply, error) {
+	encoded, err := proto.Marshal(n.refusal())
+	if err != nil {
+		return nil, err
+	}
+	grpc.SetTrailer(ctx, metadata.Pairs("flotilla-error-bin", string(encoded)))
+	return nil, errors.New("refused")
+}
+
 // secondNode follows node 1, and like a real node refuses a stream that is meant for that one.
 type secondNode struct {
-	refusingNode
+	wholeRefusal
 	wasDialled atomic.Bool
 }
 
@@ -34,14 +48,14 @@ func (n *secondNode) Stream(stream pb.Store_StreamServer) error {
 
 func TestANodeWhoseNameFirstLedToAnotherNodeIsReached(t *testing.T) {
 	t.Parallel()
-	leader := &refusingNode{refusal: func() *pb.Error {
+	leader := &wholeRefusal{refusingNode{refusal: func() *pb.Error {
 		return &pb.Error{Outcome: pb.Error_NOT_APPLIED, Reason: pb.Error_NOT_A_COUNTER}
-	}}
+	}}}
 	addr := serveStore(t, leader)
 	leader.replicas = []string{strings.Replace(addr, "127.0.0.1", "moved.test", 1)}
-	second := &secondNode{refusingNode: refusingNode{replicas: leader.replicas, refusal: func() *pb.Error {
+	second := &secondNode{wholeRefusal: wholeRefusal{refusingNode{replicas: leader.replicas, refusal: func() *pb.Error {
 		return &pb.Error{Outcome: pb.Error_NOT_APPLIED, Reason: pb.Error_NOT_LEADER, Leader: 1}
-	}}}
+	}}}}
 	listener, err := net.Listen("tcp", strings.Replace(addr, "127.0.0.1", "127.0.5.1", 1))
 	check(t, err)
 	server := grpc.NewServer()

@@ -126,7 +126,8 @@ In 4000034062440 an election deposes a healthy leader, which ends the run before
 Seed 1100026466 passed until those changes, and now meets `large-write-blocks`. It was marked, with no bound. Two reviews judged that a weakening, and it stands.
 An independent test (SB2) showed that a needed follower with slow reads now becomes log-only, after which a failover took over 95 s, against 4 to 8 s before. It is listed under `slow-replay`.
 
-## Two tests that failed by chance
+## Three tests that failed by chance
 
 `a_backup_leaves_the_node_that_had_the_leaders_address_for_a_while` once found its address in use. The harness joined a counter to the process's id with a bitwise or, so addresses repeated after 256 clusters. It now adds them.
 `a_strangers_handshakes_take_a_small_share_of_a_core` once measured 0.26 cores against its limit of 0.25, beside other heavy work. That was not traced, and the test is unchanged.
+Go's `TestANodeWhoseNameFirstLedToAnotherNodeIsReached` failed about once in 900 runs. Its mocks refused a write on a stream, but accepted it as the unary call by which a client has it forwarded. They now refuse both, and 2,474 runs passed.
