@@ -131,3 +131,8 @@ An independent test (SB2) showed that a needed follower with slow reads now beco
 `a_backup_leaves_the_node_that_had_the_leaders_address_for_a_while` once found its address in use. The harness joined a counter to the process's id with a bitwise or, so addresses repeated after 256 clusters. It now adds them.
 `a_strangers_handshakes_take_a_small_share_of_a_core` once measured 0.26 cores against its limit of 0.25, beside other heavy work. That was not traced, and the test is unchanged.
 Go's `TestANodeWhoseNameFirstLedToAnotherNodeIsReached` failed about once in 900 runs. Its mocks refused a write on a stream, but accepted it as the unary call by which a client has it forwarded. They now refuse both, and 2,474 runs passed.
+
+## A watch that was told late
+
+The line of `faults/runs.txt` with `old-image` failed in one run of three, at `7f84f1ca`. A watch still held a key that had gone 5 s before, and had not been ended. The run's longest stall, of 8.75 s, began about a second after the key went.
+No answer was wrong. It looks like `subscriber-told-late`, but that needs full cores, and it was not traced. The line is unchanged, and has no mark.
