@@ -135,4 +135,4 @@ Go's `TestANodeWhoseNameFirstLedToAnotherNodeIsReached` failed about once in 900
 ## A watch that was told late
 
 The line of `faults/runs.txt` with `old-image` failed in one run of three, at `7f84f1ca`. A watch still held a key that had gone 5 s before, and had not been ended. The run's longest stall, of 8.75 s, began about a second after the key went.
-No answer was wrong. It looks like `subscriber-told-late`, but that needs full cores, and it was not traced. The line is unchanged, and has no mark.
+No answer was wrong. [Two delays had added up](../bugs/expiry-waited-for-a-probe.md). The line is unchanged.

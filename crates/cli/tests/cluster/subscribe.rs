@@ -1,7 +1,7 @@
 //! Logs, keys and prefixes on one stream, as a plain stub and the Rust client see them.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use flotilla_client::{Client, Cursor, Event, Start, Subscription, Target};
@@ -254,6 +254,27 @@ async fn a_watch_hears_of_puts_deletes_drops_and_expiry() {
         {
             assert_eq!(next(watch).await, expected);
         }
+    }
+}
+
+/// What is left of the 5 s is for a node that forwards to notice that it is cut off.
+#[tokio::test]
+async fn a_watch_can_hear_of_an_expiry_within_three_quarters_of_a_second() {
+    let (_cluster, client) = one_node("").await;
+    let (mut watch, mut delays) = (client.watch("lobby", "lease"), Vec::new());
+    while !matches!(watch.next().await.unwrap(), Event::CaughtUp { .. }) {}
+    // A busy machine may delay some, but a probe would delay each by a second.
+    while delays.last().is_none_or(|it| *it > Duration::from_millis(750)) {
+        assert!(delays.len() < 8, "{delays:?}");
+        client.put_with_ttl("lobby", "lease", "mine", Duration::from_millis(300)).await.unwrap();
+        let mut seen_at = Instant::now();
+        while let (asked_at, Some(_)) =
+            (Instant::now(), client.get("lobby", "lease").await.unwrap())
+        {
+            seen_at = asked_at;
+        }
+        while timeout(PATIENCE, watch.next()).await.unwrap() != Ok(Event::Absent("lease".into())) {}
+        delays.push(seen_at.elapsed());
     }
 }
 

@@ -45,7 +45,7 @@ pub enum Wish {
     Add(ShardId, Vec<(u64, Subscription)>),
     /// Answered by `Left`, if it is registered.
     Cancel(u64),
-    /// Answered by any `Progress`, and then `Polled`.
+    /// Answered by any `Time` and `Progress`, and then `Polled`.
     Poll,
     /// For a stream that is a [feed](crate::feed).
     Feed(ShardId, feed::Ask),
@@ -100,8 +100,9 @@ pub enum Notice {
     Progress {
         shard: ShardId,
         through: u64,
-        time: ShardTime,
     },
+    /// Every change up to this time has come before it.
+    Time(ShardId, ShardTime),
     /// It `is_sure` if each of the stream's shards was confirmed to be led here in the last few seconds.
     Polled {
         is_sure: bool,

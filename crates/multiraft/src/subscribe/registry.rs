@@ -76,15 +76,19 @@ struct Share {
     rows: u32,
     /// That of the last `Progress`.
     revision: u32,
+    /// The last `Time`.
+    time: ShardTime,
 }
 
-/// A shard that has rows, as it was at its last probe.
+/// A shard that has rows.
 struct Served {
     tokens: TokenRange,
     rows: u32,
-    /// Rises whenever the next two change.
+    /// Rises whenever `counter` changes.
     revision: u32,
+    /// As of the last probe.
     counter: u64,
+    /// As of the last command, so that an expiry waits for no probe.
     time: ShardTime,
     /// When the last probe that succeeded was sent, and the last of all.
     confirmed_at: Moment,
@@ -209,9 +213,11 @@ impl Registry {
                 let probe = Probe { shard, sent_at: now, stream: id, adds: Vec::new(), ask: None };
                 probes.push(request(&mut self.probes, probe));
             }
+            if std::mem::replace(&mut share.time, served.time) != served.time {
+                stream.notices.push(Notice::Time(shard, served.time));
+            }
             if std::mem::replace(&mut share.revision, served.revision) != served.revision {
-                let Served { counter: through, time, .. } = *served;
-                stream.notices.push(Notice::Progress { shard, through, time });
+                stream.notices.push(Notice::Progress { shard, through: served.counter });
             }
         }
         if !had_notices && !stream.notices.is_empty() {
@@ -273,7 +279,7 @@ impl Registry {
             }
         }
         if let Some(served) = self.shards.get_mut(&shard) {
-            let has_moved = (served.counter, served.time) != (state.counter(), state.time());
+            let has_moved = served.counter != state.counter();
             served.revision = served.revision.wrapping_add(has_moved.into());
             (served.counter, served.time) = (state.counter(), state.time());
             served.confirmed_at = served.confirmed_at.max(sent_at);
@@ -323,6 +329,14 @@ impl Registry {
             for number in FanOut::run(change, &self.table, &mut self.streams, config) {
                 self.remove(number, Some(TOO_SLOW));
             }
+        }
+    }
+
+    /// Only a leader may call it, once it has reported all changes up to that time.
+    #[inline]
+    pub fn on_time(&mut self, shard: ShardId, time: ShardTime) {
+        if let Some(served) = self.shards.get_mut(&shard) {
+            served.time = time;
         }
     }
 

@@ -242,11 +242,11 @@ impl Session {
                     self.backlog.on_left(id, error);
                     has_left = true;
                 }
-                Notice::Progress { shard, through, time } => {
+                Notice::Progress { shard, through } => _ = self.progress.insert(shard, through),
+                Notice::Time(shard, time) => {
                     while let Some((id, key)) = self.expiries.first_due(shard, time) {
                         self.on_event(id, shard, Event::Absent(key), now, most_bytes);
                     }
-                    self.progress.insert(shard, through);
                     self.times.extend((!self.reading.is_empty()).then_some((shard, time)));
                 }
                 Notice::Polled { is_sure, workers } => self.on_polled(is_sure, workers),
@@ -353,7 +353,7 @@ impl Session {
         }
         match self.polled_at {
             None => self.polled_at = Some(now),
-            Some(then) if !self.awaits_poll && now >= then + POLL_INTERVAL => {
+            Some(then) if !self.awaits_poll && now >= then + self.poll_interval() => {
                 (self.polled_at, self.awaits_poll) = (Some(now), true);
                 wishes.push(Wish::Poll);
             }
@@ -363,11 +363,17 @@ impl Session {
 
     /// When to call [`Self::take`] and [`Self::start`] again, if nothing arrives.
     pub fn wake_at(&self, now: Moment) -> Moment {
-        let wait = if self.awaits_poll { POLL_PATIENCE } else { POLL_INTERVAL };
+        let wait = if self.awaits_poll { POLL_PATIENCE } else { self.poll_interval() };
         let resumes_at = if now < self.paused_until { self.paused_until } else { Moment::NEVER };
         let overdue_at = self.overdue_at.map_or(Moment::NEVER, |it| it + self.blocked);
         let turns_at = self.turn.holds_watches_until().unwrap_or(Moment::NEVER);
         self.polled_at.map_or(now, |then| then + wait).min(resumes_at).min(overdue_at).min(turns_at)
+    }
+
+    /// Only a poll tells of an expiry. If a node that forwards is cut off just before one, it takes up to 4.25 s
+    /// to say so, and the two delays together must stay under 5 s.
+    fn poll_interval(&self) -> Duration {
+        if self.expiries.bytes > 0 { POLL_INTERVAL / 2 } else { POLL_INTERVAL }
     }
 
     fn own_time(&self, now: Moment) -> Moment {
