@@ -136,3 +136,8 @@ Go's `TestANodeWhoseNameFirstLedToAnotherNodeIsReached` failed about once in 900
 
 The line of `faults/runs.txt` with `old-image` failed in one run of three, at `7f84f1ca`. A watch still held a key that had gone 5 s before, and had not been ended. The run's longest stall, of 8.75 s, began about a second after the key went.
 No answer was wrong. [Two delays had added up](../bugs/expiry-waited-for-a-probe.md). The line is unchanged.
+
+## The CPU that strangers' handshakes take
+
+`a_strangers_handshakes_take_a_small_share_of_a_core` measured 0.172 to 0.195 cores in 14 runs on a busy machine, against its limit of 0.25. The 0.26 that was seen once did not come again.
+In its one second the allowance gives 0.125, with what was saved. The rest is probably accepting and closing, which are not charged. Charging half as much again would give slack, but would slow honest crowds too, so nothing was changed.
