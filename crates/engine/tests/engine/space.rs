@@ -271,13 +271,15 @@ fn a_log_that_lies_in_several_partitions_keeps_its_order_when_they_are_small_eno
 
 #[test]
 fn a_purge_ends_in_time_beside_a_slow_reader() {
-    let mut rig = Rig::roomy();
-    let family = [PLAIN][..].into()..[PLAIN + 1][..].into();
-    let _excerpt = rig.commit(&[], &puts(PLAIN, 0..1, b"a secret")).unwrap().excerpt(&[family]);
-    rig.commit(&[], &[(key(PLAIN, 0), None)].into()).unwrap();
-    rig.store.purge(Duration::from_secs(60));
-    rig.idle(60);
-    assert_eq!(rig.find(b"a secret"), [], "the purge is late");
+    for seconds in [60, 16] {
+        let mut rig = Rig::roomy();
+        let family = [PLAIN][..].into()..[PLAIN + 1][..].into();
+        let _excerpt = rig.commit(&[], &puts(PLAIN, 0..1, b"a secret")).unwrap().excerpt(&[family]);
+        rig.commit(&[], &[(key(PLAIN, 0), None)].into()).unwrap();
+        rig.store.purge(Duration::from_secs(seconds));
+        rig.idle(seconds);
+        assert_eq!(rig.find(b"a secret"), [], "the purge is late");
+    }
 }
 
 /// The first try is withdrawn, and the second outlasts the next purge.
