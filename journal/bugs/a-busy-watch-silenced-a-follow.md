@@ -40,3 +40,4 @@ While a discarded record is read again, watches wait, for at most half a second.
 
 **Wrong guesses.** Lanes alone do not serve a client that takes over half a second for a reply: whatever is fetched meanwhile is stale. Nor did turns, at first, since the follow was added to the host just as such a wait began. That add now waits for the turn.
 A watch that is reading its state still waits until the other watches' events are sent, or one of them is ended for its backlog.
+That was [mended later](new-watch-was-never-served.md).

@@ -176,6 +176,28 @@ async fn a_busy_watch_does_not_silence_a_follow_on_a_forwarded_stream_that_is_re
     panic!("the follow was told nothing");
 }
 
+#[tokio::test]
+async fn a_forwarded_watch_keeps_up_beside_a_follow_of_large_records() {
+    let (cluster, client) = one_node(MEMORY).await;
+    for _ in 0..60 {
+        client.append("room", "messages", vec![7; 300_000]).await.unwrap();
+    }
+    let mut stream = Plain::open(&cluster, 0, Via::AnyNode).await;
+    stream.add(Subscription::prefix("room", ""));
+    while !matches!(stream.next().await.1, Event::CaughtUp { .. }) {}
+    stream.add(Subscription::log("room", "messages", 0));
+    let mut changes = 0;
+    for record in 0..60 {
+        while !matches!(stream.next().await.1, Event::Record(_)) {
+            changes += 1;
+        }
+        for user in 0..10 {
+            client.put("room", format!("{record}/{user}"), "here").await.unwrap();
+        }
+    }
+    assert!(changes > 300, "the watch had {changes} of its 600 changes when the follow was done");
+}
+
 /// In the kernel's ticks, so that a busy machine adds nothing.
 fn cpu_time(cluster: &Cluster) -> u64 {
     let path = format!("/proc/{}/stat", cluster.pid(0).as_raw_nonzero());

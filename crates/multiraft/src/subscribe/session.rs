@@ -86,7 +86,6 @@ impl Delivery {
 #[derive(Default)]
 pub struct Session {
     joining: Map<u64, Joining>,
-    joining_follows: usize,
     turn: Turn,
     /// Ids of those that are joining. Any may since have been cancelled.
     to_ask: VecDeque<u64>,
@@ -174,7 +173,6 @@ impl Session {
     pub fn add(&mut self, id: u64, shard: ShardId, wanted: Subscription) {
         let joining = Joining::new(wanted, shard);
         self.held_bytes += Self::SUBSCRIPTION_BYTES + joining.name_bytes();
-        self.joining_follows += usize::from(joining.is_follow());
         self.joining.insert(id, joining);
         self.to_ask.push_back(id);
     }
@@ -300,7 +298,7 @@ impl Session {
         self.answers_wait_since.take_if(|_| self.answers.is_empty());
         self.end_hung_reads(now);
         self.end_unserved(now);
-        self.turn.advance(now, self.joining_follows > 0, self.backlog.has(Lane::Watches));
+        self.turn.advance(now, !self.joining.is_empty(), self.backlog.has(Lane::Watches));
         let mut delivery =
             Delivery { waited: self.backlog.longest_wait(now), ..Delivery::default() };
         let (mut bytes, mut bytes_of_one_copy) = (0, 0);
@@ -440,7 +438,6 @@ impl Session {
 
     fn stop_joining(&mut self, id: u64) -> Option<Joining> {
         let joining = self.joining.remove(&id)?;
-        self.joining_follows -= usize::from(joining.is_follow());
         self.changed_bytes -= joining.state.as_ref().map_or(0, |state| state.bytes());
         Some(joining)
     }
@@ -457,7 +454,8 @@ impl Session {
         if needs_state && !joining.is_cancelled {
             (joining.through, joining.state) = (through, Some(Box::default()));
             if joining.wanted.target == Target::Prefix {
-                self.backlog.push(Lane::Watches, smallvec![id], Event::Reset, now, 0);
+                // In this lane it comes before the watch's changes, and also before its pages.
+                self.backlog.push(Lane::Follows, smallvec![id], Event::Reset, now, 0);
             }
             return self.to_read.push_back(id);
         }
@@ -553,7 +551,7 @@ impl Session {
         is_patient
     }
 
-    /// Only watches' events may be left in the backlog, since a page follows its own. Returns its size.
+    /// Only the watches' lane may have events left. Returns its size.
     fn deliver_answer(
         &mut self,
         id: u64,
@@ -569,12 +567,8 @@ impl Session {
             _ if audience.is_empty() => {}
             // Until it is registered, a subscription hears of no edit.
             Ok(Answer::Log(_)) if is_stale => {}
-            // It is read again, and must not keep a follow's read waiting meanwhile.
-            Ok(Answer::Item(_) | Answer::Scan(_)) if self.backlog.has(Lane::Watches) => {
-                self.to_read.extend(audience.drain(..))
-            }
             Ok(answer) if began >= self.unblocked_at => {
-                return self.deliver_page(audience, answer, self.own_time(now), room_bytes, events);
+                return self.deliver_page(audience, answer, now, room_bytes, events);
             }
             Ok(_) => {}
             Err(Error::Overloaded(limit)) => audience.retain(|id| {
@@ -597,10 +591,11 @@ impl Session {
         &mut self,
         mut audience: Audience,
         mut answer: Answer,
-        own_time: Moment,
+        now: Moment,
         room_bytes: usize,
         events: &mut Vec<(Audience, Event)>,
     ) -> usize {
+        let own_time = self.own_time(now);
         let (id, mut page, most_bytes) = (audience[0], Vec::new(), self.delivery_bytes());
         let first = self.joining.get_mut(&id).expect("the caller has seen it");
         first.fit(&mut answer, most_bytes);
@@ -617,6 +612,9 @@ impl Session {
                 joining.unserved_since = own_time;
             }
             joining.page_items = page_items;
+        }
+        if is_watch && !self.holds_watches() {
+            self.turn = Turn::Anyones;
         }
         let key_bytes = self.key_bytes();
         page.iter().for_each(|event| self.expiries.note(id, shard, event));
@@ -640,7 +638,12 @@ impl Session {
             self.to_read.extend(audience);
         } else if is_watch {
             self.stop_joining(id);
-            events.push((audience, Event::CaughtUp { shard, through }));
+            let caught_up = Event::CaughtUp { shard, through };
+            // Its pages have left out the keys whose changes wait there.
+            match self.backlog.has(Lane::Watches) {
+                true => self.backlog.push(Lane::Watches, audience, caught_up, now, 0),
+                false => events.push((audience, caught_up)),
+            }
         } else {
             self.to_ask.extend(audience);
         }

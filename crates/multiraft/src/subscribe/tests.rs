@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use flotilla_types::{
-    Answer, Error, Event, Item, Limit, LogPage, LogRange, Moment, Query, Record, ShardId,
+    Answer, Error, Event, Item, Limit, LogPage, LogRange, Moment, Query, Record, ScanPage, ShardId,
     Subscription,
 };
 
@@ -256,7 +256,13 @@ fn beside_a_busy_watch(
         let (mut wishes, mut reads) = (Vec::new(), Vec::new());
         session.start(now, Ok(()), &mut wishes, &mut reads);
         now = now + Duration::from_millis(1);
-        reads.iter().for_each(|read| session.on_answer(read.0, page(&record(3, 10), false)));
+        for (id, _, query) in reads {
+            let answer = match query {
+                Query::Scan { .. } => Ok(Answer::Scan(ScanPage { items: stored(), next: None })),
+                _ => page(&record(3, 10), false),
+            };
+            session.on_answer(id, answer);
+        }
         let answers = wishes.iter().flat_map(|wish| match wish {
             Wish::Poll => vec![Notice::Polled { is_sure: true, workers: 1 }],
             Wish::Add(..) if followed.contains(&Event::Record(record(3, 10))) => vec![
@@ -280,6 +286,52 @@ fn a_follow_joins_and_goes_live_beside_a_watch_that_keeps_the_client_busy() {
         assert_eq!(followed, [read, remembered, Event::CaughtUp { shard: ShardId(0), through: 9 }]);
         assert!(watched > 8, "the watch had {watched} events");
     }
+}
+
+fn stored() -> Vec<Item> {
+    ["changed", "quiet"].map(|key| Item::new(key.into(), "old".into(), 1)).into()
+}
+
+#[test]
+fn a_watch_gets_its_state_beside_one_that_keeps_the_client_busy() {
+    for (pause_ms, bytes) in [(50, 100), (50, 1_200_000), (300, 100), (600, 1_000_000)] {
+        let mut session = Session::default();
+        session.add(0, ShardId(0), Subscription::prefix("room", ""));
+        assert_eq!(reads(&mut session), []);
+        let change = Event::Item(Item::new("changed".into(), "new".into(), 10));
+        let notices = vec![
+            Notice::Joined { id: 0, through: 9, needs_state: true },
+            Notice::Event(Audience::from_slice(&[0]), ShardId(0), change.clone()),
+        ];
+        session.on_notices(notices, usize::MAX, Moment(0));
+        let (events, others) =
+            beside_a_busy_watch(&mut session, Duration::from_millis(pause_ms), bytes);
+        let caught_up = Event::CaughtUp { shard: ShardId(0), through: 9 };
+        assert_eq!(events, [Event::Reset, change, Event::Item(stored().remove(1)), caught_up]);
+        assert!(others > 8, "the busy watch had {others} events");
+    }
+}
+
+#[test]
+fn a_page_that_overtakes_a_watchs_own_change_leaves_caught_up_behind_it() {
+    let (mut session, mut reads) = (Session::default(), Vec::new());
+    let at = |ms| Moment(0) + Duration::from_millis(ms);
+    let notice = |id, event| Notice::Event(Audience::from_slice(&[id]), ShardId(0), event);
+    session.add(0, ShardId(0), Subscription::prefix("room", ""));
+    session.start(at(0), Ok(()), &mut Vec::new(), &mut reads);
+    let joined = Notice::Joined { id: 0, through: 9, needs_state: true };
+    session.on_notices(vec![joined, notice(9, Event::Absent("key".into()))], usize::MAX, at(0));
+    assert_eq!(session.take(at(0)).unwrap().unwrap().unshared().count(), 2);
+
+    let change = Event::Absent("changed".into());
+    session.on_notices(vec![notice(0, change.clone())], usize::MAX, at(1));
+    assert!(session.take(at(600)).unwrap().is_none());
+    session.start(at(600), Ok(()), &mut Vec::new(), &mut reads);
+    session.on_answer(0, Ok(Answer::Scan(ScanPage { items: stored(), next: None })));
+    let deliveries = std::iter::from_fn(|| session.take(at(601)).unwrap());
+    let events = Vec::from_iter(deliveries.flat_map(|mut it| it.unshared()).map(|it| it.1));
+    let caught_up = Event::CaughtUp { shard: ShardId(0), through: 9 };
+    assert_eq!(events, [Event::Item(stored().remove(1)), change, caught_up]);
 }
 
 #[test]

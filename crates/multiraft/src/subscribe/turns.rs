@@ -1,7 +1,7 @@
-//! Lets follows join on a stream whose watches alone keep its client busy.
+//! Lets subscriptions join on a stream whose watches alone keep its client busy.
 //!
-//! A record is sent only while it is fresh, so a follow must be read when its client is ready for it. That
-//! moment never comes if a watch always has an event waiting. So watches are held back half of the time.
+//! A page is sent only while it is fresh, so it must be read when its client is ready for it. That moment
+//! never comes if a watch always has an event waiting. So watches' changes are held back half of the time.
 
 use flotilla_types::Moment;
 
@@ -11,31 +11,31 @@ use super::LONGEST_WAIT;
 pub(super) enum Turn {
     #[default]
     Anyones,
-    /// A follow has been passed over each time that the client has asked.
+    /// One that is joining has been passed over each time that the client has asked.
     Watches {
         until: Moment,
     },
-    Follows {
+    Joiners {
         until: Moment,
     },
 }
 
 impl Turn {
     /// Call it each time that the client can take a message.
-    pub fn advance(&mut self, now: Moment, follow_is_joining: bool, watch_has_events: bool) {
+    pub fn advance(&mut self, now: Moment, any_is_joining: bool, watch_has_events: bool) {
         *self = match *self {
-            _ if !follow_is_joining => Turn::Anyones,
-            Turn::Follows { until } if now < until => return,
+            _ if !any_is_joining => Turn::Anyones,
+            Turn::Joiners { until } if now < until => return,
             _ if !watch_has_events => Turn::Anyones,
             Turn::Watches { until } if now < until => return,
-            Turn::Watches { .. } => Turn::Follows { until: now + LONGEST_WAIT },
-            Turn::Anyones | Turn::Follows { .. } => Turn::Watches { until: now + LONGEST_WAIT },
+            Turn::Watches { .. } => Turn::Joiners { until: now + LONGEST_WAIT },
+            Turn::Anyones | Turn::Joiners { .. } => Turn::Watches { until: now + LONGEST_WAIT },
         };
     }
 
     pub fn holds_watches_until(self) -> Option<Moment> {
         match self {
-            Turn::Follows { until } => Some(until),
+            Turn::Joiners { until } => Some(until),
             Turn::Anyones | Turn::Watches { .. } => None,
         }
     }

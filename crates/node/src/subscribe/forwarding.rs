@@ -73,7 +73,7 @@ enum Lane {
 pub struct Forwarding {
     _client: Arc<Client>,
     lanes: [Subscriptions<Forwarded>; 2],
-    /// The lane that last had events comes last.
+    /// The lane that last filled a delivery comes last.
     turns: [Lane; 2],
     keys: HashMap<u64, (Lane, Key)>,
     refusals: Vec<(u64, Event)>,
@@ -166,7 +166,10 @@ impl Forwarding {
             let has_worked = self.poll_lane(self.turns[0], context, &mut events).is_ready();
             idle_lanes = if has_worked { 0 } else { idle_lanes + 1 };
             bytes += events[before..].iter().map(|(_, event)| weight(event)).sum::<usize>();
-            self.turns.reverse();
+            // A turn lasts for all that is ready, or one large record would count as much as one small change.
+            if !has_worked || bytes >= most_bytes {
+                self.turns.reverse();
+            }
         }
         if events.is_empty() {
             ready!(poll_timely_tick(&mut self.heartbeat, context));

@@ -48,7 +48,7 @@ const PROMPT_AFTER: Duration = Duration::from_secs(1);
 /// How often the stream is told that a large reply is still arriving.
 const SIGN_INTERVAL: Duration = Duration::from_millis(250);
 /// Of one call, however small they are.
-const MOST_READY: usize = 32;
+const MOST_READY: usize = 512;
 const NO_ROOM: Error = Error::Overloaded(Limit::Buffers);
 
 type Requests = Request<BoxStream<'static, SubscribeRequest>>;
@@ -173,8 +173,8 @@ impl Reader {
             match self.next().await {
                 Ok(arrival) => {
                     let were_all_taken = ready.capacity() == MOST_READY - 1;
-                    ahead_bytes =
-                        arrival.message.len() + if were_all_taken { 0 } else { ahead_bytes };
+                    let bytes = size_of::<Arrival>() + arrival.message.len();
+                    ahead_bytes = bytes + if were_all_taken { 0 } else { ahead_bytes };
                     place.send(Ok(arrival));
                 }
                 Err(status) => {
