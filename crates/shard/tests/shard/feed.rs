@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use flotilla_known_issue::known_issue;
 use flotilla_shard::feed::{Page, PageRequest, Position};
 use flotilla_shard::*;
 use flotilla_types::feed::{Kind, Mirror};
@@ -87,6 +88,36 @@ fn large_partitions_that_share_a_token_are_copied_exactly() {
         }
         consumer.check((&replica.shard, &lists, &replica.view), reference.data.mirror());
     }
+}
+
+/// As for a consumer so slow that all but one page of each walk is thrown away.
+fn assert_a_record_comes_to_walks_of_one_page(overwrites_between_them: usize) {
+    let (mut replica, lists) = (Replica::in_memory(), Arc::<ChangeLists>::default());
+    replica.write(append(10));
+    (0..10).for_each(|key| _ = replica.write(put(key, 1000)));
+    let mut position = Position::decode(ShardId(0), &[]).unwrap();
+    let walks = std::iter::repeat_with(|| {
+        (0..overwrites_between_them).for_each(|key| _ = replica.write(put(key, 1000)));
+        position.rewind();
+        let request =
+            PageRequest { position: position.clone(), prefix: Bytes::new(), page_bytes: 4 << 10 };
+        let page = replica.shard.walk(request, &lists, &replica.view).unwrap().run().unwrap();
+        position = page.position.clone();
+        page
+    });
+    let kinds = kinds(walks.take(100).collect());
+    assert!(kinds.iter().any(|it| matches!(it.0, Kind::Record(_))), "the record never comes");
+}
+
+#[test]
+fn walks_that_are_cut_short_reach_the_records_behind_quiet_keys() {
+    assert_a_record_comes_to_walks_of_one_page(0);
+}
+
+#[test]
+#[known_issue("slow-feed-stays-at-busy-keys", fails_with = "the record never comes")]
+fn walks_that_are_cut_short_reach_the_records_behind_a_page_of_keys_that_are_overwritten() {
+    assert_a_record_comes_to_walks_of_one_page(10);
 }
 
 #[test]
