@@ -34,6 +34,10 @@ impl Failure {
         Failure::new(StatusCode::TOO_MANY_REQUESTS, format!("{why}; retry after a pause"))
     }
 
+    pub fn why(&self) -> &str {
+        self.body["error"].as_str().unwrap_or_default()
+    }
+
     pub fn with_field(mut self, name: &str, value: impl Into<Value>) -> Failure {
         self.body[name] = value.into();
         self

@@ -25,6 +25,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use self::http::server::Server;
 use self::sessions::Sessions;
+pub use self::stream::adopt::adopt_streams;
 
 pub struct Settings {
     /// Any of the cluster's nodes.

@@ -6,7 +6,7 @@
 //!
 //! With the length in it, no stream's prefix begins another's.
 
-const START: &[u8] = b"flotilla/stream/";
+pub const START: &[u8] = b"flotilla/stream/";
 
 /// Of a stream's log. It leaves room in a key for a producer's id.
 pub const LOG_NAME_BYTES: usize = 512;

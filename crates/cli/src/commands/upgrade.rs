@@ -1,10 +1,14 @@
 //! `flotilla upgrade`: each node's build and formats, and the step that ends the way back.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
+use anyhow::{Context, ensure};
 use comfy_table::{Table, presets};
 use flotilla_proto::v1::{ClusterStatus, NodeStatus};
+use flotilla_types::FormatVersion;
 use serde_json::json;
+use tokio::time::{Instant, sleep};
 
 use crate::ClientOptions;
 
@@ -21,6 +25,12 @@ pub struct Args {
 pub async fn run(Args { finalize, client }: Args) -> anyhow::Result<()> {
     let admin = client.admin();
     let finalized = if finalize { admin.finalize_upgrade().await? } else { 0 };
+    if finalized == FormatVersion::V6.0 {
+        adopt_streams(&client).await.context(
+            "format 6 is in force, but some of the gateway's streams may not be under its rules \
+             yet. Run this command again",
+        )?;
+    }
     let mut status = admin.status().await?;
     // The node that answers may not have heard yet.
     status.format = status.format.max(finalized);
@@ -35,6 +45,33 @@ pub async fn run(Args { finalize, client }: Args) -> anyhow::Result<()> {
     let value = json!({ "format": status.format, "nodes": Vec::from_iter(nodes) });
     let text = format!("{}\n\n{}", summary(&status), table(&status).trim_fmt());
     if finalize { client.print_done(&value, text) } else { client.print(&value, text) }
+}
+
+async fn adopt_streams(client: &ClientOptions) -> anyhow::Result<()> {
+    // A leader with an older map would log the writes in format 5.
+    let (admin, deadline) = (client.admin(), Instant::now() + client.timeout);
+    let mut first_map = None;
+    loop {
+        let status = admin.status().await?;
+        if status.format >= FormatVersion::V6.0 {
+            let first = *first_map.get_or_insert(status.map_version);
+            if status.nodes.iter().all(|node| !node.up || node.map_version >= first) {
+                break;
+            }
+        }
+        ensure!(Instant::now() < deadline, "some nodes have not heard of the format");
+        sleep(Duration::from_millis(100)).await;
+    }
+    let mut told_at = Instant::now();
+    flotilla_gateway::adopt_streams(client.connect_to_stay().await?, |partitions| {
+        if told_at.elapsed() >= Duration::from_secs(10) {
+            told_at = Instant::now();
+            say!(
+                "format 6 is in force; looked for the gateway's streams in {partitions} partitions"
+            );
+        }
+    })
+    .await
 }
 
 /// Also for `status`.

@@ -98,6 +98,26 @@ impl Stream {
         })
     }
 
+    /// Whether the shard's own time says so. Dates may have ended one that other clients used, during an outage.
+    pub(super) async fn has_surely_ended(
+        &self,
+        state: &State,
+        ending: Ending,
+    ) -> Result<bool, Error> {
+        if ending.is_only_by_date || matches!(state.lifetime, Lifetime::Until(_)) {
+            return Ok(!ending.is_only_by_date);
+        }
+        let renewal = self.last_renewal().await?;
+        let (uses, ..) = self.follow_uses(state, renewal).await?;
+        Ok(ending.latecomer.is_none() && uses.last.time == renewal.time)
+    }
+
+    /// Whether all that came after the last renewal surely came in time.
+    pub(super) async fn has_no_doubtful_record(&self, state: &State) -> Result<bool, Error> {
+        let (uses, _, late) = self.follow_uses(state, self.last_renewal().await?).await?;
+        Ok(uses.doubt.or(late).is_none())
+    }
+
     /// Goes through the records after `renewal`. Also returns the log's end, and the position of the first
     /// record that was surely late.
     async fn follow_uses(

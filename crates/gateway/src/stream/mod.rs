@@ -14,6 +14,7 @@
 //! A log that has records and no `config` is an open stream of bytes. From format 6 on, shards read `config`, `alive`
 //! and `bare` too, and hold other clients to them: see `shard/apply/streams.rs`.
 
+pub mod adopt;
 pub mod append;
 pub mod content;
 pub mod events;
