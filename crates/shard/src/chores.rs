@@ -22,6 +22,12 @@ impl Shard {
         self.header.ids.forgotten().first_free(clock.unwrap_or(self.header.ids.wall()))
     }
 
+    /// Request ids expire a window behind it.
+    #[inline]
+    pub fn confirmed_date(&self) -> WallTime {
+        self.header.ids.confirmed()
+    }
+
     /// The rules that were last [set](crate::Command::set_max_ages).
     pub fn max_ages(&self) -> &MaxAgeRules {
         &self.rules().list

@@ -14,6 +14,8 @@
 //! 9 skip    count of versions to skip     from format 6 on. It starts a span too, but undoes nothing
 //! 3 ages    the list of rules for maximum ages
 //! 10 stop   version of a list that is on its way                 from format 6 on
+//! 11 review nothing                                              from format 6 on
+//! 12 date   one that has certainly come                          from format 6 on
 //! 4 restore backup's id │ 0 (ask), 1 (claim) │ epoch, 2 │ chunk, 3 (finish) │ count of chunks,
 //!           or 4 │ a chunk's head
 //! ```
@@ -54,6 +56,8 @@ const START_EPOCH: u8 = 6;
 const WRITE_OF_FORMAT_6: u8 = 7;
 const SKIP: u8 = 9;
 const STOP_MAX_AGES: u8 = 10;
+const REVIEW_STREAMS: u8 = 11;
+const CONFIRM_DATE: u8 = 12;
 
 const PUT: u8 = 1;
 const DELETE: u8 = 2;
@@ -242,6 +246,19 @@ impl Command {
         let mut body = Vec::new();
         body.varint(version);
         Command::chore(STOP_MAX_AGES, &body)
+    }
+
+    /// For a shard that [awaits one](crate::Shard::awaits_review) or
+    /// [may gain by one](crate::Shard::may_have_lost_idle_streams), as none does before format 6.
+    pub fn review_streams() -> Command {
+        Command::chore(REVIEW_STREAMS, &[])
+    }
+
+    /// Request ids expire by `date` from then on, if the stamp bears it out. Only from format 6 on.
+    pub fn confirm_date(date: WallTime) -> Command {
+        let mut body = Vec::new();
+        body.varint(date.0);
+        Command::chore(CONFIRM_DATE, &body)
     }
 
     /// In bytes, the same before and after stamping.
@@ -455,6 +472,13 @@ impl Stamp {
     pub(crate) fn elapsed(self) -> Duration {
         Duration::from_millis(self.elapsed_ms.into())
     }
+
+    /// The present by the clocks, or somewhat earlier.
+    #[inline]
+    pub(crate) fn reading(self) -> Option<WallTime> {
+        let lag = Duration::from_millis(self.lag_ms.unwrap_or(0).into());
+        (self.wall != WallTime::UNKNOWN).then(|| self.wall + lag)
+    }
 }
 
 pub(crate) enum Body<'a> {
@@ -463,6 +487,8 @@ pub(crate) enum Body<'a> {
     StartEpoch(u64, EpochStart),
     SetMaxAges(MaxAgeRules),
     StopMaxAges(u64),
+    ReviewStreams,
+    ConfirmDate(WallTime),
     Restore(u64, RestoreStep<'a>),
 }
 
@@ -577,6 +603,8 @@ pub(crate) fn decode<'a>(
         (SKIP, true) => Body::StartEpoch(decoder.varint()?, EpochStart::default()),
         (SET_MAX_AGES, _) => Body::SetMaxAges(MaxAgeRules::decode(decoder)?),
         (STOP_MAX_AGES, true) => Body::StopMaxAges(decoder.varint()?),
+        (REVIEW_STREAMS, true) => Body::ReviewStreams,
+        (CONFIRM_DATE, true) => Body::ConfirmDate(WallTime(decoder.varint()?)),
         (RESTORE, _) => Body::Restore(decoder.varint()?, decode_step(decoder)?),
         _ => return Err(Malformed("unknown kind of command").into()),
     };

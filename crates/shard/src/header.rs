@@ -2,8 +2,8 @@
 //!
 //! Stored as varints, in the order of the fields (format 5). The origin is a backup's id or 0, and
 //! after an id, `chunks taken << 1 | finished`. A byte says whether lifetimes (1) and spans (2) follow it,
-//! whether it has streams (4), and whether the time at which its rules stopped (8) and the end of its idle
-//! streams (16) follow those. The last three are from format 6 on.
+//! whether it has streams (4), whether the end of its idle streams (16), the time at which its rules stopped (8)
+//! and its dated streams (32) follow those, and whether that end is in doubt (64). From 4 on they are of format 6.
 //! In the engine, the number of the freeze follows. So does the count of a backup's chunks that the replica
 //! holds, if a restore is under way and has taken another number.
 
@@ -18,6 +18,7 @@ use crate::request_ids::IdExpiry;
 use crate::restore::Origin;
 use crate::scoped_id::ScopedId;
 use crate::spans::Spans;
+use crate::stream_review::Dated;
 
 /// The least that a shard skips when it has lost some history. The epoch normally takes it further,
 /// but this holds even for a shard that has used up an epoch.
@@ -196,6 +197,34 @@ impl Header {
         *latest = Some(end).max(*latest);
     }
 
+    #[inline]
+    pub fn doubts_idle_streams(&self) -> bool {
+        self.lifetimes.as_ref().is_some_and(|own| own.doubts_idle_streams)
+    }
+
+    /// Call when a stream may have gone before its end.
+    pub fn doubt_idle_streams(&mut self) {
+        if let Some(own) = &mut self.lifetimes {
+            own.doubts_idle_streams = own.idle_streams_end.is_some();
+        }
+    }
+
+    #[inline]
+    pub fn dated_streams(&self) -> Option<&Dated> {
+        self.lifetimes.as_ref()?.dated_streams.as_ref()
+    }
+
+    pub fn dated_streams_mut(&mut self) -> &mut Dated {
+        self.lifetimes.get_or_insert_default().dated_streams.get_or_insert_default()
+    }
+
+    /// As a review has found them.
+    pub fn set_streams(&mut self, idle_end: Option<ShardTime>, dated: Option<Dated>) {
+        let own = self.lifetimes.get_or_insert_default();
+        (own.idle_streams_end, own.doubts_idle_streams, own.dated_streams) =
+            (idle_end, false, dated);
+    }
+
     /// The rules for maximum ages have expired nothing since, and wait for the next list.
     #[inline]
     pub fn rules_stopped_at(&self) -> Option<ShardTime> {
@@ -238,7 +267,9 @@ impl Header {
                 | u8::from(self.spans.is_some()) << 1
                 | u8::from(self.has_streams()) << 2
                 | u8::from(self.rules_stopped_at().is_some()) << 3
-                | u8::from(self.idle_streams_end().is_some()) << 4,
+                | u8::from(self.idle_streams_end().is_some()) << 4
+                | u8::from(self.dated_streams().is_some()) << 5
+                | u8::from(self.doubts_idle_streams()) << 6,
         );
         if let Some(lifetimes) = &self.lifetimes {
             lifetimes.encode(out);
@@ -251,6 +282,9 @@ impl Header {
         }
         if let Some(time) = self.rules_stopped_at() {
             out.varint(time.0);
+        }
+        if let Some(dated) = self.dated_streams() {
+            dated.encode(out);
         }
         self.origin.encode(out);
     }
@@ -284,6 +318,12 @@ impl Header {
         }
         if parts & 8 != 0 {
             header.stop_rules(ShardTime(decoder.varint()?));
+        }
+        if parts & 32 != 0 {
+            *header.dated_streams_mut() = Dated::decode(decoder)?;
+        }
+        if parts & 64 != 0 {
+            header.doubt_idle_streams();
         }
         header.origin = Origin::decode(decoder)?;
         if header.counter > LARGEST_COUNTER || header.last_drop > header.counter {

@@ -47,6 +47,7 @@ mod snapshot;
 mod spans;
 mod spare;
 mod stored;
+mod stream_review;
 mod stream_terms;
 mod tail;
 mod values;

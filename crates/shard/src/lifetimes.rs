@@ -9,6 +9,8 @@ use std::time::Duration;
 use flotilla_types::ShardTime;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 
+use crate::stream_review::Dated;
+
 /// The least time between a shard's ticks.
 pub(crate) const PAUSE: Duration = Duration::from_secs(1);
 /// In an idle shard, a record or a key may outlive its time by this fraction of it.
@@ -25,10 +27,13 @@ pub(crate) struct OwnLifetimes {
     /// Those that may still be running.
     ttls: Lifetimes,
     puts_with_ttls: Writes,
-    /// The header stores this and the next two.
+    /// The header stores this and the rest.
     pub has_streams: bool,
     /// By then, every stream that uses renew has ended.
     pub idle_streams_end: Option<ShardTime>,
+    /// Some may have been removed before their ends.
+    pub doubts_idle_streams: bool,
+    pub dated_streams: Option<Dated>,
     pub rules_stopped_at: Option<ShardTime>,
 }
 

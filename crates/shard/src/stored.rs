@@ -14,8 +14,8 @@ use crate::keys::{self, Key, Partition, Parts, Space};
 use crate::values::{self, LogState, StoredItem};
 use crate::{Direction, EngineError, View};
 
-/// What a stream whose keys are dropped counts for, besides its name and its partition's.
-const STREAM_BYTES: usize = 128;
+/// What a stream that a search has found counts for, besides its name and its partition's.
+pub(crate) const STREAM_BYTES: usize = 128;
 
 /// As it is stored. It may have expired, and the caller must check it.
 pub(crate) fn item(
@@ -97,7 +97,7 @@ pub(crate) fn ending_streams(
         if *key == *marks.start {
             dropped_at = values::number(stored)?;
         } else if let state = LogState::decode(stored)?.after_drop(dropped_at)
-            && state.stream_end.is_some_and(|end| now < end && end != ShardTime::NEVER)
+            && state.ends_after(now).is_some()
             && let name = Parts::of(key)?.name
             && drops.hide(&stream_keys::name(name, ""), 0)
         {

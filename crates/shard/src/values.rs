@@ -173,6 +173,11 @@ impl LogState {
         self.stream_end.filter(|&end| end <= now)
     }
 
+    /// When its stream will end, if it is yet to.
+    pub fn ends_after(&self, now: ShardTime) -> Option<ShardTime> {
+        self.stream_end.filter(|&end| now < end && end != ShardTime::NEVER)
+    }
+
     /// Given that the partition's logs were last dropped at `version`, or 0 if never.
     pub fn after_drop(self, version: u64) -> LogState {
         if self.version < version { LogState::dropped_at(version) } else { self }

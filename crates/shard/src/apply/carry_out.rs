@@ -167,6 +167,7 @@ impl Shard {
     fn drop_keys(&mut self, partition: Partition, prefix: &[u8]) {
         let version = self.header.counter;
         self.header.last_drop = version;
+        self.header.doubt_idle_streams();
         let buffer = &mut self.change().active;
         buffer.put_mark(&partition.keys_dropped(prefix), |out| out.varint(version));
         buffer.drops.insert(partition.item(prefix), version);

@@ -24,6 +24,7 @@ use crate::command::{Batch, Change};
 use crate::facts::{Facts, Need};
 use crate::keys::{Key, Partition};
 use crate::request_ids::Outcome;
+use crate::stream_review::{Dated, origin};
 use crate::stream_terms::{Lifetime, Terms};
 use crate::values::LogState;
 use crate::{Fetch, Shard, View};
@@ -209,6 +210,9 @@ impl Shard {
 
     /// Their keys have been dropped, so their logs are plain ones. `streams` may have been given new keys.
     fn free_ending_streams(&mut self, partition: Partition, streams: &[Stream], facts: &mut Facts) {
+        if facts.has_too_many_streams {
+            *self.header.dated_streams_mut() = Dated::STOPPED;
+        }
         for (name, found) in facts.ending_streams.take().unwrap_or_default() {
             if streams.binary_search_by(|it| it.name[..].cmp(&name)).is_err() {
                 let state = *facts.logs.get(&partition.log(&name)).unwrap_or(&found);
@@ -266,8 +270,19 @@ impl Shard {
         }
         // A read of buffered records relies on finding the state of a log that can end beside them.
         let can_end = new.stream_end.is_some_and(|end| end != ShardTime::NEVER);
-        if let (Lifetime::Idle(_), Some(end)) = (terms.lifetime, new.stream_end) {
-            self.header.note_idle_stream(end);
+        match (terms.lifetime, new.stream_end) {
+            (Lifetime::Idle(_), Some(end)) => self.header.note_idle_stream(end),
+            (Lifetime::Until(date), Some(end)) => {
+                // Only clocks that go back hold time up, and no `alive` that its writer made too short.
+                let now = self.header.times(self.lag_ms());
+                let origin = origin(date, end).min(origin(now.wall, now.shard));
+                self.header.dated_streams_mut().note(origin, end);
+            }
+            _ => {}
+        }
+        let now = self.header.time;
+        if stream.touch.drops || old.ends_after(now) > new.ends_after(now) {
+            self.header.doubt_idle_streams();
         }
         if new != old || can_end {
             self.header.note_stream();

@@ -6,7 +6,7 @@
 //!    never shrinks, and every id with such a date is refused. No clock comes into this.
 //! 2. **No id expires early.** Ids are forgotten, and refused, a window behind the *confirmed* wall
 //!    time. That falls with the wall clock at once, but rises only as fast as the shard's own time,
-//!    until a step forward has lasted for the [`PROBATION`].
+//!    until a step forward has lasted for the [`PROBATION`], or a leader proves that an outage made it.
 //! 3. **A wrong clock leaves no mark.** The first right reading brings the confirmed time back, and
 //!    `forgotten` takes only the dates that ids really had, never those that a clock stepped over.
 //!
@@ -111,6 +111,17 @@ impl IdExpiry {
         while let Some(dates) = self.remembered.pop_before(limit) {
             self.forgotten.insert(whole_periods(dates), Duration::ZERO, limit);
         }
+    }
+
+    /// As of the last command. Before any, it is [`WallTime::UNKNOWN`].
+    #[inline]
+    pub fn confirmed(&self) -> WallTime {
+        self.clock.confirmed.min(self.clock.wall)
+    }
+
+    pub fn confirm(&mut self, date: WallTime) {
+        let (date, clock) = (date.min(self.clock.wall), &mut self.clock);
+        (clock.confirmed, clock.candidate) = (clock.confirmed.max(date), clock.candidate.max(date));
     }
 
     /// Whether an id of this date is [summed](crate::scoped_id), and not hashed.

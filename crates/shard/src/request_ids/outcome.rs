@@ -194,10 +194,7 @@ impl<'a> Encoded<'a> {
 
 pub(crate) fn reads_too_much() -> Error {
     let limit = limits::BATCH_READ_BYTES;
-    Error::Invalid(format!(
-        "the keys that the batch guards or increments hold over {limit} bytes, \
-         or it drops the keys of too many streams that can expire: drop longer prefixes first"
-    ))
+    Error::Invalid(format!("the keys that the batch guards or increments hold over {limit} bytes"))
 }
 
 fn decode_effects(mut decoder: Decoder) -> Result<Effects, Malformed> {

@@ -30,5 +30,6 @@ mod request_ids;
 mod restore;
 mod runs;
 mod space;
+mod stream_reviews;
 mod streams;
 mod tokens;

@@ -283,7 +283,7 @@ fn room_of_streams(count: usize, digits: usize) -> Room {
     room
 }
 
-fn has_records(room: &Room, log: &'static str) -> bool {
+fn has_records(room: &Room, log: impl Into<Bytes>) -> bool {
     let query = Query::Read { partition: ROOM, log: log.into(), range: LogRange::LATEST, limit: 1 };
     matches!(room.read(query), Answer::Log(page) if !page.records.is_empty())
 }
@@ -319,7 +319,17 @@ fn a_drop_frees_only_the_streams_under_its_prefix_and_keeps_what_else_its_batch_
 }
 
 #[test]
-#[flotilla_known_issue::known_issue("many-streams-refuse-a-drop", fails_with = "too many streams")]
 fn all_keys_can_be_dropped_beside_streams_whose_names_come_to_megabytes() {
-    send(&mut room_of_streams(27_000, 500), &[Mutation::DropKeys { prefix: Bytes::new() }]);
+    let room = &mut room_of_streams(27_000, 500);
+    send(room, &[Mutation::DropKeys { prefix: Bytes::new() }]);
+    for _ in 0..2 {
+        room.now = room.now + TTL * 2;
+        room.propose(Command::tick()).unwrap();
+        room.reload();
+        assert!(room.shard.awaits_review() && room.shard.time() == ShardTime(0));
+        room.propose(Command::review_streams()).unwrap();
+    }
+    room.wait(TTL * 2);
+    assert!(room.shard.time() >= ShardTime(0) + TTL);
+    assert!((0..27_000).all(|number| has_records(room, format!("{number:0500}"))));
 }

@@ -1,0 +1,177 @@
+//! A review keeps streams until their dates though clocks go back, and finds when the last with a TTL has gone.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_shard::{Command, MemEngine};
+use flotilla_types::*;
+use jiff::Timestamp;
+
+use crate::replica::*;
+
+type Room = Replica<MemEngine>;
+
+const MINUTE: Duration = Duration::from_secs(60);
+const SECOND: Duration = Duration::from_secs(1);
+const HOUR_MS: i64 = 3_600_000;
+
+fn send(room: &mut Room, mutations: Vec<Mutation>) {
+    let write = Write { mutations: mutations.into(), ..room.new_write(room.wall(), append(0)) };
+    room.send_in_format(6, &write).unwrap();
+}
+
+fn make(room: &mut Room, log: &str, terms: String, ttl: Duration) {
+    let key = |part| stream_keys::name(log.as_bytes(), part).into();
+    let value = format!(r#"{{"id":7,{terms},"closed":false}}"#).into();
+    let alive = Mutation::PutWithTtl { key: key("alive"), value: Bytes::new(), ttl };
+    let record = Mutation::Append { log: log.to_owned().into(), record: Bytes::new() };
+    send(room, vec![Mutation::Put { key: key("config"), value }, alive, record]);
+}
+
+/// Its date is `ttl` away by the clocks as they are.
+fn make_dated(room: &mut Room, log: &str, ttl: Duration) {
+    let date = Timestamp::from_millisecond((room.wall() + ttl).0 as i64).unwrap();
+    make(room, log, format!(r#""ttl_s":null,"expires_at":"{date}""#), ttl);
+}
+
+fn make_idle(room: &mut Room, log: &str, ttl: Duration) {
+    make(room, log, format!(r#""ttl_s":{},"expires_at":null"#, ttl.as_secs()), ttl);
+}
+
+fn lives(room: &Room, log: &str) -> bool {
+    let key = stream_keys::name(log.as_bytes(), "alive").into();
+    let is_alive = room.read(Query::Get { partition: ROOM, key }) != Answer::Item(None);
+    let (log, range) = (log.to_owned().into(), LogRange::LATEST);
+    let Answer::Log(page) = room.read(Query::Read { partition: ROOM, log, range, limit: 1 }) else {
+        panic!()
+    };
+    assert_eq!(is_alive, !page.records.is_empty());
+    is_alive
+}
+
+/// As a leader would. Returns how many reviews it took.
+fn lead_for(room: &mut Room, span: Duration) -> usize {
+    let mut reviews = 0;
+    for _ in 0..span.as_secs() {
+        room.wait(SECOND);
+        if room.shard.awaits_review() {
+            room.propose(Command::review_streams()).unwrap();
+            reviews += 1;
+        }
+    }
+    reviews
+}
+
+#[test]
+fn streams_that_were_made_while_the_clocks_were_ahead_end_at_their_dates() {
+    for relocate in MOVES {
+        let room = &mut Replica::in_memory();
+        room.clock_error_ms = HOUR_MS;
+        make_dated(room, "soon", 5 * SECOND);
+        make_dated(room, "later", 20 * MINUTE);
+        make_idle(room, "idle", 10 * MINUTE);
+        relocate(room);
+        room.clock_error_ms = 0;
+        room.wait(MINUTE);
+        relocate(room);
+        assert!(lives(room, "soon") && room.shard.awaits_review());
+
+        let mut reviews = lead_for(room, 11 * MINUTE);
+        assert!(!lives(room, "idle"), "the shard's time stands still");
+        relocate(room);
+        make_dated(room, "right", 10 * SECOND);
+        reviews += lead_for(room, 12 * SECOND);
+        assert!(!lives(room, "right"));
+        for (log, date) in
+            [("soon", START + 60 * MINUTE + 5 * SECOND), ("later", START + 80 * MINUTE)]
+        {
+            reviews += lead_for(room, date - SECOND - room.now);
+            assert!(lives(room, log), "{log} ended before its date");
+            reviews += lead_for(room, MINUTE);
+            assert!(!lives(room, log), "{log} outlived its date");
+        }
+        assert!(reviews < 20, "{reviews}");
+    }
+}
+
+#[test]
+fn clocks_that_go_back_in_two_steps_end_no_stream_early() {
+    let room = &mut Replica::in_memory();
+    room.clock_error_ms = 120_000;
+    make_dated(room, "log", 10 * SECOND);
+    for error_ms in [60_000, 0] {
+        room.clock_error_ms = error_ms;
+        lead_for(room, MINUTE);
+    }
+    assert!(lives(room, "log"));
+    lead_for(room, 20 * SECOND);
+    assert!(!lives(room, "log"));
+}
+
+#[test]
+fn clocks_that_are_a_year_behind_for_a_while_prolong_a_stream_by_minutes() {
+    let room = &mut Replica::in_memory();
+    make_dated(room, "log", MINUTE);
+    room.clock_error_ms = -365 * 24 * HOUR_MS;
+    lead_for(room, 30 * MINUTE);
+    room.clock_error_ms = 0;
+    lead_for(room, 11 * MINUTE);
+    assert!(!lives(room, "log"));
+}
+
+#[test]
+fn a_slow_clock_that_stamps_only_writes_does_not_stop_time() {
+    let room = &mut Replica::in_memory();
+    make_dated(room, "dated", MINUTE);
+    make_idle(room, "idle", MINUTE);
+    for _ in 0..65 {
+        (room.now, room.clock_error_ms) = (room.now + SECOND, -300_000);
+        room.write(put("key", 0));
+        room.clock_error_ms = 0;
+        room.propose(Command::review_streams()).unwrap();
+    }
+    assert!(!lives(room, "idle"));
+}
+
+#[test]
+fn more_streams_than_one_review_can_lengthen_all_last_until_their_dates() {
+    let room = &mut Replica::in_memory();
+    room.clock_error_ms = 100_000;
+    let logs = Vec::from_iter((0..27_000).map(|number| format!("{number:0500}")));
+    logs.iter().for_each(|log| make_dated(room, log, 2 * SECOND));
+    room.checkpoint();
+    room.clock_error_ms = 0;
+    assert_eq!(lead_for(room, MINUTE), 2);
+    assert!(logs.iter().all(|log| lives(room, log)));
+}
+
+#[test]
+fn a_review_finds_that_the_last_stream_with_a_ttl_has_gone_and_no_sooner() {
+    let key = |part| Bytes::from(stream_keys::name(b"long", part));
+    let removals = [
+        vec![Mutation::DropKeys { prefix: key("") }, Mutation::DropLog { log: "long".into() }],
+        vec![Mutation::DropKeys { prefix: "flotilla/stream/4".into() }],
+        vec![Mutation::Delete { key: key("config") }],
+        vec![Mutation::DropLog { log: "long".into() }, Mutation::Delete { key: key("alive") }],
+    ];
+    for (relocate, removal) in MOVES.iter().flat_map(|it| removals.iter().map(move |r| (it, r))) {
+        let room = &mut Replica::in_memory();
+        make_idle(room, "long", 60 * MINUTE);
+        make_idle(room, "short", MINUTE);
+        make_dated(room, "dated", 60 * MINUTE);
+        assert!(!room.shard.may_have_lost_idle_streams());
+        send(room, removal.clone());
+        relocate(room);
+        assert!(room.shard.may_have_lost_idle_streams());
+        room.propose(Command::review_streams()).unwrap();
+        assert!(room.shard.has_idle_streams() && !room.shard.may_have_lost_idle_streams());
+        room.wait(MINUTE + SECOND);
+        assert!(!room.shard.has_idle_streams());
+
+        make_idle(room, "long", 60 * MINUTE);
+        relocate(room);
+        send(room, vec![Mutation::DropPartition]);
+        room.propose(Command::review_streams()).unwrap();
+        assert!(!room.shard.has_idle_streams());
+    }
+}
