@@ -13,8 +13,30 @@ And after an outage had held a stream past its date, `DELETE` said 404 and left 
 
 **Tests.** `a_stream_that_is_made_while_the_nodes_clocks_are_ahead_lasts_until_its_date`, and `a_name_is_free_once_its_date_has_passed_but_no_read_drops_records_on_the_word_of_clocks`.
 
-**What is left** is `date-is-set-by-wrong-clocks`, in which the gateway's clock is ahead as well. Nothing can tell that when the stream is made.
-Expiry writes nothing and a shard has no index of what expires when, so it cannot find those streams when its clocks step back. Ending dated streams only when a gateway is asked would keep the records of every forgotten one.
-An append could lengthen the TTL, which would not help a stream that gets none. Neither was built.
+## When the gateway's clock was ahead too
 
-An independent test (KB4) showed the other side: a gateway that is an hour behind makes streams that last an hour too long. That looks just like nodes that are an hour ahead, in which the records must stay. It has a marked test under the same id.
+Nothing can tell that when the stream is made. It shows when the clocks are put right, and a review pointed out that the shard then knows enough.
+
+**Fix.** The header notes by how much the clocks must lead the shard's time for no dated stream to end early. A stamp that would break that counts only so much of its time.
+The leader then logs a *review* (`shard/src/stream_review.rs`), which reads all the logs' states and lengthens `alive` for the streams that fall short. Time goes on once it has been applied.
+
+The clocks that went back may be the wrong ones. So a review lengthens only what ends within five minutes, and by ten at most, and the next one does so again.
+
+| Option | Why not |
+|---|---|
+| End a stream only once both its TTL and its date have passed | The date can pass and come again, and what has expired must not return. Reads, compaction, the cache, the feed and the gateway would all need a history of the clocks, and `alive` would be gone meanwhile |
+| Take the TTL from the confirmed time of request ids | That lags by every outage, and by all the idle time that a restart loses. Streams made then would last that much longer, with no wrong clock at all |
+| Stop the shard's time for as long as the step | Every other TTL would be late by an hour, or a year |
+| Lengthen within the command that shows the step | That command may then need a fetch, and a shard must not have changed when it asks for one |
+| Lengthen all the way at once | Clocks that were a year behind for a second would keep every dated stream for a year |
+
+**Wrong guess.** The first design went by the review's own stamp. With two clocks that disagree, writes are stamped by one and reviews by the other, so time would have stood still and no review found anything. The header now keeps the reading that held it.
+
+**Cost.** After a step back of over 500 ms, everything in such a shard expires later by the time that one command would have counted, and by the wait for the review. That repeats every five to ten minutes while a stream is being lengthened.
+A review holds up the shard's writes while it reads, which was not measured. Clocks that were wrongly behind prolong a stream's records by up to ten minutes beyond their error. The header grows by four varints.
+
+**Tests.** `shard/tests/shard/stream_reviews.rs`, and `a_stream_that_is_made_while_every_clock_is_ahead_lasts_until_its_date`, which has lost its mark.
+
+**What is left** is `date-is-set-by-wrong-clocks`, and no fix exists. If every clock stays ahead until it shows the date, the run is the same to every machine as one with right clocks, in which the stream must end.
+
+An independent test (KB4) showed the other side: a gateway that is an hour behind makes streams that last an hour too long. That looks just like nodes that are an hour ahead, in which the records must stay. Both sides have marked tests.

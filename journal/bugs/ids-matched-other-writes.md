@@ -19,7 +19,8 @@ Refusing those dates as expired was dropped on paper: one id from a fast clock u
 
 **What is left** is `ids-from-before-the-upgrade`, until those ids expire, and no fix exists. Take two writes A and B with one id, that the old format remembers by the same bytes: any two in format 3, which stored no fingerprint, and two with the same 32 bits in format 5.
 In one run A is applied before the upgrade, and in the other B. Both are overwritten, and the log is compacted, so the shard holds the same bytes. Then A arrives. In the first run it is owed its outcome, and in the second it must not be acknowledged.
-Answering "unknown" in both would be true. But it would deny every retry across the upgrade its outcome, to catch one misuse in four billion.
+Answering "unknown" in both would be true. But it would deny every retry across the upgrade the outcome that it is promised. In format 5 that would catch one misuse in four billion, and for the ids of 0.1 every one.
+It would still break programs that make their ids rightly, for the sake of those that do not, so it was not built.
 The marked tests are `no_id_of_format_3_stands_for_one_in_another_partition` and `no_other_write_is_taken_for_a_retry_of_one_in_format_5`.
 
 An independent test (LB3) found a further cost. Once the upgrade is finalized, the `backup` command of 0.2 cannot read the longer fingerprints, and wrongly calls its backup damaged. Nothing is lost, and this release's command completes it.

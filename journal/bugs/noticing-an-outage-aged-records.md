@@ -33,4 +33,19 @@ A shard that has a leader for only moments between its outages does not age at a
 
 **No whole fix exists for `brief-outages-age-records`.** An idle leader is cut off between two heartbeats in one run, and not in another. Every node gets the same messages at the same times.
 Counting none of the time between heartbeats would stop all expiry. The marked story is `outages_that_miss_no_heartbeat_age_no_record`.
-Three cases could be told, and still count: silences before a peer's last 64, those before its link was last made, and a pause of the node itself of under 750 ms.
+
+## Three that left a trace, and still counted
+
+A review pointed them out. The first and last were then shown in the simulator.
+
+| Case | Fix | Test |
+|---|---|---|
+| Silences before a peer's last 64 | Every 32nd makes all replicas look | `hundreds_of_brief_outages_in_a_row_age_no_record` |
+| Those before its link was last made | A new link keeps them, and adds the time for which the peer was down | `a_new_link_keeps_the_silences_of_the_last_and_adds_the_time_between_them` |
+| A pause of the node itself, of under 750 ms | Any of over two heartbeats is left out | `brief_pauses_of_the_leader_age_no_record` |
+
+**Wrong guess.** A story for the second passed without the fix. A broken link makes every leader look, and with one shard that is over before the new link is up. So its test is of the list alone.
+
+**Not taken.** Folding old silences into a sum loses when they were, and so whether two overlapped.
+
+**Cost.** A visit to every replica for each 32 silences of a peer. A node that is starved for over 250 ms at a time ages nothing meanwhile.

@@ -32,7 +32,7 @@ Four tests of the judgement by dates now run on the fixture of format 5.
 **Cost.** In a shard that has ever had a closed stream, one with a lifetime, or posts to a log with no type, no append is blind: it needs its log's state. That is a fetch after each checkpoint if the partition has marks. It was not measured, and a shard's budget for reads does not count it.
 Another client's append to a stream with a TTL also puts `alive`, which takes a version and shows in the feed. Such a shard's backup needs a cluster in format 6.
 
-**What is left** is `streams-of-format-5`. Replicas of 0.2 cannot keep these rules, and a shard does not search for old streams when the upgrade is finalized.
+**What is left** is `streams-of-format-5`. Replicas of 0.2 cannot keep these rules.
 
 ## What the first fix got wrong
 
@@ -54,7 +54,8 @@ An independent test (LB2) showed that GB3's fix refuses a drop that 0.2 makes, e
 Now only the streams under the prefix count, and they are freed from the states that the search has read, with no read of their keys. Each counts 128 bytes and its names against 16 MiB, which is about 120,000 with short names.
 The tests are `all_keys_can_be_dropped_beside_thousands_of_streams_that_can_expire` and `a_drop_frees_only_the_streams_under_its_prefix_and_keeps_what_else_its_batch_did`.
 
-Beyond that it is still refused, which is what is left of `many-streams-refuse-a-drop`. Neither of these was built:
+Beyond that the drop is made, and the shard's time stands still until [reviews](dated-stream-ended-early.md#when-the-gateways-clock-was-ahead-too) have freed the logs, as many again each second. Other TTLs in the shard are late by that time.
+The test is `all_keys_can_be_dropped_beside_streams_whose_names_come_to_megabytes`. Neither of these was built:
 
 | Option | Why not |
 |---|---|
@@ -74,6 +75,13 @@ Beyond that it is still refused, which is what is left of `many-streams-refuse-a
 
 An append to a closed stream is acknowledged by a leader of 0.2 before any gateway can hear of it.
 
-**Afterwards a fix exists, and was not built.** It is to note every old stream as the upgrade is finalized. Nothing lists streams, so that is a seek in each partition of each shard, and the rules would begin to hold only as it got there.
+**Afterwards the streams are noted.** `upgrade --finalize` waits until every node has the format, lists all partitions, and changes a key of each stream that has rules (`gateway/src/stream/adopt.rs`).
+A stream with a TTL gets all of it again, since other clients' appends had not renewed it. One that has surely ended is cleared away, as a gateway would.
+The test is `finalizing_holds_every_client_to_the_rules_of_the_streams_of_format_5`.
+
+It passes over a stream that only dates call ended, and one with a record that may have come after its end. That is the first pair of runs above, and a note would make those records expire.
+It costs a scan of each partition, 64 at a time, and the rules hold for a stream only once it has got there. The time for a large cluster was not measured. A restore does not run it.
+
+A shard could have done it alone, but that is a seek in each partition of every shard at one moment, and a shard cannot judge by dates as a gateway does.
 Reading `config` for each append to a log with no note would hold at once, but makes every append to a cold room wait for the disk, for good, in each cluster that was ever in format 5.
 

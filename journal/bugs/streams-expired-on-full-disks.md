@@ -29,7 +29,12 @@ The header grows by a varint, in format 6.
 
 An independent test (KB3) deleted a stream with a TTL of a day, and then filled the disks. The header's note stayed, and time could never reach it, so records that would have made room never expired.
 
-This is open, as `deleted-stream-stops-time`.
+**Fix.** A write that may have removed a stream sets a flag in the header. A leader that has no room and finds the flag logs a [review](dated-stream-ended-early.md#when-the-gateways-clock-was-ahead-too), which reads the logs' states and notes when the last stream with a TTL really ends.
+Time stands still until then, so no live stream can be lost.
+
+**Cost.** On full disks, a review at most every 10 s while keys are being dropped. Deletes wait while it reads.
+
+**Tests.** `a_deleted_stream_does_not_stop_time_on_full_disks`, which has lost its mark, and `a_review_finds_that_the_last_stream_with_a_ttl_has_gone_and_no_sooner`.
 
 **Tried, and undone** (`50c492304`). The leader stopped its measure only once it had refused what might be a live stream's use, and only for as long as any stream had left.
 An independent test (SB3) then lost a stream with a TTL of 12 s under a writer that came every 9 s: a refusal bought only the remaining life. A new leader also forgot the refusal, so two drains did the same. The loss is worse than the delay.

@@ -23,7 +23,11 @@ pub struct TimeSource {
 impl Sim {
     /// What `node`'s clocks read, for a process that began at `started`.
     pub(crate) fn clocks(&self, node: NodeId, started: Moment) -> Now {
-        Now::unslewed(Moment(self.now().0 - started.0), self.wall_clock(node))
+        Now {
+            moment: Moment(self.now().0 - started.0),
+            steady: self.now(),
+            wall: self.wall_clock(node),
+        }
     }
 
     fn wall_clock(&self, node: NodeId) -> WallTime {

@@ -113,6 +113,8 @@ pub(crate) struct Machine {
     /// The disk, and the operation on it, that the trap makes fail.
     pub trap_at: Option<(Arc<SimDisk>, u64)>,
     pub clock_error_ms: i64,
+    /// It lasts as the tmpfs does.
+    proven_date: Arc<flotilla_multiraft::ProvenDate>,
     /// Until then, peers may go by a reading from when its clock was far behind.
     pub seems_behind_until: Moment,
 }
@@ -146,13 +148,14 @@ impl Machine {
             trap: None,
             trap_at: None,
             clock_error_ms: dice.within(0..=2 * skew_ms) as i64 - skew_ms as i64,
+            proven_date: Arc::default(),
             seems_behind_until: Moment(0),
         }
     }
 
     /// As at a reboot. A strict rejoin is then due, unless the stamp file proves the disk.
     pub fn lose_memory_stamp(&mut self) {
-        self.safeguards.memory = empty_tmpfs();
+        (self.safeguards.memory, self.proven_date) = (empty_tmpfs(), Arc::default());
         self.data.suspected |= self.safeguards.stamp_file.is_none();
     }
 
@@ -352,6 +355,7 @@ impl Sim {
             opened => opened.expect("a healthy disk can be read"),
         };
         recovery.succeed(stamps.predecessor());
+        recovery.share_date(self.machines[node].proven_date.clone());
         let suspicion = custody.judge(recovery.log_end(wal.last()), &mut stamps);
         let suspicion = suspicion.expect("no trap is set here");
         self.check_suspicion(node, suspicion);

@@ -22,6 +22,7 @@ pub struct ShardTime(pub u64);
 pub struct Now {
     pub moment: Moment,
     /// Like `moment`, but it never runs faster than real time, as that does while a clock is being slewed.
+    /// Its origin is the same for every process since the machine booted.
     pub steady: Moment,
     pub wall: WallTime,
 }

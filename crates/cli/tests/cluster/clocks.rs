@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use flotilla_proto::v1::PutRequest;
 use flotilla_proto::v1::store_client::StoreClient;
-use flotilla_types::{Error, WallTime};
+use flotilla_types::{Error, RequestId, WallTime};
 
 use crate::backup::{new_cluster, new_directory};
 use crate::harness::{Cluster, eventually};
@@ -146,4 +146,26 @@ async fn a_shipped_client_writes_though_every_nodes_clock_has_always_been_wrong(
         assert_eq!(cluster.client().await.increment("room", "count", 1).await, Ok(1));
         cluster.run("put room topic boats").await.text();
     }
+}
+
+#[tokio::test]
+async fn an_id_whose_window_has_passed_while_the_process_was_down_is_refused() {
+    let mut cluster = Cluster::stopped(1, "request_id_window = '60s'");
+    cluster.found(1, 1).await;
+    cluster.run("put room topic boats").await.text();
+    eventually("the node has kept its date", async || {
+        let folders = std::fs::read_dir(cluster.runtime_dir(0)).unwrap().flatten();
+        let mut files = folders.flat_map(|it| std::fs::read_dir(it.path()).unwrap()).flatten();
+        files.any(|it| {
+            it.file_name().to_string_lossy().starts_with("date-")
+                && it.metadata().unwrap().len() > 0
+        })
+    })
+    .await;
+    let mut late = crate::harness::append("room", "given up on");
+    late.id = RequestId::from_parts(WallTime::now() - Duration::from_secs(57), &[7; 10]);
+    cluster.kill([0]);
+    tokio::time::sleep(Duration::from_secs(7)).await;
+    cluster.restart(0);
+    assert_eq!(cluster.client().await.write(late).await, Err(Error::ExpiredRequestId));
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use flotilla_placement::{ClusterMap, DEFAULT_NEIGHBOURS, Delta, NodeInfo, NodeState, found};
 use flotilla_shard::{Command, Engine, MemEngine, RestoreStep, Shard, Slot};
 use flotilla_types::{
-    BatchNo, ClusterId, Epoch, FormatVersion, Incarnation, MaxAgeRule, Moment, Mutation, NodeId,
-    Now, RequestId, ShardId, WallTime, Write,
+    Answer, BatchNo, ClusterId, Epoch, FormatVersion, Incarnation, LogRange, MaxAgeRule, Moment,
+    Mutation, NodeId, Now, Query, RequestId, ShardId, WallTime, Write,
 };
 
 use super::replication::fast_path::Sent;
@@ -177,6 +177,26 @@ fn a_distant_leader_that_is_heard_again_during_the_pre_vote_is_kept() {
         follower.consensus.leader()
     };
     assert_eq!([other, far].map(leader_once_heard), [None, Some(from)]);
+}
+
+#[test]
+fn a_new_link_keeps_the_silences_of_the_last_and_adds_the_time_between_them() {
+    let (peer, config, at) = (NodeId(2), Config::default(), |ms: u64| Moment(1000 * ms));
+    let mut peers = Peers::default();
+    peers.on_link_up(peer, Incarnation(0), at(0));
+    for ms in [0, 400] {
+        peers.end_silence(peer, at(ms), at(ms), &config);
+        peers.on_heartbeat(
+            peer,
+            &LiveHeader { hears_you: true, ..Default::default() },
+            at(ms),
+            at(ms),
+        );
+    }
+    peers.on_link_down(peer);
+    peers.end_silence(peer, at(900), at(900), &config);
+    peers.on_link_up(peer, Incarnation(0), at(900));
+    assert_eq!(Vec::from_iter(peers.silences(peer, at(0))), [at(400)..at(900), at(0)..at(400)]);
 }
 
 fn distant(far: NodeId) -> Peers {
@@ -364,6 +384,39 @@ fn a_key_expires_on_time_while_a_list_of_ages_is_queued() {
 #[flotilla_known_issue::known_issue("queued-rules-delay-expiry", fails_with = "outlived its TTL")]
 fn in_format_5_a_key_expires_on_time_while_a_list_of_ages_is_queued() {
     let_a_key_expire_in_the_queue(map_with_long_ages());
+}
+
+#[test]
+#[flotilla_known_issue::known_issue("queued-rules-delay-expiry", fails_with = "outlived its age")]
+fn a_record_under_an_unchanged_rule_expires_on_time_while_a_list_of_ages_is_queued() {
+    let mut map = map_with_long_ages().with_format(FormatVersion::V6);
+    let (host, out, old) = (empty_host(), &mut Outbox::default(), map.max_ages().clone());
+    let rule = old.rules[0].clone();
+    let rules = vec![rule.clone(), MaxAgeRule { prefix: "other".into(), ..rule.clone() }];
+    map.apply(&Delta { max_ages: Some(rules), ..map.next_delta() }).unwrap();
+    let at = |seconds| env_at(seconds, &host, &map);
+    let mut leader = leader_of(three_voters(), &host.supervisor.env());
+    leader.uncounted.resume(&at(0));
+    let mutations = [Mutation::Append { log: "log".into(), record: "".into() }].into();
+    let append = Write { id: RequestId::NONE, partition: rule.prefix, guards: vec![], mutations };
+    let commands = [Command::set_max_ages(&old), Command::write(&append)];
+    let wall = WallBounds::of(leader.group(), &at(0));
+    leader.as_leader(|it, lead| it.propose_commands(lead, commands, wall, &at(0)));
+    apply_all(&mut leader, &at(0));
+
+    out.spent.list_bytes = usize::MAX;
+    for seconds in [0, 5] {
+        leader.as_leader(|it, lead| it.follow_max_ages(lead, &at(seconds), out));
+    }
+    tick(&mut leader, &at(100));
+    let (partition, range) = (append.partition, LogRange::LATEST);
+    let query = Query::Read { partition, log: "log".into(), range, limit: 1 };
+    let answer = match leader.state.read(query, at(100).view).unwrap() {
+        flotilla_shard::Read::Ready(answer) => answer,
+        flotilla_shard::Read::Deferred(lookup) => lookup.run().unwrap(),
+    };
+    let Answer::Log(page) = answer else { panic!("{answer:?}") };
+    assert!(page.records.is_empty(), "the record has outlived its age");
 }
 
 #[test]

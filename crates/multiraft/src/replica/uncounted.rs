@@ -66,6 +66,12 @@ impl Uncounted {
                 self.runs_under = leader;
                 self.awaits_disk = outage.is_zero() && !group.membership.has_quorum(answers);
             }
+            // The node keeps only so many.
+            (Some(_), _)
+                if env.review.is_some() && env.peers.has_any_silence_ended_since(self.as_of) =>
+            {
+                self.read(group, env);
+            }
             _ => {}
         }
     }
@@ -108,6 +114,11 @@ impl Uncounted {
     #[inline]
     pub fn may_overlap(&self, index: LogIndex, entry: Entry) -> bool {
         is_stamped(entry) && (entry.term != self.arrived.term || index > self.arrived.index)
+    }
+
+    #[inline]
+    pub fn awaits_room(&self) -> bool {
+        self.awaits_room
     }
 
     /// Whether it was running when it was last read.

@@ -12,6 +12,7 @@ use flotilla_types::{BatchNo, Now, ShardId};
 use flotilla_witness::{BootId, Gate, LogEnd, Suspicion, Testimony};
 
 use super::replay::{Replay, Replays};
+use crate::ProvenDate;
 use crate::format::batch::holds_records;
 use crate::format::record::{
     CHECKPOINTED, LENDERS_KEY, Saved, SavedNode, TESTIMONY, TESTIMONY_KEY, decode_lenders,
@@ -56,6 +57,7 @@ pub struct Recovery {
     lenders: Lenders,
     suspicion: Option<Suspicion>,
     predecessor: Option<BootId>,
+    proven_date: Arc<ProvenDate>,
     states: Map<Slot, Shard>,
     replays: Replays,
     replayed_bytes: usize,
@@ -107,6 +109,7 @@ impl Recovery {
             lenders,
             suspicion: None,
             predecessor: None,
+            proven_date: Arc::default(),
             states,
             replays,
             replayed_bytes: 0,
@@ -123,6 +126,11 @@ impl Recovery {
     /// Names a boot on this machine that has ended, so that its late frames do not keep this one out.
     pub fn succeed(&mut self, predecessor: Option<BootId>) {
         self.predecessor = predecessor;
+    }
+
+    /// Goes on from what earlier processes have proved since the machine booted, and keeps that up to date.
+    pub fn share_date(&mut self, proven_date: Arc<ProvenDate>) {
+        self.proven_date = proven_date;
     }
 
     /// Call once every batch up to `last` has been replayed.
@@ -226,6 +234,7 @@ impl Recovery {
             gate,
             retention: Retention::new(self.lenders),
             suspicion: self.suspicion,
+            proven_date: self.proven_date,
         };
         let supervisor = Supervisor::new(self.config, self.me, self.seed, now, recovered, &workers);
         Ok(Host { supervisor, workers })

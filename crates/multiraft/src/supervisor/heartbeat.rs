@@ -23,6 +23,7 @@ impl Supervisor {
         let now = self.vitals.now.moment;
         self.next_heartbeat_at = now + self.config.heartbeat_interval;
         self.owes_heartbeat = true;
+        self.proven_date.lower(self.vitals.now.wall, self.vitals.now.steady);
         for desk in self.desks.iter_mut() {
             desk.missed_heartbeat = true;
             desk.called_at.get_or_insert(awake);

@@ -115,6 +115,7 @@ pub struct Supervisor {
     reviews: Reviews,
     entry_window: EntryWindow,
     transfer_budget: Arc<TransferBudget>,
+    proven_date: Arc<crate::ProvenDate>,
     scrubbed_until: WallTime,
     next_heartbeat_at: Moment,
     /// The next turn that ends sends it.
@@ -132,6 +133,7 @@ pub(crate) struct Recovered {
     pub gate: Gate,
     pub retention: Retention,
     pub suspicion: Option<Suspicion>,
+    pub proven_date: Arc<crate::ProvenDate>,
 }
 
 impl Supervisor {
@@ -143,7 +145,8 @@ impl Supervisor {
         recovered: Recovered,
         workers: &[Worker],
     ) -> Supervisor {
-        let Recovered { checkpointer, syncs, view, gate, retention, suspicion } = recovered;
+        let Recovered { checkpointer, syncs, view, gate, retention, suspicion, proven_date } =
+            recovered;
         Supervisor {
             intake: Intake::new(me, &config),
             vitals: Vitals::new(now, config.heartbeat_interval),
@@ -183,6 +186,7 @@ impl Supervisor {
             needs_review: false,
             reviews: Reviews::default(),
             transfer_budget: Arc::default(),
+            proven_date,
             scrubbed_until: now.wall,
             next_heartbeat_at: now.moment,
             owes_heartbeat: false,
@@ -198,8 +202,11 @@ impl Supervisor {
         let before = std::mem::replace(&mut self.vitals.now, now);
         let awake = self.vitals.awake.advance(now.moment);
         // To its peers, a node with a stuck worker is paused. Nor do reviews tell its replicas that they are down.
-        if now.moment - before.moment >= self.config.suspect_after || self.has_stuck_worker() {
+        let (gap, is_stuck) = (now.moment - before.moment, self.has_stuck_worker());
+        if gap >= self.config.suspect_after || is_stuck {
             self.peers.on_waking(now.moment);
+        }
+        if gap > peers::OVERDUE_HEARTBEATS * self.config.heartbeat_interval || is_stuck {
             self.vitals.paused_for += now.steady - before.steady;
         }
         (now.moment, awake)
@@ -213,6 +220,7 @@ impl Supervisor {
             map: self.map.clone(),
             view: self.view.clone(),
             transfer_budget: self.transfer_budget.clone(),
+            proven_date: self.proven_date.clone(),
             facts: self.facts(),
         }
     }
@@ -225,6 +233,7 @@ impl Supervisor {
             map: self.map.as_deref(),
             view: &self.view,
             transfer_budget: &self.transfer_budget,
+            proven_date: &self.proven_date,
             review: None,
             synced: self.desks.iter().fold(self.syncs.synced, |synced, desk| desk.synced(synced)),
             facts: self.facts(),
@@ -236,6 +245,7 @@ impl Supervisor {
             me: self.me,
             seed: self.seed,
             now: self.vitals.now.moment,
+            steady: self.vitals.now.steady,
             unpaused: self.vitals.unpaused(),
             wall: self.vitals.now.wall,
             log: LogSpan {

@@ -28,8 +28,8 @@ const BACKLOG_TIME: Duration = Duration::from_millis(60);
 /// On an idle link a heartbeat waits to be read, for the next heartbeat back, and for that to be read.
 const IDLE_ECHO_HEARTBEATS: u32 = 3;
 /// After this many heartbeat intervals of silence, a peer has missed one.
-const OVERDUE_HEARTBEATS: u32 = 2;
-/// An idle shard may count any earlier ones toward its ages.
+pub const OVERDUE_HEARTBEATS: u32 = 2;
+/// Replicas are made to look at them twice in so many, so that none is forgotten unseen.
 const MOST_SILENCES: usize = 64;
 /// A few of the batching timer's longest periods.
 const BUSY_GAP: Duration = Duration::from_millis(15);
@@ -104,8 +104,9 @@ pub struct Peer {
     hears_us: bool,
     /// It was silent, or we were, and until then its frames may be old ones.
     backlog_until: Moment,
-    /// When it missed heartbeats, but was heard again before it was given up on. On the unpaused clock.
+    /// When it missed heartbeats or was down, over this link and earlier ones. On the unpaused clock.
     silences: Arc<VecDeque<Range<Moment>>>,
+    silences_ever: usize,
     /// Its link broke while it was prompt, so it was within reach until it was last heard.
     broke_off: bool,
 }
@@ -245,11 +246,9 @@ impl Peers {
         self.peers.get(&node).map_or(Duration::MAX, |peer| peer.absence(awake, config))
     }
 
-    /// Call before a heartbeat from `node` is taken in.
+    /// Call before a new link to `node`, or a heartbeat that leaves it up, is taken in.
     pub fn end_silence(&mut self, node: NodeId, awake: Moment, unpaused: Moment, config: &Config) {
-        let Some(peer) = self.peers.get_mut(&node).filter(|it| it.up_since.is_some()) else {
-            return;
-        };
+        let Some(peer) = self.peers.get_mut(&node) else { return };
         let silence = peer.absence(awake, config);
         if !silence.is_zero() {
             let silences = Arc::make_mut(&mut peer.silences);
@@ -258,6 +257,8 @@ impl Peers {
             }
             silences.push_back(unpaused - silence..unpaused);
             self.silence_ended = unpaused;
+            peer.silences_ever += 1;
+            self.changed |= peer.silences_ever.is_multiple_of(MOST_SILENCES / 2);
         }
     }
 
@@ -305,6 +306,8 @@ impl Peers {
 
     pub fn on_link_up(&mut self, node: NodeId, incarnation: Incarnation, awake: Moment) {
         let heartbeat = Heartbeat::default();
+        let earlier = self.peers.get(&node).map(|it| (it.silences.clone(), it.silences_ever));
+        let (silences, silences_ever) = earlier.unwrap_or_default();
         let peer = Peer {
             incarnation,
             heartbeat,
@@ -330,7 +333,8 @@ impl Peers {
             heard: false,
             hears_us: false,
             backlog_until: Moment(0),
-            silences: Arc::default(),
+            silences,
+            silences_ever,
             broke_off: false,
         };
         self.peers.insert(node, peer);

@@ -52,7 +52,9 @@ impl Supervisor {
             peer,
             Session { number, link, feed, pieces, joiner, router: Router::new(peer) },
         );
-        self.peers.on_link_up(peer, incarnation, self.vitals.awake.advance(self.vitals.now.moment));
+        let awake = self.vitals.awake.advance(self.vitals.now.moment);
+        self.peers.end_silence(peer, awake, self.vitals.unpaused(), &self.config);
+        self.peers.on_link_up(peer, incarnation, awake);
         let stream = foldhash::quality::FixedState::with_seed(self.seed).hash_one(number);
         self.intake.begin_session(peer, stream);
         // A slow worker must not take the last session's process for this one, nor answer it here.
@@ -89,7 +91,9 @@ impl Supervisor {
         if payload.len() >= LARGE_FRAME_BYTES || has_pieces {
             self.peers.on_large_frame(peer, payload.len(), awake);
         }
-        self.peers.end_silence(peer, awake, self.vitals.unpaused(), &self.config);
+        if header.hears_you {
+            self.peers.end_silence(peer, awake, self.vitals.unpaused(), &self.config);
+        }
         if self.peers.on_heartbeat(peer, &header, now, awake) {
             link.resync();
         }

@@ -24,7 +24,7 @@ const RELAPSE_TIME: Duration = Duration::from_secs(20);
 pub struct Vitals {
     pub now: Now,
     pub awake: AwakeClock,
-    /// The sum of the long pauses alone, whereas the awake clock misses every delay.
+    /// The sum of the pauses in which it missed a heartbeat, whereas the awake clock misses every delay.
     pub paused_for: Duration,
     pub health: Health,
     pub buffers_full: bool,

@@ -16,7 +16,7 @@ use crate::replica::raft::membership::Member;
 use crate::supervisor::balance::{Reason, TransferBudget};
 use crate::supervisor::health::Health;
 use crate::supervisor::peers::{Peers, Progress};
-use crate::{Config, Identity, Suspicion};
+use crate::{Config, Identity, ProvenDate, Suspicion};
 
 /// Fixed for the turn, whatever other workers and the supervisor do meanwhile.
 #[derive(Clone, Copy)]
@@ -26,6 +26,7 @@ pub struct Env<'a> {
     pub map: Option<&'a ClusterMap>,
     pub view: &'a Arc<dyn View>,
     pub transfer_budget: &'a TransferBudget,
+    pub proven_date: &'a ProvenDate,
     /// Set for one visit to every replica, after peers, health or the map have changed.
     pub review: Option<&'a Review>,
     /// Whatever this worker has logged while `log.current` was at most this is durable.
@@ -49,14 +50,15 @@ pub struct Outlook {
     pub(crate) map: Option<Arc<ClusterMap>>,
     pub(crate) view: Arc<dyn View>,
     pub(crate) transfer_budget: Arc<TransferBudget>,
+    pub(crate) proven_date: Arc<ProvenDate>,
     pub(crate) facts: Facts,
 }
 
 impl Outlook {
     pub(crate) fn env(&self, synced: BatchNo) -> Env<'_> {
-        let Outlook { config, peers, map, view, transfer_budget, facts } = self;
+        let Outlook { config, peers, map, view, transfer_budget, proven_date, facts } = self;
         let (map, facts) = (map.as_deref(), *facts);
-        Env { config, peers, map, view, transfer_budget, review: None, synced, facts }
+        Env { config, peers, map, view, transfer_budget, proven_date, review: None, synced, facts }
     }
 }
 
@@ -65,7 +67,8 @@ pub struct Facts {
     pub me: Identity,
     pub seed: u64,
     pub now: Moment,
-    /// The steady clock, less every pause of the process, or of a worker, that has had the node taken for dead.
+    pub steady: Moment,
+    /// The steady clock, less every pause of the process, or of a worker, in which the node has missed a heartbeat.
     pub unpaused: Moment,
     pub wall: WallTime,
     /// The turn's batch is numbered when the turn ends. That will be `log.current`, or later.

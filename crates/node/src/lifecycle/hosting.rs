@@ -240,6 +240,7 @@ impl Node {
         let mut wal =
             Wal::open_for(owner, disk, self.config.log(), lifts_cap, from, reach, replay)?;
         recovery.succeed(stamps.predecessor());
+        recovery.share_date(self.proven_date.clone());
         let suspicion = self.data_dir.suspicion(recovery.log_end(wal.last()), stamps);
         if let Some(suspicion) = suspicion.map_err(Failure::Stamp)? {
             tracing::warn!("{suspicion}, so each replica waits to hear from its peers");

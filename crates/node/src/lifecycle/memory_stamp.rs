@@ -20,6 +20,7 @@ use flotilla_disk::{RealDisk, claim_folder, private_folder};
 use flotilla_witness::{Place, STAMP_FILE_BYTES};
 use rustix::fs::FallocateFlags;
 
+use super::proven_date;
 use crate::os::vm_generation;
 
 /// `TMPFS_MAGIC` in statfs(2).
@@ -60,12 +61,17 @@ pub fn remove_left_behind(addr: &str) -> io::Result<()> {
     // No stamp is ever taken from a folder that cannot be claimed.
     let Ok(()) = claim_folder(&folder()) else { return Ok(()) };
     left_behind(&folder(), &address_digits(addr))?.into_iter().try_for_each(|path| {
-        match fs::remove_file(path) {
+        match remove(&path) {
             // Another node has made room.
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             removed => removed,
         }
     })
+}
+
+fn remove(stamp: &Path) -> io::Result<()> {
+    _ = fs::remove_file(proven_date::path_beside(stamp));
+    fs::remove_file(stamp)
 }
 
 impl MemoryStamp {
@@ -144,7 +150,7 @@ fn make_room(folder: &Path) -> io::Result<()> {
     files.sort();
     for (_, path) in files.iter().rev().skip(KEPT_FILES - 1) {
         if File::open(path).is_ok_and(|file| file.try_lock().is_ok()) {
-            _ = fs::remove_file(path);
+            _ = remove(path);
         }
     }
     Ok(())

@@ -10,6 +10,7 @@ mod engine;
 pub mod failure;
 mod hosting;
 mod memory_stamp;
+mod proven_date;
 mod rebirth;
 pub mod stamp_places;
 
@@ -84,6 +85,7 @@ struct Node {
     config: Config,
     data_dir: DataDir,
     stamp_places: Arc<StampPlaces>,
+    proven_date: Arc<flotilla_multiraft::ProvenDate>,
     /// Makes every outgoing connection.
     dialer: Dialer,
     membership: watch::Receiver<Option<Membership>>,
@@ -139,6 +141,7 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
     let (data_dir, stamps) = DataDir::open(&path, &safeguards, &config)
         .map_err(|error| Failure::DataDir(path, error))?;
     let in_memory = memory_stamp.as_ref().ok().map(|it| it.path.clone());
+    let proven_date = in_memory.as_deref().map(proven_date::keep_beside).unwrap_or_default();
     let on_disk = config.stamp_dir().map(|it| it.join(Config::stamp_name(&addresses.advertise)));
     let stamp_places = StampPlaces::new(data_dir.disk.clone(), in_memory, on_disk);
     let stamp_places = Arc::new(stamp_places.map_err(Failure::Stamp)?);
@@ -199,6 +202,7 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
         config,
         data_dir,
         stamp_places,
+        proven_date,
         dialer: addresses.shortcut(dialer),
         host,
         purges,

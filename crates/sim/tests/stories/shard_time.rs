@@ -150,14 +150,23 @@ fn a_short_age_is_at_most_a_second_late_on_a_node_that_leads_many_shards() {
 }
 
 #[test]
-#[known_issue("ids-outlive-an-outage", fails_with = "an expired id was not refused")]
 fn an_id_whose_window_has_passed_in_an_outage_is_refused() {
+    send_an_id_from_before_an_outage(Fault::Kill);
+}
+
+#[test]
+#[known_issue("ids-outlive-an-outage", fails_with = "an expired id was not refused")]
+fn an_id_whose_window_has_passed_while_every_machine_was_off_is_refused() {
+    send_an_id_from_before_an_outage(Fault::PowerLoss);
+}
+
+fn send_an_id_from_before_an_outage(crash: fn(NodeId) -> Fault) {
     let mut shape = Shape::plain(3, 1);
     shape.config.request_id_window = secs(5);
     let sim = &mut Sim::new(Seed(0), shape);
     append(sim, ROOM, "first");
     let late = sim.new_append(ROOM, "given up on");
-    sim.nodes().into_iter().for_each(|node| _ = sim.inject(Fault::Kill(node)));
+    sim.nodes().into_iter().for_each(|node| _ = sim.inject(crash(node)));
     sim.run_for(secs(20));
     sim.heal_all();
     append(sim, ROOM, "later");
@@ -167,12 +176,16 @@ fn an_id_whose_window_has_passed_in_an_outage_is_refused() {
 /// The other run of that pair: the nodes are back at once, with clocks that are 20 s ahead.
 #[test]
 fn a_fresh_id_is_taken_after_every_node_has_restarted_with_its_clock_ahead() {
+    [Fault::Kill, Fault::PowerLoss].into_iter().for_each(send_a_fresh_id_after_a_step);
+}
+
+fn send_a_fresh_id_after_a_step(crash: fn(NodeId) -> Fault) {
     let mut shape = Shape::plain(3, 1);
     shape.config.request_id_window = secs(5);
     let sim = &mut Sim::new(Seed(0), shape);
     append(sim, ROOM, "first");
     let fresh = sim.new_append(ROOM, "fresh");
-    let crashes = Vec::from_iter(sim.nodes().into_iter().map(|it| sim.inject(Fault::Kill(it))));
+    let crashes = Vec::from_iter(sim.nodes().into_iter().map(|it| sim.inject(crash(it))));
     sim.inject(Fault::TimeSource(TimeSource {
         nodes: sim.nodes(),
         clients: true,
@@ -213,6 +226,54 @@ fn outages_that_end_before_a_peer_is_given_up_on_age_no_record() {
 #[known_issue("brief-outages-age-records", fails_with = "it expired early")]
 fn outages_that_miss_no_heartbeat_age_no_record() {
     pause_both_followers_again_and_again(ms(100), ms(400));
+}
+
+/// The age is so long that the leader has no cause to look at its measure meanwhile.
+fn an_idle_shard_counts_none_of(outages: fn(&mut Sim) -> Duration) {
+    for seed in 0..4 {
+        let sim = &mut Sim::new(Seed(seed), Shape::plain(3, 1));
+        let due = append_with_age(sim, secs(6000));
+        sim.run_for(secs(20));
+        let lost = outages(sim);
+        sim.run_for(due + lost - secs(1) - sim.now());
+        let delete = vec![Mutation::Delete { key: "key".into() }];
+        let write = sim.new_write(sim.partition_in(ROOM), Vec::new(), delete);
+        sim.call(write).unwrap();
+        assert_eq!(sim.read_log(ROOM), ["record"], "it expired early");
+        assert_goes_within(sim, due + lost, lost + secs(10));
+    }
+}
+
+/// Pauses the nodes for 400 ms in each second, and returns for how long in all.
+fn hiccups(sim: &mut Sim, nodes: &[NodeId], count: u32) -> Duration {
+    for _ in 0..count {
+        nodes.iter().for_each(|&node| _ = sim.inject(Fault::Pause(node)));
+        sim.run_for(ms(400));
+        sim.heal_all();
+        sim.run_for(ms(600));
+    }
+    ms(400) * count
+}
+
+#[test]
+fn hundreds_of_brief_outages_in_a_row_age_no_record() {
+    an_idle_shard_counts_none_of(|sim| {
+        let [_, followers @ ..] = cast(sim, ROOM);
+        hiccups(sim, &followers, 250)
+    });
+}
+
+#[test]
+fn brief_pauses_of_the_leader_age_no_record() {
+    an_idle_shard_counts_none_of(|sim| {
+        let pause = |_| {
+            // After several in a row it would hand over, and the shard be up through the rest.
+            sim.run_for(secs(5));
+            let [leader, ..] = cast(sim, ROOM);
+            hiccups(sim, &[leader], 1)
+        };
+        (0..30).map(pause).sum()
+    });
 }
 
 #[test]

@@ -228,7 +228,6 @@ async fn a_stream_outlasts_full_disks_that_refuse_its_writer_and_expires_afterwa
 }
 
 #[tokio::test]
-#[known_issue("deleted-stream-stops-time", fails_with = "the lease has not expired")]
 async fn a_deleted_stream_does_not_stop_time_on_full_disks() {
     let mut cluster = Cluster::stopped(1, "");
     cluster.found(1, 1).await;
@@ -309,9 +308,21 @@ async fn a_stream_that_is_made_while_the_nodes_clocks_are_ahead_lasts_until_its_
 }
 
 #[tokio::test]
-#[known_issue("date-is-set-by-wrong-clocks", fails_with = "it ended before its date")]
 async fn a_stream_that_is_made_while_every_clock_is_ahead_lasts_until_its_date() {
     outlasts_a_clock_that_was_ahead(300).await;
+}
+
+#[tokio::test]
+#[known_issue("date-is-set-by-wrong-clocks", fails_with = "it ended before its date")]
+async fn a_stream_lasts_until_its_date_though_every_clock_stays_ahead() {
+    let (mut cluster, clock) = (Cluster::stopped(1, ""), NamedTempFile::new().unwrap());
+    cluster.fake_clocks();
+    cluster.found(1, 1).await;
+    let (gateway, client) = (gateway_with_clock(&cluster, &clock, 300).await, cluster.client().await);
+    cluster.set_clock(0, 300).await;
+    gateway.send("PUT stream/room", &[TEXT, &expires_in(305)], "a").await.is(201);
+    eventually("its time has run out", async || renewal(&client, "room").await.is_none()).await;
+    assert_eq!(text(&client, "room").await, "a", "it ended before its date");
 }
 
 #[tokio::test]
@@ -447,6 +458,50 @@ async fn a_read_after_the_upgrade_does_not_let_later_records_expire_with_a_strea
         };
         eventually("it has ended", has_ended).await;
         assert!(text(&client, "room").await.ends_with("new"));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn finalizing_holds_every_client_to_the_rules_of_the_streams_of_format_5() {
+    in_format_5(async |cluster| {
+        let (gateway, client) = (Gateway::start(cluster, "").await, cluster.client().await);
+        let put = async |room, header| {
+            gateway.send(&format!("PUT stream/{room}"), &[TEXT, header], "a").await.is(201);
+        };
+        put("closed", "stream-closed: true").await;
+        for room in ["expired", "reused"] {
+            put(room, "stream-ttl: 1").await;
+        }
+        put("shared", "stream-ttl: 10").await;
+        let producer = ["producer-id: p", "producer-epoch: 0", "producer-seq: 0"];
+        let post = async || {
+            let headers = [&["content-type: application/octet-stream"], &producer[..]].concat();
+            assert!(gateway.send("POST stream/bare", &headers, "b").await.status < 300);
+        };
+        client.append("bare", "stream", "a").await.unwrap();
+        post().await;
+        eventually("only other clients keep it in use", async || {
+            client.append("shared", "stream", "b").await.unwrap();
+            renewal(&client, "shared").await.is_none()
+        })
+        .await;
+        client.append("reused", "stream", "new").await.unwrap();
+        let date = expires_in(12);
+        put("dated", &date).await;
+
+        cluster.run("upgrade --finalize").await.text();
+        assert_eq!(client.append("closed", "stream", "b").await, Err(Error::closed_stream()));
+        assert_eq!(text(&client, "expired").await, "");
+        assert!(renewal(&client, "shared").await.is_some());
+        assert!(text(&client, "shared").await.starts_with("ab"));
+        cluster.run("batch bare drop-log stream append stream c").await.text();
+        post().await;
+        assert_eq!(text(&client, "bare").await, "cb");
+        for room in ["shared", "dated"] {
+            eventually("it has expired", async || text(&client, room).await.is_empty()).await;
+        }
+        assert!(text(&client, "reused").await.ends_with("new"));
     })
     .await;
 }

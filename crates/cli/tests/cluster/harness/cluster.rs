@@ -228,7 +228,7 @@ impl Cluster {
         self.dir.path().join(format!("node-{node}"))
     }
 
-    fn runtime_dir(&self, node: usize) -> PathBuf {
+    pub fn runtime_dir(&self, node: usize) -> PathBuf {
         self.tmpfs.path().join(format!("node-{node}"))
     }
 

@@ -141,6 +141,7 @@ impl Replica {
             self.has_room_for_write(lead, env)
                 && self.may_read_for(lead, request)
                 && !self.must_vet(request, env)
+                && !self.has_outlived_its_window(request, env)
                 && lead.queued_since.is_none()
         })
     }

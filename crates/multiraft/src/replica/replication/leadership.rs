@@ -63,6 +63,8 @@ pub struct Leadership {
     pub max_ages_index: LogIndex,
     /// When it will propose the map's, if it is waiting to.
     pub max_ages_at: Option<Moment>,
+    /// When it last proposed a review of the shard's streams.
+    pub reviewed_at: Option<Moment>,
     /// Requests a second, between the last two ticks.
     load: u64,
     ticked_at: Moment,
@@ -91,6 +93,7 @@ impl Leadership {
             has_skipped: false,
             max_ages_index: LogIndex::ZERO,
             max_ages_at: None,
+            reviewed_at: None,
             queued_since: None,
             stopped_rules_for: 0,
             requests: 0,
@@ -242,6 +245,7 @@ impl Replica {
         if unfinished.contains(&true) {
             lead.tick_spread_by(env.now + TICK, env);
         }
+        self.review_streams_if_due(lead, env);
         if let Some(wait) = self.tick_if_due(lead, env) {
             lead.tick_by(env.now + wait);
         }

@@ -108,8 +108,9 @@ impl Replica {
         if self.waiting.is_empty() || !self.has_room_for_write(lead, env) {
             return;
         }
-        // It may take an index of its own.
+        // These may take indexes of their own.
         self.spare_records_the_wait(lead, env);
+        self.prove_date_to_old_ids(lead, env);
         let mut conditions = Conditions::of(self.group(), env);
         let mut backlog = self.consensus.entries().unapplied_bytes();
         let mut index = self.consensus.last().index;

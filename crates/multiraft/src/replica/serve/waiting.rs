@@ -38,6 +38,10 @@ impl Waiting {
         self.0.as_ref()?.requests.front()
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &Request> {
+        self.0.iter().flat_map(|queue| &queue.requests).map(|(request, _)| request)
+    }
+
     pub fn push(&mut self, request: Request, now: Moment, out: &mut Outbox) {
         let queue = self.0.get_or_insert_default();
         if queue.requests.len() >= MAX_WAITING || queue.bytes >= MAX_WAITING_BYTES {
