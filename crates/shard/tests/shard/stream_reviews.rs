@@ -56,6 +56,7 @@ fn lead_for(room: &mut Room, span: Duration) -> usize {
         room.wait(SECOND);
         if room.shard.awaits_review() {
             room.propose(Command::review_streams()).unwrap();
+            room.checkpoint();
             reviews += 1;
         }
     }

@@ -318,7 +318,8 @@ async fn a_stream_lasts_until_its_date_though_every_clock_stays_ahead() {
     let (mut cluster, clock) = (Cluster::stopped(1, ""), NamedTempFile::new().unwrap());
     cluster.fake_clocks();
     cluster.found(1, 1).await;
-    let (gateway, client) = (gateway_with_clock(&cluster, &clock, 300).await, cluster.client().await);
+    let (gateway, client) =
+        (gateway_with_clock(&cluster, &clock, 300).await, cluster.client().await);
     cluster.set_clock(0, 300).await;
     gateway.send("PUT stream/room", &[TEXT, &expires_in(305)], "a").await.is(201);
     eventually("its time has run out", async || renewal(&client, "room").await.is_none()).await;
