@@ -3,6 +3,7 @@
 //! 1. Every node must answer, and speak the new format.
 //! 2. Each marks its data directory, so that an earlier binary refuses it. That ends the way back.
 //! 3. The directory commits the format in the map, if every seat that it then has is marked.
+//! 4. Every node must work by that map, since the operator's next step may count on the new format.
 //!
 //! So nothing of the new format reaches a directory that an earlier binary would open. Each step is safe
 //! to repeat, and a run that stops half-way leaves the old format in force.
@@ -13,6 +14,7 @@ use flotilla_placement::{ClusterMap, NodeInfo, NodeState};
 use flotilla_proto::metadata::addressed;
 use flotilla_types::FormatVersion;
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::{Instant, sleep};
 use tonic::Status;
 
 use crate::control::Shared;
@@ -22,6 +24,7 @@ use crate::wire::change::Kind;
 use crate::{LocalNode, controller, wire};
 
 const MARK_TIMEOUT: Duration = Duration::from_secs(10);
+const SPREAD_PATIENCE: Duration = Duration::from_secs(5);
 const MOST_NODES_NAMED: usize = 10;
 
 /// Returns the format that is then in force.
@@ -36,7 +39,7 @@ pub(crate) async fn finalize<L: LocalNode>(node: &Shared<L>) -> Result<FormatVer
         )));
     }
     if format <= map.format().0 {
-        return Ok(map.format());
+        return await_spread(node, map.format(), map.version()).await;
     }
     let mut marks = Vec::new();
     for seat in survey::present(map) {
@@ -45,8 +48,29 @@ pub(crate) async fn finalize<L: LocalNode>(node: &Shared<L>) -> Result<FormatVer
         marks.push(call(&node.settings.dialer, &seat.addr, MARK_TIMEOUT, mark));
     }
     stream::iter(marks).buffer_unordered(FAN_OUT).try_collect::<Vec<_>>().await?;
-    controller::submit(node, Kind::Format(format)).await?;
-    Ok(FormatVersion(format))
+    let version = controller::submit(node, Kind::Format(format)).await?;
+    await_spread(node, FormatVersion(format), version).await
+}
+
+/// Returns `format` once every node has a map of at least `version`.
+async fn await_spread<L: LocalNode>(
+    node: &Shared<L>,
+    format: FormatVersion,
+    version: u64,
+) -> Result<FormatVersion, Status> {
+    let deadline = Instant::now() + SPREAD_PATIENCE;
+    loop {
+        let Snapshot { map, survey, .. } = &*survey::shared(node).await;
+        match name_those_without(map.nodes(), survey, |it| it.map_version >= version) {
+            None => return Ok(format),
+            Some(nodes) if Instant::now() >= deadline => {
+                return Err(Status::aborted(format!(
+                    "format {format} is in force, but {nodes} may not have heard of it"
+                )));
+            }
+            Some(_) => sleep(SPREAD_PATIENCE / 50).await,
+        }
+    }
 }
 
 /// A refusal says that nothing has changed. So once any node is marked, the call is only put off.

@@ -150,6 +150,19 @@ async fn a_mixed_cluster_is_founded_at_the_older_format_and_finalized_only_once_
 }
 
 #[tokio::test]
+async fn finalizing_ends_only_once_every_node_has_the_new_format() {
+    let mut cluster = Cluster::stopped(5, "");
+    (1..5).for_each(|node| cluster.set_successor(node, true));
+    cluster.found(5, 8).await;
+    replace_binary(&mut cluster, 0, true).await;
+    let before = cluster.status().await.map_version;
+    assert_eq!(cluster.admin().finalize_upgrade().await.unwrap(), 7);
+    let nodes = cluster.status().await.nodes;
+    let unaware = nodes.iter().filter(|it| it.up && it.map_version <= before).count();
+    assert_eq!(unaware, 0, "nodes have yet to hear of it");
+}
+
+#[tokio::test]
 async fn finalizing_is_refused_while_the_only_upgraded_node_is_down() {
     let mut cluster = Cluster::stopped(3, "");
     cluster.set_successor(2, true);
