@@ -200,6 +200,7 @@ impl Sim {
         if new.elections > old.elections {
             trace!(self, Story, "n{node} wins {} elections", new.elections - old.elections);
         }
+        self.groups.on_elections_won(new.elections - old.elections);
         self.coverage.add(Rare::Election, new.elections - old.elections);
         self.coverage.add(Rare::FastWrite, new.fast_writes - old.fast_writes);
         self.coverage.add(Rare::FastRead, new.fast_reads - old.fast_reads);

@@ -136,6 +136,11 @@ impl GroupModel {
         self.offered.insert((term, holds.index), holds.term);
     }
 
+    /// Whether `term` has had no leader, though a later one has.
+    pub fn has_skipped(&self, term: u64) -> bool {
+        self.leaders.range(term..).next().is_some_and(|(&first, _)| first > term)
+    }
+
     /// `reader` has answered a read in this turn. No later leader was in office when that arrived.
     pub fn check_read(&self, node: NodeId, shard: ShardId, reader: &ShardReport, arrived: Tick) {
         let leads = |term| reader.leader == Some(node) && term <= reader.term;

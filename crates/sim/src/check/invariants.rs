@@ -21,11 +21,20 @@ pub(crate) struct Groups {
     excused: BTreeSet<ShardId>,
     /// The shards in which each node has entries that it has yet to commit.
     uncommitted: BTreeMap<NodeId, BTreeSet<ShardId>>,
+    /// The leaders that this turn has shown for the first time, of terms that were over already.
+    late_leaders: u64,
+    /// Elections that were won in such a turn, by votes from before a pause. They depose nobody.
+    pub(super) late_wins: u64,
 }
 
 impl Groups {
     fn get(&mut self, shard: ShardId) -> Option<&mut GroupModel> {
         (!self.excused.contains(&shard)).then(|| self.models.entry(shard).or_default())
+    }
+
+    /// Call after each turn that has been checked.
+    pub(crate) fn on_elections_won(&mut self, count: u64) {
+        self.late_wins += count.min(self.late_leaders);
     }
 
     pub(crate) fn may_diverge(&self) -> bool {
@@ -68,6 +77,7 @@ impl Sim {
         // A follower can commit with no record, message or answer to show for it.
         let mut active = self.groups.uncommitted.remove(&node).unwrap_or_default();
         let sent = self.read_frames(node, out);
+        self.groups.late_leaders = 0;
         if let Some((no, parts)) = &out.batch {
             let records = inspect::batch(&parts.concat()).expect("the host reads its own batches");
             for record in &records {
@@ -135,7 +145,9 @@ impl Sim {
                     wal.check_vote(node, sent, sent.from);
                 }
                 if let Some(group) = group {
+                    let is_late = group.has_skipped(sent.term);
                     group.check_leader(sent, holds, now);
+                    self.groups.late_leaders += u64::from(is_late);
                 }
             }
             Claim::Acknowledges(index) => {

@@ -115,15 +115,12 @@ impl Sim {
         panic!("not back on the fast path: {} shards had {counts:?} of {paths:?}", shards.len());
     }
 
-    /// Handing leadership over is allowed, and is not an election.
+    /// Handing leadership over is allowed, and is not an election. Nor is winning a term that is over already.
     pub fn expect_no_election(&mut self, during: impl FnOnce(&mut Sim)) {
-        let before = self.coverage.count(Rare::Election);
+        let elections = |sim: &Sim| sim.coverage.count(Rare::Election) - sim.groups.late_wins;
+        let before = elections(self);
         during(self);
-        assert_eq!(
-            self.coverage.count(Rare::Election),
-            before,
-            "an election deposed a healthy leader"
-        );
+        assert_eq!(elections(self), before, "an election deposed a healthy leader");
     }
 
     /// Heals every fault, and checks that the return of `node` deposes no leader.
