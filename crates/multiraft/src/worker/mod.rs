@@ -24,7 +24,6 @@ use self::mail::Mail;
 use self::multi_append::{Receiver, Sender};
 use self::replicas::Replicas;
 use self::throttle::{Throttle, Verdict};
-use self::trickle::Trickle;
 use crate::subscribe::StreamId;
 use crate::supervisor::checkpoint::Stride;
 use crate::{Operation, Output, Request, Turn, WorkerCount};
@@ -49,8 +48,6 @@ pub struct Worker {
     /// The one under way, or else the last.
     review: Arc<Review>,
     throttle: Throttle<Request>,
-    /// Of the writes that the throttle has refused.
-    trickle: Trickle,
     /// The streams that have polled since the last turn, and whether all their shards are confirmed.
     polled: Vec<(StreamId, bool)>,
 }
@@ -92,7 +89,6 @@ impl Worker {
             neighbours: BTreeSet::new(),
             review: Arc::default(),
             throttle: Throttle::new(now),
-            trickle: Trickle::default(),
             polled: Vec::new(),
         }
     }
@@ -108,7 +104,6 @@ impl Worker {
         let mut mail = std::mem::take(&mut self.mail);
         mail.drain(..).for_each(|mail| self.read(mail, env));
         self.mail = mail;
-        self.trickle.renew(env);
         self.replicas.out.trickle.renew(env);
         self.throttle.workers = env.busy_workers.max(1);
         self.tend_throttle(env.now, brief.pressure);
@@ -178,7 +173,7 @@ impl Worker {
             Verdict::Pass(request) => self.sender.queue(request),
             Verdict::Refuse(request)
                 if matches!(&request.operation, Operation::Write(command)
-                    if self.trickle.take(request.shard, command)) =>
+                    if self.replicas.out.trickle.reserve(request.shard, command)) =>
             {
                 self.sender.queue(request)
             }

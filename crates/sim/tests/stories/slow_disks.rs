@@ -341,7 +341,6 @@ fn stall_beside_large_values(seed: u64, value_bytes: usize, small_bytes: usize) 
 }
 
 #[test]
-#[known_issue("slow-disk-beside-dead", stalls_up_to = 30)]
 fn large_values_on_a_slow_disk_that_is_needed_starve_no_write_of_a_few_kilobytes() {
     for seed in 0..3 {
         let stall = stall_beside_large_values(seed, 400_000, 16_000);

@@ -82,8 +82,8 @@ fn has_log_room(
     // No heartbeat need have told of these yet.
     let on_the_way = || command.len() + batched_bytes + group.consensus.entries().unapplied_bytes();
     let fits = |it: &Heartbeat| {
-        // Up to a quarter of a checkpoint beyond the stop.
-        let percent = 125_usize.saturating_sub(it.pressure.into());
+        // A quarter more than is left before the stop. What lies beyond that is the trickle's.
+        let percent = 100_usize.saturating_sub(it.pressure.into()) * 5 / 4;
         !it.health.congested
             && it.pressure < 100
             && (!it.health.keeps_room
