@@ -37,6 +37,20 @@ Measuring what that would cost showed that the first bug was still there for a c
 deposed it again. A node whose large frames were slow is now given nothing by choice for 30 s, and such a write took three tries, with pauses of 4 to 28 s.
 Test: `a_large_write_on_very_narrow_links_succeeds_though_its_retries_are_far_apart`. The cost is that leadership is even again that much later.
 
+## A stall that lasted as long as the load
+
+**Found by** the simulator, in seed 1100026466. A leader that was needed had a link of 2 Mbit/s, and was sent more large values than that carries. A small write had no outcome after 120 s. There were two causes.
+
+1. A piece of an append was lost, so Raft went back to probing. Each answer to the dozen pings that had waited behind it made Raft send the same 789 kB again, for 3 s each time.
+   An append that is sent again now takes the place of its twin, if that has yet to begin and no other came between. The test is `an_append_that_is_sent_again_and_again_goes_at_most_twice`.
+2. Whenever the shard's backlog had room, the small writes that waited went into one append with a megabyte of large ones, and reached their deadlines on the way.
+   Once the first has waited half a second, the small ones now go first, in an append of their own.
+
+The seed then resumes after 10.4 s, and is marked with a bound of 15. It cannot meet the 5 s: 2 MiB were in the log when the link narrowed, and those take 8 s.
+With only the first fix it still failed at 40 s. So it did with only a first version of the second, which waited a whole second for a large write at the very front, and never came into play.
+
+**Cost.** While a shard is so overloaded that its writes wait half a second, those of 64 KiB or more get only the room that the others leave.
+
 ## What remains
 
 Since this was written, other shards' writes [pass a large one](../decisions/pieces.md). The rest stands.

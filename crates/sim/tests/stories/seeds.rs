@@ -55,7 +55,7 @@ fn seeds_that_once_stalled_break_no_promise() {
 // is fixed. A longer stall, or any other broken promise, still fails.
 
 #[test]
-#[known_issue("large-write-blocks", stalls_until_healed, sometimes)]
+#[known_issue("large-write-blocks", stalls_up_to = 15, sometimes)]
 fn writes_resume_though_a_needed_leader_is_sent_more_large_values_than_its_link_carries() {
     run_seed(Seed(1_100_026_466), Detail::Nothing);
 }
@@ -185,4 +185,9 @@ fn a_rebooted_replica_resumes_once_vouched_for_beside_an_emptied_peer_that_its_s
 #[known_issue("unexplained-delays", stalls_up_to = 10, sometimes)]
 fn writes_resume_after_a_power_loss_beside_a_crowd_of_subscribers() {
     run_seed(Seed(4_000_034_062_193), Detail::Nothing);
+}
+
+#[test]
+fn a_node_that_was_paused_just_as_it_had_won_two_elections_deposes_no_leader() {
+    run_seed(Seed(4_000_034_062_440), Detail::Nothing);
 }

@@ -98,7 +98,7 @@ impl Replica {
         }
     }
 
-    /// Proposes waiting writes while the shard's backlog has room, all in one append.
+    /// Proposes waiting writes while the shard's backlog has room.
     pub(in crate::replica) fn propose_waiting(
         &mut self,
         lead: &mut Leadership,
@@ -111,14 +111,26 @@ impl Replica {
         // These may take indexes of their own.
         self.spare_records_the_wait(lead, env);
         self.prove_date_to_old_ids(lead, env);
+        // In an append of their own, or they would cross the link no sooner than the large ones.
+        if let Some(small) =
+            self.waiting.put_small_ones_first(env.config.large_append_bytes, env.now)
+        {
+            self.propose_next(small, lead, env, out);
+        }
+        self.propose_next(usize::MAX, lead, env, out);
+    }
+
+    /// At most `count` of them, all in one append.
+    fn propose_next(&mut self, count: usize, lead: &mut Leadership, env: &Env, out: &mut Outbox) {
         let mut conditions = Conditions::of(self.group(), env);
         let mut backlog = self.consensus.entries().unapplied_bytes();
         let mut index = self.consensus.last().index;
-        let mut commands = SmallVec::<[Command; 2]>::new();
+        let (mut commands, mut turns) = (SmallVec::<[Command; 2]>::new(), 0..count);
         let last_allowed =
             self.consensus.entries().applied() + most_unapplied(env.heartbeat.leaders);
         while backlog < env.config.max_unapplied_bytes()
             && index < last_allowed
+            && turns.next().is_some()
             && let Some((next, since)) = self.waiting.front()
         {
             let is_overdue = *since + READ_PATIENCE <= env.now;

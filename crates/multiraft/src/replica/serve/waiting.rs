@@ -9,6 +9,7 @@ use crate::worker::outbox::Outbox;
 use crate::{Operation, Request};
 
 pub const PARK_TIME: Duration = Duration::from_secs(1);
+const LONG_WAIT: Duration = Duration::from_millis(500);
 /// Beyond either of these, one shard's further requests are refused as overloaded.
 const MAX_WAITING: usize = 4096;
 const MAX_WAITING_BYTES: usize = 8 << 20;
@@ -49,6 +50,16 @@ impl Waiting {
         }
         queue.bytes += command_bytes(&request);
         queue.requests.push_back((request, now));
+    }
+
+    /// If the first has waited long, as behind a narrow link, the small ones go before the large. Returns how many
+    /// they are, if there is a large one.
+    pub fn put_small_ones_first(&mut self, large_bytes: usize, now: Moment) -> Option<usize> {
+        let is_large = |it: &(Request, Moment)| command_bytes(&it.0) >= large_bytes;
+        let queue = self.0.as_mut().filter(|it| it.requests[0].1 + LONG_WAIT <= now)?;
+        queue.requests.iter().find(|it| is_large(it))?;
+        queue.requests.make_contiguous().sort_by_key(is_large);
+        Some(queue.requests.partition_point(|it| !is_large(it)))
     }
 
     pub fn pop_if(&mut self, take: impl FnOnce(&Request, Moment) -> bool) -> Option<Request> {

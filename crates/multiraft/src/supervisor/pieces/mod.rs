@@ -2,10 +2,11 @@
 //!
 //! A large append goes whole, like any other, if the link's [`Allowance`] covers it. Otherwise it waits here
 //! as an ordinary message, which Raft may lose, delay or reorder. The follower's replica sees nothing of
-//! it until it is whole. Three rules only save time:
+//! it until it is whole. Four rules only save time:
 //!
 //! - A shard's later appends and pings wait behind it. Otherwise their answers would have it sent again.
 //! - Shards take turns, each with one large append and the small ones that follow it.
+//! - An append that is sent again takes the place of the last one, if that is the same and has yet to begin.
 //! - What waits is withdrawn when its sender has ceased to lead.
 
 mod allowance;
@@ -24,6 +25,7 @@ use crate::format::message::{Body, Message};
 use crate::format::multi_append::Append;
 use crate::format::parts::Parts;
 use crate::format::piece::{MAX_JOINED_BYTES, Piece};
+use crate::replica::raft::entries::EntryId;
 use crate::replica::raft::numbers::Term;
 use crate::{Config, Map, WorkerCount};
 
@@ -50,6 +52,8 @@ pub struct Pieces {
 struct Waiting {
     message: Bytes,
     term: Term,
+    /// Of an append: its follower's serial, and the entry before its first.
+    start: Option<(u32, EntryId)>,
     /// On the awake clock.
     since: Moment,
 }
@@ -92,7 +96,8 @@ impl Pieces {
         let bytes = append.entries.byte_len() + MESSAGE_OVERHEAD_BYTES;
         let must_wait = self.must_wait(shard, bytes);
         if must_wait {
-            self.push(shard, term, awake, || {
+            let start = Some((append.address.follower_serial, append.previous));
+            self.push(shard, term, start, awake, || {
                 let mut message = Vec::with_capacity(bytes);
                 append.to_message(NodeId(0), NodeId(0), list).encode(shard, None, &mut message);
                 message
@@ -125,7 +130,11 @@ impl Pieces {
             if matches!(body, Body::Append { .. } | Body::Ping { .. })
                 && self.must_wait(shard, bytes.len())
             {
-                self.push(shard, term, awake, || bytes.to_vec());
+                let start = match body {
+                    Body::Append { previous, .. } => Some((to.serial, previous)),
+                    _ => None,
+                };
+                self.push(shard, term, start, awake, || bytes.to_vec());
             } else {
                 messages.extend_from_slice(bytes);
             }
@@ -143,6 +152,7 @@ impl Pieces {
         &mut self,
         shard: ShardId,
         term: Term,
+        start: Option<(u32, EntryId)>,
         since: Moment,
         encode: impl FnOnce() -> Vec<u8>,
     ) {
@@ -150,14 +160,24 @@ impl Pieces {
             return self.has_dropped = true;
         }
         let (waiting, queue) = (
-            Waiting { message: encode().into(), term, since },
+            Waiting { message: encode().into(), term, start, since },
             self.by_shard.entry(shard).or_default(),
         );
         if queue.is_empty() {
             self.order.push_back(shard);
         }
         self.held_bytes += waiting.held_bytes();
-        queue.push_back(waiting);
+        // A leader that probes sends its append again for each answer to the pings that waited here.
+        let last = queue.iter_mut().skip(1).rfind(|it| it.start.is_some());
+        match last.filter(|it| {
+            (it.term, it.start) == (term, start) && it.message.len() <= waiting.message.len()
+        }) {
+            Some(same) => {
+                self.held_bytes -= same.held_bytes();
+                same.message = waiting.message;
+            }
+            None => queue.push_back(waiting),
+        }
     }
 
     fn withdraw_before(&mut self, shard: ShardId, term: Term) {

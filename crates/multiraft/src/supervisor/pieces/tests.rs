@@ -10,8 +10,12 @@ const LARGE: usize = 100_000;
 const PING: Body = Body::Ping { commit: LogIndex::FIRST, replicated: LogIndex::FIRST };
 
 fn append(bytes: usize) -> Body {
+    append_after(LogIndex::FIRST, bytes)
+}
+
+fn append_after(index: LogIndex, bytes: usize) -> Body {
     let entry = Entry { term: Term(2), kind: EntryKind::Command, data: &vec![7; bytes] };
-    let (previous, commit) = (EntryId { term: Term(2), index: LogIndex::FIRST }, LogIndex::FIRST);
+    let (previous, commit) = (EntryId { term: Term(2), index }, LogIndex::FIRST);
     Body::Append { previous, commit, replicated: commit, entries: [entry].into_iter().collect() }
 }
 
@@ -63,10 +67,27 @@ fn only_its_own_shards_appends_and_pings_wait_behind_a_large_append() {
 #[test]
 fn shards_take_turns() {
     let pieces = &mut Pieces::new(&Config::default());
-    for (shard, bytes) in [(1, LARGE), (1, 10), (1, LARGE), (1, LARGE), (2, LARGE)] {
-        offer(pieces, shard, 2, append(bytes));
+    let appends = [(1, LARGE), (1, 10), (1, LARGE), (1, LARGE), (2, LARGE)];
+    for ((shard, bytes), index) in appends.into_iter().zip(LogIndex::FIRST.onwards()) {
+        offer(pieces, shard, 2, append_after(index, bytes));
     }
     assert_eq!(drain(pieces), [1, 1, 2, 1, 1]);
+}
+
+#[test]
+fn an_append_that_is_sent_again_and_again_goes_at_most_twice() {
+    let pieces = &mut Pieces::new(&Config::default());
+    (0..10).for_each(|_| _ = offer(pieces, 1, 2, append(LARGE)));
+    assert_eq!(drain(pieces).len(), 2);
+}
+
+#[test]
+fn an_append_goes_again_if_another_came_between() {
+    let pieces = &mut Pieces::new(&Config::default());
+    for index in [1, 3, 2, 3] {
+        offer(pieces, 1, 2, append_after(LogIndex(index), LARGE));
+    }
+    assert_eq!(drain(pieces).len(), 4);
 }
 
 #[test]
