@@ -95,6 +95,20 @@ The cost is a short hash whenever an entry is written or read, and was not measu
 An altered id that a retry misses is found only by the next checkpoint. Rows of the cache, indexes, filters and the keys in a compaction are still unchecked, and the marked test now flips one of those.
 A key that has gone cannot fail a check, so that would take a sum over each run's keys, carried through every rule that rewrites them. It was not built.
 
+## Keys in a compaction
+
+A second review asked for a key's checksum to be carried through a compaction. A sum over a run would be stored, and the rules change keys. So each stage has a check of its own, and they overlap:
+
+- When a compaction or a purge has read a block and its checksum has passed, it hashes each key. It compares as it leaves each entry, which is after the key was handed on.
+- The writer sums the hashes of the keys that it is given, and decodes each block against that sum just before it is compressed. Checkpoints get this too.
+- The hashes for a run's filter, which are held for the whole run, have a word of parity.
+
+A failure stops the process before anything is installed, so the old runs are still there. No stored byte changed.
+The tests flip bits in each place, in `run/block.rs` and `run/writer.rs`. The cost is two more decodings and four short hashes for each entry that is compacted.
+
+Still unchecked are the microseconds in which a block is expanded or compressed, a key that a rule holds while it joins records into a pack, and a run's index, bounds and finished filter.
+The marked test stands for those. It flips a key in the tests' own engine, so it does not show this fix.
+
 ## What is left
 
 [The manual](../../docs/operating/disks.md#bad-memory) lists it. A flipped term, index or pointer makes a node act arbitrarily, and no group of three tolerates that: it takes four replicas, and

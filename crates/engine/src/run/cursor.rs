@@ -28,7 +28,7 @@ pub(crate) enum ReadAhead {
     /// Fixed stretches, through the cache, of which the run may take about this much. So a series of scans
     /// of neighbouring ranges, or one that stops and is opened again, reads the disk like one long scan.
     Shared(usize),
-    /// As much as possible.
+    /// As much as possible, for a job that rewrites the entries. So they are also [guarded](BlockCursor::guard).
     Full,
 }
 
@@ -191,6 +191,8 @@ impl Cursor {
         self.entries.reset(entries);
         if self.direction == Direction::Backward {
             self.entries.reverse()?;
+        } else if self.read_ahead == ReadAhead::Full {
+            self.entries.guard()?;
         } else if self.may_start_early {
             self.entries.seek(&self.span.start)?;
         }

@@ -17,6 +17,7 @@ use flotilla_types::prefetch::prefetch;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::block::ALTERED;
 use crate::blob::{Blob, BlobWriter, CHECKSUM_BYTES};
 use crate::storage::{Cached, Reader};
 use crate::{Error, Result};
@@ -113,11 +114,17 @@ impl Resident {
     }
 }
 
+fn parity_of(hashes: &[Hash]) -> u64 {
+    hashes.iter().fold(0, |parity, hash| parity ^ hash.0)
+}
+
 /// Gathers the hashes for a run's filter.
 #[derive(Debug, Default)]
 pub(super) struct FilterBuilder {
     groups: Vec<Hash>,
     keys: Vec<Hash>,
+    /// The parity of each bit of them all. They are held for as long as a run is written.
+    parity: u64,
     /// It has been settled that this run's filter has no whole keys.
     skips_keys: bool,
 }
@@ -125,15 +132,24 @@ pub(super) struct FilterBuilder {
 impl FilterBuilder {
     #[inline]
     pub fn add_group(&mut self, group: &[u8]) {
-        self.groups.push(Hash::of(group));
+        let hash = Hash::of(group);
+        self.groups.push(hash);
+        self.parity ^= hash.0;
     }
 
     /// For every key of the run, or for none.
     #[inline]
     pub fn add_key(&mut self, key: &[u8]) {
         if !self.skips_keys {
-            self.keys.push(Hash::of(key));
+            let hash = Hash::of(key);
+            self.keys.push(hash);
+            self.parity ^= hash.0;
         }
+    }
+
+    #[cfg(test)]
+    pub fn flip_a_hash(&mut self) {
+        self.groups[0].0 ^= 1;
     }
 
     /// Neither may have [weighed](Self::weigh_keys) its keys.
@@ -141,6 +157,7 @@ impl FilterBuilder {
         assert!(!self.skips_keys && !other.skips_keys, "some of the run's keys would be missing");
         self.groups.extend(&other.groups);
         self.keys.extend(&other.keys);
+        self.parity ^= other.parity;
     }
 
     #[inline]
@@ -156,6 +173,7 @@ impl FilterBuilder {
         let are_large = run_bytes >= LARGE_ENTRY_BYTES * self.keys.len() as u64;
         let are_many = self.keys.len() >= MANY_ENTRIES * self.groups.len();
         if !(are_few || are_large || are_many) {
+            self.parity ^= parity_of(&self.keys);
             (self.keys, self.skips_keys) = (Vec::new(), true);
         }
     }
@@ -164,6 +182,8 @@ impl FilterBuilder {
     pub fn finish(&mut self, run_bytes: u64, writer: &mut BlobWriter) -> Result<Filter> {
         self.weigh_keys(run_bytes);
         let filter = Filter::write(&self.groups, &self.keys, writer);
+        let parity = parity_of(&self.groups) ^ parity_of(&self.keys);
+        assert!(parity == std::mem::take(&mut self.parity), "{ALTERED}");
         self.groups.clear();
         self.keys.clear();
         self.skips_keys = false;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use flotilla_types::codec::Malformed;
 
-use super::block::encode_entry;
+use super::block::{ALTERED, check_of, encode_entry, for_each_check};
 use super::compression::Compressor;
 use super::filter::FilterBuilder;
 use super::segment::IndexBuilder;
@@ -24,6 +24,8 @@ pub(crate) struct RunWriter {
     segment_bytes: usize,
     blob: BlobWriter,
     block: Vec<u8>,
+    /// The sum of the checks of the entries that were put there.
+    block_check: u64,
     compressor: Compressor,
     index: IndexBuilder,
     /// Empty before the first entry.
@@ -65,6 +67,7 @@ impl RunWriter {
             segment_bytes,
             blob: BlobWriter::new(storage, purpose),
             block: Vec::new(),
+            block_check: 0,
             compressor: Compressor::default(),
             index: IndexBuilder::default(),
             last_key: Vec::new(),
@@ -111,6 +114,7 @@ impl RunWriter {
             shared = 0;
         }
         encode_entry(&mut self.block, key, shared, value);
+        self.block_check = self.block_check.wrapping_add(check_of(key, value));
         self.last_key.clear();
         self.last_key.extend_from_slice(key);
         self.last_group_len = group.len();
@@ -183,6 +187,9 @@ impl RunWriter {
     }
 
     fn end_block(&mut self, fence: &[u8], is_last: bool) -> Result<()> {
+        let mut rest = std::mem::take(&mut self.block_check);
+        let decoded = for_each_check(&self.block, |check| rest = rest.wrapping_sub(check));
+        assert!(decoded.is_ok() && rest == 0, "{ALTERED}");
         self.compressor.store(&mut self.block, self.family.compressed);
         self.blob.push_block(&self.block);
         self.block.clear();
@@ -200,5 +207,43 @@ impl RunWriter {
         let blob = self.blob.finish(self.family.mirrored)?;
         self.segments.push(Arc::new(Segment { keys, blob, index_offset }));
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flotilla_disk::{Disk, SimDisk};
+
+    use super::*;
+    use crate::Options;
+    use crate::heap::Heap;
+
+    fn finish_after(flip: impl FnOnce(&mut RunWriter)) {
+        let disk = Arc::new(SimDisk::new(1));
+        disk.create_dir("state").unwrap();
+        let heap = Heap::open(disk, "state", &Options::default()).unwrap();
+        let family = Family { group: Some(|key| key), ..Family::new(b'r') };
+        let storage = Arc::new(Storage::new(heap, 1 << 20, 1));
+        let mut writer = RunWriter::new(storage, family, 1 << 20, Purpose::Compaction);
+        writer.push(b"room", Some(b"value")).unwrap();
+        flip(&mut writer);
+        writer.finish(1).unwrap();
+    }
+
+    #[test]
+    fn a_run_whose_keys_are_unaltered_is_written() {
+        finish_after(|_| {});
+    }
+
+    #[test]
+    #[should_panic = "a key was altered in memory"]
+    fn a_key_that_is_altered_before_its_block_is_whole_is_not_written() {
+        finish_after(|writer| writer.block[3] ^= 1);
+    }
+
+    #[test]
+    #[should_panic = "a key was altered in memory"]
+    fn a_filter_is_not_made_of_an_altered_hash() {
+        finish_after(|writer| writer.filter.flip_a_hash());
     }
 }
