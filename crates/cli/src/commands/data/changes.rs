@@ -79,8 +79,14 @@ impl Args {
             if printed.is_served_by(&batch) {
                 unserved_for = Duration::ZERO;
             } else if unserved_for > self.options.timeout {
-                let complaint = format!("no leader serves {} of the shards", batch.shards_behind);
-                anyhow::ensure!(!self.once, "{complaint}; see `flotilla status`");
+                let complaint = format!(
+                    "{} of the shards have sent nothing in time, for want of a leader or because a disk is slow",
+                    batch.shards_behind
+                );
+                anyhow::ensure!(
+                    !self.once,
+                    "{complaint}; see `flotilla status`, or raise --timeout"
+                );
                 say!("note: {complaint}");
                 unserved_for = Duration::ZERO;
             }
