@@ -34,3 +34,15 @@ That takes no new message or record. An older follower only answers, and waits a
 **Test.** `progress::writes_go_on_while_the_only_live_follower_applies_slowly`.
 
 **Cost.** That follower's tail grows on its disk for as long as it cannot keep up, and it must replay that before it can serve. If the leader dies meanwhile, and the third returns far behind, the shard waits for one of them.
+
+## That fix came too soon
+
+**Found by** an independent test (SB2). With reads of 200 ms no write had waited over 1.1 s, yet the follower became log-only after half a second. Nothing then held writers to its pace, and a later failover took over 95 s, against 4 to 8 s before.
+
+**Fix.** A follower with nothing to skip is asked only once an entry has waited 2.5 s to commit.
+
+**A wrong guess.** A longer patience alone was not enough. The follower says that it is full right after each answer, so the leader seldom saw the wait end. It now goes by the commit index.
+
+**Test.** `writes_resume_when_the_leader_dies_after_a_long_load_beside_a_follower_with_slow_reads`.
+
+**Cost.** Writes beside very slow reads wait 2 s longer, once. Where reads do hold a write for 2.5 s, the tail still grows for as long as the load lasts: `slow-replay`.

@@ -121,10 +121,10 @@ In `a_node_that_dies_before_any_turn_has_seen_its_vouch_waits_again` the shard "
 ## Two more seeds
 
 Of 2,000 fresh seeds after the changes to a shard's time, two failed. Neither was traced. In 4000034062193 a shard stalls after a power loss, and every other check passes. It is marked as `unexplained-delays`.
-In 4000034062440 an election deposes a healthy leader, which ends the run before its history is judged. It has no mark.
+In 4000034062440 an election deposes a healthy leader, which ends the run before its history is judged. That was [the check's mistake](../bugs/late-win-was-taken-for-a-deposal.md).
 
-Seed 1100026466 passed until those changes, and now meets `large-write-blocks`. It was marked, with no bound. Two reviews judged that a weakening, and it stands.
-An independent test (SB2) showed that a needed follower with slow reads now becomes log-only, after which a failover took over 95 s, against 4 to 8 s before. It is listed under `slow-replay`.
+Seed 1100026466 passed until those changes, and now meets `large-write-blocks`. It was marked, with no bound. Two reviews judged that a weakening. It was then [traced and bounded](../bugs/large-write-deposed-every-leader.md#a-stall-that-lasted-as-long-as-the-load).
+An independent test (SB2) showed that a needed follower with slow reads now becomes log-only, after which a failover took over 95 s, against 4 to 8 s before. It [was fixed](../bugs/slow-reads-outgrew-memory.md#that-fix-came-too-soon).
 
 ## Three tests that failed by chance
 

@@ -262,6 +262,27 @@ fn writes_go_on_while_the_only_live_follower_applies_slowly() {
     });
 }
 
+/// Were it to become log-only, nothing would hold writers to its pace, and its tail would grow without a bound.
+#[test]
+fn writes_resume_when_the_leader_dies_after_a_long_load_beside_a_follower_with_slow_reads() {
+    tell(Shape::plain(3, 1).with_checkpoints_of(64 << 10), |sim| {
+        let [leader, slow, dead] = cast(sim, ROOM);
+        let absence = sim.inject(Fault::Kill(dead));
+        sim.inject(Fault::SlowReads(slow, ms(200)));
+        for key in (0..3000).cycle().take(10_000) {
+            let increment = Mutation::Increment { key: format!("{key:0200}").into(), delta: 1 };
+            let write = sim.new_write(sim.partition_in(ROOM), Vec::new(), vec![increment]);
+            sim.send_to(leader, write);
+            sim.run_for(ms(2));
+        }
+        assert!(sim.replicas(ROOM).all(|(_, it)| it.stopped.is_none()), "it is log-only");
+        sim.inject(Fault::Kill(leader));
+        sim.heal(&absence);
+        let stall = longest_stall(sim, secs(1), ms(50), 10);
+        assert!(is_in_time(stall), "{stall:?}");
+    });
+}
+
 /// The preferred node returns at each of many moments, so that the leader begins to hand the shard back by choice.
 #[test]
 fn a_transfer_by_choice_does_not_wait_for_the_backlog_of_a_leader_with_slow_reads() {

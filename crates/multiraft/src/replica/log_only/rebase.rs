@@ -32,6 +32,9 @@ const PATIENCE_WITH_THIRD_UP: u32 = 3;
 /// thousand that it leads adds to the wait, as far as promise 4 allows.
 const LEADERS_PER_PATIENCE: u64 = 1000;
 const MOST_ADDED_PATIENCE: u64 = 3;
+/// A follower with nothing to skip holds writers to the pace of its reads. Once it is log-only nothing does, and
+/// the next failover may wait for all of its tail. So it becomes so only when promise 4 is at stake.
+const PATIENCE_WITH_BACKLOG: u32 = 5;
 
 impl Replica {
     /// A short catch-up is worth waiting for, since a rebase may cost a whole snapshot later.
@@ -49,11 +52,19 @@ impl Replica {
         let (now, is_third_up) = (env.heartbeat.awake, env.is_up(&third));
         let added = MOST_ADDED_PATIENCE.min(env.heartbeat.leaders / LEADERS_PER_PATIENCE) as u32;
         let patience = added + if is_third_up { PATIENCE_WITH_THIRD_UP } else { 1 };
+        let is_pacing = lead.followers.stopped(follower.id).is_some_and(|it| it.is_backlogged())
+            && self.consensus.follower(follower.id).matched >= self.consensus.entries().applied();
+        let patience = if is_pacing { PATIENCE_WITH_BACKLOG } else { patience };
         let next_at = now + patience * env.config.log_only_after;
         let needs_snapshot = lead.followers.lag(follower.id) == Some(Lag::AwaitsSnapshot);
         // A catch-up would use up its room, and take more of its syncs.
         let keeps_room = env.health_of(&follower).is_some_and(|it| it.keeps_room);
-        let first_at = if (needs_snapshot || keeps_room) && !is_third_up { now } else { next_at };
+        let is_urgent = (needs_snapshot || keeps_room) && !is_third_up && !is_pacing;
+        let first_at = if is_urgent { now } else { next_at };
+        if !is_pacing || lead.followers.paced_through <= self.consensus.commit() {
+            lead.followers.paced_through = self.consensus.last().index;
+            lead.followers.rebase_at.take_if(|_| is_pacing);
+        }
         let due = lead.followers.rebase_at.get_or_insert(first_at);
         // Each try carries entries, and over a long link the tries would queue behind each other.
         let again_at = next_at + 2 * env.peers.lag(follower.id.node);

@@ -31,6 +31,8 @@ pub struct Followers {
     are_awaited: bool,
     /// Set while the group waits for a catch-up that a rebase would cut short. On the awake clock.
     pub rebase_at: Option<Moment>,
+    /// If the group waits only for a follower's reads, that begins again once this entry has committed.
+    pub paced_through: LogIndex,
 }
 
 /// How a follower is being caught up.
