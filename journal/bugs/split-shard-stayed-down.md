@@ -14,7 +14,7 @@ That uses only the record of a fence, so it works in format 5 too.
 **What the first fix missed.** An independent test found this too, as DC3. On real processes the image had forgotten a vote as well, so both histories had a leader in term 4. Their entries then looked the same, nothing was logged, and C went on with a state that differed from A's.
 So a replica that is vouched for before its peers have reported now skips 1,024 terms, and a random number up to 16,384 more.
 A constant came first, and an independent test (OB2) vouched twice for one image and reached the same term. Two draws can still meet, about once in several thousand. Some seeds of the story forget a vote, and some vouch twice.
-That costs the election a sync, and made the story of a vouch on disks of 700 ms too late. So it is left out if the node's last sync took over an eighth of `disk_stall_after`, and a split can then still go unnoticed.
+That costs the election a sync, and made the story of a vouch on disks of 700 ms too late. So it was first left out if the node's last sync took over an eighth of `disk_stall_after`.
 
 **Not chosen.** Letting the later term win unaided, since both sides hold acknowledged writes.
 
@@ -22,4 +22,25 @@ That costs the election a sync, and made the story of a vouch on disks of 700 ms
 
 **The cost.** A comparison for each append that leaves the fast path. Terms jump at a vouch, which deposes any leader that the shard still has, and makes each later entry up to two bytes longer.
 
-**What it does not do.** The false vouch still serves old values until A returns, and `recover` keeps only one history: `false-vouch`. A snapshot shows no conflict, so A's copy still goes if it is sent one first, or if its shard has been rebuilt elsewhere.
+## On slow disks, and after the log has moved on
+
+**Who found it.** A review, and the simulator then showed both.
+
+**How it showed.** With syncs of 700 ms, two leaders acknowledged writes in one term. And if the WAL no longer reached back to the split, A was sent a rebase or a snapshot. Those name only an entry beyond its log, so its copy went without a word.
+
+**The fix.** On a slow disk the leap now waits for the election. A candidate asks for the far term at once, which costs nothing. A voter that is asked for a near term leaps then.
+A log remembers where terms leapt, for 32 more terms, in the history that checkpoints already store. Before a snapshot or a rebase, the leader sends an empty append after each such entry, and the follower's usual comparison finds the split.
+A fenced replica takes no snapshot under its own id. No stored or sent format changed.
+
+**What failed.** Leaping at once on every disk, and winning the sync back by asking for a rebase sooner. The story on disks of 700 ms still took over 5 s, with another seed.
+
+**The tests.** `the_split_of_a_false_vouch_is_noticed_on_a_slow_disk_too` and `the_split_of_a_false_vouch_is_noticed_after_the_log_has_moved_on`.
+
+**The cost.** If a vouched node's disk is slow and its peer stands first, the election takes another round, of two syncs. A replica keeps up to 32 more terms, of 16 bytes each.
+
+## What it does not do
+
+The false vouch still serves old values until A returns, and `recover` keeps only one history: `false-vouch`.
+A's copy still goes unnoticed if the leader no longer knows of the leap: after 32 terms, or if it was itself made from a snapshot or rebased. Remembering it for good would need a field in the shard's state.
+It also goes if its shard has been rebuilt elsewhere, if that one append is lost and the snapshot is not, or if a slow node restarts between its vouch and the election.
+`the_split_of_a_false_vouch_is_noticed_after_many_elections` is expected to fail.

@@ -181,6 +181,10 @@ impl Replica {
         if header.to != self.id {
             return header.to.serial > self.id.serial;
         }
+        // It may have found a split since the snapshot was begun. Only a successor replaces it.
+        if self.participation.is_fenced() {
+            return false;
+        }
         if self.stop_reason() == Some(StopReason::Damaged) && self.log_only().is_none() {
             return header.applied.index >= self.consensus.entries().applied();
         }

@@ -1,5 +1,7 @@
 //! Outages that are still open. Each story is told without its trigger too, and must then pass.
 
+use std::time::Duration;
+
 use flotilla_known_issue::known_issue;
 use flotilla_multiraft::Memory;
 use flotilla_sim::{Fault, Restore, Seed, Shape, Sim, ms, secs};
@@ -89,49 +91,98 @@ fn a_shard_can_be_recovered_once_an_image_that_split_it_has_gone() {
     resumes_once_an_image_has_gone(true);
 }
 
-/// The image is still there when A returns, and has committed fewer entries than A, or more.
+/// B's image is vouched for while A is away, and `meanwhile` follows. The image is still there when A returns.
+fn keeps_what_a_false_vouch_gave_up(
+    seed: u64,
+    shape: Shape,
+    sync: Duration,
+    meanwhile: impl Fn(&mut Sim),
+) {
+    let sim = &mut Sim::new(Seed(seed), shape);
+    let [a, b, c] = cast(sim, ROOM);
+    sim.inject(Fault::Kill(c));
+    sim.run_for(secs(2));
+    sim.back_up(b);
+    // The image then forgets a vote too, so both histories could have the same term.
+    if seed % 4 == 1 {
+        bounce(sim, Fault::Kill(a));
+    } else if seed % 4 == 3 {
+        // So could two vouches for it.
+        bounce(sim, Fault::PowerLoss(b));
+        sim.run_for(secs(2));
+        sim.vouch(b);
+    }
+    append_many(sim, ROOM, 100);
+    sim.run_for(secs(2));
+    let copy_on_a = |sim: &Sim| {
+        let copy = sim.replicas(ROOM).find(|it| it.0 == a);
+        copy.map(|(_, it)| (it.last_term, it.last_index))
+    };
+    let before = copy_on_a(sim);
+    sim.inject(Fault::Kill(a));
+    let slowness = (!sync.is_zero()).then(|| sim.inject(Fault::SlowDisk(b, sync)));
+    bounce(sim, Fault::Restore(b, Restore::Blocks));
+    sim.heal(&Fault::Kill(c));
+    sim.run_for(secs(2) + 4 * sync);
+    sim.map().clone().shards().for_each(|shard| sim.allow_divergence(shard));
+    sim.vouch(b);
+    sim.run_for(secs(5));
+    slowness.inspect(|it| sim.heal(it));
+    meanwhile(sim);
+
+    sim.heal(&Fault::Kill(a));
+    sim.run_for(secs(20));
+    assert_eq!(copy_on_a(sim), before, "its copy has gone, with seed {seed}");
+    assert!(!takes_a_write(sim), "seed {seed}");
+    assert!(sim.recover_shards() > 0 && takes_a_write(sim), "seed {seed}");
+}
+
+/// The image has committed fewer entries than A, or more.
 #[test]
 fn the_node_that_was_away_keeps_the_writes_that_a_false_vouch_gave_up() {
     for (seed, later_writes) in (0..10).flat_map(|seed| [(seed, 0), (seed, 5), (seed, 200)]) {
-        let sim = &mut Sim::new(Seed(seed), Shape::plain(3, 1));
-        let [a, b, c] = cast(sim, ROOM);
-        sim.inject(Fault::Kill(c));
-        sim.run_for(secs(2));
-        sim.back_up(b);
-        // The image then forgets a vote too, so both histories could have the same term.
-        if seed % 4 == 1 {
-            bounce(sim, Fault::Kill(a));
-        } else if seed % 4 == 3 {
-            // So could two vouches for it.
-            bounce(sim, Fault::PowerLoss(b));
-            sim.run_for(secs(2));
-            sim.vouch(b);
-        }
-        append_many(sim, ROOM, 100);
-        sim.run_for(secs(2));
-        let copy_on_a = |sim: &Sim| sim.replicas(ROOM).find(|it| it.0 == a).unwrap().1;
-        let before = copy_on_a(sim);
-        sim.inject(Fault::Kill(a));
-        bounce(sim, Fault::Restore(b, Restore::Blocks));
-        sim.heal(&Fault::Kill(c));
-        sim.run_for(secs(2));
-        sim.map().clone().shards().for_each(|shard| sim.allow_divergence(shard));
-        sim.vouch(b);
-        sim.run_for(secs(5));
-        append_many(sim, ROOM, later_writes);
-
-        sim.heal(&Fault::Kill(a));
-        sim.run_for(secs(20));
-        let after = copy_on_a(sim);
-        let case = format!("seed {seed}, {later_writes} later writes");
-        assert_eq!(
-            (after.last_term, after.last_index),
-            (before.last_term, before.last_index),
-            "{case}"
-        );
-        assert!(!takes_a_write(sim), "{case}");
-        assert!(sim.recover_shards() > 0 && takes_a_write(sim), "{case}");
+        keeps_what_a_false_vouch_gave_up(seed, Shape::plain(3, 1), Duration::ZERO, |sim| {
+            append_many(sim, ROOM, later_writes);
+        });
     }
+}
+
+#[test]
+fn the_split_of_a_false_vouch_is_noticed_on_a_slow_disk_too() {
+    for seed in 0..20 {
+        let meanwhile = |sim: &mut Sim| append_many(sim, ROOM, 200);
+        keeps_what_a_false_vouch_gave_up(seed, Shape::plain(3, 1), ms(700), meanwhile);
+    }
+}
+
+fn with_a_short_log() -> Shape {
+    let mut shape = Shape::plain(3, 1).with_checkpoints_of(64 << 10);
+    shape.log.cap_bytes = 1 << 20;
+    shape
+}
+
+fn outrun_the_log(sim: &mut Sim) {
+    (0..400).for_each(|_| append(sim, ROOM, &"x".repeat(10_000)));
+}
+
+#[test]
+fn the_split_of_a_false_vouch_is_noticed_after_the_log_has_moved_on() {
+    for seed in 0..20 {
+        keeps_what_a_false_vouch_gave_up(seed, with_a_short_log(), Duration::ZERO, outrun_the_log);
+    }
+}
+
+#[test]
+#[known_issue("false-vouch", fails_with = "its copy has gone")]
+fn the_split_of_a_false_vouch_is_noticed_after_many_elections() {
+    keeps_what_a_false_vouch_gave_up(0, with_a_short_log(), Duration::ZERO, |sim| {
+        for _ in 0..40 {
+            let leader = sim.leader(ROOM).unwrap();
+            bounce(sim, Fault::Kill(leader));
+            append(sim, ROOM, "another term");
+        }
+        outrun_the_log(sim);
+    });
 }
 
 /// One append takes a follower whose checkpoint is slow far beyond its reserve. Then the leader dies.

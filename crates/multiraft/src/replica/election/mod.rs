@@ -5,6 +5,7 @@
 //! dead node's groups spread over all its neighbours. Pre-votes keep a replica that is merely out
 //! of touch from disturbing a healthy leader.
 
+mod leap;
 pub mod policy;
 pub mod rejoin;
 pub mod transfer;
@@ -435,6 +436,7 @@ impl Replica {
         }
         self.consensus.step(message);
         if self.consensus.standing() == Standing::Candidate && self.consensus.term() > term {
+            self.leap_as_candidate(env);
             self.await_ballot(env);
         }
     }

@@ -30,11 +30,6 @@ use crate::worker::outbox::{Outbox, Route};
 /// For a peer that is up but has no replica yet. Lost frames are repaired sooner, by a resync.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const ASK_FOR_REST_EVERY: Duration = Duration::from_millis(500);
-/// If a vouch is false, the next few terms may have had leaders already. Two histories with the same
-/// terms would pass for one, and their [split](crate::replica::repair) would go unnoticed.
-const VOUCH_LEAP: u64 = 1 << 10;
-/// Each boot adds a random part of this, since one image may be vouched for twice.
-const VOUCH_SPREAD: u64 = 1 << 14;
 
 pub struct Rejoin {
     rules: StrictRejoin<ReplicaId, EntryId>,
@@ -217,10 +212,8 @@ impl Replica {
             // An operator has vouched for the disk, so it has forgotten nothing.
             let may_have_missed_terms =
                 rejoin.rules.is_asking() && rejoin.membership.voters().count() > 1;
-            // A leap costs the election one more sync, which a slow disk cannot spare.
-            if may_have_missed_terms && !env.config.is_slow_sync(env.last_sync) {
-                let leap = VOUCH_LEAP + env.seed % VOUCH_SPREAD;
-                self.consensus.enter_term_without_vote(Term(self.consensus.term().0 + leap));
+            if may_have_missed_terms {
+                self.leap_after_vouch(env);
             }
             out.notes.dropped_messages |= rejoin.rules.is_asking();
             self.rollback.on_confirmed(self.consensus.term());

@@ -98,6 +98,7 @@ impl Replica {
 
     fn send_rebase(&mut self, to: ReplicaId, env: &Env, out: &mut Outbox) {
         let base = self.consensus.entries().applied_id();
+        self.show_leaps(to, out);
         // Rule 3.
         self.doubts.doubt(to, base.index);
         let membership = Box::new(self.membership.clone());

@@ -23,6 +23,8 @@ use crate::replica::raft::numbers::{LogIndex, Term};
 
 /// Enough to span the shared log's default cap, at one mark for each checkpoint.
 pub const MAX_MARKS: usize = 48;
+/// A leap of terms is remembered until so many more terms have had entries.
+const TERMS_AFTER_LEAP: usize = 32;
 /// A cache this small goes back to the pool when it empties.
 const SMALL_CACHE_BYTES: usize = 2 << 10;
 
@@ -303,7 +305,16 @@ impl Entries {
         }
         self.marks.push(Mark { index: first, batch: log.current });
         self.last_marked = log.current;
-        self.forget_terms_before(self.marks[0].index.min(self.first_cached).previous());
+        let needed = self.leaps().map(|it| it.index).fold(self.marks[0].index, LogIndex::min);
+        self.forget_terms_before(needed.min(self.first_cached).previous());
+    }
+
+    /// The first entry after each recent [`Term::LEAP`], latest first. Their terms outlast the shared log, since
+    /// they show a split to a replica that returns much later.
+    pub fn leaps(&self) -> impl Iterator<Item = EntryId> {
+        let before = self.earlier_terms.iter().rev().take(TERMS_AFTER_LEAP);
+        let steps = [&self.last_term].into_iter().chain(before.clone()).zip(before);
+        steps.filter(|(start, before)| start.term.0 >= before.term.0 + Term::LEAP).map(|it| *it.0)
     }
 
     fn forget_terms_before(&mut self, index: LogIndex) {

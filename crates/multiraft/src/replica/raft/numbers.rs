@@ -12,6 +12,8 @@ pub struct Term(pub u64);
 pub struct LogIndex(pub u64);
 
 impl Term {
+    /// A vouch skips at least so many.
+    pub const LEAP: u64 = 1 << 10;
     /// The term in which a group is founded.
     pub const FIRST: Term = Term(1);
 

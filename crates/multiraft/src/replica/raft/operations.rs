@@ -73,6 +73,16 @@ impl Consensus {
         }
     }
 
+    /// For a candidate that has yet to send its requests for votes. It asks for `term` instead.
+    pub fn stand_in(&mut self, term: Term) {
+        assert!(self.standing == Standing::Candidate && term > self.term());
+        self.with_raft(|raft| {
+            raft.msgs.retain(|it| it.msg_type != MessageType::MsgRequestVote);
+            raft.become_follower(term.0 - 1, raft::INVALID_ID);
+            raft.campaign(raft::CAMPAIGN_ELECTION);
+        });
+    }
+
     /// Takes in a message from the leader of this term, and goes on with the pre-vote against it.
     pub fn step_as_pre_candidate(&mut self, message: Message) {
         assert_eq!((self.standing, self.term()), (Standing::PreCandidate, message.term));

@@ -5,8 +5,10 @@
 //! no leader counts it, and `recover` sees that the two make no majority.
 
 use crate::format::message::{Body, Message};
+use crate::format::run::Run;
 use crate::replica::Replica;
 use crate::replica::raft::entries::EntryId;
+use crate::replica::raft::membership::ReplicaId;
 use crate::worker::env::Env;
 use crate::worker::outbox::Outbox;
 
@@ -24,6 +26,15 @@ impl Replica {
             self.fence(env, out);
         }
         is_split
+    }
+
+    /// A snapshot or a rebase names only an entry beyond the follower's log, which shows no conflict. So it is first
+    /// asked about those at which a vouch may have begun another history.
+    pub(in crate::replica) fn show_leaps(&self, to: ReplicaId, out: &mut Outbox) {
+        let unproved = self.consensus.follower(to).matched.next()..=self.consensus.commit();
+        for leap in self.consensus.entries().leaps().filter(|it| unproved.contains(&it.index)) {
+            self.tell(to, self.group().append_after(leap, Run::default()), out);
+        }
     }
 
     /// The sender's entry at an index that both know to be committed. What it has not committed proves

@@ -100,6 +100,9 @@ impl Replica {
         } else if !lag.is_from_log() {
             return self.consensus.pause(id);
         }
+        if !lag.is_from_log() {
+            self.show_leaps(id, out);
+        }
         self.consensus.suspend(id);
         lead.followers.set_lag(id, lag);
         lead.followers.renew_lag(self.group(), id, lag, env, out);
