@@ -10,7 +10,9 @@
 
 **Tests.** `a_page_has_only_so_many_edited_logs_since_each_is_a_read_of_its_own` and `a_page_that_takes_long_to_read_is_not_thrown_away`.
 
-The same case then gave 4,118 records in those 61 s, at a steady rate.
+The same case then gave 4,118 records in those 61 s, at a steady rate. Left to run, it gave all 6,000 in 92 s, with reads of 4 ms.
+
+`flotilla changes` had also said that no leader served the shard. A feed cannot tell that from a slow page, so it now names both causes. Only those words changed, and they have no test.
 
 **Cost.** More pages, each with its probe, where many logs have been edited.
 

@@ -36,6 +36,7 @@ An independent test (SB1) then showed that only tiny writes pass. Those of 1,500
 **The second fix.** What small writes leave of the trickle goes, a second later, to writes of up to a 64th of a checkpoint. The shard that has waited longest goes first.
 The throttle and the leader share one trickle, and a large write may use a quarter more than is left before the stop, where it could always go a quarter of a checkpoint beyond it.
 The test is `large_values_on_a_slow_disk_that_is_needed_starve_no_write_of_a_few_kilobytes`, in which three shards' writes of 16 kB ask for ten times the trickle. It waited 28.5 s.
+In one run of SB1's own case, no write of any of its sizes waited over 1.8 s.
 
 **Its wrong guesses.** Plain rounds gave 5.7 s. Taking the longest waiter gave 6.9 s, since the throttle and the leader each had a queue, and a turn at one was wasted at the other.
 With one queue it was 5.7 s again: the large writes had taken half of the room, and the node became congested after 13 s.
