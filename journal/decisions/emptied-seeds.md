@@ -12,7 +12,7 @@ a cluster that was taken down for good looks the same to the seed. That is true 
 | A flag that lets a node be founded | It stays in the unit file |
 | A manual act on each node | It breaks every script |
 | Refusing whenever there is a record | It breaks every script that wipes all nodes and starts again |
-| A record for each address alone | Tests that take turns with a port, in different directories, would refuse each other. The price of keying by both is that a new disk at another path is not recognised |
+| A record for each address alone | Tests that take turns with a port, in different directories, would refuse each other. So `init` falls back on [the address's last record](../bugs/new-disk-at-another-path.md) only for nodes that may still count on it |
 
 **A case that the rule as first written missed.** A script runs five nodes on one machine, deletes their folder, and runs three. Nodes 4 and 5 never answer again, so `init` would be refused, and so
 would `flotilla local`. Each record therefore names its data directory, and a node that ran on the same machine counts as empty if its directory holds no membership, log or engine. A volume that is

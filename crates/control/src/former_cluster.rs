@@ -31,6 +31,7 @@ use crate::init::has_left;
 use crate::{MEMBERSHIP_FILE, blocking, wire};
 
 const FORMAT: u8 = 1;
+const HASH_DIGITS: usize = 8;
 const SUFFIX: &str = ".cluster";
 /// No node can know that another's file is of no more use, so the oldest beyond these are deleted.
 const KEPT_FILES: usize = 2048;
@@ -104,7 +105,30 @@ impl Memo {
     /// out the `empty` ones, and any that ran on this machine and whose data directory has been emptied.
     pub fn recall(&self, empty: &[String]) -> wire::FormerCluster {
         let record = claim_folder(&self.folder).ok().and_then(|()| self.load(&self.name));
-        let Some(Record { cluster, mut addrs, .. }) = record else { return Default::default() };
+        record.map(|it| self.missing_of(it, empty, is_emptied)).unwrap_or_default()
+    }
+
+    /// The same for `init`. If this directory has no record, that of the last node at this address counts, since a
+    /// new disk may be at another path. One whose data is still there was set aside, with all that ran on this machine.
+    pub fn recall_at_any_path(&self, empty: &[String]) -> wire::FormerCluster {
+        if self.path().exists() || claim_folder(&self.folder).is_err() {
+            return self.recall(empty);
+        }
+        let names = self.names().filter(|it| it.starts_with(&self.name[..HASH_DIGITS]));
+        let last = names
+            .max_by_key(|it| self.folder.join(it).metadata().and_then(|it| it.modified()).ok());
+        let Some(record) = last.and_then(|it| self.load(&it)) else { return Default::default() };
+        let is_set_aside = record.data_dir.join(MEMBERSHIP_FILE).exists();
+        self.missing_of(record, empty, |data_dir| is_set_aside || is_emptied(data_dir))
+    }
+
+    fn missing_of(
+        &self,
+        record: Record,
+        empty: &[String],
+        is_gone: impl Fn(&Path) -> bool,
+    ) -> wire::FormerCluster {
+        let Record { cluster, mut addrs, .. } = record;
         empty.iter().for_each(|addr| _ = addrs.remove(addr));
         let names = if addrs.is_empty() { Vec::new() } else { self.names().collect() };
         addrs.retain(|addr| {
@@ -112,7 +136,7 @@ impl Memo {
             let here = names.iter().filter(|name| name.starts_with(&prefix));
             let here = here.filter_map(|name| self.load(name)).filter(|it| it.cluster == cluster);
             let here: Vec<_> = here.collect();
-            here.is_empty() || !here.iter().all(|it| is_emptied(&it.data_dir))
+            here.is_empty() || !here.iter().all(|it| is_gone(&it.data_dir))
         });
         wire::FormerCluster { cluster: cluster.0, missing: addrs.into_iter().collect() }
     }
@@ -131,7 +155,7 @@ fn is_emptied(data_dir: &Path) -> bool {
 }
 
 fn hash(bytes: &[u8]) -> String {
-    format!("{:08x}", crc32fast::hash(bytes))
+    format!("{:0HASH_DIGITS$x}", crc32fast::hash(bytes))
 }
 
 impl Record {
@@ -221,6 +245,22 @@ mod tests {
             Memo::in_folder(folder.clone(), addr, &root.path().join(data_dir)).recall(&[]).cluster
         };
         assert_eq!([recalls("a", "./a/"), recalls("a", "b"), recalls("c", "a")], [7, 0, 0]);
+    }
+
+    #[test]
+    fn init_misses_the_same_nodes_if_the_new_disk_is_at_another_path() {
+        let root = tempfile::tempdir().unwrap();
+        let old = two_of_three(root.path());
+        let missed = |addr| {
+            let memo = Memo::in_folder(old.folder.clone(), addr, &root.path().join("new"));
+            memo.recall_at_any_path(&[addr.into()]).missing
+        };
+        fs::write(old.data_dir.join(MEMBERSHIP_FILE), "").unwrap();
+        assert_eq!(missed("a"), ["c"]);
+        fs::remove_dir_all(&old.data_dir).unwrap();
+        assert_eq!((missed("a"), missed("d")), (vec!["b".into(), "c".into()], vec![]));
+        old.release(ClusterId(7));
+        assert!(missed("a").is_empty());
     }
 
     #[test]
