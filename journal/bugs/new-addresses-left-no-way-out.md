@@ -29,7 +29,19 @@ The first replaces a marked test that asked for the same with no word from the o
 
 An independent test (OB5) found that a node which later went back to an image from before the move exited at every start. It is now refilled, like any disk that an epoch has superseded.
 
-It also found (OB8) that a disk from when the cluster had one node made the new map alone. No map is now made while a node that answers has a later one. One whose seeds have yet to start still can.
-And (OB7) a dead node is left behind even if its shards wait for it: `dead-node-is-not-moved`. Moving it only if it answers would let two seeds make different maps. Waiting for each dead node that the map still counts on should do, and was not tried for lack of time.
+It also found (OB8) that a disk from when the cluster had one node made the new map alone. No map is now made while a node that answers has a later one. Nor until every seed of every live node has answered (`no_node_moves_before_its_seeds_have_answered`).
+If that disk's node names no other seed, and nobody has asked it yet, it hears just what a real cluster of one would, and must move.
 
-**Cost.** Every node that is not dead must come, with a new address. Feeds are reset, and the rules for maximum ages await confirmation, since the disks may be old copies.
+And (OB7) a dead node was left behind even if its shards waited for it. It now moves if a live node names it as a seed. If it answers, has replicas and is nobody's seed, no map is made, and the log says what to do
+(`a_dead_node_that_still_has_replicas_moves_with_the_others`).
+Another independent test (GD1) showed that two dead nodes which shared a shard stranded it, with every disk sound. So no map is made either while it would leave two of a shard's holders behind, whether or not they answer (`no_move_leaves_most_of_a_shard_on_dead_nodes`).
+If both are really gone, `recover` must first be run at the old addresses.
+
+| Option | Verdict |
+|---|---|
+| Move it if it answers | Two seeds could make different maps |
+| Wait for each dead node that has replicas | Three nodes of which one is really gone could never move |
+| Let it ask the directory afterwards | The directory may be waiting for that very node |
+| Move it if it is a seed | Every maker reads the same lists, and waits for all that they name |
+
+**Cost.** Every node that is not dead must come, with a new address, and so must every seed. Feeds are reset, and the rules for maximum ages await confirmation, since the disks may be old copies.

@@ -3,6 +3,7 @@
 //! A node that is started with `--moved-from` has no seat, and so no host, until that map exists. Its seeds ask all
 //! that wait for their stored maps. Once every live node of the newest has answered, the new map follows from that one
 //! and the addresses alone, so whoever makes it makes the same. The others then take their seats in it.
+//! Every seed of those nodes must answer too, and a dead node moves only if it is one.
 //!
 //! Clones of all the disks would pass too, so the map begins an epoch, at a place that the addresses decide. The directory
 //! may hold a version that no node has stored, so the map leaps as after a recovery.
@@ -13,7 +14,7 @@ use std::time::Duration;
 use flotilla_placement::{ClusterMap, Delta, NodeInfo, NodeState, leap_past};
 use flotilla_types::{EpochStart, NodeId};
 use futures::{StreamExt, stream};
-use tonic::Status;
+use tonic::{Code, Status};
 
 use crate::control::Shared;
 use crate::dial::{Client, FAN_OUT, call};
@@ -31,7 +32,12 @@ pub(crate) fn describe<L>(
         left.ok_or(Status::failed_precondition("it has not moved"))?;
     let is_known = (map.epoch_start().0, map.version()) == (asker.epoch_start, asker.version);
     let map = if is_known { Default::default() } else { map.encode().into() };
-    Ok(wire::MovedNode { node: me.0, addr: node.settings.advertise.clone(), map })
+    Ok(wire::MovedNode {
+        node: me.0,
+        addr: node.settings.advertise.clone(),
+        map,
+        join: node.settings.join.clone(),
+    })
 }
 
 /// For a node that had the map `own` at its old address.
@@ -45,28 +51,51 @@ pub(crate) async fn make_map<L>(node: &Shared<L>, own: &ClusterMap) -> Result<Cl
     };
     let ask = |addr: String| async move {
         let ask = |mut peer: Client| async move { peer.find_moved(question).await };
-        call(&node.settings.dialer, &addr, ASK_TIMEOUT, ask).await.ok()
+        (call(&node.settings.dialer, &addr, ASK_TIMEOUT, ask).await, addr)
     };
-    let answers: Vec<_> = stream::iter(addrs).map(ask).buffer_unordered(FAN_OUT).collect().await;
+    let (mut answers, mut silent, mut next) =
+        (Vec::new(), BTreeSet::new(), Vec::from_iter(addrs.clone()));
+    while !next.is_empty() {
+        let asks = stream::iter(std::mem::take(&mut next)).map(ask).buffer_unordered(FAN_OUT);
+        for (answer, addr) in asks.collect::<Vec<_>>().await {
+            match answer {
+                Ok(answer) => {
+                    next.extend(answer.join.iter().filter(|&it| addrs.insert(it.clone())).cloned());
+                    answers.push(answer);
+                }
+                // It has not moved.
+                Err(status) if status.code() == Code::FailedPrecondition => {}
+                Err(_) => _ = silent.insert(addr),
+            }
+        }
+    }
     let mut found = BTreeMap::new();
-    for wire::MovedNode { node: id, addr, map } in answers.into_iter().flatten() {
+    for wire::MovedNode { node: id, addr, map, join } in answers {
         let map = (!map.is_empty()).then(|| ClusterMap::decode(&map)).transpose();
         let map = map.map_err(|error| Status::internal(error.to_string()))?;
-        if let Some((other, _)) =
-            found.insert(NodeId(id), (addr.clone(), map)).filter(|it| it.0 != addr)
+        if let Some(Moved { addr: other, .. }) = found
+            .insert(NodeId(id), Moved { addr: addr.clone(), map, join })
+            .filter(|it| it.addr != addr)
         {
             return Err(Status::unavailable(format!(
                 "{addr} and {other} are both node {id}. Stop one"
             )));
         }
     }
-    readdress(own, &found).map_err(Status::unavailable)
+    readdress(own, &found, &silent).map_err(Status::unavailable)
 }
 
-/// `found` has each node's new address, and its map unless that is `own`.
+struct Moved {
+    addr: String,
+    /// Unless it is the asker's own.
+    map: Option<ClusterMap>,
+    join: Vec<String>,
+}
+
 fn readdress(
     own: &ClusterMap,
-    found: &BTreeMap<NodeId, (String, Option<ClusterMap>)>,
+    found: &BTreeMap<NodeId, Moved>,
+    silent: &BTreeSet<String>,
 ) -> Result<ClusterMap, String> {
     let is_live = |seat: &&NodeInfo| !matches!(seat.state, NodeState::Dead | NodeState::Removed);
     let recency = |map: &&ClusterMap| (map.epoch(), map.version(), map.epoch_start().0);
@@ -74,7 +103,7 @@ fn readdress(
     let mut newest = own;
     loop {
         let theirs =
-            newest.nodes().iter().filter(is_live).filter_map(|it| found.get(&it.id)?.1.as_ref());
+            newest.nodes().iter().filter(is_live).filter_map(|it| found.get(&it.id)?.map.as_ref());
         match theirs.max_by_key(recency) {
             Some(map) if recency(&map) > recency(&newest) => newest = map,
             _ => break,
@@ -83,13 +112,13 @@ fn readdress(
     // These nodes' disks are all old, or that one is of a history that was given up.
     let is_later =
         |map: &Option<ClusterMap>| map.as_ref().is_some_and(|it| recency(&it) > recency(&newest));
-    if let Some((addr, _)) = found.values().find(|(_, map)| is_later(map)) {
+    if let Some(Moved { addr, .. }) = found.values().find(|it| is_later(&it.map)) {
         return Err(format!("{addr} has a later map, and no live seat in this one"));
     }
     let (mut nodes, mut missing) = (Vec::new(), Vec::new());
     for seat in newest.nodes().iter().filter(is_live) {
         match found.get(&seat.id) {
-            Some((addr, _)) => nodes.push(NodeInfo { addr: addr.clone(), ..seat.clone() }),
+            Some(Moved { addr, .. }) => nodes.push(NodeInfo { addr: addr.clone(), ..seat.clone() }),
             None => missing.push(seat.addr.as_str()),
         }
     }
@@ -99,8 +128,41 @@ fn readdress(
             missing.join(", ")
         ));
     }
-    let dead = newest.nodes().iter().filter(|seat| seat.state == NodeState::Dead);
-    let taken = BTreeSet::from_iter(dead.map(|seat| &seat.addr));
+    let seeds = BTreeSet::from_iter(nodes.iter().flat_map(|it| &found[&it.id].join));
+    if let Some(seed) = seeds.iter().find(|&&it| silent.contains(it)) {
+        return Err(format!(
+            "the seed {seed} does not answer. Start it, or take it out of every node's --join"
+        ));
+    }
+    let mut taken = BTreeSet::new();
+    for seat in newest.nodes().iter().filter(|seat| seat.state == NodeState::Dead) {
+        let is_awaited =
+            || newest.shards().any(|shard| newest.possible_holders(shard).any(|it| it == seat.id));
+        match found.get(&seat.id) {
+            Some(Moved { addr, .. }) if seeds.contains(addr) => {
+                nodes.push(NodeInfo { addr: addr.clone(), ..seat.clone() })
+            }
+            Some(Moved { addr, .. }) if is_awaited() => {
+                return Err(format!(
+                    "{addr} was taken for dead, but has replicas. To move it too, add it to another node's --join. Or stop it"
+                ));
+            }
+            _ => _ = taken.insert(&seat.addr),
+        }
+    }
+    nodes.sort_by_key(|it| it.id);
+    for shard in newest.shards() {
+        let holders = newest.possible_holders(shard).filter_map(|it| newest.node(it));
+        let left = holders.filter(|it| it.state == NodeState::Dead && taken.contains(&it.addr));
+        let left = BTreeSet::from_iter(left.map(|it| it.addr.as_str()));
+        if left.len() > 1 {
+            return Err(format!(
+                "the nodes that were at {} were taken for dead, and shard {shard} needs one of them. Start it with \
+                 --moved-from, and add it to another node's --join",
+                Vec::from_iter(left).join(" and ")
+            ));
+        }
+    }
     if let Some(seat) = nodes.iter().find(|seat| taken.contains(&seat.addr)) {
         return Err(format!(
             "a dead node has a seat at {}. Give node {} another address",
@@ -119,15 +181,26 @@ fn readdress(
 
 #[cfg(test)]
 mod tests {
-    use flotilla_known_issue::known_issue;
-
     use super::*;
 
-    fn all_with(map: &ClusterMap) -> BTreeMap<NodeId, (String, Option<ClusterMap>)> {
-        map.nodes()
-            .iter()
-            .map(|it| (it.id, (format!("new-{}", it.id), Some(map.clone()))))
-            .collect()
+    fn moved(addr: String, map: Option<&ClusterMap>) -> Moved {
+        Moved { addr, map: map.cloned(), join: Vec::new() }
+    }
+
+    fn all_with(map: &ClusterMap) -> BTreeMap<NodeId, Moved> {
+        map.nodes().iter().map(|it| (it.id, moved(format!("new-{}", it.id), Some(map)))).collect()
+    }
+
+    fn readdress(own: &ClusterMap, found: &BTreeMap<NodeId, Moved>) -> Result<ClusterMap, String> {
+        super::readdress(own, found, &BTreeSet::new())
+    }
+
+    #[test]
+    fn no_node_moves_before_its_seeds_have_answered() {
+        let (old, seeds) = (crate::fixtures::map(1, 1), ["new-2".to_string()]);
+        let found = [(NodeId(1), Moved { join: seeds.to_vec(), ..moved("new-1".into(), None) })];
+        let refusal = super::readdress(&old, &found.into(), &seeds.into()).unwrap_err();
+        assert!(refusal.contains("the seed new-2 does not answer"));
     }
 
     #[test]
@@ -135,18 +208,38 @@ mod tests {
         let (old, mut grown) = (crate::fixtures::map(1, 1), crate::fixtures::map(1, 3));
         grown.apply(&grown.next_delta()).unwrap();
         let mut found = all_with(&grown);
-        found.insert(NodeId(1), ("new-1".into(), None));
+        found.insert(NodeId(1), moved("new-1".into(), None));
         assert!(readdress(&old, &found).unwrap_err().contains("has a later map"));
     }
 
     #[test]
-    #[known_issue("dead-node-is-not-moved", fails_with = "it was left behind")]
     fn a_dead_node_that_still_has_replicas_moves_with_the_others() {
         let mut map = crate::fixtures::map(1, 3);
         let dead = NodeInfo { state: NodeState::Dead, ..map.nodes()[2].clone() };
         map.apply(&Delta { nodes: vec![dead], ..map.next_delta() }).unwrap();
-        let made = readdress(&map, &all_with(&map)).unwrap();
+        let mut found = all_with(&map);
+        assert!(readdress(&map, &found).unwrap_err().contains("add it to another node's --join"));
+        found.get_mut(&NodeId(1)).unwrap().join.push("new-3".into());
+        let made = readdress(&map, &found).unwrap();
         assert!(made.node_at("new-3").is_some(), "it was left behind");
+    }
+
+    #[test]
+    fn no_move_leaves_most_of_a_shard_on_dead_nodes() {
+        let mut map = crate::fixtures::map(1, 5);
+        let (shard, mut found) = (map.shards().next().unwrap(), all_with(&map));
+        let old = map.replicas(shard).to_vec();
+        let dead = |&id| NodeInfo { state: NodeState::Dead, ..map.node(id).unwrap().clone() };
+        let mut nodes = Vec::from_iter(old[..2].iter().map(dead));
+        nodes.sort_by_key(|it| it.id);
+        let live = || (1..=5).map(NodeId).filter(|it| !old[..2].contains(it)).collect();
+        let targets = map.shards().map(|it| (it, live())).collect();
+        map.apply(&Delta { nodes, targets, ..map.next_delta() }).unwrap();
+        let [first, _] = [0, 1].map(|it| found.remove(&old[it]).unwrap());
+        assert!(readdress(&map, &found).unwrap_err().contains("needs one of them"));
+        found.get_mut(&old[2]).unwrap().join.push(first.addr.clone());
+        found.insert(old[0], first);
+        assert!(readdress(&map, &found).unwrap().node_at(&format!("new-{}", old[0])).is_some());
     }
 
     #[test]
@@ -154,13 +247,12 @@ mod tests {
         let old = crate::fixtures::map(1, 4);
         let (mut new, dead) =
             (old.clone(), NodeInfo { state: NodeState::Dead, ..old.nodes()[3].clone() });
-        new.apply(&Delta { nodes: vec![dead], ..old.next_delta() }).unwrap();
+        let targets = old.shards().map(|it| (it, (1..=3).map(NodeId).collect())).collect();
+        new.apply(&Delta { nodes: vec![dead], targets, ..old.next_delta() }).unwrap();
+        new.apply(&Delta { settled: new.moving().collect(), ..new.next_delta() }).unwrap();
         let found = |ids: &[u32], host: &str| {
             let node = |&id: &u32| {
-                (
-                    NodeId(id),
-                    (format!("{host}-{id}"), Some(if id == 2 { &new } else { &old }.clone())),
-                )
+                (NodeId(id), moved(format!("{host}-{id}"), Some(if id == 2 { &new } else { &old })))
             };
             BTreeMap::from_iter(ids.iter().map(node))
         };
