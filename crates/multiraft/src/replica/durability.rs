@@ -122,6 +122,7 @@ impl Replica {
             doubts: Vec::new(),
             log_only: None,
             fenced: false,
+            owes_skip: None,
             promoted_at: LogIndex::ZERO,
         };
         Replica::start(shard, id, image, state, env, out)
@@ -149,6 +150,7 @@ impl Replica {
             doubts: Vec::new(),
             log_only: None,
             fenced: false,
+            owes_skip: None,
             promoted_at: LogIndex::ZERO,
         };
         if let Some(earlier) = earlier.filter(|it| it.holds(header.applied)) {
@@ -299,6 +301,7 @@ impl Replica {
             doubts: self.doubts.open(),
             log_only: self.log_only(),
             fenced: self.participation.is_fenced(),
+            owes_skip: self.rollback.owed(),
         }
     }
 
@@ -314,6 +317,9 @@ impl Replica {
         let vote = self.consensus.vote();
         if vote != self.disk.vote {
             self.records(out).vote(vote);
+            if let owed @ Some(_) = self.rollback.owed() {
+                self.records(out).owes_skip(owed);
+            }
             self.disk.vote = vote;
             self.disk.vote_batch = batch;
             self.disk.last_batch = batch;

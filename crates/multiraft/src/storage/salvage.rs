@@ -186,7 +186,11 @@ impl Salvage {
         let saved = self.replicas.shards.get(&shard).filter(|_| self.unproved.contains(&shard));
         let Some((Saved { serial, as_of, image: Some(image) }, _)) = saved else { return true };
         match record {
-            Record::Vote(_) | Record::Doubts(_) | Record::Promoted(_) | Record::Fenced(_) => true,
+            Record::Vote(_)
+            | Record::Doubts(_)
+            | Record::Promoted(_)
+            | Record::Fenced(_)
+            | Record::OwesSkip(_) => true,
             Record::Entries { first, entries, term_before, .. } => {
                 // A committed entry is never replaced. And two logs with an entry of the same index
                 // and term agree on all before it. A record names that term only if it begins another.

@@ -231,3 +231,22 @@ fn a_shard_skips_versions_after_a_power_loss_on_all_its_nodes_and_not_on_fewer()
         }
     }
 }
+
+/// By then some of their disks count as proved.
+#[test]
+fn a_shard_skips_though_its_nodes_restart_between_a_power_loss_and_its_first_write() {
+    for seed in 0..100 {
+        let sim = &mut Sim::new(Seed(seed), Shape::plain(3, 1));
+        let (nodes, before) = (cast(sim, ROOM), next_position(sim));
+        nodes.iter().for_each(|&node| _ = sim.inject(Fault::PowerLoss(node)));
+        sim.heal_all();
+        let is_confirmed = |sim: &Sim| sim.replicas(ROOM).any(|it| !it.1.rejoining);
+        assert!(sim.run_until(ms(1) / 10, secs(10), |sim| is_confirmed(sim)));
+        nodes.iter().for_each(|&node| _ = sim.inject(sim.isolation(node)));
+        sim.run_for(secs(seed % 10 + 1));
+        nodes.iter().for_each(|&node| _ = sim.inject(Fault::Kill(node)));
+        sim.heal_all();
+        sim.run_for(secs(5));
+        assert!(next_position(sim) - before > 1 << 32, "seed {seed}: it did not skip");
+    }
+}

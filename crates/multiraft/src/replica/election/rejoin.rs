@@ -106,7 +106,10 @@ impl Replica {
     /// may have lost that voter, whoever has confirmed the replicas that it did hold.
     pub fn inherit_rejoin(&mut self, earlier: Option<Replica>, env: &Env, out: &mut Outbox) {
         match earlier.filter(|earlier| earlier.is_member(self.id)) {
-            Some(earlier) => (self.rejoin, self.rollback) = (earlier.rejoin, earlier.rollback),
+            Some(earlier) => {
+                self.rejoin = earlier.rejoin;
+                self.set_rollback(earlier.rollback, env, out);
+            }
             None if self.group().is_voter() => {
                 self.rejoin_strictly(env.vouches);
                 out.notes.doubts_disk = true;
@@ -216,7 +219,11 @@ impl Replica {
                 self.leap_after_vouch(env);
             }
             out.notes.dropped_messages |= rejoin.rules.is_asking();
-            self.rollback.on_confirmed(self.consensus.term());
+            match env.config.is_slow_sync(env.last_sync) {
+                // Its next vote records this.
+                true => self.rollback = self.confirmed_rollback(env),
+                false => self.set_rollback(self.confirmed_rollback(env), env, out),
+            }
             return;
         }
         if rejoin.rules.is_asking() {
@@ -226,7 +233,7 @@ impl Replica {
             let may_conclude = witnesses.others().next().is_some() || excuses_all;
             if may_conclude && let Some(term) = rejoin.rules.conclude(&witnesses) {
                 self.consensus.enter_term_without_vote(Term(term));
-                self.rollback.on_confirmed(self.consensus.term());
+                self.set_rollback(self.confirmed_rollback(env), env, out);
                 rejoin.ask_at = Moment::NEVER;
                 out.notes.dropped_messages = true;
             } else if env.review.is_some() || rejoin.ask_at <= env.now {
@@ -344,9 +351,8 @@ impl Replica {
             return;
         };
         rejoin.rules.on_report(message.from, round, message.term.0, last);
-        if !is_unproved && rejoin.membership.get(message.from).is_some_and(Member::votes) {
-            self.rollback = Rollback::RuledOut;
-        }
+        let is_proved =
+            !is_unproved && rejoin.membership.get(message.from).is_some_and(Member::votes);
         if commit > rejoin.commit {
             if *membership != rejoin.membership {
                 rejoin.membership = *membership;
@@ -354,6 +360,9 @@ impl Replica {
                 out.notes.membership_changed = true;
             }
             rejoin.commit = commit;
+        }
+        if is_proved {
+            self.set_rollback(Rollback::RuledOut, env, out);
         }
     }
 

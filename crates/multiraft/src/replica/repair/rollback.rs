@@ -13,13 +13,14 @@ use crate::replica::raft::numbers::Term;
 use crate::replica::replication::leadership::Leadership;
 use crate::replica::time::WallBounds;
 use crate::worker::env::Env;
+use crate::worker::outbox::Outbox;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rollback {
     /// Or a skip has made it harmless.
     RuledOut,
-    /// It has yet to learn how far the other disks go.
-    Unconfirmed,
+    /// It has yet to learn how far the other disks go. The term is what an earlier boot recorded.
+    Unconfirmed(Option<Term>),
     /// A skip of this term or an earlier one may have been in the copies, and so does not count.
     PossibleThrough(Term),
 }
@@ -29,10 +30,12 @@ impl Rollback {
         self != Rollback::RuledOut
     }
 
-    /// No log of the group has a later `term`.
-    pub fn on_confirmed(&mut self, term: Term) {
-        if *self == Rollback::Unconfirmed {
-            *self = Rollback::PossibleThrough(term);
+    /// What must outlast a restart, since the disk may soon count as proved.
+    pub fn owed(self) -> Option<Term> {
+        match self {
+            Rollback::RuledOut => None,
+            Rollback::Unconfirmed(term) => term,
+            Rollback::PossibleThrough(term) => Some(term),
         }
     }
 
@@ -47,15 +50,31 @@ impl Replica {
     /// For a replica that was found on an unproved disk. The directory's versions reach no client.
     pub fn suspect_rollback(&mut self) {
         if self.shard != ShardId::DIRECTORY {
-            self.rollback = Rollback::Unconfirmed;
+            self.rollback = Rollback::Unconfirmed(self.rollback.owed());
+        }
+    }
+
+    /// No log of the group has a later term than this replica is in. Format 5 has no skip to wait for.
+    pub(in crate::replica) fn confirmed_rollback(&self, env: &Env) -> Rollback {
+        match self.rollback {
+            Rollback::Unconfirmed(_) if env.is_in_force(FormatVersion::V6) => {
+                Rollback::PossibleThrough(self.consensus.term())
+            }
+            Rollback::Unconfirmed(_) => Rollback::RuledOut,
+            known => known,
+        }
+    }
+
+    /// A skip needs no record, since a replay applies it again.
+    pub(in crate::replica) fn set_rollback(&mut self, next: Rollback, env: &Env, out: &mut Outbox) {
+        if std::mem::replace(&mut self.rollback, next).owed() != next.owed() {
+            self.records(out).owes_skip(next.owed());
+            self.disk.note_recorded(env);
         }
     }
 
     /// Call before a leader proposes any write.
     pub(in crate::replica) fn skip_lost_versions(&mut self, lead: &mut Leadership, env: &Env) {
-        if !env.is_in_force(FormatVersion::V6) {
-            self.rollback = Rollback::RuledOut;
-        }
         if self.rollback.is_possible() && !std::mem::replace(&mut lead.has_skipped, true) {
             let random = self.group().jitter(Duration::from_micros(1 << 32), env).as_micros();
             let skip = Command::skip(random as u32);
