@@ -12,11 +12,16 @@ The target's counter must first pass the source's. These ways were weighed by re
 - **The jump that a recovery makes** leaves a gap in the shard's history. Reads from the stored cursors would then be refused, and the shard's other readers would be treated as after a recovery.
 - **Raising the counter by itself.** The progress key now also holds the backup's counter, and from format 6 on the shard goes past it when that key is put. A separate command would have needed a new call.
 
-**Cost.** Whoever may write one partition can do that, so it reaches at most 2^36 into the shard's span, however often it is asked. That is a sixteenth of what a recovery skips.
+**Cost.** Whoever may write one partition can do that, so it reaches at most 2^36 into the shard's span, however often it is asked. That is a sixteenth of what a recovery skips. Further than that, or if it has spans, the shard [skips](rollback-reused-versions.md#five-more-ways-in).
 In a shard that was raised so far, a position of an unrelated history passes once in 128 times.
 
 **A backup of a later epoch.** A shard cannot go into a later epoch than its cluster, whose next recovery would then hand the same positions out again. There, for an unrelated history, and before the upgrade is finalized,
 the command at first only warned. We thought that refusing would leave no way to get the room back. That was wrong: `recover --epoch` raises a whole cluster's epoch and loses nothing.
 So the command now sees from its claim's version whether the shard has passed the backup's counter. If not, it takes the claim back and names that command.
 
-That costs an administrator's help and a reset of every feed, which is why the restore does not do it unasked. Until the upgrade is finalized it also refuses many a restore `--as` another name in one cluster (OB4), and says that finalizing may be enough. A restore that release 0.2 began is still finished, with the warning.
+That costs an administrator's help and a reset of every feed, which is why the restore does not do it unasked. A restore that release 0.2 began is still finished, with the warning.
+
+**Format 5.** An independent test (OB4) found that this refused three in four restores `--as` another name in one cluster, until its upgrade was finalized. The claim must not raise the counter there, since a replica of 0.2 would not.
+But 0.2 knows the command that jumps. So applying the claim leaves a wish in memory, the leader proposes a jump, and the command asks again for up to a second. A leader that still runs 0.2 does not, and the restore is refused as before.
+A flag to go on with a warning would have brought the skipped records back. The cost is one more test of memory each time a leader applies entries.
+Test: `partition_restore::in_format_5_a_room_is_restored_as_any_other_above_its_old_positions`.

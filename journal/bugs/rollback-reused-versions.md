@@ -14,9 +14,6 @@ than any disk had. A leader that still suspects one proposes the skip before any
 **Cost.** Versions and positions leap after a reboot of all of a shard's machines, and take five bytes from then on. The shard then refuses a position beyond its next, as a recovered one does. An epoch has room for a thousand skips, after which
 the shard runs into the next, and its feeds are reset once. The write path gains a test of each entry's first byte.
 
-An independent test (DC5) met two more costs. After about eleven skips, a shard is further than `restore --partition` can take one of another cluster, which then needs `recover --epoch`.
-And the refusal of a position speaks of a recovery or a restore, though there was only a skip. Gateways of 0.2 know that error by its text, so the text stays.
-
 ## Options
 
 | Option | Verdict |
@@ -27,14 +24,37 @@ And the refusal of a position speaks of a recovery or a restore, though there wa
 | Skip whenever a rebooted node leads | Needs no new message, but each single reboot would have a third of its shards skip |
 | Stop suspecting on hearing from a leader | That leader may die before its skip is committed |
 
+## Five more ways in
+
+The first three need a lost history that had skipped too, as it has when the copies were taken with the machines off.
+
+**An increment left records out** (an independent test, OB3). `restore --partition` from the lost history's backup raised the counter within the present span, so the shard seemed to have come from there.
+A shard that has spans now skips past the backup's counter, by a random number that the command adds to its progress key. One that has none cannot have lost a history, and is raised as before, so that its positions stay small.
+Test: `a_partitions_restore_does_not_make_a_lost_historys_backup_this_ones`.
+
+**A lost cursor passed after one more skip** (an independent test, DC4). It then lay between two spans, and in epoch 0 a shard took any such cursor. Spans now note which of them a skip began, and from the first of those on a cursor in a gap is refused.
+Test: `a_cursor_of_a_lost_history_is_refused_after_a_further_skip_too`.
+
+**A restored room refused its cursors** (an independent test, OB6). Each shard draws its own skips, so one shard's positions lie in another's gaps. For that reason our first fix of DC4 was undone within the hour.
+A cursor in a gap is now taken if its log has never had a record below it since the partition was last dropped, and so is a trim that removes nothing. That takes a lookup. A list of restored rooms in the header would have spared it, but needs a bound.
+Tests: `a_cursor_that_a_restored_room_had_stored_is_taken_though_it_falls_in_a_skip`, and `partition_restore::a_cursor_between_two_skips_is_taken_by_a_restored_room_and_not_where_it_would_pass_a_record`.
+
+**Plain reboots made calls fail** (an independent test, DC5). After about eleven skips, `restore --partition` could not take another cluster's shard that far. It now skips to anywhere in the first three quarters of the epoch.
+And a shard that has only ever skipped takes 2^53 - 1 for the end again. Its refusal of other positions speaks of a recovery or a restore, since gateways of 0.2 know that error by its text.
+Tests: `a_shard_goes_past_the_backup_of_one_that_has_skipped_a_hundred_times`, and `after_any_number_of_skips_a_shard_takes_its_own_cursors_those_near_them_and_javascripts_largest`.
+
+**A restart forgot the suspicion** (a review). A node whose disk had been confirmed, and which restarted before the skip was committed, counted as proved and told its peers so. A replica now logs the term that a skip must exceed, before its disk is confirmed.
+Written at a vouch, that record cost the election a sync, and a story of 700 ms syncs took over 5 s. We moved it into the wait before the vouch, in two ways. Each still added a sync there, and the story still failed.
+It has no slack, and seems to pass by its draws (`restart-of-all`). After a vouch on a slow disk the record now goes with the replica's next vote, which adds no sync and leaves a gap until then. Keeping the disk unproved until the skip would have needed no record, but it would wait for an absent peer again after a `vouch`. Test: the story `a_shard_skips_though_its_nodes_restart_between_a_power_loss_and_its_first_write`.
+
+**What those cost.**
+
+- After two skips, a position that a client has made up may be refused, unless it is within 2^22 of a real one. The simulator's load draws such positions, so its judge now allows that refusal beyond 2^32, and over 2^21 from every version that the shard gave out.
+- A recovery's allowance for lost writes, 2^28, would take one lost cursor in 16, since a skip picks from 2^32 places. After a skip it is 2^22, so a reader of more lost writes than that is refused, and one lost cursor in 1,000 still passes (`foreign-position-passes`).
+  We first cut it to 2^17, for the same odds as elsewhere. A restore from yesterday's backup would then have refused the readers of any busy shard.
+- Whoever may write one partition can make its shard skip. A skip of over 2^40 resets the shard's feeds, which is possible twelve times in an epoch.
+- A backup of a shard that has skipped needs a cluster of format 6.
+
 ## What remains
 
-`rollback-without-recover`. Copies that include the stamps pass for a restart of the processes, byte for byte, and skipping at each restart of a whole cluster would be the only answer. Format 5 has no skip.
-The suspicion is only in memory. A node whose disk has been confirmed, and which restarts before the skip is committed, has forgotten it. Keeping its disk unproved until then would make it wait for an absent peer again after a `vouch`.
-
-If the lost history had skipped too, as it has when the copies were taken with the machines off, independent tests found two more ways in:
-
-- **DC4.** After one more skip, its cursors lie between two spans, and in epoch 0 a shard takes any such cursor. We made the shard refuse those, and undid that within the hour. Each shard draws its own skips, so a room that was restored
-  `--as` another then refused the cursors that it stored, after plain power losses (OB6). It still does in a cluster that has been recovered or restored. Taking a cursor that is below all of its log's records should allow both, and was not tried for lack of time.
-  The first attempt also cut the allowance past a span's end from 2^28, which takes one such cursor in 16, to 2^17.
-- **OB3.** `restore --partition` from its backup raises the counter within the present span, so the shard seems to have come from there, and the next increment leaves records out. That should start a span, and was not tried for lack of time.
+`rollback-without-recover`. Format 5 has no skip. A slow disk has the gap above. Copies that include the stamps pass for a restart of the processes, byte for byte, and skipping at each restart of a whole cluster would be the only answer.

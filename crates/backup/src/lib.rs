@@ -190,7 +190,7 @@ pub enum Error {
     DroppedMeanwhile,
     #[error(
         "the partition's new positions would be below its old ones, so a stored cursor would skip records. Nothing \
-         was restored. If an upgrade awaits `flotilla upgrade --finalize`, that may be enough. Or begin a later epoch \
+         was restored. If an upgrade is under way, finishing it may be enough. Or begin a later epoch \
          with `flotilla recover --epoch {0} --accept-data-loss`, which loses nothing \
          while every shard has a leader, but resets each change feed. Then run this again"
     )]

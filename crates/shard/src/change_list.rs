@@ -146,6 +146,10 @@ impl Shard {
     ) -> Result<Option<LogPage>, Error> {
         const FEW: u32 = 100;
         let partition = self.served(partition)?;
+        // Only a read of the log can tell whether that passes over anything.
+        if self.header.is_between_spans(after.saturating_add(1)) {
+            return Ok(None);
+        }
         self.header.check_cursor(after.saturating_add(1), self.header.counter + 1)?;
         if after >= self.counter() {
             return Ok(Some(LogPage::default()));

@@ -11,7 +11,8 @@
 //! 7 write   the same bytes, from format 6 on: see `Batch::is_of_format_6`
 //! 2 jump    count of versions to skip │ epoch to reach
 //! 6 start   count of versions to skip │ epoch │ its offset       a jump that starts a span
-//! 9 skip    count of versions to skip     from format 6 on. It starts a span too, but undoes nothing
+//! 13 skip   count of versions to skip     from format 6 on. It starts a span too, but undoes nothing
+//! 9         the same, but the span is not noted as a skip's. No longer written
 //! 3 ages    the list of rules for maximum ages
 //! 10 stop   version of a list that is on its way                 from format 6 on
 //! 11 review nothing                                              from format 6 on
@@ -54,10 +55,11 @@ const RESTORE: u8 = 4;
 const WRITE: u8 = 5;
 const START_EPOCH: u8 = 6;
 const WRITE_OF_FORMAT_6: u8 = 7;
-const SKIP: u8 = 9;
+const UNNOTED_SKIP: u8 = 9;
 const STOP_MAX_AGES: u8 = 10;
 const REVIEW_STREAMS: u8 = 11;
 const CONFIRM_DATE: u8 = 12;
+const SKIP: u8 = 13;
 
 const PUT: u8 = 1;
 const DELETE: u8 = 2;
@@ -485,6 +487,7 @@ pub(crate) enum Body<'a> {
     Write(Batch<'a>),
     Jump(u64, Epoch),
     StartEpoch(u64, EpochStart),
+    Skip(u64),
     SetMaxAges(MaxAgeRules),
     StopMaxAges(u64),
     ReviewStreams,
@@ -600,7 +603,8 @@ pub(crate) fn decode<'a>(
             let (count, epoch) = (decoder.varint()?, decoder.varint32()?.try_into()?);
             Body::StartEpoch(count, EpochStart::from_parts(epoch, decoder.varint()?)?)
         }
-        (SKIP, true) => Body::StartEpoch(decoder.varint()?, EpochStart::default()),
+        (SKIP, true) => Body::Skip(decoder.varint()?),
+        (UNNOTED_SKIP, true) => Body::StartEpoch(decoder.varint()?, EpochStart::default()),
         (SET_MAX_AGES, _) => Body::SetMaxAges(MaxAgeRules::decode(decoder)?),
         (STOP_MAX_AGES, true) => Body::StopMaxAges(decoder.varint()?),
         (REVIEW_STREAMS, true) => Body::ReviewStreams,

@@ -3,7 +3,8 @@
 //! Stored as varints, in the order of the fields (format 5). The origin is a backup's id or 0, and
 //! after an id, `chunks taken << 1 | finished`. A byte says whether lifetimes (1) and spans (2) follow it,
 //! whether it has streams (4), whether the end of its idle streams (16), the time at which its rules stopped (8)
-//! and its dated streams (32) follow those, and whether that end is in doubt (64). From 4 on they are of format 6.
+//! and its dated streams (32) follow those, whether that end is in doubt (64), and whether the spans have skips (128).
+//! From 4 on they are of format 6.
 //! In the engine, the number of the freeze follows. So does the count of a backup's chunks that the replica
 //! holds, if a restore is under way and has taken another number.
 
@@ -29,8 +30,12 @@ pub(crate) const LEAST_SKIP: u64 = 1 << 32;
 pub(crate) const LONGEST_JUMP: u64 = 1 << 61;
 /// How far into its span a shard goes at a client's word. With its real writes, that stays well within a [`LEAP`].
 const FURTHEST_CATCH_UP: u64 = 1 << 36;
+/// How far into its epoch it skips at a client's word. A quarter is left for writes and other skips.
+const FURTHEST_SKIP: u64 = 3 << 42;
 /// No position reaches this, so a cursor from here on means the end.
 const LARGEST_COUNTER: u64 = 1 << 62;
+/// The largest whole number that JavaScript holds. It too means the end in a shard that has only ever skipped.
+const LARGEST_SAFE_NUMBER: u64 = (1 << 53) - 1;
 const START_OF_2026: WallTime = WallTime(1_767_225_600_000);
 /// Clocks in good order differ by less. Records' dates stand still through so small a step back.
 pub const CLOCK_JITTER: Duration = Duration::from_millis(500);
@@ -81,13 +86,37 @@ impl Header {
         self.counter = self.counter.max(target.min(LONGEST_JUMP));
     }
 
-    /// Skips the versions up to `counter`, unless that is out of this span's reach.
-    pub fn catch_up_with(&mut self, counter: u64) {
+    /// How far it is behind `counter`, if that is within this span's reach.
+    pub fn lag_behind(&self, counter: u64) -> Option<u64> {
         let base = Epoch::of(self.counter).base();
         let start = self.spans.as_ref().map_or(base, |spans| spans.start().max(base));
-        if counter <= start + FURTHEST_CATCH_UP {
-            self.counter = self.counter.max(counter);
+        (counter <= start + FURTHEST_CATCH_UP).then(|| counter.saturating_sub(self.counter))
+    }
+
+    /// Goes past a backup's `counter`, unless that is out of this epoch's reach. If this shard has spans, the backup
+    /// may be of a history that it lost, which it must not seem to have come from. So it skips, as `random` says.
+    pub fn catch_up_with(&mut self, counter: u64, random: Option<u32>) {
+        let lag = self.lag_behind(counter);
+        let reach = self.counter + 1..=Epoch::of(self.counter).base() + FURTHEST_SKIP;
+        match random.filter(|_| reach.contains(&counter)) {
+            Some(random) if self.spans.is_some() || lag.is_none() => {
+                self.skip(counter - self.counter + LEAST_SKIP + u64::from(random))
+            }
+            _ => self.counter += lag.unwrap_or(0),
         }
+    }
+
+    /// Goes on in a new span, `count` versions further.
+    pub fn skip(&mut self, count: u64) {
+        let before = self.counter;
+        self.start_epoch(count, EpochStart::default());
+        if let Some(spans) = self.spans.as_mut().filter(|_| self.counter > before) {
+            spans.note_skip();
+        }
+    }
+
+    pub fn has_skips(&self) -> bool {
+        self.spans.as_ref().is_some_and(|it| it.has_skips())
     }
 
     /// Goes on in a new span from `start`, having skipped at least `count` versions.
@@ -120,11 +149,23 @@ impl Header {
     #[inline]
     pub fn check_cursor(&self, cursor: u64, next_position: u64) -> Result<(), Error> {
         let is_ours = self.spans.as_ref().is_none_or(|it| it.admit(cursor, next_position));
-        if is_ours || cursor >= LARGEST_COUNTER {
+        if is_ours || self.means_the_end(cursor) {
             Ok(())
         } else {
             Err(Error::from_another_history())
         }
+    }
+
+    fn means_the_end(&self, cursor: u64) -> bool {
+        let has_only_skipped = self.has_skips() && Epoch::of(self.counter) == Epoch(0);
+        cursor >= if has_only_skipped { LARGEST_SAFE_NUMBER } else { LARGEST_COUNTER }
+    }
+
+    /// Whether `cursor` is of another history, and lies between two spans. It then passes over nothing in a log
+    /// that began above it, as each does that `restore --partition` has made.
+    #[inline]
+    pub fn is_between_spans(&self, cursor: u64) -> bool {
+        self.spans.as_ref().is_some_and(|it| it.have_a_gap_at(cursor))
     }
 
     /// Format 4 began an epoch at its base, and its first write then skipped 8,000 versions for each second
@@ -269,7 +310,8 @@ impl Header {
                 | u8::from(self.rules_stopped_at().is_some()) << 3
                 | u8::from(self.idle_streams_end().is_some()) << 4
                 | u8::from(self.dated_streams().is_some()) << 5
-                | u8::from(self.doubts_idle_streams()) << 6,
+                | u8::from(self.doubts_idle_streams()) << 6
+                | u8::from(self.has_skips()) << 7,
         );
         if let Some(lifetimes) = &self.lifetimes {
             lifetimes.encode(out);
@@ -311,7 +353,7 @@ impl Header {
             header.note_stream();
         }
         if parts & 2 != 0 {
-            header.spans = Some(Spans::decode(decoder, header.counter)?.into());
+            header.spans = Some(Spans::decode(decoder, header.counter, parts & 128 != 0)?.into());
         }
         if parts & 16 != 0 {
             header.note_idle_stream(ShardTime(decoder.varint()?));
@@ -341,20 +383,33 @@ impl Header {
 
 #[cfg(test)]
 mod tests {
-    use flotilla_known_issue::known_issue;
-
     use super::*;
 
     /// The next increment leaves out whatever lies below a counter that the shard came from.
     #[test]
-    #[known_issue("rollback-without-recover", fails_with = "it joins the lost history")]
     fn a_partitions_restore_does_not_make_a_lost_historys_backup_this_ones() {
         let mut header = Header::new(TokenRange::ALL);
         header.counter = 3;
-        header.start_epoch(1 << 32, EpochStart(0));
+        header.skip(1 << 32);
         let lost = header.counter + (1 << 20);
         assert!(!header.came_from(lost));
-        header.catch_up_with(lost);
+        let own = header.counter;
+        header.catch_up_with(lost, Some(0));
         assert!(!header.came_from(lost), "it joins the lost history");
+        assert!(header.counter > lost && header.came_from(own));
+    }
+
+    #[test]
+    fn no_client_takes_a_shard_out_of_its_epoch_however_often_it_asks() {
+        let mut header = Header::new(TokenRange::ALL);
+        header.catch_up_with(50, Some(7));
+        assert_eq!((header.counter, &header.spans), (50, &None));
+        for _ in 0..1000 {
+            header.catch_up_with(header.counter + (1 << 37), Some(u32::MAX));
+        }
+        assert!((FURTHEST_SKIP / 2..FURTHEST_SKIP + (1 << 34)).contains(&header.counter));
+        let mut stored = Vec::new();
+        header.encode(&mut stored);
+        assert_eq!(Header::decode(&mut Decoder(&stored)), Ok(header));
     }
 }

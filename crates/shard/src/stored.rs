@@ -68,13 +68,21 @@ pub(crate) fn log_state(
     last_drop: u64,
 ) -> Result<LogState, EngineError> {
     // The copies are so few that a filter usually answers.
-    let mark = |key: &[u8]| view.get(&Space::Marks.twin(key));
-    let state = mark(log)?.map(|stored| LogState::decode(&stored)).transpose()?.unwrap_or_default();
+    let state = view
+        .get(&Space::Marks.twin(log))?
+        .map(|stored| LogState::decode(&stored))
+        .transpose()?
+        .unwrap_or_default();
     if state.version >= last_drop {
         return Ok(state);
     }
-    let dropped = mark(&Parts::of(log)?.partition.logs_dropped())?;
-    Ok(state.after_drop(dropped.map_or(Ok(0), |version| values::number(&version))?))
+    Ok(state.after_drop(logs_dropped_at(view, log)?))
+}
+
+/// The version of the last drop of the log's partition, or 0.
+pub(crate) fn logs_dropped_at(view: &dyn View, log: &[u8]) -> Result<u64, EngineError> {
+    let dropped = view.get(&Space::Marks.twin(&Parts::of(log)?.partition.logs_dropped()))?;
+    Ok(dropped.map_or(Ok(0), |version| values::number(&version))?)
 }
 
 /// The mark of a drop of all the partition's logs, and then their states.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use flotilla_multiraft::{Done, Input, Job, Order, Output, ReplicaOrder, Reply, Ticket};
-use flotilla_shard::Lookup;
+use flotilla_shard::{EngineError, Lookup};
 use flotilla_types::{BatchNo, Error, NodeId, Now, ShardId};
 
 use crate::check::Tick;
@@ -72,6 +72,9 @@ impl Sim {
             Background(job) => self.step_background_job(node, job),
             Lookup { ticket, shard, lookup, confirmed } => {
                 let reply = lookup.run().map(Reply::Answer).unwrap_or_else(|error| {
+                    if matches!(error, EngineError::ForeignCursor) {
+                        return Reply::Failed(Error::from_another_history());
+                    }
                     assert!(self.spoiled_nodes().contains(&node), "an undamaged engine: {error}");
                     self.fail_read(node, Some(shard), error);
                     Reply::Failed(Error::NotLeader { leader: None })

@@ -4,10 +4,10 @@
 //! on under a guard, and the last deletes it. So a rerun carries on, and two runs at once add nothing twice.
 //!
 //! ```text
-//! progress   hash │ mutations written in their own order │ steps of the plan │ the backup's counter
+//! progress   hash │ mutations written in their own order │ steps of the plan │ the backup's counter │ random
 //! ```
 //!
-//! They are in decimal, with spaces. Release 0.2 left out the last two, and later ones leave the second as they find it.
+//! They are in decimal, with spaces. Release 0.2 left out the last three, and later ones leave the second as they find it.
 //! From format 6 on, the shard does its part: see `shard/apply/restored_partition.rs`.
 
 mod plan;
@@ -30,6 +30,8 @@ use crate::pace::Meter;
 use crate::{Chain, Error, Settings, Warning};
 
 const PAUSE: Duration = Duration::from_millis(100);
+/// In format 5 the shard's leader needs a command of its own to pass the backup's counter.
+const ASKS_TO_CATCH_UP: usize = 10;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RestoredPartition {
@@ -247,7 +249,12 @@ impl Partition {
         let end = Mutation::Delete { key: PROGRESS_KEY };
         if (progress.unplanned, progress.steps) == (0, 0) {
             // The shard went past the backup's counter, if it could, only after it had given the claim its version.
-            if version <= self.counter {
+            for ask in 0..ASKS_TO_CATCH_UP {
+                if version > self.counter {
+                    break;
+                } else if ask > 0 {
+                    tokio::time::sleep(PAUSE).await;
+                }
                 version =
                     target.write(Condition::Version(version), progress.put(), Vec::new()).await?;
             }
@@ -326,7 +333,7 @@ impl Progress {
         let Progress { hash, unplanned, steps, counter } = self;
         Mutation::Put {
             key: PROGRESS_KEY,
-            value: format!("{hash} {unplanned} {steps} {counter}").into(),
+            value: format!("{hash} {unplanned} {steps} {counter} {}", rand::random::<u32>()).into(),
         }
     }
 
@@ -334,6 +341,7 @@ impl Progress {
         let (hash, counts) = str::from_utf8(value).ok()?.split_once(' ')?;
         let (unplanned, steps) = counts.split_once(' ').unwrap_or((counts, "0"));
         let (steps, counter) = steps.split_once(' ').unwrap_or((steps, "0"));
+        let counter = counter.split(' ').next()?;
         Some(Progress {
             counter: counter.parse().ok()?,
             hash: hash.parse().ok()?,

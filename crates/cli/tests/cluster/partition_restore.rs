@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_client::Client;
-use flotilla_types::{LogRange, WallTime};
+use flotilla_client::{Client, Followed};
+use flotilla_types::{Error, LogRange, WallTime};
 
 use crate::backup::{add_large_room, begin, new_cluster, new_directory};
 use crate::harness::{Cluster, PATIENCE, eventually, faketime, finish, flotilla, read_all};
+use crate::upgrades::in_format_5;
 
 async fn messages(client: &Client, room: &str) -> Vec<(WallTime, Bytes)> {
     read_all(client, room).await.into_iter().map(|it| (it.time, it.value)).collect()
@@ -228,6 +229,59 @@ async fn a_stored_position_skips_nothing_after_a_restore_into_an_earlier_epoch()
     new.run(&format!("backup {}", directory.display())).await.text();
     old.run(&format!("restore {}", directory.display())).await.text();
     restore_a_stored_position(&old, &new, Some("recover --epoch 33 --accept-data-loss")).await;
+}
+
+/// Whichever shard is behind.
+#[tokio::test]
+async fn in_format_5_a_room_is_restored_as_any_other_above_its_old_positions() {
+    in_format_5(async |cluster| {
+        let ((_parent, directory), client) = (new_directory(), cluster.client().await);
+        let mut cursor = 0;
+        for _ in 0..100 {
+            cursor = client.append("busy", "messages", "read").await.unwrap();
+        }
+        cluster.run(&format!("backup {}", directory.display())).await.text();
+        for copy in (0..6).map(|it| format!("copy-{it}")) {
+            let restore = format!("restore {} --partition busy --as {copy}", directory.display());
+            cluster.run(&restore).await.text();
+            let page = client.read(copy, "messages", LogRange::From(cursor + 1), 0).await.unwrap();
+            assert_eq!(page.records.len(), 100);
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_cursor_between_two_skips_is_taken_by_a_restored_room_and_not_where_it_would_pass_a_record()
+ {
+    let ((_parent, directory), mut cluster) = (new_directory(), new_cluster(1, 1).await);
+    let mut cursor = 0;
+    for _ in 0..2 {
+        cluster.cut_power([0]);
+        cluster.restart(0);
+        eventually("it is vouched for", async || {
+            cluster.run("vouch 1 --yes").await.status == Some(0)
+        })
+        .await;
+        cursor =
+            cluster.client().await.append("room", "messages", "hello").await.unwrap() - (1 << 30);
+    }
+    cluster.run(&format!("backup {}", directory.display())).await.text();
+    cluster
+        .run(&format!("restore {} --partition room --as copy", directory.display()))
+        .await
+        .text();
+
+    let (client, from) = (cluster.client().await, LogRange::From(cursor));
+    let refusal = Some(Error::from_another_history());
+    assert_eq!(client.read("room", "messages", from, 0).await.err(), refusal);
+    assert_eq!(client.follow("room", "messages", cursor).next().await.err(), refusal);
+    let mut follower = client.follow("copy", "messages", cursor);
+    let records = client.read("copy", "messages", from, 0).await.unwrap().records;
+    assert_eq!(records.len(), 2);
+    for record in records {
+        assert_eq!(follower.next().await, Ok(Followed::Record(record)));
+    }
 }
 
 /// If there is `advice`, the restore must first be refused with it.

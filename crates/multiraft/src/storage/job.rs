@@ -366,7 +366,8 @@ impl ReadFailure {
             EngineError::Unreadable(_)
             | EngineError::Io(_)
             | EngineError::WouldBlock
-            | EngineError::Withdrawn => {
+            | EngineError::Withdrawn
+            | EngineError::ForeignCursor => {
                 return Err(error);
             }
         };

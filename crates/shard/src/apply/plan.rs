@@ -126,7 +126,12 @@ impl Shard {
         let mut new = LogState { version: effect.version, ..old };
         let step = match change {
             Change::Trim(before) => {
-                self.header.check_cursor(before, effect.version + 1)?;
+                let is_below_the_log = self.header.has_skips()
+                    && self.header.is_between_spans(before)
+                    && self.readable_record(&log, before - 1, facts).is_none();
+                if !is_below_the_log {
+                    self.header.check_cursor(before, effect.version + 1)?;
+                }
                 new.mark = old.mark.max(before.min(effect.version + 1));
                 effect.version = new.mark;
                 Step::Log((new.mark > old.mark).then_some(new))

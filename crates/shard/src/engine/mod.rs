@@ -230,4 +230,8 @@ pub enum EngineError {
     /// begin again.
     #[error("the disk has no room for a copy of a shard")]
     Withdrawn,
+    /// Only from a [`Lookup`](crate::Lookup). Nothing is wrong with the data: give the reader
+    /// [`Error::from_another_history`](flotilla_types::Error::from_another_history).
+    #[error("the position is from another history")]
+    ForeignCursor,
 }

@@ -17,7 +17,7 @@ use flotilla_types::{Answer, Error, Item, LogPage, LogRange, Query, Record, Shar
 
 use self::list::{Lister, Listing};
 pub(crate) use self::records::log_page;
-use self::records::{LogRead, Wanted};
+use self::records::{Doubt, LogRead, Wanted};
 use self::scan::ItemScan;
 use crate::batch::{Task, through};
 use crate::cache::Offered;
@@ -55,6 +55,7 @@ enum Plan {
     },
     Scan(Box<ItemScan>),
     Log(Box<LogRead>),
+    Doubted(Box<LogRead>, Box<Doubt>),
     Latest {
         read: Box<LogRead>,
         capacity: u8,
@@ -121,6 +122,7 @@ impl Shard {
         };
         let next_position = self.header.counter + 1;
         match range {
+            _ if self.cursor_between_spans(range).is_some() => Ok(()),
             LogRange::From(cursor) => self.header.check_cursor(cursor, next_position),
             // From beyond the end it gives the latest records, and so passes over none.
             LogRange::Before(end) => {
@@ -128,6 +130,13 @@ impl Shard {
             }
             LogRange::Since(_) => Ok(()),
         }
+    }
+
+    /// The lookup judges such a one, by where its log begins.
+    #[inline]
+    fn cursor_between_spans(&self, range: LogRange) -> Option<u64> {
+        let (LogRange::From(cursor) | LogRange::Before(cursor)) = range else { return None };
+        self.header.is_between_spans(cursor).then_some(cursor)
     }
 
     /// A log's records and markers from a position that is above all in the engine, unless that takes a lookup.
@@ -282,6 +291,10 @@ impl Plan {
             Plan::Fail(error) => Err(error),
             Plan::Scan(scan) => scan.run(view, now, last_drop).map(Answer::Scan),
             Plan::Log(read) => read.scan(view, last_drop),
+            Plan::Doubted(mut read, doubt) => match read.began_above(&doubt, view, last_drop)? {
+                true => read.scan(view, last_drop),
+                false => Err(EngineError::ForeignCursor),
+            },
             Plan::Latest { read, capacity } => read.read_tail(view, last_drop, capacity),
             Plan::List { listing, expiry, room } => {
                 Lister::new(view, &expiry, last_drop, room).page(*listing).map(Answer::Names)

@@ -23,6 +23,7 @@ use crate::log::{Erasures, Found, Log};
 use crate::max_ages::Expiry;
 use crate::pack::Packed;
 use crate::shard::LONGEST_WALK;
+use crate::spans::Spans;
 use crate::values::{Erasure, LogState};
 use crate::{Damage, Direction, EngineError, Shard, View, stored};
 
@@ -42,6 +43,15 @@ pub(super) struct Wanted {
     pub edits: bool,
     /// The position of the log's last record.
     pub end: bool,
+}
+
+/// Of a cursor that lies between two of the shard's spans.
+#[derive(Clone, Debug)]
+pub(super) struct Doubt {
+    cursor: u64,
+    spans: Box<Spans>,
+    /// Of the partition, if the buffers know.
+    dropped_at: Option<u64>,
 }
 
 /// A page of a log in the making.
@@ -82,6 +92,16 @@ impl Shard {
         let mut read = LogRead::new(log, wanted, self.expiry(), self.header.counter);
         if let Some(state) = self.buffered_log_state(partition, &read.log) {
             read.learn(state);
+        }
+        if let Some((cursor, spans)) =
+            self.cursor_between_spans(range).zip(self.header.spans.as_ref())
+        {
+            let [erasures, records] =
+                [keys::erasures, keys::records].map(|of| of(&read.log, 1..u64::MAX));
+            let doubt =
+                Doubt { cursor, spans: spans.clone(), dropped_at: self.buffered_drop(partition) };
+            let view = self.overlay(&[erasures, records], view);
+            return self.defer(view, Plan::Doubted(read.into(), doubt.into()));
         }
         // Erasing rewrites a log's state, so while that is in the engine, so is every erasure.
         let has_erasures = read.state.is_some_and(|state| state.last_erased > 0);
@@ -266,6 +286,28 @@ impl LogRead {
         let row = tail::read(view, &self.log, last_drop, capacity, &self.expiry)?;
         let is_done = self.take_tail(&row, |_, _| None);
         if is_done { Ok(self.finish()?) } else { self.scan(view, last_drop) }
+    }
+
+    /// Whether a reader at `cursor` would miss no record unawares: none is below it, and none has been trimmed or
+    /// has expired there since the partition was last dropped. A mark that is itself in a gap has removed nothing.
+    pub fn began_above(
+        &mut self,
+        &Doubt { cursor, ref spans, dropped_at }: &Doubt,
+        view: &dyn View,
+        last_drop: u64,
+    ) -> Result<bool, EngineError> {
+        if self.state.is_none() {
+            self.learn(stored::log_state(view, &self.log, last_drop)?);
+        }
+        let key = self.log.clone();
+        let log = Log { view, key: &key };
+        self.skip_expired(log)?;
+        let mark = self.mark;
+        Ok(mark > cursor
+            || (mark == 0
+                || spans.have_a_gap_at(mark)
+                || mark == dropped_at.map_or_else(|| stored::logs_dropped_at(view, &key), Ok)?)
+                && log.last(mark.max(1)..cursor)?.is_none())
     }
 
     pub fn scan(mut self, view: &dyn View, last_drop: u64) -> Result<Answer, EngineError> {

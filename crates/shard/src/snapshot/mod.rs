@@ -8,7 +8,7 @@
 //! ```
 //!
 //! Only the first chunk has the maximum ages. The first byte of a chunk is 3 in later formats too, but 6
-//! if the shard has streams, whose rules no earlier release would keep.
+//! if the shard has streams or skips, whose rules no earlier release would keep.
 //! Values keep their [checksums](crate::checksum), which both ends check, and so does a digest.
 //! The entries are the logical state: no slot, no garbage,
 //! no other shard's ids, and no mark that only hides garbage. So the only erasures are those that
@@ -31,5 +31,5 @@ pub use self::receive::{Piece, WrittenPiece, write_pieces};
 
 /// A chunk's first byte.
 fn format_of(header: &crate::header::Header) -> u8 {
-    if header.has_streams() { 6 } else { 3 }
+    if header.has_streams() || header.has_skips() { 6 } else { 3 }
 }

@@ -2,8 +2,11 @@
 //! What a client holds from one must do no harm in another.
 
 use flotilla_known_issue::known_issue;
-use flotilla_shard::{ChangeLists, Command, MemEngine, RestoreStep};
-use flotilla_types::{Condition, Epoch, EpochStart, Error, Guard, LogRange, Mutation, Write};
+use flotilla_shard::{ChangeLists, Command, EngineError, MemEngine, RestoreStep};
+use flotilla_types::{
+    Condition, Epoch, EpochStart, Error, FormatVersion, Guard, LogRange, Mutation, RESTORE_KEY,
+    Write,
+};
 
 use crate::replica::*;
 
@@ -62,8 +65,14 @@ fn append_to(shard: &mut Shard) -> u64 {
 }
 
 fn takes_cursor(shard: &Shard, range: LogRange) -> bool {
-    let refusal = shard.shard.read(read_log(range, 0), &shard.view).err();
-    refusal.inspect(|it| assert_eq!(*it, Error::from_another_history())).is_none()
+    match shard.shard.read(read_log(range, 0), &shard.view) {
+        Err(refusal) => assert_eq!(refusal, Error::from_another_history()),
+        read => match finish(read) {
+            Ok(_) => return true,
+            Err(refusal) => assert!(matches!(refusal, EngineError::ForeignCursor)),
+        },
+    }
+    false
 }
 
 #[test]
@@ -133,24 +142,89 @@ fn a_skip_spoils_no_cursor_of_the_past_and_takes_none_that_would_pass_over_recor
 }
 
 #[test]
-#[known_issue("rollback-without-recover", fails_with = "it would pass over a record")]
 fn a_cursor_of_a_lost_history_is_refused_after_a_further_skip_too() {
     let mut shard = with_records(3);
     shard.propose(Command::skip(0)).unwrap();
     let lost = append_to(&mut shard) + (1 << 30);
     shard.propose(Command::skip(0)).unwrap();
     assert!(!takes_cursor(&shard, LogRange::From(lost)), "it would pass over a record");
+    shard.reload();
+    assert!(!takes_cursor(&shard, LogRange::From(lost)));
+    let trim = write(&mut shard, Mutation::Trim { log: LOG, before: lost });
+    assert_eq!((trim, shard.positions().len()), (Err(Error::from_another_history()), 4));
+
+    // Nor is its reader left unaware of a record that has gone since.
+    let unseen = shard.positions()[3];
+    write(&mut shard, Mutation::Trim { log: LOG, before: unseen + 1 }).unwrap();
+    assert!(!takes_cursor(&shard, LogRange::From(lost)));
+}
+
+#[test]
+fn after_any_number_of_skips_a_shard_takes_its_own_cursors_those_near_them_and_javascripts_largest()
+{
+    let (mut shard, mut cursors) = (with_records(3), vec![0, 4, (1 << 53) - 1]);
+    for _ in 0..80 {
+        shard.propose(Command::skip(1 << 31)).unwrap();
+        let position = append_to(&mut shard);
+        shard.reload();
+        cursors.extend([position - 1000, position, position + 1]);
+        assert!(cursors.iter().all(|&it| takes_cursor(&shard, LogRange::From(it))));
+        assert!(position < 1 << 33 || !takes_cursor(&shard, LogRange::From(position - (1 << 30))));
+        cursors.push(position + 1_000_000);
+    }
+    write(&mut shard, Mutation::Trim { log: LOG, before: (1 << 53) - 1 }).unwrap();
+    assert_eq!(shard.positions(), []);
+}
+
+fn claim_for_restore(shard: &mut Shard, counter: u64) -> Write {
+    let progress = Mutation::Put { key: RESTORE_KEY, value: format!("1 0 0 {counter} 9").into() };
+    let guards = vec![Guard { key: RESTORE_KEY, condition: Condition::Absent }];
+    Write { guards, ..new_write(shard, progress) }
+}
+
+#[test]
+fn a_shard_goes_past_the_backup_of_one_that_has_skipped_a_hundred_times() {
+    let (mut shard, counter) = (with_records(3), 100 << 33);
+    let claim = Command::write(&claim_for_restore(&mut shard, counter));
+    shard.propose(claim.in_format(|| FormatVersion::V6)).unwrap();
+    assert!(append_to(&mut shard) > counter);
+}
+
+#[test]
+fn in_format_5_a_restores_claim_changes_no_counter_and_leaves_that_to_a_jump() {
+    let mut shard = with_records(3);
+    let claim = Command::write(&claim_for_restore(&mut shard, 500));
+    shard.propose(claim).unwrap();
+    assert_eq!(shard.shard.counter(), 4);
+    let jump = shard.shard.take_jump_past_backup().unwrap();
+    shard.propose(jump).unwrap();
+    assert_eq!((append_to(&mut shard), shard.shard.take_jump_past_backup()), (501, None));
 }
 
 /// It is of another shard, which skipped less far.
 #[test]
-#[known_issue("restored-room-refuses-cursors", fails_with = "it is below the whole log")]
 fn a_cursor_that_a_restored_room_had_stored_is_taken_though_it_falls_in_a_skip() {
     let mut shard = blank_in(1, 1 << 35);
     write(&mut shard, put("key", 1)).unwrap();
     shard.propose(Command::skip(u32::MAX)).unwrap();
     let stored = append_to(&mut shard) - (1 << 30);
     assert!(takes_cursor(&shard, LogRange::From(stored)), "it is below the whole log");
+    write(&mut shard, Mutation::Trim { log: LOG, before: stored - 5 }).unwrap();
+    shard.reload();
+    assert!(takes_cursor(&shard, LogRange::From(stored)) && shard.positions().len() == 1);
+}
+
+#[test]
+fn a_room_that_was_dropped_for_its_restore_takes_its_stored_cursors_too() {
+    for is_stored in [false, true] {
+        let mut shard = with_records(3);
+        shard.propose(Command::skip(0)).unwrap();
+        write(&mut shard, Mutation::DropPartition).unwrap();
+        shard.propose(Command::skip(0)).unwrap();
+        let stored = append_to(&mut shard) - (1 << 30);
+        is_stored.then(|| shard.reload());
+        assert!(takes_cursor(&shard, LogRange::From(stored)));
+    }
 }
 
 #[test]

@@ -120,7 +120,7 @@ impl History {
         }
     }
 
-    fn decided(&mut self, no: WriteNo, outcome: Result<Effects, Error>, ended: Tick) {
+    pub fn decided(&mut self, no: WriteNo, outcome: Result<Effects, Error>, ended: Tick) {
         let record = &mut self.writes[no.0];
         let (_, first) = record.outcome.get_or_insert_with(|| (ended, outcome.clone()));
         assert_eq!(*first, outcome, "a retry got a different outcome: {no:?} {:?}", record.write);

@@ -13,7 +13,7 @@ use std::fmt::Debug;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_types::{Answer, Effect, Effects, LogPage, Mutation, Query, Write};
+use flotilla_types::{Answer, Effect, Effects, Error, LogPage, Mutation, Query, Write};
 
 use super::edits::{self, EditedRoom};
 use super::history::{History, ReadRecord, Stream, Tick, WriteRecord};
@@ -124,6 +124,8 @@ impl<'a> Partition<'a> {
     fn place_observations(&mut self) {
         let reads = self.reads.iter().map(|read| (read.began, read.ended, Observation::Read(read)));
         let refusals = self.writes.iter().filter_map(|record| match record.outcome {
+            // No state explains it. It was judged when it came, by the versions that the shard had given out.
+            Some((_, Err(ref error))) if *error == Error::from_another_history() => None,
             Some((ended, Err(_))) => {
                 Some((record.attempts[0], ended, Observation::Refusal(record)))
             }

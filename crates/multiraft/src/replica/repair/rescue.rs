@@ -69,7 +69,7 @@ impl Replica {
         self.go_on_alone(&PAST_A_SURVIVOR, high_water, env);
         // The peers that a strict rejoin waits for will never answer.
         self.rejoin = None;
-        self.rollback = Rollback::RuledOut;
+        self.set_rollback(Rollback::RuledOut, env, out);
         self.loan = None;
         // Even if it had diverged, its state is the shard's from now on.
         self.scrub = Default::default();
@@ -87,6 +87,17 @@ impl Replica {
             lead.epoch = env.epoch();
             let start = Command::start_epoch(env.epoch_start());
             self.propose_commands(lead, [start], WallBounds::of(self.group(), env), env);
+        }
+    }
+
+    /// For `restore --partition` in format 5. One at a time, since each jump counts from the state as it is now.
+    pub(in crate::replica) fn jump_past_backup(&mut self, lead: &mut Leadership, env: &Env) {
+        if self.state.is_behind_a_backup()
+            && let Some(jump) = self.state.take_jump_past_backup()
+            && lead.jump_index <= self.consensus.entries().applied()
+        {
+            self.propose_commands(lead, [jump], WallBounds::of(self.group(), env), env);
+            lead.jump_index = self.consensus.entries().last();
         }
     }
 
