@@ -75,7 +75,10 @@ impl Replica {
 
     /// Call before a leader proposes any write.
     pub(in crate::replica) fn skip_lost_versions(&mut self, lead: &mut Leadership, env: &Env) {
-        if self.rollback.is_possible() && !std::mem::replace(&mut lead.has_skipped, true) {
+        if self.rollback.is_possible()
+            && env.is_in_force(FormatVersion::V6)
+            && !std::mem::replace(&mut lead.has_skipped, true)
+        {
             let random = self.group().jitter(Duration::from_micros(1 << 32), env).as_micros();
             let skip = Command::skip(random as u32);
             self.propose_commands(lead, [skip], WallBounds::of(self.group(), env), env);
