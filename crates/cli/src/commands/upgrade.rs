@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use comfy_table::{Table, presets};
 use flotilla_proto::v1::{ClusterStatus, NodeStatus};
 use flotilla_types::FormatVersion;
 use serde_json::json;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use crate::ClientOptions;
 
@@ -31,9 +31,7 @@ pub async fn run(Args { finalize, client }: Args) -> anyhow::Result<()> {
              yet. Run this command again",
         )?;
     }
-    let mut status = admin.status().await?;
-    // The node that answers may not have heard yet.
-    status.format = status.format.max(finalized);
+    let status = admin.status().await?;
     let nodes = status.nodes.iter().map(|node| {
         let NodeStatus { id, addr, up, release, commit, newest_format, directory_format, .. } =
             node;
@@ -48,20 +46,6 @@ pub async fn run(Args { finalize, client }: Args) -> anyhow::Result<()> {
 }
 
 async fn adopt_streams(client: &ClientOptions) -> anyhow::Result<()> {
-    // A leader with an older map would log the writes in format 5.
-    let (admin, deadline) = (client.admin(), Instant::now() + client.timeout);
-    let mut first_map = None;
-    loop {
-        let status = admin.status().await?;
-        if status.format >= FormatVersion::V6.0 {
-            let first = *first_map.get_or_insert(status.map_version);
-            if status.nodes.iter().all(|node| !node.up || node.map_version >= first) {
-                break;
-            }
-        }
-        ensure!(Instant::now() < deadline, "some nodes have not heard of the format");
-        sleep(Duration::from_millis(100)).await;
-    }
     let mut told_at = Instant::now();
     flotilla_gateway::adopt_streams(client.connect_to_stay().await?, |partitions| {
         if told_at.elapsed() >= Duration::from_secs(10) {

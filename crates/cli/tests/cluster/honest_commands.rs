@@ -1,5 +1,6 @@
 //! A command does what the documents say, says what it did, and keeps users' text from its terminal.
 
+use flotilla_client::{Options, Routes};
 use serde_json::json;
 use tokio::process::Command;
 
@@ -208,4 +209,40 @@ async fn a_closed_pipe_hides_neither_a_failed_read_nor_a_damaged_log() {
         std::fs::write(path, bytes).unwrap();
     }
     run_into_a_closed_pipe(&format!("{inspect} --records")).await.fails(1, "damaged");
+}
+
+#[tokio::test]
+async fn changes_once_fails_if_its_reader_has_gone() {
+    let mut cluster = Cluster::stopped(1, "");
+    cluster.found(1, 1).await;
+    cluster.run("put room topic Boats").await.text();
+    let once = format!("changes --once --addr {}", cluster.addr(0));
+    run_into_a_closed_pipe(&once).await.fails(1, "stopped before it had caught up");
+}
+
+#[tokio::test]
+async fn changes_once_fails_beside_a_shard_with_no_majority_while_another_is_written() {
+    let mut cluster = Cluster::stopped(5, "");
+    cluster.found(5, 12).await;
+    cluster.await_whole().await;
+    let client = &cluster.client().await;
+    let routes = Routes::discover(&cluster.addrs(), &Options::default()).await.unwrap();
+    let replicas = |room: &str| routes.replicas(routes.shard_of(room.as_bytes()));
+    let doomed = &replicas("lobby")[..2];
+    let mut rooms = (0..1000).map(|it| format!("room-{it}"));
+    let live = rooms.find(|room| !doomed.iter().all(|it| replicas(room).contains(it))).unwrap();
+    let is_doomed = |addr: String| doomed.iter().any(|&it| routes.addr(it) == Some(&addr));
+    cluster.kill(Vec::from_iter(cluster.nodes().filter(|&it| is_doomed(cluster.addr(it)))));
+    let write = async {
+        loop {
+            _ = client.put(live.clone(), "topic", "Boats").await;
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        once = cluster.run("changes --once --timeout 3s") => {
+            assert!(once.status == Some(1) && once.stderr.contains("no leader serves"), "{once:?}")
+        }
+        () = write => {}
+    }
 }

@@ -39,6 +39,8 @@ pub(super) struct Leaders {
     failing: HashMap<NodeId, u32>,
     /// The tick at which each was lost, until a leader serves it again.
     unserved: HashMap<ShardId, u32>,
+    /// The last tick at which one that had long been unserved was lost again.
+    sought_in_vain_at: Option<u32>,
     has_unreachable_leader: bool,
 }
 
@@ -70,12 +72,17 @@ impl Leaders {
             heard_at: 0,
             failing: HashMap::default(),
             unserved: HashMap::default(),
+            sought_in_vain_at: None,
             has_unreachable_leader: false,
         }
     }
 
     pub fn shards_behind(&self) -> u32 {
         self.shards.saturating_sub(self.calls.iter().map(|it| it.shards_live).sum())
+    }
+
+    pub fn is_any_missing(&self) -> bool {
+        self.sought_in_vain_at.is_some_and(|it| self.ticks <= it + OUT_OF_REACH_TICKS)
     }
 
     /// Whether another node had better forward. One that does so already can always reach itself.
@@ -180,6 +187,7 @@ impl Leaders {
         let (replicas, now) = (feed.routes.replicas(shard), self.ticks);
         let is_long_ago = |since: &u32| now > since + OUT_OF_REACH_TICKS;
         if is_long_ago(self.unserved.entry(shard).or_insert(now)) {
+            self.sought_in_vain_at = Some(now);
             let is_out = |node: &&NodeId| self.failing.get(node).is_some_and(is_long_ago);
             // From one side of a cut, a majority on the other looks dead, and nobody names its leader.
             // But no other node would do better, unless this one is on the smaller side.

@@ -154,6 +154,13 @@ impl Changes {
         &self.feed.cursor
     }
 
+    /// Whether it has been looking for a shard's leader for longer than an election takes. It cannot tell
+    /// while a node forwards for it.
+    #[doc(hidden)]
+    pub fn lacks_a_leader(&self) -> bool {
+        matches!(&self.source, Source::Leaders(leaders) if leaders.is_any_missing())
+    }
+
     /// A batch, if only an empty one, comes about every second. It fails if the feed is refused, or no node
     /// has answered for the client's timeout. Call it again to carry on. Dropping the future loses nothing.
     pub async fn next(&mut self) -> Result<ChangeBatch, Error> {

@@ -66,6 +66,9 @@ impl Args {
         // A reader that has gone may not have read all that was printed.
         if outcome.as_ref().err().is_none_or(|it| !it.is::<io::Error>()) {
             self.save(&mut printed)?;
+        } else if self.once {
+            // A closed pipe would otherwise count as success.
+            return outcome.map_err(|it| anyhow::anyhow!("stopped before it had caught up: {it}"));
         }
         outcome
     }
@@ -76,7 +79,8 @@ impl Args {
             let asked_at = Instant::now();
             let batch = feed.next().await?;
             unserved_for += asked_at.elapsed();
-            if printed.is_served_by(&batch) {
+            // Other shards' changes go on beside one that has no leader.
+            if printed.is_served_by(&batch) && !feed.lacks_a_leader() {
                 unserved_for = Duration::ZERO;
             } else if unserved_for > self.options.timeout {
                 let complaint = format!(
