@@ -83,16 +83,27 @@ async fn a_gateway_refuses_bodies_beyond_its_memory_and_hangs_up_on_a_silent_con
     gateway.send("PUT stream/room", &[TEXT], "").await.is(201);
     gateway.send("POST stream/room", &[TEXT], &format!("{largest}x")).await.is(413);
 
-    let mut uploads = Vec::new();
-    for _ in 0..40 {
+    let upload = async || {
         let head = format!("host: localhost\r\n{TEXT}\r\ncontent-length: {}", largest.len());
         let all_but_a_byte =
             format!("POST /v1/stream/room HTTP/1.1\r\n{head}\r\n\r\n{}", &largest[1..]);
-        uploads.push(connect().await);
-        uploads.last_mut().unwrap().write_all(all_but_a_byte.as_bytes()).await.unwrap();
+        let mut socket = connect().await;
+        socket.write_all(all_but_a_byte.as_bytes()).await.unwrap();
+        socket
+    };
+    let mut uploads = Vec::new();
+    for _ in 0..40 {
+        uploads.push(upload().await);
     }
     let status = async || gateway.send("POST stream/room", &[TEXT], &largest).await.status;
-    eventually("the unfinished bodies fill the memory", async || status().await == 429).await;
+    // Bodies that are read side by side can all be refused, and leave room. So each is made again in its turn.
+    eventually("the unfinished bodies fill the memory", async || {
+        let is_full = status().await == 429;
+        uploads.remove(0);
+        uploads.push(upload().await);
+        is_full
+    })
+    .await;
     drop(uploads);
     eventually("the memory is free again", async || status().await == 204).await;
     assert_eq!(timeout(PATIENCE, silent.read(&mut [0])).await.unwrap().unwrap(), 0);
