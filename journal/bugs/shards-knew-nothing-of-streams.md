@@ -77,6 +77,7 @@ An append to a closed stream is acknowledged by a leader of 0.2 before any gatew
 
 **Afterwards the streams are noted.** `upgrade --finalize` waits until every node has the format, lists all partitions, and changes a key of each stream that has rules (`gateway/src/stream/adopt.rs`).
 A stream with a TTL gets all of it again, since other clients' appends had not renewed it. One that has surely ended is cleared away, as a gateway would.
+The first version took a dated stream's `alive` at its word, though a gateway of 0.2 with a fast clock makes it too short. Now that is worked out afresh, and no stream is cleared away before its date.
 The test is `finalizing_holds_every_client_to_the_rules_of_the_streams_of_format_5`.
 
 It passes over a stream that only dates call ended, and one with a record that may have come after its end. That is the first pair of runs above, and a note would make those records expire.

@@ -96,11 +96,12 @@ impl Stream {
         if has_config && !state.is_closed && state.lifetime == Lifetime::Unlimited {
             return Ok(true);
         }
-        // The renewal stands for other clients' appends, which did not renew it in format 5.
-        let (is_alive, mut mutations) = self.touch(state, *life);
+        let mut guards = vec![unchanged(self.key("config"), state.version)];
+        guards.extend(self.touch(state, *life).0);
+        // Other clients' appends did not renew it in format 5, and its date went by one gateway's clock.
+        let mut mutations = self.begin_life(state.lifetime, &guards).await?;
         let absent = self.key(if has_config { "bare" } else { "config" });
         mutations.push(Mutation::Delete { key: absent });
-        let guards = [unchanged(self.key("config"), state.version)].into_iter().chain(is_alive);
-        Ok(self.write(guards.collect(), mutations).await?.is_some())
+        Ok(self.write(guards, mutations).await?.is_some())
     }
 }

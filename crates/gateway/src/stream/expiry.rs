@@ -104,8 +104,11 @@ impl Stream {
         state: &State,
         ending: Ending,
     ) -> Result<bool, Error> {
-        if ending.is_only_by_date || matches!(state.lifetime, Lifetime::Until(_)) {
-            return Ok(!ending.is_only_by_date);
+        if ending.is_only_by_date {
+            return Ok(false);
+        } else if let Lifetime::Until(date) = state.lifetime {
+            // A gateway of 0.2 went by its own clock, and may have made `alive` too short.
+            return Ok(self.has_come(wall_time(date)).await? == Some(true));
         }
         let renewal = self.last_renewal().await?;
         let (uses, ..) = self.follow_uses(state, renewal).await?;
@@ -200,15 +203,18 @@ impl Stream {
         }
     }
 
-    /// What a batch that creates a stream must do to start its lifetime.
-    pub(super) async fn begin_life(&self, lifetime: Lifetime) -> Result<Vec<Mutation>, Error> {
+    /// What a batch with these `guards` must do to start a stream's lifetime.
+    pub(super) async fn begin_life(
+        &self,
+        lifetime: Lifetime,
+        guards: &[Guard],
+    ) -> Result<Vec<Mutation>, Error> {
         let ttl = match lifetime {
             Lifetime::Unlimited => return Ok(Vec::new()),
             Lifetime::Idle(seconds) => Duration::from_secs(seconds),
             Lifetime::Until(date) => {
-                // If the guard fails, so will the creation's.
-                let is_new = unchanged(self.key("config"), None);
-                self.write(vec![is_new], self.note_use().into()).await?;
+                // If they fail here, they will there too.
+                self.write(guards.into(), self.note_use().into()).await?;
                 // A clock that is ahead would shorten it for good.
                 let now = self.last_renewal().await?.time.min(wall_time(Timestamp::now()));
                 Duration::from_millis(wall_time(date).0.saturating_sub(now.0))

@@ -488,8 +488,14 @@ async fn finalizing_holds_every_client_to_the_rules_of_the_streams_of_format_5()
         })
         .await;
         client.append("reused", "stream", "new").await.unwrap();
-        let date = expires_in(12);
+        let (date, far) = (expires_in(12), expires_in(600));
         put("dated", &date).await;
+        // As a gateway of 0.2 makes them if its clock is ahead.
+        for (room, ttl) in [("cut", "1ms"), ("short", "8s")] {
+            put(room, &far).await;
+            cluster.run(&format!("put {room} {ALIVE} x --ttl {ttl}")).await.text();
+        }
+        eventually("it has run out", async || renewal(&client, "cut").await.is_none()).await;
 
         cluster.run("upgrade --finalize").await.text();
         assert_eq!(client.append("closed", "stream", "b").await, Err(Error::closed_stream()));
@@ -503,6 +509,7 @@ async fn finalizing_holds_every_client_to_the_rules_of_the_streams_of_format_5()
             eventually("it has expired", async || text(&client, room).await.is_empty()).await;
         }
         assert!(text(&client, "reused").await.ends_with("new"));
+        assert_eq!([text(&client, "cut").await, text(&client, "short").await], ["a", "a"]);
     })
     .await;
 }
