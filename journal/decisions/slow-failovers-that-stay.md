@@ -10,8 +10,8 @@ Each entry of [the list](../../docs/known-issues/slow-failover.md) breaks the pr
 | `full-disk-beside-dead` | A write needs two disks, and only one has room. A read needs a leader, and so a synced vote on both | The margins: a quarter of the reserve, and half of the WAL. Any margin can be reached |
 | `damage-beside-dead` | Two runs differ only in a value that is in the bad block, or the altered entry, and on the absent node. A write that is guarded by it needs different answers, and no later one can be applied first | Writes that do not need the block. See below |
 | `slow-disk-beside-dead`, `long-link-beside-dead`, `delays-add-up` | A vote and then a write each need a round trip and a sync. With 0.75 s to notice a death, 5 s fails once those two come to 2.1 s | Most listed cases are below that, since an election here takes a pre-vote and the candidate's own sync. [Asking before that sync](../bugs/slow-disk-beside-a-dead-node.md) is unsafe. There was no time for more |
-| `lossy-link-beside-dead` | Any number of tries can be lost | The odds. No time |
-| `large-write-blocks` | 1 MiB needs 5 s at 1.7 Mbit/s, and its shard's later entries commit after it | Other shards, and several such writes in a row. No time |
+| `lossy-link-beside-dead` | Any number of tries can be lost | The odds. In two slow runs that were read, each of the election's steps waited for its loss to be noticed and for a request to send again, both of which could be lost too. No one timer was at fault, and sending everything twice was not tried |
+| `large-write-blocks` | 1 MiB needs 5 s at 1.7 Mbit/s, and its shard's later entries commit after it | Other shards, and several such writes in a row. [Small writes now go first](../bugs/large-write-deposed-every-leader.md#a-stall-that-lasted-as-long-as-the-load), but up to 2 MiB may be in the log before them |
 
 ## Tried, or thought through and not built
 
@@ -43,3 +43,5 @@ Each entry of [the list](../../docs/known-issues/slow-failover.md) breaks the pr
 `slow-replay` was not merged with `catch-up-first`, since it lasts with no node down.
 
 Seed 772000567 was traced, and is `damage-beside-dead`. The leader turns to a snapshot for a follower that lacks 37 entries, meets damage in reading it, and is left with no log to send, while the third is cut off.
+
+Of 3,000 fresh seeds, 4000050710429 stalled, with large writes on a leader's link of 2 Mbit/s. That fits `large-write-blocks`, and was not traced further. Of the next 1,500 with such writes, the same one, 4000050720279, stalled before and after small writes were put first.
