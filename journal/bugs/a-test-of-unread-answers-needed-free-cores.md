@@ -11,3 +11,4 @@ It repeats on one core beside two busy loops. Release 0.2.0 does the same on sta
 Any other error still fails it. The load and the bound on memory are the same.
 
 **The cost.** The test no longer shows that the first attempt is served. At first it also lost the limit on time, which a review noticed. Each attempt must now be served, refused or ended within 5 s.
+A second review saw that the test would pass if the whole burst were ended so, since that error can follow the headers. One of the burst must now get its record.

@@ -313,7 +313,6 @@ async fn answers_that_a_client_leaves_unread_do_not_pile_up() {
     };
     let mut followers = join_all((0..GREED).map(|_| ask())).await;
 
-    assert!(followers.iter().any(|(it, _)| it.is_ok()), "the whole burst timed out");
     // Each has been sent the first bytes of its record, or turned away.
     // A node that has had no time for either ends the call within 5 s, and is asked again.
     let mut is_late = false;
@@ -337,6 +336,14 @@ async fn answers_that_a_client_leaves_unread_do_not_pile_up() {
     })
     .await;
     assert_unharmed(&cluster, node).await;
+    // A call that has begun to answer may still end at its deadline.
+    let mut burst = followers.iter_mut().take(GREED).filter_map(|(it, _)| it.as_mut().ok());
+    loop {
+        let follower = burst.next().expect("the whole burst timed out or was turned away");
+        if let Ok(Some(reply)) = follower.get_mut().message().await {
+            break assert_eq!(reply.records[0].value.len(), VALUE_BYTES);
+        }
+    }
     let value = cluster.client().await.get("lobby", "large").await.unwrap().unwrap().value;
     assert_eq!(value.len(), VALUE_BYTES);
 }
