@@ -1,7 +1,7 @@
 //! A value that is altered in a node's memory is never served, and its replica is refilled.
 
 use flotilla_multiraft::Memory;
-use flotilla_sim::{Fault, Rare, Seed, Shape, Sim, ms, secs};
+use flotilla_sim::{Fault, Rare, Seed, Shape, Sim, WriteNo, ms, secs};
 use flotilla_types::{Answer, LogRange, Mutation, NodeId, Query};
 
 use crate::{ROOM, append, append_many, cast, tell};
@@ -169,22 +169,40 @@ fn a_follower_does_not_acknowledge_an_entry_that_was_altered_on_its_way() {
     });
 }
 
+/// Returns the leader, and the write.
+fn alter_the_only_copy_of_an_entry(sim: &mut Sim) -> (NodeId, WriteNo) {
+    let [leader, one, other] = cast(sim, ROOM);
+    // Its first copies are refused, so it sends the one that it kept.
+    [one, other].into_iter().for_each(|node| sim.garble(node, "the truth"));
+    let write = sim.new_append(ROOM, "the truth");
+    sim.send_to(leader, write);
+    assert!(sim.run_until(ms(1), secs(1), |sim| refused(sim, one).min(refused(sim, other)) > 0));
+    assert!(sim.flip(leader, ROOM, Memory::Entries, "the truth"));
+    [one, other].into_iter().for_each(|node| sim.garble(node, "nothing more"));
+    (leader, write)
+}
+
 #[test]
 fn a_leader_whose_only_copy_of_an_entry_is_altered_gives_way() {
     tell_often(with_rare_checkpoints(), |sim| {
-        let [leader, one, other] = cast(sim, ROOM);
-        // Its first copies are refused, so it sends the one that it kept.
-        [one, other].into_iter().for_each(|node| sim.garble(node, "the truth"));
-        let write = sim.new_append(ROOM, "the truth");
-        sim.send_to(leader, write);
-        assert!(
-            sim.run_until(ms(1), secs(1), |sim| refused(sim, one).min(refused(sim, other)) > 0)
-        );
-        assert!(sim.flip(leader, ROOM, Memory::Entries, "the truth"));
-        [one, other].into_iter().for_each(|node| sim.garble(node, "nothing more"));
+        let (leader, write) = alter_the_only_copy_of_an_entry(sim);
         let began = sim.now();
         sim.call(write).unwrap();
         assert!(sim.now() - began < secs(5));
+        assert_refilled(sim, leader, &["the truth"]);
+    });
+}
+
+#[test]
+fn a_leader_with_an_altered_entry_does_not_stand_again_before_it_has_read_that_back() {
+    tell_often(with_rare_checkpoints(), |sim| {
+        let (leader, write) = alter_the_only_copy_of_an_entry(sim);
+        let slowness = sim.inject(Fault::SlowReads(leader, secs(15)));
+        let won = |sim: &Sim| sim.host(leader).unwrap().counters().elections;
+        let before = won(sim);
+        sim.call(write).unwrap();
+        assert_eq!(won(sim), before, "it was elected again");
+        sim.heal(&slowness);
         assert_refilled(sim, leader, &["the truth"]);
     });
 }
