@@ -167,7 +167,8 @@ test-faults: build faults-tool drivers
 
 # The runs for known issues that need too many minutes or cores for `make test`. Most need the cores to be busy.
 known-stalls: run := target/release/faults run -seed 1 -sometimes
-known-stalls: build faults-tool
+known-stalls: clients := target/release/faults clients -hold 7s -sometimes
+known-stalls: build faults-tool drivers
 	$(run) -nodes 3 -shards 400 -rooms 256 -rate 40000 -only power-loss-all,rolling-restart,crawling-link -heals-late -known-issue "slow-replay" -up-to 9s
 	$(run) -nodes 3 -shards 400 -rooms 256 -rate 40000 -stamp-dir -only power-loss-all,rolling-restart,crawling-link -heals-late -known-issue "slow-replay" -up-to 9s
 	$(run) -nodes 3 -shards 40000 -memory '2 GiB' -bulky -rooms 256 -rate 50000 -only pause-as-another-returns -known-issue "large-node-returns" -up-to 9s
@@ -180,8 +181,13 @@ known-stalls: build faults-tool
 	$(run) -seed 637125996 -nodes 3 -rooms 6 -rate 1500 -large -only sluggish-majority -known-issue "slow-disk-beside-dead" -up-to 10s
 	$(run) -seed 92396768 -stamp-dir -rooms 6 -rate 1500 -large -only rolled-back-majority -known-issue "catch-up-first" -up-to 13s
 	taskset -c 0 $(run) -seed 835467426 -duration 150s -rooms 8 -rate 2000 -feeds -only stutter-beside-dead,power-loss -known-issue "subscriber-told-late" -tells-late -up-to 8s
+	$(clients) $(CLIENTS) -only slow-balancer -known-issue "slow-balancer" -up-to 9s
+	taskset -c 0 $(clients) $(LIBRARIES) -parallel 5 -only silent-rack,start-in-silent-rack,cut-from-most,cut-and-isolated,balancer-and-pause -known-issue "starved-client" -up-to 10s
+	$(clients) $(CLIENTS) -hold 40s -only lossy-node,lossy-node-followed -known-issue "lossy-client-link" -up-to 9s
+	$(clients) $(CLIENTS) -only large-and-hiccup -known-issue "large-write-restarts" -large-times-out -up-to 11s
 	cargo test $(CARGO_FLAGS) --package flotilla --test cluster -- --ignored max_ages::
 	cargo test $(CARGO_FLAGS) --package flotilla --test cluster -- --ignored --test-threads 1 surge::
+	$(clients) $(foreach n,1 2 3 4 5 6,-driver rust$n=target/release/examples/driver) -only narrow-link-and-cut -known-issue "last-slow-link" -up-to 10s
 
 # What no other check draws, and `make test` cannot afford: see docs/internals/testing.md. The last needs root.
 long-checks: build faults-tool
@@ -203,10 +209,10 @@ faults: build faults-tool
 client-faults: build faults-tool drivers
 	target/release/faults clients $(CLIENTS) $(FAULT_FLAGS)
 
-CLIENTS := -command-line command=target/release/flotilla \
-  -driver rust=target/release/examples/driver -driver go=target/release/go-driver \
+LIBRARIES := -driver rust=target/release/examples/driver -driver go=target/release/go-driver \
   -driver 'python=target/venv/bin/python -B clients/python/tests/driver.py blocking' \
   -driver 'asyncio=target/venv/bin/python -B clients/python/tests/driver.py asyncio'
+CLIENTS := -command-line command=target/release/flotilla $(LIBRARIES)
 
 drivers: tools target/venv/installed
 	cargo build $(CARGO_FLAGS) --target-dir $(FLOTILLA_BUILD_DIR) --package flotilla --package flotilla-client --example driver

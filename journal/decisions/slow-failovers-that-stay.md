@@ -21,7 +21,7 @@ Each entry of [the list](../../docs/known-issues/slow-failover.md) breaks the pr
 | `catch-up-first` | For four of its cases [the model or a trial loses data](../bugs/writes-wait-for-a-catch-up.md#what-still-waits) with a rebase. A stale doubt could be ended by relaying `Complete`, and a tail could be read ahead. No time. `status` now names the node |
 | `slow-replay` | A replay that is slower than its shard's writes never ends. Only slowing those writers, or another snapshot, could end it, and both cost a shard that is being served. Neither was built. One that keeps pace [now ends](../bugs/a-replay-never-ended.md#a-replay-that-kept-pace-never-ended-either) |
 | `slow-disk-beside-dead`, with a late checkpoint | [Narrowed](../bugs/large-values-starved-other-shards.md). A node that takes entries without limit would outgrow its memory, so some stop must stay |
-| `slow-checkpoints` | Narrowed by the same change, since a leader now takes small writes until it is congested. Its two seeds pass, which may be timing, so it stays |
+| `slow-checkpoints` | Narrowed by the same change, since a leader now takes small writes until it is congested. Its two seeds pass, but [a story](marks.md#stories-in-place-of-seeds) still shows it |
 | `several-slow-disks` | [Tried before](../bugs/leadership-passed-round-slow-nodes.md#what-remains): acting sooner passes leadership round |
 | `drain-waits` | [Two fixes were tried](../bugs/ailing-leader-came-back.md#a-drain-beside-two-that-ail), and each harmed writes. No time for the third |
 
@@ -29,8 +29,7 @@ Each entry of [the list](../../docs/known-issues/slow-failover.md) breaks the pr
 
 - `slow-leader-kept`, `slow-reads-on-all` and `distant-leader-deposed`. The rule to try is that a leader hands over once its oldest write has waited a second, with a pause that doubles.
 - `restart-of-all`, `large-node-returns` and `unexplained-delays`. They need many idle cores to be measured. The idea is to count the gate's second and the wait before a rebase from the failure, and not one after the other.
-- Four old records were not traced, and have no test of their own: [stalls of 15 s in a draft build](../runs/independent-check-of-pieces.md#what-failed), [elections in an hour with no fault](../runs/first-hour.md#a-second-hour-missed-too),
-  [seeds that now pass](../runs/recorded-suspicions.md#seeds), and a [rolling restart of 40,000 shards on three nodes](leader-capacity.md#results) that has not been shown to fail no request.
+- Four old records [were run again](../runs/recorded-suspicions.md#four-old-records), and showed no broken promise.
 
 ## Merged
 

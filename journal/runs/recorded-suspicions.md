@@ -22,7 +22,7 @@ Those about the tests themselves (J56, H19 to H29, H31 and H32) are left out.
 | J12 | `recover` loses more than never reached the survivor | Listed | `log-only-survivor`. Damage to the last disk too is beyond three copies |
 | J13 | A copy from a cluster of one | Fixed | Tested in `sole_voter` and `old_copies` |
 | J14 | The best log is on a hung disk | Listed | `best-log-on-hung-disk` |
-| J15 | Reads missed their deadlines for 50 s | Not yet tried | [A fixed bug](../bugs/reads-that-nobody-waited-for.md) fits, but the runs were not repeated |
+| J15 | Reads missed their deadlines for 50 s | Not reproduced | [Both seeds pass](#four-old-records). [A fixed bug](../bugs/reads-that-nobody-waited-for.md) fits |
 | J16 | Fourteen seeds stall | Marked here | `narrow-link-stalls`, for the one that [still does](#seeds) |
 | J17 | Stories fail with several loops | Marked here, in part | `restart-of-all`, for the vouch on slow disks. [Fourteen more fail](#several-loops), with no mark |
 | J18 | Stalls of 5.7 s at the peak | Not yet tried | It needs twelve machines |
@@ -37,7 +37,7 @@ Those about the tests themselves (J56, H19 to H29, H31 and H32) are left out.
 | J27 | `vouch` is not named within 5 s | Not yet tried | It was seen only at a load of 200 or more |
 | J28 | Stalls after an altered entry | Marked here | `altered-entry-beside-dead`. The dropped refusal was not tried |
 | J29 | No reads beside a full disk | Listed | `no-reads-beside-full-disk`. A full backlog and a full WAL were not tried |
-| J30 | Failed calls in each long run | Not yet tried | It needs an hour on a quiet machine |
+| J30 | Failed calls in each long run | No broken promise | [A machine that stalls](#four-old-records) gives the same refusals and elections |
 | J31 | A stall of 20 s as a node returned | Not yet tried | It was seen once, with 40,000 shards |
 | J32 | Backups failed on stalling disks | Fixed | [The fix](../bugs/slow-transfers-timed-out.md) took away the limit of 3 s. That run, with its slow writes and moves, was not repeated |
 | J33 | A purge waits for a copy | Listed | `purge-beside-a-copy`. The late alert was not tried |
@@ -51,15 +51,15 @@ Those about the tests themselves (J56, H19 to H29, H31 and H32) are left out.
 | J41 | Damage ends a node at each start | Fixed | [The fix](../bugs/lone-founder-exited.md). A bad sector in the WAL [is fixed](../bugs/bad-sector-kept-a-node-down.md) |
 | J42 | Fixed | [The fix](../bugs/stray-file-stopped-a-refill.md) |
 | J43 | Outages age records | Marked here | `brief-outages-age-records` is what [the fix](../bugs/noticing-an-outage-aged-records.md) left |
-| J44 | Three earlier seeds stalled | Not yet tried | They [pass now](#seeds), and were never traced |
-| J45 | Clients wait over 5 s | Seen only on starved cores | With four clusters on two cores, one scenario of 41 failed: a command waited 6.0 s in `silent-rack`, and 1.0 s when that ran alone. A slow balancer was not tried |
+| J44 | Three earlier seeds stalled | Not reproduced | They [pass now](#seeds), and were never traced |
+| J45 | Clients wait over 5 s | Listed | [`slow-balancer` and `starved-client`](../bugs/clients-waited-behind-a-slow-balancer.md) |
 | J46 | One slow leader fills a client's queue | Marked here | `slow-shard-fills-the-client`. The slow link was not tried |
 | J47 | Not reproduced | In [one smaller run](leads-on-disks.md) |
 | J48 | Consumers had not caught up | Not reproduced | In [one shorter run](leads-of-streams-clients-and-limits.md) |
 | J49 | Mass refusals with no fault | Not yet tried | One may be `refusals-after-surge` |
 | J50 | A storm on narrow links | Marked here | `storm-on-narrow-links`. Other gRPC libraries were not tried |
 | J51 | A rebuild onto drained nodes | Marked here | `rebuild-on-drained-nodes`. Plans that are not taken up again were not tried |
-| J52 | A rolling restart with 40,000 shards | Not yet tried | It needs a quiet machine |
+| J52 | A rolling restart with 40,000 shards | Refuted | [No request failed](#four-old-records) |
 | J53 | An old binary starts during finalizing | Not yet tried | By reading it changes no answer, and exits as too old a binary should |
 | J54 | Fixed, in part | [The reserve is fixed](../bugs/holes-counted-as-reserve.md). The first takes two faults, and the manual describes it |
 | J55 | Forged dates | Marked here | `forged-dates-hide-records` |
@@ -77,7 +77,7 @@ Those about the tests themselves (J56, H19 to H29, H31 and H32) are left out.
 | H12 | Large values on a slow disk | Listed | `slow-disk-beside-dead` |
 | H13 | As J16 | Marked here | |
 | H14 | As J19 | Not yet tried | |
-| H15 | As J15 | Not yet tried | |
+| H15 | As J15 | Not reproduced | |
 | H16 | As J18 | Not yet tried | |
 | H17 | As J33 | Listed | |
 | H18 | As J27 and J50 | Not yet tried | Only J50 is marked |
@@ -141,3 +141,31 @@ No answer was wrong. [Two delays had added up](../bugs/expiry-waited-for-a-probe
 
 `a_strangers_handshakes_take_a_small_share_of_a_core` measured 0.172 to 0.195 cores in 14 runs on a busy machine, against its limit of 0.25. The 0.26 that was seen once did not come again.
 In its one second the allowance gives 0.125, with what was saved. The rest is probably accepting and closing, which are not charged. Charging half as much again would give slack, but would slow honest crowds too, so nothing was changed.
+
+## Four old records
+
+These ran at `da0281af`, on four cores of a machine with a load of 60 to 115.
+
+**J52.** Three nodes with 40,000 shards and a core each were restarted in turn under `chat`, each once `/stoppable` agreed, and each stayed away for 5 s. No request failed, and no answer was wrong.
+
+| Writes/s | The whole restart | Longest stall |
+|---|---|---|
+| 3,000 | 81 and 75 s | 1.2 and 0.9 s |
+| 8,000 | 109 s | 1.4 s |
+
+The drill `rolling-restart` has only 80 s of load, which is why it had not finished. Its target of 200 ms was missed here. Higher rates were not run.
+
+**J15.** Seeds 340014065 and 340014066 were dealt again with `-rooms 6 -rate 1500 -loops 2,3,4`. Both passed, with 58 faults and 314,761 checked operations, and every room was read back.
+The first runs' other flags were not kept, so their faults may have differed.
+
+**J30.** Three nodes with 400 shards took 4,000 writes/s. Each fault lasted 2.5 s, as the machine's worst stalls in those hours had, and struck three times.
+
+| Fault | Failed calls | Elections | Longest stall |
+|---|---|---|---|
+| None, for a minute | 0 | 0 | 33 ms |
+| Every node's syncs wait | 18,616, all `OVERLOADED` and not applied | 6 | 2.6 s |
+| Every node is frozen | 0 | 888 | 3.7 s |
+
+So a stall of the shared disk is enough for both symptoms, and breaks no promise. An hour on a quiet machine has still not been run.
+
+**J44.** The three seeds pass, as they did before. That shows no fix, and the code that failed is two formats old. Its cause is not known.

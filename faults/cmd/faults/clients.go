@@ -87,7 +87,11 @@ func parseClientRun(args []string) (*clientRun, error) {
 	flags.Parse(args)
 
 	names := splitList(*only)
-	r.scenarios = slices.DeleteFunc(slices.Clone(shipped.Scenarios), func(s shipped.Scenario) bool {
+	scenarios := slices.Clone(shipped.Scenarios)
+	if len(names) > 0 {
+		scenarios = append(scenarios, shipped.KnownStalls...)
+	}
+	r.scenarios = slices.DeleteFunc(scenarios, func(s shipped.Scenario) bool {
 		return *quick && !s.Quick || len(names) > 0 && !slices.Contains(names, s.Name)
 	})
 	if len(r.Clients) == 0 || len(r.scenarios) < len(names) {

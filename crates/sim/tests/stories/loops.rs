@@ -1,6 +1,5 @@
 //! Nodes with several workers, whose turns overlap: see `docs/internals/loops.md`.
 
-use flotilla_known_issue::known_issue;
 use flotilla_multiraft::WorkerCount;
 use flotilla_sim::{
     Detail, FIRST_SEED_WITH_LOOPS, Fault, Quality, Rare, Seed, Shape, Sim, ms, run_seed, secs,
@@ -20,15 +19,6 @@ fn beside_the_room(sim: &Sim, node: NodeId) -> ShardId {
     led.find(|&it| workers.owner(it) != workers.owner(ROOM)).unwrap()
 }
 
-const SEED_WITH_SLOW_READS: Seed = Seed(FIRST_SEED_WITH_LOOPS + 169);
-
-/// Any change of timing may make this seed tell another story.
-#[test]
-#[known_issue("slow-leader-kept", stalls_up_to = 8, sometimes)]
-fn a_leader_with_loops_whose_reads_are_slow_but_keep_ending_holds_no_write() {
-    run_seed(SEED_WITH_SLOW_READS, Detail::Nothing);
-}
-
 #[test]
 fn no_seed_with_loops_breaks_a_promise() {
     const THREADS: u64 = 4;
@@ -36,7 +26,6 @@ fn no_seed_with_loops_breaks_a_promise() {
         for first in 0..THREADS {
             let seeds =
                 (first..200).step_by(THREADS as usize).map(|it| Seed(FIRST_SEED_WITH_LOOPS + it));
-            let seeds = seeds.filter(|&seed| seed != SEED_WITH_SLOW_READS);
             scope.spawn(|| seeds.for_each(|seed| _ = run_seed(seed, Detail::Nothing)));
         }
     });

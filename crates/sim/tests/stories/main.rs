@@ -38,6 +38,7 @@ mod second_faults;
 mod seeds;
 mod shard_time;
 mod slow_disks;
+mod slow_leaders;
 mod slow_nodes;
 mod sole_voter;
 mod stoppable;

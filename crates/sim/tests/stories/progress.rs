@@ -45,7 +45,7 @@ fn moves(sim: &Sim) -> u64 {
     sim.coverage().count(Rare::Transfer) + sim.coverage().count(Rare::Election)
 }
 
-fn roomy(shards: u32) -> Shape {
+pub fn roomy(shards: u32) -> Shape {
     Shape::plain(3, shards).with_checkpoints_of(4 << 20)
 }
 
@@ -400,7 +400,7 @@ fn leaders_stay_put_while_every_nodes_reads_queue() {
     sim.finish();
 }
 
-fn increment(sim: &mut Sim, shard: ShardId, key: u32) {
+pub fn increment(sim: &mut Sim, shard: ShardId, key: u32) {
     let increment = Mutation::Increment { key: format!("{key}").into(), delta: 1 };
     let write = sim.new_write(sim.partition_in(shard), Vec::new(), vec![increment]);
     sim.send_to(sim.leader(shard).unwrap(), write);

@@ -46,6 +46,15 @@ fn seeds_that_once_stalled_break_no_promise() {
         1_100_051_855,
         1_200_012_794,
         1_200_022_906,
+        731_550_977,
+        4_000_021_006_880,
+        4_000_013_010_573,
+        4_000_003_001_123,
+        4_000_009_002_129,
+        4_000_030_120_507,
+        4_000_030_116_021,
+        4_000_051_002_445,
+        4_000_034_732_489,
     ] {
         run_seed(Seed(seed), Detail::Nothing);
     }
@@ -61,26 +70,8 @@ fn writes_resume_though_a_needed_leader_is_sent_more_large_values_than_its_link_
 }
 
 #[test]
-#[known_issue("slow-checkpoints", stalls_up_to = 8, sometimes)]
-fn a_leader_with_slow_checkpoints_and_a_distant_follower_is_replaced() {
-    run_seed(Seed(731_550_977), Detail::Nothing);
-}
-
-#[test]
-#[known_issue("slow-checkpoints", stalls_up_to = 6, sometimes)]
-fn writes_resume_though_a_slow_checkpoint_fills_the_leaders_buffers_seconds_after_the_last_fault() {
-    run_seed(Seed(4_000_021_006_880), Detail::Nothing);
-}
-
-#[test]
 fn writes_resume_though_one_follower_gives_up_on_a_distant_leader_as_the_other_returns_to_it() {
     run_seed(Seed(4_000_014_003_210), Detail::Nothing);
-}
-
-#[test]
-#[known_issue("slow-reads-on-all", stalls_up_to = 12, sometimes)]
-fn writes_resume_though_every_replica_has_slow_reads_and_entries_to_apply() {
-    run_seed(Seed(4_000_013_010_573), Detail::Nothing);
 }
 
 #[test]
@@ -91,30 +82,6 @@ fn two_sound_voters_elect_a_leader_though_the_last_one_holds_more_behind_a_crawl
 #[test]
 fn two_sound_voters_elect_a_leader_though_the_third_keeps_asking_over_a_crawling_link() {
     run_seed(Seed(4_000_005_010_366), Detail::Nothing);
-}
-
-#[test]
-#[known_issue("damage-beside-dead", stalls_until_healed, sometimes)]
-fn writes_resume_though_the_damaged_voter_cannot_fill_the_gap_and_the_third_is_cut_off() {
-    run_seed(Seed(4_000_003_001_123), Detail::Nothing);
-}
-
-#[test]
-#[known_issue("damage-beside-dead", stalls_until_healed, sometimes)]
-fn writes_resume_though_one_voter_is_damaged_one_is_far_behind_and_one_has_a_stuck_loop() {
-    run_seed(Seed(4_000_009_002_129), Detail::Nothing);
-}
-
-#[test]
-#[known_issue("damage-beside-dead", stalls_until_healed, sometimes)]
-fn writes_resume_though_the_damaged_voter_cannot_fill_the_gap_and_the_third_is_paused() {
-    run_seed(Seed(4_000_030_120_507), Detail::Nothing);
-}
-
-#[test]
-#[known_issue("damage-beside-dead", stalls_until_healed, sometimes)]
-fn writes_resume_though_the_damaged_leaders_log_has_just_lost_what_its_only_follower_lacks() {
-    run_seed(Seed(4_000_030_116_021), Detail::Nothing);
 }
 
 #[test]
@@ -134,21 +101,9 @@ fn two_sound_voters_elect_a_leader_though_the_third_keeps_asking_and_hears_no_an
 }
 
 #[test]
-#[known_issue("large-write-blocks", stalls_up_to = 8, sometimes)]
-fn writes_resume_though_every_nodes_link_is_narrow() {
-    run_seed(Seed(4_000_051_002_445), Detail::Nothing);
-}
-
-#[test]
 fn writes_resume_though_one_link_is_narrow_and_the_other_two_nodes_are_far_apart() {
     run_seed(Seed(86_202_414), Detail::Nothing);
     run_seed(Seed(590_400_686), Detail::Nothing);
-}
-
-#[test]
-#[known_issue("large-write-blocks", stalls_up_to = 15, sometimes)]
-fn writes_resume_though_two_nodes_links_are_narrow() {
-    run_seed(Seed(4_000_034_732_489), Detail::Nothing);
 }
 
 #[test]
