@@ -241,7 +241,7 @@ async fn changes_once_fails_beside_a_shard_with_no_majority_while_another_is_wri
     };
     tokio::select! {
         once = cluster.run("changes --once --timeout 3s") => {
-            assert!(once.status == Some(1) && once.stderr.contains("no leader serves"), "{once:?}")
+            assert!(once.status == Some(1) && once.stderr.contains("want of a leader"), "{once:?}")
         }
         () = write => {}
     }
