@@ -105,6 +105,7 @@ A second review asked for a key's checksum to be carried through a compaction. A
 
 A failure stops the process before anything is installed, so the old runs are still there. No stored byte changed.
 The tests flip bits in each place, in `run/block.rs` and `run/writer.rs`. The cost is two more decodings and four short hashes for each entry that is compacted.
+The engine's `fill` example, with 1 GB in checkpoints of 16 MB, took 2.88, 3.00 and 3.08 s of user time before, and 3.11, 3.23 and 3.32 after. The runs alternated, on a busy machine. That is 8% of the engine's time, or about 50 ns a record.
 
 Still unchecked are the microseconds in which a block is expanded or compressed, a key that a rule holds while it joins records into a pack, and a run's index, bounds and finished filter.
 The marked test stands for those. It flips a key in the tests' own engine, so it does not show this fix.
