@@ -49,7 +49,11 @@ Test: `a_large_write_on_very_narrow_links_succeeds_though_its_retries_are_far_ap
 The seed then resumes after 10.4 s, and is marked with a bound of 15. It cannot meet the 5 s: 2 MiB were in the log when the link narrowed, and those take 8 s.
 With only the first fix it still failed at 40 s. So it did with only a first version of the second, which waited a whole second for a large write at the very front, and never came into play.
 
-**Cost.** While a shard is so overloaded that its writes wait half a second, those of 64 KiB or more get only the room that the others leave.
+**That fix starved large writes.** It sorted at every proposal, and its cost was thought to be that they get only the room that the others leave. An independent test (SE2) showed that callers who wait for each answer leave none:
+beside 200 writers of 30 kB on links of 30 Mbit/s, a put of 100 kB timed out three times in three. Now a waiting write is sorted only once, and no later one passes it.
+The test is `a_large_write_is_passed_only_once_however_many_small_ones_come`.
+
+**Cost.** While a shard is so overloaded that its writes wait half a second, one of 64 KiB or more can wait up to twice as long.
 
 ## What remains
 

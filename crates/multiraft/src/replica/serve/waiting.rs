@@ -23,6 +23,8 @@ struct Queue {
     /// Each with when it began to wait.
     requests: VecDeque<(Request, Moment)>,
     bytes: usize,
+    /// Those that were waiting then have been sorted, and no later one passes them.
+    sorted_at: Option<Moment>,
 }
 
 fn command_bytes(request: &Request) -> usize {
@@ -52,14 +54,16 @@ impl Waiting {
         queue.requests.push_back((request, now));
     }
 
-    /// If the first has waited long, as behind a narrow link, the small ones go before the large. Returns how many
-    /// they are, if there is a large one.
+    /// If the first has waited long, as behind a narrow link, the small ones go before the large. That happens
+    /// to each only once, or small ones could keep it out for ever. Returns how many are before the first large one.
     pub fn put_small_ones_first(&mut self, large_bytes: usize, now: Moment) -> Option<usize> {
         let is_large = |it: &(Request, Moment)| command_bytes(&it.0) >= large_bytes;
         let queue = self.0.as_mut().filter(|it| it.requests[0].1 + LONG_WAIT <= now)?;
-        queue.requests.iter().find(|it| is_large(it))?;
-        queue.requests.make_contiguous().sort_by_key(is_large);
-        Some(queue.requests.partition_point(|it| !is_large(it)))
+        if queue.sorted_at < Some(queue.requests[0].1) {
+            queue.requests.make_contiguous().sort_by_key(is_large);
+            queue.sorted_at = Some(now);
+        }
+        queue.requests.iter().position(is_large)
     }
 
     pub fn pop_if(&mut self, take: impl FnOnce(&Request, Moment) -> bool) -> Option<Request> {
@@ -83,6 +87,7 @@ impl Waiting {
     }
 
     pub fn expire(&mut self, now: Moment, out: &mut Outbox) {
+        let sorted_at = self.0.as_ref().and_then(|it| it.sorted_at);
         for (request, since) in self.take() {
             if request.deadline <= now {
                 out.fail(request.ticket, Error::DeadlinePassed);
@@ -90,6 +95,7 @@ impl Waiting {
                 self.push(request, since, out);
             }
         }
+        self.0.iter_mut().for_each(|it| it.sorted_at = sorted_at);
     }
 
     pub fn restart_clock(&mut self, now: Moment) {
@@ -109,16 +115,34 @@ mod tests {
     use super::*;
     use crate::{Reply, Ticket};
 
+    fn write(tag: u64, bytes: usize) -> Request {
+        let command = Command::restore(1, RestoreStep::Chunk(&vec![0; bytes]));
+        let (ticket, operation) = (Ticket { caller: 0, tag }, Operation::Write(command));
+        Request { ticket, shard: ShardId(0), deadline: Moment::NEVER, operation }
+    }
+
+    #[test]
+    fn a_large_write_is_passed_only_once_however_many_small_ones_come() {
+        let (mut waiting, out, mut served) = (Waiting::default(), &mut Outbox::default(), vec![]);
+        for (tag, bytes) in [(0, 1000), (1, 1), (2, 1)] {
+            waiting.push(write(tag, bytes), Moment(0), out);
+        }
+        for tag in 3..9 {
+            let now = Moment(0) + LONG_WAIT * tag as u32;
+            waiting.push(write(tag, 1), now, out);
+            waiting.expire(now, out);
+            waiting.put_small_ones_first(1000, now);
+            served.extend(waiting.pop_if(|_, _| true).map(|it| it.ticket.tag));
+        }
+        assert_eq!(served, [1, 2, 3, 0, 4, 5]);
+    }
+
     #[test]
     fn a_shards_waiting_requests_are_bounded_by_their_count_and_by_their_bytes() {
         for (command_bytes, kept) in [(1, MAX_WAITING), (MAX_WAITING_BYTES / 8, 8)] {
             let (mut waiting, mut out) = (Waiting::default(), Outbox::default());
             for tag in 0..=kept as u64 {
-                let command = Command::restore(1, RestoreStep::Chunk(&vec![0; command_bytes]));
-                let (ticket, operation) = (Ticket { caller: 0, tag }, Operation::Write(command));
-                let request =
-                    Request { ticket, shard: ShardId(0), deadline: Moment::NEVER, operation };
-                waiting.push(request, Moment(0), &mut out);
+                waiting.push(write(tag, command_bytes), Moment(0), &mut out);
             }
             assert_eq!(waiting.take_all().count(), kept);
             let replies = &out.answers.replies[..];
