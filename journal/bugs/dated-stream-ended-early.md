@@ -32,6 +32,9 @@ The clocks that went back may be the wrong ones. So a review lengthens only what
 
 **Wrong guess.** The first design went by the review's own stamp. With two clocks that disagree, writes are stamped by one and reviews by the other, so time would have stood still and no review found anything. The header now keeps the reading that held it.
 
+An independent test (TE2) then restored such a stream's room, from a backup that was taken while the clocks were ahead. Its `alive` came back too short, with no step to show it.
+I had let only steps hold time up, so that no writer could. Now the write that leaves `alive` too short lengthens it as a review would.
+
 **Cost.** After a step back of over 500 ms, everything in such a shard expires later by the time that one command would have counted, and by the wait for the review. That repeats every five to ten minutes while a stream is being lengthened.
 A review holds up the shard's writes while it reads, which was not measured. Clocks that were wrongly behind prolong a stream's records by up to ten minutes beyond their error. The header grows by four varints.
 

@@ -81,6 +81,10 @@ The first version took a dated stream's `alive` at its word, though a gateway of
 The test is `finalizing_holds_every_client_to_the_rules_of_the_streams_of_format_5`.
 
 It passes over a stream that only dates call ended, and one with a record that may have come after its end. That is the first pair of runs above, and a note would make those records expire.
+**Wrong guess.** My test made its streams with this release's gateway. An independent test (TE1) used that of 0.2, which writes no `used`, so every stream with a record is passed over once `alive` has gone.
+No fix exists for those. In a quiet shard, a stream that was made with a record has the same keys, versions and dates as one that was made empty, expired, and then took an append. The record must go in the first, and stay in the second.
+A producer's key proves that the stream was alive at that version, but a restore or an import gives keys new versions, so that was not built. The command now names them, and the marked test is `finalizing_clears_away_an_expired_stream_that_a_gateway_of_0_2_made`.
+
 It costs a scan of each partition, 64 at a time, and the rules hold for a stream only once it has got there. The time for a large cluster was not measured. A restore does not run it.
 
 A shard could have done it alone, but that is a seek in each partition of every shard at one moment, and a shard cannot judge by dates as a gateway does.

@@ -57,6 +57,11 @@ pub(crate) fn origin(date: WallTime, time: ShardTime) -> WallTime {
     WallTime(date.0.saturating_sub(time.0))
 }
 
+/// The end that a stream needs for the present, if the clocks say that it is `due` later.
+pub(crate) fn longer_end(end: ShardTime, due: ShardTime, now: ShardTime) -> Option<ShardTime> {
+    (end < due && end <= now + NEAR).then(|| due.min(now + 2 * NEAR))
+}
+
 impl Dated {
     /// No clock lets any time pass.
     pub const STOPPED: Dated = Dated {
@@ -71,6 +76,12 @@ impl Dated {
         if end <= self.near_until {
             self.near_origin = self.near_origin.max(origin);
         }
+    }
+
+    /// For one that the clocks already show to end early. Time goes on until it is about to.
+    pub fn note_short(&mut self, origin: WallTime, end: ShardTime) {
+        self.origin = self.origin.max(origin);
+        self.near_until = self.near_until.min(end - Duration::from_millis(1));
     }
 
     /// As much of `stamp`'s time as can pass after `time`, with no stream ending before its date.
@@ -199,15 +210,15 @@ impl Review {
 
     fn take_dated(&mut self, log: Key, state: LogState, mut end: ShardTime, date: WallTime) {
         let due = ShardTime(date.0.saturating_sub(self.clocks.0));
-        if end < due && end <= self.now + NEAR {
-            end = due.min(self.now + 2 * NEAR);
+        if let Some(longer) = longer_end(end, due, self.now) {
+            end = longer;
             self.change(log, LogState { stream_end: Some(end), ..state });
         }
         let dated = self.dated.get_or_insert_default();
         dated.origin = dated.origin.max(origin(date, end));
         dated.near_origin = dated.origin.min(self.clocks);
         if end < due {
-            dated.near_until = dated.near_until.min(end - Duration::from_millis(1));
+            dated.note_short(origin(date, end), end);
         }
     }
 }

@@ -47,15 +47,22 @@ pub async fn run(Args { finalize, client }: Args) -> anyhow::Result<()> {
 
 async fn adopt_streams(client: &ClientOptions) -> anyhow::Result<()> {
     let mut told_at = Instant::now();
-    flotilla_gateway::adopt_streams(client.connect_to_stay().await?, |partitions| {
+    let progress = |partitions| {
         if told_at.elapsed() >= Duration::from_secs(10) {
             told_at = Instant::now();
             say!(
                 "format 6 is in force; looked for the gateway's streams in {partitions} partitions"
             );
         }
-    })
-    .await
+    };
+    let passed_over = |partition: &[u8], log: &[u8]| {
+        say!(
+            "warning: the stream in log \"{}\" of partition \"{}\" may have ended, and is left as it was",
+            log.escape_ascii(),
+            partition.escape_ascii()
+        );
+    };
+    flotilla_gateway::adopt_streams(client.connect_to_stay().await?, progress, passed_over).await
 }
 
 /// Also for `status`.

@@ -26,8 +26,13 @@ const KEYS_AT_ONCE: u32 = 16;
 const MEMORY_BYTES: usize = 8 << 30;
 
 /// Goes through every partition, and tells `progress` how many it has. It is safe to repeat, and gives each stream
-/// its whole TTL again. If some partitions fail it still does the others.
-pub async fn adopt_streams(client: Client, mut progress: impl FnMut(usize)) -> anyhow::Result<()> {
+/// its whole TTL again. If some partitions fail it still does the others. `passed_over` is told the partition and log
+/// of each that is left as it was.
+pub async fn adopt_streams(
+    client: Client,
+    mut progress: impl FnMut(usize),
+    passed_over: impl Fn(&[u8], &[u8]),
+) -> anyhow::Result<()> {
     let budget = Budget::new(MEMORY_BYTES);
     let (streams, ended) = (Streams::new(&budget, 16 << 20), CancellationToken::new());
     let session = &Arc::new(Session { client, budget, streams, ended });
@@ -36,7 +41,9 @@ pub async fn adopt_streams(client: Client, mut progress: impl FnMut(usize)) -> a
         let page = session.client.list_partitions("", cursor, 0).await?;
         done += page.names.len();
         let adoptions = page.names.into_iter().map(async |partition| {
-            adopt_all_in(session, &partition).await.map_err(|failure| (partition, failure))
+            adopt_all_in(session, &partition, &passed_over)
+                .await
+                .map_err(|failure| (partition, failure))
         });
         let mut outcomes = stream::iter(adoptions).buffer_unordered(PARTITIONS_AT_ONCE);
         while let Some(outcome) = outcomes.next().await {
@@ -54,7 +61,11 @@ pub async fn adopt_streams(client: Client, mut progress: impl FnMut(usize)) -> a
     anyhow::bail!("{failed} of {done} partitions failed, such as {partition:?}: {}", failure.why())
 }
 
-async fn adopt_all_in(session: &Arc<Session>, partition: &Bytes) -> Result<(), Failure> {
+async fn adopt_all_in(
+    session: &Arc<Session>,
+    partition: &Bytes,
+    passed_over: &impl Fn(&[u8], &[u8]),
+) -> Result<(), Failure> {
     let (mut next, end) = (Some(Bytes::from(stream_keys::START)), prefix_end(stream_keys::START));
     while let Some(start) = next {
         let page = session.client.scan(partition.clone(), start, end.clone(), KEYS_AT_ONCE).await?;
@@ -63,19 +74,21 @@ async fn adopt_all_in(session: &Arc<Session>, partition: &Bytes) -> Result<(), F
             let stream = Stream { session: session.clone(), partition: partition.clone(), log };
             ["config", "bare"].iter().any(|part| item.key == stream.key(part)).then_some(Ok(stream))
         });
-        stream::iter(streams).try_for_each_concurrent(None, async |it| it.adopt().await).await?;
+        stream::iter(streams)
+            .try_for_each_concurrent(None, async |it| it.adopt(passed_over).await)
+            .await?;
         next = page.next;
     }
     Ok(())
 }
 
 impl Stream {
-    async fn adopt(&self) -> Result<(), Failure> {
+    async fn adopt(&self, passed_over: &impl Fn(&[u8], &[u8])) -> Result<(), Failure> {
         for _ in 0..ATTEMPTS {
             match self.look(None, &[]).await {
                 // No gateway wrote that `config`.
                 Err(failure) if failure.status == StatusCode::CONFLICT => return Ok(()),
-                Ok(seen) if !self.adopt_as(&seen).await? => {}
+                Ok(seen) if !self.adopt_as(&seen, passed_over).await? => {}
                 seen => return seen.map(drop),
             }
         }
@@ -83,14 +96,21 @@ impl Stream {
     }
 
     /// `false` if it is no longer as it was `seen`.
-    async fn adopt_as(&self, Seen { state, life, .. }: &Seen) -> Result<bool, Failure> {
+    async fn adopt_as(
+        &self,
+        Seen { state, life, .. }: &Seen,
+        passed_over: &impl Fn(&[u8], &[u8]),
+    ) -> Result<bool, Failure> {
         match *life {
             Life::Ended(ending) if self.has_surely_ended(state, ending).await? => {
                 return Ok(self.expire(state, ending).await?);
             }
             Life::Running => {}
             Life::Prolonged if self.has_no_doubtful_record(state).await? => {}
-            _ => return Ok(true),
+            _ => {
+                passed_over(&self.partition, &self.log);
+                return Ok(true);
+            }
         }
         let has_config = state.version.is_some();
         if has_config && !state.is_closed && state.lifetime == Lifetime::Unlimited {

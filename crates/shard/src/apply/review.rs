@@ -4,15 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_types::stream_keys;
+use flotilla_types::{ShardTime, WallTime, stream_keys};
 
 use crate::change::Listener;
 use crate::checksum::Value;
 use crate::command::{Change, Stamp};
 use crate::facts::{Facts, Need};
-use crate::keys::Parts;
-use crate::stream_review::Review;
-use crate::{Fetch, Fetched, Shard, View};
+use crate::keys::{Partition, Parts};
+use crate::stream_review::{Review, longer_end, origin};
+use crate::{CLOCK_JITTER, Fetch, Fetched, Shard, View};
 
 impl Shard {
     /// Whether its time stands still until a review of its streams.
@@ -37,6 +37,41 @@ impl Shard {
         }
     }
 
+    /// Notes a stream that a write has left with this `date` and `end`, and returns its end. A copy's may be too
+    /// short, and is lengthened here and now, so that no writer can hold the shard's time up.
+    pub(super) fn note_dated(
+        &mut self,
+        partition: Partition,
+        log: &[u8],
+        (date, mut end): (WallTime, ShardTime),
+        tell: &mut Listener,
+    ) -> ShardTime {
+        let now = self.header.times(self.lag_ms());
+        let clocks = origin(now.wall, now.shard);
+        let due = ShardTime(date.0.saturating_sub(clocks.0));
+        if let Some(longer) = longer_end(end, due, now.shard).filter(|_| end + CLOCK_JITTER < due) {
+            end = longer;
+            self.keep_alive_until(partition, log, end, tell);
+        }
+        match end + CLOCK_JITTER < due {
+            true => self.header.dated_streams_mut().note_short(origin(date, end), end),
+            false => self.header.dated_streams_mut().note(origin(date, end).min(clocks), end),
+        }
+        end
+    }
+
+    fn keep_alive_until(
+        &mut self,
+        partition: Partition,
+        log: &[u8],
+        end: ShardTime,
+        tell: &mut Listener,
+    ) {
+        let ttl = end - self.header.expiry_after(Duration::ZERO);
+        let alive = Change::Put(Value::computed(&[], true), Some(ttl));
+        self.change_blindly(partition, &stream_keys::name(log, "alive"), alive, tell);
+    }
+
     pub(super) fn review_streams(
         &mut self,
         command: &[u8],
@@ -58,9 +93,7 @@ impl Shard {
         for (log, state) in &review.changes {
             let Parts { partition, name, .. } = Parts::of(log).expect("it is a log's key");
             if let Some(end) = state.stream_end {
-                let ttl = end - self.header.expiry_after(Duration::ZERO);
-                let alive = Change::Put(Value::computed(&[], true), Some(ttl));
-                self.change_blindly(partition, &stream_keys::name(name, "alive"), alive, tell);
+                self.keep_alive_until(partition, name, end, tell);
             }
             self.put_log(partition, name, *state);
         }

@@ -24,7 +24,7 @@ use crate::command::{Batch, Change};
 use crate::facts::{Facts, Need};
 use crate::keys::{Key, Partition};
 use crate::request_ids::Outcome;
-use crate::stream_review::{Dated, origin};
+use crate::stream_review::Dated;
 use crate::stream_terms::{Lifetime, Terms};
 use crate::values::LogState;
 use crate::{Fetch, Shard, View};
@@ -204,7 +204,7 @@ impl Shard {
         }
         self.carry_out(partition, &whole, &effects, steps, tell);
         self.free_ending_streams(partition, streams, facts);
-        streams.iter().for_each(|stream| self.note_end_of(partition, stream, facts));
+        streams.iter().for_each(|stream| self.note_end_of(partition, stream, facts, tell));
         Ok(Effects::from_slice(&effects[added..]))
     }
 
@@ -253,7 +253,13 @@ impl Shard {
     }
 
     /// `facts` are as the batch has left them.
-    fn note_end_of(&mut self, partition: Partition, stream: &Stream, facts: &Facts) {
+    fn note_end_of(
+        &mut self,
+        partition: Partition,
+        stream: &Stream,
+        facts: &Facts,
+        tell: &mut Listener,
+    ) {
         let old = facts.logs[&stream.log];
         let terms = self.terms_in_force(stream, facts);
         let has_rules = terms != Terms::default() || stream.is_bare(facts);
@@ -273,10 +279,7 @@ impl Shard {
         match (terms.lifetime, new.stream_end) {
             (Lifetime::Idle(_), Some(end)) => self.header.note_idle_stream(end),
             (Lifetime::Until(date), Some(end)) => {
-                // Only clocks that go back hold time up, and no `alive` that its writer made too short.
-                let now = self.header.times(self.lag_ms());
-                let origin = origin(date, end).min(origin(now.wall, now.shard));
-                self.header.dated_streams_mut().note(origin, end);
+                new.stream_end = Some(self.note_dated(partition, &stream.name, (date, end), tell));
             }
             _ => {}
         }

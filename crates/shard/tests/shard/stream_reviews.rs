@@ -96,6 +96,22 @@ fn streams_that_were_made_while_the_clocks_were_ahead_end_at_their_dates() {
 }
 
 #[test]
+fn a_copy_of_a_stream_with_too_little_left_lasts_until_its_date_and_does_not_stop_time() {
+    for (left, lasts) in
+        [(5 * SECOND, 3 * MINUTE), (5 * SECOND, 30 * MINUTE), (8 * MINUTE, 30 * MINUTE)]
+    {
+        let room = &mut Replica::in_memory();
+        let date = Timestamp::from_millisecond((START + lasts).0 as i64).unwrap();
+        make(room, "log", format!(r#""ttl_s":null,"expires_at":"{date}""#), left);
+        assert_eq!(lead_for(room, 2 * MINUTE), 0);
+        lead_for(room, lasts - 2 * MINUTE - SECOND);
+        assert!(lives(room, "log"), "it ended before its date");
+        lead_for(room, MINUTE);
+        assert!(!lives(room, "log"));
+    }
+}
+
+#[test]
 fn clocks_that_go_back_in_two_steps_end_no_stream_early() {
     let room = &mut Replica::in_memory();
     room.clock_error_ms = 120_000;

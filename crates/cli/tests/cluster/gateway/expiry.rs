@@ -525,3 +525,19 @@ async fn in_format_5_an_expired_streams_records_go_though_no_gateway_is_asked() 
     })
     .await;
 }
+
+#[tokio::test]
+#[known_issue("streams-of-format-5", fails_with = "can still be read")]
+async fn finalizing_clears_away_an_expired_stream_that_a_gateway_of_0_2_made() {
+    in_format_5(async |cluster| {
+        let (gateway, client) = (Gateway::start(cluster, "").await, cluster.client().await);
+        gateway.send("PUT stream/room", &[TEXT, "stream-ttl: 1"], "a").await.is(201);
+        // It kept no record of use.
+        cluster.run(&format!("drop room --log {USED}")).await.text();
+        eventually("it has expired", async || renewal(&client, "room").await.is_none()).await;
+        let warnings = cluster.run("upgrade --finalize").await.stderr;
+        assert!(warnings.contains(r#"log "stream" of partition "room""#), "{warnings}");
+        assert_eq!(text(&client, "room").await, "", "its records can still be read");
+    })
+    .await;
+}
