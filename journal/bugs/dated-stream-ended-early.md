@@ -36,7 +36,8 @@ An independent test (TE2) then restored such a stream's room, from a backup that
 I had let only steps hold time up, so that no writer could. Now the write that leaves `alive` too short lengthens it as a review would.
 
 **Cost.** After a step back of over 500 ms, everything in such a shard expires later by the time that one command would have counted, and by the wait for the review. That repeats every five to ten minutes while a stream is being lengthened.
-A review holds up the shard's writes while it reads, which was not measured. Clocks that were wrongly behind prolong a stream's records by up to ten minutes beyond their error. The header grows by four varints.
+At first a review was one command, and an independent test (TE3) had writes wait for it: 7 s beside 10,000 streams, and 20 s beside 30,000.
+Now each command takes 256 streams, and the header keeps the place and what has been found, in which writes between the steps are noted too. Time may stand still for all of them. Clocks that were wrongly behind prolong a stream's records by up to ten minutes beyond their error. The header grows by four varints.
 
 **Tests.** `shard/tests/shard/stream_reviews.rs`, and `a_stream_that_is_made_while_every_clock_is_ahead_lasts_until_its_date`, which has lost its mark.
 

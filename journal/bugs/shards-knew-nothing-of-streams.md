@@ -54,7 +54,7 @@ An independent test (LB2) showed that GB3's fix refuses a drop that 0.2 makes, e
 Now only the streams under the prefix count, and they are freed from the states that the search has read, with no read of their keys. Each counts 128 bytes and its names against 16 MiB, which is about 120,000 with short names.
 The tests are `all_keys_can_be_dropped_beside_thousands_of_streams_that_can_expire` and `a_drop_frees_only_the_streams_under_its_prefix_and_keeps_what_else_its_batch_did`.
 
-Beyond that the drop is made, and the shard's time stands still until [reviews](dated-stream-ended-early.md#when-the-gateways-clock-was-ahead-too) have freed the logs, as many again each second. Other TTLs in the shard are late by that time.
+Beyond that the drop is made, and the shard's time stands still until [reviews](dated-stream-ended-early.md#when-the-gateways-clock-was-ahead-too) have freed the logs, at most 2,000 a second. Other TTLs in the shard are late by that time.
 The test is `all_keys_can_be_dropped_beside_streams_whose_names_come_to_megabytes`. Neither of these was built:
 
 | Option | Why not |
@@ -77,7 +77,7 @@ An append to a closed stream is acknowledged by a leader of 0.2 before any gatew
 
 **Afterwards the streams are noted.** `upgrade --finalize` waits until every node has the format, lists all partitions, and changes a key of each stream that has rules (`gateway/src/stream/adopt.rs`).
 A stream with a TTL gets all of it again, since other clients' appends had not renewed it. One that has surely ended is cleared away, as a gateway would.
-The first version took a dated stream's `alive` at its word, though a gateway of 0.2 with a fast clock makes it too short. Now that is worked out afresh, and no stream is cleared away before its date.
+The first version took a dated stream's `alive` at its word, though a gateway of 0.2 with a fast clock makes it too short. The second worked it out afresh, which shortened a right one if the clocks were ahead just then (TE4). Now the shard lengthens a short one as it notes it, and no stream is cleared away before its date.
 The test is `finalizing_holds_every_client_to_the_rules_of_the_streams_of_format_5`.
 
 It passes over a stream that only dates call ended, and one with a record that may have come after its end. That is the first pair of runs above, and a note would make those records expire.

@@ -32,7 +32,7 @@ An independent test (KB3) deleted a stream with a TTL of a day, and then filled 
 **Fix.** A write that may have removed a stream sets a flag in the header. A leader that has no room and finds the flag logs a [review](dated-stream-ended-early.md#when-the-gateways-clock-was-ahead-too), which reads the logs' states and notes when the last stream with a TTL really ends.
 Time stands still until then, so no live stream can be lost.
 
-**Cost.** On full disks, a review at most every 10 s while keys are being dropped. Deletes wait while it reads.
+**Cost.** On full disks, a review at most every 10 s while keys are being dropped.
 
 **Tests.** `a_deleted_stream_does_not_stop_time_on_full_disks`, which has lost its mark, and `a_review_finds_that_the_last_stream_with_a_ttl_has_gone_and_no_sooner`.
 

@@ -19,7 +19,7 @@ use crate::request_ids::IdExpiry;
 use crate::restore::Origin;
 use crate::scoped_id::ScopedId;
 use crate::spans::Spans;
-use crate::stream_review::Dated;
+use crate::stream_review::{Dated, Progress};
 
 /// The least that a shard skips when it has lost some history. The epoch normally takes it further,
 /// but this holds even for a shard that has used up an epoch.
@@ -234,8 +234,11 @@ impl Header {
     }
 
     pub fn note_idle_stream(&mut self, end: ShardTime) {
-        let latest = &mut self.lifetimes.get_or_insert_default().idle_streams_end;
-        *latest = Some(end).max(*latest);
+        let own = self.lifetimes.get_or_insert_default();
+        own.idle_streams_end = own.idle_streams_end.max(Some(end));
+        if let Some(review) = &mut own.review {
+            review.idle_end = review.idle_end.max(Some(end));
+        }
     }
 
     #[inline]
@@ -259,11 +262,36 @@ impl Header {
         self.lifetimes.get_or_insert_default().dated_streams.get_or_insert_default()
     }
 
-    /// As a review has found them.
-    pub fn set_streams(&mut self, idle_end: Option<ShardTime>, dated: Option<Dated>) {
+    pub fn note_dated_stream(&mut self, origin: WallTime, end: ShardTime, is_short: bool) {
+        self.dated_streams_mut().note(origin, end, is_short);
+        if let Some(review) = &mut self.lifetimes.get_or_insert_default().review {
+            review.dated.get_or_insert_default().note(origin, end, is_short);
+        }
+    }
+
+    /// Time stands still until the end of a review that has yet to begin.
+    pub fn stop_until_reviewed(&mut self) {
         let own = self.lifetimes.get_or_insert_default();
-        (own.idle_streams_end, own.doubts_idle_streams, own.dated_streams) =
-            (idle_end, false, dated);
+        (own.dated_streams, own.review) = (Some(Dated::STOPPED), None);
+    }
+
+    #[inline]
+    pub fn review(&self) -> Option<&Progress> {
+        self.lifetimes.as_ref()?.review.as_deref()
+    }
+
+    /// The old bounds hold until the last step. A stream that goes after the first is doubted anew.
+    pub fn note_review(&mut self, progress: Progress, is_last: bool) {
+        let own = self.lifetimes.get_or_insert_default();
+        own.doubts_idle_streams &= own.review.is_some();
+        if is_last {
+            own.doubts_idle_streams &= progress.idle_end.is_some();
+            (own.idle_streams_end, own.dated_streams) = (progress.idle_end, progress.dated);
+        } else {
+            // It is stored with them.
+            own.dated_streams.get_or_insert_default();
+        }
+        own.review = (!is_last).then(|| progress.into());
     }
 
     /// The rules for maximum ages have expired nothing since, and wait for the next list.
@@ -326,7 +354,7 @@ impl Header {
             out.varint(time.0);
         }
         if let Some(dated) = self.dated_streams() {
-            dated.encode(out);
+            dated.encode(self.review(), out);
         }
         self.origin.encode(out);
     }
@@ -362,7 +390,10 @@ impl Header {
             header.stop_rules(ShardTime(decoder.varint()?));
         }
         if parts & 32 != 0 {
-            *header.dated_streams_mut() = Dated::decode(decoder)?;
+            let (dated, has_review) = Dated::decode(decoder)?;
+            let own = header.lifetimes.get_or_insert_default();
+            own.dated_streams = Some(dated);
+            own.review = has_review.then(|| Progress::decode(decoder).map(Box::new)).transpose()?;
         }
         if parts & 64 != 0 {
             header.doubt_idle_streams();

@@ -9,7 +9,7 @@ use std::time::Duration;
 use flotilla_types::ShardTime;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 
-use crate::stream_review::Dated;
+use crate::stream_review::{Dated, Progress};
 
 /// The least time between a shard's ticks.
 pub(crate) const PAUSE: Duration = Duration::from_secs(1);
@@ -34,6 +34,7 @@ pub(crate) struct OwnLifetimes {
     /// Some may have been removed before their ends.
     pub doubts_idle_streams: bool,
     pub dated_streams: Option<Dated>,
+    pub review: Option<Box<Progress>>,
     pub rules_stopped_at: Option<ShardTime>,
 }
 

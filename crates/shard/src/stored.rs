@@ -15,7 +15,7 @@ use crate::values::{self, LogState, StoredItem};
 use crate::{Direction, EngineError, View};
 
 /// What a stream that a search has found counts for, besides its name and its partition's.
-pub(crate) const STREAM_BYTES: usize = 128;
+const STREAM_BYTES: usize = 128;
 
 /// As it is stored. It may have expired, and the caller must check it.
 pub(crate) fn item(

@@ -1,7 +1,8 @@
 //! Keeps what a shard's header says of its streams true (format 6).
 //!
 //! A shard has no index of what ends when, so its header has only bounds. When those no longer suffice, its leader
-//! logs a [review](crate::Command::review_streams), which goes through all the logs' states. There are three causes.
+//! logs a [review](crate::Command::review_streams), which goes through all the logs' states, one step for each
+//! command. There are three causes.
 //!
 //! - A stream's date was turned into a TTL by the clocks of its making, and they have since been set back. The
 //!   shard's time then [waits](Dated::hold), until a review has lengthened those that would end before their dates.
@@ -9,26 +10,31 @@
 //! - One write has dropped the keys of more streams than it could free the logs of. Time waits for that too.
 //!
 //! ```text
-//! dated   origin │ origin of the near ones │ near until │ 0, or 1 + the clocks that hold time      varints
+//! dated   origin │ origin of the near ones │ near until │ 0, or 1 + the clocks that hold time; + 2^62 if a review follows
+//! review  next mark blob │ which follow u8 │ [end of the idle streams (1)] │ [dated (2)]
 //! ```
 
+use std::ops::Range;
 use std::time::Duration;
 
 use flotilla_types::codec::{Decoder, Encode, Malformed};
-use flotilla_types::{ShardTime, WallTime, limits, stream_keys};
+use flotilla_types::{ShardTime, WallTime, stream_keys};
 
 use crate::facts::ItemState;
 use crate::header::{CLOCK_JITTER, Header};
-use crate::keys::{Key, Kind, Parts, SlotRange, Space};
-use crate::stored::{self, STREAM_BYTES};
+use crate::keys::{self, Key, Kind, Parts, SlotRange, Space};
+use crate::stored;
 use crate::stream_terms::Lifetime;
-use crate::values::{LogState, StoredItem};
+use crate::values::{self, LogState, StoredItem};
 use crate::{Direction, EngineError, Stamp, View};
 
 /// The clocks that were set back may be the wrong ones. So a review lengthens only the streams that end within
 /// this time, and only to twice this. Later ones go on for as long as the clocks stay back.
 const NEAR: Duration = Duration::from_secs(300);
 const BEYOND_ALL_CLOCKS: WallTime = WallTime(1 << 49);
+const REVIEW_FOLLOWS: u64 = 1 << 62;
+/// Writes wait for one step at a time.
+const STEP_STREAMS: usize = 256;
 /// What one fetch goes through.
 const PAGE_MARKS: usize = 8192;
 const PAGE_STREAMS: usize = 64;
@@ -71,17 +77,14 @@ impl Dated {
         held_by: Some(BEYOND_ALL_CLOCKS),
     };
 
-    pub fn note(&mut self, origin: WallTime, end: ShardTime) {
+    /// It `is_short` if the clocks already show that it would end early. Time then goes on until it is about to.
+    pub fn note(&mut self, origin: WallTime, end: ShardTime, is_short: bool) {
         self.origin = self.origin.max(origin);
-        if end <= self.near_until {
+        if is_short {
+            self.near_until = self.near_until.min(end - Duration::from_millis(1));
+        } else if end <= self.near_until {
             self.near_origin = self.near_origin.max(origin);
         }
-    }
-
-    /// For one that the clocks already show to end early. Time goes on until it is about to.
-    pub fn note_short(&mut self, origin: WallTime, end: ShardTime) {
-        self.origin = self.origin.max(origin);
-        self.near_until = self.near_until.min(end - Duration::from_millis(1));
     }
 
     /// As much of `stamp`'s time as can pass after `time`, with no stream ending before its date.
@@ -104,122 +107,140 @@ impl Dated {
         own.into_iter().chain(self.held_by).min().unwrap_or(BEYOND_ALL_CLOCKS)
     }
 
-    pub fn encode(&self, out: &mut Vec<u8>) {
-        let held_by = self.held_by.map_or(0, |it| it.0 + 1);
+    pub fn encode(&self, review: Option<&Progress>, out: &mut Vec<u8>) {
+        let held_by = self.held_by.map_or(0, |it| it.0 + 1) | review.map_or(0, |_| REVIEW_FOLLOWS);
         for number in [self.origin.0, self.near_origin.0, self.near_until.0, held_by] {
             out.varint(number);
         }
+        review.iter().for_each(|it| it.encode(out));
     }
 
-    pub fn decode(input: &mut Decoder) -> Result<Dated, Malformed> {
-        Ok(Dated {
-            origin: WallTime(input.varint()?),
-            near_origin: WallTime(input.varint()?),
-            near_until: ShardTime(input.varint()?),
-            held_by: input.varint()?.checked_sub(1).map(WallTime),
-        })
+    /// Also returns whether a review follows.
+    pub fn decode(input: &mut Decoder) -> Result<(Dated, bool), Malformed> {
+        let (origin, near_origin) = (WallTime(input.varint()?), WallTime(input.varint()?));
+        let (near_until, last) = (ShardTime(input.varint()?), input.varint()?);
+        let held_by = (last & !REVIEW_FOLLOWS).checked_sub(1).map(WallTime);
+        Ok((Dated { origin, near_origin, near_until, held_by }, last & REVIEW_FOLLOWS != 0))
     }
 }
 
-/// What a review has found so far. It depends only on the shard's state and the stamp, however it was paged.
+/// A review that is under way. Writes between its steps are noted here too.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Progress {
+    /// The key of the next mark, without its space and slot.
+    next: Vec<u8>,
+    pub idle_end: Option<ShardTime>,
+    pub dated: Option<Dated>,
+}
+
+impl Progress {
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        out.blob(&self.next);
+        out.push(u8::from(self.idle_end.is_some()) | u8::from(self.dated.is_some()) << 1);
+        self.idle_end.iter().for_each(|end| out.varint(end.0));
+        self.dated.iter().for_each(|dated| dated.encode(None, out));
+    }
+
+    pub fn decode(input: &mut Decoder) -> Result<Progress, Malformed> {
+        let (next, parts) = (input.blob()?.into(), input.byte()?);
+        let idle_end = (parts & 1 != 0).then(|| input.varint().map(ShardTime)).transpose()?;
+        let dated = (parts & 2 != 0).then(|| Dated::decode(input)).transpose()?.map(|it| it.0);
+        Ok(Progress { next, idle_end, dated })
+    }
+}
+
+/// One step of a review. What it finds depends only on the shard's state and the stamp, however it was paged.
 #[derive(Debug)]
 pub(crate) struct Review {
     /// The marks that are left.
-    next: Option<Key>,
-    end: Key,
+    marks: Range<Key>,
+    streams_left: usize,
+    /// What the keys begin with of the last partition that it found dropped, and the version of that drop.
+    dropped: (Key, u64),
     time: ShardTime,
     /// The same with the stamp counted, and how far ahead of that the clocks are.
     now: ShardTime,
     clocks: WallTime,
-    pub idle_end: Option<ShardTime>,
-    dated: Option<Dated>,
+    /// As it is once the changes have been made.
+    pub progress: Progress,
     /// The keys of logs, with the states that they need.
     pub changes: Vec<(Key, LogState)>,
-    change_bytes: usize,
-    /// It has left some for the next review.
-    is_cut_short: bool,
 }
 
 impl Review {
     pub fn new(shard: SlotRange, header: &Header, stamp: Stamp) -> Review {
-        let time = header.time;
-        let (marks, now) = (shard.keys(Space::Marks), time + stamp.elapsed());
+        let progress = header.review().cloned().unwrap_or_default();
+        let (mut marks, mut next) = (shard.keys(Space::Marks), Space::Marks.head(shard.slot));
+        next.extend_from_slice(&progress.next);
+        marks.start = marks.start.max(next);
+        let now = header.time + stamp.elapsed();
         Review {
-            next: Some(marks.start),
-            end: marks.end,
-            time,
+            marks,
+            streams_left: STEP_STREAMS,
+            dropped: Default::default(),
+            time: header.time,
             now,
             clocks: header.dated_streams().copied().unwrap_or_default().clocks(stamp, now),
-            idle_end: None,
-            dated: None,
+            progress,
             changes: Vec::new(),
-            change_bytes: 0,
-            is_cut_short: false,
         }
     }
 
     pub fn is_finished(&self) -> bool {
-        self.next.is_none()
+        self.streams_left == 0 || self.marks.is_empty()
     }
 
-    /// Changes nothing if it fails.
+    /// Of one that is finished.
+    pub fn is_last(&self) -> bool {
+        self.streams_left > 0
+    }
+
+    /// It can be tried again if it fails.
     pub fn read_page(&mut self, view: &dyn View, last_drop: u64) -> Result<(), EngineError> {
-        let Some(start) = self.next.clone() else { return Ok(()) };
-        let end_of = |state: &LogState| state.ends_after(self.time);
         let (mut logs, mut marks, mut next) = (Vec::new(), 0..PAGE_MARKS, None);
-        view.scan(&(start..self.end.clone()), Direction::Forward, &mut |key, stored| {
+        let (time, dropped) = (self.time, &mut self.dropped);
+        view.scan(&self.marks, Direction::Forward, &mut |key, stored| {
+            let Parts { partition, kind, .. } = Parts::of(key)?;
             if marks.next().is_none() || logs.len() == PAGE_STREAMS {
                 next = Some(Key::from_slice(key));
-            } else if Parts::of(key)?.kind == Kind::Log
-                && end_of(&LogState::decode(stored)?).is_some()
-            {
-                logs.push(Space::Items.twin(key));
+            } else if kind == Kind::LogsDropped {
+                *dropped = (partition.prefix(Space::Marks), values::number(stored)?);
+            } else if kind == Kind::Log {
+                // This only saves reads.
+                let dropped_at = if key.starts_with(&dropped.0) { dropped.1 } else { 0 };
+                let end = LogState::decode(stored)?.after_drop(dropped_at).ends_after(time);
+                logs.extend(end.map(|_| Space::Items.twin(key)));
             }
             Ok(next.is_none())
         })?;
-        let mut streams = Vec::new();
         for log in logs {
             let state = stored::log_state(view, &log, last_drop)?;
-            if let Some(end) = end_of(&state) {
-                streams.push((lifetime_of(view, &log, last_drop, self.time)?, log, state, end));
+            let after = keys::successor(&Space::Marks.twin(&log));
+            if let Some(end) = state.ends_after(time) {
+                match lifetime_of(view, &log, last_drop, time)? {
+                    Some(Lifetime::Until(date)) => self.take_dated(log, state, end, date),
+                    Some(_) => self.progress.idle_end = self.progress.idle_end.max(Some(end)),
+                    None => self.changes.push((log, LogState { stream_end: None, ..state })),
+                }
+                (self.streams_left, self.progress.next) =
+                    (self.streams_left - 1, after[keys::HEAD..].into());
+            }
+            self.marks.start = after;
+            if self.streams_left == 0 {
+                return Ok(());
             }
         }
-        for (lifetime, log, state, end) in streams {
-            match lifetime {
-                Some(Lifetime::Until(date)) => self.take_dated(log, state, end, date),
-                Some(_) => self.idle_end = self.idle_end.max(Some(end)),
-                None => self.change(log, LogState { stream_end: None, ..state }),
-            }
-        }
-        self.next = next;
+        self.marks.start = next.unwrap_or_else(|| self.marks.end.clone());
         Ok(())
-    }
-
-    /// As they are once the changes have been made.
-    pub fn dated(&self) -> Option<Dated> {
-        if self.is_cut_short { Some(Dated::STOPPED) } else { self.dated }
-    }
-
-    fn change(&mut self, log: Key, state: LogState) {
-        self.is_cut_short = self.change_bytes > limits::BATCH_READ_BYTES;
-        if !self.is_cut_short {
-            self.change_bytes += STREAM_BYTES + log.len();
-            self.changes.push((log, state));
-        }
     }
 
     fn take_dated(&mut self, log: Key, state: LogState, mut end: ShardTime, date: WallTime) {
         let due = ShardTime(date.0.saturating_sub(self.clocks.0));
         if let Some(longer) = longer_end(end, due, self.now) {
             end = longer;
-            self.change(log, LogState { stream_end: Some(end), ..state });
+            self.changes.push((log, LogState { stream_end: Some(end), ..state }));
         }
-        let dated = self.dated.get_or_insert_default();
-        dated.origin = dated.origin.max(origin(date, end));
-        dated.near_origin = dated.origin.min(self.clocks);
-        if end < due {
-            dated.note_short(origin(date, end), end);
-        }
+        self.progress.dated.get_or_insert_default().note(origin(date, end), end, end < due);
     }
 }
 

@@ -116,10 +116,10 @@ impl Stream {
         if has_config && !state.is_closed && state.lifetime == Lifetime::Unlimited {
             return Ok(true);
         }
+        // The renewal stands for other clients' appends. The shard itself lengthens a dated one that is short.
+        let (is_alive, mut mutations) = self.touch(state, *life);
         let mut guards = vec![unchanged(self.key("config"), state.version)];
-        guards.extend(self.touch(state, *life).0);
-        // Other clients' appends did not renew it in format 5, and its date went by one gateway's clock.
-        let mut mutations = self.begin_life(state.lifetime, &guards).await?;
+        guards.extend(is_alive);
         let absent = self.key(if has_config { "bare" } else { "config" });
         mutations.push(Mutation::Delete { key: absent });
         Ok(self.write(guards, mutations).await?.is_some())

@@ -203,18 +203,15 @@ impl Stream {
         }
     }
 
-    /// What a batch with these `guards` must do to start a stream's lifetime.
-    pub(super) async fn begin_life(
-        &self,
-        lifetime: Lifetime,
-        guards: &[Guard],
-    ) -> Result<Vec<Mutation>, Error> {
+    /// What a batch that creates a stream must do to start its lifetime.
+    pub(super) async fn begin_life(&self, lifetime: Lifetime) -> Result<Vec<Mutation>, Error> {
         let ttl = match lifetime {
             Lifetime::Unlimited => return Ok(Vec::new()),
             Lifetime::Idle(seconds) => Duration::from_secs(seconds),
             Lifetime::Until(date) => {
-                // If they fail here, they will there too.
-                self.write(guards.into(), self.note_use().into()).await?;
+                // If the guard fails, so will the creation's.
+                let is_new = unchanged(self.key("config"), None);
+                self.write(vec![is_new], self.note_use().into()).await?;
                 // A clock that is ahead would shorten it for good.
                 let now = self.last_renewal().await?.time.min(wall_time(Timestamp::now()));
                 Duration::from_millis(wall_time(date).0.saturating_sub(now.0))

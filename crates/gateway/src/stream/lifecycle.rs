@@ -9,7 +9,7 @@ use flotilla_types::{Guard, Mutation};
 use super::content::Format;
 use super::expiry::Life;
 use super::requests::{CLOSED, Create, EXPIRES_AT, Lifetime, NEXT_OFFSET, TTL};
-use super::state::{Seen, State, tail_of, unchanged};
+use super::state::{Seen, State, tail_of};
 use super::{ATTEMPTS, Stream, contended};
 use crate::failure::Failure;
 use crate::http::call::Call;
@@ -97,7 +97,7 @@ impl Stream {
         }
         let value = state.encode();
         let mut mutations = vec![clear, Mutation::Put { key: key.clone(), value: value.clone() }];
-        mutations.extend(self.begin_life(lifetime, &[unchanged(key.clone(), None)]).await?);
+        mutations.extend(self.begin_life(lifetime).await?);
         mutations.extend(self.appends(records));
         let Some(written) = self.write(guards, mutations).await? else { return Ok(None) };
         self.remember(&key, &value, written.effects[1].version);

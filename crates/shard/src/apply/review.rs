@@ -15,11 +15,16 @@ use crate::stream_review::{Review, longer_end, origin};
 use crate::{CLOCK_JITTER, Fetch, Fetched, Shard, View};
 
 impl Shard {
-    /// Whether its time stands still until a review of its streams.
+    /// Whether a review of its streams is under way, or its time stands still until one.
     #[inline]
     pub fn awaits_review(&self) -> bool {
-        self.header.dated_streams().is_some_and(|it| it.held_by.is_some())
+        (self.is_in_review() || self.header.dated_streams().is_some_and(|it| it.held_by.is_some()))
             && self.check_serving().is_ok()
+    }
+
+    #[inline]
+    pub fn is_in_review(&self) -> bool {
+        self.header.review().is_some()
     }
 
     /// Whether a review might find that it no longer [has idle streams](Shard::has_idle_streams).
@@ -53,10 +58,12 @@ impl Shard {
             end = longer;
             self.keep_alive_until(partition, log, end, tell);
         }
-        match end + CLOCK_JITTER < due {
-            true => self.header.dated_streams_mut().note_short(origin(date, end), end),
-            false => self.header.dated_streams_mut().note(origin(date, end).min(clocks), end),
-        }
+        let (is_short, origin) = (end + CLOCK_JITTER < due, origin(date, end));
+        self.header.note_dated_stream(
+            if is_short { origin } else { origin.min(clocks) },
+            end,
+            is_short,
+        );
         end
     }
 
@@ -97,7 +104,8 @@ impl Shard {
             }
             self.put_log(partition, name, *state);
         }
-        self.header.set_streams(review.idle_end, review.dated());
+        let is_last = review.is_last();
+        self.header.note_review(review.progress, is_last);
         Ok(())
     }
 }

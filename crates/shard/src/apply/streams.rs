@@ -24,7 +24,6 @@ use crate::command::{Batch, Change};
 use crate::facts::{Facts, Need};
 use crate::keys::{Key, Partition};
 use crate::request_ids::Outcome;
-use crate::stream_review::Dated;
 use crate::stream_terms::{Lifetime, Terms};
 use crate::values::LogState;
 use crate::{Fetch, Shard, View};
@@ -211,7 +210,7 @@ impl Shard {
     /// Their keys have been dropped, so their logs are plain ones. `streams` may have been given new keys.
     fn free_ending_streams(&mut self, partition: Partition, streams: &[Stream], facts: &mut Facts) {
         if facts.has_too_many_streams {
-            *self.header.dated_streams_mut() = Dated::STOPPED;
+            self.header.stop_until_reviewed();
         }
         for (name, found) in facts.ending_streams.take().unwrap_or_default() {
             if streams.binary_search_by(|it| it.name[..].cmp(&name)).is_err() {

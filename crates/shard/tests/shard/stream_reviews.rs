@@ -54,9 +54,8 @@ fn lead_for(room: &mut Room, span: Duration) -> usize {
     let mut reviews = 0;
     for _ in 0..span.as_secs() {
         room.wait(SECOND);
-        if room.shard.awaits_review() {
+        while room.shard.awaits_review() {
             room.propose(Command::review_streams()).unwrap();
-            room.checkpoint();
             reviews += 1;
         }
     }
@@ -151,15 +150,45 @@ fn a_slow_clock_that_stamps_only_writes_does_not_stop_time() {
 }
 
 #[test]
-fn more_streams_than_one_review_can_lengthen_all_last_until_their_dates() {
+fn thousands_of_streams_are_reviewed_in_steps_and_all_last_until_their_dates() {
     let room = &mut Replica::in_memory();
     room.clock_error_ms = 100_000;
-    let logs = Vec::from_iter((0..27_000).map(|number| format!("{number:0500}")));
+    let logs = Vec::from_iter((0..3000).map(|number| number.to_string()));
     logs.iter().for_each(|log| make_dated(room, log, 2 * SECOND));
     room.checkpoint();
     room.clock_error_ms = 0;
-    assert_eq!(lead_for(room, MINUTE), 2);
+    assert_eq!(lead_for(room, MINUTE), 12);
     assert!(logs.iter().all(|log| lives(room, log)));
+}
+
+#[test]
+fn a_review_misses_no_stream_that_is_made_or_removed_between_its_steps() {
+    for relocate in MOVES {
+        let room = &mut Replica::in_memory();
+        room.clock_error_ms = HOUR_MS;
+        (0..600).for_each(|number| make_dated(room, &format!("{number:03}"), MINUTE));
+        make_idle(room, "first", MINUTE);
+        room.clock_error_ms = HOUR_MS / 2;
+        room.wait(2 * MINUTE);
+        room.propose(Command::review_streams()).unwrap();
+        assert!(room.shard.is_in_review());
+        // These sort before all that is left.
+        make_idle(room, "i", 60 * MINUTE);
+        room.clock_error_ms = 2 * HOUR_MS;
+        make_dated(room, "d", 10 * SECOND);
+        room.clock_error_ms = HOUR_MS / 2;
+        relocate(room);
+        lead_for(room, 3 * MINUTE);
+        assert!(["000", "599", "d"].iter().all(|log| lives(room, log)) && !lives(room, "first"));
+        assert!(room.shard.has_idle_streams());
+
+        send(room, vec![Mutation::DropKeys { prefix: "other".into() }]);
+        room.propose(Command::review_streams()).unwrap();
+        send(room, vec![Mutation::DropKeys { prefix: stream_keys::name(b"i", "").into() }]);
+        relocate(room);
+        lead_for(room, SECOND);
+        assert!(!room.shard.is_in_review() && room.shard.may_have_lost_idle_streams());
+    }
 }
 
 #[test]

@@ -322,13 +322,14 @@ fn a_drop_frees_only_the_streams_under_its_prefix_and_keeps_what_else_its_batch_
 fn all_keys_can_be_dropped_beside_streams_whose_names_come_to_megabytes() {
     let room = &mut room_of_streams(27_000, 500);
     send(room, &[Mutation::DropKeys { prefix: Bytes::new() }]);
-    for _ in 0..2 {
+    room.reload();
+    while room.shard.awaits_review() {
         room.now = room.now + TTL * 2;
         room.propose(Command::tick()).unwrap();
-        room.reload();
-        assert!(room.shard.awaits_review() && room.shard.time() == ShardTime(0));
+        assert_eq!(room.shard.time(), ShardTime(0));
         room.propose(Command::review_streams()).unwrap();
     }
+    room.reload();
     room.wait(TTL * 2);
     assert!(room.shard.time() >= ShardTime(0) + TTL);
     assert!((0..27_000).all(|number| has_records(room, format!("{number:0500}"))));

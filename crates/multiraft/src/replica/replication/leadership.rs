@@ -65,8 +65,9 @@ pub struct Leadership {
     pub max_ages_index: LogIndex,
     /// When it will propose the map's, if it is waiting to.
     pub max_ages_at: Option<Moment>,
-    /// When it last proposed a review of the shard's streams.
+    /// When and where it last proposed a review of the shard's streams.
     pub reviewed_at: Option<Moment>,
+    pub review_index: LogIndex,
     /// Requests a second, between the last two ticks.
     load: u64,
     ticked_at: Moment,
@@ -97,6 +98,7 @@ impl Leadership {
             max_ages_index: LogIndex::ZERO,
             max_ages_at: None,
             reviewed_at: None,
+            review_index: LogIndex::ZERO,
             queued_since: None,
             stopped_rules_for: 0,
             requests: 0,
