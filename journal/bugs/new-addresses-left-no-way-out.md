@@ -30,7 +30,7 @@ The first replaces a marked test that asked for the same with no word from the o
 An independent test (OB5) found that a node which later went back to an image from before the move exited at every start. It is now refilled, like any disk that an epoch has superseded.
 
 It also found (OB8) that a disk from when the cluster had one node made the new map alone. No map is now made while a node that answers has a later one. Nor until every seed of every live node has answered (`no_node_moves_before_its_seeds_have_answered`).
-If that disk's node names no other seed, and nobody has asked it yet, it hears just what a real cluster of one would, and must move.
+If that disk's node names no other seed, and nobody has asked it yet, it hears just what a real cluster of one would, and must move: `old-seed-moves-alone`.
 
 And (OB7) a dead node was left behind even if its shards waited for it. It now moves if a live node names it as a seed. If it answers, has replicas and is nobody's seed, no map is made, and the log says what to do
 (`a_dead_node_that_still_has_replicas_moves_with_the_others`).

@@ -181,6 +181,8 @@ fn readdress(
 
 #[cfg(test)]
 mod tests {
+    use flotilla_known_issue::known_issue;
+
     use super::*;
 
     fn moved(addr: String, map: Option<&ClusterMap>) -> Moved {
@@ -193,6 +195,14 @@ mod tests {
 
     fn readdress(own: &ClusterMap, found: &BTreeMap<NodeId, Moved>) -> Result<ClusterMap, String> {
         super::readdress(own, found, &BTreeSet::new())
+    }
+
+    /// The others have yet to start, so it hears what a real cluster of one would.
+    #[test]
+    #[known_issue("old-seed-moves-alone", fails_with = "it moved alone")]
+    fn a_disk_from_when_the_only_seed_was_the_only_node_does_not_move_alone() {
+        let old = crate::fixtures::map(1, 1);
+        assert!(readdress(&old, &all_with(&old)).is_err(), "it moved alone");
     }
 
     #[test]

@@ -250,3 +250,24 @@ fn a_shard_skips_though_its_nodes_restart_between_a_power_loss_and_its_first_wri
         assert!(next_position(sim) - before > 1 << 32, "seed {seed}: it did not skip");
     }
 }
+
+/// The third is away, and the two cannot elect before they restart.
+#[test]
+#[flotilla_known_issue::known_issue("rollback-without-recover", fails_with = "it did not skip")]
+fn a_shard_skips_though_its_slow_nodes_restart_between_a_vouch_and_their_election() {
+    let sim = &mut Sim::new(Seed(0), Shape::plain(3, 1));
+    let (nodes, before) = (cast(sim, ROOM), next_position(sim));
+    let losses = nodes.map(|node| sim.inject(Fault::PowerLoss(node)));
+    for (&node, loss) in nodes.iter().zip(&losses).take(2) {
+        sim.inject(Fault::SlowDisk(node, ms(700)));
+        sim.heal(loss);
+    }
+    sim.run_for(secs(5));
+    sim.vouch_after_refusal(ROOM);
+    sim.inject(sim.isolation(nodes[0]));
+    sim.run_for(secs(10));
+    nodes[..2].iter().for_each(|&node| _ = sim.inject(Fault::Kill(node)));
+    sim.heal_all();
+    sim.run_for(secs(10));
+    assert!(next_position(sim) - before > 1 << 32, "it did not skip");
+}
