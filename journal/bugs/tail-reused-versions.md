@@ -12,6 +12,11 @@
 
 **Cost.** A follower hears of a commit late, so a key's last acknowledged write may be renewed too. A guard on its version then fails once, and watchers are told of the same value again.
 
+**It renewed too much.** A run of `restore-all` failed: a write that was acknowledged just before all three disks were copied came back with a second version. No disk had yet recorded its commit, though each held it.
+`recover` now names the last entry that a majority of the surviving replicas took in its own term, or that one knows to be committed, and nothing up to there is renewed.
+Tests: `recovery_limits::a_write_that_two_surviving_disks_hold_keeps_its_version`, and `an_entry_is_shown_committed_only_by_a_majority_that_took_it_in_its_term`.
+A lone survivor still renews. The judge of the fault runs allows no second version, so it would report that too.
+
 ## Other options
 
 - **Dropping the tail** loses acknowledged writes in nearly every recovery.
@@ -24,4 +29,4 @@ Records have no fix. In one run Bob's record reached the others, and was acknowl
 A reader then asks for what follows 7. In the first run it has Bob's record, which must stay at 7 and must not come again. In the second it lacks it. Only a refusal suits both, and that stops every reader that pages past 7, for good.
 
 A shard that keeps its majority through a rollback commits such a tail by an ordinary election, before any `recover`, so its keys are not renewed.
-Renewing them with [the skip](rollback-reused-versions.md) would do so after every power loss too, where the tail holds acknowledged writes, whose versions must stand. Remembering those keys until a `recover` would mend it, and was not tried.
+Renewing them with [the skip](rollback-reused-versions.md) would do so after every power loss too, where the tail holds acknowledged writes, whose versions must stand. Remembering those keys until a `recover` would mend it. Every replica would have to store them, through restarts and snapshots, since any may lead by then. There was no time to build that.

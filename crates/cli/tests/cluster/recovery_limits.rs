@@ -108,6 +108,18 @@ async fn a_write_that_only_the_survivor_logged_gets_no_version_that_another_was_
     assert_ne!(guarded.status, Some(0), "a stale guard passed");
 }
 
+/// Neither disk has heard that it was committed.
+#[tokio::test]
+async fn a_write_that_two_surviving_disks_hold_keeps_its_version() {
+    let mut cluster = one_shard("").await;
+    cluster.cut_power([2]);
+    let version = cluster.client().await.put("room", "key", "new").await.unwrap();
+    cluster.cut_power([0, 1]);
+    [0, 1].into_iter().for_each(|node| cluster.restart(node));
+    recover_without(&cluster, &[2]).await;
+    cluster.run(&format!("put room key again --if-version {version}")).await.text();
+}
+
 /// On a busy machine the leader may miss its followers before it has logged the first write.
 #[tokio::test]
 #[known_issue("tail-reuses-versions", fails_with = "a stale guard passed", sometimes)]

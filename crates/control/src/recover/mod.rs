@@ -453,6 +453,8 @@ impl Recovery {
                     shard: shard.0,
                     highest_term: high_water.term,
                     highest_serial: high_water.serial,
+                    committed_term: high_water.committed.0,
+                    committed_index: high_water.committed.1,
                 }),
                 None => order.afresh.push(shard.0),
             }

@@ -535,7 +535,7 @@ fn a_rescued_replica_takes_the_rules_of_the_recovery_before_any_time_passes() {
 
     map.leap(100, Default::default());
     let env = &env_at(100, &host, &map);
-    survivor.rescue(crate::HighWater { term: 2, serial: 3 }, env, out);
+    survivor.rescue(crate::HighWater { term: 2, serial: 3, committed: (0, 0) }, env, out);
     survivor.consensus.on_durable(survivor.consensus.last());
     survivor.apply_committed(env, out);
     assert_eq!((survivor.state.max_ages(), survivor.state.time().0), (map.max_ages(), 0));

@@ -15,6 +15,8 @@ pub const AFRESH_TERMS: u64 = 1 << 28;
 pub struct HighWater {
     pub term: u64,
     pub serial: u32,
+    /// The term and index of an entry that the replicas together show to be committed, or zeros.
+    pub committed: (u64, u64),
 }
 
 impl HighWater {
@@ -270,8 +272,19 @@ impl Remains {
             high_water: HighWater {
                 term: self.0.iter().map(|it| it.term).max()?,
                 serial: self.0.iter().map(|it| it.membership.next_serial()).max()?,
+                committed: self.last_shown_committed().unwrap_or_default(),
             },
         })
+    }
+
+    /// A disk learns of a commit late. But an entry that a majority took in its own term can never be replaced.
+    fn last_shown_committed(&self) -> Option<(u64, u64)> {
+        let is_committed = |end: &&Remnant| {
+            let took_it = |it: &Remnant| it.term == end.last_term && it.last() >= end.last();
+            let holds = |voter: &Member| self.0.iter().any(|it| it.is(voter) && took_it(it));
+            end.committed == end.last_index || end.membership.has_quorum(holds)
+        };
+        self.0.iter().filter(is_committed).map(Remnant::last).max()
     }
 }
 
@@ -283,6 +296,15 @@ mod tests {
 
     fn founded() -> Membership {
         Membership::founding((1..=3).map(|node| (NodeId(node), Incarnation(0))))
+    }
+
+    #[test]
+    fn an_entry_is_shown_committed_only_by_a_majority_that_took_it_in_its_term() {
+        let late = |node, term, last| Remnant { term, committed: 3, ..replica(node, 2, last) };
+        let shown = |remnants: &[Remnant]| Remains(remnants.to_vec()).last_shown_committed();
+        assert_eq!(shown(&[late(1, 2, 9)]), None);
+        assert_eq!(shown(&[late(1, 2, 9), late(2, 2, 7), late(3, 2, 5)]), Some((2, 7)));
+        assert_eq!(shown(&[late(1, 2, 9), late(2, 4, 9)]), None);
     }
 
     /// One of the founders, with all of its log committed.

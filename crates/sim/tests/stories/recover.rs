@@ -418,7 +418,7 @@ fn a_rescue_that_does_nothing_does_not_end_a_strict_rejoin() {
         let c = leave_a_copy_that_holds_its_removal(sim, secs(60));
         let report = |sim: &Sim| sim.host(c).unwrap().shard_report(ROOM).unwrap();
         assert!(report(sim).rejoining);
-        sim.order_rescue(c, ROOM, HighWater { term: u64::MAX, serial: 0 });
+        sim.order_rescue(c, ROOM, HighWater { term: u64::MAX, ..Default::default() });
         sim.run_for(secs(1));
         assert!(report(sim).term < 100, "it was rescued after all");
         assert!(report(sim).rejoining, "it may vote again");
@@ -815,7 +815,7 @@ fn an_order_that_leaves_no_room_to_leap_is_ignored() {
         each_seed(Shape::plain(3, 1), |sim| {
             append(sim, ROOM, "before");
             let [leader, ..] = cast(sim, ROOM);
-            sim.order_rescue(leader, ROOM, HighWater { term, serial });
+            sim.order_rescue(leader, ROOM, HighWater { term, serial, ..Default::default() });
             sim.run_for(secs(1));
             assert!(sim.host(leader).unwrap().shard_report(ROOM).unwrap().term < 100);
             assert_eq!(sim.read_log(ROOM), ["before"]);

@@ -18,8 +18,9 @@ use crate::HighWater;
 use crate::format::run::EntryKind;
 use crate::replica::Replica;
 use crate::replica::group::group;
+use crate::replica::raft::entries::EntryId;
 use crate::replica::raft::membership::{Membership, ReplicaId};
-use crate::replica::raft::numbers::Term;
+use crate::replica::raft::numbers::{LogIndex, Term};
 use crate::replica::repair::rollback::Rollback;
 use crate::replica::replication::leadership::Leadership;
 use crate::replica::time::WallBounds;
@@ -118,13 +119,16 @@ impl Replica {
     }
 
     /// The lost replicas may have given the versions of uncommitted entries to other writes of the same keys.
-    fn renewals(&self, env: &Env) -> Vec<Command> {
+    fn renewals(&self, (term, index): (u64, u64), env: &Env) -> Vec<Command> {
         if self.shard == ShardId::DIRECTORY
             || env.map.is_none_or(|it| it.format() < FormatVersion::V6)
         {
             return Vec::new();
         }
-        let in_doubt = self.consensus.entries().from(self.consensus.commit().next()).iter();
+        let shown = EntryId { term: Term(term), index: LogIndex(index) };
+        let shown = if self.consensus.holds(shown) { shown.index } else { LogIndex::ZERO };
+        let in_doubt =
+            self.consensus.entries().from(self.consensus.commit().max(shown).next()).iter();
         Command::renewals(in_doubt.filter(|it| it.kind == EntryKind::Command).map(|it| it.data))
     }
 
@@ -145,7 +149,7 @@ impl Replica {
         let commands =
             [Command::start_epoch_after_loss(env.epoch_start())].into_iter().chain(rules);
         let commands = commands
-            .chain(self.renewals(env))
+            .chain(self.renewals(high_water.committed, env))
             .map(|it| (EntryKind::Command, it.stamp(Stamp::default()).into()));
         let entries: Vec<_> = commands.chain(steps).collect();
         self.consensus.decree(
