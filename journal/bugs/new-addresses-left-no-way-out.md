@@ -37,6 +37,9 @@ And (OB7) a dead node was left behind even if its shards waited for it. It now m
 Another independent test (GD1) showed that two dead nodes which shared a shard stranded it, with every disk sound. So no map is made either while it would leave two of a shard's holders behind, whether or not they answer (`no_move_leaves_most_of_a_shard_on_dead_nodes`).
 If both are really gone, `recover` must first be run at the old addresses.
 
+An independent test then tried host names. A dead seed is known only by the address that it advertises (RE3), and the log now says so: a name may lead each maker to another node.
+And a name for all seeds counts as answered if any of them answers (RE4), which `old-seed-moves-alone` covers. Asking each of its addresses would mend that, and there was no time.
+
 | Option | Verdict |
 |---|---|
 | Move it if it answers | Two seeds could make different maps |

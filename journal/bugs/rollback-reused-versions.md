@@ -39,6 +39,9 @@ Test: `a_cursor_of_a_lost_history_is_refused_after_a_further_skip_too`.
 A cursor in a gap is now taken if its log has never had a record below it since the partition was last dropped, and so is a trim that removes nothing. That takes a lookup. A list of restored rooms in the header would have spared it, but needs a bound.
 Tests: `a_cursor_that_a_restored_room_had_stored_is_taken_though_it_falls_in_a_skip`, and `partition_restore::a_cursor_between_two_skips_is_taken_by_a_restored_room_and_not_where_it_would_pass_a_record`.
 
+An independent test (RE1) found that such a room still refused them if the target's log had once been trimmed or dropped, or had expired. The restore now first trims those logs past the backup's counter,
+at the cost of a read for each log. A reader from a stored cursor is then told of that trim, and gets every record.
+
 **Plain reboots made calls fail** (an independent test, DC5). After about eleven skips, `restore --partition` could not take another cluster's shard that far. It now skips to anywhere in the first three quarters of the epoch.
 And a shard that has only ever skipped takes 2^53 - 1 for the end again. Its refusal of other positions speaks of a recovery or a restore, since gateways of 0.2 know that error by its text.
 Tests: `a_shard_goes_past_the_backup_of_one_that_has_skipped_a_hundred_times`, and `after_any_number_of_skips_a_shard_takes_its_own_cursors_those_near_them_and_javascripts_largest`.

@@ -144,7 +144,7 @@ fn readdress(
             }
             Some(Moved { addr, .. }) if is_awaited() => {
                 return Err(format!(
-                    "{addr} was taken for dead, but has replicas. To move it too, add it to another node's --join. Or stop it"
+                    "{addr} was taken for dead, but has replicas. To move it too, add it to another node's --join, spelled just so. Or stop it"
                 ));
             }
             _ => _ = taken.insert(&seat.addr),
@@ -158,7 +158,7 @@ fn readdress(
         if left.len() > 1 {
             return Err(format!(
                 "the nodes that were at {} were taken for dead, and shard {shard} needs one of them. Start it with \
-                 --moved-from, and add it to another node's --join",
+                 --moved-from, and add it to another node's --join, spelled as it advertises itself",
                 Vec::from_iter(left).join(" and ")
             ));
         }

@@ -25,7 +25,7 @@ use crate::stream_review::{Dated, Progress};
 /// but this holds even for a shard that has used up an epoch.
 pub(crate) const LEAP: u64 = 1 << 40;
 /// The least that a shard skips when none of its disks is known to be current. An epoch has room for 1,000 of those.
-pub(crate) const LEAST_SKIP: u64 = 1 << 32;
+pub const LEAST_SKIP: u64 = 1 << 32;
 /// Jumps stop here, which leaves more versions than any shard will use and a spare bit above them.
 pub(crate) const LONGEST_JUMP: u64 = 1 << 61;
 /// How far into its span a shard goes at a client's word. With its real writes, that stays well within a [`LEAP`].

@@ -69,7 +69,7 @@ pub use engine::{
     Writers,
 };
 pub use fetch::{Fetch, Fetched};
-pub use header::CLOCK_JITTER;
+pub use header::{CLOCK_JITTER, LEAST_SKIP};
 pub use keys::{Slot, SlotRange, is_partition_key};
 pub use max_ages::MaxAgeHistory;
 pub use read::{Lookup, Read};

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use flotilla_client::Client;
-use flotilla_shard::{Content, visit_chunk};
+use flotilla_shard::{Content, LEAST_SKIP, visit_chunk};
 use flotilla_types::{
     self as types, Condition, Epoch, Guard, LogRange, Mutation, RESTORE_KEY as PROGRESS_KEY,
     RecordKind, RequestId, Token, WallTime, Write,
@@ -32,6 +32,7 @@ use crate::{Chain, Error, Settings, Warning};
 const PAUSE: Duration = Duration::from_millis(100);
 /// In format 5 the shard's leader needs a command of its own to pass the backup's counter.
 const ASKS_TO_CATCH_UP: usize = 10;
+const LOGS_AT_ONCE: usize = 64;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RestoredPartition {
@@ -269,6 +270,7 @@ impl Partition {
                 target.write(Condition::Version(version), end, Vec::new()).await?;
                 return Err(refusal);
             }
+            version = self.raise_old_marks(progress, version, target).await?;
         }
         let plan = Plan::new(self, progress.unplanned);
         if progress.steps >= plan.len() {
@@ -291,6 +293,36 @@ impl Partition {
             meter.pace(bytes).await;
         }
         Ok(true)
+    }
+
+    /// A shard that has skipped refuses a stored cursor if its log once lost records below it. So such a log is trimmed
+    /// past all those cursors, to the claim's `version`. It held nothing then. Returns the progress key's new version.
+    async fn raise_old_marks(
+        &self,
+        progress: Progress,
+        mut version: u64,
+        target: &Target<'_>,
+    ) -> Result<u64, Error> {
+        let before = version;
+        let records = &self.mutations[self.counts.keys..][..self.counts.records];
+        let logs =
+            records.chunk_by(|a, b| parts(a)[0] == parts(b)[0]).filter(|_| before > LEAST_SKIP);
+        let logs = Vec::from_iter(logs.map(|it| Bytes::copy_from_slice(parts(&it[0])[0])));
+        let trim = async |log: &Bytes| {
+            let read =
+                || target.client.read(target.name.clone(), log.clone(), LogRange::From(0), 1);
+            let mark = target.despite_overload(read).await?.trimmed_before;
+            let is_low = mark.is_some_and(|it| it <= self.counter);
+            Ok::<_, Error>(is_low.then(|| (None, Mutation::Trim { log: log.clone(), before })))
+        };
+        for some in logs.chunks(LOGS_AT_ONCE) {
+            let trims =
+                Vec::from_iter(try_join_all(some.iter().map(&trim)).await?.into_iter().flatten());
+            if !trims.is_empty() {
+                version = target.write(Condition::Version(version), progress.put(), trims).await?;
+            }
+        }
+        Ok(version)
     }
 
     async fn compare(&self, target: &Target<'_>) -> Result<Found, Error> {

@@ -255,6 +255,8 @@ async fn in_format_5_a_room_is_restored_as_any_other_above_its_old_positions() {
 async fn a_cursor_between_two_skips_is_taken_by_a_restored_room_and_not_where_it_would_pass_a_record()
  {
     let ((_parent, directory), mut cluster) = (new_directory(), new_cluster(1, 1).await);
+    cluster.run("append used messages old").await.text();
+    cluster.run("trim used messages 2").await.text();
     let mut cursor = 0;
     for _ in 0..2 {
         cluster.cut_power([0]);
@@ -282,6 +284,13 @@ async fn a_cursor_between_two_skips_is_taken_by_a_restored_room_and_not_where_it
     for record in records {
         assert_eq!(follower.next().await, Ok(Followed::Record(record)));
     }
+
+    // Nor does it matter that the log once held something.
+    cluster
+        .run(&format!("restore {} --partition room --as used", directory.display()))
+        .await
+        .text();
+    assert_eq!(client.read("used", "messages", from, 0).await.unwrap().records.len(), 2);
 }
 
 /// If there is `advice`, the restore must first be refused with it.

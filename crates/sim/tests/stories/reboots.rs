@@ -251,7 +251,7 @@ fn a_shard_skips_though_its_nodes_restart_between_a_power_loss_and_its_first_wri
     }
 }
 
-/// The third is away, and the two cannot elect before they restart.
+/// The third is away, and the two restart before they can elect or make a checkpoint.
 #[test]
 #[flotilla_known_issue::known_issue("rollback-without-recover", fails_with = "it did not skip")]
 fn a_shard_skips_though_its_slow_nodes_restart_between_a_vouch_and_their_election() {
@@ -265,7 +265,7 @@ fn a_shard_skips_though_its_slow_nodes_restart_between_a_vouch_and_their_electio
     sim.run_for(secs(5));
     sim.vouch_after_refusal(ROOM);
     sim.inject(sim.isolation(nodes[0]));
-    sim.run_for(secs(10));
+    sim.run_for(secs(3));
     nodes[..2].iter().for_each(|&node| _ = sim.inject(Fault::Kill(node)));
     sim.heal_all();
     sim.run_for(secs(10));
