@@ -76,11 +76,13 @@ The test is `all_keys_can_be_dropped_beside_streams_whose_names_come_to_megabyte
 An append to a closed stream is acknowledged by a leader of 0.2 before any gateway can hear of it.
 
 **Afterwards the streams are noted.** `upgrade --finalize` waits until every node has the format, lists all partitions, and changes a key of each stream that has rules (`gateway/src/stream/adopt.rs`).
-A stream with a TTL gets all of it again, since other clients' appends had not renewed it. One that has surely ended is cleared away, as a gateway would.
-The first version took a dated stream's `alive` at its word, though a gateway of 0.2 with a fast clock makes it too short. The second worked it out afresh, which shortened a right one if the clocks were ahead just then (TE4). Now the shard lengthens a short one as it notes it, and no stream is cleared away before its date.
+A stream with a TTL gets all of it again, since other clients' appends had not renewed it.
+The first version took a dated stream's `alive` at its word, though a gateway of 0.2 with a fast clock makes it too short. The second worked it out afresh, which shortened a right one if the clocks were ahead just then (TE4). Now the shard lengthens a short one as it notes it.
+At first it also cleared away the streams that had surely ended, as a gateway would. An independent test (TE5) had loaded history into such a log, with its own dates, and finalizing removed it. Now it removes nothing.
+A gateway that is asked still does, as that of 0.2 did: with no `used`, an early date cannot be told from an early record. That is marked, in `history_that_follows_a_dated_stream_of_0_2_outlasts_finalizing_and_a_gateways_look`.
 The test is `finalizing_holds_every_client_to_the_rules_of_the_streams_of_format_5`.
 
-It passes over a stream that only dates call ended, and one with a record that may have come after its end. That is the first pair of runs above, and a note would make those records expire.
+It passes over a stream that has ended, and one with a record that may have come after its end. That is the first pair of runs above, and a note would make those records expire.
 **Wrong guess.** My test made its streams with this release's gateway. An independent test (TE1) used that of 0.2, which writes no `used`, so every stream with a record is passed over once `alive` has gone.
 No fix exists for those. In a quiet shard, a stream that was made with a record has the same keys, versions and dates as one that was made empty, expired, and then took an append. The record must go in the first, and stay in the second.
 A producer's key proves that the stream was alive at that version, but a restore or an import gives keys new versions, so that was not built. The command now names them, and the marked test is `finalizing_clears_away_an_expired_stream_that_a_gateway_of_0_2_made`.

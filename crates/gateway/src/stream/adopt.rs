@@ -2,6 +2,7 @@
 //!
 //! A shard notes a stream when a write of format 6 changes one of its keys. That makes the whole log the stream's,
 //! to expire with it. So a stream is left as it is if any of its log's records may have come after its end.
+//! Nothing is removed here.
 
 use std::sync::Arc;
 
@@ -27,7 +28,7 @@ const MEMORY_BYTES: usize = 8 << 30;
 
 /// Goes through every partition, and tells `progress` how many it has. It is safe to repeat, and gives each stream
 /// its whole TTL again. If some partitions fail it still does the others. `passed_over` is told the partition and log
-/// of each that is left as it was.
+/// of each that has records, and is left as it was.
 pub async fn adopt_streams(
     client: Client,
     mut progress: impl FnMut(usize),
@@ -98,15 +99,13 @@ impl Stream {
     /// `false` if it is no longer as it was `seen`.
     async fn adopt_as(
         &self,
-        Seen { state, life, .. }: &Seen,
+        Seen { state, life, page, .. }: &Seen,
         passed_over: &impl Fn(&[u8], &[u8]),
     ) -> Result<bool, Failure> {
         match *life {
-            Life::Ended(ending) if self.has_surely_ended(state, ending).await? => {
-                return Ok(self.expire(state, ending).await?);
-            }
             Life::Running => {}
             Life::Prolonged if self.has_no_doubtful_record(state).await? => {}
+            _ if page.records.is_empty() => return Ok(true),
             _ => {
                 passed_over(&self.partition, &self.log);
                 return Ok(true);

@@ -98,23 +98,6 @@ impl Stream {
         })
     }
 
-    /// Whether the shard's own time says so. Dates may have ended one that other clients used, during an outage.
-    pub(super) async fn has_surely_ended(
-        &self,
-        state: &State,
-        ending: Ending,
-    ) -> Result<bool, Error> {
-        if ending.is_only_by_date {
-            return Ok(false);
-        } else if let Lifetime::Until(date) = state.lifetime {
-            // A gateway of 0.2 went by its own clock, and may have made `alive` too short.
-            return Ok(self.has_come(wall_time(date)).await? == Some(true));
-        }
-        let renewal = self.last_renewal().await?;
-        let (uses, ..) = self.follow_uses(state, renewal).await?;
-        Ok(ending.latecomer.is_none() && uses.last.time == renewal.time)
-    }
-
     /// Whether all that came after the last renewal surely came in time.
     pub(super) async fn has_no_doubtful_record(&self, state: &State) -> Result<bool, Error> {
         let (uses, _, late) = self.follow_uses(state, self.last_renewal().await?).await?;

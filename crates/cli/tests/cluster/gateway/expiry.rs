@@ -499,7 +499,7 @@ async fn finalizing_holds_every_client_to_the_rules_of_the_streams_of_format_5()
 
         cluster.run("upgrade --finalize").await.text();
         assert_eq!(client.append("closed", "stream", "b").await, Err(Error::closed_stream()));
-        assert_eq!(text(&client, "expired").await, "");
+        assert_eq!(text(&client, "expired").await, "a", "finalizing removes nothing");
         assert!(renewal(&client, "shared").await.is_some());
         assert!(text(&client, "shared").await.starts_with("ab"));
         cluster.run("batch bare drop-log stream append stream c").await.text();
@@ -538,6 +538,23 @@ async fn finalizing_clears_away_an_expired_stream_that_a_gateway_of_0_2_made() {
         let warnings = cluster.run("upgrade --finalize").await.stderr;
         assert!(warnings.contains(r#"log "stream" of partition "room""#), "{warnings}");
         assert_eq!(text(&client, "room").await, "", "its records can still be read");
+    })
+    .await;
+}
+
+#[tokio::test]
+#[known_issue("streams-of-format-5", fails_with = "the history went with the stream")]
+async fn history_that_follows_a_dated_stream_of_0_2_outlasts_finalizing_and_a_gateways_look() {
+    in_format_5(async |cluster| {
+        let (gateway, client) = (Gateway::start(cluster, "").await, cluster.client().await);
+        gateway.send("PUT stream/room", &[TEXT, &expires_in(1)], "").await.is(201);
+        cluster.run(&format!("drop room --log {USED}")).await.text();
+        eventually("it has expired", async || renewal(&client, "room").await.is_none()).await;
+        client.append_at("room", "stream", "old", WallTime(1 << 40)).await.unwrap();
+        cluster.run("upgrade --finalize").await.text();
+        assert_eq!(text(&client, "room").await, "old", "finalizing removed it");
+        gateway.send("HEAD stream/room", &[], "").await;
+        assert_eq!(text(&client, "room").await, "old", "the history went with the stream");
     })
     .await;
 }
