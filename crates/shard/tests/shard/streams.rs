@@ -323,6 +323,7 @@ fn all_keys_can_be_dropped_beside_streams_whose_names_come_to_megabytes() {
     let room = &mut room_of_streams(27_000, 500);
     send(room, &[Mutation::DropKeys { prefix: Bytes::new() }]);
     room.reload();
+    assert!(room.shard.awaits_review());
     while room.shard.awaits_review() {
         room.now = room.now + TTL * 2;
         room.propose(Command::tick()).unwrap();
