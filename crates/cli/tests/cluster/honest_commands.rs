@@ -1,10 +1,14 @@
 //! A command does what the documents say, says what it did, and keeps users' text from its terminal.
 
+use std::time::Duration;
+
 use flotilla_client::{Options, Routes};
+use flotilla_known_issue::known_issue;
+use rustix::process::Signal;
 use serde_json::json;
 use tokio::process::Command;
 
-use crate::harness::{BINARY, Cluster, Outcome, finish, run, run_into_a_closed_pipe};
+use crate::harness::{BINARY, Cluster, Outcome, PATIENCE, finish, run, run_into_a_closed_pipe};
 
 /// Runs `script` in a shell, where `f` is the command. With `on_a_terminal`, its output goes to one.
 pub async fn shell(cluster: &Cluster, script: &str, on_a_terminal: bool) -> Outcome {
@@ -222,6 +226,17 @@ async fn changes_once_fails_if_its_reader_has_gone() {
 
 #[tokio::test]
 async fn changes_once_fails_beside_a_shard_with_no_majority_while_another_is_written() {
+    changes_once_fails_while_written(|cluster, node| cluster.kill([node]), PATIENCE).await;
+}
+
+#[tokio::test]
+#[known_issue("once-waits-beside-writes", fails_with = "it is still waiting", sometimes)]
+async fn changes_once_fails_beside_a_shard_whose_majority_is_frozen_while_another_is_written() {
+    let freeze = |cluster: &mut Cluster, node| cluster.signal(node, Signal::STOP);
+    changes_once_fails_while_written(freeze, Duration::from_secs(15)).await;
+}
+
+async fn changes_once_fails_while_written(fail: fn(&mut Cluster, usize), within: Duration) {
     let mut cluster = Cluster::stopped(5, "");
     cluster.found(5, 12).await;
     cluster.await_whole().await;
@@ -232,15 +247,18 @@ async fn changes_once_fails_beside_a_shard_with_no_majority_while_another_is_wri
     let mut rooms = (0..1000).map(|it| format!("room-{it}"));
     let live = rooms.find(|room| !doomed.iter().all(|it| replicas(room).contains(it))).unwrap();
     let is_doomed = |addr: String| doomed.iter().any(|&it| routes.addr(it) == Some(&addr));
-    cluster.kill(Vec::from_iter(cluster.nodes().filter(|&it| is_doomed(cluster.addr(it)))));
+    for node in Vec::from_iter(cluster.nodes().filter(|&it| is_doomed(cluster.addr(it)))) {
+        fail(&mut cluster, node);
+    }
     let write = async {
         loop {
             _ = client.put(live.clone(), "topic", "Boats").await;
-            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+            tokio::time::sleep(Duration::from_millis(100)).await;
         }
     };
     tokio::select! {
-        once = cluster.run("changes --once --timeout 3s") => {
+        once = tokio::time::timeout(within, cluster.run("changes --once --timeout 3s")) => {
+            let once = once.expect("it is still waiting");
             assert!(once.status == Some(1) && once.stderr.contains("want of a leader"), "{once:?}")
         }
         () = write => {}

@@ -25,6 +25,8 @@ const CREDITS: u32 = 3;
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 /// Longer than an election takes.
 const OUT_OF_REACH_TICKS: u32 = 30;
+/// Longer than a node with no leader takes to refuse a shard.
+const KEPT_TICKS: u32 = 15;
 
 pub(super) struct Leaders {
     /// They take turns.
@@ -37,11 +39,33 @@ pub(super) struct Leaders {
     heard_at: u32,
     /// The tick since which each has not answered.
     failing: HashMap<NodeId, u32>,
-    /// The tick at which each was lost, until a leader serves it again.
-    unserved: HashMap<ShardId, u32>,
-    /// The last tick at which one that had long been unserved was lost again.
+    /// Those that have been lost, until a leader serves them again.
+    unserved: HashMap<ShardId, Losses>,
+    /// The last tick at which one had been refused for longer than an election takes.
     sought_in_vain_at: Option<u32>,
     has_unreachable_leader: bool,
+}
+
+/// The ticks at which a shard was lost.
+struct Losses {
+    first: u32,
+    last: u32,
+    /// The first since a node last kept it for a while, as a leader does until its turn comes.
+    first_in_a_row: u32,
+}
+
+impl Losses {
+    fn new(now: u32) -> Losses {
+        Losses { first: now, last: now, first_in_a_row: now }
+    }
+
+    /// Returns whether it has been refused all along for longer than an election takes.
+    fn add(&mut self, now: u32) -> bool {
+        if now > std::mem::replace(&mut self.last, now) + KEPT_TICKS {
+            self.first_in_a_row = now;
+        }
+        now > self.first_in_a_row + OUT_OF_REACH_TICKS
+    }
 }
 
 struct Led {
@@ -186,8 +210,11 @@ impl Leaders {
     fn lose(&mut self, shard: ShardId, node: NodeId, hint: Option<NodeId>, feed: &Feed) {
         let (replicas, now) = (feed.routes.replicas(shard), self.ticks);
         let is_long_ago = |since: &u32| now > since + OUT_OF_REACH_TICKS;
-        if is_long_ago(self.unserved.entry(shard).or_insert(now)) {
+        let losses = self.unserved.entry(shard).or_insert(Losses::new(now));
+        if losses.add(now) {
             self.sought_in_vain_at = Some(now);
+        }
+        if is_long_ago(&losses.first) {
             let is_out = |node: &&NodeId| self.failing.get(node).is_some_and(is_long_ago);
             // From one side of a cut, a majority on the other looks dead, and nobody names its leader.
             // But no other node would do better, unless this one is on the smaller side.
@@ -239,5 +266,20 @@ impl Led {
     /// If the call has ended, its replies say why.
     fn send(&self, request: LedChangesRequest) {
         _ = self.requests.send(request);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_shard_that_waits_its_turn_between_restarts_is_not_missing_but_one_that_is_always_refused_is()
+     {
+        let is_ever_missing = |ticks_between_losses| {
+            let mut losses = Losses::new(0);
+            (0..600).step_by(ticks_between_losses).any(|now| losses.add(now))
+        };
+        assert_eq!([25, 7].map(is_ever_missing), [false, true]);
     }
 }
