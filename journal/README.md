@@ -145,6 +145,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Replay in rounds](decisions/replay-in-rounds.md) | A restart decodes its log once, a few MiB at a time | Sections tagged with their stripes: on paper |
 | [Six untraced seeds](runs/seeds-with-loops.md) | None: what each was | |
 | [The last seeds, models and fuzzers](runs/last-seeds.md) | None: what each failure was | |
+| [The planted bugs and the long checks, at format 6](runs/planted-bugs-at-format-6.md) | None: what had begun to escape | |
 | [A loop for each core](decisions/loops.md) | Fixed workers, and a supervisor that is a lock | A barrier, or a thread for the supervisor: on paper |
 | [Fault runs](decisions/fault-runs.md) | A judge written from the documents alone, and real ext4 on a drive that we can cut | Copied images, or our own file system: on paper |
 | [Judging reboots and edits](decisions/judging-reboots-and-edits.md) | A rebooted node counts when it says so, with two checks on its word, and a key expires only when a step needs it to | A fixed time, or sets of states: on paper |
