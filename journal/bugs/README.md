@@ -51,12 +51,14 @@
 - [A reader's cancels starved other users' connections](cancels-starved-other-connections.md)
 - [A catch-up filled a narrow link with its own copies](catch-up-filled-a-link-with-copies.md)
 - [A power loss could undo what `cert` had just done](cert-did-not-sync-its-folder.md)
+- [`changes --once` hung beside a dead shard, and succeeded into a closed pipe](changes-once-ended-wrongly.md)
 - [`changes --once` took a long sweep for an outage](changes-took-a-sweep-for-an-outage.md)
 - [Changing the maximum ages stalled every shard](changing-rules-stalled-every-shard.md)
 - [The chat example stored other text than was sent, and erased the wrong message](chat-example-stored-and-erased-the-wrong-text.md)
 - [Chosen keys stalled every node](chosen-keys-stalled-every-node.md)
 - [After an outage longer than their timeout, clients stayed locked out of a busy shard](clients-locked-out-after-an-outage.md)
 - [Clients stayed with a starved node that had been deposed](clients-stayed-with-a-starved-node.md)
+- [Clients waited over 5 s behind a slow balancer, or on starved cores (open)](clients-waited-behind-a-slow-balancer.md)
 - [A closed pipe hid a command's failure](closed-pipe-hid-a-failure.md)
 - [On a slow disk, commits waited for new segments of the log](commits-waited-for-new-segments.md)
 - [A compaction gave up a last copy that could be read again later](compaction-gave-up-a-last-copy.md)
@@ -90,6 +92,7 @@
 - [A seed with a new disk never rejoined, and advised an `init` that founded a second cluster](emptied-seed-never-rejoined.md)
 - [A subscriber was sent a record seconds after its erasure](erased-record-waited-in-a-page.md)
 - [A command exited with 1 after its write, and with 0 without one](exit-status-did-not-tell-what-happened.md)
+- [A watch heard of an expiry only after a probe](expiry-waited-for-a-probe.md)
 - [A failed compaction was silent](failed-compaction-was-silent.md)
 - [A run of `recover` that failed late said nothing of what it had lost](failed-recover-said-nothing.md)
 - [A feed never passed a page that was slow to read](feed-never-passed-a-slow-page.md)
@@ -98,6 +101,7 @@
 - [A feed knew neither its client's epoch nor of new nodes](feeds-shared-nothing-with-their-client.md)
 - [A replica that fetched entries led by voters that were two changes old](fetch-left-the-commit-behind.md)
 - [A cluster that was filling up refused the deletes that would free it](filling-cluster-refused-deletes.md)
+- [Finalizing ended before every node had heard](finalizing-ended-too-soon.md)
 - [A leader on a flapping link held a shard's calls one after another](flapping-leader-held-calls-in-turn.md)
 - [A flipped bit in a cursor skipped changes](flipped-bit-in-a-cursor-skipped-changes.md)
 - [A follow from the end of a log never gave a record](follow-from-the-end-was-silent.md)
@@ -107,6 +111,7 @@
 - [A position of another history could pass for a lost write's (partly open)](foreign-position-passes.md)
 - [Calls that were forwarded to a slow leader had other shards refused](forwarded-calls-filled-the-node.md)
 - [One user's forwarded feeds took every user's room](forwarded-feeds-took-all-room.md)
+- [A forwarded watch fell behind beside a follow of large records](forwarded-watch-fell-behind-a-follow.md)
 - [A node whose disk hung surveyed the cluster by its old map](frozen-map-misled-status.md)
 - [A full disk beside a dead node stopped writes](full-disk-beside-a-dead-node.md)
 - [The gateway dropped streams that were in use, and records that were not theirs](gateway-dropped-streams-in-use.md)
@@ -145,6 +150,7 @@
 - [A large write went from node to node until it timed out](large-write-went-from-node-to-node.md)
 - [A last copy that held its own removal deleted itself](last-copy-removed-itself.md)
 - [An image from a leader's last moment outvoted the follower that held a write](last-moment-image-outvoted-a-write.md)
+- [The simulator took a late win for a deposed leader](late-win-was-taken-for-a-deposal.md)
 - [A leader that refused every write kept its shards](leader-that-refused-writes-kept-its-shards.md)
 - [Leadership was passed round among equally slow nodes](leadership-passed-round-slow-nodes.md)
 - [A restore undid a drop, another claimed shards that it could not fill, and a ledger outgrew its key](leads-of-restores-and-imports.md)
@@ -169,7 +175,9 @@
 - [A move put two of a shard's three voters in one rack](move-crowded-a-rack.md)
 - [A moved volume left a stamp that proved the old copy](moved-volume-left-its-stamp.md)
 - [If every address changed there was no way out, and the message advised emptying the disks](new-addresses-left-no-way-out.md)
+- [`init` took a seed for new if its new disk was at another path](new-disk-at-another-path.md)
 - [A new stream inherited from an old one, and a post brought a deleted one back](new-stream-inherited-from-an-old-one.md)
+- [A new watch was never served beside a busy one](new-watch-was-never-served.md)
 - [Nobody was rebased if the third voter was applying slowly when it died](no-rebase-beside-a-slow-applier.md)
 - [No shard was scrubbed while one of its nodes was down](no-scrub-beside-a-dead-node.md)
 - [Nodes that the survivor never knew did not ask it, since they took it for dead](nobody-asked-a-dead-survivor.md)
@@ -268,6 +276,7 @@
 - [A slow consumer of the feed never heard of expiry](slow-feed-never-heard-of-expiry.md)
 - [A slow consumer of the feed never heard of a shard's last trims](slow-feed-never-heard-of-the-last-trims.md)
 - [A slow consumer of the feed got one page for ever](slow-feed-repeated-one-page.md)
+- [A slow feed stays at a shard's busy keys](slow-feed-stays-at-busy-keys.md)
 - [A slow follower gave up after a quick failover](slow-follower-gave-up-after-a-quick-failover.md)
 - [A slow leader that reached one follower kept leading](slow-leader-behind-a-cut-keeps-leading.md)
 - [A leader with slow reads kept leading if both its followers were leaving](slow-leader-stayed-beside-leaving-followers.md)
