@@ -58,6 +58,16 @@ It has no slack, and seems to pass by its draws (`restart-of-all`). After a vouc
 - Whoever may write one partition can make its shard skip. A skip of over 2^40 resets the shard's feeds, which is possible twelve times in an epoch.
 - A backup of a shard that has skipped needs a cluster of format 6.
 
+## A kill just after a vouch
+
+**Found by** an independent test (RE2). Nodes were killed as `vouch` returned, and most guards on lost versions then passed, on fast disks too.
+
+**Cause.** The stamp was confirmed in the turn that took the vouch, before the replicas had recorded that they owe a skip. The restart then passed for proved.
+
+**Fix.** After a vouch the stamp waits until no replica is rejoining, and until all that was logged by then is synced. The simulator's model of the disk had a vouch saved by the next turn, and now by that confirmation.
+
+**Test.** `a_shard_skips_though_its_nodes_are_killed_just_after_a_vouch`. **Cost.** A node that dies within a sync of its vouch waits for another, as the manual already allows.
+
 ## What remains
 
 `rollback-without-recover`. Format 5 has no skip. A slow disk has the gap above. Copies that include the stamps pass for a restart of the processes, byte for byte, and skipping at each restart of a whole cluster would be the only answer.

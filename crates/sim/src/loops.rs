@@ -206,8 +206,6 @@ impl Sim {
 
     fn end_turn(&mut self, node: NodeId, place: usize, out: &mut Output) {
         let now = self.host_clocks(node);
-        let machine = &mut self.machines[node];
-        machine.data.has_unsaved_vouch &= machine.hung_disk;
         self.note_voters(node);
         let process = self.machines[node].running();
         let own = &mut process.loops[place];

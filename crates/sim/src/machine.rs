@@ -55,7 +55,7 @@ pub(crate) struct DataDirectory {
     pub condemned: bool,
     /// A strict rejoin is due or under way.
     pub suspected: bool,
-    /// That ended with a vouch, and no turn has ended since, unless on a hung disk. So the disk does not know of it.
+    /// That ended with a vouch, and the host has yet to confirm its stamps. So the disk does not know of it.
     pub has_unsaved_vouch: bool,
 }
 

@@ -16,6 +16,14 @@ use crate::{Channel, Frame, Output, Suspicion, Worker, WorkerSet};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
+/// A vouch has replicas record what they must not forget. Until that is synced, a restart must not prove the disk.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Vouch {
+    Spreading,
+    /// In this batch or an earlier one.
+    Recorded(BatchNo),
+}
+
 /// Whether this node has taken its place in every group, since it started.
 #[derive(Clone, Copy)]
 pub enum Healing {
@@ -88,6 +96,7 @@ impl Supervisor {
     pub(super) fn on_vouch(&mut self) {
         if self.suspicion.take_if(|it| *it == Suspicion::Unproved).is_some() {
             self.vouches += 1;
+            self.vouch = Vouch::Spreading;
             self.needs_review = true;
         }
     }
@@ -136,7 +145,11 @@ impl Supervisor {
             }
             healing => healing,
         };
-        let is_syncing = matches!(self.healing, Healing::Syncing { .. });
+        if self.vouch == Vouch::Spreading && !is_rejoining {
+            self.vouch = Vouch::Recorded(self.syncs.issued);
+        }
+        let is_syncing = matches!(self.healing, Healing::Syncing { .. })
+            || !matches!(self.vouch, Vouch::Recorded(batch) if batch <= self.syncs.synced);
         if self.suspicion.is_none() && !is_syncing {
             out.confirmed |= std::mem::take(&mut self.is_unproved);
         }

@@ -87,6 +87,7 @@ pub struct Supervisor {
     suspicion: Option<Suspicion>,
     /// The driver has yet to be told that the stamps may prove the disk current.
     is_unproved: bool,
+    vouch: gate::Vouch,
     vouches: u32,
     healing: Healing,
     /// By worker.
@@ -165,6 +166,7 @@ impl Supervisor {
             gate,
             suspicion,
             is_unproved: suspicion.is_some(),
+            vouch: gate::Vouch::Recorded(flotilla_types::BatchNo(0)),
             vouches: 0,
             healing: Healing::Underway { check_at: now.moment },
             awaited: vec![BTreeMap::new(); workers.len()],

@@ -43,7 +43,7 @@ fn a_node_that_dies_before_any_turn_has_seen_its_vouch_waits_again() {
     tell(Shape::plain(3, 6), |sim| {
         two_return(sim, Fault::PowerLoss, NodeId(3));
         sim.run_for(secs(3));
-        // Any loop's turn would save the vouch, and every worker owns one of these.
+        // A turn of each loop would save the vouch, and every worker owns one of these.
         let stall = |shard| sim.inject(Fault::StuckLoop(NodeId(1), ShardId(shard)));
         let stalls = Vec::from_iter((0..64).map(stall));
         [1, 2].into_iter().for_each(|node| sim.vouch(NodeId(node)));
@@ -270,4 +270,26 @@ fn a_shard_skips_though_its_slow_nodes_restart_between_a_vouch_and_their_electio
     sim.heal_all();
     sim.run_for(secs(10));
     assert!(next_position(sim) - before > 1 << 32, "it did not skip");
+}
+
+/// The review takes a turn for each replica, so the stamp could be written before this one has heard of the vouch.
+#[test]
+fn a_shard_skips_though_its_nodes_are_killed_just_after_a_vouch() {
+    for seed in 0..20 {
+        let mut shape = Shape::plain(3, 1);
+        shape.config.review_stride = 1;
+        let sim = &mut Sim::new(Seed(seed), shape);
+        let (nodes, before) = (cast(sim, ROOM), next_position(sim));
+        let losses = nodes.map(|node| sim.inject(Fault::PowerLoss(node)));
+        losses[..2].iter().for_each(|loss| sim.heal(loss));
+        sim.run_for(secs(3));
+        nodes[..2].iter().for_each(|&node| sim.vouch(node));
+        sim.run_for(ms(1) / 50 * seed as u32);
+        let kills = [0, 1].map(|it| sim.inject(Fault::Kill(nodes[it])));
+        kills.iter().for_each(|kill| sim.heal(kill));
+        sim.run_for(secs(3));
+        nodes[..2].iter().for_each(|&node| sim.vouch(node));
+        sim.run_for(secs(5));
+        assert!(next_position(sim) - before > 1 << 32, "seed {seed}: it did not skip");
+    }
 }
