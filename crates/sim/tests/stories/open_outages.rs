@@ -119,6 +119,7 @@ fn keeps_what_a_false_vouch_gave_up(
         copy.map(|(_, it)| (it.last_term, it.last_index))
     };
     let before = copy_on_a(sim);
+    assert!(before.is_some(), "it never had a copy, with seed {seed}");
     sim.inject(Fault::Kill(a));
     let slowness = (!sync.is_zero()).then(|| sim.inject(Fault::SlowDisk(b, sync)));
     bounce(sim, Fault::Restore(b, Restore::Blocks));

@@ -70,6 +70,14 @@ fn writes_resume_though_a_needed_leader_is_sent_more_large_values_than_its_link_
 }
 
 #[test]
+#[known_issue("unexplained-delays", stalls_up_to = 30, sometimes)]
+fn writes_resume_beside_links_that_narrow_under_large_values() {
+    for seed in [4_000_050_720_279, 4_000_050_710_429] {
+        run_seed(Seed(seed), Detail::Nothing);
+    }
+}
+
+#[test]
 fn writes_resume_though_one_follower_gives_up_on_a_distant_leader_as_the_other_returns_to_it() {
     run_seed(Seed(4_000_014_003_210), Detail::Nothing);
 }
