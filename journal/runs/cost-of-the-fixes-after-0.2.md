@@ -38,3 +38,16 @@ The same runs compared `a3e3e539` with `4d2cd505`.
 | | p99, ms | 2.4, 3.1, 3.9, 2.6 | 2.9, 3.2, 3.1, 3.0 |
 
 Every run held its rate, with no error or wrong answer. The medians are 6 to 7% higher, but within the older build's range. That build had two fast runs, and the newer had none.
+
+## With checked compactions, and expiries that wait for no probe
+
+The same runs compared `99909a99` with `8a8491b7`.
+
+| Load | Figure | `99909a99` | `8a8491b7` |
+|---|---|---|---|
+| `chat` | CPU for each write, µs | 28.3, 37.1, 36.9, 36.2 | 32.0, 36.8, 33.5, 36.8 |
+| | p99, ms | 10.2, 12.1, 12.4, 10.9 | 10.4, 12.4, 11.9, 11.5 |
+| Unary `puts` | CPU for each write, µs | 231, 252, 239, 251 | 230, 260, 250, 245 |
+| | p99, ms | 2.5, 3.1, 2.8, 3.1 | 2.6, 3.3, 2.9, 3.0 |
+
+Every run held its rate, with no error or wrong answer, and the medians lie within the older build's range. The runs are probably too short to show what checking keys costs a compaction.
