@@ -252,11 +252,13 @@
 - [A leader that had missed the rules of a restore expired its records](restore-ended-under-old-rules.md)
 - [A restore is overdue on a narrow link](restore-is-overdue-on-a-narrow-link.md)
 - [A restore set its rules in another cluster](restore-set-rules-in-another-cluster.md)
+- [A room that is restored over old logs turns cursors away](restored-over-old-logs.md)
 - [A restored room's positions fall below its stored cursors](restored-room-reuses-positions.md)
 - [`resume` succeeded, and the node was removed all the same](resume-passed-a-decommission.md)
 - [A dead node that returned could stay dead for good](returned-node-stayed-dead.md)
 - [A returning node applied an entry of every shard in one turn, and ran out of memory](returning-node-applied-too-much.md)
 - [A machine that was reverted with its memory counted at once](reverted-machine-counted-at-once.md)
+- [A review of streams holds a shard's writes](review-holds-writes.md)
 - [A cluster that went back to copies handed out its versions again](rollback-reused-versions.md)
 - [Rooms that shared a token stopped the feed](rooms-that-shared-a-token-stopped-the-feed.md)
 - [The Rust client failed a guard that held, and could panic for all its callers](rust-client-sent-what-the-protocol-lacks.md)

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_client::{Client, Followed};
-use flotilla_types::{Error, LogRange, WallTime};
+use flotilla_known_issue::known_issue;
+use flotilla_types::{Error, LogPage, LogRange, WallTime};
 
 use crate::backup::{add_large_room, begin, new_cluster, new_directory};
 use crate::harness::{Cluster, PATIENCE, eventually, faketime, finish, flotilla, read_all};
@@ -257,17 +258,7 @@ async fn a_cursor_between_two_skips_is_taken_by_a_restored_room_and_not_where_it
     let ((_parent, directory), mut cluster) = (new_directory(), new_cluster(1, 1).await);
     cluster.run("append used messages old").await.text();
     cluster.run("trim used messages 2").await.text();
-    let mut cursor = 0;
-    for _ in 0..2 {
-        cluster.cut_power([0]);
-        cluster.restart(0);
-        eventually("it is vouched for", async || {
-            cluster.run("vouch 1 --yes").await.status == Some(0)
-        })
-        .await;
-        cursor =
-            cluster.client().await.append("room", "messages", "hello").await.unwrap() - (1 << 30);
-    }
+    let cursor = cursor_between_two_skips(&mut cluster).await;
     cluster.run(&format!("backup {}", directory.display())).await.text();
     cluster
         .run(&format!("restore {} --partition room --as copy", directory.display()))
@@ -291,6 +282,49 @@ async fn a_cursor_between_two_skips_is_taken_by_a_restored_room_and_not_where_it
         .await
         .text();
     assert_eq!(client.read("used", "messages", from, 0).await.unwrap().records.len(), 2);
+}
+
+/// Each is followed by a record in the room's messages.
+async fn cursor_between_two_skips(cluster: &mut Cluster) -> u64 {
+    let mut cursor = 0;
+    for _ in 0..2 {
+        cluster.cut_power([0]);
+        cluster.restart(0);
+        eventually("it is vouched for", async || {
+            cluster.run("vouch 1 --yes").await.status == Some(0)
+        })
+        .await;
+        cursor =
+            cluster.client().await.append("room", "messages", "hello").await.unwrap() - (1 << 30);
+    }
+    cursor
+}
+
+/// Reads `log` from a stored cursor, in a room that is restored where `removal` has emptied that log.
+async fn read_after_restore_over(log: &'static str, removal: &str) -> Result<LogPage, Error> {
+    let ((_parent, directory), mut cluster) = (new_directory(), new_cluster(1, 1).await);
+    cluster.run(&format!("append used {log} old")).await.text();
+    cluster.run(removal).await.text();
+    let (cursor, place) = (cursor_between_two_skips(&mut cluster).await, directory.display());
+    cluster.run(&format!("backup {place}")).await.text();
+    cluster.run(&format!("restore {place} --partition room --as used")).await.text();
+    cluster.client().await.read("used", log, LogRange::From(cursor), 0).await
+}
+
+#[tokio::test]
+#[known_issue("restored-over-old-logs", fails_with = "it is told of a trim")]
+async fn a_room_that_is_restored_over_a_dropped_one_shows_no_trim_after_a_stored_cursor() {
+    let page = read_after_restore_over("messages", "drop used").await.unwrap();
+    assert_eq!(page.records.len(), 2);
+    assert_eq!(page.trimmed_before, None, "it is told of a trim");
+}
+
+#[tokio::test]
+#[known_issue("restored-over-old-logs", fails_with = "its cursor is refused")]
+async fn a_log_that_was_empty_in_the_backup_takes_its_stored_cursor_over_one_that_was_trimmed() {
+    let page = read_after_restore_over("empty", "trim used empty 2").await;
+    assert_ne!(page.as_ref().err(), Some(&Error::from_another_history()), "its cursor is refused");
+    assert_eq!(page.unwrap().records, []);
 }
 
 /// If there is `advice`, the restore must first be refused with it.

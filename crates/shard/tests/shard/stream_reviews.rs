@@ -161,6 +161,26 @@ fn thousands_of_streams_are_reviewed_in_steps_and_all_last_until_their_dates() {
     assert!(logs.iter().all(|log| lives(room, log)));
 }
 
+/// Writes wait for each step, and a fetch goes through 8,192 marks.
+#[test]
+#[flotilla_known_issue::known_issue("review-holds-writes", fails_with = "one step took")]
+fn a_step_of_a_review_is_short_beside_many_trimmed_logs() {
+    let room = &mut Replica::in_memory();
+    room.clock_error_ms = HOUR_MS;
+    for log in (0..50_000).map(|number| Bytes::from(number.to_string())) {
+        let position = room.write(Mutation::Append { log: log.clone(), record: Bytes::new() });
+        room.write(Mutation::Trim { log, before: position + 1 });
+    }
+    make_dated(room, "dated", MINUTE);
+    room.checkpoint();
+    room.clock_error_ms = 0;
+    room.wait(2 * MINUTE);
+    assert!(room.shard.awaits_review());
+    let before = room.fetches;
+    room.propose(Command::review_streams()).unwrap();
+    assert!(room.fetches - before <= 4, "one step took {} fetches", room.fetches - before);
+}
+
 #[test]
 fn a_review_misses_no_stream_that_is_made_or_removed_between_its_steps() {
     for relocate in MOVES {
