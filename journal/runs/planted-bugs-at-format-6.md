@@ -17,9 +17,9 @@ Bugs that a seed or a test of real processes must catch ran at `99909a99`, as di
 | `engine-trusts-a-readable-root` | The sweep no longer met it, probably since its draws had shifted | A test that compares the two roots after a power loss catches it |
 | `outage-ages-records` | By reading, the record of silences now takes a dead majority's time back too | The story of a hung disk catches it |
 | `exception-raises-commit` | A newer check, of split histories, ends each such seed first | That verdict counts |
-| `recover-goes-by-its-old-plan` | `recover` now also plans again as it fences a shard | Both are taken out. **That was not run** |
+| `recover-goes-by-its-old-plan` | `recover` now also plans again as it fences a shard | Both are taken out, and [it was caught later](last-checks-of-format-6.md) |
 
-Four more were not run: `allocator-keeps-pages-with-no-room`, `failed-lookup-forgets-addresses`, `format-comes-into-force-unmarked` and `max-ages-keep-their-version`. The other 299 are caught.
+Four more were [run only later](last-checks-of-format-6.md): `allocator-keeps-pages-with-no-room`, `failed-lookup-forgets-addresses`, `format-comes-into-force-unmarked` and `max-ages-keep-their-version`. The other 299 are caught.
 
 ## The long checks
 
