@@ -1,14 +1,14 @@
 //! The bytes of maps and deltas, on disk and on the wire. Integers are varints unless sized.
 //!
 //! ```text
-//! map    = format:u8(4) cluster:u64 version moves_version list(epoch) max_neighbours
+//! map    = format:u8(5) cluster:u64 version moves_version list(epoch) max_neighbours
 //!          list(node) list(ids) list(shard ids)     nodes, targets (directory last), previous
 //!          list(token)                              splits: the first tokens of the last shards
 //!          rules                                    maximum ages: `types/src/max_age.rs`
 //!          list(rules)                              those that await confirmation, if any do
 //!          time                                     of the last backup
 //!          list(id number)                          the epoch that each node has reached
-//! delta  = format:u8(4) version epoch
+//! delta  = format:u8(5) version epoch
 //!          list(node) list(shard ids) list(shard)   nodes, targets, settled
 //!          list(token) list(rules)                  splits, maximum ages if they change, and then any new proposal
 //!          list(time)                               of a backup
@@ -19,7 +19,7 @@
 //! list(x) = count x...
 //! ```
 //!
-//! The first byte is the cluster's format in force, less two: 4 stands for 6. So the delta that finalizes
+//! The first byte is the cluster's format in force, less two: 5 stands for 7. So the delta that finalizes
 //! an upgrade is the first of its format.
 //!
 //! Format 3 has no epochs of nodes, and no proposal in a delta. Format 2 also has only the number of an epoch, a map only its latest, no rules that await confirmation,

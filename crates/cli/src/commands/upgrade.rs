@@ -25,9 +25,9 @@ pub struct Args {
 pub async fn run(Args { finalize, client }: Args) -> anyhow::Result<()> {
     let admin = client.admin();
     let finalized = if finalize { admin.finalize_upgrade().await? } else { 0 };
-    if finalized == FormatVersion::V6.0 {
+    if finalized >= FormatVersion::V6.0 {
         adopt_streams(&client).await.context(
-            "format 6 is in force, but some of the gateway's streams may not be under its rules \
+            "the new format is in force, but some of the gateway's streams may not be under its rules \
              yet. Run this command again",
         )?;
     }
@@ -50,9 +50,7 @@ async fn adopt_streams(client: &ClientOptions) -> anyhow::Result<()> {
     let progress = |partitions| {
         if told_at.elapsed() >= Duration::from_secs(10) {
             told_at = Instant::now();
-            say!(
-                "format 6 is in force; looked for the gateway's streams in {partitions} partitions"
-            );
+            say!("finalized; looked for the gateway's streams in {partitions} partitions");
         }
     };
     let passed_over = |partition: &[u8], log: &[u8]| {

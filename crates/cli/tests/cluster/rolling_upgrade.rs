@@ -95,9 +95,9 @@ async fn going_forward_back_and_forward_again_under_load_and_faults_fails_no_req
             }
         }
         assert!(cluster.nodes().all(|node| !cluster.log_text(node).contains("met a new")));
-        assert_eq!(cluster.run("upgrade --json").await.json()["format"], 6);
-        assert_eq!(cluster.run("upgrade --finalize --json").await.json()["format"], 7);
-        await_format(&cluster, 7).await;
+        assert_eq!(cluster.run("upgrade --json").await.json()["format"], 7);
+        assert_eq!(cluster.run("upgrade --finalize --json").await.json()["format"], 8);
+        await_format(&cluster, 8).await;
         scrubs_agree(&cluster).await;
         cluster.kill([1]);
         progress().await;
@@ -129,11 +129,11 @@ async fn a_mixed_cluster_is_founded_at_the_older_format_and_finalized_only_once_
     cluster.await_whole().await;
     let status = cluster.run("status").await.text();
     assert!(
-        status.contains("format 6 is in force")
-            && status.contains("2 of 3 nodes can speak format 7"),
+        status.contains("format 7 is in force")
+            && status.contains("2 of 3 nodes can speak format 8"),
         "{status}"
     );
-    cluster.run("upgrade --finalize").await.fails(1, "node 3 cannot speak format 7");
+    cluster.run("upgrade --finalize").await.fails(1, "node 3 cannot speak format 8");
     cluster.stop(2).await;
     cluster.run("upgrade --finalize").await.fails(1, "there is no answer from node 3");
     cluster.set_successor(2, true);
@@ -145,7 +145,7 @@ async fn a_mixed_cluster_is_founded_at_the_older_format_and_finalized_only_once_
     replace_binary(&mut cluster, 0, true).await;
     for _again in 0..2 {
         let done = cluster.run("upgrade --finalize --json").await.json();
-        assert_eq!([&done["format"], &done["nodes"][0]["directory_format"]], [7, 7]);
+        assert_eq!([&done["format"], &done["nodes"][0]["directory_format"]], [8, 8]);
     }
 }
 
@@ -156,7 +156,7 @@ async fn finalizing_ends_only_once_every_node_has_the_new_format() {
     cluster.found(5, 8).await;
     replace_binary(&mut cluster, 0, true).await;
     let before = cluster.status().await.map_version;
-    assert_eq!(cluster.admin().finalize_upgrade().await.unwrap(), 7);
+    assert_eq!(cluster.admin().finalize_upgrade().await.unwrap(), 8);
     let nodes = cluster.status().await.nodes;
     let unaware = nodes.iter().filter(|it| it.up && it.map_version <= before).count();
     assert_eq!(unaware, 0, "nodes have yet to hear of it");
@@ -182,7 +182,7 @@ async fn a_binary_that_is_too_old_for_its_directory_or_its_cluster_says_so_and_h
     cluster.restart(0);
     cluster.await_whole().await;
     cluster.run("upgrade --finalize").await.text();
-    await_format(&cluster, 7).await;
+    await_format(&cluster, 8).await;
 
     cluster.stop(0).await;
     cluster.set_successor(0, false);
@@ -192,13 +192,13 @@ async fn a_binary_that_is_too_old_for_its_directory_or_its_cluster_says_so_and_h
         let intact = fs::read(&damaged).unwrap();
         fs::write(&damaged, "damaged").unwrap();
         let before = survey(&directory);
-        cluster.try_node(0, 0).await.fails(1, "it has format 7");
+        cluster.try_node(0, 0).await.fails(1, "it has format 8");
         assert!(before == survey(&directory), "the directory was touched");
         fs::write(&damaged, intact).unwrap();
     }
     for swap in ["mv node-0 after", "rm -r node-0 && mv before node-0"] {
         cluster.shell(swap).await;
-        let complaint = "upgraded to format 7, and this binary speaks only up to 6";
+        let complaint = "upgraded to format 8, and this binary speaks only up to 7";
         cluster.try_node(0, 0).await.fails(1, complaint);
     }
 
@@ -207,7 +207,7 @@ async fn a_binary_that_is_too_old_for_its_directory_or_its_cluster_says_so_and_h
     cluster.set_successor(0, true);
     cluster.restart(0);
     cluster.await_whole().await;
-    assert_eq!(cluster.status().await.nodes[0].directory_format, 7);
+    assert_eq!(cluster.status().await.nodes[0].directory_format, 8);
     assert_eq!(cluster.run("get lobby topic").await.text(), "Boats");
 
     // A new incarnation keeps the mark, even with no map and nobody to give it one.
@@ -217,7 +217,7 @@ async fn a_binary_that_is_too_old_for_its_directory_or_its_cluster_says_so_and_h
     eventually("it listens", async || !cluster.http_get(0, "/healthz").await.is_empty()).await;
     cluster.kill([0]);
     cluster.set_successor(0, false);
-    cluster.try_node(0, 0).await.fails(1, "it has format 7");
+    cluster.try_node(0, 0).await.fails(1, "it has format 8");
 }
 
 #[tokio::test]

@@ -78,12 +78,12 @@ async fn a_data_directory_of_format_5_opens_whole_and_its_cursor_and_offset_go_o
 }
 
 #[tokio::test]
-async fn a_cluster_of_format_5_is_finalized_to_6_and_holds_everything_after_a_crash() {
+async fn a_cluster_of_format_5_is_finalized_and_holds_everything_after_a_crash() {
     let _turn = FIXTURE_ADDR_TURN.lock().await;
     let (cluster, mut node) = is_opened_and_read(FIXTURES_5).await;
     at_the_fixtures_address(&cluster, async {
         assert_eq!(cluster.run("upgrade --json").await.json()["format"], 5);
-        assert_eq!(cluster.run("upgrade --finalize --json").await.json()["format"], 6);
+        assert_eq!(cluster.run("upgrade --finalize --json").await.json()["format"], 7);
         holds_the_fixtures_data(&cluster.addr(0)).await;
         cluster.run("put upgraded format six").await.text();
 
@@ -91,7 +91,7 @@ async fn a_cluster_of_format_5_is_finalized_to_6_and_holds_everything_after_a_cr
         node = start_fixture(&cluster).await;
         let formats = cluster.run("upgrade --json").await.json();
         assert!(
-            formats["format"] == 6 && formats["nodes"][0]["directory_format"] == 6,
+            formats["format"] == 7 && formats["nodes"][0]["directory_format"] == 7,
             "{formats}"
         );
         assert_eq!(cluster.run("get upgraded format").await.text(), "six");
@@ -274,7 +274,7 @@ async fn a_directory_of_an_earlier_format_is_refused_and_left_untouched() {
             fs::rename(directory.join("identity"), directory.join(identity)).unwrap();
             let before = survey(&directory);
             let complaint =
-                format!("it has format {format}, and this version reads only formats 3 to 6");
+                format!("it has format {format}, and this version reads only formats 3 to 7");
             cluster.try_node(0, 0).await.fails(1, &complaint);
             assert!(before == survey(&directory), "the directory was touched");
         }
@@ -324,13 +324,13 @@ async fn a_directory_of_a_later_format_is_refused_and_left_untouched() {
     let disk = RealDisk::new(cluster.data_dir(0)).unwrap();
     let identity = read_checked(&disk, "identity").unwrap().unwrap();
     // All that a later version has to keep is the number at the front.
-    write_atomic(&disk, "identity", b"\x07\0\0\0anything").unwrap();
+    write_atomic(&disk, "identity", b"\x08\0\0\0anything").unwrap();
 
     let before = survey(disk.root());
     cluster
         .try_node(0, 0)
         .await
-        .fails(1, "it has format 7, and this version reads only formats 3 to 6");
+        .fails(1, "it has format 8, and this version reads only formats 3 to 7");
     assert!(before == survey(disk.root()), "the directory was touched");
 
     write_atomic(&disk, "identity", &identity).unwrap();
