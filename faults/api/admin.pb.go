@@ -201,7 +201,9 @@ type ClusterStatus struct {
 	// The one in force: nodes store and send nothing that a later one adds.
 	Format uint32 `protobuf:"varint,90,opt,name=format,proto3" json:"format,omitempty"`
 	// For shards that have a majority but take no writes: whom they wait for, in words, and how many do.
-	Stalls        map[string]uint32 `protobuf:"bytes,130,rep,name=stalls,proto3" json:"stalls,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Stalls map[string]uint32 `protobuf:"bytes,130,rep,name=stalls,proto3" json:"stalls,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Of this history. It comes before the `@` in the cluster's address. Empty until format 7 is in force.
+	Name          string `protobuf:"bytes,140,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +341,13 @@ func (x *ClusterStatus) GetStalls() map[string]uint32 {
 		return x.Stalls
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
 }
 
 type NodeStatus struct {
@@ -1740,7 +1749,7 @@ var File_flotilla_v1_admin_proto protoreflect.FileDescriptor
 const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x17flotilla/v1/admin.proto\x12\vflotilla.v1\"\x0f\n" +
-	"\rStatusRequest\"\x9a\x05\n" +
+	"\rStatusRequest\"\xaf\x05\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -1760,7 +1769,8 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\x14max_ages_unconfirmed\x18F \x01(\bR\x12maxAgesUnconfirmed\x12/\n" +
 	"\x11purged_through_ms\x18P \x01(\x04H\x01R\x0fpurgedThroughMs\x88\x01\x01\x12\x16\n" +
 	"\x06format\x18Z \x01(\rR\x06format\x12?\n" +
-	"\x06stalls\x18\x82\x01 \x03(\v2&.flotilla.v1.ClusterStatus.StallsEntryR\x06stalls\x1a9\n" +
+	"\x06stalls\x18\x82\x01 \x03(\v2&.flotilla.v1.ClusterStatus.StallsEntryR\x06stalls\x12\x13\n" +
+	"\x04name\x18\x8c\x01 \x01(\tR\x04name\x1a9\n" +
 	"\vStallsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B\x13\n" +

@@ -29,6 +29,8 @@
 // A gRPC message, either way: 16 MiB. The values that one batch guards or increments: 16 MiB.
 //
 // METADATA, optional on any call:
+//     flotilla-name: NAME                  From the address NAME@HOST:PORT that the caller was given, and never
+//                                          from a node's reply. See UNKNOWN_NAME and RENAMED in `Error`.
 //     flotilla-cluster-id: 16 hex digits   A node of any other cluster refuses the call as INVALID.
 //     flotilla-epoch: decimal digits       A node in an earlier epoch refuses the call as NO_QUORUM,
 //                                          unless it is `Stream`: see `StreamReply`.

@@ -244,6 +244,7 @@ mod tests {
             replicas: replicas.into(),
             equal_shards: 2,
             first_tokens: Vec::new(),
+            name: String::new(),
             epoch: 0,
         }
     }

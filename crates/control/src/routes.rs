@@ -51,6 +51,7 @@ pub(crate) fn reply(map: &ClusterMap, deltas: Option<Vec<Arc<Delta>>>) -> v1::Ro
         equal_shards: map.tokens().equal_shards(),
         first_tokens: splits.iter().map(|token| token.0).collect(),
         epoch: map.epoch().0.into(),
+        name: String::new(),
     }
 }
 

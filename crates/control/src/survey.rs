@@ -206,6 +206,7 @@ impl Survey {
         };
         let purged = |seat: &NodeInfo| self.reports.get(&seat.id)?.purged_through_ms;
         v1::ClusterStatus {
+            name: String::new(),
             cluster: map.cluster().to_string(),
             map_version: map.version(),
             format: map.format().0,

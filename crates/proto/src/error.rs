@@ -1,6 +1,6 @@
 //! Errors, as replies on the stream and as gRPC statuses.
 
-use flotilla_types::{AwaitedPeer, Error, Limit, NodeId};
+use flotilla_types::{AwaitedPeer, Error, HistoryName, Limit, NodeId};
 use prost::Message;
 use tonic::metadata::MetadataValue;
 use tonic::{Code, Status};
@@ -41,7 +41,7 @@ impl From<Error> for v1::Error {
                         wire.emptied_node = peer.0
                     }
                 }
-                wire.message = error.to_string().replacen("not applied: ", "", 1);
+                wire.message = explanation(&error);
                 Reason::NoQuorum
             }
             Error::Overloaded(limit) => {
@@ -55,6 +55,14 @@ impl From<Error> for v1::Error {
             Error::CounterOverflow => Reason::CounterOverflow,
             Error::Unauthenticated => Reason::Unauthenticated,
             Error::Denied => Reason::Denied,
+            Error::UnknownName { name } => {
+                (wire.name, wire.message) = (HistoryName::to_field(name), explanation(&error));
+                Reason::UnknownName
+            }
+            Error::Renamed { name } => {
+                (wire.name, wire.message) = (name.to_string(), explanation(&error));
+                Reason::Renamed
+            }
             Error::Interrupted | Error::Unreachable { in_doubt: true, .. } => Reason::Interrupted,
             Error::ExpiredRequestId => Reason::ExpiredRequestId,
             Error::Misdated { is_expired, usable } => {
@@ -65,6 +73,11 @@ impl From<Error> for v1::Error {
         wire.set_reason(reason);
         wire
     }
+}
+
+/// Its text, less the outcome.
+fn explanation(error: &Error) -> String {
+    error.to_string().replacen("not applied: ", "", 1)
 }
 
 impl From<v1::Error> for Error {
@@ -107,6 +120,11 @@ impl From<v1::Error> for Error {
             Reason::CounterOverflow => Error::CounterOverflow,
             Reason::Unauthenticated => Error::Unauthenticated,
             Reason::Denied => Error::Denied,
+            Reason::UnknownName => Error::UnknownName { name: wire.name.parse().ok() },
+            Reason::Renamed => match wire.name.parse() {
+                Ok(name) => Error::Renamed { name },
+                Err(_) => Error::Invalid(wire.message),
+            },
             Reason::Interrupted => Error::Interrupted,
             Reason::ExpiredRequestId => Error::ExpiredRequestId,
             // A reason from a newer node: the outcome is all that can be relied on.
@@ -156,6 +174,7 @@ fn code(error: &Error) -> Code {
         Error::GuardFailed { .. } | Error::NotACounter | Error::TimeOutOfOrder => {
             Code::FailedPrecondition
         }
+        Error::UnknownName { .. } | Error::Renamed { .. } => Code::FailedPrecondition,
         Error::CounterOverflow => Code::OutOfRange,
         Error::Unauthenticated => Code::Unauthenticated,
         Error::Denied => Code::PermissionDenied,
@@ -203,6 +222,9 @@ mod tests {
             CounterOverflow,
             Unauthenticated,
             Denied,
+            UnknownName { name: None },
+            UnknownName { name: Some(HistoryName::drawn(7)) },
+            Renamed { name: HistoryName::drawn(7) },
             Interrupted,
             ExpiredRequestId,
             Misdated { is_expired: true, usable: flotilla_types::WallTime(7) },

@@ -1,6 +1,6 @@
 //! The headers and trailers that `store.proto` defines.
 
-use flotilla_types::{ClusterId, Epoch, Error, NodeId};
+use flotilla_types::{ClusterId, Epoch, Error, HistoryName, NodeId};
 use tonic::Status;
 use tonic::metadata::MetadataMap;
 
@@ -8,6 +8,7 @@ use crate::status_from_error;
 
 pub const CLUSTER_ID: &str = "flotilla-cluster-id";
 pub const EPOCH: &str = "flotilla-epoch";
+pub const NAME: &str = "flotilla-name";
 pub const NODE_ID: &str = "flotilla-node-id";
 pub const NO_FORWARD: &str = "flotilla-no-forward";
 /// In it a node names the user whose call it passes on. Empty if there is none.
@@ -33,6 +34,14 @@ pub fn pinned<T>(message: T, cluster: ClusterId) -> tonic::Request<T> {
 pub fn addressed<T>(message: T, cluster: ClusterId, node: NodeId) -> tonic::Request<T> {
     let mut request = pinned(message, cluster);
     request.metadata_mut().insert(NODE_ID, node.0.into());
+    request
+}
+
+/// Adds the name that the caller was given, if it was given one.
+pub fn named<T>(mut request: tonic::Request<T>, name: Option<HistoryName>) -> tonic::Request<T> {
+    if let Some(name) = name {
+        request.metadata_mut().insert(NAME, name.as_str().parse().expect("it is a valid header"));
+    }
     request
 }
 

@@ -1,6 +1,6 @@
 //! Why a request did not succeed.
 
-use crate::{Limit, NodeId, WallTime};
+use crate::{HistoryName, Limit, NodeId, WallTime};
 
 /// Each error says that this attempt was not applied, or that its outcome is unknown.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -39,6 +39,19 @@ pub enum Error {
     Unauthenticated,
     #[error("not applied: permission denied; the user's role or prefixes do not allow this")]
     Denied,
+    /// The node's history has never had the caller's name. `name` is its own, if it has one and says so.
+    #[error(
+        "not applied: this node{} has never had the name in the caller's address; check the address \
+         against the one that `flotilla init` or `flotilla recover` last printed",
+        aside(*name)
+    )]
+    UnknownName { name: Option<HistoryName> },
+    /// The shard was rescued, and the caller has no name or one from before that. `name` is the node's.
+    #[error(
+        "not applied: the shard has been recovered and may have lost writes, so it takes only the address \
+         that `flotilla recover` printed; if that recovery was meant, put `{name}@` before the nodes' addresses"
+    )]
+    Renamed { name: HistoryName },
     #[error("outcome unknown: the write was interrupted; retry with the same request id")]
     Interrupted,
     #[error("outcome unknown: the request id is too old for the shard to remember")]
@@ -51,6 +64,10 @@ pub enum Error {
     /// Made only by a client. `tried` gives each address, and what went wrong there.
     #[error("{}: cannot reach {tried}", if *in_doubt { "outcome unknown" } else { "not applied" })]
     Unreachable { tried: Box<str>, in_doubt: bool },
+}
+
+fn aside(name: Option<HistoryName>) -> String {
+    name.map(|name| format!(", of `{name}`,")).unwrap_or_default()
 }
 
 /// A node that a rebooted one needs to confirm its disk, and why it does not.

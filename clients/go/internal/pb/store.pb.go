@@ -29,6 +29,8 @@
 // A gRPC message, either way: 16 MiB. The values that one batch guards or increments: 16 MiB.
 //
 // METADATA, optional on any call:
+//     flotilla-name: NAME                  From the address NAME@HOST:PORT that the caller was given, and never
+//                                          from a node's reply. See UNKNOWN_NAME and RENAMED in `Error`.
 //     flotilla-cluster-id: 16 hex digits   A node of any other cluster refuses the call as INVALID.
 //     flotilla-epoch: decimal digits       A node in an earlier epoch refuses the call as NO_QUORUM,
 //                                          unless it is `Stream`: see `StreamReply`.
@@ -189,6 +191,15 @@ const (
 	Error_EXPIRED_REQUEST_ID Error_Reason = 12 // UNKNOWN. The outcome is unknown, and will stay so.
 	Error_UNAUTHENTICATED    Error_Reason = 13 // UNAUTHENTICATED. No TLS, or no known token or client certificate.
 	Error_DENIED             Error_Reason = 14 // PERMISSION_DENIED. The user's role or prefixes do not allow the call.
+	// Final for this node, but another may take the call: try the other addresses first. Never
+	// take `name` in place of your own, since this node may be the one that is out of date.
+	//
+	// FAILED_PRECONDITION. This node's history has never had the name in `flotilla-name`. It may be
+	// of another cluster, or one that a recovery gave up on. It refuses the whole call.
+	Error_UNKNOWN_NAME Error_Reason = 17
+	// FAILED_PRECONDITION. `flotilla recover` has rescued the shard, and the caller has no name or
+	// one from before that. Shards that lost nothing still take the caller's requests.
+	Error_RENAMED Error_Reason = 18
 )
 
 // Enum value maps for Error_Reason.
@@ -211,6 +222,8 @@ var (
 		12: "EXPIRED_REQUEST_ID",
 		13: "UNAUTHENTICATED",
 		14: "DENIED",
+		17: "UNKNOWN_NAME",
+		18: "RENAMED",
 	}
 	Error_Reason_value = map[string]int32{
 		"UNSPECIFIED":        0,
@@ -230,6 +243,8 @@ var (
 		"EXPIRED_REQUEST_ID": 12,
 		"UNAUTHENTICATED":    13,
 		"DENIED":             14,
+		"UNKNOWN_NAME":       17,
+		"RENAMED":            18,
 	}
 )
 
@@ -2823,7 +2838,7 @@ type Error struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Outcome Error_Outcome          `protobuf:"varint,1,opt,name=outcome,proto3,enum=flotilla.v1.Error_Outcome" json:"outcome,omitempty"`
 	Reason  Error_Reason           `protobuf:"varint,2,opt,name=reason,proto3,enum=flotilla.v1.Error_Reason" json:"reason,omitempty"`
-	// For people. On `Stream`, only INVALID has one.
+	// For people. On `Stream`, only INVALID and RENAMED have one.
 	Message string `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
 	// NOT_LEADER: the node believed to lead the shard, or 0.
 	Leader uint32 `protobuf:"varint,4,opt,name=leader,proto3" json:"leader,omitempty"`
@@ -2842,7 +2857,9 @@ type Error struct {
 	// FUTURE_REQUEST_ID and EXPIRED_REQUEST_ID: a date that the shard would take, or 0. With one, this
 	// attempt had no effect. If every other attempt with the id was NOT_APPLIED too, the write may be
 	// sent again with a new id of exactly this date.
-	UsableDateMs  uint64 `protobuf:"varint,40,opt,name=usable_date_ms,json=usableDateMs,proto3" json:"usable_date_ms,omitempty"`
+	UsableDateMs uint64 `protobuf:"varint,40,opt,name=usable_date_ms,json=usableDateMs,proto3" json:"usable_date_ms,omitempty"`
+	// UNKNOWN_NAME and RENAMED: the name of this node's history, for people. It may be empty.
+	Name          string `protobuf:"bytes,50,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2952,6 +2969,13 @@ func (x *Error) GetUsableDateMs() uint64 {
 		return x.UsableDateMs
 	}
 	return 0
+}
+
+func (x *Error) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
 }
 
 // A message without calls is a ping, and is answered at once by a message without replies.
@@ -3593,7 +3617,11 @@ type RoutesReply struct {
 	// The first tokens of the other shards, in order of id. A delta has only those of new shards.
 	FirstTokens []uint32 `protobuf:"fixed32,9,rep,packed,name=first_tokens,json=firstTokens,proto3" json:"first_tokens,omitempty"`
 	// As in `StreamReply`.
-	Epoch         uint32 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint32 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The present name of this node's history. Empty until an upgrade from format 6 is finalized.
+	// If it is not the caller's, then the node has been through a recovery or a move since it had the
+	// caller's. Prefer any node that has yours, and compare versions and epochs only under one name.
+	Name          string `protobuf:"bytes,11,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3696,6 +3724,13 @@ func (x *RoutesReply) GetEpoch() uint32 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *RoutesReply) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
 }
 
 type NodeAddress struct {
@@ -3959,7 +3994,7 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\x0fReadManyRequest\x12'\n" +
 	"\x05calls\x18\x02 \x03(\v2\x11.flotilla.v1.CallR\x05calls\"=\n" +
 	"\rReadManyReply\x12,\n" +
-	"\areplies\x18\x01 \x03(\v2\x12.flotilla.v1.ReplyR\areplies\"\x84\b\n" +
+	"\areplies\x18\x01 \x03(\v2\x12.flotilla.v1.ReplyR\areplies\"\xb7\b\n" +
 	"\x05Error\x124\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x1a.flotilla.v1.Error.OutcomeR\aoutcome\x121\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x19.flotilla.v1.Error.ReasonR\x06reason\x12\x18\n" +
@@ -3972,10 +4007,11 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\vabsent_node\x18\x15 \x01(\rR\n" +
 	"absentNode\x12!\n" +
 	"\femptied_node\x18\x1e \x01(\rR\vemptiedNode\x12$\n" +
-	"\x0eusable_date_ms\x18( \x01(\x04R\fusableDateMs\"/\n" +
+	"\x0eusable_date_ms\x18( \x01(\x04R\fusableDateMs\x12\x12\n" +
+	"\x04name\x182 \x01(\tR\x04name\"/\n" +
 	"\aOutcome\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x00\x12\x0f\n" +
-	"\vNOT_APPLIED\x10\x01\"\xc0\x02\n" +
+	"\vNOT_APPLIED\x10\x01\"\xdf\x02\n" +
 	"\x06Reason\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -3997,7 +4033,9 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\x12EXPIRED_REQUEST_ID\x10\f\x12\x13\n" +
 	"\x0fUNAUTHENTICATED\x10\r\x12\n" +
 	"\n" +
-	"\x06DENIED\x10\x0e\"\xf6\x01\n" +
+	"\x06DENIED\x10\x0e\x12\x10\n" +
+	"\fUNKNOWN_NAME\x10\x11\x12\v\n" +
+	"\aRENAMED\x10\x12\"\xf6\x01\n" +
 	"\x05Limit\x12\x11\n" +
 	"\rLIMIT_UNKNOWN\x10\x00\x12\x12\n" +
 	"\x0eLIMIT_REQUESTS\x10\x01\x12\x15\n" +
@@ -4049,7 +4087,7 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\x04list\x18\a \x01(\v2\x16.flotilla.v1.ListReplyH\x00R\x04listB\b\n" +
 	"\x06result\"4\n" +
 	"\rRoutesRequest\x12#\n" +
-	"\rsince_version\x18\x01 \x01(\x04R\fsinceVersion\"\xbf\x02\n" +
+	"\rsince_version\x18\x01 \x01(\x04R\fsinceVersion\"\xd3\x02\n" +
 	"\vRoutesReply\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
@@ -4063,7 +4101,8 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\fequal_shards\x18\b \x01(\rR\vequalShards\x12!\n" +
 	"\ffirst_tokens\x18\t \x03(\aR\vfirstTokens\x12\x14\n" +
 	"\x05epoch\x18\n" +
-	" \x01(\rR\x05epoch\"E\n" +
+	" \x01(\rR\x05epoch\x12\x12\n" +
+	"\x04name\x18\v \x01(\tR\x04name\"E\n" +
 	"\vNodeAddress\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x12\n" +

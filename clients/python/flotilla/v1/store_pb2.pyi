@@ -119,7 +119,7 @@ class Effect(_message.Message):
     def __init__(self, version: _Optional[int] = ..., counter: _Optional[int] = ...) -> None: ...
 
 class Error(_message.Message):
-    __slots__ = ["absent_node", "emptied_node", "guard", "leader", "limit", "message", "outcome", "reason", "unconfirmed_node", "usable_date_ms", "version"]
+    __slots__ = ["absent_node", "emptied_node", "guard", "leader", "limit", "message", "name", "outcome", "reason", "unconfirmed_node", "usable_date_ms", "version"]
     class Limit(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     class Outcome(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
@@ -153,6 +153,7 @@ class Error(_message.Message):
     LIMIT_STORAGE: Error.Limit
     LIMIT_UNKNOWN: Error.Limit
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
+    NAME_FIELD_NUMBER: _ClassVar[int]
     NOT_APPLIED: Error.Outcome
     NOT_A_COUNTER: Error.Reason
     NOT_LEADER: Error.Reason
@@ -162,9 +163,11 @@ class Error(_message.Message):
     OUTCOME_UNKNOWN: Error.Outcome
     OVERLOADED: Error.Reason
     REASON_FIELD_NUMBER: _ClassVar[int]
+    RENAMED: Error.Reason
     TIME_OUT_OF_ORDER: Error.Reason
     UNAUTHENTICATED: Error.Reason
     UNCONFIRMED_NODE_FIELD_NUMBER: _ClassVar[int]
+    UNKNOWN_NAME: Error.Reason
     UNSPECIFIED: Error.Reason
     USABLE_DATE_MS_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
@@ -174,12 +177,13 @@ class Error(_message.Message):
     leader: int
     limit: Error.Limit
     message: str
+    name: str
     outcome: Error.Outcome
     reason: Error.Reason
     unconfirmed_node: int
     usable_date_ms: int
     version: int
-    def __init__(self, outcome: _Optional[_Union[Error.Outcome, str]] = ..., reason: _Optional[_Union[Error.Reason, str]] = ..., message: _Optional[str] = ..., leader: _Optional[int] = ..., guard: _Optional[int] = ..., version: _Optional[int] = ..., limit: _Optional[_Union[Error.Limit, str]] = ..., unconfirmed_node: _Optional[int] = ..., absent_node: _Optional[int] = ..., emptied_node: _Optional[int] = ..., usable_date_ms: _Optional[int] = ...) -> None: ...
+    def __init__(self, outcome: _Optional[_Union[Error.Outcome, str]] = ..., reason: _Optional[_Union[Error.Reason, str]] = ..., message: _Optional[str] = ..., leader: _Optional[int] = ..., guard: _Optional[int] = ..., version: _Optional[int] = ..., limit: _Optional[_Union[Error.Limit, str]] = ..., unconfirmed_node: _Optional[int] = ..., absent_node: _Optional[int] = ..., emptied_node: _Optional[int] = ..., usable_date_ms: _Optional[int] = ..., name: _Optional[str] = ...) -> None: ...
 
 class FollowReply(_message.Message):
     __slots__ = ["records", "trimmed_before"]
@@ -447,13 +451,14 @@ class Reply(_message.Message):
     def __init__(self, tag: _Optional[int] = ..., write: _Optional[_Union[WriteReply, _Mapping]] = ..., get: _Optional[_Union[GetReply, _Mapping]] = ..., scan: _Optional[_Union[ScanReply, _Mapping]] = ..., read: _Optional[_Union[ReadReply, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., list: _Optional[_Union[ListReply, _Mapping]] = ...) -> None: ...
 
 class RoutesReply(_message.Message):
-    __slots__ = ["changed", "cluster_id", "delta", "epoch", "equal_shards", "first_tokens", "nodes", "replicas", "shard_count", "version"]
+    __slots__ = ["changed", "cluster_id", "delta", "epoch", "equal_shards", "first_tokens", "name", "nodes", "replicas", "shard_count", "version"]
     CHANGED_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     DELTA_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     EQUAL_SHARDS_FIELD_NUMBER: _ClassVar[int]
     FIRST_TOKENS_FIELD_NUMBER: _ClassVar[int]
+    NAME_FIELD_NUMBER: _ClassVar[int]
     NODES_FIELD_NUMBER: _ClassVar[int]
     REPLICAS_FIELD_NUMBER: _ClassVar[int]
     SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
@@ -464,11 +469,12 @@ class RoutesReply(_message.Message):
     epoch: int
     equal_shards: int
     first_tokens: _containers.RepeatedScalarFieldContainer[int]
+    name: str
     nodes: _containers.RepeatedCompositeFieldContainer[NodeAddress]
     replicas: _containers.RepeatedScalarFieldContainer[int]
     shard_count: int
     version: int
-    def __init__(self, cluster_id: _Optional[int] = ..., version: _Optional[int] = ..., shard_count: _Optional[int] = ..., nodes: _Optional[_Iterable[_Union[NodeAddress, _Mapping]]] = ..., delta: bool = ..., changed: _Optional[_Iterable[int]] = ..., replicas: _Optional[_Iterable[int]] = ..., equal_shards: _Optional[int] = ..., first_tokens: _Optional[_Iterable[int]] = ..., epoch: _Optional[int] = ...) -> None: ...
+    def __init__(self, cluster_id: _Optional[int] = ..., version: _Optional[int] = ..., shard_count: _Optional[int] = ..., nodes: _Optional[_Iterable[_Union[NodeAddress, _Mapping]]] = ..., delta: bool = ..., changed: _Optional[_Iterable[int]] = ..., replicas: _Optional[_Iterable[int]] = ..., equal_shards: _Optional[int] = ..., first_tokens: _Optional[_Iterable[int]] = ..., epoch: _Optional[int] = ..., name: _Optional[str] = ...) -> None: ...
 
 class RoutesRequest(_message.Message):
     __slots__ = ["since_version"]
