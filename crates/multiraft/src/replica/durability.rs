@@ -1,9 +1,7 @@
-//! Write first, speak after: the rules that keep an acknowledged write from being lost.
+//! What a replica has handed to the shared log, and how much of that is synced.
 //!
-//! 1. Whatever Raft changed during a visit goes into that turn's batch of the shared log.
-//! 2. A vote, a request for one, or an acknowledgement is held until that batch is synced.
-//! 3. A leader sends entries while its own sync is under way, provided that its term is durable.
-//!    Its copy counts toward a majority only once synced. See `joint_end` for the one entry that waits.
+//! Whatever Raft changed during a visit goes into that turn's batch. A leader's own copy of an entry counts
+//! toward a majority only once that batch is synced. `promise` says which messages must wait for it too.
 
 use flotilla_shard::Shard;
 use flotilla_types::{BatchNo, Error, ShardId};
@@ -12,7 +10,6 @@ use smallvec::SmallVec;
 use super::Replica;
 use crate::StopReason;
 use crate::format::frame::SnapshotHeader;
-use crate::format::message::{Ballot, Body, Message};
 use crate::format::record::{Image, ImageRef, RecordWriter, Saved, Vote};
 use crate::replica::group::group;
 use crate::replica::raft::Consensus;
@@ -21,15 +18,27 @@ use crate::replica::raft::membership::{Membership, ReplicaId};
 use crate::replica::raft::numbers::{LogIndex, Term};
 use crate::supervisor::balance::Reason;
 use crate::worker::env::Env;
-use crate::worker::outbox::{Outbox, Route};
+use crate::worker::outbox::Outbox;
 
 /// What a replica has handed to the shared log.
 pub struct Durability {
-    vote: Vote,
-    vote_batch: BatchNo,
+    pub vote: LoggedVote,
     last_batch: BatchNo,
     /// The last entry of each batch that is not yet known to be synced.
     unsynced: SmallVec<[(BatchNo, EntryId); 2]>,
+}
+
+/// The last vote that was recorded, with its term.
+#[derive(Clone, Copy)]
+pub struct LoggedVote {
+    vote: Vote,
+    batch: BatchNo,
+}
+
+impl LoggedVote {
+    pub fn is_on_disk(&self, current: Vote, env: &Env) -> bool {
+        self.vote == current && self.batch <= env.synced
+    }
 }
 
 /// Changes whenever [`Replica::save`] has something new to say that matters.
@@ -41,7 +50,11 @@ pub struct SavedProgress {
 
 impl Durability {
     fn new(vote: Vote, batch: BatchNo) -> Durability {
-        Durability { vote, vote_batch: batch, last_batch: batch, unsynced: SmallVec::new() }
+        Durability {
+            vote: LoggedVote { vote, batch },
+            last_batch: batch,
+            unsynced: SmallVec::new(),
+        }
     }
 
     /// The entries from `first` to `last` are in `batch`.
@@ -66,7 +79,7 @@ impl Durability {
     }
 
     pub fn has_synced_vote(&self, env: &Env) -> bool {
-        self.vote_batch <= env.synced
+        self.vote.batch <= env.synced
     }
 
     pub fn has_synced_all(&self, env: &Env) -> bool {
@@ -236,14 +249,6 @@ impl Replica {
         }
     }
 
-    /// Sends something once the disk holds all that this replica knows now.
-    pub(super) fn tell_synced(&mut self, to: ReplicaId, body: Body, env: &Env, out: &mut Outbox) {
-        self.record_changes(env, out);
-        self.doubts.record(group!(self), &mut self.disk, env, out);
-        let route = if self.disk.has_synced_all(env) { Route::Now } else { Route::AfterSync };
-        out.send(route, self.shard, &self.group().message(to, body));
-    }
-
     /// Answers everyone who waits on this replica, before it is removed or replaced.
     pub fn close(&mut self, env: &Env, out: &mut Outbox) {
         self.step_down(Reason::Removed, env, out);
@@ -294,7 +299,7 @@ impl Replica {
         ImageRef {
             slot: self.state.slot(),
             tokens: self.state.tokens(),
-            vote: self.disk.vote,
+            vote: self.disk.vote.vote,
             commit: self.consensus.commit(),
             membership: self.stopped.as_ref().map_or(&self.membership, |it| &it.applied_membership),
             entries: self.consensus.entries(),
@@ -315,13 +320,12 @@ impl Replica {
     pub(crate) fn record_changes(&mut self, env: &Env, out: &mut Outbox) {
         let batch = env.log.current;
         let vote = self.consensus.vote();
-        if vote != self.disk.vote {
+        if vote != self.disk.vote.vote {
             self.records(out).vote(vote);
             if let owed @ Some(_) = self.rollback.owed() {
                 self.records(out).owes_skip(owed);
             }
-            self.disk.vote = vote;
-            self.disk.vote_batch = batch;
+            self.disk.vote = LoggedVote { vote, batch };
             self.disk.last_batch = batch;
         }
         if let Some(first) = self.consensus.take_new_entries(env.log) {
@@ -341,7 +345,7 @@ impl Replica {
     /// Whether [`Self::record_changes`] would find nothing to do.
     #[inline]
     pub(super) fn is_all_recorded(&self) -> bool {
-        self.disk.vote == self.consensus.vote() && self.consensus.unrecorded_bytes() == 0
+        self.disk.vote.vote == self.consensus.vote() && self.consensus.unrecorded_bytes() == 0
     }
 
     /// In place of that, for new entries whose append the worker will log as it is.
@@ -350,36 +354,5 @@ impl Replica {
         out.records.appended_bytes += self.consensus.unrecorded_bytes();
         let first = self.consensus.take_new_entries(env.log).expect("an append has entries");
         self.disk.note_entries(first, self.consensus.last(), env.log.current);
-    }
-
-    pub(super) fn send_messages(&mut self, env: &Env, out: &mut Outbox) {
-        let (vote_synced, all_synced) =
-            (self.disk.has_synced_vote(env), self.disk.has_synced_all(env));
-        let is_full = self.is_backlog_full(env);
-        let (is_stopped, mut answered) = (self.stopped.is_some() || is_full, Vec::new());
-        let (closing, mut sent_to) = (self.closing_index(env), Vec::new());
-        self.consensus.take_messages(self.replicated, |message, entries| {
-            if is_stopped && message.body.answers_a_leader() && !answered.contains(&message.to) {
-                answered.push(message.to);
-            }
-            let is_append = matches!(message, Message { body: Body::Append { .. }, .. });
-            // A pre-vote promises nothing, and nor does asking for one.
-            let is_trial = matches!(
-                message.body,
-                Body::Vote { ballot: Ballot::PreVote, .. }
-                    | Body::Voted { ballot: Ballot::PreVote, granted: true, .. }
-            );
-            if is_append && closing.is_some() && !sent_to.contains(&message.to) {
-                sent_to.push(message.to);
-            }
-            let may_go = all_synced || (is_append && vote_synced && closing.is_none());
-            let route = if may_go || is_trial { Route::Now } else { Route::AfterSync };
-            out.send_with(route, self.shard, message, entries);
-        });
-        if let Some(index) = closing {
-            sent_to.into_iter().for_each(|to| self.let_follower_commit(to, index, env, out));
-        }
-        let tell = if is_full { Self::tell_backlog_full } else { Self::tell_stopped };
-        answered.into_iter().for_each(|leader| tell(self, leader, env, out));
     }
 }

@@ -13,13 +13,14 @@ use crate::format::log_only::LogOnly;
 use crate::format::message::{Body, Message};
 use crate::format::record::RecordWriter;
 use crate::format::run::Run;
+use crate::replica::durability::LoggedVote;
 use crate::replica::raft::Consensus;
 use crate::replica::raft::entries::EntryId;
 use crate::replica::raft::membership::{Member, MemberRole, Membership, ReplicaId};
 use crate::replica::raft::numbers::LogIndex;
 use crate::replica::repair::stopped::Stopped;
 use crate::worker::env::Env;
-use crate::worker::outbox::{Outbox, Route};
+use crate::worker::outbox::Outbox;
 
 #[derive(Clone, Copy)]
 pub struct Group<'a> {
@@ -27,6 +28,7 @@ pub struct Group<'a> {
     pub id: ReplicaId,
     pub membership: &'a Membership,
     pub consensus: &'a Consensus,
+    pub logged_vote: LoggedVote,
     pub state: &'a Shard,
     pub replicated: LogIndex,
     pub stopped: Option<&'a Stopped>,
@@ -45,6 +47,7 @@ macro_rules! group {
             id: $replica.id,
             membership: &$replica.membership,
             consensus: &$replica.consensus,
+            logged_vote: $replica.disk.vote,
             state: &$replica.state,
             replicated: $replica.replicated,
             stopped: $replica.stopped.as_deref(),
@@ -58,11 +61,6 @@ macro_rules! group {
 pub(super) use group;
 
 impl<'a> Group<'a> {
-    /// Sends something that promises nothing about our disk.
-    pub fn tell(&self, to: ReplicaId, body: Body, out: &mut Outbox) {
-        out.send(Route::Now, self.shard, &self.message(to, body));
-    }
-
     pub fn others(&self) -> impl Iterator<Item = &'a Member> + use<'a> {
         let me = self.id;
         self.membership.members.iter().filter(move |member| member.id != me)

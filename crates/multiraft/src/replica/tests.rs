@@ -146,7 +146,7 @@ fn a_vote_is_acknowledged_only_as_far_as_the_candidate_must_hold_our_log() {
             voter.group().message(from, body).encode(ShardId(0), None, &mut expected);
             out.messages
                 .get(&far)
-                .is_some_and(|routes| routes.iter().any(|it| it.ends_with(&expected)))
+                .is_some_and(|it| it.now.ends_with(&expected) || it.after_sync.ends_with(&expected))
         })
     };
     let ours = Some(LogIndex::FIRST);
@@ -235,7 +235,9 @@ fn an_old_request_for_a_vote_is_not_acknowledged_because_another_was_just_grante
         let mut expected = Vec::new();
         let body = Body::Appended { index: last.index, commit: last.index };
         voter.group().message(old, body).encode(ShardId(0), None, &mut expected);
-        out.messages.get(&far).is_some_and(|routes| routes.iter().any(|it| it.ends_with(&expected)))
+        out.messages
+            .get(&far)
+            .is_some_and(|it| it.now.ends_with(&expected) || it.after_sync.ends_with(&expected))
     };
     assert_eq!([Term(2), Term(5)].map(is_acknowledged), [false, true]);
 }
@@ -251,7 +253,7 @@ fn unconfirmed_replica_answers(question: Body, answer: Body) -> bool {
     it.handle(Event::Message(message, Channel::Live), env, out);
     let mut expected = Vec::new();
     it.group().message(from, answer).encode(ShardId(0), None, &mut expected);
-    out.messages.get(&from.node).is_some_and(|routes| routes.contains(&expected))
+    out.messages.get(&from.node).is_some_and(|it| it.now == expected || it.after_sync == expected)
 }
 
 /// Its leader steps down once it misses the third voter, so a run seldom gets to ask.

@@ -15,6 +15,7 @@ use crate::format::put_section;
 use crate::format::record::TESTIMONY;
 use crate::replica::Event;
 use crate::worker::Worker;
+use crate::worker::outbox::Queues;
 use crate::{Channel, Frame, Job, JobKind, Map, Output};
 
 const IDLE_DISK_TEST_EVERY: Duration = Duration::from_secs(5);
@@ -86,11 +87,11 @@ impl Supervisor {
         let (desk, tag) = (&self.desks[worker.number()], worker.number() as u8);
         let made = &mut worker.replicas.out;
         for peer in made.addressed.drain(..) {
-            let routes = made.messages.get_mut(&peer).expect("it was addressed");
+            let Queues { now, after_sync } =
+                made.messages.get_mut(&peer).expect("it was addressed");
             if let Some(Session { link, pieces, .. }) =
                 known_session(&mut self.sessions, desk, peer)
             {
-                let [now, after_sync] = routes;
                 pieces.take_messages(now, self.vitals.awake.now());
                 if !now.is_empty() {
                     link.outgoing.take_section(tag, now);
@@ -99,7 +100,7 @@ impl Supervisor {
                     link.hold(self.syncs.issued, |held| put_section(held, tag, after_sync));
                 }
             }
-            routes.iter_mut().for_each(recycle);
+            [now, after_sync].into_iter().for_each(recycle);
         }
     }
 

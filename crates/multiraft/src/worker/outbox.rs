@@ -8,8 +8,7 @@ use flotilla_types::{Error, Moment, NodeId, ShardId};
 use crate::api::report::Counters;
 use crate::catch_up::Notice;
 use crate::format::batch::Records;
-use crate::format::message::{Message, ReplicaStatus};
-use crate::format::run::Run;
+use crate::format::message::ReplicaStatus;
 use crate::replica::LastWrites;
 use crate::replica::pool::Pool;
 use crate::replica::raft::membership::ReplicaId;
@@ -21,8 +20,7 @@ use crate::{Job, MalformedCommand, Map, Reply, Ticket};
 pub struct Outbox {
     /// For this turn's batch of the shared log.
     pub records: Records,
-    /// Encoded messages, by peer and then by [`Route`].
-    pub messages: Map<NodeId, [Vec<u8>; 2]>,
+    pub messages: Map<NodeId, Queues>,
     /// The peers that `messages` holds anything for.
     pub addressed: Vec<NodeId>,
     pub answers: Answers,
@@ -98,33 +96,15 @@ pub struct ToSave {
     pub spent_slots: Vec<Slot>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Route {
-    Now,
-    /// Only once everything written so far, this turn's records included, is durable.
-    AfterSync,
+/// Encoded messages for one peer. Only [`promise::send`](crate::replica::promise::send) adds to them.
+#[derive(Default)]
+pub struct Queues {
+    pub now: Vec<u8>,
+    /// These leave only once everything written so far, this turn's records included, is durable.
+    pub after_sync: Vec<u8>,
 }
 
 impl Outbox {
-    pub fn send(&mut self, route: Route, shard: ShardId, message: &Message) {
-        self.send_with(route, shard, message, None);
-    }
-
-    /// See [`Message::encode`] for `lent`.
-    pub fn send_with(
-        &mut self,
-        route: Route,
-        shard: ShardId,
-        message: &Message,
-        lent: Option<Run<&[u8]>>,
-    ) {
-        let routes = self.messages.entry(message.to.node).or_default();
-        if routes.iter().all(Vec::is_empty) {
-            self.addressed.push(message.to.node);
-        }
-        message.encode(shard, lent, &mut routes[route as usize]);
-    }
-
     /// A read is asked for in a few bytes, and may be answered in a megabyte. Once a worker has copied
     /// this much in a turn, each of its replicas answers only one.
     pub fn has_read_enough(&self) -> bool {

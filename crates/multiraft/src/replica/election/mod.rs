@@ -113,8 +113,12 @@ impl Replica {
         if let Some(review) = env.review {
             for member in self.others().filter(|member| review.resync.contains(&member.id.node)) {
                 self.tell(member.id, Body::NotLeading, out);
-                if member.votes() && self.is_all_durable(env) {
-                    self.vote_request().into_iter().for_each(|it| self.tell(member.id, it, out));
+                // Until its vote is synced, the first request has not left.
+                if member.votes()
+                    && self.is_all_durable(env)
+                    && let Some(request) = self.vote_request()
+                {
+                    self.send(member.id, request, env, out);
                 }
             }
         }

@@ -25,7 +25,7 @@ use crate::replica::raft::numbers::{LogIndex, Term};
 use crate::replica::repair::rollback::Rollback;
 use crate::supervisor::health::Health;
 use crate::worker::env::Env;
-use crate::worker::outbox::{Outbox, Route};
+use crate::worker::outbox::Outbox;
 
 /// For a peer that is up but has no replica yet. Lost frames are repaired sooner, by a resync.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -322,8 +322,6 @@ impl Replica {
         }
     }
 
-    /// The answer waits for our disk: a log that nobody turns out to hold could never be matched.
-    /// It waits even if this replica has nothing to sync, since the batch may hold the asker's fence.
     pub(in crate::replica) fn on_enquire(
         &mut self,
         from: ReplicaId,
@@ -333,13 +331,10 @@ impl Replica {
     ) {
         let (last, commit) = (self.consensus.last(), self.consensus.commit());
         let membership = Box::new(self.committed_membership());
-        self.record_changes(env, out);
-        self.doubts.record(group!(self), &mut self.disk, env, out);
         let is_unproved = (self.rejoin.is_some() || self.rollback.is_possible())
             && env.is_in_force(FormatVersion::V6);
         let report = RejoinMessage::Attest { round, last, commit, membership, is_unproved };
-        let message = self.group().message(from, Body::Rejoin(report));
-        out.send(Route::AfterSync, self.shard, &message);
+        self.promise(from, Body::Rejoin(report), env, out);
         out.notes.has_attested = true;
     }
 

@@ -161,7 +161,7 @@ impl Replica {
         out: &mut Outbox,
     ) {
         if self.log_only().is_none() && self.stop_reason() != Some(StopReason::Damaged) {
-            self.tell_synced(
+            self.promise(
                 to,
                 Body::LogOnly(LogOnlyMessage::Complete { through: self.consensus.commit() }),
                 env,

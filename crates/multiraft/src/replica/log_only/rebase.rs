@@ -98,20 +98,15 @@ impl Replica {
 
     fn send_rebase(&mut self, to: ReplicaId, env: &Env, out: &mut Outbox) {
         let base = self.consensus.entries().applied_id();
-        self.show_leaps(to, out);
+        self.show_leaps(to, env, out);
         // Rule 3.
         self.doubts.doubt(to, base.index);
         let membership = Box::new(self.membership.clone());
-        self.tell_synced(to, Body::LogOnly(LogOnlyMessage::Rebase { base, membership }), env, out);
+        self.promise(to, Body::LogOnly(LogOnlyMessage::Rebase { base, membership }), env, out);
         // The first entries go with it, so that one sync of the follower's serves both.
         let waiting = self.consensus.entries().from(base.index.next());
         if (1..=env.config.chunk_bytes()).contains(&waiting.byte_len()) {
-            self.tell_synced(
-                to,
-                self.group().append_after(base, waiting.iter().collect()),
-                env,
-                out,
-            );
+            self.promise(to, self.group().append_after(base, waiting.iter().collect()), env, out);
         }
     }
 

@@ -101,7 +101,7 @@ impl Replica {
             && let Some(held) = self.consensus.entries().id_at(follower.commit)
         {
             // Its acknowledgement was lost, and the tail may have nothing after that.
-            self.tell(to, self.group().append_after(held, Run::default()), out);
+            self.group().send_append(to, held, Run::default(), env, out);
         }
         self.consensus.pause(to);
         self.read_tail(to, base.index.max(follower.matched).max(follower.commit), env, out);
@@ -195,7 +195,7 @@ impl Replica {
         let Some((previous, entries)) = found else { return };
         if self.role.leads() {
             self.forget_beyond_log(to);
-            self.tell(to, self.group().append_after(previous, entries), out);
+            self.group().send_append(to, previous, entries, env, out);
         } else {
             // Only a borrower takes them.
             self.tell_lent(to, previous, entries, out);

@@ -5,7 +5,7 @@
 //! `operations` has everything that is done that way, and `routine` the little that is not.
 //!
 //! We drive `Raft` itself, without `RawNode`, `Ready` or ticks. The caller therefore owns every
-//! timer, and the order of writing and sending, which is all in `replica/durability.rs`.
+//! timer, and the order of writing and sending, which is in `replica/durability.rs` and `replica/promise.rs`.
 
 pub mod entries;
 pub mod membership;

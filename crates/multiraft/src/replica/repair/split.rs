@@ -30,10 +30,10 @@ impl Replica {
 
     /// A snapshot or a rebase names only an entry beyond the follower's log, which shows no conflict. So it is first
     /// asked about those at which a vouch may have begun another history.
-    pub(in crate::replica) fn show_leaps(&self, to: ReplicaId, out: &mut Outbox) {
+    pub(in crate::replica) fn show_leaps(&self, to: ReplicaId, env: &Env, out: &mut Outbox) {
         let unproved = self.consensus.follower(to).matched.next()..=self.consensus.commit();
         for leap in self.consensus.entries().leaps().filter(|it| unproved.contains(&it.index)) {
-            self.tell(to, self.group().append_after(leap, Run::default()), out);
+            self.group().send_append(to, leap, Run::default(), env, out);
         }
     }
 

@@ -246,7 +246,7 @@ impl Replica {
         let logged_from = self.consensus.entries().first_logged();
         let body =
             Body::Stopped { reason, applied, is_full, is_log_only, gap_filled_to, logged_from };
-        self.tell_synced(leader, body, env, out);
+        self.promise(leader, body, env, out);
     }
 
     pub(in crate::replica) fn tell_leader_stopped(&mut self, env: &Env, out: &mut Outbox) {

@@ -78,7 +78,7 @@ impl Replica {
             logged_from: self.consensus.entries().first_logged(),
         };
         self.has_said_full = true;
-        self.tell_synced(leader, body, env, out);
+        self.promise(leader, body, env, out);
     }
 
     /// For when writes wait for this follower. Its backlog becomes a tail, which it replays at its own pace.
@@ -93,7 +93,7 @@ impl Replica {
             let applied = self.consensus.entries().applied_id();
             self.stop_as(LogOnly::new(StopReason::Replaying, applied, self.state.slot()));
             self.has_said_full = false;
-            self.tell_synced(leader, Body::Pong { commit: self.consensus.commit() }, env, out);
+            self.promise(leader, Body::Pong { commit: self.consensus.commit() }, env, out);
         }
     }
 
@@ -102,7 +102,7 @@ impl Replica {
         self.apply_committed(env, out);
         let has_room = self.stopped.is_none() && !self.is_backlog_full(env);
         if let Some(leader) = self.consensus.leader().filter(|_| has_room) {
-            self.tell_synced(leader, Body::Pong { commit: self.consensus.commit() }, env, out);
+            self.promise(leader, Body::Pong { commit: self.consensus.commit() }, env, out);
         }
     }
 }

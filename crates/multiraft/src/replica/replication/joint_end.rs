@@ -34,7 +34,7 @@ impl Replica {
         out: &mut Outbox,
     ) {
         if self.membership.has_quorum(|it| it.id == self.id || it.id == follower) {
-            self.tell_synced(follower, Body::Synced { through }, env, out);
+            self.promise(follower, Body::Synced { through }, env, out);
         }
     }
 

@@ -71,7 +71,7 @@ impl Replica {
             }
             // So far this is only a guess at where our logs part.
             Some(guess) => {
-                self.tell(id, self.group().append_after(guess, Run::default()), out);
+                self.group().send_append(id, guess, Run::default(), env, out);
                 self.consensus.pause(id);
             }
         }
@@ -101,7 +101,7 @@ impl Replica {
             return self.consensus.pause(id);
         }
         if !lag.is_from_log() {
-            self.show_leaps(id, out);
+            self.show_leaps(id, env, out);
         }
         self.consensus.suspend(id);
         lead.followers.set_lag(id, lag);

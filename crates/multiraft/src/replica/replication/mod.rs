@@ -96,7 +96,7 @@ impl Replica {
             && self.rejoin.is_none()
         {
             let body = Body::Appended { index: previous.index, commit: self.consensus.commit() };
-            self.tell(message.from, body, out);
+            self.send(message.from, body, env, out);
         }
     }
 
@@ -119,7 +119,7 @@ impl Replica {
             // The vote must go first, or the candidate would not lead yet.
             self.record_changes(env, out);
             self.send_messages(env, out);
-            self.tell_synced(to, Body::Appended { index, commit }, env, out);
+            self.promise(to, Body::Appended { index, commit }, env, out);
         }
     }
 

@@ -5,10 +5,11 @@ use flotilla_types::Query;
 
 use crate::format::message::{Body, Message};
 use crate::replica::Replica;
+use crate::replica::promise::{self, Sender};
 use crate::replica::raft::numbers::LogIndex;
 use crate::replica::replication::leadership::Leadership;
 use crate::worker::env::Env;
-use crate::worker::outbox::{Outbox, Route};
+use crate::worker::outbox::Outbox;
 use crate::{Reply, Ticket};
 
 impl Replica {
@@ -60,11 +61,10 @@ impl Replica {
         }
     }
 
-    /// Needs no sync: any vote that this replica has cast is for a term that it still knows.
     pub(in crate::replica) fn on_confirm(&self, message: &Message, round: u64, out: &mut Outbox) {
         if message.term >= self.consensus.term() {
             let confirmed = message.reply(message.term, Body::ReadIndexReply { round });
-            out.send(Route::Now, self.shard, &confirmed);
+            promise::send(Sender::unsure(self.shard), &confirmed, None, out);
         } else {
             // Any answer in a later term deposes the asker.
             self.tell(message.from, Body::Pong { commit: LogIndex::ZERO }, out);

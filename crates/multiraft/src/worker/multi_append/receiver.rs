@@ -9,6 +9,7 @@ use crate::format::multi_append::{
     ACKNOWLEDGED, CATCH_UP_ACKNOWLEDGED, CONFIRMED, ListReply, READS,
 };
 use crate::replica::Step;
+use crate::replica::promise::list_reply_waits_for_batch;
 use crate::replica::raft::entries::EntryId;
 use crate::supervisor::link::Link;
 use crate::worker::env::Env;
@@ -96,10 +97,10 @@ impl Receiver {
         issued: BatchNo,
     ) -> impl Iterator<Item = (NodeId, impl FnOnce(&mut Link))> {
         self.replies.drain(..).map(move |(peer, tag, reply)| {
-            let send = move |link: &mut Link| match tag {
-                CONFIRMED => reply.put_section(&mut link.unhurried, tag),
+            let send = move |link: &mut Link| match list_reply_waits_for_batch(tag) {
+                false => reply.put_section(&mut link.unhurried, tag),
                 // Rule 3.
-                _ => link.hold(issued, |held| reply.put_section(held, tag)),
+                true => link.hold(issued, |held| reply.put_section(held, tag)),
             };
             (peer, send)
         })

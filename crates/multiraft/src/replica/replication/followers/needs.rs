@@ -40,7 +40,7 @@ impl Followers {
             // The answer is a visit, which brings the next tick forward, so ask only with cause.
             let matched = group.consensus.follower(id).matched;
             if let Some(sent) = lag.sent().filter(|sent| matched < sent.index) {
-                group.tell(id, group.append_after(sent, Run::default()), out);
+                group.send_append(id, sent, Run::default(), env, out);
             }
         }
         self.lags().len() > 0
