@@ -2858,6 +2858,10 @@ type Error struct {
 	// attempt had no effect. If every other attempt with the id was NOT_APPLIED too, the write may be
 	// sent again with a new id of exactly this date.
 	UsableDateMs uint64 `protobuf:"varint,40,opt,name=usable_date_ms,json=usableDateMs,proto3" json:"usable_date_ms,omitempty"`
+	// INVALID: present if the position of a read, a follow or a trim is not from the shard's history,
+	// as when its reader saw writes that a recovery lost. Forget the records from this position on, and
+	// read again from it. Some may come a second time. 0 is the start of the log.
+	ResumeFrom *uint64 `protobuf:"varint,60,opt,name=resume_from,json=resumeFrom,proto3,oneof" json:"resume_from,omitempty"`
 	// UNKNOWN_NAME and RENAMED: the name of this node's history, for people. It may be empty.
 	Name          string `protobuf:"bytes,50,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2967,6 +2971,13 @@ func (x *Error) GetEmptiedNode() uint32 {
 func (x *Error) GetUsableDateMs() uint64 {
 	if x != nil {
 		return x.UsableDateMs
+	}
+	return 0
+}
+
+func (x *Error) GetResumeFrom() uint64 {
+	if x != nil && x.ResumeFrom != nil {
+		return *x.ResumeFrom
 	}
 	return 0
 }
@@ -3994,7 +4005,7 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\x0fReadManyRequest\x12'\n" +
 	"\x05calls\x18\x02 \x03(\v2\x11.flotilla.v1.CallR\x05calls\"=\n" +
 	"\rReadManyReply\x12,\n" +
-	"\areplies\x18\x01 \x03(\v2\x12.flotilla.v1.ReplyR\areplies\"\xb7\b\n" +
+	"\areplies\x18\x01 \x03(\v2\x12.flotilla.v1.ReplyR\areplies\"\xed\b\n" +
 	"\x05Error\x124\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x1a.flotilla.v1.Error.OutcomeR\aoutcome\x121\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x19.flotilla.v1.Error.ReasonR\x06reason\x12\x18\n" +
@@ -4007,7 +4018,9 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\vabsent_node\x18\x15 \x01(\rR\n" +
 	"absentNode\x12!\n" +
 	"\femptied_node\x18\x1e \x01(\rR\vemptiedNode\x12$\n" +
-	"\x0eusable_date_ms\x18( \x01(\x04R\fusableDateMs\x12\x12\n" +
+	"\x0eusable_date_ms\x18( \x01(\x04R\fusableDateMs\x12$\n" +
+	"\vresume_from\x18< \x01(\x04H\x00R\n" +
+	"resumeFrom\x88\x01\x01\x12\x12\n" +
 	"\x04name\x182 \x01(\tR\x04name\"/\n" +
 	"\aOutcome\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x00\x12\x0f\n" +
@@ -4049,7 +4062,8 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\rLIMIT_EXPORTS\x10\t\x12\x13\n" +
 	"\x0fLIMIT_DIRECTORY\x10\n" +
 	"\x12\x10\n" +
-	"\fLIMIT_CLIENT\x10\v\"W\n" +
+	"\fLIMIT_CLIENT\x10\vB\x0e\n" +
+	"\f_resume_from\"W\n" +
 	"\rStreamRequest\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x01 \x01(\rR\ttimeoutMs\x12'\n" +
@@ -4320,6 +4334,7 @@ func file_flotilla_v1_store_proto_init() {
 	file_flotilla_v1_store_proto_msgTypes[26].OneofWrappers = []any{}
 	file_flotilla_v1_store_proto_msgTypes[27].OneofWrappers = []any{}
 	file_flotilla_v1_store_proto_msgTypes[30].OneofWrappers = []any{}
+	file_flotilla_v1_store_proto_msgTypes[33].OneofWrappers = []any{}
 	file_flotilla_v1_store_proto_msgTypes[35].OneofWrappers = []any{
 		(*Call_Get)(nil),
 		(*Call_Scan)(nil),

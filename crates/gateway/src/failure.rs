@@ -51,7 +51,9 @@ impl From<Error> for Failure {
             _ if error.is_outcome_unknown() => {
                 failure(StatusCode::GATEWAY_TIMEOUT).with_field("outcome", "unknown")
             }
-            _ if error == Error::from_another_history() => failure(StatusCode::GONE),
+            Error::ForeignPosition { resume_from } => {
+                failure(StatusCode::GONE).with_field("resume_from", resume_from)
+            }
             Error::GuardFailed { guard, version } => failure(StatusCode::CONFLICT)
                 .with_field("guard", guard)
                 .with_field("version", version),

@@ -8,6 +8,10 @@ use tonic::{Code, Status};
 use crate::v1::error::{Outcome, Reason};
 use crate::{metadata, v1};
 
+/// Release 0.3 knows a foreign position only by this text.
+const FOREIGN_POSITION: &str = "the position is not from this shard's history, which has been through a \
+                                recovery or a restore; read the log again from its start";
+
 impl From<Error> for v1::Error {
     fn from(error: Error) -> v1::Error {
         let mut wire = v1::Error::default();
@@ -26,6 +30,10 @@ impl From<Error> for v1::Error {
             }
             Error::Invalid(message) => {
                 wire.message = message;
+                Reason::Invalid
+            }
+            Error::ForeignPosition { resume_from } => {
+                (wire.message, wire.resume_from) = (FOREIGN_POSITION.into(), Some(resume_from));
                 Reason::Invalid
             }
             Error::NoSuchRecord => Reason::NoSuchRecord,
@@ -90,6 +98,9 @@ impl From<v1::Error> for Error {
                 guard: wire.guard,
                 version: (wire.version != 0).then_some(wire.version),
             },
+            Reason::Invalid if wire.resume_from.is_some() || wire.message == FOREIGN_POSITION => {
+                Error::ForeignPosition { resume_from: wire.resume_from() }
+            }
             Reason::Invalid => Error::Invalid(wire.message),
             Reason::NoQuorum if wire.unconfirmed_node != 0 => Error::Unconfirmed {
                 node: NodeId(wire.unconfirmed_node),
@@ -170,7 +181,9 @@ fn code(error: &Error) -> Code {
         Error::Overloaded(_) | Error::DiskFull => Code::ResourceExhausted,
         Error::DeadlinePassed => Code::DeadlineExceeded,
         Error::NoSuchRecord => Code::NotFound,
-        Error::Invalid(_) | Error::FutureRequestId => Code::InvalidArgument,
+        Error::Invalid(_) | Error::ForeignPosition { .. } | Error::FutureRequestId => {
+            Code::InvalidArgument
+        }
         Error::GuardFailed { .. } | Error::NotACounter | Error::TimeOutOfOrder => {
             Code::FailedPrecondition
         }
@@ -214,6 +227,8 @@ mod tests {
             DeadlinePassed,
             FutureRequestId,
             Invalid("why".into()),
+            ForeignPosition { resume_from: 0 },
+            ForeignPosition { resume_from: 7 },
             GuardFailed { guard: 2, version: Some(9) },
             GuardFailed { guard: 0, version: None },
             NotACounter,

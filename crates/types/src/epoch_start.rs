@@ -1,7 +1,7 @@
 //! What tells one history of a cluster from another.
 
+use crate::Epoch;
 use crate::codec::Malformed;
-use crate::{Epoch, Error};
 
 /// Where an epoch's versions and positions begin: its base, and an offset that is drawn at random.
 ///
@@ -39,16 +39,5 @@ impl EpochStart {
 impl From<Epoch> for EpochStart {
     fn from(epoch: Epoch) -> EpochStart {
         EpochStart(epoch.base())
-    }
-}
-
-impl Error {
-    /// For a cursor or a trim that could pass over records which its sender has never seen.
-    pub fn from_another_history() -> Error {
-        Error::Invalid(
-            "the position is not from this shard's history, which has been through a recovery or a \
-             restore; read the log again from its start"
-                .into(),
-        )
     }
 }

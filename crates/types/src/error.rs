@@ -22,6 +22,13 @@ pub enum Error {
     FutureRequestId,
     #[error("not applied: {0}")]
     Invalid(String),
+    /// A cursor or a trim that could pass over records which its sender has never seen. Its reader must forget
+    /// what it has from `resume_from` on, and read again from there.
+    #[error(
+        "not applied: the position is not from this shard's history, which has been through a recovery, \
+         a restore or a restart of all its nodes; read again from position {resume_from}"
+    )]
+    ForeignPosition { resume_from: u64 },
     /// `guard` counts from 0. `version` is the key's, or the position of the log's last record.
     #[error("not applied: guard {guard} failed")]
     GuardFailed { guard: u32, version: Option<u64> },
@@ -119,6 +126,11 @@ impl Error {
         let why = "the request id was already used for a different write in this partition, and \
                    that first write stands; give this one a new id";
         Error::Invalid(why.into())
+    }
+
+    /// For a position of which nothing is known but that it is not this history's.
+    pub fn from_another_history() -> Error {
+        Error::ForeignPosition { resume_from: 0 }
     }
 
     /// For an append to the log of a gateway's stream.

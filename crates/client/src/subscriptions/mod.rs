@@ -417,7 +417,7 @@ impl<T> Subscriptions<T> {
         self.longest_unserved =
             Some(self.longest_unserved.map_or(served_at, |it| it.min(served_at)));
         // A watch loses nothing by starting afresh, as it must in another history.
-        let starts_afresh = matches!(error, Error::Invalid(_))
+        let starts_afresh = matches!(error, Error::Invalid(_) | Error::ForeignPosition { .. })
             && !matches!(entry.wanted.target, Target::Log { .. })
             && std::mem::replace(&mut entry.wanted.start, Start::Beginning) != Start::Beginning;
         // One that was being served gets another attempt, however long its stream was silent.
