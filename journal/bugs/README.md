@@ -299,6 +299,7 @@
 - [`status` gave one cut-off node's view as the cluster's](status-gave-one-nodes-view.md)
 - [A node was called stoppable while a peer had a full disk](stoppable-beside-a-full-disk.md)
 - [A stopped restore spoiled a live room](stopped-restore-spoiled-a-live-room.md)
+- [A store past 16 TiB wrote a file that it could not open again](store-past-16-tib-could-not-be-opened.md)
 - [In a storm of unary calls, writes wait for the front end](storm-waits-for-the-front-end.md)
 - [A stranger's compressed headers stalled a secured node](strangers-headers-stalled-a-node.md)
 - [A stray file stopped a refill](stray-file-stopped-a-refill.md)

@@ -123,7 +123,7 @@ impl Manifest {
         manifest.map(|it| it.check_tiling().map(|()| it)).transpose()
     }
 
-    pub fn check_tiling(&self) -> Result<(), Error> {
+    fn check_tiling(&self) -> Result<(), Error> {
         let mut ranges = Vec::from_iter(self.copies.iter().map(|copy| copy.tokens));
         ranges.sort_unstable();
         let mut next = Some(Token::MIN);
@@ -134,6 +134,14 @@ impl Manifest {
             next = range.last.next();
         }
         next.map_or(Ok(()), |token| Err(Error::Untiled(token)))
+    }
+
+    /// A manifest is never replaced, so one that could not be read would spoil its whole backup.
+    pub fn check_readable(&self) -> Result<(), Error> {
+        let bytes = self.encode();
+        let contents = checked_contents(&bytes).expect("it has just been made");
+        let read = Manifest::decode(&mut Decoder(&contents[1..]), contents[0]);
+        read.map_err(|it| Error::Damaged(format!("its manifest would hold {it}")))?.check_tiling()
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -227,6 +235,18 @@ fn list<T>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_manifest_that_could_not_be_read_back_is_refused() {
+        let (tokens, summary) = (TokenRange::ALL, Summary::default());
+        let copies = vec![ShardCopy { tokens, summary, run: 1, counter: 0, is_whole: true }];
+        let mut manifest = Manifest { copies, ..Manifest::default() };
+        let rule = MaxAgeRule { prefix: "".into(), log: None, max_age: Default::default() };
+        for is_readable in [true, false] {
+            manifest.proposed_max_ages.push(rule.clone());
+            assert_eq!(manifest.check_readable().is_ok(), is_readable);
+        }
+    }
 
     #[test]
     fn a_manifest_must_hold_each_token_once() {

@@ -146,7 +146,7 @@ pub fn manifest(
 
 /// Writes the manifest, unless another run has. Then it removes what the one that was written does not need.
 pub async fn complete(folder: &Folder, manifest: &Manifest, lock: &Lock) -> Result<(), Error> {
-    manifest.check_tiling()?;
+    manifest.check_readable()?;
     folder.write_first(MANIFEST, manifest.encode(), lock).await?;
     let written = Manifest::read(folder).await?.ok_or(Error::Incomplete)?;
     let needed: HashSet<_> =

@@ -110,15 +110,16 @@ pub(crate) async fn commit(
     map: &ClusterMap,
     ids: &[u64],
 ) -> Result<(), Error> {
+    let (step, whole) = encode_readably(delta, map)?;
     let mut mutations = Vec::new();
     let mut bytes = Vec::new();
     if map.version() == head.version + 1 && !map.version().is_multiple_of(WHOLE_EVERY) {
         bytes.push(DELTA);
-        bytes.blob(&delta.encode());
+        bytes.blob(&step);
     } else {
         mutations.push(Mutation::Trim { log: HISTORY, before: u64::MAX });
         bytes.push(WHOLE);
-        bytes.blob(&map.encode());
+        bytes.blob(&whole);
     }
     let append = |chunk| Mutation::Append { log: HISTORY, record: Bytes::copy_from_slice(chunk) };
     mutations.extend(bytes.chunks(limits::VALUE_BYTES).map(append));
@@ -140,6 +141,55 @@ pub(crate) async fn commit(
     local.write(ShardId::DIRECTORY, write, TIMEOUT).await.map(drop)
 }
 
+/// Every node stores both, and one that could not be read back would stop them all.
+fn encode_readably(delta: &Delta, map: &ClusterMap) -> Result<(Vec<u8>, Vec<u8>), Error> {
+    let (step, whole) = (delta.encode(), map.encode());
+    match Delta::decode(&step).and(ClusterMap::decode(&whole)) {
+        Ok(_) => Ok((step, whole)),
+        Err(error) => Err(Error::Invalid(format!("the change would leave the map with {error}"))),
+    }
+}
+
 fn invalid(error: Malformed) -> Error {
     Error::Invalid(format!("the directory holds {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use flotilla_disk::SimDisk;
+    use flotilla_types::{ClusterId, MaxAgeRule};
+    use flotilla_witness::Custody;
+
+    use super::*;
+    use crate::fixtures;
+    use crate::format_mark::FormatMark;
+    use crate::seat::{Seat, stored_map};
+
+    #[test]
+    fn a_map_that_could_not_be_read_back_is_neither_committed_nor_saved() {
+        let rule = |number: usize| MaxAgeRule {
+            prefix: number.to_string().into(),
+            log: None,
+            max_age: Duration::from_secs(1),
+        };
+        for (rules, is_readable) in
+            [(limits::MAX_AGE_RULES, true), (limits::MAX_AGE_RULES + 1, false)]
+        {
+            let (disk, mut map) = (Arc::new(SimDisk::new(1)), fixtures::map(5, 3));
+            let (custody, _) = Custody::open(disk.clone(), &[], &Default::default()).unwrap();
+            let mark = FormatMark::new(Arc::new(custody.into()));
+            let seat = Seat::open(disk.clone(), mark, "node-2", None).unwrap();
+            seat.promise(1, map.clone()).unwrap();
+            seat.found(ClusterId(5)).unwrap();
+
+            let delta =
+                Delta { max_ages: Some((0..rules).map(rule).collect()), ..map.next_delta() };
+            map.apply(&delta).unwrap();
+            assert_eq!(encode_readably(&delta, &map).is_ok(), is_readable);
+            assert_eq!(seat.advance(None, vec![delta]).is_ok(), is_readable);
+            assert_eq!(stored_map(&*disk).unwrap().unwrap().version(), 1 + u64::from(is_readable));
+        }
+    }
 }

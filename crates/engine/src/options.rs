@@ -18,6 +18,7 @@ pub struct Options {
     pub cache_bytes: usize,
     /// A step of a compaction reads about a quarter of this.
     pub segment_bytes: usize,
+    /// Of each of the first files. Later ones grow to multiples of this.
     pub file_bytes: u64,
     /// A partition is meant to hold a thirty-second of the store, but within these limits. It
     /// holds less if the disk has little room in which to compact it.

@@ -5,9 +5,14 @@
 //! created, grown or deleted, and the file system has nothing to journal or discard.
 //!
 //! Nothing on disk says what is free. At a start, that is whatever the manifest does not claim.
+//!
+//! Later files are larger, so that their numbers and their descriptors last. With the default options
+//! 16 TiB take about 3,000 files, and the heap is full at about 1.9 PiB.
 
 mod release;
 mod space;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -23,6 +28,13 @@ use crate::{Error, Options, Result};
 
 /// An address is a file's number, followed by this many bits of offset.
 const OFFSET_BITS: u32 = 36;
+/// No later file is made, since release 0.3 could not open the store again. It did make them, so they are read.
+const LAST_NEW_FILE: u64 = u16::MAX as u64;
+const LAST_FILE: u64 = u64::MAX >> OFFSET_BITS;
+/// Well short of the last offset, so that no extent reaches the next file's addresses.
+const LARGEST_FILE_BYTES: u64 = 1 << (OFFSET_BITS - 1);
+/// After each so many files, the next ones may grow by `file_bytes` more.
+const FILES_PER_SIZE: u64 = 64;
 const PAGE: u64 = PAGE_BYTES as u64;
 const SUFFIX: &str = ".heap";
 
@@ -123,8 +135,9 @@ impl Heap {
             space: Mutex::default(),
         };
         for name in heap.disk.list(dir)? {
-            if let Some(number) = name.strip_suffix(SUFFIX).and_then(|it| it.parse::<u16>().ok()) {
-                heap.adopt(number.into(), 0)?;
+            let number = name.strip_suffix(SUFFIX).and_then(|it| it.parse().ok());
+            if let Some(number) = number.filter(|&it| it <= LAST_FILE) {
+                heap.adopt(number, 0)?;
             }
         }
         Ok(Arc::new(heap))
@@ -150,7 +163,7 @@ impl Heap {
     pub fn claim(self: &Arc<Self>, address: u64, len: u64) -> Result<Extent> {
         let number = file_of(address);
         let fits = len > 0 && offset_of(address) + len + PAGE < 1 << OFFSET_BITS;
-        if !fits || !address.is_multiple_of(PAGE) || number > u16::MAX.into() {
+        if !fits || !address.is_multiple_of(PAGE) {
             return Err(Malformed("an extent is out of bounds").into());
         }
         if !self.files.lock().contains_key(&number) {
@@ -303,8 +316,8 @@ impl Heap {
     fn fill_hole(&self, need: Need, most_bytes: u64) -> Result<()> {
         let room = need.len.max(self.segment_bytes);
         let Some(hole) = self.space.lock().first_hole(Need { len: room, ..need }) else {
-            let unused = (0..).find(|number| !self.files.lock().contains_key(number));
-            return self.create(unused.expect("numbers do not run out"), room);
+            let unused = (0..=LAST_NEW_FILE).find(|it| !self.files.lock().contains_key(it));
+            return self.create(unused.ok_or(Error::Full)?, room);
         };
         let addresses = hole.start..hole.end.min(hole.start + most_bytes);
         self.file(addresses.start).allocate(offsets_of(&addresses))?;
@@ -320,7 +333,7 @@ impl Heap {
         self.adopt(number, room)
     }
 
-    /// Adds a file, which may grow to the usual size or to `room`.
+    /// Adds a file, which may grow to the size for its number or to `room`.
     fn adopt(&self, number: u64, room: u64) -> Result<()> {
         let file = self.disk.open_direct(&self.path(number))?;
         let (start, len) = (number << OFFSET_BITS, file.metadata()?.len.next_multiple_of(PAGE));
@@ -330,7 +343,8 @@ impl Heap {
         space.put(start..start + len, Vacancy::Freed(0));
         space.unproved.extend(Some(start..start + len).filter(|it| !it.is_empty()));
         space.file_ends.insert(number, start + len);
-        space.extend_file(number, start + room.max(self.file_bytes));
+        let size = self.file_bytes.saturating_mul((number / FILES_PER_SIZE).max(1));
+        space.extend_file(number, start + room.max(size.min(LARGEST_FILE_BYTES)));
         Ok(())
     }
 
