@@ -10,12 +10,11 @@ use flotilla_fuzz::sow;
 use flotilla_proto::v1::FeedCursor;
 use flotilla_shard::Command;
 use flotilla_shard::feed::{PageRequest, Position};
-use flotilla_types::{ClusterId, FormatVersion, ShardId, Write};
+use flotilla_types::{ClusterId, ShardId, Write};
 
 const REWIND: u8 = 1;
 const SWEEP: u8 = 2;
 const ONE_ROOM: u8 = 4;
-const CHECKED: u8 = 8;
 const MOST_PAGES: usize = 1000;
 
 thread_local! {
@@ -36,10 +35,9 @@ fn filled(unsaved: u8) -> Replica {
     replica
 }
 
-fn encode(position: &Position, flags: u8) -> Vec<u8> {
-    let format = FormatVersion(if flags & CHECKED != 0 { 6 } else { 5 });
+fn encode(position: &Position) -> Vec<u8> {
     let mut bytes = Vec::new();
-    position.encode(ShardId(0), format, &mut bytes);
+    position.encode(ShardId(0), &mut bytes);
     bytes
 }
 
@@ -57,7 +55,7 @@ fn walk(replica: &Replica, mut position: Position, flags: u8, page_bytes: usize)
             assert!(partition.starts_with(prefix.as_bytes()), "{partition:?} was not asked for");
         }
         position = page.position;
-        let stop = encode(&position, flags);
+        let stop = encode(&position);
         assert_eq!(Position::decode(ShardId(0), &stop).map(|it| encode(&it, flags)).as_ref(), Ok(&stop));
         stops.push(stop);
         assert!(stops.len() < MOST_PAGES, "the walk never ends");

@@ -35,7 +35,7 @@ const ONE: Member = Member {
     epoch: EpochStart(0),
 };
 const TWO: Member = Member { node: NodeId(2), ..ONE };
-const FORMATS: Formats = Formats { oldest: FormatVersion(5), newest: FormatVersion(6) };
+const FORMATS: Formats = Formats { oldest: FormatVersion::V6, newest: FormatVersion::V7 };
 const HELLO: Greeting =
     Greeting { formats: FORMATS, from: ONE, to: TWO.node, channel: Channel::Live, session: 9 };
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 use flotilla_placement::{ClusterMap, Delta, Planner};
 use flotilla_proto::metadata::pinned;
 use flotilla_security::Dialer;
-use flotilla_types::{Error, FormatVersion, Limit, NodeId, ShardId};
+use flotilla_types::{Error, Limit, NodeId, ShardId};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{Mutex, mpsc, oneshot};
@@ -201,8 +201,7 @@ async fn decide<L: LocalNode>(
     loop {
         batch.rule_changes = node.inbox.rule_changes.lock().clone();
         let mut made = Vec::new();
-        let has_ids =
-            map.format() >= FormatVersion::V6 && batch.changes.iter().any(|it| id_of(it).is_some());
+        let has_ids = batch.changes.iter().any(|it| id_of(it).is_some());
         if has_ids {
             made = directory::made(&node.local).await.map_err(|it| not_begun(unavailable(it)))?;
             let is_made = |change: &&mut Kind| id_of(change).is_some_and(|id| made.contains(&id));

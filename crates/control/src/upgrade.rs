@@ -103,8 +103,7 @@ pub(crate) fn check_newcomer(format: FormatVersion, node: &wire::Newcomer) -> Re
     Err(Status::failed_precondition(format!(
         "it has been upgraded to format {format}, and this binary speaks only up to {}. Start the binary \
          that the other nodes run",
-        // Before 5, a node did not say.
-        node.newest_format.max(4)
+        node.newest_format
     )))
 }
 
@@ -163,27 +162,27 @@ mod tests {
 
     #[test]
     fn a_format_comes_into_force_only_if_every_seat_is_marked() {
-        let (map, finalize) = (&map(1, 3), [Kind::Format(6)]);
-        assert_eq!(decided(map, &[(6, 6), (6, 6)], &finalize), 5, "one is down");
-        assert_eq!(decided(map, &[(6, 6), (6, 6), (6, 5)], &finalize), 5, "one was emptied");
+        let (map, finalize) = (&map(1, 3), [Kind::Format(7)]);
+        assert_eq!(decided(map, &[(7, 7), (7, 7)], &finalize), 6, "one is down");
+        assert_eq!(decided(map, &[(7, 7), (7, 7), (7, 6)], &finalize), 6, "one was emptied");
         let newcomer =
-            wire::Newcomer { addr: "new".into(), newest_format: 5, ..Default::default() };
-        let overtaken = [Kind::Join(newcomer), Kind::Format(6)];
-        assert_eq!(decided(map, &[(6, 6); 3], &overtaken), 5, "one has joined");
-        assert_eq!(decided(map, &[(6, 6); 3], &finalize), 6);
+            wire::Newcomer { addr: "new".into(), newest_format: 6, ..Default::default() };
+        let overtaken = [Kind::Join(newcomer), Kind::Format(7)];
+        assert_eq!(decided(map, &[(7, 7); 3], &overtaken), 6, "one has joined");
+        assert_eq!(decided(map, &[(7, 7); 3], &finalize), 7);
     }
 
     #[test]
     fn a_silent_node_refuses_finalizing_only_while_the_way_back_is_open() {
         let code = |answers| check_all_answer(&map(1, 3), &survey(answers)).unwrap_err().code();
-        assert_eq!(code(&[(6, 5), (6, 5)]), tonic::Code::FailedPrecondition);
-        assert_eq!(code(&[(6, 6), (6, 5)]), tonic::Code::Aborted);
+        assert_eq!(code(&[(7, 6), (7, 6)]), tonic::Code::FailedPrecondition);
+        assert_eq!(code(&[(7, 7), (7, 6)]), tonic::Code::Aborted);
     }
 
     #[test]
     fn a_format_never_falls() {
-        let map = &map(1, 3).with_format(FormatVersion(6));
-        assert_eq!(decided(map, &[(6, 6); 3], &[Kind::Format(5), Kind::Epoch(3)]), 6);
+        let map = &map(1, 3).with_format(FormatVersion(7));
+        assert_eq!(decided(map, &[(7, 7); 3], &[Kind::Format(6), Kind::Epoch(3)]), 7);
     }
 
     #[test]
@@ -191,7 +190,7 @@ mod tests {
         let mut map = map(1, 3);
         map.leap(100, MaxAgeRules::default());
         let lost = [Kind::Lost(wire::Lost { nodes: vec![3] })];
-        assert_eq!(decided(&map, &[(6, 6), (6, 5)], &lost), 6);
-        assert_eq!(decided(&map, &[(6, 5), (6, 5)], &lost), 5, "nobody began to finalize");
+        assert_eq!(decided(&map, &[(7, 7), (7, 6)], &lost), 7);
+        assert_eq!(decided(&map, &[(7, 6), (7, 6)], &lost), 6, "nobody began to finalize");
     }
 }

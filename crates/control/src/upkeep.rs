@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use flotilla_placement::{ClusterMap, NodeInfo, NodeState};
-use flotilla_types::{FormatVersion, NodeId, ShardId};
+use flotilla_types::{NodeId, ShardId};
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -112,7 +112,7 @@ fn followed_by_majorities<'a>(
 
 /// Whether `map` has yet to record that `node` is in its epoch, and so cannot tell its disk from an earlier one.
 pub(crate) fn owes_epoch(map: &ClusterMap, node: NodeId) -> bool {
-    map.format() >= FormatVersion::V6 && map.reached_by(node) < map.epoch()
+    map.reached_by(node) < map.epoch()
 }
 
 async fn report_epoch<L: LocalNode>(node: &Shared<L>) {

@@ -20,7 +20,7 @@
 //! ```
 //!
 //! The first byte is the cluster's format in force, less two: 5 stands for 7. So the delta that finalizes
-//! an upgrade is the first of its format.
+//! an upgrade is the first of its format. An older map is read as one of the oldest format that this build speaks.
 //!
 //! Format 3 has no epochs of nodes, and no proposal in a delta. Format 2 also has only the number of an epoch, a map only its latest, no rules that await confirmation,
 //! and no time of a backup.
@@ -62,7 +62,7 @@ impl ClusterMap {
         self.max_ages.encode(&mut out);
         put_rules(&mut out, self.max_ages.version, self.proposed_max_ages.iter());
         out.varint(self.last_backup.0);
-        put_reached(&mut out, self.format, &self.reached);
+        put_reached(&mut out, &self.reached);
         out
     }
 
@@ -95,7 +95,7 @@ impl ClusterMap {
             max_ages: MaxAgeRules::decode(input)?,
             proposed_max_ages: if *format == OLDEST_FORMAT { None } else { rules(input)?.next() },
             last_backup: if *format == OLDEST_FORMAT { WallTime(0) } else { time(input)? },
-            reached: reached(input, format_of(bytes))?,
+            reached: reached(input, *format)?,
         };
         let named = map.targets.iter().flat_map(|target| target.iter());
         let consistent = input.is_empty()
@@ -121,7 +121,7 @@ impl Delta {
         assert!(self.max_ages.is_some() || self.proposed_max_ages.is_none());
         put_rules(&mut out, self.version, self.max_ages.iter().chain(&self.proposed_max_ages));
         put_list(&mut out, self.backup, |out, time| out.varint(time.0));
-        put_reached(&mut out, self.format, &self.reached);
+        put_reached(&mut out, &self.reached);
         out
     }
 
@@ -146,7 +146,7 @@ impl Delta {
             } else {
                 list::<_, Vec<_>>(input, time)?.pop()
             },
-            reached: reached(input, format_of(bytes))?,
+            reached: reached(input, *format)?,
         };
         input.is_empty().then_some(delta).ok_or(Malformed("bytes follow the delta"))
     }
@@ -185,13 +185,11 @@ fn put_rules<'a>(
     });
 }
 
-fn put_reached(out: &mut Vec<u8>, format: FormatVersion, reached: &BTreeMap<NodeId, Epoch>) {
-    if format >= FormatVersion::V6 {
-        put_list(out, reached, |out, (node, epoch)| {
-            out.varint(node.0.into());
-            out.varint(epoch.0.into());
-        });
-    }
+fn put_reached(out: &mut Vec<u8>, reached: &BTreeMap<NodeId, Epoch>) {
+    put_list(out, reached, |out, (node, epoch)| {
+        out.varint(node.0.into());
+        out.varint(epoch.0.into());
+    });
 }
 
 fn put_node(out: &mut Vec<u8>, node: &NodeInfo) {
@@ -236,11 +234,8 @@ fn rules(input: &mut Decoder) -> Result<impl Iterator<Item = Vec<MaxAgeRule>> + 
     Ok(list::<_, Vec<_>>(input, MaxAgeRules::decode)?.into_iter().map(|it| it.rules))
 }
 
-fn reached(
-    input: &mut Decoder,
-    format: FormatVersion,
-) -> Result<BTreeMap<NodeId, Epoch>, Malformed> {
-    if format < FormatVersion::V6 {
+fn reached(input: &mut Decoder, format: u8) -> Result<BTreeMap<NodeId, Epoch>, Malformed> {
+    if format < first_byte(FormatVersion::V6) {
         return Ok(BTreeMap::new());
     }
     list(input, |input| Ok((node_id(input)?, input.varint32()?.try_into()?)))

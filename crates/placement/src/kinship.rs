@@ -4,7 +4,7 @@
 //! snapshots of those nodes, and nodes that joined later. Each disk's map says which epoch it has reached,
 //! and each node has the map record that. So a disk that is short of its record is not the one that went on.
 
-use flotilla_types::{Epoch, EpochStart, FormatVersion, NodeId};
+use flotilla_types::{Epoch, EpochStart, NodeId};
 
 use crate::ClusterMap;
 
@@ -60,12 +60,5 @@ impl ClusterMap {
     /// Where each of its epochs began, in order.
     pub fn epochs(&self) -> &[EpochStart] {
         &self.epochs
-    }
-
-    /// The same as `disowns` for a disk whose map is of format 5, and so names no epoch on its links. A node reports its
-    /// epoch only once it has stored a map of format 6, and such a map has every seat that an earlier one had.
-    pub fn disowns_format_5(&self, node: NodeId) -> bool {
-        self.format() >= FormatVersion::V6
-            && (self.node(node).is_none() || self.reached_by(node) > Epoch::default())
     }
 }

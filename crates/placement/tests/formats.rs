@@ -26,7 +26,7 @@ const DELTA: &[u8] = b"\x02\x03\x06\x01\x04\x03d:1\x01s\x0e\0\0\0\0\0\0\0\x00\
     \x01\x03\x01\x01p\x01\x01l\x09";
 
 #[test]
-fn a_map_of_format_2_is_read() {
+fn maps_of_formats_2_and_3_are_read() {
     let map = ClusterMap::decode(MAP).unwrap();
     assert_eq!((map.cluster(), map.version(), map.shard_count()), (ClusterId(7), 2, 1));
     assert_eq!(map.epoch(), Epoch(5));
@@ -34,15 +34,17 @@ fn a_map_of_format_2_is_read() {
     assert_eq!(map.replicas(ShardId(0)), [2, 1].map(NodeId));
     assert_eq!(map.replicas(ShardId::DIRECTORY), [1, 2, 3].map(NodeId));
     assert_eq!(map.previous_replicas(ShardId(0)), [NodeId(3)]);
-    assert_eq!(map.encode(), [&[3], &MAP[1..11], b"\x01\x05\x00", &MAP[12..], &[0, 0]].concat());
+    assert_eq!(map.encode(), [&[4], &MAP[1..11], b"\x01\x05\x00", &MAP[12..], &[0, 0, 0]].concat());
+    let of_format_3 = [&[3], &MAP[1..11], b"\x01\x05\x00", &MAP[12..], &[0, 0]].concat();
+    assert_eq!(ClusterMap::decode(&of_format_3).as_ref(), Ok(&map));
     assert_eq!(ClusterMap::decode(&map.encode()), Ok(map));
 }
 
 #[test]
-fn a_delta_of_format_2_is_read() {
+fn deltas_of_formats_2_and_3_are_read() {
     let (addr, rack) = ("d:1".into(), "s".into());
     let delta = Delta {
-        format: FormatVersion(5),
+        format: FormatVersion::OLDEST,
         version: 3,
         epoch: Epoch(6).into(),
         nodes: vec![NodeInfo {
@@ -67,7 +69,9 @@ fn a_delta_of_format_2_is_read() {
     assert_eq!(Delta::decode(DELTA).as_ref(), Ok(&delta));
 
     let delta = Delta { epoch: EpochStart::drawn(Epoch(6), 9), backup: Some(WallTime(8)), ..delta };
-    assert_eq!(delta.encode(), [b"\x03\x03\x06\x09", &DELTA[3..], &[1, 8]].concat());
+    let of_format_3 = [b"\x03\x03\x06\x09", &DELTA[3..], &[1, 8]].concat();
+    assert_eq!(Delta::decode(&of_format_3).as_ref(), Ok(&delta));
+    assert_eq!(delta.encode(), [b"\x04\x03\x06\x09", &DELTA[3..], &[1, 8, 0]].concat());
     assert_eq!(Delta::decode(&delta.encode()), Ok(delta));
 }
 

@@ -87,7 +87,7 @@ impl Header {
     }
 
     /// How far it is behind `counter`, if that is within this span's reach.
-    pub fn lag_behind(&self, counter: u64) -> Option<u64> {
+    fn lag_behind(&self, counter: u64) -> Option<u64> {
         let base = Epoch::of(self.counter).base();
         let start = self.spans.as_ref().map_or(base, |spans| spans.start().max(base));
         (counter <= start + FURTHEST_CATCH_UP).then(|| counter.saturating_sub(self.counter))

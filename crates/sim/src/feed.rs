@@ -137,7 +137,6 @@ impl Sim {
             let Consumer { streams, cursor, unknown, .. } = &mut self.consumer;
             let position = Position::decode(shard, cursor.get(&shard).unwrap_or(unknown));
             let connection = streams.get_mut(&node).expect("it is connected");
-            connection.session.format = self.map.format();
             connection.session.add(shard, position.expect("a node made it"));
             connection.shards.insert(shard);
         }

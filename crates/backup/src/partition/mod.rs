@@ -8,7 +8,7 @@
 //! ```
 //!
 //! They are in decimal, with spaces. Release 0.2 left out the last three, and later ones leave the second as they find it.
-//! From format 6 on, the shard does its part: see `shard/apply/restored_partition.rs`.
+//! The shard does its part: see `shard/apply/restored_partition.rs`.
 
 mod plan;
 
@@ -30,8 +30,8 @@ use crate::pace::Meter;
 use crate::{Chain, Error, Settings, Warning};
 
 const PAUSE: Duration = Duration::from_millis(100);
-/// In format 5 the shard's leader needs a command of its own to pass the backup's counter.
-const ASKS_TO_CATCH_UP: usize = 10;
+/// A claim that an earlier release left may not have taken the shard past the backup's counter.
+const ASKS_TO_CATCH_UP: usize = 2;
 const LOGS_AT_ONCE: usize = 64;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -250,11 +250,9 @@ impl Partition {
         let end = Mutation::Delete { key: PROGRESS_KEY };
         if (progress.unplanned, progress.steps) == (0, 0) {
             // The shard went past the backup's counter, if it could, only after it had given the claim its version.
-            for ask in 0..ASKS_TO_CATCH_UP {
+            for _ in 0..ASKS_TO_CATCH_UP {
                 if version > self.counter {
                     break;
-                } else if ask > 0 {
-                    tokio::time::sleep(PAUSE).await;
                 }
                 version =
                     target.write(Condition::Version(version), progress.put(), Vec::new()).await?;

@@ -6,7 +6,6 @@ use std::time::Duration;
 use anyhow::Context;
 use comfy_table::{Table, presets};
 use flotilla_proto::v1::{ClusterStatus, NodeStatus};
-use flotilla_types::FormatVersion;
 use serde_json::json;
 use tokio::time::Instant;
 
@@ -24,8 +23,8 @@ pub struct Args {
 
 pub async fn run(Args { finalize, client }: Args) -> anyhow::Result<()> {
     let admin = client.admin();
-    let finalized = if finalize { admin.finalize_upgrade().await? } else { 0 };
-    if finalized >= FormatVersion::V6.0 {
+    if finalize {
+        admin.finalize_upgrade().await?;
         adopt_streams(&client).await.context(
             "the new format is in force, but some of the gateway's streams may not be under its rules \
              yet. Run this command again",
@@ -80,11 +79,7 @@ pub fn summary(status: &ClusterStatus) -> String {
             false => format!("\n{able} of {all} nodes can speak format {format}"),
         }
     });
-    let in_force = match status.format {
-        0 => "the format is not reported".into(),
-        format => format!("format {format} is in force"),
-    };
-    in_force + &builds + &advice.unwrap_or_default()
+    format!("format {} is in force{builds}{}", status.format, advice.unwrap_or_default())
 }
 
 /// For `status`, while the nodes' builds differ.
@@ -93,13 +88,8 @@ pub fn note(status: &ClusterStatus) -> impl Fn(&NodeStatus) -> Option<String> {
     move |node| (differ && node.up).then(|| build(node))
 }
 
-/// Release 0.1 reports neither its build nor its formats.
 fn build(node: &NodeStatus) -> String {
-    if node.release.is_empty() {
-        "0.1".into()
-    } else {
-        format!("{} ({})", node.release, node.commit)
-    }
+    format!("{} ({})", node.release, node.commit)
 }
 
 /// With the number of nodes that run each.
@@ -117,9 +107,7 @@ fn table(status: &ClusterStatus) -> Table {
     table.set_header(["ID", "ADDRESS", "RELEASE", "COMMIT", "SPEAKS UP TO", "DIRECTORY NEEDS"]);
     for node in &status.nodes {
         let mut row = vec![node.id.to_string(), node.addr.clone()];
-        if node.up && node.release.is_empty() {
-            row.push(build(node));
-        } else if node.up {
+        if node.up {
             row.extend([node.release.clone(), node.commit.clone()]);
             row.extend([node.newest_format, node.directory_format].map(|it| it.to_string()));
         } else {
@@ -128,16 +116,4 @@ fn table(status: &ClusterStatus) -> Table {
         table.add_row(row);
     }
     table
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn nodes_that_report_no_build_are_called_release_0_1() {
-        let nodes = vec![NodeStatus { up: true, ..Default::default() }; 3];
-        let status = ClusterStatus { nodes, ..Default::default() };
-        assert_eq!(summary(&status), "the format is not reported; release 0.1");
-    }
 }

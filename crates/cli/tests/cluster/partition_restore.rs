@@ -9,7 +9,7 @@ use flotilla_types::{Error, LogPage, LogRange, WallTime};
 
 use crate::backup::{add_large_room, begin, new_cluster, new_directory};
 use crate::harness::{Cluster, PATIENCE, eventually, faketime, finish, flotilla, read_all};
-use crate::upgrades::in_format_5;
+use crate::upgrades::after_format_5;
 
 async fn messages(client: &Client, room: &str) -> Vec<(WallTime, Bytes)> {
     read_all(client, room).await.into_iter().map(|it| (it.time, it.value)).collect()
@@ -234,8 +234,8 @@ async fn a_stored_position_skips_nothing_after_a_restore_into_an_earlier_epoch()
 
 /// Whichever shard is behind.
 #[tokio::test]
-async fn in_format_5_a_room_is_restored_as_any_other_above_its_old_positions() {
-    in_format_5(async |cluster| {
+async fn after_format_5_a_room_is_restored_as_any_other_above_its_old_positions() {
+    after_format_5(async |cluster| {
         let ((_parent, directory), client) = (new_directory(), cluster.client().await);
         let mut cursor = 0;
         for _ in 0..100 {

@@ -82,7 +82,7 @@ async fn a_cluster_of_format_5_is_finalized_and_holds_everything_after_a_crash()
     let _turn = FIXTURE_ADDR_TURN.lock().await;
     let (cluster, mut node) = is_opened_and_read(FIXTURES_5).await;
     at_the_fixtures_address(&cluster, async {
-        assert_eq!(cluster.run("upgrade --json").await.json()["format"], 5);
+        assert_eq!(cluster.run("upgrade --json").await.json()["format"], 6);
         assert_eq!(cluster.run("upgrade --finalize --json").await.json()["format"], 7);
         holds_the_fixtures_data(&cluster.addr(0)).await;
         cluster.run("put upgraded format six").await.text();
@@ -101,40 +101,8 @@ async fn a_cluster_of_format_5_is_finalized_and_holds_everything_after_a_crash()
     .await;
 }
 
-#[tokio::test]
-async fn a_cluster_of_format_5_takes_no_chunk_that_has_a_write_of_format_6() {
-    use flotilla_shard::{Command, Engine, MemEngine, Shard, Slot, Stamp};
-    let (mut shard, view) = (Shard::new(Slot(1)), MemEngine::new().view());
-    let write = Command::write(&crate::harness::append("room", "new"));
-    let write = write.in_format(|| flotilla_types::FormatVersion::V6).stamp(Stamp::default());
-    _ = shard.apply(&write, &view, None);
-    let chunk = shard.snapshot(&view).next_chunk(1 << 20).unwrap().unwrap();
-    in_format_5(async |cluster| {
-        let node = v1::backup_client::BackupClient::connect(format!("http://{}", cluster.addr(0)));
-        let step = Some(v1::import_request::Step::Chunk(chunk));
-        let request = v1::ImportRequest { backup: 7, step, ..Default::default() };
-        let refusal = node.await.unwrap().import(request).await.unwrap_err();
-        assert!(refusal.message().contains("--finalize"), "{refusal}");
-    })
-    .await;
-}
-
-#[tokio::test]
-async fn a_backup_of_format_6_is_refused_by_a_cluster_of_format_5_before_any_shard_is_asked() {
-    let (new, (_parent, directory)) =
-        (crate::backup::new_cluster(1, 1).await, crate::backup::new_directory());
-    new.run("put room key value").await.text();
-    new.run(&format!("backup {}", directory.display())).await.text();
-    in_format_5(async |old| {
-        old.run(&format!("restore {}", directory.display()))
-            .await
-            .fails(1, "Nothing was changed: upgrade every node");
-    })
-    .await;
-}
-
 /// Runs `test` on a cluster that has been upgraded from release 0.2, and not finalized.
-pub async fn in_format_5(test: impl AsyncFnOnce(&Cluster)) {
+pub async fn after_format_5(test: impl AsyncFnOnce(&Cluster)) {
     let _turn = FIXTURE_ADDR_TURN.lock().await;
     let (cluster, _node) = is_opened_and_read(FIXTURES_5).await;
     at_the_fixtures_address(&cluster, test(&cluster)).await;
@@ -235,7 +203,7 @@ async fn is_opened_and_read(fixtures: &str) -> (Cluster, tokio::process::Child) 
     assert!(!half_recycled.exists());
     // Or an earlier version would take what is written from now on for damage.
     let identity = read_checked(&RealDisk::new(&directory).unwrap(), "identity").unwrap().unwrap();
-    assert_eq!(identity[..4], 5u32.to_le_bytes());
+    assert_eq!(identity[..4], 6u32.to_le_bytes());
     (cluster, node)
 }
 

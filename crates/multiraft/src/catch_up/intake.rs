@@ -454,7 +454,7 @@ mod tests {
         stream.push_frame(vec![7]);
         let (mut copies, mut link) = (0, VecDeque::new());
         for now in (0..1000).map(|step| Moment(0) + GRANT_INTERVAL * step) {
-            stream.take_frames(now, Duration::ZERO, true, |parts| {
+            stream.take_frames(now, |parts| {
                 let is_copy = parts.len() == 2;
                 copies += usize::from(is_copy);
                 if !is_copy || copies > lost {

@@ -16,9 +16,6 @@ use flotilla_types::codec::Encode;
 use crate::format::frame::{Grant, PROBE};
 
 const PROBE_AFTER: Duration = Duration::from_millis(250);
-/// For a receiver that may not know probes, and twice the link's lag more. It doubles while no frame arrives.
-const RESEND_AFTER: Duration = Duration::from_millis(500);
-const MOST_DOUBLINGS: u32 = 2;
 
 #[derive(Default)]
 pub struct Stream {
@@ -31,7 +28,6 @@ pub struct Stream {
     /// Bounded by the grant.
     unacknowledged: VecDeque<Vec<Bytes>>,
     progress_at: Moment,
-    doublings: u32,
     /// How many of those that the receiver has asked for have been made.
     resends: u64,
 }
@@ -41,7 +37,7 @@ impl Stream {
         let outstanding = self.sent_frames.saturating_sub(grant.received_frames) as usize;
         let acknowledged = self.unacknowledged.len().saturating_sub(outstanding);
         if self.unacknowledged.drain(..acknowledged).len() > 0 {
-            (self.progress_at, self.doublings) = (now, 0);
+            self.progress_at = now;
         }
         self.grant = Some(grant);
     }
@@ -68,13 +64,7 @@ impl Stream {
         }
     }
 
-    pub fn take_frames(
-        &mut self,
-        now: Moment,
-        lag: Duration,
-        may_probe: bool,
-        mut send: impl FnMut(Vec<Bytes>),
-    ) {
+    pub fn take_frames(&mut self, now: Moment, mut send: impl FnMut(Vec<Bytes>)) {
         let Some(grant) = self.grant else { return };
         let header = |fields: &[u64]| {
             let mut header = Vec::new();
@@ -85,14 +75,9 @@ impl Stream {
         if self.unacknowledged.is_empty() || grant.resends > self.resends {
             self.unacknowledged.iter().cloned().for_each(&mut send);
             (self.progress_at, self.resends) = (now, grant.resends);
-        } else if may_probe {
-            if self.progress_at + PROBE_AFTER <= now {
-                send(vec![header(&[PROBE, self.sent_frames, self.resends])]);
-                self.progress_at = now;
-            }
-        } else if self.progress_at + (RESEND_AFTER + 2 * lag) * (1 << self.doublings) <= now {
-            self.unacknowledged.iter().cloned().for_each(&mut send);
-            (self.progress_at, self.doublings) = (now, MOST_DOUBLINGS.min(self.doublings + 1));
+        } else if self.progress_at + PROBE_AFTER <= now {
+            send(vec![header(&[PROBE, self.sent_frames, self.resends])]);
+            self.progress_at = now;
         }
         let outgoing = std::mem::take(&mut self.outgoing);
         self.push_frame(outgoing);
@@ -102,25 +87,5 @@ impl Stream {
             self.unacknowledged.push_back(frame.clone());
             send(frame);
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_frame_is_not_sent_again_before_it_can_have_been_acknowledged() {
-        let sent_at_ms = |lag| {
-            let (mut stream, mut sent) = (Stream::default(), Vec::new());
-            stream.on_grant(Grant::default(), Moment(0));
-            stream.push_frame(vec![7]);
-            for ms in (0..8000).step_by(100) {
-                stream.take_frames(Moment(ms * 1000), lag, false, |_| sent.push(ms));
-            }
-            sent
-        };
-        assert_eq!(sent_at_ms(Duration::ZERO), [0, 500, 1500, 3500, 5500, 7500]);
-        assert_eq!(sent_at_ms(Duration::from_secs(1)), [0, 2500, 7500]);
     }
 }

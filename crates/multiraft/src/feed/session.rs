@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_shard::feed::{Page, PageRequest, Point, Position, Standing, Walk};
-use flotilla_types::{Copier, Error, FormatVersion, Moment, PackedChanges, ShardId};
+use flotilla_types::{Copier, Error, Moment, PackedChanges, ShardId};
 
 use super::queue::{Batch, Held, Queue};
 use super::{Ask, Notice};
@@ -66,8 +66,6 @@ pub struct Reading {
 
 pub struct Session {
     settings: Settings,
-    /// The version in force, in which positions are encoded.
-    pub format: FormatVersion,
     shards: Map<ShardId, Fed>,
     /// Every shard that it has ever had, by the tick of the round in which it is looked after.
     rounds: Vec<Vec<ShardId>>,
@@ -137,7 +135,6 @@ impl Session {
     pub fn new(settings: Settings, now: Moment) -> Session {
         Session {
             settings,
-            format: FormatVersion::OLDEST,
             shards: Map::default(),
             rounds: vec![Vec::new(); ROUND_TICKS as usize],
             ticks: 0,
@@ -318,7 +315,7 @@ impl Session {
             let taken = fed.queue.take(&mut fed.position, &mut batch, most_bytes, &mut self.held);
             if taken.has_moved {
                 encoded.clear();
-                fed.position.encode(shard, self.format, &mut encoded);
+                fed.position.encode(shard, &mut encoded);
                 batch.bytes += encoded.len();
                 delivery.positions.push((shard, self.copier.copy(&encoded)));
             }

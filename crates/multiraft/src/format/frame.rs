@@ -364,6 +364,6 @@ mod tests {
         let owners =
             (50..80).map(|shard| WorkerCount::new(16).owner(ShardId(shard)) as u8).collect();
         let hex = [live, bulk, owners].map(|bytes| format!("{:x}\n", Bytes::from(bytes))).concat();
-        expect_test::expect_file!["../../tests/fixtures/v5/frames.hex"].assert_eq(&hex);
+        assert_eq!(hex, include_str!("../../tests/fixtures/v5/frames.hex"));
     }
 }

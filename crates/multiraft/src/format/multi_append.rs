@@ -308,6 +308,6 @@ mod tests {
         reply.put_section(&mut section, ACKNOWLEDGED);
         assert_eq!(ListReply::decode(&section[2..]), Ok(reply));
         let hex = [list, section].map(|bytes| format!("{:x}\n", Bytes::from(bytes))).concat();
-        expect_test::expect_file!["../../tests/fixtures/v5/multi_appends.hex"].assert_eq(&hex);
+        assert_eq!(hex, include_str!("../../tests/fixtures/v5/multi_appends.hex"));
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_shard::{Command, MaxAgeHistory};
-use flotilla_types::{FormatVersion, MaxAgeRules, ShardId};
+use flotilla_types::{MaxAgeRules, ShardId};
 
 use super::Replica;
 use super::replication::leadership::{Leadership, TICK_GRID};
@@ -96,13 +96,12 @@ impl Replica {
     }
 
     /// Call before a command is stamped. The list may raise an age, so the time for which it is queued must
-    /// not count against the old one. Format 5 can only leave that time out, which delays TTLs too.
+    /// not count against the old one.
     pub(super) fn spare_records_the_wait(&mut self, lead: &mut Leadership, env: &Env) {
         let Some(since) = &mut lead.queued_since else { return };
         let queued = env.unpaused - std::mem::replace(since, env.unpaused);
         let left_out = self.uncounted.forget(queued, group!(self), env);
-        let can_stop = env.map.is_some_and(|map| map.format() >= FormatVersion::V6);
-        if let Some(list) = self.max_ages_to_take(env).filter(|_| can_stop) {
+        if let Some(list) = self.max_ages_to_take(env) {
             (lead.queued_since, lead.stopped_rules_for) = (None, list.version);
             let wall = WallBounds::of(self.group(), env);
             self.propose_commands(lead, [Command::stop_max_ages(list.version)], wall, env);

@@ -5,8 +5,8 @@ use std::time::Duration;
 use flotilla_placement::{ClusterMap, DEFAULT_NEIGHBOURS, Delta, NodeInfo, NodeState, found};
 use flotilla_shard::{Command, Engine, MemEngine, RestoreStep, Shard, Slot};
 use flotilla_types::{
-    Answer, BatchNo, ClusterId, Epoch, FormatVersion, Incarnation, LogRange, MaxAgeRule, Moment,
-    Mutation, NodeId, Now, Query, RequestId, ShardId, WallTime, Write,
+    Answer, BatchNo, ClusterId, Epoch, Incarnation, LogRange, MaxAgeRule, Moment, Mutation, NodeId,
+    Now, Query, RequestId, ShardId, WallTime, Write,
 };
 
 use super::replication::fast_path::Sent;
@@ -336,6 +336,20 @@ fn tick(leader: &mut Replica, env: &Env) -> u64 {
     leader.state.time().0
 }
 
+/// The milliseconds that its log counts against the rules that `map`'s replace.
+fn counted_by_old_rules(leader: &Replica, map: &ClusterMap) -> u32 {
+    let (list, entries) = (map.max_ages(), leader.consensus.entries());
+    let ends = [Command::stop_max_ages(list.version), Command::set_max_ages(list)];
+    let mut counted = 0;
+    for entry in entries.from(entries.first_cached()).iter().filter(|it| it.data.len() > 4) {
+        counted += u32::from_le_bytes(entry.data[1..5].try_into().unwrap());
+        if ends.iter().any(|end| end.repeats(entry.data)) {
+            break;
+        }
+    }
+    counted
+}
+
 #[test]
 fn a_shards_time_does_not_gain_while_the_clock_is_slewed_forward() {
     let mut host = empty_host();
@@ -371,27 +385,18 @@ fn a_turn_takes_few_long_lists_of_ages_and_the_wait_of_the_rest_ages_nothing() {
     busy.record_changes(&at(50), &mut Outbox::default());
     let outcome = busy.propose_fast([write].into_iter(), &at(50), &mut Outbox::default(), |_| {});
     assert!(matches!(outcome, Outcome::Ordinary(_)), "the fast path would count the wait");
-    assert_eq!([50, 70].map(|seconds| tick(busy, &at(seconds))), [5000; 2]);
+    assert_eq!([50, 70].map(|seconds| tick(busy, &at(seconds))), [50_000, 70_000]);
+    assert_eq!(counted_by_old_rules(busy, &map), 5000);
 
     assert_eq!(turn(std::slice::from_mut(idle), 100), 1);
-    assert_eq!([idle.state.time().0, tick(idle, &at(101))], [5000, 6000]);
-}
-
-#[test]
-fn a_key_expires_on_time_while_a_list_of_ages_is_queued() {
-    let_a_key_expire_in_the_queue(map_with_long_ages().with_format(FormatVersion::V6));
-}
-
-#[test]
-#[flotilla_known_issue::known_issue("queued-rules-delay-expiry", fails_with = "outlived its TTL")]
-fn in_format_5_a_key_expires_on_time_while_a_list_of_ages_is_queued() {
-    let_a_key_expire_in_the_queue(map_with_long_ages());
+    assert_eq!([idle.state.time().0, tick(idle, &at(101))], [100_000, 101_000]);
+    assert_eq!(counted_by_old_rules(idle, &map), 5000);
 }
 
 #[test]
 #[flotilla_known_issue::known_issue("queued-rules-delay-expiry", fails_with = "outlived its age")]
 fn a_record_under_an_unchanged_rule_expires_on_time_while_a_list_of_ages_is_queued() {
-    let mut map = map_with_long_ages().with_format(FormatVersion::V6);
+    let mut map = map_with_long_ages();
     let (host, out, old) = (empty_host(), &mut Outbox::default(), map.max_ages().clone());
     let rule = old.rules[0].clone();
     let rules = vec![rule.clone(), MaxAgeRule { prefix: "other".into(), ..rule.clone() }];
@@ -423,7 +428,7 @@ fn a_record_under_an_unchanged_rule_expires_on_time_while_a_list_of_ages_is_queu
 
 #[test]
 fn a_write_in_the_queue_is_answered_and_an_age_that_is_being_raised_expires_nothing() {
-    let mut map = map_with_long_ages().with_format(FormatVersion::V6);
+    let mut map = map_with_long_ages();
     let (host, out, old) = (empty_host(), &mut Outbox::default(), map.max_ages().clone());
     let raised = vec![MaxAgeRule { max_age: Duration::from_secs(3600), ..old.rules[0].clone() }];
     map.apply(&Delta { max_ages: Some(raised), ..map.next_delta() }).unwrap();
@@ -454,8 +459,9 @@ fn a_write_in_the_queue_is_answered_and_an_age_that_is_being_raised_expires_noth
     assert_eq!(leader.state.max_age_history().bytes_with(&Default::default(), |_| true), 0);
 }
 
-fn let_a_key_expire_in_the_queue(map: ClusterMap) {
-    let (host, out) = (empty_host(), &mut Outbox::default());
+#[test]
+fn a_key_expires_on_time_while_a_list_of_ages_is_queued() {
+    let (host, map, out) = (empty_host(), map_with_long_ages(), &mut Outbox::default());
     let at = |seconds| env_at(seconds, &host, &map);
     let mut leader = leader_of(three_voters(), &host.supervisor.env());
     leader.uncounted.resume(&at(0));
@@ -502,7 +508,8 @@ fn a_new_leader_does_not_count_its_own_wait_to_propose_a_list_of_ages() {
     }
     apply_all(&mut leader, &at(105));
     assert_eq!(leader.state.max_ages(), map.max_ages());
-    assert_eq!([leader.state.time().0, tick(&mut leader, &at(106))], [0, 1000]);
+    assert_eq!([leader.state.time().0, tick(&mut leader, &at(106))], [5000, 6000]);
+    assert_eq!(counted_by_old_rules(&leader, &map), 0);
 }
 
 /// Or a raise would be acknowledged, and a leader that had missed it would then give the shard the old age.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use flotilla_types::{BatchNo, FormatVersion, Moment, NodeId};
+use flotilla_types::{BatchNo, Moment, NodeId};
 
 use super::Supervisor;
 use super::desk::Desk;
@@ -221,10 +221,7 @@ impl Supervisor {
             wal_bytes_per_s: vitals.traffic.wal_bytes_per_s,
             wal_cap_bytes: vitals.storage.wal_cap_bytes,
         };
-        let (caught_up, may_probe) = (
-            self.caught_up(),
-            self.map.as_ref().is_some_and(|it| it.format() >= FormatVersion::V6),
-        );
+        let caught_up = self.caught_up();
         let reach = &mut Reach { desks: &mut self.desks, workers, view: &self.view, caught_up };
         for (&peer, Session { number, link, feed, .. }) in &mut self.sessions {
             link.want =
@@ -233,7 +230,7 @@ impl Supervisor {
                 out.jobs.push(Job::catch_up(peer, *number, read, config.chunk_bytes()));
             }
             let send = |parts| out.frames.push(Frame::new(peer, Channel::Bulk, parts));
-            feed.stream.take_frames(now, self.peers.lag(peer), may_probe, send);
+            feed.stream.take_frames(now, send);
         }
         let is_keeping_up =
             (self.counters.unflushed_bytes as usize) < self.config.catch_up_yields_bytes();

@@ -119,7 +119,6 @@ impl Led {
         let mut shards = add.shards.into_iter();
         while shards.len() > 0 {
             let count = driver.with_session(|session| {
-                session.format = map.format();
                 for (shard, position) in shards.by_ref().take(ADDS_AT_ONCE) {
                     if shard >= map.shard_count() {
                         return Err(Error::Invalid(format!("there is no shard {shard}")));

@@ -87,10 +87,7 @@ impl Connector {
     fn is_shut_out(&self, theirs: &Greeting) -> bool {
         let node = theirs.from.node;
         (self.seat_of)(node).is_some_and(|seat| seat.state == NodeState::Removed)
-            || (self.map)().is_some_and(|map| match theirs.epoch() {
-                Some(epoch) => map.disowns(node, epoch),
-                None => map.disowns_format_5(node),
-            })
+            || (self.map)().is_some_and(|map| map.disowns(node, theirs.from.epoch))
     }
 
     fn greeting(&self, to: NodeId, channel: Channel, session: u64) -> Greeting {
@@ -197,52 +194,5 @@ impl Connector {
                 return outcome?;
             }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use flotilla_placement::Delta;
-    use flotilla_types::{ClusterId, Epoch, EpochStart, Incarnation};
-
-    use super::*;
-
-    #[tokio::test]
-    async fn a_disk_of_format_5_gets_no_link_if_its_node_is_unknown_or_has_been_further() {
-        let (cluster, incarnation) = (ClusterId(1), Incarnation(1));
-        let seat = |id| NodeInfo {
-            id: NodeId(id),
-            addr: format!("node-{id}"),
-            rack: String::new(),
-            incarnation,
-            state: NodeState::Active,
-        };
-        let shut_out = |map: ClusterMap| {
-            let epoch = map.epoch_start();
-            let us = Member { cluster, node: NodeId(1), incarnation, process: 0, epoch };
-            let connector = Connector {
-                us,
-                map: Box::new(move || Some(Arc::new(map.clone()))),
-                dialer: Dialer::default(),
-                runtime: Handle::current(),
-                seat_of: Box::new(|_| None),
-                handshakes: Arc::default(),
-                deliver: Box::new(drop),
-            };
-            let mut theirs = connector.greeting(us.node, Channel::Live, 0);
-            theirs.formats.oldest = FormatVersion(5);
-            [2, 3, 4].map(|id| {
-                theirs.from.node = NodeId(id);
-                connector.is_shut_out(&theirs)
-            })
-        };
-        let map = flotilla_placement::found(cluster, (1..=3).map(seat).collect(), 1, 16).unwrap();
-        let mut map = map.with_format(FormatVersion(5));
-        assert_eq!(shut_out(map.clone()), [false; 3]);
-
-        let (epoch, reached) = (EpochStart::drawn(Epoch(1), 9), [(NodeId(2), Epoch(1))].into());
-        map.apply(&Delta { format: FormatVersion::V6, epoch, reached, ..map.next_delta() })
-            .unwrap();
-        assert_eq!(shut_out(map), [true, false, true]);
     }
 }

@@ -6,13 +6,12 @@
 //!
 //! ```text
 //! | "FLOTILLA" | oldest: 2 | newest: 2 | channel: 1 | cluster: 8 | from: 4 | incarnation: 8 | process: 8 |
-//! | to: 4 | session: 8 | CRC-32: 4 |
-//! and then, if `oldest` is 6 or more:    | where the sender's epoch starts: 8 | CRC-32: 4 |
+//! | to: 4 | session: 8 | CRC-32: 4 | where the sender's epoch starts: 8 | CRC-32: 4 |
 //! ```
 //!
 //! Integers are little-endian. Each side names the formats that it speaks, from the one in force to its
-//! binary's newest, and the link has the newest that both do. Before format 5 only the first two fields were
-//! these, and no later one may change any. Between secured nodes, all of this and the frames are inside TLS.
+//! binary's newest, and the link has the newest that both do. No later format may change any of
+//! these fields. Between secured nodes, all of this and the frames are inside TLS.
 
 use std::io;
 use std::time::Duration;
@@ -25,7 +24,6 @@ use tokio::time::timeout;
 
 /// Neither HTTP/2 nor TLS starts with its first byte, so one port can serve them all.
 pub const MAGIC: &[u8; 8] = b"FLOTILLA";
-const FIRST_WITH_A_RANGE: FormatVersion = FormatVersion(5);
 const PREFIX_BYTES: usize = MAGIC.len() + 2;
 /// A listener that has no format in common with the dialler sends only so much.
 const RANGE_BYTES: usize = PREFIX_BYTES + 2;
@@ -41,7 +39,7 @@ pub struct Member {
     pub incarnation: Incarnation,
     /// Drawn at each start. It tells a node from a copy of it.
     pub process: u64,
-    /// That of its map. It is sent only once format 6 is in force.
+    /// That of its map.
     pub epoch: EpochStart,
 }
 
@@ -52,10 +50,6 @@ pub struct Formats {
 }
 
 impl Formats {
-    fn has_epoch(self) -> bool {
-        self.oldest >= FormatVersion::V6
-    }
-
     /// The newest that both speak.
     pub fn agree(self, theirs: Formats) -> Result<FormatVersion, HandshakeError> {
         if theirs.oldest > self.newest {
@@ -86,6 +80,11 @@ pub enum HandshakeError {
     Newer { theirs: FormatVersion, ours: FormatVersion },
     #[error("the other node's binary speaks only up to format {theirs}, and {ours} is in force")]
     Older { theirs: FormatVersion, ours: FormatVersion },
+    #[error(
+        "the other node has format {0} in force, which this binary no longer speaks. Give every node this \
+         binary at once, or finalize the upgrade to release 0.3 first"
+    )]
+    Retired(FormatVersion),
     #[error("the other node belongs to cluster {0}; check its address and data directory")]
     Cluster(ClusterId),
     #[error("node {found} is at the address of node {expected}; check --advertise and --data-dir")]
@@ -130,7 +129,11 @@ pub async fn answer(
     let greeting = timeout(patience, Greeting::read(stream, formats)).await;
     let theirs = match greeting.map_err(io::Error::from)? {
         Ok(theirs) => theirs,
-        Err(error @ (HandshakeError::Newer { .. } | HandshakeError::Older { .. })) => {
+        Err(
+            error @ (HandshakeError::Newer { .. }
+            | HandshakeError::Older { .. }
+            | HandshakeError::Retired(_)),
+        ) => {
             send(stream, &range(formats)).await?;
             return Err(error);
         }
@@ -165,7 +168,7 @@ fn check(
     if expected != found {
         return Err(HandshakeError::WrongNode { expected, found });
     }
-    if theirs.epoch().is_some_and(|it| it.epoch() == us.epoch.epoch() && it != us.epoch) {
+    if theirs.from.epoch.epoch() == us.epoch.epoch() && theirs.from.epoch != us.epoch {
         return Err(HandshakeError::Forked(theirs.from.node));
     }
     Ok(())
@@ -182,10 +185,6 @@ fn checked(bytes: &[u8]) -> Result<&[u8], HandshakeError> {
 }
 
 impl Greeting {
-    pub fn epoch(&self) -> Option<EpochStart> {
-        self.formats.has_epoch().then_some(self.from.epoch)
-    }
-
     fn encode(&self) -> Vec<u8> {
         let mut bytes = range(self.formats);
         bytes.put_u8(u8::from(self.channel == Channel::Bulk));
@@ -196,10 +195,9 @@ impl Greeting {
         bytes.put_u32_le(self.to.0);
         bytes.put_u64_le(self.session);
         bytes.put_u32_le(crc32fast::hash(&bytes));
-        if let Some(EpochStart(start)) = self.epoch() {
-            bytes.put_u64_le(start);
-            bytes.put_u32_le(crc32fast::hash(&start.to_le_bytes()));
-        }
+        let EpochStart(start) = self.from.epoch;
+        bytes.put_u64_le(start);
+        bytes.put_u32_le(crc32fast::hash(&start.to_le_bytes()));
         bytes
     }
 
@@ -211,20 +209,17 @@ impl Greeting {
         stream.read_exact(&mut bytes[..PREFIX_BYTES]).await?;
         let oldest = bytes.strip_prefix(MAGIC).ok_or(HandshakeError::Garbage)?.get_u16_le();
         let oldest = FormatVersion(oldest.into());
-        if oldest < FIRST_WITH_A_RANGE {
-            return Err(HandshakeError::Older { theirs: oldest, ours: ours.oldest });
+        if oldest < FormatVersion::OLDEST {
+            return Err(HandshakeError::Retired(oldest));
         }
         stream.read_exact(&mut bytes[PREFIX_BYTES..RANGE_BYTES]).await?;
         let newest = FormatVersion((&bytes[PREFIX_BYTES..]).get_u16_le().into());
         let formats = Formats { oldest, newest };
         ours.agree(formats)?;
         stream.read_exact(&mut bytes[RANGE_BYTES..]).await?;
-        let (mut fields, mut epoch) = (&checked(&bytes)?[RANGE_BYTES..], EpochStart::default());
-        if formats.has_epoch() {
-            let mut bytes = [0; EPOCH_BYTES];
-            stream.read_exact(&mut bytes).await?;
-            epoch = EpochStart(checked(&bytes)?.get_u64_le());
-        }
+        let (mut fields, mut epoch) = (&checked(&bytes)?[RANGE_BYTES..], [0; EPOCH_BYTES]);
+        stream.read_exact(&mut epoch).await?;
+        let epoch = EpochStart(checked(&epoch)?.get_u64_le());
         Ok(Greeting {
             formats,
             channel: if fields.get_u8() == 0 { Channel::Live } else { Channel::Bulk },
@@ -261,9 +256,9 @@ mod tests {
         process: 2,
         epoch: EpochStart(0),
     };
-    const FIVE: Formats = formats(5, 5);
+    const SIX: Formats = formats(6, 6);
     const HELLO: Greeting =
-        Greeting { formats: FIVE, from: ONE, to: TWO.node, channel: Channel::Bulk, session: 9 };
+        Greeting { formats: SIX, from: ONE, to: TWO.node, channel: Channel::Bulk, session: 9 };
 
     const fn formats(oldest: u32, newest: u32) -> Formats {
         Formats { oldest: FormatVersion(oldest), newest: FormatVersion(newest) }
@@ -273,12 +268,12 @@ mod tests {
         let (mut near, mut far) = tokio::io::duplex(256);
         tokio::join!(
             offer(&mut near, HELLO, |_| false),
-            answer(&mut far, listener, FIVE, Duration::MAX, |_| false)
+            answer(&mut far, listener, SIX, Duration::MAX, |_| false)
         )
     }
 
     async fn two_hears(bytes: &[u8]) -> Outcome {
-        answer(&mut tokio::io::join(bytes, Vec::new()), TWO, FIVE, Duration::MAX, |theirs| {
+        answer(&mut tokio::io::join(bytes, Vec::new()), TWO, SIX, Duration::MAX, |theirs| {
             theirs.from.node == NodeId(3)
         })
         .await
@@ -333,14 +328,23 @@ mod tests {
         let greeting = bytes::Bytes::from(HELLO.encode());
         let frame = super::super::frame::header(&[]);
         let hex = format!("{greeting:x}\n{frame:x}\n");
-        expect_test::expect_file!["../../tests/fixtures/v5/link.hex"].assert_eq(&hex);
+        assert_eq!(hex, include_str!("../../tests/fixtures/v6/link.hex"));
+    }
+
+    #[tokio::test]
+    async fn a_greeting_of_format_5_is_refused() {
+        let hex = include_str!("../../tests/fixtures/v5/link.hex").lines().next().unwrap();
+        let byte = |at| u8::from_str_radix(&hex[at..at + 2], 16).unwrap();
+        let heard = two_hears(&Vec::from_iter((0..hex.len()).step_by(2).map(byte))).await;
+        assert!(matches!(heard, Err(HandshakeError::Retired(FormatVersion(5)))));
     }
 
     #[tokio::test]
     async fn another_version_is_named() {
         for (greeting, complaint) in [
-            (&b"FLOTILLA\x09\0\x0a\0"[..], "needs format 9, and this binary speaks only up to 5"),
-            (b"FLOTILLA\x04\0", "speaks only up to format 4, and 5 is in force"),
+            (&b"FLOTILLA\x09\0\x0a\0"[..], "needs format 9, and this binary speaks only up to 6"),
+            (b"FLOTILLA\x04\0", "has format 4 in force, which this binary no longer speaks"),
+            (b"FLOTILLA\x05\0\x06\0", "has format 5 in force, which this binary no longer speaks"),
         ] {
             assert!(two_hears(greeting).await.unwrap_err().to_string().contains(complaint));
         }
@@ -357,13 +361,13 @@ mod tests {
             [(ours, dialler), (theirs, listener)].map(|(own, heard)| own.agree(heard?.formats))
         };
         for (ours, theirs, agreed) in
-            [(formats(5, 6), FIVE, 5), (FIVE, formats(5, 6), 5), (formats(5, 6), formats(6, 7), 6)]
+            [(formats(6, 7), SIX, 6), (SIX, formats(6, 7), 6), (formats(6, 7), formats(7, 8), 7)]
         {
             assert_eq!(meet(ours, theirs).await.map(|it| it.unwrap().0), [agreed; 2]);
         }
         use HandshakeError::{Newer, Older};
-        assert!(matches!(meet(FIVE, formats(6, 6)).await, [Err(Newer { .. }), Err(Older { .. })]));
-        assert!(matches!(meet(formats(6, 6), FIVE).await, [Err(Older { .. }), Err(Newer { .. })]));
+        assert!(matches!(meet(SIX, formats(7, 7)).await, [Err(Newer { .. }), Err(Older { .. })]));
+        assert!(matches!(meet(formats(7, 7), SIX).await, [Err(Older { .. }), Err(Newer { .. })]));
     }
 
     #[tokio::test]

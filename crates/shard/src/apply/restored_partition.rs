@@ -3,28 +3,23 @@
 //!
 //! - The fourth number that is put in that key is the counter of the shard that was backed up. This shard's goes past
 //!   it, so that no position which the partition has stored skips a later record. The fifth is random, for a skip.
-//!   In format 5 the write only leaves a wish in memory, and the leader proposes a jump.
 //! - A log that is guarded as empty has no age in the backup. It loses one that is shorter than the rules give it.
 //! - Any other keeps the longer of its own age and the backup's.
 
 use std::str::FromStr;
 use std::time::Duration;
 
-use flotilla_types::{Condition, Epoch, RESTORE_KEY};
+use flotilla_types::{Condition, RESTORE_KEY};
 
+use crate::Shard;
 use crate::command::{Batch, Change};
 use crate::facts::Facts;
-use crate::{Command, Shard};
 
 impl Batch<'_> {
     #[inline]
     pub(super) fn is_of_a_restore(&self) -> bool {
-        self.is_of_format_6 && self.names_restore_key()
-    }
-
-    #[inline]
-    pub(super) fn names_restore_key(&self) -> bool {
-        self.guards.first().is_some_and(|it| it.0 == RESTORE_KEY)
+        self.is_of_format_6
+            && self.guards.first().is_some_and(|it| it.0 == RESTORE_KEY)
             && self.changes.last().is_some_and(|it| it.0 == RESTORE_KEY)
     }
 
@@ -41,26 +36,9 @@ impl Batch<'_> {
 impl Shard {
     #[cold]
     pub(super) fn catch_up_with_backup(&mut self, batch: &Batch) {
-        match batch.number_of_progress(3) {
-            Some(theirs) if batch.is_of_format_6 => {
-                self.header.catch_up_with(theirs, batch.number_of_progress(4))
-            }
-            Some(theirs) => self.change().wanted_counter = theirs,
-            None => {}
+        if let Some(theirs) = batch.number_of_progress(3) {
+            self.header.catch_up_with(theirs, batch.number_of_progress(4));
         }
-    }
-
-    /// Whether a restore of format 5 has lately asked it to go past a counter.
-    #[inline]
-    pub fn is_behind_a_backup(&self) -> bool {
-        self.memory.as_ref().is_some_and(|it| it.wanted_counter > self.header.counter)
-    }
-
-    /// The command that grants that wish, if any may. The wish is then forgotten.
-    pub fn take_jump_past_backup(&mut self) -> Option<Command> {
-        let wanted = std::mem::take(&mut self.memory.as_mut()?.wanted_counter);
-        let lag = self.header.lag_behind(wanted).filter(|&lag| lag > 0)?;
-        Some(Command::jump(lag, Epoch(0)))
     }
 
     /// The changes that remove them.

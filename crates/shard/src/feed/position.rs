@@ -8,14 +8,14 @@
 //! place      space u8 │ token │ name blob │ position
 //! ```
 //!
-//! The difference is a zigzag. The checksum is a CRC-32 that starts from the shard's number. Until format 6
-//! is in force, a position is `1 │ through │ swept point │ part*`. No bytes stand for a consumer that has
+//! The difference is a zigzag. The checksum is a CRC-32 that starts from the shard's number. In format 5
+//! a position was `1 │ through │ swept point │ part*`. No bytes stand for a consumer that has
 //! nothing, and a lone 0 for one that may have anything.
 
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::feed::{Change, Kind};
 use flotilla_types::limits::NAME_BYTES;
-use flotilla_types::{Error, FormatVersion, ShardId, ShardTime, Token};
+use flotilla_types::{Error, ShardId, ShardTime, Token};
 
 use super::Standing;
 use crate::Slot;
@@ -250,15 +250,11 @@ impl Position {
         throughs.filter(|&it| it > 0).chain(points.map(|it| it.counter))
     }
 
-    /// `format` is the version in force, since any node may be given the bytes.
     #[inline]
-    pub fn encode(&self, shard: ShardId, format: FormatVersion, out: &mut Vec<u8>) {
+    pub fn encode(&self, shard: ShardId, out: &mut Vec<u8>) {
         let Some(swept) = self.swept else {
             return out.extend((!self.lacks_the_rest).then_some(0));
         };
-        if format < FormatVersion::V6 {
-            return self.encode_unchecked(swept, out);
-        }
         let start = out.len();
         out.push(CHECKED);
         out.varint(self.through);
@@ -273,22 +269,6 @@ impl Position {
         }
         encode_parts(&self.rest, out);
         out.extend(checksum(shard, &out[start..]));
-    }
-
-    /// It has no place among the keys of one name, so they all go to the part that follows.
-    fn encode_unchecked(&self, swept: Point, out: &mut Vec<u8>) {
-        let mut rest = Vec::<Part>::new();
-        for mut part in self.rest.iter().cloned() {
-            if part.from.is_among_items() {
-                part.from.position = 0;
-            }
-            rest.pop_if(|last| last.from == part.from);
-            rest.push(part);
-        }
-        out.push(UNCHECKED);
-        out.varint(self.through);
-        swept.encode(self.through, out);
-        encode_parts(&rest, out);
     }
 
     pub fn decode(shard: ShardId, bytes: &[u8]) -> Result<Position, Error> {

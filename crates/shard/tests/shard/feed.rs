@@ -51,7 +51,7 @@ fn pages(
         }
     }
     cursor.clear();
-    position.encode(ShardId(0), FormatVersion(5), cursor);
+    position.encode(ShardId(0), cursor);
     pages
 }
 
@@ -268,7 +268,7 @@ fn a_stored_cursor_of_the_first_format_goes_on_in_the_middle_of_its_log() {
     cursor.extend(b"\x0a\x04room\x01\x03log\x03");
     let changes = kinds(pages(&replica, &ChangeLists::default(), &mut cursor, ""));
     assert!(matches!(changes[..], [(Kind::Put, 4), (Kind::Record(_), 3)]), "{changes:?}");
-    assert_eq!(cursor, [1, 4, 1, 0, 0]);
+    assert_eq!(cursor, [2, 4, 1, 0, 0, 0, 0, 241, 165, 2, 172]);
 }
 
 #[test]
@@ -284,11 +284,16 @@ fn an_altered_cursor_neither_stops_a_node_nor_reaches_beyond_its_prefix() {
     for page in pages(&replica, &lists, &mut Vec::new(), "") {
         for changes in (0..3).cycle().take(1500) {
             let mut cursor = Vec::new();
-            page.position.encode(ShardId(0), FormatVersion(5), &mut cursor);
+            page.position.encode(ShardId(0), &mut cursor);
+            cursor.truncate(cursor.len() - 4);
             (0..changes).for_each(|_| {
                 *cursor.choose_mut(&mut dice).unwrap() =
                     dice.random::<u8>() >> dice.random_range(0..8)
             });
+            // One of the first format has no checksum, and anybody can make one for the second.
+            if cursor[0] != 1 {
+                cursor.extend(crc32fast::hash(&cursor).to_le_bytes());
+            }
             if Position::decode(ShardId(0), &cursor).is_ok() {
                 let mut changes = pages(&replica, &lists, &mut cursor, "mine")
                     .into_iter()
@@ -310,7 +315,7 @@ fn resume(replica: &Replica<MemEngine>, cursor: &mut Vec<u8>, mirror: &mut Mirro
         "a page is too large"
     );
     page.changes.unpack().for_each(|it| mirror.apply(it));
-    page.position.encode(ShardId(0), FormatVersion::V6, cursor);
+    page.position.encode(ShardId(0), cursor);
     page.position.is_whole()
 }
 
@@ -382,7 +387,7 @@ fn a_cursor_with_any_bit_flipped_or_of_another_shard_is_refused() {
 fn a_stored_cursor_of_the_second_format_goes_on_in_the_middle_of_its_sweep() {
     let stored = [2, 9, 1, 5, 0, 12, 1, 0, 7, 1, 6, 40, 0, 0, 114, 208, 29, 56];
     let (mut position, mut again) = (Position::decode(ShardId(3), &stored).unwrap(), Vec::new());
-    position.encode(ShardId(3), FormatVersion::V6, &mut again);
+    position.encode(ShardId(3), &mut again);
     assert_eq!(again, stored);
     position.rewind();
     assert!(position.is_sweeping() && !position.begins_sweep());

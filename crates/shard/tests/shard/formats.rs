@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use expect_test::expect_file;
 use flotilla_shard::{Command, RestoreStep};
 use flotilla_types::{
     Answer, Condition, Epoch, Guard, Item, MaxAgeRule, MaxAgeRules, Mutation, Query, Write,
@@ -83,8 +82,10 @@ fn commands_and_chunks_keep_their_bytes() {
     let rule = MaxAgeRule { prefix: "ro".into(), log: Some(LOG), max_age: Duration::from_secs(60) };
     commands.push(Command::set_max_ages(&MaxAgeRules { version: 4, rules: vec![rule] }));
     commands.iter().for_each(|command| _ = replica.propose(command.clone()));
-    expect_file!["../fixtures/v5/chunks.hex"]
-        .assert_eq(&hex(&chunks(replica.shard.snapshot(&replica.view), 80)));
+    assert_eq!(
+        hex(&chunks(replica.shard.snapshot(&replica.view), 80)),
+        include_str!("../fixtures/v5/chunks.hex")
+    );
 
     replica.now = START + Duration::from_secs(5);
     commands.push(Command::tick());
@@ -96,7 +97,7 @@ fn commands_and_chunks_keep_their_bytes() {
     commands.extend(steps.map(|step| Command::restore(7, step)));
     let stamped: Vec<_> =
         commands.into_iter().map(|it| it.stamp(stamp(Duration::from_secs(5), START))).collect();
-    expect_file!["../fixtures/v5/commands.hex"].assert_eq(&hex(&stamped));
+    assert_eq!(hex(&stamped), include_str!("../fixtures/v5/commands.hex"));
 }
 
 #[test]

@@ -191,14 +191,12 @@ fn a_shard_goes_past_the_backup_of_one_that_has_skipped_a_hundred_times() {
 }
 
 #[test]
-fn in_format_5_a_restores_claim_changes_no_counter_and_leaves_that_to_a_jump() {
+fn in_format_5_a_restores_claim_changes_no_counter() {
     let mut shard = with_records(3);
     let claim = Command::write(&claim_for_restore(&mut shard, 500));
     shard.propose(claim).unwrap();
     assert_eq!(shard.shard.counter(), 4);
-    let jump = shard.shard.take_jump_past_backup().unwrap();
-    shard.propose(jump).unwrap();
-    assert_eq!((append_to(&mut shard), shard.shard.take_jump_past_backup()), (501, None));
+    assert_eq!(append_to(&mut shard), 5);
 }
 
 /// It is of another shard, which skipped less far.

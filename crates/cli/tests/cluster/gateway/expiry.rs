@@ -11,7 +11,6 @@ use tokio::time::{Instant, sleep};
 
 use super::{Gateway, TEXT};
 use crate::harness::{Cluster, eventually, faketime};
-use crate::upgrades::in_format_5;
 
 const USED: &str = "flotilla/stream/6:stream/used";
 const ALIVE: &str = "flotilla/stream/6:stream/alive";
@@ -53,33 +52,6 @@ async fn a_live_reader_renews_a_stream_however_busy_other_clients_keep_it() {
     })
     .await;
     assert!(renewal(&client, "room").await > first);
-}
-
-#[tokio::test]
-async fn in_format_5_other_clients_appends_keep_a_stream_and_go_with_it_once_they_stop() {
-    in_format_5(async |cluster| {
-        let (gateway, client) = (Gateway::start(cluster, "").await, cluster.client().await);
-        gateway.send("PUT stream/room", &[TEXT, "stream-ttl: 10"], "a").await.is(201);
-        let mut written = String::from("a");
-        eventually("the gateway's last renewal has run out", async || {
-            client.append("room", "stream", "b").await.unwrap();
-            written.push('b');
-            renewal(&client, "room").await.is_none()
-        })
-        .await;
-        let last_use = Instant::now();
-        client.append("room", "stream", "c").await.unwrap();
-        let head = gateway.send("HEAD stream/room", &[], "").await.is(200);
-        assert_eq!(head.headers["stream-ttl"], "10");
-        assert_eq!(text(&client, "room").await, written + "c");
-
-        let has_expired = async || gateway.send("HEAD stream/room", &[], "").await.status == 404;
-        eventually("it has expired", has_expired).await;
-        assert!(last_use.elapsed() > Duration::from_secs(9));
-        assert_eq!(client.list_logs("room", None, 0).await.unwrap().names, ["messages"]);
-        assert_eq!(client.scan_prefix("room", "flotilla/").await.unwrap(), []);
-    })
-    .await;
 }
 
 #[tokio::test]
@@ -153,27 +125,24 @@ async fn later_records_stay_though_the_earlier_or_the_record_of_use_were_dropped
 
 #[tokio::test]
 async fn records_that_came_after_a_stream_had_expired_do_not_go_with_it() {
-    let story = async |cluster: &Cluster| {
-        let (gateway, client) = (Gateway::start(cluster, "").await, cluster.client().await);
-        let (ttl, date) = ("stream-ttl: 1", &*expires_in(1));
-        for (room, lifetime) in [("dated", date), ("idle", ttl), ("imported", ttl)] {
-            let body = if room == "imported" { "" } else { "old" };
-            let put = gateway.send(&format!("PUT stream/{room}"), &[TEXT, lifetime], body).await;
-            let offset = put.is(201).offset();
-            eventually("it has expired", async || renewal(&client, room).await.is_none()).await;
-            sleep(Duration::from_secs(1)).await;
-            match room {
-                "imported" => client.append_at(room, "stream", "new", WallTime(1 << 40)).await,
-                _ => client.append(room, "stream", "new").await,
-            }
-            .unwrap();
-            assert_eq!(gateway.get(&format!("stream/{room}")).await.is(200).body, "new");
-            gateway.get(&format!("stream/{room}?offset={offset}")).await.is(410);
-            assert_eq!(text(&client, room).await, "new");
+    let cluster = Cluster::start().await;
+    let (gateway, client) = (Gateway::start(&cluster, "").await, cluster.client().await);
+    let (ttl, date) = ("stream-ttl: 1", &*expires_in(1));
+    for (room, lifetime) in [("dated", date), ("idle", ttl), ("imported", ttl)] {
+        let body = if room == "imported" { "" } else { "old" };
+        let put = gateway.send(&format!("PUT stream/{room}"), &[TEXT, lifetime], body).await;
+        let offset = put.is(201).offset();
+        eventually("it has expired", async || renewal(&client, room).await.is_none()).await;
+        sleep(Duration::from_secs(1)).await;
+        match room {
+            "imported" => client.append_at(room, "stream", "new", WallTime(1 << 40)).await,
+            _ => client.append(room, "stream", "new").await,
         }
-    };
-    story(&Cluster::start().await).await;
-    in_format_5(story).await;
+        .unwrap();
+        assert_eq!(gateway.get(&format!("stream/{room}")).await.is(200).body, "new");
+        gateway.get(&format!("stream/{room}?offset={offset}")).await.is(410);
+        assert_eq!(text(&client, room).await, "new");
+    }
 }
 
 #[tokio::test]
@@ -356,70 +325,6 @@ async fn an_expired_streams_records_go_though_no_gateway_is_asked() {
 }
 
 #[tokio::test]
-async fn in_format_5_later_records_stay_though_the_earlier_were_trimmed_or_renumbered_and_a_marker_revives_nothing()
- {
-    in_format_5(async |cluster| {
-        let (gateway, client) = (Gateway::start(cluster, "").await, cluster.client().await);
-        for (room, left) in [("trimmed", "new"), ("renumbered", "new"), ("erased", "")] {
-            gateway
-                .send(&format!("PUT stream/{room}"), &[TEXT, "stream-ttl: 1"], "old")
-                .await
-                .is(201);
-            eventually("it has expired", async || renewal(&client, room).await.is_none()).await;
-            sleep(Duration::from_secs(1)).await;
-            let last = async |log| {
-                client.read(room, log, LogRange::LATEST, 1).await.unwrap().records.remove(0)
-            };
-            let steps = match room {
-                "trimmed" => "drop-log stream append stream new".into(),
-                "erased" => format!("erase stream {}", last("stream").await.position),
-                _ => format!("append stream new drop-log {USED}"),
-            };
-            let used_at = last(USED).await.time;
-            cluster.run(&format!("batch {room} {steps}")).await.text();
-            if room == "renumbered" {
-                client.append_at(room, USED, "", used_at).await.unwrap();
-            }
-            sleep(Duration::from_millis(1500)).await;
-            gateway.get(&format!("stream/{room}")).await.is(if left.is_empty() {
-                404
-            } else {
-                200
-            });
-            assert_eq!(text(&client, room).await, left);
-        }
-    })
-    .await;
-}
-
-#[tokio::test]
-async fn in_format_5_a_busy_stream_goes_on_though_its_record_of_use_is_gone_or_history_was_imported()
- {
-    in_format_5(async |cluster| {
-        let (gateway, client) = (Gateway::start(cluster, "").await, cluster.client().await);
-        let story = async |room| {
-            gateway
-                .send(&format!("PUT stream/{room}"), &[TEXT, "stream-ttl: 10"], "")
-                .await
-                .is(201);
-            match room {
-                "aged" => drop(cluster.run(&format!("drop {room} --log {USED}")).await.text()),
-                _ => _ = client.append_at(room, "stream", "a", WallTime(1 << 40)).await.unwrap(),
-            }
-            eventually("the gateway's last renewal has run out", async || {
-                client.append(room, "stream", "b").await.unwrap();
-                renewal(&client, room).await.is_none()
-            })
-            .await;
-            let head = gateway.send(&format!("HEAD stream/{room}"), &[], "").await.is(200);
-            assert!(head.headers.contains_key("stream-ttl"), "{room}");
-        };
-        tokio::join!(story("aged"), story("imported"));
-    })
-    .await;
-}
-
-#[tokio::test]
 async fn a_stream_with_no_record_of_its_last_use_is_gone_once_it_has_expired() {
     let cluster = Cluster::start().await;
     let (gateway, client) = (Gateway::start(&cluster, "").await, cluster.client().await);
@@ -427,134 +332,4 @@ async fn a_stream_with_no_record_of_its_last_use_is_gone_once_it_has_expired() {
     cluster.run(&format!("drop room --log {USED}")).await.text();
     eventually("it has expired", async || renewal(&client, "room").await.is_none()).await;
     assert_eq!(gateway.get("stream/room").await.status, 404, "it is still served");
-}
-
-#[tokio::test]
-async fn in_format_5_a_gap_that_reads_had_filled_does_not_end_a_busy_stream_with_no_record_of_use()
-{
-    in_format_5(async |cluster| {
-        let (gateway, client) = (Gateway::start(cluster, "").await, cluster.client().await);
-        gateway.send("PUT stream/room", &[TEXT, "stream-ttl: 10"], "").await.is(201);
-        client.append_at("room", "stream", "a", WallTime(1 << 40)).await.unwrap();
-        cluster.run(&format!("drop room --log {USED}")).await.text();
-        eventually("it has run out", async || renewal(&client, "room").await.is_none()).await;
-        client.append("room", "stream", "b").await.unwrap();
-        assert!(gateway.send("HEAD stream/room", &[], "").await.headers.contains_key("stream-ttl"));
-    })
-    .await;
-}
-
-#[tokio::test]
-async fn a_read_after_the_upgrade_does_not_let_later_records_expire_with_a_stream_of_format_5() {
-    in_format_5(async |cluster| {
-        let (gateway, client) = (Gateway::start(cluster, "").await, cluster.client().await);
-        gateway.send("PUT stream/room", &[TEXT, "stream-ttl: 2"], "old").await.is(201);
-        cluster.run(&format!("drop room --log {USED}")).await.text();
-        eventually("it has expired", async || renewal(&client, "room").await.is_none()).await;
-        cluster.run("upgrade --finalize").await.text();
-        client.append("room", "stream", "new").await.unwrap();
-        gateway.get("stream/room").await.is(200);
-        let has_ended = async || {
-            !gateway.send("HEAD stream/room", &[], "").await.headers.contains_key("stream-ttl")
-        };
-        eventually("it has ended", has_ended).await;
-        assert!(text(&client, "room").await.ends_with("new"));
-    })
-    .await;
-}
-
-#[tokio::test]
-async fn finalizing_holds_every_client_to_the_rules_of_the_streams_of_format_5() {
-    in_format_5(async |cluster| {
-        let (gateway, client) = (Gateway::start(cluster, "").await, cluster.client().await);
-        let put = async |room, header| {
-            gateway.send(&format!("PUT stream/{room}"), &[TEXT, header], "a").await.is(201);
-        };
-        put("closed", "stream-closed: true").await;
-        for room in ["expired", "reused"] {
-            put(room, "stream-ttl: 1").await;
-        }
-        put("shared", "stream-ttl: 10").await;
-        let producer = ["producer-id: p", "producer-epoch: 0", "producer-seq: 0"];
-        let post = async || {
-            let headers = [&["content-type: application/octet-stream"], &producer[..]].concat();
-            assert!(gateway.send("POST stream/bare", &headers, "b").await.status < 300);
-        };
-        client.append("bare", "stream", "a").await.unwrap();
-        post().await;
-        eventually("only other clients keep it in use", async || {
-            client.append("shared", "stream", "b").await.unwrap();
-            renewal(&client, "shared").await.is_none()
-        })
-        .await;
-        client.append("reused", "stream", "new").await.unwrap();
-        let (date, far) = (expires_in(12), expires_in(600));
-        put("dated", &date).await;
-        // As a gateway of 0.2 makes them if its clock is ahead.
-        for (room, ttl) in [("cut", "1ms"), ("short", "8s")] {
-            put(room, &far).await;
-            cluster.run(&format!("put {room} {ALIVE} x --ttl {ttl}")).await.text();
-        }
-        eventually("it has run out", async || renewal(&client, "cut").await.is_none()).await;
-
-        cluster.run("upgrade --finalize").await.text();
-        assert_eq!(client.append("closed", "stream", "b").await, Err(Error::closed_stream()));
-        assert_eq!(text(&client, "expired").await, "a", "finalizing removes nothing");
-        assert!(renewal(&client, "shared").await.is_some());
-        assert!(text(&client, "shared").await.starts_with("ab"));
-        cluster.run("batch bare drop-log stream append stream c").await.text();
-        post().await;
-        assert_eq!(text(&client, "bare").await, "cb");
-        for room in ["shared", "dated"] {
-            eventually("it has expired", async || text(&client, room).await.is_empty()).await;
-        }
-        assert!(text(&client, "reused").await.ends_with("new"));
-        assert_eq!([text(&client, "cut").await, text(&client, "short").await], ["a", "a"]);
-    })
-    .await;
-}
-
-#[tokio::test]
-#[known_issue("streams-of-format-5", fails_with = "can still be read")]
-async fn in_format_5_an_expired_streams_records_go_though_no_gateway_is_asked() {
-    in_format_5(async |cluster| {
-        let (gateway, client) = (Gateway::start(cluster, "").await, cluster.client().await);
-        gateway.send("PUT stream/room", &[TEXT, "stream-ttl: 1"], "a").await.is(201);
-        eventually("it has expired", async || renewal(&client, "room").await.is_none()).await;
-        assert_eq!(text(&client, "room").await, "", "its records can still be read");
-    })
-    .await;
-}
-
-#[tokio::test]
-#[known_issue("streams-of-format-5", fails_with = "can still be read")]
-async fn finalizing_clears_away_an_expired_stream_that_a_gateway_of_0_2_made() {
-    in_format_5(async |cluster| {
-        let (gateway, client) = (Gateway::start(cluster, "").await, cluster.client().await);
-        gateway.send("PUT stream/room", &[TEXT, "stream-ttl: 1"], "a").await.is(201);
-        // It kept no record of use.
-        cluster.run(&format!("drop room --log {USED}")).await.text();
-        eventually("it has expired", async || renewal(&client, "room").await.is_none()).await;
-        let warnings = cluster.run("upgrade --finalize").await.stderr;
-        assert!(warnings.contains(r#"log "stream" of partition "room""#), "{warnings}");
-        assert_eq!(text(&client, "room").await, "", "its records can still be read");
-    })
-    .await;
-}
-
-#[tokio::test]
-#[known_issue("streams-of-format-5", fails_with = "the history went with the stream")]
-async fn history_that_follows_a_dated_stream_of_0_2_outlasts_finalizing_and_a_gateways_look() {
-    in_format_5(async |cluster| {
-        let (gateway, client) = (Gateway::start(cluster, "").await, cluster.client().await);
-        gateway.send("PUT stream/room", &[TEXT, &expires_in(1)], "").await.is(201);
-        cluster.run(&format!("drop room --log {USED}")).await.text();
-        eventually("it has expired", async || renewal(&client, "room").await.is_none()).await;
-        client.append_at("room", "stream", "old", WallTime(1 << 40)).await.unwrap();
-        cluster.run("upgrade --finalize").await.text();
-        assert_eq!(text(&client, "room").await, "old", "finalizing removed it");
-        gateway.send("HEAD stream/room", &[], "").await;
-        assert_eq!(text(&client, "room").await, "old", "the history went with the stream");
-    })
-    .await;
 }

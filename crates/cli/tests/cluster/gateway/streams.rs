@@ -280,23 +280,6 @@ async fn a_log_that_grpc_drops_and_begins_again_unseen_has_none_of_the_old_produ
 }
 
 #[tokio::test]
-async fn a_stream_of_format_5_that_is_closed_again_in_format_6_takes_no_append() {
-    crate::upgrades::in_format_5(async |cluster| {
-        let (gateway, client) = (Gateway::start(cluster, "").await, cluster.client().await);
-        let close = async || gateway.send("POST stream/web", &["stream-closed: true"], "").await;
-        close().await.is(204);
-        cluster.run("upgrade --finalize").await.text();
-        eventually("the shard has heard of format 6", async || {
-            close().await.is(204);
-            client.append("web", "stream", "late").await
-                == Err(flotilla_types::Error::closed_stream())
-        })
-        .await;
-    })
-    .await;
-}
-
-#[tokio::test]
 async fn an_offset_of_another_history_is_refused_though_it_falls_just_past_an_ended_epoch() {
     let (places, mut positions, mut last) = (tempfile::tempdir().unwrap(), Vec::new(), None);
     for round in 0..3 {

@@ -71,8 +71,7 @@ fn every_message_round_trips_and_keeps_its_bytes() {
             shortfall: Some(Shortfall::CutOff),
         }))),
     ];
-    expect_test::expect_file!["../../../tests/fixtures/v5/messages.hex"]
-        .assert_eq(&round_trip(bodies));
+    assert_eq!(round_trip(bodies), include_str!("../../../tests/fixtures/v5/messages.hex"));
 }
 
 #[test]

@@ -12,7 +12,7 @@
 
 use std::time::Duration;
 
-use flotilla_types::{AwaitedPeer, Error, FormatVersion, Moment, NodeId};
+use flotilla_types::{AwaitedPeer, Error, Moment, NodeId};
 use flotilla_witness::{StrictRejoin, Suspicion, Voters};
 
 use crate::format::message::{Body, LogOnlyMessage, Message, RejoinMessage, SurveyMessage};
@@ -221,8 +221,8 @@ impl Replica {
             out.notes.dropped_messages |= rejoin.rules.is_asking();
             match env.config.is_slow_sync(env.last_sync) {
                 // Its next vote records this.
-                true => self.rollback = self.confirmed_rollback(env),
-                false => self.set_rollback(self.confirmed_rollback(env), env, out),
+                true => self.rollback = self.confirmed_rollback(),
+                false => self.set_rollback(self.confirmed_rollback(), env, out),
             }
             return;
         }
@@ -233,7 +233,7 @@ impl Replica {
             let may_conclude = witnesses.others().next().is_some() || excuses_all;
             if may_conclude && let Some(term) = rejoin.rules.conclude(&witnesses) {
                 self.consensus.enter_term_without_vote(Term(term));
-                self.set_rollback(self.confirmed_rollback(env), env, out);
+                self.set_rollback(self.confirmed_rollback(), env, out);
                 rejoin.ask_at = Moment::NEVER;
                 out.notes.dropped_messages = true;
             } else if env.review.is_some() || rejoin.ask_at <= env.now {
@@ -253,7 +253,7 @@ impl Replica {
 
     fn ask_for_rest(&self, rejoin: &mut Rejoin, env: &Env, out: &mut Outbox) {
         let is_due = rejoin.ask_at <= env.now || rejoin.ask_at == Moment::NEVER;
-        if rejoin.rules.is_asking() || !is_due || !env.is_in_force(FormatVersion::V6) {
+        if rejoin.rules.is_asking() || !is_due {
             return;
         }
         // Either brings a review when it begins.
@@ -331,8 +331,7 @@ impl Replica {
     ) {
         let (last, commit) = (self.consensus.last(), self.consensus.commit());
         let membership = Box::new(self.committed_membership());
-        let is_unproved = (self.rejoin.is_some() || self.rollback.is_possible())
-            && env.is_in_force(FormatVersion::V6);
+        let is_unproved = self.rejoin.is_some() || self.rollback.is_possible();
         let report = RejoinMessage::Attest { round, last, commit, membership, is_unproved };
         self.promise(from, Body::Rejoin(report), env, out);
         out.notes.has_attested = true;

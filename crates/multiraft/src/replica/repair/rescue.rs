@@ -12,7 +12,7 @@
 //! nothing shows it. So every shard follows the epoch of the map, which each recovery raises.
 
 use flotilla_shard::{Command, Shard, Stamp};
-use flotilla_types::{FormatVersion, ShardId};
+use flotilla_types::ShardId;
 
 use crate::HighWater;
 use crate::format::run::EntryKind;
@@ -91,17 +91,6 @@ impl Replica {
         }
     }
 
-    /// For `restore --partition` in format 5. One at a time, since each jump counts from the state as it is now.
-    pub(in crate::replica) fn jump_past_backup(&mut self, lead: &mut Leadership, env: &Env) {
-        if self.state.is_behind_a_backup()
-            && let Some(jump) = self.state.take_jump_past_backup()
-            && lead.jump_index <= self.consensus.entries().applied()
-        {
-            self.propose_commands(lead, [jump], WallBounds::of(self.group(), env), env);
-            lead.jump_index = self.consensus.entries().last();
-        }
-    }
-
     /// An empty replica of a shard that has none left. `last_serial` is the last to have lived here.
     pub fn afresh(
         shard: ShardId,
@@ -119,10 +108,8 @@ impl Replica {
     }
 
     /// The lost replicas may have given the versions of uncommitted entries to other writes of the same keys.
-    fn renewals(&self, (term, index): (u64, u64), env: &Env) -> Vec<Command> {
-        if self.shard == ShardId::DIRECTORY
-            || env.map.is_none_or(|it| it.format() < FormatVersion::V6)
-        {
+    fn renewals(&self, (term, index): (u64, u64)) -> Vec<Command> {
+        if self.shard == ShardId::DIRECTORY {
             return Vec::new();
         }
         let shown = EntryId { term: Term(term), index: LogIndex(index) };
@@ -149,7 +136,7 @@ impl Replica {
         let commands =
             [Command::start_epoch_after_loss(env.epoch_start())].into_iter().chain(rules);
         let commands = commands
-            .chain(self.renewals(high_water.committed, env))
+            .chain(self.renewals(high_water.committed))
             .map(|it| (EntryKind::Command, it.stamp(Stamp::default()).into()));
         let entries: Vec<_> = commands.chain(steps).collect();
         self.consensus.decree(

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use flotilla_shard::Command;
-use flotilla_types::{FormatVersion, ShardId};
+use flotilla_types::ShardId;
 
 use crate::replica::Replica;
 use crate::replica::raft::numbers::Term;
@@ -54,13 +54,10 @@ impl Replica {
         }
     }
 
-    /// No log of the group has a later term than this replica is in. Format 5 has no skip to wait for.
-    pub(in crate::replica) fn confirmed_rollback(&self, env: &Env) -> Rollback {
+    /// No log of the group has a later term than this replica is in.
+    pub(in crate::replica) fn confirmed_rollback(&self) -> Rollback {
         match self.rollback {
-            Rollback::Unconfirmed(_) if env.is_in_force(FormatVersion::V6) => {
-                Rollback::PossibleThrough(self.consensus.term())
-            }
-            Rollback::Unconfirmed(_) => Rollback::RuledOut,
+            Rollback::Unconfirmed(_) => Rollback::PossibleThrough(self.consensus.term()),
             known => known,
         }
     }
@@ -75,10 +72,7 @@ impl Replica {
 
     /// Call before a leader proposes any write.
     pub(in crate::replica) fn skip_lost_versions(&mut self, lead: &mut Leadership, env: &Env) {
-        if self.rollback.is_possible()
-            && env.is_in_force(FormatVersion::V6)
-            && !std::mem::replace(&mut lead.has_skipped, true)
-        {
+        if self.rollback.is_possible() && !std::mem::replace(&mut lead.has_skipped, true) {
             let random = self.group().jitter(Duration::from_micros(1 << 32), env).as_micros();
             let skip = Command::skip(random as u32);
             self.propose_commands(lead, [skip], WallBounds::of(self.group(), env), env);

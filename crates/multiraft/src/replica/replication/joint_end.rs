@@ -4,8 +4,6 @@
 //! knew of that commit, the other two would wait for its vote. So it sends that entry only once it has synced
 //! it, and says so. A follower that is a majority with it then commits the entry on its own sync.
 
-use flotilla_types::FormatVersion;
-
 use crate::format::message::Body;
 use crate::format::run::Run;
 use crate::replica::Replica;
@@ -21,7 +19,6 @@ impl Replica {
         self.consensus.uncommitted_change().filter(|_| {
             self.membership.is_joint()
                 && !self.membership.has_quorum(|it| it.id != self.id && env.is_up(it))
-                && env.is_in_force(FormatVersion::V6)
         })
     }
 

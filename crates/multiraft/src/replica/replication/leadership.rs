@@ -59,8 +59,6 @@ pub struct Leadership {
     pub epoch: Epoch,
     /// It has proposed a skip, if its group may have gone back.
     pub has_skipped: bool,
-    /// Where it last proposed to go past a backup's counter.
-    pub jump_index: LogIndex,
     /// Where it last proposed maximum ages.
     pub max_ages_index: LogIndex,
     /// When it will propose the map's, if it is waiting to.
@@ -94,7 +92,6 @@ impl Leadership {
             newborns: Newborns::default(),
             epoch: Epoch(0),
             has_skipped: false,
-            jump_index: LogIndex::ZERO,
             max_ages_index: LogIndex::ZERO,
             max_ages_at: None,
             reviewed_at: None,
@@ -213,7 +210,6 @@ impl Replica {
         if lead.transfer.is_none() && self.stopped.is_none() {
             self.follow_epoch(lead, env);
             self.skip_lost_versions(lead, env);
-            self.jump_past_backup(lead, env);
             self.follow_max_ages(lead, env, out);
             self.propose_waiting(lead, env, out);
             self.reconfigure(lead, env);

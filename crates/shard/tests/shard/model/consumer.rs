@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use flotilla_shard::feed::{PageRequest, Position};
 use flotilla_shard::{ChangeLists, Shard, View};
+use flotilla_types::ShardId;
 use flotilla_types::feed::{Change, Kind, Mirror};
-use flotilla_types::{FormatVersion, ShardId};
 use rand::prelude::*;
 
 /// A leader's state, as a page is asked for.
@@ -19,7 +19,6 @@ pub struct Consumer {
     is_listening: bool,
     pub mirror: Mirror,
     saved: Vec<u8>,
-    format: FormatVersion,
     /// The last record of each log since it last began to listen.
     last_records: BTreeMap<(Bytes, Bytes), u64>,
 }
@@ -33,7 +32,6 @@ impl Consumer {
             is_listening: false,
             mirror: Mirror::default(),
             saved: Vec::new(),
-            format: FormatVersion(5 + seed as u32 % 2),
             last_records: BTreeMap::new(),
         }
     }
@@ -61,7 +59,7 @@ impl Consumer {
             2 => self.crash(),
             3..6 => {
                 self.saved.clear();
-                self.request.position.encode(ShardId(0), self.format, &mut self.saved);
+                self.request.position.encode(ShardId(0), &mut self.saved);
             }
             6 => {
                 self.read_page(source, false);
