@@ -26,7 +26,8 @@
 //
 // LIMITS. A partition, key or log name: 1 KiB. A value or record: 1 MiB. A batch: 4 MiB and 4,096
 // guards and mutations. A page: 1,000 items, and it ends with the item that takes it past 1 MiB.
-// A gRPC message, either way: 16 MiB. The values that one batch guards or increments: 16 MiB.
+// A request: 16 MiB. The values that one batch guards or increments: 16 MiB. No reply, and no message
+// of a stream, is over the 4 MiB that generated stubs take by default.
 //
 // METADATA, optional on any call:
 //     flotilla-name: NAME                  From the address NAME@HOST:PORT that the caller was given, and never
@@ -2737,7 +2738,8 @@ func (x *ListReply) GetNext() []byte {
 }
 
 // Each read is authorised, is linearizable, and fails, by itself. Together they are no snapshot.
-// A write among them fails as INVALID. Once the answers have taken 8 MiB, the rest fail as OVERLOADED.
+// A write among them fails as INVALID. The answers may take 3.5 MiB together. A read whose answer does
+// not fit fails as OVERLOADED: ask for it again in another call.
 type ReadManyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Calls         []*Call                `protobuf:"bytes,2,rep,name=calls,proto3" json:"calls,omitempty"`

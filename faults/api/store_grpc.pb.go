@@ -26,7 +26,8 @@
 //
 // LIMITS. A partition, key or log name: 1 KiB. A value or record: 1 MiB. A batch: 4 MiB and 4,096
 // guards and mutations. A page: 1,000 items, and it ends with the item that takes it past 1 MiB.
-// A gRPC message, either way: 16 MiB. The values that one batch guards or increments: 16 MiB.
+// A request: 16 MiB. The values that one batch guards or increments: 16 MiB. No reply, and no message
+// of a stream, is over the 4 MiB that generated stubs take by default.
 //
 // METADATA, optional on any call:
 //     flotilla-name: NAME                  From the address NAME@HOST:PORT that the caller was given, and never

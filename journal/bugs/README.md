@@ -244,6 +244,7 @@
 - [`upgrade --finalize` said "refused" after it had ended the way back](refused-finalizing-ended-the-way-back.md)
 - [Rules for maximum ages ended all backups, and filled a node's memory](removed-rules-ended-backups.md)
 - [A replaced cluster took its backup back](replaced-cluster-took-its-backup-back.md)
+- [Replies outgrew what generated stubs take](replies-outgrew-default-stubs.md)
 - [Requests behind unread replies were not counted](requests-behind-unread-replies.md)
 - [A request could take far more memory than it was charged](requests-outgrew-their-size.md)
 - [A rescue order with a huge serial killed the node](rescue-order-killed-a-node.md)

@@ -12,6 +12,10 @@ use crate::{metadata, v1};
 const FOREIGN_POSITION: &str = "the position is not from this shard's history, which has been through a \
                                 recovery or a restore; read the log again from its start";
 
+/// Of the message in a status, which may quote the request. It is sent twice, in base64 and escaped to
+/// as much as three times its size, and generated stubs take 8 KiB of trailers by default.
+const MESSAGE_BYTES: usize = 1500;
+
 impl From<Error> for v1::Error {
     fn from(error: Error) -> v1::Error {
         let mut wire = v1::Error::default();
@@ -148,7 +152,10 @@ impl From<v1::Error> for Error {
 }
 
 /// The status of a call that failed with `error`.
-pub fn status_from_error(error: Error) -> Status {
+pub fn status_from_error(mut error: Error) -> Status {
+    if let Error::Invalid(message) = &mut error {
+        shorten(message);
+    }
     let mut status = Status::new(code(&error), error.to_string());
     let trailers = status.metadata_mut();
     if let Error::Overloaded(limit) = error {
@@ -162,6 +169,15 @@ pub fn status_from_error(error: Error) -> Status {
     }
     trailers.insert_bin(metadata::ERROR, MetadataValue::from_bytes(&wire.encode_to_vec()));
     status
+}
+
+/// Leaves out the middle, since a message begins with the cause and ends with what to do.
+fn shorten(message: &mut String) {
+    if message.len() > MESSAGE_BYTES {
+        let from = message.floor_char_boundary(MESSAGE_BYTES / 2);
+        let to = message.ceil_char_boundary(message.len() - MESSAGE_BYTES / 2);
+        message.replace_range(from..to, " ... ");
+    }
 }
 
 /// The error that a node put in `status`. `None` if the transport failed instead, which leaves the

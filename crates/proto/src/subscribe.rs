@@ -6,6 +6,9 @@ use flotilla_types::{
 
 use crate::v1::{self, event::Kind, subscription as wire};
 
+/// An event takes no more ids once it has so many, since it must fit in a reply by itself.
+const MOST_SHARING: usize = 100_000;
+
 impl v1::Subscription {
     pub fn new(id: u64, Subscription { partition, name, target, start }: Subscription) -> Self {
         let edits = target == Target::Log { edits: true };
@@ -85,7 +88,9 @@ impl v1::Event {
         let (mut events, mut shared) = (events.into_iter().peekable(), Vec::new());
         while let Some((ids, event)) = events.next() {
             let (id, mut also) = (ids.as_ref()[0], ids.as_ref()[1..].to_vec());
-            while let Some((more, _)) = events.next_if(|(_, next)| *next == event) {
+            while let Some((more, _)) =
+                events.next_if(|(_, next)| *next == event && also.len() < MOST_SHARING)
+            {
                 also.extend(more.as_ref());
             }
             shared.push(v1::Event { also, ..v1::Event::new(id, event) });

@@ -22,8 +22,10 @@ pub const PAGE_ITEMS: u32 = 1000;
 pub const PAGE_BYTES: usize = 1 << 20;
 /// Reads in one call.
 pub const MANY_READS: usize = 1000;
-/// Of their answers. The read that takes them past this is the last to be answered.
-pub const MANY_READ_BYTES: usize = 8 << 20;
+/// Of any message that a node sends to a client. Generated gRPC stubs take no more by default.
+pub const REPLY_BYTES: usize = 4 << 20;
+/// Of the answers to many reads. The rest of the reply is left for the errors of those that do not fit.
+pub const MANY_READ_BYTES: usize = REPLY_BYTES - MANY_READS * 512;
 /// Prefixes in one listing.
 pub const LISTED_PREFIXES: usize = 1000;
 /// Maximum ages that are set by a prefix or a name, in one cluster.

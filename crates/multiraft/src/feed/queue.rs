@@ -7,12 +7,13 @@ use std::collections::VecDeque;
 
 use flotilla_shard::feed::{Page, Position};
 use flotilla_types::feed::{Change, Kind};
-use flotilla_types::{Moment, PackedChanges};
+use flotilla_types::{Moment, PackedChanges, limits};
 
 use crate::Map;
 
-/// Only a page is allowed to overfill a delivery, and only so far.
-const LARGEST_DELIVERY_BYTES: usize = 6 << 20;
+/// Only a page is allowed to overfill a delivery, and only so far. One more change, the positions and the
+/// shards that have ended must fit in the reply too.
+const LARGEST_DELIVERY_BYTES: usize = limits::REPLY_BYTES / 2;
 
 #[derive(Default)]
 pub(super) struct Queue {

@@ -25,6 +25,8 @@ const SHARE: usize = 4;
 /// does not count, since it may be waiting for an election.
 const MOST_ASKED_PAGES: usize = 64;
 const MOST_URGENT_PROBES: usize = 1024;
+/// Of the shards whose end one delivery tells, each with an error of up to a few hundred bytes.
+const MOST_ENDED: usize = 512;
 const HEARTBEAT: Duration = Duration::from_secs(1);
 /// Each tick looks after a share of the shards, so that each is probed once in `ROUND_TICKS`.
 const TICK: Duration = Duration::from_millis(50);
@@ -331,8 +333,10 @@ impl Session {
             self.delivered = Some((now, self.live_shards));
             // One that has been added again since is carried after all.
             self.ended.retain(|(shard, _)| !self.shards.contains_key(shard));
-            let (changes, ended) = (batch.changes, std::mem::take(&mut self.ended));
-            let is_last = self.ready.is_empty() && self.live_shards == self.shards.len();
+            let ended = Vec::from_iter(self.ended.drain(..self.ended.len().min(MOST_ENDED)));
+            let is_waiting = !self.ready.is_empty() || !self.ended.is_empty();
+            let is_last = !is_waiting && self.live_shards == self.shards.len();
+            let changes = batch.changes;
             Delivery { changes, ended, live_shards: self.live_shards, is_last, ..delivery }
         })
     }

@@ -128,7 +128,7 @@ fn a_consumer_that_has_part_of_its_first_page_is_not_taken_to_have_nothing() {
     rig.session.on_page(reading, Ok(page), rig.now);
 
     let first = rig.session.take(rig.now).unwrap();
-    assert_eq!(first.changes.len(), 6);
+    assert_eq!(first.changes.len(), 2);
     assert_eq!(first.positions, [(ShardId(0), vec![0].into())]);
 }
 
@@ -149,4 +149,13 @@ fn a_page_that_takes_long_to_read_is_not_thrown_away() {
     rig.session.on_page(reading, Ok(walk.run().unwrap()), rig.now);
     wait(&mut rig, 4);
     assert_eq!(rig.session.take_fell_behind(), 0);
+}
+
+#[test]
+fn many_shards_that_end_together_are_all_told_of_but_not_in_one_delivery() {
+    let mut rig = Rig::new(2000);
+    let end = |shard| (ShardId(shard), Notice::Ended(Error::NoQuorum));
+    rig.session.on_notices((0..2000).map(end).collect(), usize::MAX, rig.now);
+    let told = std::iter::from_fn(|| Some(rig.session.take(rig.now)?.ended.len()));
+    assert_eq!(Vec::from_iter(told), [512, 512, 512, 464]);
 }

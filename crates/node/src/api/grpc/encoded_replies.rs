@@ -5,9 +5,11 @@ use flotilla_multiraft::Reply;
 use flotilla_proto::wire::Sink;
 use flotilla_proto::{Response, v1};
 use flotilla_types::Error;
+use flotilla_types::limits::REPLY_BYTES;
 use prost::Message;
 use prost::encoding::uint64;
 
+use super::framing::encode_in_parts;
 use crate::server::limits::buffers::PREFIX_BYTES;
 
 /// Of `StreamReply`.
@@ -69,10 +71,14 @@ impl EncodedReplies {
         }
     }
 
-    /// The whole gRPC message, with its prefix.
+    /// The whole gRPC message with its prefix, or several if one would be too large.
     pub fn finish(mut self, routes_version: u64, epoch: u32) -> Bytes {
         let buffer = self.buffer();
-        v1::StreamReply { replies: Vec::new(), routes_version, epoch }.encode_raw(buffer);
+        let common = v1::StreamReply { replies: Vec::new(), routes_version, epoch };
+        if buffer.len() + common.encoded_len() > REPLY_BYTES {
+            return encode_in_parts(&buffer[PREFIX_BYTES..], &common.encode_to_vec());
+        }
+        common.encode_raw(buffer);
         let length = (buffer.len() - PREFIX_BYTES) as u32;
         buffer[1..PREFIX_BYTES].copy_from_slice(&length.to_be_bytes());
         self.bytes.into()

@@ -15,6 +15,7 @@ use axum::response::Response;
 use bytes::{BufMut, Bytes};
 use flotilla_proto::MAX_MESSAGE_BYTES;
 use flotilla_proto::wire::Fields;
+use flotilla_types::limits::REPLY_BYTES;
 use futures::{Stream, StreamExt};
 use http_body_util::StreamBody;
 use hyper::HeaderMap;
@@ -129,6 +130,32 @@ pub fn encode(message: &impl Message) -> Bytes {
 
 pub fn encode_fields(message: &impl Fields) -> Bytes {
     frame(message.encoded_bytes(), |bytes| message.put(bytes))
+}
+
+/// Frames a reply that may be too large for a stub as several, which are sent as one piece.
+///
+/// `members` are the encoded members of its lists, and each must fit by itself. They keep their order, so the
+/// reply must mean the same when its lists are cut anywhere. Each message also gets the fields in `common`.
+pub fn encode_in_parts(mut members: &[u8], common: &[u8]) -> Bytes {
+    let mut bytes = Vec::with_capacity(members.len());
+    while !members.is_empty() {
+        let mut end = length_of_member(members);
+        while end < members.len()
+            && let next = end + length_of_member(&members[end..])
+            && next + common.len() <= REPLY_BYTES
+        {
+            end = next;
+        }
+        let part = [members.split_off(..end).expect("it is within them"), common].concat();
+        bytes.extend_from_slice(&frame(part.len(), |it| it.extend_from_slice(&part)));
+    }
+    bytes.into()
+}
+
+/// Of the first: a key of one byte, a length, and a message of that length.
+fn length_of_member(members: &[u8]) -> usize {
+    let length = prost::decode_length_delimiter(&members[1..]).expect("we encoded it");
+    1 + prost::length_delimiter_len(length) + length
 }
 
 fn frame(length: usize, write: impl FnOnce(&mut Vec<u8>)) -> Bytes {

@@ -9,7 +9,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use flotilla_control::Membership;
@@ -93,6 +93,7 @@ impl Front {
             context,
             membership,
             bytes: AtomicUsize::new(0),
+            is_full: AtomicBool::new(false),
             permit: buffers.permit().into(),
             buffers,
         };
@@ -127,6 +128,8 @@ struct Many<'a> {
     membership: &'a Membership,
     /// Of the answers so far.
     bytes: AtomicUsize,
+    /// An answer has been refused because the reply could not hold it.
+    is_full: AtomicBool,
     /// For those answers, which may wait long for one shard.
     permit: Mutex<Permit>,
     buffers: Buffers,
@@ -155,7 +158,7 @@ impl Many<'_> {
     /// Whether an answer was refused that the reply itself has room for.
     fn has_run_out(&self, results: &Results) -> bool {
         let no_room = reply::Result::from(Error::Overloaded(Limit::Buffers));
-        self.bytes.load(Relaxed) <= MANY_READ_BYTES && results.iter().any(|it| it.1 == no_room)
+        !self.is_full.load(Relaxed) && results.iter().any(|it| it.1 == no_room)
     }
 
     /// Also returns the groups that are left to run.
@@ -250,7 +253,8 @@ impl<'a> Attempt<'a> {
     }
 
     fn take_room(&mut self, bytes: usize) -> Result<(), Error> {
-        if self.many.bytes.load(Relaxed) > MANY_READ_BYTES {
+        if self.many.bytes.load(Relaxed) + bytes > MANY_READ_BYTES {
+            self.many.is_full.store(true, Relaxed);
             return Err(refuse(Limit::Buffers));
         }
         grow(&mut self.many.permit.lock(), bytes)?;

@@ -7,15 +7,16 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::extract::{Request as Call, State};
 use bytes::Bytes;
-use flotilla_proto::{error_from_status, status_from_error};
+use flotilla_proto::{error_from_status, status_from_error, v1};
 use flotilla_types::Error;
+use flotilla_types::limits::REPLY_BYTES;
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
-use prost::Name;
+use prost::{Message, Name};
 use tokio::time::{Instant, sleep_until};
 use tonic::{Request, Status};
 
 use super::Replies;
-use super::framing::{Messages, encode, encode_fields};
+use super::framing::{Messages, encode, encode_fields, encode_in_parts};
 use crate::api::{Front, timeout_of};
 use crate::server::auth::RELAYED_FOR;
 
@@ -36,7 +37,18 @@ pub async fn subscribe(
     let (context, membership) = front.context(&call).map_err(status_from_error)?;
     let deadline = deadline_of(&call);
     let replies = front.subscribe(&context, &membership, Messages::new(call.into_inner())).await;
-    serve(front, replies, encode, deadline)
+    serve(front, replies, encode_events, deadline)
+}
+
+/// Any number of subscriptions may end at once. Progress follows the events, here as in one reply.
+fn encode_events(reply: &v1::SubscribeReply) -> Bytes {
+    if reply.encoded_len() <= REPLY_BYTES {
+        return encode(reply);
+    }
+    let v1::SubscribeReply { events, progress, cluster_id, epoch_start } = reply.clone();
+    let lists = v1::SubscribeReply { events, progress, ..Default::default() };
+    let history = v1::SubscribeReply { cluster_id, epoch_start, ..Default::default() };
+    encode_in_parts(&lists.encode_to_vec(), &history.encode_to_vec())
 }
 
 pub async fn changes(
