@@ -33,7 +33,7 @@ const EXAMPLES: &[(&str, &[&str])] = &[
     ("upgrade", &["--json", "--finalize"]),
     ("purge", &["--wait"]),
     ("vouch", &["1 2 --yes", "10.0.0.4:7400 --yes"]),
-    ("recover", &["--lost 4,9 --dry-run", "--lost 4,9 --accept-data-loss"]),
+    ("recover", &["--lost 4,9 --dry-run", "--lost 4,9 --accept-data-loss", "--snapshots --accept-data-loss"]),
     ("backup", &["/backups/monday --rate 200MiB", "s3://backups/chat --incremental --slice 1/4"]),
     ("restore", &["/backups/monday --verify-only", "/backups/monday --addr 10.0.1.1:7400", "s3://backups/chat --partition room/42 --as room/42-restored"]),
     ("inspect", &["/var/lib/flotilla", "/var/lib/flotilla --records --from 1200"]),

@@ -57,7 +57,7 @@ pub use max_ages::UNCONFIRMED;
 pub use one_cluster::OneCluster;
 pub use outlook::Outlook;
 pub use overview::{Overview, ShardSummary};
-pub use recover::{Keeper, RecoverError, Recovery, Rescue, Unapplied};
+pub use recover::{Gap, GapError, Gaps, Keeper, RecoverError, Recovery, Rescue, Unapplied};
 pub use residence::Residence;
 pub use seat::{FOUNDING_FILE, MEMBERSHIP_FILE, Membership, founding_map, stored_map};
 pub use throttle::Coalescer;

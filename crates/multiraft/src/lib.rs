@@ -52,7 +52,7 @@ pub use host::Host;
 pub use host::bad_memory::Memory;
 pub use proven_date::ProvenDate;
 pub use purge::{Files, Holdup, Horizon, PurgeStatus, Purger};
-pub use replica::raft::membership::Membership;
+pub use replica::raft::membership::{Member, Membership};
 pub use replica::stall::Stall;
 pub use storage::job::{Done, FetchFor, Job, JobError, JobKind, ReadFailure};
 pub use storage::recovery::{Recovery, RecoveryError};

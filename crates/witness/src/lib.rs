@@ -26,7 +26,9 @@ mod stamp_file;
 mod testimony;
 
 pub use boots::{BootId, Boots, Stamp};
-pub use custody::{Custody, CustodyError, Safeguards, Suspicion, check_format, condemn};
+pub use custody::{
+    Custody, CustodyError, Safeguards, Suspicion, check_format, condemn, condemned_incarnation,
+};
 pub use gate::Gate;
 pub use message::{LiveFrame, Message};
 pub use rejoin::{StrictRejoin, Voters};

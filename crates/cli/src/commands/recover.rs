@@ -5,7 +5,7 @@ use std::fmt::Write;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use flotilla_control::{RecoverError, Recovery, Rescue, UNCONFIRMED};
+use flotilla_control::{Gap, RecoverError, Recovery, Rescue, UNCONFIRMED};
 use flotilla_types::{Epoch, NodeId, ShardId};
 use serde_json::{Value, json};
 
@@ -29,6 +29,14 @@ pub struct Args {
     /// Do it. Acknowledged writes may be lost
     #[arg(long)]
     accept_data_loss: bool,
+
+    /// Also let these shards begin empty, or from before a move. Any other such shard stops the run
+    #[arg(long, value_name = "SHARD,...", value_delimiter = ',')]
+    accept_loss_of: Vec<u32>,
+
+    /// The disks are a set of snapshots. Refuse unless each shard has every write from before the first
+    #[arg(long)]
+    snapshots: bool,
 
     /// Also rescue a shard whose later entries another node holds, but has failed to hand over within
     /// the timeout. The writes in them are lost
@@ -62,6 +70,13 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let mut recovery = Recovery::plan(&args.client.dialer(), &args.client.addr, lost).await?;
     recovery.may_abandon_loans = args.abandon_later_entries;
     recovery.are_disks_gone = args.disks_are_gone;
+    recovery.gaps.named = args.accept_loss_of.into_iter().map(ShardId).collect();
+    recovery.gaps.must_be_whole = args.snapshots;
+    recovery.find_gaps().await?;
+    match recovery.gaps.check_named() {
+        Err(refusal) if args.dry_run => say!("the real run will be refused: {refusal}"),
+        verdict => verdict?,
+    }
     let files = Arc::new(Files::new(args.save_to));
     recovery.keeper = Some(files.clone());
     if args.dry_run && !args.disks_are_gone {
@@ -96,12 +111,21 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         recovery.waiting.iter().map(|(shard, nodes)| json!({ "shard": shard, "nodes": nodes }));
     let resumed =
         recovery.excused.iter().map(|(shard, nodes)| json!({ "shard": shard, "nodes": nodes }));
+    let gaps = recovery.gaps.found.iter().map(|(shard, gap)| {
+        let why = match gap {
+            Gap::Empty => "empty",
+            Gap::BeforeMove => "before-a-move",
+            Gap::Unproved => "unproved",
+        };
+        json!({ "shard": shard, "why": why })
+    });
     let value = json!({
         "cluster": recovery.cluster().to_string(),
         "dry_run": args.dry_run,
         "epoch": epoch,
         "removed": recovery.lost,
         "rescued": recovery.rescues.iter().map(to_json).collect::<Vec<_>>(),
+        "gaps": gaps.collect::<Vec<_>>(),
         "resumed": resumed.collect::<Vec<_>>(),
         "waiting": waiting.collect::<Vec<_>>(),
         "unapplied": files.saved(),
@@ -207,6 +231,17 @@ fn describe(recovery: &Recovery, saved: &[Saved]) -> Result<String, std::fmt::Er
 fn describe_doubts(recovery: &Recovery, text: &mut String) -> std::fmt::Result {
     let proviso = if recovery.may_abandon_loans { " and can be fetched" } else { "" };
     for Rescue { shard, survivor, .. } in &recovery.rescues {
+        match recovery.gaps.found.get(shard) {
+            Some(Gap::BeforeMove) => writeln!(
+                text,
+                "shard {shard} has only a copy from before it moved: every write since that move is lost"
+            )?,
+            Some(Gap::Unproved) => writeln!(
+                text,
+                "shard {shard} has sound snapshots of too few of its disks: writes from before the first may be lost"
+            )?,
+            Some(Gap::Empty) | None => {}
+        }
         if survivor.is_some_and(|it| it.diverged) {
             writeln!(
                 text,

@@ -26,8 +26,14 @@ pub fn put_on_other_machines(cluster: &Cluster, nodes: &[usize]) {
 
 /// Waits until the `lost` nodes are missed and the others are up, and then recovers in one run.
 pub async fn recover_without(cluster: &Cluster, lost: &[usize]) -> Outcome {
+    recover_naming(cluster, lost, &[]).await
+}
+
+/// The same, where `shards` may begin empty or from before a move.
+pub async fn recover_naming(cluster: &Cluster, lost: &[usize], shards: &[u64]) -> Outcome {
     let ids: Vec<_> = lost.iter().map(|node| (node + 1).to_string()).collect();
-    let recover = format!("recover --lost {}", ids.join(","));
+    let named = String::from_iter(shards.iter().map(|it| format!(" --accept-loss-of {it}")));
+    let recover = format!("recover --lost {}{named}", ids.join(","));
     let is_possible = async || cluster.run(&format!("{recover} --dry-run")).await.status == Some(0);
     eventually("a recovery is possible", is_possible).await;
     let outcome = cluster.run(&format!("{recover} --accept-data-loss")).await;
@@ -105,7 +111,11 @@ async fn shards_with_no_replica_left_begin_again_and_the_others_lose_only_what_t
     let lost = homes[0].clone();
     cluster.kill(lost.iter().map(|id| id - 1));
     let command = format!("recover --lost {},{},{} --accept-data-loss", lost[0], lost[1], lost[2]);
-    let report = cluster.run(&command).await.text();
+    let refusal = cluster.run(&command).await;
+    assert_eq!(refusal.status, Some(1), "{refusal:?}");
+    let (_, flag) =
+        refusal.stderr.trim().split_once("what they lack, add ").expect(&refusal.stderr);
+    let report = cluster.run(&format!("{command} {flag}")).await.text();
     assert!(
         report.contains("which --json lists") && report.contains("lose everything"),
         "{report}"

@@ -7,9 +7,9 @@ use rand::RngExt;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::abandoned::{await_nodes, recover_a_stale_node};
+use crate::abandoned::recover_a_stale_node;
 use crate::harness::{Cluster, eventually, run};
-use crate::recover::{map_of, put_on_other_machines, recover_without};
+use crate::recover::{map_of, put_on_other_machines, recover_naming, recover_without};
 
 async fn one_shard(config: &str) -> Cluster {
     let mut cluster = Cluster::stopped(3, config);
@@ -187,83 +187,6 @@ async fn a_survivor_that_was_catching_up_keeps_the_writes_that_it_acknowledged()
     assert_eq!(cluster.run("get room key").await.text().trim(), "new");
 }
 
-#[tokio::test]
-async fn snapshots_from_before_and_after_a_move_keep_every_earlier_write() {
-    restore_snapshots_around_a_move("status").await;
-}
-
-#[tokio::test]
-#[known_issue("snapshots-miss-a-move", fails_with = "was on no snapshot")]
-async fn snapshots_from_before_a_move_and_after_a_purge_keep_every_earlier_write() {
-    restore_snapshots_around_a_move("purge --wait").await;
-}
-
-/// The three old nodes end with fewer replicas than there are shards. `command` is run before their snapshots.
-async fn restore_snapshots_around_a_move(command: &str) {
-    let mut cluster =
-        Cluster::stopped(12, "memory = '256 MiB'\nlog_cap = '64 MiB'\nlog_segment = '1 MiB'");
-    cluster.found(3, 64).await;
-    let (client, rooms) = (cluster.client().await, || (0..200).map(|it| format!("room-{it}")));
-    for room in rooms() {
-        client.put(room, "key", "kept").await.unwrap();
-    }
-    cluster.kill(0..3);
-    for node in 3..12 {
-        cluster.restart(node);
-        eventually("it listens", async || cluster.log_text(node).contains("listening")).await;
-        cluster.shell(&format!("cp -a node-{node} copy-{node}")).await;
-    }
-    (0..3).for_each(|node| cluster.restart(node));
-    await_nodes(&cluster, 12).await;
-    let are_gone = async || {
-        cluster.status().await.nodes.iter().all(|it| it.up && it.replicas == it.target_replicas)
-    };
-    eventually("the replicas that moved are gone", are_gone).await;
-    cluster.run(command).await.text();
-
-    cluster.cut_power(0..12);
-    cluster.shell("for n in $(seq 3 11); do rm -r node-$n; mv copy-$n node-$n; done").await;
-    cluster.restart_all();
-    recover_in_the_end(&cluster, "").await;
-    let client = cluster.client().await;
-    for room in rooms() {
-        assert!(
-            client.get(room.clone(), "key").await.unwrap().is_some(),
-            "{room} was on no snapshot"
-        );
-    }
-}
-
-#[tokio::test]
-async fn a_shard_that_loses_all_its_replicas_goes_on_from_one_that_it_left_behind() {
-    let mut cluster = Cluster::stopped(4, "");
-    cluster.found(3, 8).await;
-    let (client, rooms) = (cluster.client().await, || (0..32).map(|it| format!("room-{it}")));
-    for room in rooms() {
-        client.put(room, "key", "kept").await.unwrap();
-    }
-    // So that every replica has applied those.
-    cluster.run("purge --wait").await.text();
-    cluster.restart(3);
-    await_nodes(&cluster, 4).await;
-    let are_gone = async || {
-        cluster.status().await.nodes.iter().all(|it| it.up && it.replicas == it.target_replicas)
-    };
-    eventually("the replicas that moved are gone", are_gone).await;
-    for room in rooms() {
-        let replicas =
-            cluster.run(&format!("locate {room} --json")).await.json()["replicas"].take();
-        let ids: Vec<usize> = serde_json::from_value(replicas).unwrap();
-        if ids.contains(&4) {
-            let lost = Vec::from_iter(ids.iter().map(|id| id - 1));
-            cluster.kill(lost.clone());
-            recover_without(&cluster, &lost).await;
-            return assert_eq!(cluster.run(&format!("get {room} key")).await.text().trim(), "kept");
-        }
-    }
-    panic!("no room has moved");
-}
-
 /// Returns the lost nodes. None is left running.
 async fn lose_all_of_a_shards_nodes() -> (Cluster, Vec<usize>) {
     let mut cluster = Cluster::stopped(4, "");
@@ -273,7 +196,7 @@ async fn lose_all_of_a_shards_nodes() -> (Cluster, Vec<usize>) {
     let ids: Vec<usize> = serde_json::from_value(replicas).unwrap();
     let (lost, survivors): (Vec<_>, Vec<_>) = (0..4).partition(|node| ids.contains(&(node + 1)));
     cluster.cut_power(lost.clone());
-    recover_without(&cluster, &lost).await;
+    recover_naming(&cluster, &lost, &[0]).await;
     cluster.run("put room key new").await.text();
     cluster.kill(survivors);
     (cluster, lost)

@@ -82,13 +82,12 @@ pub(super) async fn newest_map(
 }
 
 /// Asks every node that is up, since an interrupted recovery may have left a replica anywhere.
-/// Also returns those that have set files aside.
-pub(crate) async fn find_replicas(
+pub(super) async fn ask_about_shards(
     dialer: &Dialer,
     map: &ClusterMap,
     survey: &Survey,
-    shards: Vec<ShardId>,
-) -> Result<(BTreeMap<ShardId, Remains>, BTreeSet<NodeId>), Status> {
+    shards: &[ShardId],
+) -> Result<Vec<(NodeId, wire::ShardReports)>, Status> {
     let ids: Vec<_> = shards.iter().map(|shard| shard.0).collect();
     let asks = stream::iter(Vec::from_iter(survey.reports.keys().copied())).map(|node| {
         let request = addressed(wire::Shards { ids: ids.clone() }, map.cluster(), node);
@@ -100,11 +99,22 @@ pub(crate) async fn find_replicas(
     let mut answers: Vec<_> = asks.buffer_unordered(FAN_OUT).try_collect().await?;
     // So that a dry run and the real one break ties alike.
     answers.sort_by_key(|(node, _)| *node);
+    Ok(answers)
+}
+
+/// Also returns the nodes that have set files aside.
+pub(crate) async fn find_replicas(
+    dialer: &Dialer,
+    map: &ClusterMap,
+    survey: &Survey,
+    shards: Vec<ShardId>,
+) -> Result<(BTreeMap<ShardId, Remains>, BTreeSet<NodeId>), Status> {
+    let answers = ask_about_shards(dialer, map, survey, &shards).await?;
     let mut found: BTreeMap<_, _> =
         shards.into_iter().map(|shard| (shard, Remains::default())).collect();
     let mut unreadable = BTreeSet::new();
     let mut left_behind = BTreeMap::<_, Remains>::new();
-    for (node, wire::ShardReports { reports, has_set_aside, departed }) in answers {
+    for (node, wire::ShardReports { reports, has_set_aside, departed, .. }) in answers {
         for report in departed {
             left_behind.entry(ShardId(report.shard)).or_default().0.push(remnant(node, report)?);
         }

@@ -9,6 +9,7 @@
 
 mod discovery;
 mod fence;
+mod gaps;
 mod loans;
 mod lost_nodes;
 mod unapplied;
@@ -29,6 +30,7 @@ use tonic::Status;
 
 pub(crate) use self::discovery::find_replicas;
 use self::discovery::{best_informed, newest_map};
+pub use self::gaps::{Gap, GapError, Gaps};
 use self::loans::HeldUp;
 use self::lost_nodes::{check_lost, find_machines, still_on};
 use self::unapplied::Unsaved;
@@ -81,6 +83,8 @@ pub struct Recovery {
     pub keeper: Option<Arc<dyn Keeper>>,
     /// These shards were left down, unless loans may be abandoned.
     pub unsaved: Unsaved,
+    /// Shards that would lose more than their latest writes, and those that may.
+    pub gaps: Gaps,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -149,6 +153,8 @@ pub enum RecoverError {
          --abandon-later-entries, which loses those writes"
     )]
     Unsaved { shards: usize, shard: ShardId, node: NodeId, why: String },
+    #[error(transparent)]
+    Gaps(#[from] GapError),
     #[error("{0}; it is safe to run this again")]
     Interrupted(String),
 }
@@ -203,6 +209,7 @@ impl Recovery {
             has_shut_out_lost: false,
             keeper: None,
             unsaved: Unsaved::new(),
+            gaps: Gaps::default(),
         };
         remains.iter().for_each(|(&shard, remains)| recovery.judge(shard, remains, &survey));
         recovery.check_directory()?;
@@ -277,6 +284,7 @@ impl Recovery {
             may_abandon_loans: self.may_abandon_loans,
             are_disks_gone: self.are_disks_gone,
             keeper: self.keeper.take(),
+            gaps: std::mem::take(&mut self.gaps),
             ..plan
         };
         Ok(epoch.max(self.map.epoch()))
@@ -300,6 +308,7 @@ impl Recovery {
         least_epoch: Epoch,
         patience: Duration,
     ) -> Result<Epoch, RecoverError> {
+        self.refuse_gaps().await?;
         self.shut_out_lost().await?;
         let epoch = self.take_ballot().await?.plus(1).max(least_epoch);
         let (directory, shards): (Vec<_>, Vec<_>) =
@@ -422,6 +431,7 @@ impl Recovery {
         if rescues.is_empty() {
             return Ok(held_up);
         }
+        self.refuse_gaps().await?;
         self.keep_logs().await?;
         // A directory that had resumed may have changed the map until it was fenced.
         let (mut map, _) = self.map_in(epoch, rescues.iter().map(|rescue| rescue.node)).await?;
@@ -595,6 +605,7 @@ mod tests {
             has_shut_out_lost: false,
             keeper: None,
             unsaved: Unsaved::new(),
+            gaps: Gaps::default(),
         };
         recovery.judge(ShardId(0), &Remains(replicas.iter().map(replica).collect()), &survey);
         recovery

@@ -66,6 +66,11 @@ impl Worker {
         shards.iter().copied().filter_map(report).collect()
     }
 
+    /// For those of `shards` whose groups have removed a replica from this disk, the serial of the last.
+    pub fn removed_serials(&self, shards: &[ShardId]) -> Vec<(ShardId, u32)> {
+        shards.iter().filter_map(|&it| Some((it, self.replicas.removed_serial(it)?))).collect()
+    }
+
     pub fn held_shards(&self) -> Vec<ShardId> {
         self.replicas.iter().map(|(shard, _)| shard).collect()
     }

@@ -88,6 +88,10 @@ impl LocalNode for Local {
         Some(reports.into_iter().flatten().collect())
     }
 
+    async fn removed_serials(&self, shards: Vec<ShardId>) -> Option<Vec<(ShardId, u32)>> {
+        Some(self.0.ask_each(move |worker, _| worker.removed_serials(&shards)).await?.concat())
+    }
+
     async fn held_shards(&self) -> Option<Vec<ShardId>> {
         Some(self.0.ask_each(|worker, _| worker.held_shards()).await?.concat())
     }

@@ -48,6 +48,10 @@ impl Replicas {
         self.changes.note(shard, unsaved);
     }
 
+    pub fn removed_serial(&self, shard: ShardId) -> Option<u32> {
+        self.tombstones.get(&shard).map(|tombstone| tombstone.serial)
+    }
+
     pub fn has_ever_held(&self, shard: ShardId) -> bool {
         self.holds(shard) || self.tombstones.contains_key(&shard)
     }

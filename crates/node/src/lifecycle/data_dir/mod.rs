@@ -314,7 +314,8 @@ fn reincarnate(
         Err(error) if error.kind() == ErrorKind::NotFound => {}
         removed => removed?,
     }
-    let opened = Custody::reincarnate(disk.clone(), safeguards, |incarnation| {
+    let last = flotilla_witness::condemned_incarnation(&**disk);
+    let (mut custody, stamps) = Custody::reincarnate(disk.clone(), safeguards, |incarnation| {
         match salvage(disk, config, incarnation) {
             Err(SalvageError::Engine(damage @ EngineError::Damaged(_))) => {
                 tracing::warn!("{damage}");
@@ -327,11 +328,15 @@ fn reincarnate(
     if let Err(ControlError::Damaged(_)) = map {
         set_aside::put(&**disk, MEMBERSHIP_FILE)?;
     }
+    let has_set_aside = set_aside::exists(&**disk)?;
+    if let Some(last) = last.filter(|_| !has_set_aside) {
+        custody.note_old_copy_of(last)?;
+    }
     tracing::warn!(
-        set_aside = set_aside::exists(&**disk)?,
+        set_aside = has_set_aside,
         "the old files cannot be trusted, so their replicas are quarantined until peers refill this node"
     );
-    Ok(opened)
+    Ok((custody, stamps))
 }
 
 fn salvage(

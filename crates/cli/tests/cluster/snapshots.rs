@@ -1,0 +1,177 @@
+//! A set of disk snapshots is whole or is refused, and no shard goes on from before a move unless it is named.
+
+use std::collections::BTreeSet;
+
+use serde_json::Value;
+
+use crate::abandoned::await_nodes;
+use crate::harness::{Cluster, eventually};
+use crate::recover::{map_of, recover_naming};
+
+fn rooms() -> impl Iterator<Item = String> {
+    (0..200).map(|it| format!("room-{it}"))
+}
+
+/// Three of its `nodes` run.
+async fn found_and_write(nodes: usize, shards: u32) -> Cluster {
+    let mut cluster =
+        Cluster::stopped(nodes, "memory = '256 MiB'\nlog_cap = '64 MiB'\nlog_segment = '1 MiB'");
+    cluster.found(3, shards).await;
+    let client = cluster.client().await;
+    for room in rooms() {
+        client.put(room, "key", "kept").await.unwrap();
+    }
+    cluster
+}
+
+async fn await_moves(cluster: &Cluster, nodes: usize) {
+    await_nodes(cluster, nodes).await;
+    let are_gone = async || {
+        cluster.status().await.nodes.iter().all(|it| it.up && it.replicas == it.target_replicas)
+    };
+    eventually("the replicas that moved are gone", are_gone).await;
+}
+
+async fn start_and_copy_the_new_nodes(cluster: &mut Cluster) {
+    for node in 3..cluster.nodes().end {
+        cluster.restart(node);
+        eventually("it listens", async || cluster.log_text(node).contains("listening")).await;
+        cluster.shell(&format!("cp -a node-{node} copy-{node}")).await;
+    }
+}
+
+async fn restore_the_copies(cluster: &mut Cluster) {
+    cluster.cut_power(cluster.nodes());
+    cluster.shell("for it in copy-*; do rm -r node-${it#*-}; mv $it node-${it#*-}; done").await;
+    cluster.restart_all();
+}
+
+/// The new disks are from before the moves. The three old ones, which end with fewer replicas than there are shards,
+/// are from after the moves and `command`.
+async fn restore_snapshots_around_a_move(command: &str) -> Cluster {
+    let mut cluster = found_and_write(12, 64).await;
+    cluster.kill(0..3);
+    start_and_copy_the_new_nodes(&mut cluster).await;
+    (0..3).for_each(|node| cluster.restart(node));
+    await_moves(&cluster, 12).await;
+    cluster.run(command).await.text();
+    restore_the_copies(&mut cluster).await;
+    cluster
+}
+
+async fn recover_in_the_end(cluster: &Cluster, flags: &str) {
+    let line = format!("recover --accept-data-loss --timeout 5s {flags}");
+    eventually("it is recovered", async || {
+        cluster.run(line.trim()).await.status == Some(0) && cluster.status().await.leaderless == 0
+    })
+    .await;
+}
+
+/// The shards in which a room has lost its key.
+async fn shards_with_losses(cluster: &Cluster) -> BTreeSet<u64> {
+    let (client, mut shards) = (cluster.client().await, BTreeSet::new());
+    for room in rooms() {
+        if client.get(room.clone(), "key").await.unwrap().is_none() {
+            shards.insert(cluster.admin().locate(room.into()).await.unwrap().shard.into());
+        }
+    }
+    shards
+}
+
+/// Of a dry run in which no shard waits for a node.
+async fn gaps(cluster: &Cluster, flags: &str) -> Vec<Value> {
+    let mut plan = Value::Null;
+    eventually("every node answers", async || {
+        let dry_run = cluster.run(format!("recover --dry-run --json {flags}").trim()).await;
+        plan = if dry_run.status == Some(0) { dry_run.json() } else { Value::Null };
+        plan["waiting"].as_array().is_some_and(Vec::is_empty)
+    })
+    .await;
+    plan["gaps"].as_array().unwrap().clone()
+}
+
+#[tokio::test]
+async fn snapshots_from_before_and_after_a_move_keep_every_earlier_write() {
+    let cluster = restore_snapshots_around_a_move("status").await;
+    recover_in_the_end(&cluster, "").await;
+    assert_eq!(shards_with_losses(&cluster).await, [].into());
+}
+
+#[tokio::test]
+async fn snapshots_from_before_a_move_and_after_a_purge_are_refused_until_the_lost_shards_are_named()
+ {
+    let cluster = restore_snapshots_around_a_move("purge --wait").await;
+    let epoch = map_of(&cluster, 0).epoch();
+    eventually("it is refused", async || {
+        let refusal = cluster.run("recover --accept-data-loss").await;
+        assert_eq!(refusal.status, Some(1), "{refusal:?}");
+        refusal.stderr.contains("add --accept-loss-of")
+    })
+    .await;
+    assert_eq!(map_of(&cluster, 0).epoch(), epoch, "the refused run has begun an epoch");
+
+    let gaps = gaps(&cluster, "").await;
+    let named = BTreeSet::from_iter(gaps.iter().map(|it| it["shard"].as_u64().unwrap()));
+    let flags = Vec::from_iter(named.iter().map(|it| format!("--accept-loss-of {it}")));
+    let all_but_one = format!("recover --accept-data-loss {}", flags[1..].join(" "));
+    assert_eq!(cluster.run(all_but_one.trim()).await.status, Some(1));
+    recover_in_the_end(&cluster, &flags.join(" ")).await;
+    let lost = shards_with_losses(&cluster).await;
+    assert!(!lost.is_empty() && lost.is_subset(&named), "{lost:?} are lost, and {named:?} named");
+}
+
+/// Returns a room, its shard and its nodes, of which one has taken the place of a node that still keeps a copy.
+async fn move_a_shard() -> (Cluster, String, u64, Vec<usize>) {
+    let mut cluster = found_and_write(4, 8).await;
+    // So that every replica has applied those.
+    cluster.run("purge --wait").await.text();
+    cluster.restart(3);
+    await_moves(&cluster, 4).await;
+    for room in rooms() {
+        let location = cluster.admin().locate(room.clone().into()).await.unwrap();
+        if location.replicas.contains(&4) {
+            let nodes = location.replicas.iter().map(|&id| id as usize - 1).collect();
+            return (cluster, room, location.shard.into(), nodes);
+        }
+    }
+    panic!("no room has moved");
+}
+
+#[tokio::test]
+async fn a_shard_that_loses_all_its_nodes_goes_on_from_a_copy_that_it_left_behind_once_it_is_named()
+{
+    let (mut cluster, room, shard, lost) = move_a_shard().await;
+    cluster.kill(lost.clone());
+    let lost_flag = format!("--lost {},{},{}", lost[0] + 1, lost[1] + 1, lost[2] + 1);
+    let gaps = gaps(&cluster, &lost_flag).await;
+    assert!(gaps.iter().any(|it| it["shard"] == shard && it["why"] == "before-a-move"), "{gaps:?}");
+    let unnamed = cluster.run(&format!("recover {lost_flag} --accept-data-loss")).await;
+    unnamed.fails(1, "add --accept-loss-of");
+    let named = Vec::from_iter(gaps.iter().map(|it| it["shard"].as_u64().unwrap()));
+    recover_naming(&cluster, &lost, &named).await;
+    assert_eq!(cluster.run(&format!("get {room} key")).await.text().trim(), "kept");
+}
+
+/// To look at, they hold as little as snapshots from before the move would.
+#[tokio::test]
+async fn emptied_disks_do_not_show_a_copy_from_before_a_move_to_be_whole() {
+    let (mut cluster, _, shard, emptied) = move_a_shard().await;
+    cluster.kill(emptied.clone());
+    for node in emptied {
+        cluster.wipe(node);
+        cluster.restart(node);
+    }
+    let gaps = gaps(&cluster, "").await;
+    assert!(gaps.iter().any(|it| it["shard"] == shard && it["why"] == "before-a-move"), "{gaps:?}");
+}
+
+#[tokio::test]
+async fn a_set_of_snapshots_that_lacks_two_of_a_shards_disks_is_refused() {
+    let mut cluster = found_and_write(3, 2).await;
+    cluster.cut_power(0..3);
+    (1..3).for_each(|node| cluster.wipe(node));
+    cluster.restart_all();
+    assert_eq!(gaps(&cluster, "").await, Vec::<Value>::new());
+    cluster.run("recover --snapshots --accept-data-loss").await.fails(1, "--accept-loss-of 0,1");
+    cluster.run("recover --accept-loss-of 2 --dry-run").await.fails(1, "there is no shard 2");
+}
