@@ -22,6 +22,10 @@ All ran on the product's code of `8a8491b7`, on one busy machine.
 
 Only the last was traced. None has a marked test of its own, and they were not tried on older code.
 
+**Judged later,** on `a1327026`, where all six stall as they did here. Run on past the stall, each passes every other check: no loss and no wrong answer.
+A guess about the last one was wrong. Requiring the last committed voters to be connected, and not only fit, did not clear it, and was not kept.
+The node that is cut off has committed the closing entry by itself, so the committed voters are already the three. But the other two do not know that, and their joint membership still needs it.
+
 ## What readers left
 
 The simulator's `names_a_skipped_position` excuses more than it must: it does not check that the shard has skipped twice. Two readers called it too loose, and it is unchanged.

@@ -1,6 +1,7 @@
 //! The end of every run: heal everything, let the cluster come to rest, and judge the whole history.
 
 use std::collections::BTreeSet;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use bytes::Bytes;
 use flotilla_shard::Read;
@@ -39,12 +40,18 @@ impl Sim {
         self.wait_until_settled();
         self.finish_feed();
         self.expect_secret_purged();
-        // Before the probe, since new requests could free one that is stuck, and again for its own.
-        self.expect_rest();
-        self.expect_fast_path();
-        self.expect_rest();
-        self.read_every_replica();
-        order::check(&self.history, MAX_AGE);
+        let rest = catch_unwind(AssertUnwindSafe(|| {
+            // Before the probe, since new requests could free one that is stuck, and again for its own.
+            self.expect_rest();
+            self.expect_fast_path();
+            self.expect_rest();
+        }));
+        // A cluster that will not rest must not hide a lost write or a wrong answer, which would come first.
+        if rest.is_ok() || self.run_until(ms(100), secs(60), |sim| sim.is_settled()) {
+            self.read_every_replica();
+            order::check(&self.history, MAX_AGE);
+        }
+        rest.unwrap_or_else(|panic| resume_unwind(panic));
     }
 
     /// The cluster falls quiet without an election, and owes nobody anything.
