@@ -15,7 +15,7 @@ together = $(stage) $(MAKE) --jobs --keep-going --output-sync=target --no-print-
 FLOTILLA_BUILD_DIR ?= target
 deliver = $(if $(filter target,$(FLOTILLA_BUILD_DIR)),,install -D $(FLOTILLA_BUILD_DIR)/release/$1 target/release/$1)
 
-.PHONY: compile compile-tests lint-rust install-s3 install-browser test-go test-python test-chat
+.PHONY: quick quick-tests compile compile-tests lint-rust install-s3 install-browser test-go test-python test-chat
 .PHONY: drills build release check-release test lint sim planted test-clients test-gateway conformance-scripts test-benchmarks check-peers check-kafka check-floor check-compare stubs fixtures test-faults known-stalls long-checks check-upgrade faults client-faults drivers faults-tool bench fuzz demo audit tools
 
 # Leaves the binary at target/release/flotilla.
@@ -51,6 +51,21 @@ test: tools
 	$(stage) $(MAKE) build drivers
 	$(together) test-clients test-gateway check-floor check-compare
 	$(MAKE) test-faults
+
+# What is worth running before each commit: the lints, the unit tests, the transcripts and a few seeds. It starts no cluster.
+quick: tools
+	cargo fmt --all --check
+	faults/planted/check.sh
+	scripts/known-issues.sh
+	$(together) lint lint-rust quick-tests
+
+# Without LTO and incrementally, in a directory of their own, so that they do not undo what `make test` has built.
+quick-tests: export CARGO_PROFILE_RELEASE_LTO := off
+quick-tests: export CARGO_PROFILE_RELEASE_DEBUG := false
+quick-tests: export CARGO_PROFILE_RELEASE_INCREMENTAL := true
+quick-tests:
+	cargo test $(CARGO_FLAGS) --target-dir target/quick --workspace --lib --test transcripts
+	cargo test $(CARGO_FLAGS) --target-dir target/quick --workspace --test stories -- a_few_seeds_of_each_family
 
 compile-tests: tools
 	cargo test $(CARGO_FLAGS) --workspace --no-run

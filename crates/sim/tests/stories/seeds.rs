@@ -4,7 +4,10 @@ use std::io::sink;
 use std::ops::Range;
 
 use flotilla_known_issue::known_issue;
-use flotilla_sim::{Detail, Seed, UPGRADING_SEEDS, run_seed, run_seed_with_output};
+use flotilla_sim::{
+    CROWDED_SEEDS, Detail, FEEDING_SEEDS, FIRST_EDITING_SEED, FIRST_SEED_WITH_LOOPS,
+    REDATING_SEEDS, SEEDS_WITH_PIECES, Seed, UPGRADING_SEEDS, run_seed, run_seed_with_output,
+};
 
 #[test]
 fn no_seed_breaks_a_promise() {
@@ -14,6 +17,19 @@ fn no_seed_breaks_a_promise() {
 #[test]
 fn no_seed_breaks_a_promise_before_or_while_an_upgrade_is_finalized() {
     run_seeds(UPGRADING_SEEDS.start..UPGRADING_SEEDS.start + 100);
+}
+
+/// `make quick` runs this one.
+#[test]
+fn a_few_seeds_of_each_family_break_no_promise() {
+    let families =
+        [CROWDED_SEEDS, FEEDING_SEEDS, REDATING_SEEDS, SEEDS_WITH_PIECES, UPGRADING_SEEDS];
+    let firsts = families.map(|it| it.start).into_iter();
+    std::thread::scope(|scope| {
+        for first in firsts.chain([0, FIRST_EDITING_SEED, FIRST_SEED_WITH_LOOPS]) {
+            scope.spawn(move || run_seeds(first + 300..first + 312));
+        }
+    });
 }
 
 fn run_seeds(seeds: Range<u64>) {
