@@ -84,6 +84,12 @@ impl<'a> Group<'a> {
         self.membership.has_quorum(|member| env.is_up(member) && takes_part(member))
     }
 
+    /// A congested node still helps to open a term, in a group that has no majority without it.
+    pub fn may_use_reserve(&self, bytes: usize, env: &Env) -> bool {
+        bytes < env.log_reserve_bytes
+            && !self.membership.has_quorum(|it| it.id != self.id && env.is_up(it))
+    }
+
     /// Below `span`, and different for each node, shard and moment.
     pub fn jitter(&self, span: Duration, env: &Env) -> Duration {
         let random =

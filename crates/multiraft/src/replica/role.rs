@@ -4,7 +4,7 @@
 //! without one. The same goes for a candidate and its [`Election`].
 
 use super::Replica;
-use super::election::Election;
+use super::election::{Election, Elector};
 use super::replication::leadership::Leadership;
 use crate::replica::raft::Standing;
 use crate::supervisor::balance::Reason;
@@ -45,6 +45,11 @@ impl Role {
         if let Role::Candidate(election) = self { Some(election) } else { None }
     }
 
+    pub fn become_follower(&mut self) {
+        assert!(!self.leads(), "a leadership must be wound up");
+        *self = Role::Follower;
+    }
+
     #[inline]
     fn assert_not_lent(&self) {
         assert!(!matches!(self, Role::Lent), "the role's state must be passed as an argument");
@@ -66,21 +71,20 @@ impl Replica {
     }
 
     /// Does `work` unless this replica leads. A follower first becomes a candidate.
-    pub(super) fn as_candidate(&mut self, work: impl FnOnce(&mut Replica, &mut Election)) {
+    pub(super) fn as_candidate<T>(
+        &mut self,
+        work: impl FnOnce(&mut Election, &mut Elector) -> T,
+    ) -> Option<T> {
         if self.role.leads() {
-            return;
+            return None;
         }
         let mut election = match std::mem::replace(&mut self.role, Role::Lent) {
             Role::Candidate(election) => election,
             _ => Box::default(),
         };
-        work(self, &mut election);
+        let outcome = work(&mut election, &mut Elector::of(self));
         self.role = Role::Candidate(election);
-    }
-
-    pub(super) fn become_follower(&mut self) {
-        assert!(!self.role.leads(), "a leadership must be wound up");
-        self.role = Role::Follower;
+        Some(outcome)
     }
 
     pub(super) fn step_down(&mut self, reason: Reason, env: &Env, out: &mut Outbox) {
@@ -94,22 +98,21 @@ impl Replica {
         if self.role.leader().map(|lead| lead.term) == term {
             return;
         }
-        let (mut was_handed, mut reason) = (false, Reason::NoLeader);
+        let mut reason = Some(Reason::NoLeader);
         match std::mem::replace(&mut self.role, Role::Follower) {
             Role::Leader(lead) => self.wind_up(*lead, env, out),
-            Role::Candidate(election) => {
-                (was_handed, reason) = (term == Some(election.handed_term), election.reason)
-            }
+            Role::Candidate(election) => reason = term.and_then(|it| election.reason_for(it)),
             Role::Follower | Role::Lent => {}
         }
         let Some(term) = term else { return };
-        if was_handed {
-            out.counters.transfers += 1;
-        } else {
-            out.counters.elections += 1;
-            out.counters.leader_changes.count(reason);
+        match reason {
+            None => out.counters.transfers += 1,
+            Some(reason) => {
+                out.counters.elections += 1;
+                out.counters.leader_changes.count(reason);
+            }
         }
-        let mut lead = Box::new(Leadership::new(term, was_handed, env.now));
+        let mut lead = Box::new(Leadership::new(term, reason.is_none(), env.now));
         self.inherit_time(&mut lead, env);
         self.role = Role::Leader(lead);
         for request in self.waiting.take_all() {

@@ -141,11 +141,13 @@ impl Leadership {
 
 impl Replica {
     pub(in crate::replica) fn wind_up(&mut self, lead: Leadership, env: &Env, out: &mut Outbox) {
-        self.as_candidate(|_, election| election.ask_if_removed_at = lead.ask_if_removed_at);
-        // Any answer from the successor may have deposed us, and arrive before its request for our vote.
-        if lead.transfer.is_some_and(|it| it.told) {
-            self.await_ballot(env);
-        }
+        self.as_candidate(|election, me| {
+            election.take_over_timer(lead.ask_if_removed_at);
+            // Any answer from the successor may have deposed us, and arrive before its request for our vote.
+            if lead.transfer.is_some_and(|it| it.told) {
+                election.await_ballot(me.group(), env);
+            }
+        });
         // These are in our log, and the next leader may or may not commit them.
         lead.proposals.unanswered().iter().for_each(|it| out.fail(it.ticket, Error::Interrupted));
         out.subscriptions.end_shard(self.shard, Error::NotLeader { leader: None });

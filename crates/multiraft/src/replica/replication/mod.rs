@@ -47,7 +47,7 @@ impl Replica {
         // A leader serves no read until it has committed an entry of its term.
         let opens_term = || {
             self.consensus.last().term < message.term
-                && self.may_use_reserve(bytes, env)
+                && self.group().may_use_reserve(bytes, env)
                 && self.has_room_in_batch(env, out)
         };
         // Bulk frames are bounded by our own grants.
@@ -70,7 +70,11 @@ impl Replica {
             self.uncounted.on_append(message.term, previous, entries.as_slice(), env);
         }
         self.answer_probe_early(&message, env, out);
-        if self.is_pre_candidate_against(&message, env) {
+        if self
+            .role
+            .election()
+            .is_some_and(|it| it.is_pre_candidate_against(self.group(), &message, env))
+        {
             return self.consensus.step_as_pre_candidate(message);
         }
         if let Body::Append { previous, ref entries, .. } = message.body
@@ -126,12 +130,6 @@ impl Replica {
     #[inline]
     pub(super) fn has_room_for_entries(&self, env: &Env, out: &Outbox) -> bool {
         !env.health.congested && self.has_room_in_batch(env, out)
-    }
-
-    /// A congested node still helps to open a term, in a group that has no majority without it.
-    pub(super) fn may_use_reserve(&self, bytes: usize, env: &Env) -> bool {
-        bytes < env.log_reserve_bytes
-            && !self.membership.has_quorum(|it| it.id != self.id && env.is_up(it))
     }
 
     /// Congestion is judged between turns, so one turn must not overrun a small log by itself.

@@ -87,7 +87,7 @@ impl Replica {
             self.waiting.fail_all(Error::NoQuorum, out);
         } else if env.trouble == Some(Reason::LinksStalled)
             && self.consensus.standing() != Standing::Candidate
-            || self.is_out_of_touch(env)
+            || self.role.election().is_some_and(|it| it.is_out_of_touch(self.group(), env))
         {
             // It will hear of no election in time. Parked requests would fill the node, and clients
             // would take its refusals for a busy leader's.
