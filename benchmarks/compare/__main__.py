@@ -5,7 +5,6 @@ import argparse
 import json
 import os
 import signal
-import subprocess
 import sys
 import time
 import traceback
@@ -13,12 +12,12 @@ from pathlib import Path
 
 sys.dont_write_bytecode = True
 
+from builds import WORK, build_commit, build_go, build_java
 from cases import CASES, COMPARISON, GROUPS, ROOT
 from floor import beside_floor
 from report import rounded
 
 BASELINE_COMMIT = "9c1ec62"
-WORK = ROOT / "target/compare"
 
 
 def parse_options():
@@ -62,29 +61,6 @@ def parse_options():
     return options
 
 
-def build_go(name):
-    subprocess.run(["go", "-C", ROOT / "benchmarks" / name, "build", "-o", WORK / name, "."], check=True)
-    return WORK / name
-
-
-def build_kafka():
-    subprocess.run([ROOT / "benchmarks/peers/kafka/build.sh"], check=True)
-    return WORK / "kafka"
-
-
-def build_baseline():
-    source = WORK / BASELINE_COMMIT
-    binary = source / "target/release/flotilla"
-    if not binary.exists():
-        source.mkdir(exist_ok=True)
-        archive = subprocess.check_output(["git", "-C", ROOT, "archive", BASELINE_COMMIT])
-        subprocess.run(["tar", "-x", "-C", source], input=archive, check=True)
-        subprocess.run([source / "scripts/install-tools.sh"], stdout=sys.stderr, check=True)  # Its RocksDB needs more than we do.
-        command = ["cargo", "build", "--release", "--package", "flotilla", "--target-dir", "target"]
-        subprocess.run(command, cwd=source, check=True)
-    return binary
-
-
 def prepare(options):
     """Builds everything first, so that no compiler runs between the measurements."""
     for directory in WORK / "runs", options.dir, options.results.parent:
@@ -93,11 +69,11 @@ def prepare(options):
     if any(name.startswith(("dragonboat", "etcd", "jetstream")) for name in options.names):
         options.peers = options.peers or build_go("peers")
     if any(name.startswith("kafka") for name in options.names):
-        options.kafka = build_kafka()
+        options.kafka = build_java("kafka")
     if options.floor:
         build_go("floor")
     if any(name.startswith("baseline") for name in options.names):
-        options.baseline = options.baseline or build_baseline()
+        options.baseline = options.baseline or build_commit(BASELINE_COMMIT)
 
 
 def run(name, options):

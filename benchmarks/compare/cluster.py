@@ -54,10 +54,11 @@ class Cluster(contextlib.ExitStack):
     """Starts on entry. On exit, nothing is left running and the data is gone."""
 
     def __init__(self, options, shards, binary=None, cores_per_node=None, secure=False, config="",
-                 size=NODES):
+                 size=NODES, generator=None, mutual_tls=False):
         super().__init__()
         self.options, self.shards, self.secure, self.config = options, shards, secure, config
         self.binary, self.size = binary or options.binary, size
+        self.generator, self.mutual_tls = generator or self.binary, mutual_tls
         self.cores_per_node = cores_per_node or options.cores_per_node or USUAL_CORES
         self.node_cores, self.load_cores = split_cores(self.cores_per_node, options.load_cores, size)
         self.admin_env = self.client_env = os.environ
@@ -100,6 +101,11 @@ class Cluster(contextlib.ExitStack):
         certs = self.dir / "certs"
         self.admin_env = user("operator", "--role", "admin", "--prefix", "")
         self.client_env = user("load", "--role", "write", "--prefix", "bench-")
+        if self.mutual_tls:
+            subprocess.run([self.binary, "cert", "client", "--dir", certs, "service", "--role", "write", "--prefix", "bench-"],
+                           check=True, stdout=self.options.log, stderr=self.options.log)
+            files = {"CA": "ca.crt", "CERT": "client.service.crt", "KEY": "client.service.key"}
+            self.client_env = os.environ | {f"FLOTILLA_TLS_{name}": str(certs / file) for name, file in files.items()}
         time.sleep(2)  # Nodes look for changes once a second.
 
     def settle(self):
@@ -151,15 +157,15 @@ class Cluster(contextlib.ExitStack):
         status = self.status()
         return status.get("leaderless") == 0 and all(node["up"] for node in status["nodes"])
 
-    def bench(self, workload, rate, warmup_s, duration_s, *flags, limit_s=0):
+    def bench(self, workload, rate, warmup_s, duration_s, *flags, limit_s=0, as_admin=False):
         """Leaves the whole result, and a page of charts, beside the log."""
         kept = Path(self.options.log.name)
-        command = ["taskset", "-c", self.load_cores, self.binary, "bench", "--json", *flags]
+        command = ["taskset", "-c", self.load_cores, self.generator, "bench", "--json", *flags]
         command += ["--cluster", self.manifest, "--workload", workload, "--rate", round(rate)]
         command += ["--warmup", f"{warmup_s}s", "--duration", f"{duration_s}s"]
         command += ["--report", kept.with_suffix(".html")]
         limit_s += warmup_s + duration_s + 135
-        report = run_for_json(command, limit_s, stderr=self.options.log, env=self.client_env)
+        report = run_for_json(command, limit_s, stderr=self.options.log, env=self.admin_env if as_admin else self.client_env)
         kept.with_suffix(".json").write_text(json.dumps(report))
         return report
 

@@ -11,6 +11,7 @@ use flotilla_types::Error;
 use tokio::time::{Instant, timeout_at};
 
 use crate::transport::Transport;
+use crate::workload::CallerSpec;
 
 /// A pause is random, up to a bound that begins at the first of these and doubles up to the second.
 const PAUSES: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(250)];
@@ -46,13 +47,13 @@ impl<T: Send + 'static> Callers<T> {
     pub fn new(
         routes: &Routes,
         options: &Options,
-        unary: bool,
+        spec: CallerSpec,
         clients: usize,
         attempt_timeout: Option<Duration>,
     ) -> anyhow::Result<Callers<T>> {
         let timeout = options.timeout;
         let options = Options { timeout: attempt_timeout.unwrap_or(timeout), ..options.clone() };
-        let transport = Transport::new(routes, &options, unary, clients)?;
+        let transport = Transport::new(routes, &options, spec, clients)?;
         let (pausing, ended) = Default::default();
         Ok(Callers {
             transport,

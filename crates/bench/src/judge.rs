@@ -299,6 +299,7 @@ mod tests {
     use flotilla_types::Record;
 
     use super::*;
+    use crate::workload::Values;
 
     const KEY: Place = Place { room: 1, slot: Slot::Key(0) };
     const LOG: Place = Place { room: 1, slot: Slot::Log };
@@ -307,7 +308,7 @@ mod tests {
     const ABSENT: Answer = Answer::Item(None);
 
     fn value(place: Place, stamp: u64) -> Bytes {
-        place.make_value(Stamp(stamp), 32, &mut rand::rng())
+        place.make_value(Stamp(stamp), 32, Values::Random, &mut rand::rng())
     }
 
     fn item(version: u64, stamp: u64) -> Answer {

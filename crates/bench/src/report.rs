@@ -9,6 +9,7 @@ use crate::judge::Wrong;
 use crate::sample::ReadBack;
 use crate::servers::Servers;
 use crate::stats::{Stats, Stretch};
+use crate::workload::{Calls, ClientKind, Values};
 
 /// A rate holds if no window has an error, or a write or read p99 above this.
 pub const TARGET_P99_MS: f64 = 25.0;
@@ -35,11 +36,19 @@ pub struct Report {
     /// Acknowledged appends that a follower never got.
     pub records_missed: u64,
     pub probes: u64,
+    /// The nodes' CPU over the workload's own writes, so with the cost of its reads, and of the probes too.
+    /// It means nothing beside another generator.
+    pub cpu_us_per_own_write: Option<f64>,
+    /// From when all clients began to dial, until half of their connections had an answer, and until the last had.
+    pub connect_p50_ms: f64,
+    pub connect_last_ms: f64,
+    pub clients_unconnected: u64,
     /// The longest that any shard acknowledged no write or probe.
     pub longest_silence_ms: f64,
     pub read_back: ReadBack,
     /// The furthest that sending fell behind the plan. It is part of the latencies.
     pub generator_lag_ms: f64,
+    pub generator_lag_p99_ms: f64,
     pub servers: Option<Servers>,
     pub windows: Vec<Period>,
     pub seconds: Vec<Period>,
@@ -56,13 +65,16 @@ pub struct Conditions {
     pub started_unix_ms: u64,
     pub duration_s: f64,
     pub warmup_s: f64,
-    pub transport: &'static str,
+    pub transport: Calls,
+    pub client: ClientKind,
+    pub values: Values,
     pub attempt_timeout_ms: Option<u64>,
     pub probe_interval_ms: u64,
     /// The clients that carried the load.
     pub connections: usize,
     /// Of values, by this run or an earlier one.
     pub preloaded_bytes: u64,
+    pub preload_s: f64,
     pub generator_threads: usize,
     pub generator_cores: f64,
 }
@@ -152,8 +164,14 @@ impl Report {
         }
         let wrong_answers = stats.wrong.values().sum();
         let fast = windows.iter().all(|window| window.figures.worse_p99_ms() <= TARGET_P99_MS);
+        let own_cost = |it: &Servers| it.cores * 1e6 / total.writes_per_s;
         Report {
             conditions,
+            cpu_us_per_own_write: servers.as_ref().map(own_cost).filter(|it| it.is_finite()),
+            connect_p50_ms: stats.connecting.ms_at(0.5),
+            connect_last_ms: stats.connecting.ms_at(1.0),
+            clients_unconnected: stats.unconnected,
+            generator_lag_p99_ms: stats.lags.ms_at(0.99),
             holds: fast && total.errors == 0 && wrong_answers == 0,
             total,
             wrong_answers,
@@ -208,10 +226,26 @@ impl Report {
             )?;
             writeln!(f, "{fsyncs_per_write:.3} fsyncs of {mean_fsync_ms:.2} ms")?;
         }
+        if self.probes > 0 {
+            write!(f, "probes     {:.0}/s", self.probes as f64 / self.conditions.duration_s)?;
+            if let Some(us) = self.cpu_us_per_own_write {
+                write!(f, "; if their cost is charged to the other writes, each takes {us:.1} us")?;
+            }
+            writeln!(f)?;
+        }
+        let (clients, median, last) =
+            (self.conditions.connections, self.connect_p50_ms, self.connect_last_ms);
+        write!(
+            f,
+            "connected  {} of {clients} clients, ",
+            clients as u64 - self.clients_unconnected
+        )?;
+        writeln!(f, "half in {median:.0} ms and the last in {last:.0} ms")?;
         let Conditions { generator_cores: cores, generator_threads: threads, .. } = self.conditions;
-        let lag = self.generator_lag_ms;
+        let (p99, lag) = (self.generator_lag_p99_ms, self.generator_lag_ms);
         let unit = if threads == 1 { "thread" } else { "threads" };
-        writeln!(f, "generator  {cores:.2} cores on {threads} {unit}, at most {lag:.1} ms behind")
+        write!(f, "generator  {cores:.2} cores on {threads} {unit}, ")?;
+        writeln!(f, "{p99:.1} ms behind at p99 and {lag:.1} ms at most")
     }
 }
 
@@ -305,11 +339,14 @@ mod tests {
             started_unix_ms: 0,
             duration_s: 30.0,
             warmup_s: 5.0,
-            transport: "stream",
+            transport: Calls::Stream,
+            client: ClientKind::Library,
+            values: Values::Random,
             attempt_timeout_ms: None,
             probe_interval_ms: 0,
             connections: 1,
             preloaded_bytes: 0,
+            preload_s: 0.0,
             generator_threads: 1,
             generator_cores: 0.0,
         };

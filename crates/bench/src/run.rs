@@ -45,12 +45,8 @@ pub struct Settings {
     /// Leave out the shards that have a replica on this node.
     pub avoid_node: Option<NodeId>,
     pub threads: usize,
-    /// How many separate clients share the load. By default, each thread is one.
-    pub connections: Option<usize>,
     /// An earlier run has done the workload's preload.
     pub skip_preload: bool,
-    /// One gRPC call for each request, instead of the stream.
-    pub unary: bool,
     /// Callers give up on an attempt after this long, and retry until the client's timeout.
     pub attempt_timeout: Option<Duration>,
     /// How long a shard may go without a write before it is probed.
@@ -73,6 +69,7 @@ pub struct Plan {
     rooms: Vec<Rooms>,
     /// Every key is known to have a value.
     preloaded: AtomicBool,
+    preload_took: Duration,
 }
 
 impl Plan {
@@ -81,8 +78,8 @@ impl Plan {
         Options { keep_warm: false, ..self.settings.client.clone() }
     }
 
-    fn connections(&self) -> usize {
-        self.settings.connections.unwrap_or(self.rooms.len())
+    pub fn connections(&self) -> usize {
+        self.workload.callers.count.map_or(self.rooms.len(), usize::from)
     }
 
     /// For the run that is about to start. What one run deletes, the next cannot know.
@@ -100,11 +97,12 @@ pub struct Bench(Arc<Plan>);
 impl Bench {
     /// Also sets the maximum age, and preloads.
     pub async fn connect(workload: Workload, mut settings: Settings) -> anyhow::Result<Bench> {
-        settings.threads = settings.threads.min(settings.connections.unwrap_or(usize::MAX));
+        let clients = workload.callers.count;
+        settings.threads = settings.threads.min(clients.map_or(usize::MAX, usize::from));
         ensure!(settings.threads > 0 && !settings.duration.is_zero(), "there is nothing to run");
         let routes = Routes::discover(&settings.addrs, &settings.client).await?;
         // A separate client talks to every node.
-        let spread = settings.connections.is_some();
+        let spread = clients.is_some();
         let mut owners = rooms::owners(&routes, settings.slice, settings.threads, spread);
         for (shard, owner) in (0..).map(ShardId).zip(&mut owners) {
             if settings.avoid_node.is_some_and(|node| routes.replicas(shard).contains(&node)) {
@@ -115,17 +113,21 @@ impl Bench {
         rooms.retain(|rooms| !rooms.shards.is_empty());
         ensure!(rooms.iter().any(|rooms| rooms.weight > 0.0), "this slice has no rooms");
 
-        if let Some(max_age) = workload.max_age {
+        // The run that preloaded has set it, so this one needs no admin.
+        let is_prepared = workload.preloaded_bytes() > 0 && settings.skip_preload;
+        if let Some(max_age) = workload.max_age.filter(|_| !is_prepared) {
             let rule = MaxAgeRule { prefix: ROOM_PREFIX.into(), log: Some(LOG), max_age };
             let admin = Admin::new(settings.addrs.clone(), MAX_AGE_PATIENCE);
             let admin =
                 admin.with_dialer(settings.client.dialer.clone()).keeping_to(routes.cluster());
             admin.set_max_ages(&[rule]).await.context("cannot set the maximum age")?;
         }
-        if let Some(spec) = workload.preload.filter(|_| !settings.skip_preload) {
+        let began = Instant::now();
+        if workload.preloaded_bytes() > 0 && !settings.skip_preload {
             let client = Client::new(routes.clone(), settings.client.clone());
-            preload::run(&client, spec, &workload.rooms, &rooms).await?;
+            preload::run(&client, &workload, &rooms).await?;
         }
+        let preload_took = began.elapsed();
         let preloaded =
             workload.preload.is_some() && !(settings.skip_preload && deletes(&workload));
 
@@ -137,6 +139,7 @@ impl Bench {
         Ok(Bench(Arc::new(Plan {
             key_order: KeyOrder::new(workload.rooms.keys),
             preloaded: preloaded.into(),
+            preload_took,
             workload,
             settings,
             routes,
@@ -182,11 +185,14 @@ impl Bench {
             started_unix_ms: started.0,
             duration_s: settings.duration.as_secs_f64(),
             warmup_s: settings.warmup.as_secs_f64(),
-            transport: if settings.unary { "unary" } else { "stream" },
+            transport: self.0.workload.callers.calls,
+            client: self.0.workload.callers.client,
+            values: self.0.workload.values,
             attempt_timeout_ms: settings.attempt_timeout.map(|it| it.as_millis() as u64),
             probe_interval_ms: self.0.probe_interval.as_millis() as u64,
             connections: self.0.connections(),
             preloaded_bytes: self.0.workload.preloaded_bytes(),
+            preload_s: self.0.preload_took.as_secs_f64(),
             generator_threads: self.0.rooms.len(),
             generator_cores,
         };

@@ -103,10 +103,15 @@ fn check_genuine(room: u32, item: &Item, judge: &Judge) -> Result<(), Wrong> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::workload::Values;
 
     fn item(slot: Slot, version: u64) -> Item {
         let (place, stamp) = (Place { room: 1, slot }, Stamp(version));
-        Item::new(place.name(stamp), place.make_value(stamp, 32, &mut rand::rng()), version)
+        Item::new(
+            place.name(stamp),
+            place.make_value(stamp, 32, Values::Random, &mut rand::rng()),
+            version,
+        )
     }
 
     fn key(key: u16) -> Item {

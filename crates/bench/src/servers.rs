@@ -59,6 +59,14 @@ pub struct Servers {
     pub elections: f64,
     pub most_neighbours: f64,
     pub largest_rss_mb: f64,
+    /// For reads and writes that memory could not serve.
+    pub disk_reads_per_write: f64,
+    /// The median and p99 of a write's time in its leader, and of a read's.
+    pub write_ms: [f64; 2],
+    pub read_ms: [f64; 2],
+    /// Likewise of a sync of the log, and of a turn of a loop.
+    pub fsync_ms: [f64; 2],
+    pub turn_ms: [f64; 2],
 }
 
 impl Servers {
@@ -69,7 +77,7 @@ impl Servers {
             .filter(|(before, after)| before.contains_key(CPU) && !restarted(before, after))
             .collect();
         let read = |metrics: &Metrics, name: &str| metrics.get(name).copied().unwrap_or(0.0);
-        let rise = |name| {
+        let rise = |name: &str| {
             readings
                 .iter()
                 .map(|(before, after)| read(after, name) - read(before, name))
@@ -77,6 +85,15 @@ impl Servers {
         };
         let most = |name| readings.iter().map(|(_, after)| read(after, name)).fold(0.0, f64::max);
         let writes = rise("flotilla_writes_total").max(1.0);
+        let quantiles = |histogram: &str| {
+            let bucket = |name: &String| {
+                let bound = name.strip_prefix(histogram)?.strip_prefix("_bucket{le=\"")?;
+                Some((bound.strip_suffix("\"}")?.parse().ok()?, rise(name)))
+            };
+            let mut buckets: Vec<(f64, f64)> = readings[0].1.keys().filter_map(bucket).collect();
+            buckets.sort_by(|a, b| a.0.total_cmp(&b.0));
+            [0.5, 0.99].map(|share| 1e3 * quantile(&buckets, share))
+        };
         (!readings.is_empty()).then(|| Servers {
             nodes_measured: readings.len(),
             cores: rise(CPU) / time.as_secs_f64(),
@@ -89,8 +106,27 @@ impl Servers {
             elections: rise("flotilla_elections_total"),
             most_neighbours: most("flotilla_peers"),
             largest_rss_mb: most("process_resident_memory_bytes") / 1e6,
+            disk_reads_per_write: (rise("flotilla_lookup_disk_reads_total")
+                + rise("flotilla_fetch_disk_reads_total"))
+                / writes,
+            write_ms: quantiles("flotilla_write_seconds"),
+            read_ms: quantiles("flotilla_read_seconds"),
+            fsync_ms: quantiles("flotilla_fsync_seconds"),
+            turn_ms: quantiles("flotilla_turn_seconds"),
         })
     }
+}
+
+/// `buckets` are upper bounds in order, each with the count up to it. A bucket is taken to be evenly filled.
+fn quantile(buckets: &[(f64, f64)], share: f64) -> f64 {
+    let (wanted, mut below) = (share * buckets.last().map_or(0.0, |it| it.1), (0.0, 0.0));
+    for &(bound, count) in buckets.iter().filter(|it| it.0.is_finite() && wanted > 0.0) {
+        if count >= wanted {
+            return below.0 + (bound - below.0) * (wanted - below.1) / (count - below.1);
+        }
+        below = (bound, count);
+    }
+    below.0
 }
 
 fn restarted(before: &Metrics, after: &Metrics) -> bool {
@@ -99,4 +135,22 @@ fn restarted(before: &Metrics, after: &Metrics) -> bool {
         || before
             .iter()
             .any(|(name, value)| name.ends_with("_total") && after.get(name) < Some(value))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn quantiles_are_of_what_the_nodes_did_between_two_readings() {
+        let scrape = |counts: [u32; 3]| {
+            let line =
+                |(le, count)| format!("flotilla_fsync_seconds_bucket{{le=\"{le}\"}} {count}\n");
+            let text: String = ["0.25", "0.5", "+Inf"].into_iter().zip(counts).map(line).collect();
+            Scrape(vec![Some(parse(&format!("{CPU} 1\n{text}"))); 2])
+        };
+        let [before, after] = [[900, 900, 900], [910, 990, 1000]].map(scrape);
+        let servers = Servers::between(&before, &after, Duration::from_secs(1)).unwrap();
+        assert_eq!((servers.fsync_ms, servers.turn_ms), ([375.0, 500.0], [0.0, 0.0]));
+    }
 }

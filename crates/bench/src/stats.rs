@@ -131,6 +131,12 @@ pub struct Stats {
     pub follow_lag: Latencies,
     /// The furthest that sending fell behind the plan.
     pub lag: Duration,
+    /// How far it was behind for each request.
+    pub lags: Latencies,
+    /// For each client and leader: from when all clients began to dial, until its first answer.
+    pub connecting: Latencies,
+    /// The clients that some leader never answered before the run.
+    pub unconnected: u64,
     /// By shard: when it last acknowledged a write or a probe. Only for this thread's shards.
     acknowledged_at: Vec<Option<Duration>>,
     /// The longest that any shard went without.
@@ -145,6 +151,13 @@ impl Stats {
 
     pub fn is_measured(&self, time: Duration) -> bool {
         (self.warmup..self.warmup + self.duration).contains(&time)
+    }
+
+    pub fn on_sent(&mut self, planned: Duration, now: Duration) {
+        self.lag = self.lag.max(now - planned);
+        if self.is_measured(planned) {
+            self.lags.record(now - planned);
+        }
     }
 
     pub fn on_success(&mut self, kind: Kind, shard: Option<u32>, planned: Duration, now: Duration) {
@@ -216,6 +229,9 @@ impl Stats {
         self.records_skipped += other.records_skipped;
         self.follow_lag.add(&other.follow_lag);
         self.lag = self.lag.max(other.lag);
+        self.lags.add(&other.lags);
+        self.connecting.add(&other.connecting);
+        self.unconnected += other.unconnected;
         self.silence = self.silence.max(other.silence);
     }
 

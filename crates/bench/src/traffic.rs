@@ -6,17 +6,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_client::Request;
 use flotilla_types::{
-    Condition, Guard, LogRange, Mutation, Query, RequestId, ShardId, TokenMap, WallTime, Write,
+    Condition, Guard, LogPage, LogRange, Mutation, Query, RequestId, ShardId, TokenMap, WallTime,
+    Write,
 };
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngExt};
 
-use crate::judge::{Floor, GuardedPut, Judge};
-use crate::rooms::Popularity;
+use crate::history::{Histories, Page};
+use crate::judge::{Floor, GuardedPut, Judge, Wrong};
+use crate::rooms::{Popularity, Rooms};
 use crate::scans::{KeyOrder, Scan};
 use crate::value::{LOG, Place, Slot, Stamp, room_name};
-use crate::workload::{ReadOp, RoomSpec, Size, Workload, WriteOp, shares};
+use crate::workload::{ReadOp, RoomSpec, Size, Values, Workload, WriteOp, shares};
 
 /// How many snapshots of the shards' positions span the greatest age that is trimmed.
 const SNAPSHOTS: u32 = 30;
@@ -34,7 +36,10 @@ pub enum Purpose {
     /// With how many increments had been acknowledged.
     ReadCounter(Place, u64),
     Scan(Box<Scan>),
+    History(Page),
     Probe,
+    /// The first call from this client to the leader of this shard.
+    Connect(usize, ShardId),
 }
 
 /// One mutation of a write.
@@ -57,6 +62,8 @@ enum Op<'a> {
 pub struct Traffic<'a> {
     popularity: Option<Popularity<'a>>,
     spec: RoomSpec,
+    values: Values,
+    histories: Histories,
     key_order: &'a KeyOrder,
     ops: Vec<Op<'a>>,
     op_index: WeightedIndex<f64>,
@@ -69,7 +76,7 @@ pub struct Traffic<'a> {
 impl<'a> Traffic<'a> {
     pub fn new(
         workload: &'a Workload,
-        popularity: Option<Popularity<'a>>,
+        rooms: &'a Rooms,
         key_order: &'a KeyOrder,
         tokens: TokenMap,
     ) -> Self {
@@ -81,9 +88,14 @@ impl<'a> Traffic<'a> {
             WriteOp::Trim { older_than } => Some(older_than),
             _ => None,
         });
+        let spec = workload.rooms;
+        let histories =
+            workload.history.map(|it| Histories::new(it, rooms.below(spec.count, &spec)));
         Traffic {
-            popularity,
-            spec: workload.rooms,
+            popularity: rooms.popularity(),
+            spec,
+            values: workload.values,
+            histories: histories.unwrap_or_default(),
             key_order,
             ops,
             op_index: WeightedIndex::new(weights).expect("weights are validated"),
@@ -147,8 +159,10 @@ impl<'a> Traffic<'a> {
         judge: &mut Judge,
     ) -> (Request, Purpose) {
         let stamp = judge.next_stamp();
-        let (key, value) =
-            (place.name(stamp), place.make_value(stamp, bytes as usize, &mut self.rng));
+        let (key, value) = (
+            place.name(stamp),
+            place.make_value(stamp, bytes as usize, self.values, &mut self.rng),
+        );
         let condition = version.map_or(Condition::Absent, Condition::Version);
         let guards = vec![Guard { key: key.clone(), condition }];
         let write = new_write(
@@ -170,6 +184,10 @@ impl<'a> Traffic<'a> {
         self.positions.note(shard, version, now);
     }
 
+    pub fn check_history(&mut self, page: Page, got: &LogPage) -> Result<bool, Wrong> {
+        self.histories.check(page, got, &mut self.rng)
+    }
+
     fn read(&mut self, op: ReadOp, room: u32, key: u16, judge: &Judge) -> (Request, Purpose) {
         match op {
             ReadOp::Get {} => {
@@ -185,6 +203,16 @@ impl<'a> Traffic<'a> {
                 let read =
                     Query::Read { partition, log: LOG, range: LogRange::LATEST, limit: count };
                 (Request::Read(read), Purpose::Read(place, judge.floor(place)))
+            }
+            ReadOp::History { count } | ReadOp::Older { count } => {
+                let read = match op {
+                    ReadOp::History { .. } => self.histories.latest(count, &mut self.rng),
+                    _ => self.histories.older(count, &mut self.rng),
+                };
+                match read {
+                    Some((query, page)) => (Request::Read(query), Purpose::History(page)),
+                    None => self.read(ReadOp::Latest { count }, room, key, judge),
+                }
             }
             ReadOp::Scan { min, max } => {
                 let limit = self.rng.random_range(min..=max);
@@ -234,7 +262,7 @@ impl<'a> Traffic<'a> {
 
     fn value(&mut self, place: Place, size: Size, judge: &mut Judge) -> (Mutation, Change) {
         let stamp = judge.next_stamp();
-        let value = place.make_value(stamp, size.draw(&mut self.rng), &mut self.rng);
+        let value = place.make_value(stamp, size.draw(&mut self.rng), self.values, &mut self.rng);
         let mutation = match place.slot {
             Slot::Log => Mutation::Append { log: LOG, record: value },
             _ => Mutation::Put { key: place.name(stamp), value },

@@ -15,6 +15,9 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tonic::Status;
 
+use crate::lean::Lean;
+use crate::workload::{CallerSpec, Calls, ClientKind};
+
 /// Beyond this many in flight, a unary call fails as `Overloaded`.
 const MOST_UNARY_CALLS: usize = 16_384;
 
@@ -22,25 +25,42 @@ pub enum Transport<T> {
     Stream(Box<Pipeline<T>>),
     Unary(Box<Unary<T>>),
     Many(Box<Clients<T>>),
+    /// With the number of its clients.
+    Lean(Box<Lean<T>>, usize),
 }
 
 impl<T: Send + 'static> Transport<T> {
     pub fn new(
         routes: &Routes,
         options: &Options,
-        unary: bool,
+        CallerSpec { calls, client, .. }: CallerSpec,
         clients: usize,
     ) -> anyhow::Result<Transport<T>> {
-        let one = || Transport::one(routes.clone(), options.clone(), unary);
-        if clients == 1 {
-            return one();
+        // Where a balancer begins to deal out the clients.
+        let first_home = rand::random_range(0..routes.nodes().len());
+        let home = |client| (first_home + client) % routes.nodes().len();
+        if client == ClientKind::Lean {
+            let homes = (0..clients).map(home).collect();
+            return Ok(Transport::Lean(
+                Box::new(Lean::new(routes, options, calls, homes)),
+                clients,
+            ));
         }
-        let clients = (0..clients).map(|_| one()).collect::<Result<_, _>>()?;
+        let one = |client| Transport::one(routes.clone(), options.clone(), calls, home(client));
+        if clients == 1 {
+            return one(0);
+        }
+        let clients = (0..clients).map(one).collect::<Result<_, _>>()?;
         Ok(Transport::Many(Box::new(Clients::start(clients))))
     }
 
-    fn one(routes: Routes, options: Options, unary: bool) -> anyhow::Result<Transport<T>> {
-        if !unary {
+    fn one(
+        routes: Routes,
+        options: Options,
+        calls: Calls,
+        home: usize,
+    ) -> anyhow::Result<Transport<T>> {
+        if calls == Calls::Stream {
             return Ok(Transport::Stream(Box::new(Pipeline::new(routes, options))));
         }
         let mut stubs = HashMap::default();
@@ -52,7 +72,9 @@ impl<T: Send + 'static> Transport<T> {
                 StoreClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES),
             );
         }
+        let home = routes.nodes().nth(home).map(|(node, _)| node);
         Ok(Transport::Unary(Box::new(Unary {
+            home: home.filter(|_| calls == Calls::AnyNode),
             routes,
             stubs,
             timeout: options.timeout,
@@ -68,6 +90,9 @@ impl<T: Send + 'static> Transport<T> {
                 let client = clients.rng.random_range(0..clients.queues.len());
                 clients.submit(client, request, token);
             }
+            Transport::Lean(lean, count) => {
+                lean.submit(rand::random_range(0..*count), request, token)
+            }
         }
     }
 
@@ -75,6 +100,7 @@ impl<T: Send + 'static> Transport<T> {
     pub fn submit_from(&mut self, client: usize, request: Request, token: T) {
         match self {
             Transport::Many(clients) => clients.submit(client, request, token),
+            Transport::Lean(lean, _) => lean.submit(client, request, token),
             only => only.submit(request, token),
         }
     }
@@ -84,6 +110,7 @@ impl<T: Send + 'static> Transport<T> {
             Transport::Stream(pipeline) => pipeline.pending(),
             Transport::Unary(unary) => unary.calls.len(),
             Transport::Many(clients) => clients.pending,
+            Transport::Lean(lean, _) => lean.pending(),
         }
     }
 
@@ -91,6 +118,7 @@ impl<T: Send + 'static> Transport<T> {
     pub async fn drive(&mut self, completions: &mut Vec<Completion<T>>) {
         match self {
             Transport::Stream(pipeline) => pipeline.drive(completions).await,
+            Transport::Lean(lean, _) => lean.drive(completions).await,
             Transport::Unary(unary) => match unary.calls.join_next().await {
                 Some(first) => {
                     let others = std::iter::from_fn(|| unary.calls.try_join_next());
@@ -157,6 +185,8 @@ async fn serve<T: Send + 'static>(
 /// program with nothing but generated stubs and the routes would do.
 pub struct Unary<T> {
     routes: Routes,
+    /// If there is one, this node gets every call instead.
+    home: Option<NodeId>,
     stubs: HashMap<NodeId, StoreClient<Channel>>,
     timeout: Duration,
     calls: JoinSet<Completion<T>>,
@@ -164,7 +194,8 @@ pub struct Unary<T> {
 
 impl<T: Send + 'static> Unary<T> {
     fn submit(&mut self, request: Request, token: T) {
-        let node = self.routes.replicas(self.routes.shard_of(request.partition()))[0];
+        let leader = || self.routes.replicas(self.routes.shard_of(request.partition()))[0];
+        let node = self.home.unwrap_or_else(leader);
         let stub = self.stubs.get(&node).filter(|_| self.calls.len() < MOST_UNARY_CALLS).cloned();
         let timeout = self.timeout;
         self.calls.spawn(async move {

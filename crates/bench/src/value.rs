@@ -4,8 +4,8 @@
 //! │ random body │ stamp ^ low (8) │ mix(stamp) ^ high (8) │     (high, low) = XXH3_128(body, seed: place)
 //! ```
 //!
-//! Every byte looks random, so nothing compresses. The proof does not depend on the run, so values
-//! left by earlier runs pass too.
+//! Every byte looks random, so nothing compresses, unless the workload asks for [JSON](crate::json). The proof
+//! does not depend on the run, so values left by earlier runs pass too, of either kind.
 
 use std::sync::LazyLock;
 
@@ -14,10 +14,14 @@ use rand::{Rng, RngExt};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
+use crate::json;
+use crate::workload::Values;
+
 pub const MIN_VALUE_BYTES: usize = 24;
 const PROOF_BYTES: usize = 16;
 pub const ROOM_PREFIX: &str = "bench-";
 pub const LOG: Bytes = Bytes::from_static(b"messages");
+pub const HISTORY: Bytes = Bytes::from_static(b"history");
 /// Sorts just after every `Key` and `NewKeyAfter`.
 pub const END_OF_KEYS: Bytes = Bytes::from_static(b"cursor.");
 
@@ -38,6 +42,8 @@ pub enum Slot {
     /// Likewise, but sorted just after one of the keys, where scans come across it.
     NewKeyAfter(u16),
     Counter(u16),
+    /// The log of old messages, which only the preload writes.
+    History,
 }
 
 /// Names one write: its writer, drawn at random, above a serial number.
@@ -89,6 +95,7 @@ impl Place {
             Slot::Key(key) => 3 + u64::from(key),
             Slot::NewKeyAfter(key) => 1 << 17 | u64::from(key),
             Slot::Counter(key) => 1 << 18 | u64::from(key),
+            Slot::History => 1 << 19,
         };
         u64::from(self.room) << 32 | slot
     }
@@ -112,6 +119,7 @@ impl Place {
     pub fn name(self, stamp: Stamp) -> Bytes {
         match self.slot {
             Slot::Log => LOG,
+            Slot::History => HISTORY,
             Slot::Key(key) => match KEY_NAMES.get(usize::from(key)) {
                 Some(name) => Bytes::from_static(name.as_bytes()),
                 None => key_name(key).into(),
@@ -122,19 +130,32 @@ impl Place {
         }
     }
 
-    pub fn make_value(self, stamp: Stamp, bytes: usize, rng: &mut impl Rng) -> Bytes {
+    pub fn make_value(
+        self,
+        stamp: Stamp,
+        bytes: usize,
+        values: Values,
+        rng: &mut impl Rng,
+    ) -> Bytes {
+        let prove = |body: &[u8]| xxh3_128_with_seed(body, self.id()) ^ seal(stamp);
+        if values == Values::Json && bytes >= json::LEAST_BYTES {
+            return json::make(bytes, rng, prove).into();
+        }
         let mut value = vec![0; bytes];
         let (body, proof) =
             value.split_last_chunk_mut::<PROOF_BYTES>().expect("sizes are validated");
         rng.fill_bytes(body);
-        *proof = (xxh3_128_with_seed(body, self.id()) ^ seal(stamp)).to_le_bytes();
+        *proof = prove(body).to_le_bytes();
         value.into()
     }
 
     /// The value's stamp, if a load generator wrote this value for this place.
     pub fn stamp_of(self, value: &[u8]) -> Option<Stamp> {
-        let (body, proof) = value.split_last_chunk::<PROOF_BYTES>()?;
-        let sealed = u128::from_le_bytes(*proof) ^ xxh3_128_with_seed(body, self.id());
+        let (body, proof) = json::split(value).or_else(|| {
+            let (body, proof) = value.split_last_chunk::<PROOF_BYTES>()?;
+            Some((body, u128::from_le_bytes(*proof)))
+        })?;
+        let sealed = proof ^ xxh3_128_with_seed(body, self.id());
         let stamp = Stamp(sealed as u64);
         (seal(stamp) == sealed).then_some(stamp)
     }
@@ -158,15 +179,17 @@ mod tests {
     #[test]
     fn a_value_passes_only_intact_and_in_its_place() {
         let place = Place { room: 5, slot: Slot::Key(3) };
-        let value = place.make_value(Stamp(42), 32, &mut rand::rng());
-        assert_eq!(place.stamp_of(&value), Some(Stamp(42)));
-        assert_eq!(Place { room: 6, ..place }.stamp_of(&value), None);
-        assert_eq!(Place { slot: Slot::Key(4), ..place }.stamp_of(&value), None);
-        for at in 0..value.len() {
-            let mut damaged = value.to_vec();
-            damaged[at] ^= 1;
-            assert_eq!(place.stamp_of(&damaged), None);
-            assert_eq!(place.stamp_of(&value[..at]), None);
+        for (bytes, values) in [(32, Values::Random), (32, Values::Json), (200, Values::Json)] {
+            let value = place.make_value(Stamp(42), bytes, values, &mut rand::rng());
+            assert_eq!(place.stamp_of(&value), Some(Stamp(42)));
+            assert_eq!(Place { room: 6, ..place }.stamp_of(&value), None);
+            assert_eq!(Place { slot: Slot::Key(4), ..place }.stamp_of(&value), None);
+            for at in 0..value.len() {
+                let mut damaged = value.to_vec();
+                damaged[at] ^= 1;
+                assert_eq!(place.stamp_of(&damaged), None);
+                assert_eq!(place.stamp_of(&value[..at]), None);
+            }
         }
     }
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use flotilla_client::{Completion, Followed, Request, Response};
 use flotilla_types::{Answer, Effect, Error, NodeId, Query, ShardId, WallTime, Written};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 
 use crate::callers::Callers;
 use crate::counters;
@@ -35,8 +35,8 @@ const ROUND_REQUESTS: usize = 2048;
 const FETCHED_AT_ONCE: usize = 64;
 /// How often to look whether the last replies are in.
 const DRAIN_PAUSE: Duration = Duration::from_millis(5);
-/// A node lets only so many new connections wait for their first call.
-const CLIENTS_DIALLING: usize = 8;
+/// Clients go on trying to connect for one timeout, and this much more for each of them.
+const PATIENCE_PER_CLIENT: Duration = Duration::from_millis(50);
 
 /// Running totals, for the progress bar.
 #[derive(Default)]
@@ -93,12 +93,7 @@ impl<'a> Worker<'a> {
             round_pause: ROUND_PAUSES[1]
                 .mul_f64((rate / REQUESTS_PER_S_AT_LONGEST_PAUSE).min(1.0))
                 .max(ROUND_PAUSES[0]),
-            traffic: Traffic::new(
-                workload,
-                rooms.popularity(),
-                &plan.key_order,
-                routes.tokens().clone(),
-            ),
+            traffic: Traffic::new(workload, rooms, &plan.key_order, routes.tokens().clone()),
             probes: Probes::new(
                 &rooms.shards,
                 routes.shard_count(),
@@ -108,7 +103,7 @@ impl<'a> Worker<'a> {
             callers: Callers::new(
                 routes,
                 &settings.client,
-                settings.unary,
+                workload.callers,
                 clients,
                 settings.attempt_timeout,
             )?,
@@ -118,31 +113,49 @@ impl<'a> Worker<'a> {
             stats: Stats::new(warmup, duration, settings.client.timeout),
         };
         worker.stats.watch_shards(&rooms.shards);
-        worker.touch_leaders(&rooms.shards, clients).await;
+        worker.connect(&rooms.shards, clients).await;
         Ok(worker)
     }
 
+    /// Every client dials every leader at once, and tries again until it is answered or time is up.
     /// A failure here is left for the run to find and count.
-    async fn touch_leaders(&mut self, shards: &[ShardId], clients: usize) {
+    async fn connect(&mut self, shards: &[ShardId], clients: usize) {
         let leader = |&shard| (self.plan.routes.replicas(shard)[0], shard);
         let shards: HashMap<NodeId, ShardId> = shards.iter().map(leader).collect();
-        let give_up = Instant::now() + self.plan.settings.client.timeout;
+        let began = Instant::now();
+        let patience = self.plan.settings.client.timeout
+            + PATIENCE_PER_CLIENT * self.plan.connections() as u32;
         for client in 0..clients {
-            for shard in shards.values() {
-                let partition = self.plan.probe_partitions[shard.0 as usize].clone();
-                let get = Request::Read(Query::Get { partition, key: "probe".into() });
-                let ticket = Ticket { planned: Duration::ZERO, purpose: Purpose::Probe };
-                self.callers.submit_from(client, get, ticket);
-            }
-            while self.callers.pending() >= CLIENTS_DIALLING * shards.len()
-                && Instant::now() < give_up
-            {
-                self.callers.drive(&mut Vec::new()).await;
-            }
+            shards.values().for_each(|&shard| self.greet(client, shard));
         }
+        let (mut completions, mut unconnected) = (Vec::new(), HashSet::default());
         while self.callers.pending() > 0 {
-            self.callers.drive(&mut Vec::new()).await;
+            self.callers.drive(&mut completions).await;
+            let (mut again, waited) = (Vec::new(), began.elapsed());
+            for Completion { token, result } in completions.drain(..) {
+                let Purpose::Connect(client, shard) = token.purpose else { continue };
+                match result {
+                    Ok(_) => self.stats.connecting.record(waited),
+                    Err(error) if error.is_retryable() && waited < patience => {
+                        again.push((client, shard))
+                    }
+                    Err(_) => _ = unconnected.insert(client),
+                }
+            }
+            if !again.is_empty() {
+                // A refusal can come at once. The thread's sockets and timers must still have their turn.
+                tokio::task::yield_now().await;
+            }
+            again.into_iter().for_each(|(client, shard)| self.greet(client, shard));
         }
+        self.stats.unconnected = unconnected.len() as u64;
+    }
+
+    fn greet(&mut self, client: usize, shard: ShardId) {
+        let partition = self.plan.probe_partitions[shard.0 as usize].clone();
+        let get = Request::Read(Query::Get { partition, key: "probe".into() });
+        let ticket = Ticket { planned: Duration::ZERO, purpose: Purpose::Connect(client, shard) };
+        self.callers.submit_from(client, get, ticket);
     }
 
     pub async fn run(mut self, start: Instant, progress: &Progress) -> anyhow::Result<Outcome> {
@@ -151,23 +164,25 @@ impl<'a> Worker<'a> {
         let (mut completions, mut deliveries) = (Vec::new(), Vec::new());
         loop {
             tokio::select! {
-                            // Driving comes first, since that is what sends the last round's requests.
-                            biased;
-                            () = self.callers.drive(&mut completions) => {
-                                self.on_completions(&mut completions, start.elapsed(), progress);
-                            }
-                            () = self.followers.receive(&mut deliveries) => {
-                                let now = start.elapsed();
-                                deliveries.drain(..).for_each(|delivery| self.on_delivery(delivery, now));
-                            }
-                            expired = pacer.expired() => {
-                                expired?;
-                                let now = start.elapsed();
-            let Some(next_round) = self.round(now) else { break };
-                                pacer.set(next_round.saturating_sub(start.elapsed()))?;
-            if self.round_pause > ROUND_PAUSES[0] { pacer::stay_deaf(start + now + self.round_pause); }
-                            }
-                        }
+                // Driving comes first, since that is what sends the last round's requests.
+                biased;
+                () = self.callers.drive(&mut completions) => {
+                    self.on_completions(&mut completions, start.elapsed(), progress);
+                }
+                () = self.followers.receive(&mut deliveries) => {
+                    let now = start.elapsed();
+                    deliveries.drain(..).for_each(|delivery| self.on_delivery(delivery, now));
+                }
+                expired = pacer.expired() => {
+                    expired?;
+                    let now = start.elapsed();
+                    let Some(next_round) = self.round(now) else { break };
+                    pacer.set(next_round.saturating_sub(start.elapsed()))?;
+                    if self.round_pause > ROUND_PAUSES[0] {
+                        pacer::stay_deaf(start + now + self.round_pause);
+                    }
+                }
+            }
         }
         self.stats.records_undelivered = self.followers.awaited() as u64;
         self.stats.records_skipped = self.followers.skipped() as u64;
@@ -194,7 +209,7 @@ impl<'a> Worker<'a> {
         self.judge.note_time(now);
         for _ in 0..ROUND_REQUESTS {
             let Some(planned) = self.schedule.next_if(|&planned| planned <= now) else { break };
-            self.stats.lag = self.stats.lag.max(now - planned);
+            self.stats.on_sent(planned, now);
             let (request, purpose) = self.traffic.next(&mut self.judge, now, wall);
             if now - planned < timeout {
                 self.callers.submit(request, Ticket { planned, purpose });
@@ -295,6 +310,7 @@ impl<'a> Worker<'a> {
             (Purpose::Scan(scan), Answer::Scan(page)) => {
                 self.plan.key_order.check(scan, page, &self.judge)
             }
+            (&Purpose::History(page), Answer::Log(got)) => self.traffic.check_history(page, got),
             _ => return Err(WRONG_KIND),
         };
         let measured = self.stats.is_measured(planned);
@@ -402,8 +418,8 @@ fn kind(purpose: &Purpose) -> Kind {
     use Purpose::*;
     match purpose {
         Write(_) | Batch(_) | Guarded(_) => Kind::Write,
-        Read(..) | ReadForUpdate(..) | ReadCounter(..) | Scan(_) => Kind::Read,
-        Probe => Kind::Probe,
+        Read(..) | ReadForUpdate(..) | ReadCounter(..) | Scan(_) | History(_) => Kind::Read,
+        Probe | Connect(..) => Kind::Probe,
     }
 }
 

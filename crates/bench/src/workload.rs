@@ -3,17 +3,19 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use flotilla_types::limits::{BATCH_BYTES, BATCH_OPERATIONS, PAGE_ITEMS, VALUE_BYTES};
+use flotilla_types::limits::{BATCH_BYTES, BATCH_OPERATIONS, PAGE_BYTES, PAGE_ITEMS, VALUE_BYTES};
 use flotilla_types::settings;
 use rand::{Rng, RngExt};
 use rand_distr::StandardNormal;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use crate::value::MIN_VALUE_BYTES;
 
-const BUILT_IN: [(&str, &str); 7] = [
+const BUILT_IN: [(&str, &str); 9] = [
     ("chat", include_str!("../../../workloads/chat.toml")),
     ("chat-steady", include_str!("../../../workloads/chat-steady.toml")),
+    ("crowd", include_str!("../../../workloads/crowd.toml")),
+    ("fleet", include_str!("../../../workloads/fleet.toml")),
     ("puts", include_str!("../../../workloads/puts.toml")),
     ("ycsb-a", include_str!("../../../workloads/ycsb-a.toml")),
     ("ycsb-b", include_str!("../../../workloads/ycsb-b.toml")),
@@ -33,8 +35,20 @@ pub struct Workload {
     /// Of the records in every room.
     #[serde(default, deserialize_with = "settings::duration")]
     pub(crate) max_age: Option<Duration>,
+    #[serde(default)]
+    pub values: Values,
+    /// Of a run, unless the command says otherwise.
+    #[serde(default, deserialize_with = "settings::duration")]
+    pub warmup: Duration,
+    #[serde(default, deserialize_with = "settings::duration")]
+    duration: Option<Duration>,
+    #[serde(default, deserialize_with = "settings::duration")]
+    pub probe_interval: Option<Duration>,
+    #[serde(default)]
+    pub callers: CallerSpec,
     pub(crate) rooms: RoomSpec,
     pub(crate) preload: Option<Preload>,
+    pub(crate) history: Option<History>,
     pub(crate) writes: Vec<Weighted<WriteOp>>,
     #[serde(default)]
     pub(crate) reads: Vec<Weighted<ReadOp>>,
@@ -48,6 +62,48 @@ pub enum Arrivals {
     #[default]
     Poisson,
     Even,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Values {
+    /// Bytes that do not compress.
+    #[default]
+    Random,
+    /// Chat messages.
+    Json,
+}
+
+/// Who makes the calls, and how.
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct CallerSpec {
+    /// How many separate clients share the load. By default, each thread is one.
+    pub count: Option<u16>,
+    pub calls: Calls,
+    pub client: ClientKind,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Calls {
+    /// On one stream to each leader.
+    #[default]
+    Stream,
+    /// One gRPC call for each request, to the preferred leader.
+    Unary,
+    /// Likewise, but each client calls only the node that a balancer has given it.
+    AnyNode,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ClientKind {
+    /// The Rust client for streams, and tonic's stubs for unary calls.
+    #[default]
+    Library,
+    /// The generator's own, which costs far less and never retries.
+    Lean,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -86,6 +142,22 @@ pub enum Skew {
 #[serde(deny_unknown_fields)]
 pub struct Preload {
     pub size: usize,
+}
+
+/// Gives one room in `every` a log of old messages before the load begins. They never expire.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct History {
+    #[serde(default = "one")]
+    pub every: u32,
+    pub records: u32,
+    pub size: Size,
+}
+
+impl History {
+    pub fn covers(&self, room: u32) -> bool {
+        room.is_multiple_of(self.every)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -130,9 +202,22 @@ pub enum WriteOp {
 #[serde(tag = "op", rename_all = "lowercase", deny_unknown_fields)]
 pub enum ReadOp {
     Get {},
-    Latest { count: u32 },
+    Latest {
+        count: u32,
+    },
     Counter {},
-    Scan { min: u32, max: u32 },
+    Scan {
+        min: u32,
+        max: u32,
+    },
+    /// The latest page of a room's history, with every such room equally likely.
+    History {
+        count: u32,
+    },
+    /// The page before one of those.
+    Older {
+        count: u32,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -170,22 +255,28 @@ impl Workload {
         Ok(Workload { name: name.into(), ..workload })
     }
 
-    /// How long its phases take, if it has any.
-    pub fn cycle(&self) -> Option<Duration> {
-        self.phases.iter().map(|phase| phase.duration).reduce(Duration::saturating_add)
+    /// How long it asks to be run, or else how long its phases take.
+    pub fn duration(&self) -> Option<Duration> {
+        let phases = self.phases.iter().map(|phase| phase.duration);
+        self.duration.or(phases.reduce(Duration::saturating_add))
     }
 
     /// Changes the number of rooms, so that the preloaded values add up to `bytes`.
     pub fn resize(&mut self, bytes: u64) -> anyhow::Result<()> {
-        let Preload { size } = self.preload.context("this workload has no [preload]")?;
-        let rooms = bytes.div_ceil(size as u64 * u64::from(self.rooms.keys));
+        ensure!(self.preloaded_bytes() > 0, "this workload has no [preload] or [history]");
+        let rooms = (bytes as f64 / self.preloaded_bytes_per_room()).ceil() as u64;
         self.rooms.count = rooms.try_into().unwrap_or(u32::MAX);
         self.validate()
     }
 
     pub(crate) fn preloaded_bytes(&self) -> u64 {
-        let keys = u64::from(self.rooms.count) * u64::from(self.rooms.keys);
-        self.preload.map_or(0, |Preload { size }| keys.saturating_mul(size as u64))
+        (f64::from(self.rooms.count) * self.preloaded_bytes_per_room()) as u64
+    }
+
+    fn preloaded_bytes_per_room(&self) -> f64 {
+        let keys = self.preload.map_or(0, |Preload { size }| size * usize::from(self.rooms.keys));
+        let history = |it: History| it.size.mean() * f64::from(it.records) / f64::from(it.every);
+        keys as f64 + self.history.map_or(0.0, history)
     }
 
     /// Roughly what a write and its reads cost the generator, in small requests.
@@ -242,7 +333,12 @@ impl Workload {
         }
         self.preload.map_or(Ok(()), |Preload { size }| Size::Fixed(size).validate())?;
         self.writes.iter().try_for_each(|write| write.op.validate())?;
-        self.reads.iter().try_for_each(|read| read.op.validate())?;
+        self.reads.iter().try_for_each(|read| read.op.validate(self.history))?;
+        if let Some(History { every, records, size }) = self.history {
+            ensure!(every > 0 && records > 0, "history.every and history.records must be above 0");
+            size.validate()?;
+        }
+        ensure!(self.callers.count != Some(0), "callers.count must be above 0");
         for phase in &self.phases {
             ensure!(phase.duration.as_millis() > 0, "a phase must last at least 1ms");
             ensure!((0.0..1e6).contains(&phase.load), "a phase's load must be 0 or more");
@@ -289,8 +385,16 @@ impl WriteOp {
 }
 
 impl ReadOp {
-    fn validate(self) -> anyhow::Result<()> {
+    fn validate(self, history: Option<History>) -> anyhow::Result<()> {
         let (min, max) = match self {
+            ReadOp::History { count } | ReadOp::Older { count } => {
+                let History { size, .. } =
+                    history.context("a read of history needs a [history]")?;
+                // A page that its bytes had cut short would look wrong.
+                let fits = size.bounds().1 * f64::from(count) <= PAGE_BYTES as f64 / 8.0;
+                ensure!(fits, "a page of history must hold at most {} bytes", PAGE_BYTES / 8);
+                (count, count)
+            }
             ReadOp::Get {} | ReadOp::Counter {} => return Ok(()),
             ReadOp::Latest { count } => (count, count),
             ReadOp::Scan { min, max } => (min, max),
@@ -341,6 +445,13 @@ impl Size {
         }
     }
 
+    pub fn mean(self) -> f64 {
+        match self {
+            Size::Uniform { min, max } => (min + max) as f64 / 2.0,
+            _ => self.bounds().1,
+        }
+    }
+
     fn bounds(self) -> (f64, f64) {
         match self {
             Size::Fixed(bytes) => (bytes as f64, bytes as f64),
@@ -387,6 +498,9 @@ mod tests {
             ("\"get\"", "\"scan\"\nmin = 2\nmax = 1"),
             ("\"overwrite\"\nweight = 49.95\nsize = 32", "\"batch\"\nwrites = []"),
             ("[rooms]", "preload = { size = 3 }\n[rooms]"),
+            ("[rooms]", "callers = { count = 0 }\n[rooms]"),
+            ("[rooms]", "history = { every = 0, records = 1, size = 30 }\n[rooms]"),
+            ("\"latest\"", "\"older\""),
         ] {
             assert!(Workload::parse(&chat.replace(good, bad)).is_err(), "{bad}");
         }
@@ -398,6 +512,29 @@ mod tests {
         let expected =
             Workload { name: steady.name.clone(), max_age: Some(Duration::from_secs(120)), ..chat };
         assert_eq!(format!("{steady:?}"), format!("{expected:?}"));
+    }
+
+    #[test]
+    fn crowd_is_chat_with_three_reads_a_write_from_a_thousand_callers() {
+        let [chat, crowd] = ["chat", "crowd"].map(|name| Workload::load(name).unwrap());
+        let Workload { name, warmup, duration, probe_interval, callers, .. } = crowd.clone();
+        let expected = Workload {
+            name,
+            warmup,
+            duration,
+            probe_interval,
+            callers,
+            reads_per_write: 3.0,
+            ..chat
+        };
+        assert_eq!((format!("{crowd:?}"), callers.count), (format!("{expected:?}"), Some(1000)));
+    }
+
+    #[test]
+    fn fleet_keeps_over_four_gigabytes_and_most_of_that_is_history() {
+        let fleet = Workload::load("fleet").unwrap();
+        let keys = Workload { history: None, ..fleet.clone() }.preloaded_bytes();
+        assert!(fleet.preloaded_bytes() > 4_000_000_000.max(2 * keys));
     }
 
     #[test]

@@ -6,7 +6,7 @@
 
 use bytes::{Buf, BufMut};
 
-const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+pub const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 pub const HEADER_BYTES: usize = 9;
 /// The longest payload that we take.
 pub const MOST_BYTES: usize = 256 << 10;
@@ -51,6 +51,7 @@ pub enum Code {
     StreamClosed = 5,
     FrameSize = 6,
     RefusedStream = 7,
+    Cancel = 8,
     Compression = 9,
     EnhanceYourCalm = 11,
 }
@@ -248,6 +249,10 @@ impl Output {
     const LEAST_BYTES: usize = 512;
     /// Calls are not run while this much waits.
     const FULL_BYTES: usize = 64 << 10;
+
+    pub fn starting_with(bytes: &[u8]) -> Output {
+        Output(bytes.into())
+    }
 
     pub fn bytes(&self) -> &[u8] {
         &self.0

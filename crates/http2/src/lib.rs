@@ -43,6 +43,14 @@ pub use self::incoming::{Incoming, Reset};
 pub use self::refusals::Refusal;
 pub use self::serve::serve;
 
+/// Frames and header blocks, for the load generator's end of a connection.
+pub mod wire {
+    pub use crate::frame::{
+        Code, Frame, HEADER_BYTES, Output, PREFACE, USUAL_BYTES, Violation, setting,
+    };
+    pub use crate::hpack::{Decoder, Text, encode};
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     /// Open at once. Any more are refused unseen.

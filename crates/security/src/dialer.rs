@@ -156,6 +156,11 @@ impl Dialer {
         self.open(socket, b"http/1.1").await
     }
 
+    /// Starts a connection for a caller that speaks HTTP/2 itself. Its calls need [`Dialer::authorization`].
+    pub async fn open_grpc(&self, socket: TcpStream) -> io::Result<Stream> {
+        self.open(socket, tls::GRPC).await
+    }
+
     /// The value of the header of that name.
     pub fn authorization(&self) -> Option<&str> {
         self.authorization.as_ref()?.to_str().ok()

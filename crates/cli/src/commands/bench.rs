@@ -6,9 +6,13 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
-use flotilla_bench::{Bench, Report, Sample, Settings, Slice, Workload, find_rate, html};
+use flotilla_bench::{
+    Bench, CallerSpec, Calls, ClientKind, Report, Sample, Settings, Slice, Values, Workload,
+    find_rate, html,
+};
 use flotilla_client::Options;
 use flotilla_types::NodeId;
+use serde::de::{DeserializeOwned, IntoDeserializer};
 use serde::{Deserialize, Serialize};
 
 use crate::ClientOptions;
@@ -21,10 +25,12 @@ const FIRST_RATE: f64 = 10_000.0;
 /// A fraction of what a thread can do, so that the generator adds little to the latency.
 const REQUESTS_PER_THREAD: f64 = 250_000.0;
 const MOST_DEFAULT_THREADS: usize = 8;
+/// Many clients of the real library take about a core for each 20,000 calls a second.
+const MOST_DEFAULT_THREADS_FOR_MANY: usize = 16;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// `chat`, `chat-steady`, `puts`, `ycsb-a`, `ycsb-b`, `ycsb-e`, `ycsb-f`, or a TOML file
+    /// `chat`, `chat-steady`, `crowd`, `fleet`, `puts`, `ycsb-a`, `ycsb-b`, `ycsb-e`, `ycsb-f`, or a TOML file
     #[arg(long, value_name = "NAME|FILE", required_unless_present = "verify")]
     workload: Option<String>,
     /// Writes/s from this load generator. With --find-rate, where to start
@@ -34,19 +40,19 @@ pub struct Args {
     /// Search for the highest rate that holds, and the peak
     #[arg(long)]
     find_rate: bool,
-    /// Of the run, or of each step of a search [default: 20s, or the workload's phases]
+    /// Of the run, or of each step of a search [default: the workload's, or 20s]
     #[arg(long, value_parser = parse_wait)]
     duration: Option<Duration>,
-    /// Load that comes first and is not measured
-    #[arg(long, default_value = "0s", value_parser = parse_wait)]
-    warmup: Duration,
+    /// Load that comes first and is not measured [default: the workload's, or 0s]
+    #[arg(long, value_parser = parse_wait)]
+    warmup: Option<Duration>,
     /// Load only the rooms that the I-th of N shares of the nodes lead
     #[arg(long, value_name = "I/N")]
     slice: Option<Slice>,
     /// Load only the shards that have no replica on this node
     #[arg(long, value_name = "ID")]
     avoid_node: Option<u32>,
-    /// Share the rate among this many separate clients, each with its own connections [default: one for each thread]
+    /// Share the rate among this many separate clients, each with its own connections [default: the workload's, or one for each thread]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     connections: Option<u16>,
     /// Scale the workload's rooms so that its preload is this large, such as 500MiB
@@ -55,6 +61,9 @@ pub struct Args {
     /// An earlier run has done the preload, at this size or a larger one
     #[arg(long)]
     skip_preload: bool,
+    /// What the values look like [default: the workload's, or random]
+    #[arg(long, value_name = "random|json", value_parser = by_name::<Values>)]
+    values: Option<Values>,
     /// Write a page of charts
     #[arg(long, value_name = "FILE.html")]
     report: Option<PathBuf>,
@@ -75,6 +84,12 @@ pub struct Args {
     /// Make one gRPC call for each request, instead of using the stream
     #[arg(long)]
     unary: bool,
+    /// Likewise, but each client calls only one node, as it would through a load balancer
+    #[arg(long, conflicts_with = "unary")]
+    any_node: bool,
+    /// Call through the real libraries, or through the generator's cheaper client, which never retries [default: the workload's, or library]
+    #[arg(long, value_name = "library|lean", value_parser = by_name::<ClientKind>)]
+    client: Option<ClientKind>,
     /// Give up on each attempt after this long, and retry with the same id until --timeout
     #[arg(long, value_parser = parse_wait)]
     attempt_timeout: Option<Duration>,
@@ -84,7 +99,7 @@ pub struct Args {
     /// The least time between two messages from a thread to a busy node
     #[arg(long, default_value = "0s", value_parser = parse_wait)]
     linger: Duration,
-    /// Probe a shard that has had no write for this long [default: by the number of shards]
+    /// Probe a shard that has had no write for this long [default: the workload's, or by the number of shards]
     #[arg(long, value_parser = parse_wait)]
     probe_interval: Option<Duration>,
     #[command(flatten)]
@@ -100,7 +115,7 @@ pub async fn run(mut args: Args) -> anyhow::Result<()> {
         return verify(path, &args.options).await;
     }
     let workload = args.workload().map_err(|error| Failure::Usage(format!("{error:#}")))?;
-    if args.connections.is_some() {
+    if workload.callers.count.is_some() {
         flotilla_node::raise_file_limit();
     }
     let settings = args.settings(&workload)?;
@@ -122,12 +137,22 @@ impl Args {
         if let Some(size) = self.preload {
             workload.resize(size.as_u64()).context("cannot apply --preload")?;
         }
+        let CallerSpec { count, calls, client } = workload.callers;
+        let calls = match (self.unary, self.any_node) {
+            (true, _) => Calls::Unary,
+            (_, true) => Calls::AnyNode,
+            _ => calls,
+        };
+        let (count, client) = (self.connections.or(count), self.client.unwrap_or(client));
+        workload.callers = CallerSpec { count, calls, client };
+        workload.values = self.values.unwrap_or(workload.values);
         Ok(workload)
     }
 
     fn settings(&self, workload: &Workload) -> Result<Settings, Failure> {
-        let duration = self.duration.or(workload.cycle()).unwrap_or(DEFAULT_DURATION);
-        if duration.is_zero() || duration.saturating_add(self.warmup) > LONGEST_RUN {
+        let duration = self.duration.or(workload.duration()).unwrap_or(DEFAULT_DURATION);
+        let warmup = self.warmup.unwrap_or(workload.warmup);
+        if duration.is_zero() || duration.saturating_add(warmup) > LONGEST_RUN {
             return Err(Failure::Usage("a run must last more than 0s, and at most a day".into()));
         }
         if self.attempt_timeout.is_some_and(|timeout| timeout.is_zero()) {
@@ -135,14 +160,16 @@ impl Args {
         }
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         // Unbatched, a request costs the generator many times as much.
+        let CallerSpec { count, calls, .. } = workload.callers;
         let is_batched =
-            !self.unary && self.connections.is_none() && self.attempt_timeout.is_none();
+            calls == Calls::Stream && count.is_none() && self.attempt_timeout.is_none();
         let needed = match self.rate {
             Some(rate) if !self.find_rate && is_batched => {
                 (f64::from(rate) * workload.cost_per_write() / REQUESTS_PER_THREAD).ceil() as usize
             }
             _ => cores,
         };
+        let most = count.map_or(MOST_DEFAULT_THREADS, |_| MOST_DEFAULT_THREADS_FOR_MANY);
         Ok(Settings {
             addrs: self.options.addr.clone(),
             client: Options {
@@ -150,18 +177,14 @@ impl Args {
                 keep_warm: true,
                 ..self.options.client_options()
             },
-            warmup: self.warmup,
+            warmup,
             duration,
             slice: self.slice.unwrap_or(Slice::WHOLE),
             avoid_node: self.avoid_node.map(NodeId),
-            threads: self
-                .threads
-                .map_or(needed.clamp(1, cores.min(MOST_DEFAULT_THREADS)), usize::from),
-            connections: self.connections.map(usize::from),
+            threads: self.threads.map_or(needed.clamp(1, cores.min(most)), usize::from),
             skip_preload: self.skip_preload,
-            unary: self.unary,
             attempt_timeout: self.attempt_timeout,
-            probe_interval: self.probe_interval,
+            probe_interval: self.probe_interval.or(workload.probe_interval),
             metrics: self.metrics.clone(),
             save_sample: self.save_sample.clone(),
         })
@@ -181,6 +204,11 @@ impl Args {
         ensure!(shown.wrong_answers == 0, "{} wrong answers", shown.wrong_answers);
         printed
     }
+}
+
+/// Parses a word as a workload's file would have it.
+fn by_name<T: DeserializeOwned>(name: &str) -> Result<T, serde::de::value::Error> {
+    T::deserialize(name.into_deserializer())
 }
 
 async fn verify(path: &Path, options: &ClientOptions) -> anyhow::Result<()> {

@@ -124,3 +124,49 @@ async fn the_ycsb_mixes_share_a_preload_and_notice_a_key_that_is_gone() {
     let outcome = cluster.run(&format!("{bench} ycsb-e --skip-preload")).await;
     assert!(outcome.stdout.contains("a preloaded key is missing"), "{outcome:?}");
 }
+
+#[tokio::test]
+async fn lean_clients_get_right_answers_to_every_call_and_send_values_past_a_window() {
+    let cluster = Cluster::start().await;
+    let workload = tempfile::NamedTempFile::new().unwrap();
+    let large =
+        "{ op = 'append', size = 1000000, weight = 0.03 }, { op = 'trim', older_than = '1s' },";
+    let text = KEY_WORKLOAD.replace("\nwrites = [", &format!("\nwrites = [{large}"));
+    let text = text.replace("reads = [", "reads = [{ op = 'latest', count = 1, weight = 0.1 }, ");
+    std::fs::write(&workload, text).unwrap();
+
+    let path = workload.path().display();
+    let bench = format!("bench --workload {path} --rate 600 --duration 1s --json --client lean");
+    for (flags, transport) in [("", "stream"), (" --unary", "unary"), (" --any-node", "any-node")] {
+        let report = cluster.run(&format!("{bench} --connections 21{flags}")).await.json();
+        assert_eq!((&report["transport"], &report["client"]), (&transport.into(), &"lean".into()));
+        for count in ["errors", "wrong_answers", "clients_unconnected"] {
+            assert_eq!(report[count], 0, "{count} by {transport}: {}", report["errors_by_kind"]);
+        }
+        for count in ["reads_found", "guards_failed", "connect_last_ms"] {
+            assert!(report[count].as_f64() > Some(0.0), "{count} by {transport}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn fleet_reads_back_its_history_and_notices_when_some_is_gone() {
+    let cluster = Cluster::start().await;
+    // Nine rooms, of which only the first has a history.
+    let bench = "bench --workload fleet --preload 39KB --connections 6 --rate 500 --json";
+    let bench = format!("{bench} --warmup 0s --duration 1s");
+    let report = cluster.run(&format!("{bench} --values json")).await.json();
+    assert_eq!((&report["errors"], &report["wrong_answers"]), (&0.into(), &0.into()));
+    let client = cluster.client().await;
+    let page =
+        client.read("bench-0", "history", flotilla_client::LogRange::From(0), 0).await.unwrap();
+    assert_eq!(page.records.len(), 200);
+    assert!(page.records.iter().any(|it| it.value.starts_with(br#"{"type":"message""#)));
+
+    client.trim("bench-0", "history", page.records[160].position).await.unwrap();
+    let outcome = cluster.run(&format!("{bench} --skip-preload --any-node")).await;
+    assert!(
+        outcome.status == Some(1) && outcome.stdout.contains("a page of history"),
+        "{outcome:?}"
+    );
+}
