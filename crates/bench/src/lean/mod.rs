@@ -199,6 +199,8 @@ impl<T> Lean<T> {
             let bound = REDIAL_PAUSES[0] * (1 << doublings.min(16));
             bound.min(REDIAL_PAUSES[1]).mul_f64(rand::random())
         });
+        // A set of tasks that was empty when it was polled would wake nobody.
+        self.woken.driver.wake();
         self.dials.spawn(async move {
             if let Some(pause) = pause {
                 sleep(pause).await;
