@@ -1,5 +1,7 @@
 # An import guessed, a window at a time, which file it was looking at
 
+Its rules are superseded by [parts that the user names](../decisions/import-parts.md), which also closes what was left open here.
+
 **Found by** an independent test (G1, G4, G5, G11, G15, G19, G20) and a review (H8). The ledger had been [mended](import-repeated-an-edited-file.md) [twice](import-guessed-at-a-further-file.md) before.
 
 | Id | How it showed | Cause | Fix |

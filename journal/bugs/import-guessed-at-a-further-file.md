@@ -1,5 +1,7 @@
 # An import took an edited file for the next one
 
+Superseded in part by [parts that the user names](../decisions/import-parts.md).
+
 [The ledger](import-repeated-an-edited-file.md) added a log's records if they were later than all that it had taken and began with other texts.
 So `a@1 b@2 c@3`, mended to `x@3601 b@3602 c@3603`, left six records and reported success. That entry knew of the case, and said that no evidence tells it from a true continuation.
 That is so, and it means that the import must not decide. Only the user knows.

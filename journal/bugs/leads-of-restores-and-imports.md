@@ -12,6 +12,6 @@
 | Once 0.2 had imported a room's keys, a later part that repeated a line was refused for good (GC6) | The runs of 0.2 have no time, so no file counted as later than all | They are passed over, since the ledger has none of their lines to compare | `keys_that_release_0_2_imported_are_neither_put_again_nor_taken_for_a_later_parts` |
 | From a machine whose clock was a day behind, `restore --partition` gave a day's records an older one's time (KB1) | It took them for dated in the future. Until ids were redated, the refusal of its id had stopped it | Before it changes any time, it learns the shard's from the refusal of an id | `a_restore_from_a_machine_whose_clock_is_behind_keeps_the_records_times` |
 
-A part whose keys are just those that 0.2 imported is still taken for a rerun. That release kept neither a name nor a time for keys, so a rerun and such a part leave the same ledger, and only one may undo a live write.
+A part whose keys are just those that 0.2 imported was still taken for a rerun, and is [now refused](../decisions/import-parts.md). That release kept neither a name nor a time for keys, so a rerun and such a part leave the same ledger, and only one may undo a live write.
 
 **Cost.** Each request for a stream with a TTL takes one more get. A run of an import reads one more key for each 500 earlier parts. A restore of format 6 asks for `status` once.

@@ -1,6 +1,6 @@
 # Importing, and what each operation costs
 
-The progress key is superseded by [a ledger for each log](../bugs/import-repeated-an-edited-file.md). The figures are from before that.
+The progress key is superseded by [a ledger for each log](../bugs/import-repeated-an-edited-file.md), and that by [parts that the user names](import-parts.md). The figures are from before that.
 
 ## A rerun must add nothing twice
 

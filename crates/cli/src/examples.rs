@@ -20,7 +20,7 @@ const EXAMPLES: &[(&str, &[&str])] = &[
     ("replace", &["lobby messages 120 'ada: hello, all'"]),
     ("drop", &["lobby --log typing", "lobby --prefix reaction/120/", "lobby"]),
     ("list", &["--prefix room/", "lobby"]),
-    ("import", &["history.jsonl", "- --json"]),
+    ("import", &["history.jsonl", "february.jsonl --part 2", "- --json"]),
     ("max-age", &["lobby messages 7days", "--prefix room/ messages 30days", "--prefix room/"]),
     ("local", &["--dir /tmp/three", "--dir /tmp/nine --nodes 9 --racks 3 --shards 390"]),
     ("init", &["--shards 64", "--shards 4000 --nodes 30 --addr 10.0.0.1:7400 --timeout 2m"]),

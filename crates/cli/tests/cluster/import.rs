@@ -3,7 +3,6 @@
 use std::path::Path;
 use std::process::Stdio;
 
-use flotilla_known_issue::known_issue;
 use flotilla_types::LogRange;
 use serde_json::json;
 
@@ -94,8 +93,10 @@ async fn a_rerun_takes_only_what_is_new_and_a_file_that_differs_or_has_a_bad_lin
     altered[50] = altered[50].replace("\"value\":50", "\"value\":5");
     import(altered)
         .await
-        .fails(1, "line 100, for the log log of room/1: up to here, the lines differ");
-    import(lines(99)).await.fails(1, "took 1 more lines for the log log of room/1");
+        .fails(1, "nothing was imported: line 2, for the log log of room/1: the lines differ");
+    import(lines(99))
+        .await
+        .fails(1, "the log log of room/1: an earlier import of this part took 1 more lines");
     assert_holds_just(&cluster, 100).await;
     let since = cluster
         .run(&format!("read room/0 log --limit 1 --json --since {}", START_MS + 8))
@@ -166,23 +167,25 @@ async fn a_rerun_after_the_first_line_was_edited_is_refused_and_repeats_no_recor
 }
 
 #[tokio::test]
-async fn several_files_go_into_one_partition_once_each_whether_rerun_alone_or_joined() {
+async fn several_files_go_into_one_partition_once_each_whether_rerun_renamed_or_joined() {
     let cluster = Cluster::start().await;
     for (log, records, flags, imported) in [
-        ("log", "a@1 b@2", "", 2),
-        ("other", "a@1 z@2", "", 2),
-        ("log", "c@3", "--part second", 1),
-        ("log", "a@1 b@2", "", 0),
-        ("log", "c@3", "", 0),
-        ("log", "c@3", "--part second", 0),
-        ("log", "a@1 b@2", "--part renamed", 0),
-        ("log", "a@1 b@2 c@3", "", 0),
-        // Alone, a file that began with this record could be an edited copy of the last.
-        ("log", "a@1 b@2 c@3 d@3", "", 1),
-        ("log", "a@3 e@5", "--part third", 2),
+        ("log", "a@1 b@2", "", Ok(2)),
+        ("other", "a@1 z@2", "", Ok(2)),
+        ("log", "c@3", "--part second", Ok(1)),
+        ("log", "a@1 b@2", "", Ok(0)),
+        ("log", "c@3", "", Err("took 1 more lines")),
+        ("log", "c@3", "--part second", Ok(0)),
+        ("log", "a@1 b@2", "--part renamed", Err("its time is before")),
+        ("log", "a@1 b@2 c@3", "", Err("a further part has been imported since")),
+        ("log", "c@3 d@3", "--part second", Ok(1)),
+        ("log", "a@3 e@5", "--part third", Ok(2)),
     ] {
-        let counts = import_records_with(&cluster, "room", log, records, flags).await.json();
-        assert_eq!(counts["imported"], imported, "{records}");
+        let outcome = import_records_with(&cluster, "room", log, records, flags).await;
+        match imported {
+            Ok(count) => assert_eq!(outcome.json()["imported"], count, "{records}"),
+            Err(cause) => outcome.fails(1, cause),
+        }
     }
     assert_eq!(texts(&cluster, "room", "log").await, "abcdae");
     assert_eq!(texts(&cluster, "room", "other").await, "az");
@@ -193,11 +196,12 @@ async fn a_rerun_of_a_named_part_after_any_edit_is_refused_and_repeats_no_record
     let cluster = Cluster::start().await;
     for (room, part) in [("alone", "b@2 c@3"), ("joined", "z@0 a@1 b@2 c@3")] {
         import_records(&cluster, room, "log", "z@0 a@1").await.json();
-        import_records_with(&cluster, room, "log", part, "--part may").await.json();
+        import_records_with(&cluster, room, "log", part, "--part may").await;
+        import_records_with(&cluster, room, "log", "b@2 c@3", "--part may").await.json();
         for flags in ["--part may", ""] {
             let rerun = import_records_with(&cluster, room, "log", "x@3602 c@3603", flags).await;
             assert_eq!(texts(&cluster, room, "log").await, "zabc", "{room} {flags}");
-            rerun.fails(1, "giving it a new name: --part NAME");
+            rerun.fails(1, "give it a number of its own: --part 2");
         }
     }
 }
@@ -211,19 +215,21 @@ async fn a_new_part_that_may_or_may_not_repeat_the_last_lines_is_refused_until_i
     ] {
         import_records(&cluster, room, "log", imported).await.json();
         let refused = import_records_with(&cluster, room, "log", part, "--part next").await;
-        refused.fails(1, "Join this file to all that came before it");
+        refused.fails(1, "add this file to the end of the last one");
         import_records(&cluster, room, "log", joined).await.json();
         assert_eq!(texts(&cluster, room, "log").await, whole);
     }
 }
 
 #[tokio::test]
-async fn a_name_is_used_up_even_if_it_added_nothing() {
-    let cluster = Cluster::start().await;
-    import_records(&cluster, "room", "log", "helo@1").await.json();
-    import_records_with(&cluster, "room", "log", "helo@1", "--part may").await.json();
-    let edited = import_records_with(&cluster, "room", "log", "hello@1", "--part may").await;
-    edited.fails(1, "may be an edited copy");
+async fn a_file_that_one_room_refuses_fills_no_other() {
+    let (cluster, file) = (Cluster::start().await, tempfile::NamedTempFile::new().unwrap());
+    cluster.run(&save(file.path(), [line(0)])).await.json();
+    let next = save(file.path(), (1..70).map(line));
+    cluster.run(&next).await.fails(1, "nothing was imported: line 7, for the log log of room/0");
+    assert_holds_just(&cluster, 1).await;
+    cluster.run(&format!("{next} --part 2")).await.json();
+    assert_holds_just(&cluster, 70).await;
 }
 
 #[tokio::test]
@@ -239,19 +245,17 @@ async fn no_rerun_of_files_with_keys_undoes_a_live_write_whether_alone_joined_or
     import(&[member], " --part members").await.json();
     assert_eq!(cluster.run("get room topic").await.text().trim_end(), "boats");
     cluster.run("batch room put topic live if-exists member delete member").await.text();
-    for (keys, flags) in
-        [(&[topic][..], ""), (&[member], " --part members"), (&[topic, member], "")]
-    {
+    for (keys, flags) in [(&[topic][..], ""), (&[member], " --part members")] {
         assert_eq!(import(keys, flags).await.json()["imported"], 0);
     }
-    import(&[member, topic], "").await.fails(1, "its key has been changed since");
-    import(&[topic, ("mood", "calm")], " --part mood")
-        .await
-        .fails(1, "its key has been changed since");
+    for joined in [[topic, member], [member, topic]] {
+        import(&joined, "").await.fails(1, "a further part has been imported since");
+    }
+    import(&[topic, ("mood", "calm")], " --part mood").await.fails(1, "add --after");
     import(&[("topic", "ships")], "").await.fails(1, "may be an edited copy");
     assert_eq!(cluster.run("get room topic").await.text().trim_end(), "live");
     cluster.run("get room member").await.fails(3, "no such key");
-    import(&[("topic", "ships")], " --part ships").await.json();
+    import(&[("topic", "ships")], " --part ships --after members").await.json();
     assert_eq!(cluster.run("get room topic").await.text().trim_end(), "ships");
 }
 
@@ -268,68 +272,6 @@ async fn an_export_that_holds_an_imports_bookkeeping_is_imported_whole() {
         cluster.run(&export).await.json(),
         json!({"imported": 5003, "skipped": 0, "partitions": 1})
     );
-}
-
-/// Rewrites the room's ledgers as release 0.2 would have left them: no names for keys, and only their last run.
-async fn age_ledgers(cluster: &Cluster, room: &'static str) {
-    let client = cluster.client().await;
-    for item in client.scan(room, "flotilla/", Some("flotillb".into()), 0).await.unwrap().items {
-        let lines = |word| {
-            let lines = str::from_utf8(&item.value).unwrap().lines();
-            lines.filter_map(move |line| Some(Vec::from_iter(line.strip_prefix(word)?.split(' '))))
-        };
-        let line = |name: &str, run: Vec<&str>| format!("{name} {}\n", run[..4].join(" "));
-        let old = match item.key.ends_with(b"keys") {
-            true => line("0", lines("run ").next_back().unwrap()),
-            false => {
-                lines("claim ").zip(lines("run ")).map(|(claim, run)| line(claim[0], run)).collect()
-            }
-        };
-        client.put(room, item.key.clone(), old).await.unwrap();
-    }
-}
-
-#[tokio::test]
-async fn keys_that_release_0_2_imported_are_neither_put_again_nor_taken_for_a_later_parts() {
-    let (cluster, file) = (Cluster::start().await, tempfile::NamedTempFile::new().unwrap());
-    let import = async |room: &str, month: u64, topic: &str| {
-        let key = json!({"partition": room, "key": "topic", "value": topic});
-        let record =
-            json!({"partition": room, "log": "log", "time_ms": START_MS + month, "value": month});
-        let command = save(file.path(), [key.to_string(), record.to_string()]);
-        cluster.run(&format!("{command} --part {month}")).await;
-        cluster.run(&format!("get {room} topic")).await.text()
-    };
-    import("back", 1, "boats").await;
-    age_ledgers(&cluster, "back").await;
-    assert_eq!(import("back", 2, "trains").await, "trains");
-    assert_eq!(import("back", 1, "boats").await, "trains");
-    assert_eq!(import("back", 3, "boats").await, "boats");
-    cluster.run("put back topic live").await.text();
-    assert_eq!(import("back", 4, "boats").await, "boats");
-
-    import("rerun", 1, "boats").await;
-    import("rerun", 2, "trains").await;
-    age_ledgers(&cluster, "rerun").await;
-    assert_eq!(import("rerun", 1, "boats").await, "trains");
-}
-
-#[tokio::test]
-async fn a_part_from_release_0_2_is_not_put_again_once_the_next_has_carried_its_keys_on() {
-    let (cluster, file) = (Cluster::start().await, tempfile::NamedTempFile::new().unwrap());
-    let import = async |month: u64, members: &[&str]| {
-        let keys = members.iter().map(|key| json!({"partition": "room", "key": key, "value": 1}));
-        let record =
-            json!({"partition": "room", "log": "log", "time_ms": START_MS + month, "value": 1});
-        let lines = keys.chain([record]).map(|line| line.to_string());
-        cluster.run(&format!("{} --part {month}", save(file.path(), lines))).await
-    };
-    import(1, &["ann", "bob"]).await.json();
-    age_ledgers(&cluster, "room").await;
-    import(2, &["ann", "bob", "cat"]).await.json();
-    cluster.run("put room bob left").await.text();
-    import(1, &["ann", "bob"]).await;
-    assert_eq!(cluster.run("get room bob").await.text(), "left");
 }
 
 #[tokio::test]
@@ -351,23 +293,16 @@ async fn a_part_that_overlaps_the_last_undoes_no_live_write_though_it_is_later_t
     import("january", 1, ["ann", "bob"]).await.json();
     import("february", 2, ["topic", "eve"]).await.json();
     cluster.run("put room topic live").await.text();
-    import("more", 2, ["pin", "topic"]).await.fails(1, "its key has been changed since");
+    import("more", 2, ["pin", "topic"]).await.fails(1, "comes after part february");
 }
 
 #[tokio::test]
-#[known_issue("keys-repeat-an-old-import", fails_with = "left: \"live\"")]
-async fn a_later_part_puts_its_keys_though_they_are_just_those_that_release_0_2_imported() {
+async fn a_part_that_comes_late_changes_nothing_though_the_later_one_had_no_record() {
     let (cluster, file) = (Cluster::start().await, tempfile::NamedTempFile::new().unwrap());
-    let import = async |month: u64| {
-        let key = json!({"partition": "room", "key": "topic", "value": "boats"});
-        let record =
-            json!({"partition": "room", "log": "log", "time_ms": START_MS + month, "value": 1});
-        let command = save(file.path(), [key.to_string(), record.to_string()]);
-        cluster.run(&format!("{command} --part {month}")).await.text();
-    };
-    import(1).await;
-    age_ledgers(&cluster, "room").await;
-    cluster.run("put room topic live").await.text();
-    import(2).await;
-    assert_eq!(cluster.run("get room topic").await.text(), "boats");
+    let role = |value| json!({"partition": "room/0", "key": "role", "value": value}).to_string();
+    cluster.run(&(save(file.path(), [role("member")]) + " --part 3")).await.json();
+    let late = save(file.path(), [role("admin"), line(0)]) + " --part 2";
+    cluster.run(&late).await.fails(1, "part 3 came first");
+    assert_eq!(cluster.run("get room/0 role").await.text(), "member");
+    assert_holds_just(&cluster, 0).await;
 }

@@ -1,72 +1,60 @@
-//! What has been imported into one log, or into one partition's keys, as its progress key holds it.
+//! What has been imported into one target, which is a log or a partition's keys. It is kept in that partition.
 //!
 //! ```text
-//! Lines of a word and hexadecimal numbers:
-//! pages   how many other keys hold the runs and claims that come before these, if any do
-//! run     opening: entries, hash │ all: entries, hash │ file │ its latest time      oldest first
-//! claim   name, or 0 │ file │ run
-//! tail    time │ spills │ hash...
-//! names   hash...                                                              only for keys
+//! flotilla/import/T               the last part, as JSON. T is `keys`, or the hash of the log's name
+//! flotilla/import/T/part-HASH     a part that another has followed, by the hash of its name. The first file's is `part-`
+//! flotilla/import/T/old           what T held when release 0.2 or 0.3 last wrote it: see `old_ledger.rs`
+//! flotilla/import/config/HASH     empty: an import put this `config` of a stream
 //! ```
 //!
-//! Release 0.2 wrote only runs, with no word: `name │ opening: entries, hash │ all: entries, hash`.
+//! Every batch sets T under a guard on T, and the others change only along with it. So no key grows with the
+//! number of lines or parts. Releases 0.2 and 0.3 cannot read T's JSON, and stop.
 
-use std::collections::HashSet;
-use std::fmt::Write;
-
+use anyhow::Context;
 use bytes::Bytes;
+use flotilla_types::{Condition, Guard, Mutation, stream_keys};
+use serde::{Deserialize, Serialize};
 
-use super::lines::{Entry, hash};
+use super::lines::{Entry, LEDGER_PREFIX, hash};
+use super::old_ledger::OldLedger;
+use super::store::Store;
+use super::survey::{File, Share};
+use crate::terminal::escaped;
 
 /// Stands for a sequence of entries.
-#[derive(Clone, Copy, Default, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct Digest {
     pub entries: u64,
     pub hash: u64,
 }
 
-#[derive(Clone, Default)]
+/// What one file has given a target.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Part {
+    pub name: Option<String>,
+    /// The entries that are in, and all that the file had.
+    pub taken: Digest,
+    pub whole: Digest,
+    /// The time and the hash of the last entry that is in.
+    pub last_ms: u64,
+    pub last: u64,
+    /// The hash of the whole file, and the time of its latest record.
+    pub file: u64,
+    pub latest_ms: Option<u64>,
+    /// Whether the target has the key `old`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_old: bool,
+}
+
+/// As much of a target's ledger as concerns one file.
+#[derive(Default)]
 pub struct Ledger {
-    pub runs: Vec<Run>,
-    pub claims: Vec<Claim>,
-    /// `None` if there is no run, or release 0.2 wrote the last.
-    pub tail: Option<Tail>,
-    /// They never change. Without them, some 9,000 parts would fill the key.
-    pub pages: u64,
-    paged_runs: usize,
-    unpaged_claims: Vec<Claim>,
-}
-
-/// The entries that one file gave, and any that a longer copy of it added.
-#[derive(Clone, Copy)]
-pub struct Run {
-    /// Of the entries by which it is found.
-    pub opening: Digest,
-    pub all: Digest,
-    /// The hash of the whole file that last added to it.
-    pub file: u64,
-    /// Of any record in the files that added to it. `u64::MAX` if one had none.
-    pub latest_ms: u64,
-}
-
-/// That a file, under a name, begins at a run.
-#[derive(Clone, Copy, PartialEq)]
-pub struct Claim {
-    pub part: Option<u64>,
-    pub file: u64,
-    pub run: usize,
-}
-
-/// The last entries that share one time, which is all of them for keys. Their order tells nothing about a
-/// further file, so each is remembered.
-#[derive(Clone, Default)]
-pub struct Tail {
-    pub time_ms: u64,
-    /// How many other keys hold the hashes that come before these.
-    pub spills: u64,
-    pub hashes: Vec<u64>,
-    /// The hashes of those keys' names alone.
-    pub names: Vec<u64>,
+    /// The version and the value of T.
+    stored: Option<(u64, Bytes)>,
+    pub last: Option<Part>,
+    /// The file's own part, if another has followed it.
+    pub own: Option<Part>,
+    pub old: Option<OldLedger>,
 }
 
 impl Digest {
@@ -77,152 +65,115 @@ impl Digest {
     pub fn then(self, entry: u64) -> Digest {
         Digest { entries: self.entries + 1, hash: hash(self.hash, &[&entry.to_le_bytes()]) }
     }
-
-    /// Whether it stands for the first of the entries with these hashes.
-    pub fn begins(self, hashes: &[u64]) -> bool {
-        let first = hashes.get(..self.entries as usize);
-        first.is_some_and(|it| it.iter().copied().fold(Digest::default(), Digest::then) == self)
-    }
-}
-
-impl Tail {
-    pub fn push(&mut self, time_ms: u64, hash: u64) {
-        if time_ms != self.time_ms {
-            (self.time_ms, self.spills) = (time_ms, 0);
-            self.hashes.clear();
-        }
-        self.hashes.push(hash);
-    }
-
-    /// Returns the number of a spill, and its bytes.
-    pub fn spill(&mut self) -> (u64, Bytes) {
-        self.spills += 1;
-        let lines = line("hashes", std::mem::take(&mut self.hashes)) + &self.line_of_names();
-        self.names.clear();
-        (self.spills - 1, lines.into())
-    }
-
-    fn line_of_names(&self) -> String {
-        if self.names.is_empty() {
-            String::new()
-        } else {
-            line("names", self.names.iter().copied())
-        }
-    }
-}
-
-/// Returns its hashes, and its names.
-pub fn decode_spill(value: &[u8]) -> Option<(Vec<u64>, Vec<u64>)> {
-    let text = str::from_utf8(value).ok()?.strip_prefix("hashes")?;
-    let (hashes, names) = text.split_once("names").unwrap_or((text, ""));
-    Some((numbers(hashes)?, numbers(names)?))
 }
 
 impl Ledger {
-    /// Returns whether that was news.
-    pub fn note(&mut self, claim: Claim) -> bool {
-        let covers = |it: &Claim| *it == claim || Claim { part: None, ..*it } == claim;
-        let is_news = !self.claims.iter().any(covers);
-        if is_news {
-            // A file that had no name takes only one.
-            for claims in [&mut self.claims, &mut self.unpaged_claims] {
-                claims.retain(|it| (it.part, it.file) != (None, claim.file));
-                claims.push(claim);
+    pub async fn read(store: &impl Store, file: &File, share: &Share) -> anyhow::Result<Ledger> {
+        let key = progress_key(share);
+        let get = async |key: &str| store.get(&share.partition, &key.to_owned().into()).await;
+        let Some(item) = get(&key).await? else { return Ok(Ledger::default()) };
+        // It would otherwise keep the reply that shares its memory.
+        let value = Bytes::copy_from_slice(&item.value);
+        let last = serde_json::from_slice::<Part>(&value).ok();
+        let (mut own, mut old) = (None, last.is_none().then(|| value.clone()));
+        if let Some(last) = last.as_ref().filter(|it| it.name != file.part) {
+            let (own_key, old_key) = (part_key(&key, &file.part), format!("{key}/old"));
+            let found = get(&own_key).await?.map(|it| serde_json::from_slice(&it.value));
+            own = found.transpose().with_context(|| meddled_with(&own_key))?;
+            if own.is_none() && last.has_old {
+                old = Some(get(&old_key).await?.with_context(|| meddled_with(&old_key))?.value);
             }
         }
-        is_news
+        let old = match old {
+            Some(text) => Some(OldLedger::read(store, share, &key, &text).await?),
+            None => None,
+        };
+        Ok(Ledger { stored: Some((item.version, value)), last, own, old })
     }
 
-    /// The names of the files that release 0.2 took, latest first.
-    pub fn parts_from_0_2(&self) -> impl Iterator<Item = Option<u64>> {
-        self.claims.iter().rev().filter(|it| it.file == 0).map(|it| it.part)
+    /// The last part, if it is the file's.
+    pub fn last_of(&self, file: &File) -> Option<&Part> {
+        self.last.as_ref().filter(|it| it.name == file.part)
     }
 
-    /// Returns the number of a new page, and its bytes, if the key would hold over `most_lines`.
-    pub fn turn_page(&mut self, most_lines: usize) -> Option<(u64, Bytes)> {
-        (self.runs.len() - self.paged_runs + self.unpaged_claims.len() > most_lines)
-            .then_some(())?;
-        // The last run may still grow.
-        let page = self.unpaged_lines(self.runs.len() - 1).collect::<String>();
-        (self.pages, self.paged_runs) = (self.pages + 1, self.runs.len() - 1);
-        self.unpaged_claims.clear();
-        Some((self.pages - 1, page.into()))
+    pub fn unchanged(&self, share: &Share) -> Guard {
+        let condition =
+            self.stored.as_ref().map_or(Condition::Absent, |it| Condition::Version(it.0));
+        Guard { key: progress_key(share).into(), condition }
     }
 
-    fn unpaged_lines(&self, end_of_runs: usize) -> impl Iterator<Item = String> {
-        let runs = self.runs[self.paged_runs..end_of_runs].iter().map(
-            |&Run { opening, all, file, latest_ms }| {
-                line("run", [opening.entries, opening.hash, all.entries, all.hash, file, latest_ms])
-            },
-        );
-        let claim = |it: &Claim| line("claim", [it.part.unwrap_or(0), it.file, it.run as u64]);
-        runs.chain(self.unpaged_claims.iter().map(claim))
-    }
-
-    pub fn encode(&self) -> Bytes {
-        let pages = (self.pages > 0).then(|| line("pages", [self.pages]));
-        let tail = self.tail.iter().map(|tail @ Tail { time_ms, spills, hashes, .. }| {
-            line("tail", [time_ms, spills].into_iter().chain(hashes).copied())
-                + &tail.line_of_names()
-        });
-        pages
-            .into_iter()
-            .chain(self.unpaged_lines(self.runs.len()))
-            .chain(tail)
-            .collect::<String>()
-            .into()
-    }
-
-    /// Completes what was decoded from the key. `None` if the two do not fit together.
-    pub fn after(mut self, pages: Vec<Ledger>) -> Option<Ledger> {
-        let runs = Vec::from_iter(pages.iter().flat_map(|it| it.runs.iter().copied()));
-        self.paged_runs = runs.len();
-        self.runs.splice(..0, runs);
-        // As `note` did, though it could not change a page. Release 0.2 knew no file's hash.
-        let mut later = HashSet::<u64>::from_iter(self.claims.iter().map(|it| it.file));
-        let paged = pages.into_iter().flat_map(|it| it.claims).rev();
-        let paged = Vec::from_iter(
-            paged.filter(|it| later.insert(it.file) || it.part.is_some() || it.file == 0),
-        );
-        self.claims.splice(..0, paged.into_iter().rev());
-        self.claims.iter().all(|it| it.run < self.runs.len()).then_some(self)
-    }
-
-    /// The key, or one page.
-    pub fn decode(value: &[u8]) -> Option<Ledger> {
-        let Ledger { mut runs, mut claims, mut tail, mut pages, .. } = Ledger::default();
-        let digest = |entries, hash| Digest { entries, hash };
-        let claim = |part, file, run| Claim { part: Some(part).filter(|&it| it != 0), file, run };
-        for line in str::from_utf8(value).ok()?.lines() {
-            let (word, rest) = line.split_once(' ')?;
-            match (word, &numbers(rest)?[..]) {
-                ("run", &[a, b, c, d, file, latest_ms]) => {
-                    runs.push(Run { opening: digest(a, b), all: digest(c, d), file, latest_ms })
-                }
-                ("pages", &[count]) => pages = count,
-                ("claim", &[part, file, run]) => claims.push(claim(part, file, run as usize)),
-                ("tail", &[time_ms, spills, ref hashes @ ..]) => {
-                    tail = Some(Tail { time_ms, spills, hashes: hashes.into(), names: Vec::new() })
-                }
-                ("names", names) => tail.as_mut()?.names = names.into(),
-                (part, &[a, b, c, d]) => {
-                    claims.push(claim(u64::from_str_radix(part, 16).ok()?, 0, runs.len()));
-                    let (opening, all) = (digest(a, b), digest(c, d));
-                    runs.push(Run { opening, all, file: 0, latest_ms: u64::MAX })
-                }
-                _ => return None,
-            }
+    /// The file's part once `batch` has taken it to `taken`, and the puts that store that. T's is the last.
+    /// Only a part that has begun may be given an empty batch.
+    pub fn enter(
+        &self,
+        file: &File,
+        share: &Share,
+        batch: &[Entry],
+        taken: Digest,
+    ) -> (Part, Vec<Mutation>) {
+        let key = progress_key(share);
+        let put = |key: Bytes, value| Mutation::Put { key, value };
+        let marks = batch.iter().filter_map(|it| config_mark(&it.mutation));
+        let mut puts = Vec::from_iter(marks.map(|mark| put(mark, Bytes::new())));
+        if let Some((_, value)) = self.stored.as_ref().filter(|_| self.last_of(file).is_none()) {
+            let moved =
+                self.last.as_ref().map_or(format!("{key}/old"), |it| part_key(&key, &it.name));
+            puts.push(put(moved.into(), value.clone()));
         }
-        Some(Ledger { runs, unpaged_claims: claims.clone(), claims, tail, pages, paged_runs: 0 })
+        let last = batch.last().map(|it| (it.time_ms(), it.hash()));
+        let (last_ms, last) =
+            last.or(self.last_of(file).map(|it| (it.last_ms, it.last))).expect("it has begun");
+        let part = Part {
+            name: file.part.clone(),
+            taken,
+            whole: share.all,
+            last_ms,
+            last,
+            file: file.hash,
+            latest_ms: file.span_ms.map(|(_, latest)| latest),
+            has_old: self.last.as_ref().map_or(self.stored.is_some(), |it| it.has_old),
+        };
+        puts.push(put(key.into(), part.encode()));
+        (part, puts)
+    }
+
+    /// After the puts for `part` were written, the last with this `version`.
+    pub fn entered(part: Part, version: u64) -> Ledger {
+        // A part is moved only as it has been read.
+        Ledger { stored: Some((version, Bytes::new())), last: Some(part), own: None, old: None }
     }
 }
 
-fn line(word: &str, numbers: impl IntoIterator<Item = u64>) -> String {
-    let mut line = String::from(word);
-    numbers.into_iter().for_each(|number| _ = write!(line, " {number:x}"));
-    line + "\n"
+impl Part {
+    fn encode(&self) -> Bytes {
+        serde_json::to_vec(self).expect("it has only numbers and text").into()
+    }
 }
 
-fn numbers(text: &str) -> Option<Vec<u64>> {
-    text.split_whitespace().map(|it| u64::from_str_radix(it, 16).ok()).collect()
+/// The key that shows that an import made this put, if it is of a stream's `config`.
+pub fn config_mark(put: &Mutation) -> Option<Bytes> {
+    let Mutation::Put { key, value } = put else { return None };
+    let is_config = *key == stream_keys::name(stream_keys::log_of(key)?, "config");
+    is_config.then(|| format!("{LEDGER_PREFIX}config/{:016x}", hash(0, &[key, value])).into())
+}
+
+/// Releases 0.2 and 0.3 stored only this of a name.
+pub fn name_hash(name: &str) -> u64 {
+    hash(0, &[name.as_bytes()])
+}
+
+pub fn progress_key(share: &Share) -> String {
+    match &share.log {
+        Some(log) => format!("{LEDGER_PREFIX}{:016x}", hash(0, &[log])),
+        None => format!("{LEDGER_PREFIX}keys"),
+    }
+}
+
+fn part_key(progress: &str, name: &Option<String>) -> String {
+    let hash = name.as_ref().map(|name| format!("{:016x}", name_hash(name)));
+    format!("{progress}/part-{}", hash.unwrap_or_default())
+}
+
+pub fn meddled_with(key: &str) -> String {
+    format!("something else has changed or removed the key {}", escaped(key.as_bytes()))
 }

@@ -37,7 +37,7 @@ pub struct Entry {
 
 impl Entry {
     pub fn hash(&self) -> u64 {
-        dated_hash(self.undated_hash, self.time_ms())
+        hash(self.undated_hash, &[&self.time_ms().to_le_bytes()])
     }
 
     pub fn log(&self) -> Option<&Bytes> {
@@ -53,8 +53,8 @@ impl Entry {
 /// The hash of a partition and a log, or of the partition alone for its keys.
 pub type TargetId = [u64; 2];
 
-/// Each target's partition, and its entries among some lines, in order.
-pub type Window = HashMap<TargetId, (Bytes, Vec<Entry>)>;
+/// Each target's entries among some lines, in order.
+pub type Window = HashMap<TargetId, Vec<Entry>>;
 
 #[derive(Deserialize)]
 #[serde(expecting = "an object on each line")]
@@ -96,10 +96,9 @@ impl Lines {
     pub fn next_window(&mut self, most_bytes: usize) -> anyhow::Result<Window> {
         let (mut window, mut bytes) = (Window::new(), 0);
         loop {
-            let has_more = self.next(|target, partition, entry| {
+            let has_more = self.next(|target, _, entry| {
                 bytes += ENTRY_BYTES + entry.bytes;
-                let new = || (Bytes::copy_from_slice(partition), Vec::with_capacity(1));
-                window.entry(target).or_insert_with(new).1.push(entry);
+                window.entry(target).or_insert_with(|| Vec::with_capacity(1)).push(entry);
             })?;
             if !has_more || bytes >= most_bytes {
                 return Ok(window);
@@ -241,10 +240,6 @@ fn time(fields: &Line) -> Result<WallTime, String> {
     Ok(time)
 }
 
-pub fn dated_hash(undated_hash: u64, time_ms: u64) -> u64 {
-    hash(undated_hash, &[&time_ms.to_le_bytes()])
-}
-
 pub fn hash(seed: u64, parts: &[&[u8]]) -> u64 {
     parts.iter().fold(seed, |seed, part| xxh3_64_with_seed(part, seed))
 }
@@ -257,13 +252,13 @@ mod tests {
     const PLAIN: &str = r#"{"partition":"42","log":"m","value":"é","time_ms":1700000000000}"#;
 
     fn read(file: impl Into<Vec<u8>>) -> Result<Vec<(Bytes, Mutation, u64)>, String> {
-        let window =
-            Lines::new(input::text(std::io::Cursor::new(file.into()))).next_window(WINDOW_BYTES);
-        let rooms = window.map_err(|error| error.to_string())?.into_values();
-        let entries = rooms.flat_map(|(room, all)| {
-            all.into_iter().map(move |it| (room.clone(), it.mutation.clone(), it.hash()))
-        });
-        Ok(entries.collect())
+        let (mut lines, mut all) =
+            (Lines::new(input::text(std::io::Cursor::new(file.into()))), vec![]);
+        let mut take = |_, room: &[u8], it: Entry| {
+            all.push((Bytes::copy_from_slice(room), it.mutation.clone(), it.hash()))
+        };
+        while lines.next(&mut take).map_err(|error| error.to_string())? {}
+        Ok(all)
     }
 
     #[test]

@@ -1,38 +1,43 @@
-//! `flotilla import`. The file is first [surveyed](survey) whole. Then one thread reads the next window of [lines]
-//! while the [targets](target) of the last are written, many at a time.
+//! `flotilla import`. The file is first [surveyed](survey) whole, and [placed](placing) in the ledger of each
+//! [target], so that a file which is refused has changed nothing. Then one thread reads the next window of [lines]
+//! while the targets of the last are written, many at a time.
 
 mod ledger;
 mod lines;
-#[cfg(test)]
-mod model;
+mod old_ledger;
 mod placing;
 mod store;
 mod survey;
 mod target;
+#[cfg(test)]
+mod tests;
 
 use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
+use self::ledger::Ledger;
 use self::lines::{Lines, TargetId, WINDOW_BYTES, Window};
 use self::store::{Cluster, Store};
-use self::survey::{Share, Survey};
-use self::target::{CALL_BYTES, Importer, SENDING_BYTES, Target};
+use self::survey::{File, Survey};
+use self::target::{BATCH_ENTRIES, CALLS_AT_ONCE, Importer, Target};
 use super::input::{Rereadable, open_to_reread};
 use crate::ClientOptions;
 
 /// Between the lines of progress, where there is no terminal for a bar.
 const LOG_INTERVAL: Duration = Duration::from_secs(5);
 const CHANGED: &str = "the file changed while it was being read";
+const NOTHING: &str = "nothing was imported";
 
 #[derive(clap::Args)]
 #[command(
@@ -45,9 +50,13 @@ If it stops, run it again: it adds nothing twice."#
 pub struct Import {
     /// JSON lines. `-` reads them from stdin
     file: PathBuf,
-    /// Says that the file carries on from those imported before. Each such file needs a name of its own
-    #[arg(long, value_name = "NAME")]
+    /// Which part of the history the file is: a number, which gives the parts their order, or a name.
+    /// A file without one is the first
+    #[arg(long, value_name = "NUMBER|NAME")]
     part: Option<String>,
+    /// Says that the file comes after this part, where neither their numbers nor their times show it
+    #[arg(long, value_name = "PART", requires = "part")]
+    after: Vec<String>,
     #[command(flatten)]
     options: ClientOptions,
 }
@@ -60,6 +69,12 @@ struct Counts {
     skipped: Cell<u64>,
 }
 
+/// A file that none of its targets has refused.
+struct Plan {
+    file: File,
+    targets: HashMap<TargetId, Target>,
+}
+
 impl Import {
     pub async fn run(self) -> anyhow::Result<()> {
         let store = Cluster {
@@ -69,18 +84,22 @@ impl Import {
         // A bad line then leaves nothing half done.
         let first_pass = tokio::task::spawn_blocking(move || {
             let mut file = open_to_reread(&self.file)?;
-            anyhow::Ok((Survey::of(Lines::new(file.text()?), self.part.as_deref())?, file))
+            anyhow::Ok((Survey::of(Lines::new(file.text()?), self.part, self.after)?, file))
         });
-        let (survey, file) = first_pass.await?.context("nothing was imported")?;
+        let (survey, file) = first_pass.await?.context(NOTHING)?;
         if survey.ignored > 0 {
             let what = "in which an import or a restore kept its progress";
             say!("note: leaving out {} keys {what}", survey.ignored);
         }
-        let total = survey.targets.values().map(|share| share.all.entries).sum();
-        let (importer, mut windows) = (Importer::new(store, survey.file), read_ahead(file));
-        let next_window = async || windows.recv().await.context("the reader has failed")?;
+        let total = survey.shares.values().map(|share| share.all.entries).sum();
+        let (importer, file) = (Importer::new(store, BATCH_ENTRIES), Arc::new(Mutex::new(file)));
+        let read = || {
+            let mut windows = read_ahead(file.clone());
+            async move || windows.recv().await.context("the reader has failed")?
+        };
+        let plan = Plan::make(&importer.store, survey, read).await.context(NOTHING)?;
         let result = tokio::select! {
-            result = import(&importer, survey.targets, next_window) => result,
+            result = plan.carry_out(&importer, read()) => result,
             never = show_progress(&importer.counts, total) => never,
         };
         let (imported, skipped) = (importer.counts.imported.get(), importer.counts.skipped.get());
@@ -99,10 +118,11 @@ impl Import {
 }
 
 /// The last window is empty, or an error.
-fn read_ahead(mut file: Rereadable) -> mpsc::Receiver<anyhow::Result<Window>> {
+fn read_ahead(file: Arc<Mutex<Rereadable>>) -> mpsc::Receiver<anyhow::Result<Window>> {
     let (sender, windows) = mpsc::channel(1);
     std::thread::spawn(move || {
-        let mut read = || {
+        let read = || {
+            let mut file = file.lock().ok().context("the reader has failed")?;
             let mut lines = Lines::new(file.text()?);
             loop {
                 let window = lines.next_window(WINDOW_BYTES)?;
@@ -117,34 +137,60 @@ fn read_ahead(mut file: Rereadable) -> mpsc::Receiver<anyhow::Result<Window>> {
     windows
 }
 
-/// Returns the number of partitions.
-async fn import(
-    importer: &Importer<impl Store>,
-    mut shares: HashMap<TargetId, Share>,
-    mut next_window: impl AsyncFnMut() -> anyhow::Result<Window>,
-) -> anyhow::Result<usize> {
-    let mut targets = HashMap::<TargetId, Target>::new();
-    loop {
-        let mut window = Vec::from_iter(next_window().await?);
-        if window.is_empty() {
-            break;
-        }
-        // A log's batches go one after another, so the busiest begin first.
-        window.sort_unstable_by_key(|(_, (_, entries))| Reverse(entries.len()));
-        let mut imports = Vec::new();
-        for (id, (partition, entries)) in window {
-            let new = || Some(Target::new(partition, &entries[0], shares.remove(&id)?));
-            imports.push((id, targets.remove(&id).or_else(new).context(CHANGED)?, entries));
-        }
-        let imports = imports.into_iter().map(async |(id, mut target, entries)| {
-            target.import(importer, &entries).await.map(|()| (id, target))
+impl Plan {
+    /// It writes nothing. `read` begins a pass over the file, which is needed if a part has been made longer.
+    async fn make<W: AsyncFnMut() -> anyhow::Result<Window>>(
+        store: &impl Store,
+        Survey { mut file, shares, .. }: Survey,
+        read: impl FnOnce() -> W,
+    ) -> anyhow::Result<Plan> {
+        let reads = shares.into_iter().map(async |(id, share)| {
+            let ledger = Ledger::read(store, &file, &share).await;
+            anyhow::Ok((id, ledger.with_context(|| share.at(share.first_line))?, share))
         });
-        let imports = futures::stream::iter(imports).buffer_unordered(SENDING_BYTES / CALL_BYTES);
-        let done: Vec<_> = imports.try_collect().await?;
-        targets.extend(done);
+        let mut found: Vec<_> =
+            stream::iter(reads).buffer_unordered(CALLS_AT_ONCE).try_collect().await?;
+        let mut old = found.iter().filter_map(|(_, ledger, _)| ledger.old.as_ref());
+        file.was_run_by_0_2 = old.any(|it| it.shows_a_run_by_0_2(&file));
+        found.sort_unstable_by_key(|(.., share)| share.first_line);
+        let place = |(id, ledger, share)| anyhow::Ok((id, Target::new(&file, share, ledger)?));
+        let mut targets = found.into_iter().map(place).collect::<Result<HashMap<_, _>, _>>()?;
+        if targets.values().any(|it| it.needs_comparing(&file)) {
+            let mut next_window = read();
+            while let Some(window) = Some(next_window().await?).filter(|it| !it.is_empty()) {
+                for (id, entries) in window {
+                    targets.get_mut(&id).context(CHANGED)?.pass_over(&entries)?;
+                }
+            }
+            targets.values_mut().for_each(Target::rewind);
+        }
+        Ok(Plan { file, targets })
     }
-    ensure!(shares.is_empty() && targets.values().all(Target::is_finished), CHANGED);
-    Ok(targets.values().map(|target| &target.partition).collect::<HashSet<_>>().len())
+
+    /// Returns the number of partitions.
+    async fn carry_out(
+        self,
+        importer: &Importer<impl Store>,
+        mut next_window: impl AsyncFnMut() -> anyhow::Result<Window>,
+    ) -> anyhow::Result<usize> {
+        let Plan { file, mut targets } = self;
+        while let Some(window) = Some(next_window().await?).filter(|it| !it.is_empty()) {
+            let mut imports = Vec::new();
+            for (id, entries) in window {
+                imports.push((id, targets.remove(&id).context(CHANGED)?, entries));
+            }
+            // A log's batches go one after another, so the busiest begin first.
+            imports.sort_unstable_by_key(|(.., entries)| Reverse(entries.len()));
+            let imports = imports.into_iter().map(async |(id, mut target, entries)| {
+                target.import(importer, &file, &entries).await.map(|()| (id, target))
+            });
+            let done: Vec<_> =
+                stream::iter(imports).buffer_unordered(CALLS_AT_ONCE).try_collect().await?;
+            targets.extend(done);
+        }
+        ensure!(targets.values().all(Target::is_finished), CHANGED);
+        Ok(targets.values().map(|it| &it.share.partition).collect::<HashSet<_>>().len())
+    }
 }
 
 /// A bar on a terminal, and otherwise a line now and then.

@@ -1,104 +1,158 @@
-//! Decides where a file's entries for one target begin among those that were imported before.
+//! Decides how many of a file's entries for one target are in already, or refuses the file.
 //!
-//! A file without a new name must begin at a run, and is then checked against it. One with a new name carries
-//! on after the last, unless it repeats what was imported in a way that a further part could also do by chance.
-//! Nothing can tell those apart, so it is then refused.
+//! `--part` alone says which part a file is, and its lines never do. They can only contradict it.
+//!
+//! - A part that has begun must begin with the lines that it gave. It may go on while it is the last.
+//! - A new part goes after the last, which must have ended. Where their order could change the result, the
+//!   new one must be [known to follow](File::follows).
 
-use super::ledger::{Claim, Ledger, Run};
+use std::cmp::Ordering;
+
+use super::ledger::{Digest, Ledger, Part};
 use super::survey::{File, Share};
+use crate::terminal::escaped;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Refusal {
     #[error(
-        "the lines do not begin with any that were imported there, so this file may be an edited copy of one \
+        "the lines differ from those that this part gave before, so this file may be an edited copy of one \
          that was imported. If it is, undo the edit, or drop the partition to import it afresh. If it is a \
-         further part of the history, say so by giving it a new name: --part NAME"
+         further part of the history, give it a number of its own: --part 2"
     )]
-    Unknown,
-    #[error("its time is before that of a record that was imported there")]
+    Differs,
+    #[error(
+        "an earlier import of this part took {0} more lines than there are here. Import the whole file, or \
+         if this is a further part of the history, give it a number of its own: --part 2"
+    )]
+    Shorter(u64),
+    #[error(
+        "this file has more lines than its part gave before, and a further part has been imported since. \
+         Import each part from a file of its own, and new lines as a new part"
+    )]
+    Overtaken,
+    #[error(
+        "a file without --part is the first, and other parts have been imported already. Give it the --part \
+         that it had, or a new one if it is a further part of the history"
+    )]
+    NotFirst,
+    #[error("the import of {0} has not ended. Run that again first")]
+    Unfinished(String),
+    #[error("its time is before that of a record that is there already")]
     TooEarly,
     #[error(
-        "the lines repeat some that were imported there, and nothing shows whether they are the same ones. \
-         Join this file to all that came before it, in order, and import that without --part"
+        "the lines may repeat the last that were imported there. If they do, take them out. If they are new, \
+         add this file to the end of the last one, and import that again with the --part that it had"
     )]
-    Ambiguous,
+    Overlaps,
+    #[error(
+        "{0} came first, and this part has no higher number. Drop the partition and import the parts in order, \
+         or take these lines out"
+    )]
+    Late(String),
+    #[error(
+        "nothing shows that this file comes after {0}, which came first. If it does, add --after and that \
+         part's name. If not, drop the partition and import the parts in order, or take these lines out"
+    )]
+    Unordered(String),
+    #[error(
+        "release 0.2 or 0.3 imported lines there, and what it noted does not show that this file comes after \
+         them. If it does, give it a new --part, and add --after and the name of the last part. If it is \
+         one of those files, finish it with that release, or take these lines out"
+    )]
+    Old,
+}
+
+/// The last record that was imported into a log.
+#[derive(Clone, Copy)]
+pub struct End {
+    pub time_ms: u64,
+    /// Earlier releases did not always keep it.
+    pub hash: Option<u64>,
 }
 
 impl File {
-    fn claim_in(&self, ledger: &Ledger) -> Option<Claim> {
-        let claims = || ledger.claims.iter().rev().copied();
-        let by_name = claims().find(|it| it.part.is_some() && it.part == self.part);
-        by_name.or(claims().find(|it| it.file == self.hash && it.part.and(self.part).is_none()))
+    /// Whether its records carry on from those of a file whose latest has this time.
+    pub fn is_after(&self, latest_ms: u64) -> bool {
+        self.span_ms.is_some_and(|(first, last)| latest_ms <= first && latest_ms < last)
     }
 
-    /// A name is new once for each target, so a rerun of the same command is checked like any other.
-    fn is_a_new_part(&self, ledger: &Ledger) -> bool {
-        self.part.is_some() && self.claim_in(ledger).is_none()
-    }
-
-    /// If so, it shares no line with the files that gave `run`, whatever they have in common.
-    pub fn is_after(&self, run: &Run) -> bool {
-        self.span_ms.is_some_and(|(earliest, _)| earliest > run.latest_ms)
-    }
-
-    /// Those of a tail's hashes that came from files which end later than this one.
-    pub fn later_in<'a>(self, ledger: &'a Ledger, tail: &'a [u64]) -> impl Iterator<Item = u64> {
-        let ends = ledger.runs.iter().rev();
-        let ends =
-            ends.flat_map(|run| std::iter::repeat_n(run.latest_ms, run.all.entries as usize));
-        let is_later = move |end| end < u64::MAX && self.span_ms.is_some_and(|it| it.1 < end);
-        ends.zip(tail.iter().rev()).filter_map(move |(end, &hash)| is_later(end).then_some(hash))
-    }
-}
-
-/// Returns the index of a run, or the number of runs for a new one. `tail` has all the hashes of the ledger's tail.
-pub fn place(file: &File, share: &Share, ledger: &Ledger, tail: &[u64]) -> Result<usize, Refusal> {
-    let runs = &ledger.runs;
-    let opens = |&run: &usize| runs[run].opening.begins(&share.head) && !file.is_after(&runs[run]);
-    if runs.is_empty() {
-        return Ok(0);
-    } else if let Some(run) = file.claim_in(ledger).map(|claim| claim.run).filter(opens) {
-        return Ok(run);
-    }
-    let openings = Vec::from_iter((0..runs.len()).filter(opens));
-    let is_new = file.is_a_new_part(ledger);
-    let last_ms = ledger.tail.as_ref().map_or(0, |tail| tail.time_ms);
-    match openings[..] {
-        _ if is_new && share.first_ms == last_ms => place_at_a_tie(file, share, ledger, tail),
-        [] if is_new && share.first_ms > last_ms => Ok(runs.len()),
-        [] if is_new => Err(Refusal::TooEarly),
-        [] => Err(Refusal::Unknown),
-        [run] | [run @ 0, ..] => Ok(run),
-        _ => Err(Refusal::Ambiguous),
-    }
-}
-
-/// For a new part that begins at the very time at which the imported entries end.
-fn place_at_a_tie(
-    file: &File,
-    share: &Share,
-    ledger: &Ledger,
-    tail: &[u64],
-) -> Result<usize, Refusal> {
-    let (runs, head) = (&ledger.runs, &share.head);
-    // Of the imported entries from the run's start on.
-    let mut left = runs.iter().map(|run| run.all.entries as usize).sum::<usize>();
-    let fits = |rest: usize| head.iter().zip(&tail[tail.len() - rest..]).all(|(a, b)| a == b);
-    for (index, run) in runs.iter().enumerate() {
-        let later = left - run.all.entries as usize;
-        if !file.is_after(run) {
-            // Release 0.2 kept neither names nor hashes for keys, so this is how its imports are finished.
-            if share.is_of_keys() && left > tail.len() && run.all.begins(head) {
-                match (runs.get(index + 1), file.span_ms) {
-                    (Some(next), _) if file.is_after(next) => {}
-                    (Some(_), None) => return Err(Refusal::Ambiguous),
-                    _ => return Ok(index),
-                }
-            } else if (later + 1..=left.min(tail.len())).any(fits) {
-                return Err(Refusal::Ambiguous);
-            }
+    /// Two numbers settle it. Otherwise the user's word does, or the records' times.
+    fn follows(&self, last: &Part) -> Result<(), Refusal> {
+        let number = |name: &Option<String>| name.as_ref()?.parse::<u64>().ok();
+        if let Some((own, other)) = number(&self.part).zip(number(&last.name)) {
+            return (own > other).then_some(()).ok_or_else(|| Refusal::Late(in_words(last)));
         }
-        left = later;
+        let is_told = match &last.name {
+            Some(name) => self.after.contains(name),
+            // The first file comes before any other, but this may be that file under a name.
+            None => self.hash != last.file || !self.after.is_empty(),
+        };
+        let follows = is_told || last.latest_ms.is_some_and(|it| self.is_after(it));
+        follows.then_some(()).ok_or_else(|| Refusal::Unordered(in_words(last)))
     }
-    Ok(runs.len())
+}
+
+/// The entries that are in. If they are fewer than the file's, it is yet to be shown that it begins with them.
+pub fn place(file: &File, share: &Share, ledger: &Ledger) -> Result<Digest, Refusal> {
+    let old_run = ledger.old.as_ref().and_then(|old| Some((old, old.run_of(file, share)?)));
+    let (taken, may_go_on) = match (ledger.last_of(file), &ledger.own, old_run) {
+        (Some(part), ..) => (part.taken, Ok(())),
+        (_, Some(part), _) => (part.taken, Err(Refusal::Overtaken)),
+        (.., Some((old, (run, taken)))) if ledger.last.is_some() || run + 1 < old.runs() => {
+            (taken, Err(Refusal::Overtaken))
+        }
+        (.., Some((old, (run, taken)))) => {
+            let is_in_order = share.log.is_some() || old.is_followed_by(file, share, run);
+            (taken, is_in_order.then_some(()).ok_or(Refusal::Old))
+        }
+        _ => return check_new(file, share, ledger).map(|()| Digest::default()),
+    };
+    match taken.entries.cmp(&share.all.entries) {
+        Ordering::Less => may_go_on.map(|()| taken),
+        Ordering::Equal => (taken == share.all).then_some(taken).ok_or(Refusal::Differs),
+        Ordering::Greater => Err(Refusal::Shorter(taken.entries - share.all.entries)),
+    }
+}
+
+fn check_new(file: &File, share: &Share, ledger: &Ledger) -> Result<(), Refusal> {
+    let follows_old = || match &ledger.old {
+        Some(old) if !old.is_followed_by(file, share, old.runs()) => Err(Refusal::Old),
+        _ => Ok(()),
+    };
+    let (end, follows) = match (&ledger.last, &ledger.old) {
+        (None, None) => return Ok(()),
+        (None, _) if file.part.is_none() && share.log.is_none() => return Err(Refusal::Old),
+        _ if file.part.is_none() => return Err(Refusal::NotFirst),
+        (Some(last), _) if last.taken != last.whole => {
+            return Err(Refusal::Unfinished(in_words(last)));
+        }
+        (Some(last), _) => {
+            // A part with no name says nothing of its place among those of release 0.2.
+            let follows = last.name.as_ref().map_or_else(follows_old, |_| Ok(()));
+            (
+                Some(End { time_ms: last.last_ms, hash: Some(last.last) }),
+                follows.and(file.follows(last)),
+            )
+        }
+        (None, Some(old)) => (old.end, follows_old()),
+    };
+    if share.log.is_none() {
+        return follows;
+    } else if ledger.old.as_ref().is_some_and(|old| old.has_opening_of(share)) {
+        return Err(Refusal::Overlaps);
+    }
+    // Times put records in order, and tell old ones from new, unless they are equal.
+    match end.map(|end| (share.first_ms.cmp(&end.time_ms), end.hash)) {
+        None | Some((Ordering::Greater, _)) => Ok(()),
+        Some((Ordering::Less, _)) => Err(Refusal::TooEarly),
+        Some((Ordering::Equal, Some(last))) if !share.head.contains(&last) => follows,
+        Some((Ordering::Equal, _)) => Err(Refusal::Overlaps),
+    }
+}
+
+fn in_words(part: &Part) -> String {
+    match &part.name {
+        Some(name) => format!("part {}", escaped(name.as_bytes())),
+        None => "the file without --part".into(),
+    }
 }

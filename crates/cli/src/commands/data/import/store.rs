@@ -4,9 +4,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use flotilla_client::Client;
-use flotilla_types::{Error, Item, LogRange, Record, Write, prefix_end};
-
-use super::lines::LEDGER_PREFIX;
+use flotilla_types::{Error, Item, LogRange, Record, Write};
 
 const PAUSE: Duration = Duration::from_millis(100);
 
@@ -15,9 +13,6 @@ pub trait Store {
     async fn write(&self, write: impl Fn() -> Write) -> Result<u64, Error>;
 
     async fn get(&self, partition: &Bytes, key: &Bytes) -> Result<Option<Item>, Error>;
-
-    /// A page of the partition's bookkeeping.
-    async fn ledgers(&self, partition: &Bytes) -> Result<Vec<Item>, Error>;
 
     /// A page of a log's last records.
     async fn latest(&self, partition: &Bytes, log: &Bytes) -> Result<Vec<Record>, Error>;
@@ -38,12 +33,6 @@ impl Store for Cluster {
 
     async fn get(&self, partition: &Bytes, key: &Bytes) -> Result<Option<Item>, Error> {
         self.insist(|| self.client.get(partition.clone(), key.clone())).await
-    }
-
-    async fn ledgers(&self, partition: &Bytes) -> Result<Vec<Item>, Error> {
-        let end = prefix_end(LEDGER_PREFIX.as_bytes());
-        let scan = || self.client.scan(partition.clone(), LEDGER_PREFIX, end.clone(), 0);
-        Ok(self.insist(scan).await?.items)
     }
 
     async fn latest(&self, partition: &Bytes, log: &Bytes) -> Result<Vec<Record>, Error> {

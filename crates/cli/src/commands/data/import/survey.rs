@@ -1,58 +1,87 @@
 //! What a first pass learns of the whole file. All decisions rest on it, so none depends on where a window ends.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
-use super::ledger::Digest;
-use super::lines::{Lines, TargetId, hash};
+use bytes::Bytes;
+
+use super::ledger::{Digest, config_mark};
+use super::lines::{Lines, TargetId};
+use crate::terminal::escaped;
 
 pub struct Survey {
     pub file: File,
-    pub targets: HashMap<TargetId, Share>,
+    pub shares: HashMap<TargetId, Share>,
     /// Lines that were left out, since their keys are bookkeeping.
     pub ignored: u64,
 }
 
-#[derive(Clone, Copy)]
 pub struct File {
-    /// The hash of `--part`.
-    pub part: Option<u64>,
-    /// Of its entries, however they were spelt, and however the targets were mixed.
+    /// `--part`.
+    pub part: Option<String>,
+    /// `--after`.
+    pub after: Vec<String>,
+    /// Of its entries, however they were spelt, and however the targets were mixed. Ledgers store it.
     pub hash: u64,
     /// The times of its earliest and its latest record.
     pub span_ms: Option<(u64, u64)>,
+    /// The partition and the [mark](config_mark) of each stream's `config` that it puts.
+    pub configs: HashSet<(Bytes, Bytes)>,
+    /// Release 0.2 noted its name for one of its logs. That is learnt from the ledgers.
+    pub was_run_by_0_2: bool,
 }
 
-/// What the file has for one target.
+/// What the file has for one target: a log, or a partition's keys.
 pub struct Share {
+    pub partition: Bytes,
+    /// Without one, this is the partition's keys.
+    pub log: Option<Bytes>,
+    pub first_line: u64,
     pub all: Digest,
+    /// The time of a log's first record, and the hashes of all its records of that time.
     pub first_ms: u64,
-    /// The hashes of the entries of that time, which is all of them for keys.
     pub head: Vec<u64>,
 }
 
 impl Share {
-    pub fn is_of_keys(&self) -> bool {
-        self.first_ms == 0
+    /// For a message.
+    pub fn at(&self, line: u64) -> String {
+        let partition = escaped(&self.partition);
+        match &self.log {
+            Some(log) => format!("line {line}, for the log {} of {partition}", escaped(log)),
+            None => format!("line {line}, for the keys of {partition}"),
+        }
     }
 }
 
 impl Survey {
-    pub fn of(mut lines: Lines, part: Option<&str>) -> anyhow::Result<Survey> {
-        let (mut targets, mut span_ms) = (HashMap::new(), None);
-        while lines.next(|target, _, entry| {
+    pub fn of(
+        mut lines: Lines,
+        part: Option<String>,
+        after: Vec<String>,
+    ) -> anyhow::Result<Survey> {
+        let (mut shares, mut span_ms, mut configs) = (HashMap::new(), None, HashSet::new());
+        while lines.next(|target, partition, entry| {
             let (time, hash) = (entry.time_ms(), entry.hash());
-            let new = Share { all: Digest::default(), first_ms: time, head: Vec::new() };
-            let share = targets.entry(target).or_insert(new);
+            // The names are copied, or they would keep the lines that share their memory.
+            let share = shares.entry(target).or_insert_with(|| Share {
+                partition: Bytes::copy_from_slice(partition),
+                log: entry.log().map(|it| Bytes::copy_from_slice(it)),
+                first_line: entry.line,
+                all: Digest::default(),
+                first_ms: time,
+                head: Vec::new(),
+            });
             share.all = share.all.then(hash);
-            share.head.extend((time == share.first_ms).then_some(hash));
+            configs.extend(config_mark(&entry.mutation).map(|it| (share.partition.clone(), it)));
             if entry.log().is_some() {
+                share.head.extend((time == share.first_ms).then_some(hash));
                 let (earliest, latest) = span_ms.unwrap_or((time, time));
                 span_ms = Some((time.min(earliest), time.max(latest)));
             }
         })? {}
-        let shares = targets.iter().map(|(id, share)| share.all.then(id[0]).hash);
-        let part = part.map(|name| hash(0, &[name.as_bytes()]));
-        let file = File { part, hash: shares.fold(0, u64::wrapping_add), span_ms };
-        Ok(Survey { file, targets, ignored: lines.ignored })
+        let hashes = shares.iter().map(|(id, share)| share.all.then(id[0]).hash);
+        let hash = hashes.fold(0, u64::wrapping_add);
+        let file = File { part, after, hash, span_ms, configs, was_run_by_0_2: false };
+        Ok(Survey { file, shares, ignored: lines.ignored })
     }
 }
