@@ -298,6 +298,7 @@
 - [A stalled leader was kept while one follower's disk was slow](stalled-leader-kept-beside-a-slow-disk.md)
 - [A starved node told followers that they had everything](starved-node-reassured-followers.md)
 - [`status` gave one cut-off node's view as the cluster's](status-gave-one-nodes-view.md)
+- [`/stoppable` said yes on a node that a move was making necessary](stoppable-answered-from-before-a-move.md)
 - [A node was called stoppable while a peer had a full disk](stoppable-beside-a-full-disk.md)
 - [A stopped restore spoiled a live room](stopped-restore-spoiled-a-live-room.md)
 - [A store past 16 TiB wrote a file that it could not open again](store-past-16-tib-could-not-be-opened.md)

@@ -1,21 +1,20 @@
 //! Whether shards can do without a node whose host cannot tell. It asks the other nodes.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_disk::Disk;
-use flotilla_multiraft::{NotStoppable, Remains};
+use flotilla_multiraft::Remains;
 use flotilla_placement::ClusterMap;
 use flotilla_security::Dialer;
-use flotilla_types::{NodeId, ShardId};
+use flotilla_types::ShardId;
 use futures::future::join_all;
 use rand::seq::IteratorRandom;
 
 use crate::control::Shared;
 use crate::seat::last_seat;
-use crate::survey::{self, Survey};
-use crate::{LocalNode, Membership, founding_map, recover, spread, stored_map};
+use crate::survey::Survey;
+use crate::{Membership, founding_map, recover, spread, stored_map};
 
 const ASK_AT_ONCE: usize = 8;
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -68,30 +67,4 @@ async fn count_in_need(dialer: &Dialer, membership: Membership, held: &ClusterMa
 /// that rejoin, since only this node's disk can confirm them.
 fn can_do_without(remains: &Remains) -> bool {
     remains.0.iter().any(|it| !it.quarantined && !it.damaged) && !remains.needs_rescue()
-}
-
-/// A host asks only about the replicas that it holds. This fails if a shard of which the node has yet to get one
-/// lacks a leader, or a majority of nodes that are up, elsewhere.
-pub(crate) async fn check_owed_shards<L: LocalNode>(node: &Shared<L>) -> Result<(), String> {
-    let Some(Membership { node: me, map }) = node.seat.membership() else { return Ok(()) };
-    let mut owed = BTreeSet::from_iter(map.shards_on(me));
-    let held = node.local.held_shards().await.ok_or("it is still reading its log")?;
-    held.iter().for_each(|shard| _ = owed.remove(shard));
-    if owed.is_empty() {
-        return Ok(());
-    }
-    let survey = &survey::shared(node).await.survey;
-    let leaders = survey.leaders_and_successors();
-    let are_enough = |nodes: &[NodeId]| {
-        2 * nodes.iter().filter(|&&it| it != me && survey.is_up(it)).count() > nodes.len()
-    };
-    let goes_on = |shard: ShardId| {
-        leaders.contains_key(&shard)
-            && (are_enough(map.replicas(shard)) || are_enough(map.previous_replicas(shard)))
-    };
-    owed.retain(|&shard| !goes_on(shard));
-    match owed.first() {
-        Some(&shard) => Err(NotStoppable { shards: owed.len(), shard, voter: None }.to_string()),
-        None => Ok(()),
-    }
 }

@@ -39,6 +39,7 @@ mod seat;
 mod service;
 mod shard_detail;
 mod spread;
+mod stoppable;
 mod survey;
 mod throttle;
 mod top;
