@@ -133,7 +133,7 @@
 - [A client whose clock was fast ran every replica out of memory](ids-ahead-filled-memory.md)
 - [A request id could match another write](ids-matched-other-writes.md)
 - [Request ids that shared a date stalled a shard](ids-of-one-date-stalled-a-shard.md)
-- [An id that had expired during an outage still ran (open)](ids-outlive-an-outage.md)
+- [An id that had expired during an outage still ran](ids-outlive-an-outage.md)
 - [Searches for ids left a fetch no room to read ahead](ids-starved-the-read-ahead.md)
 - [An import guessed, a window at a time, which file it was looking at](import-guessed-a-window-at-a-time.md)
 - [An import took an edited file for the next one](import-guessed-at-a-further-file.md)

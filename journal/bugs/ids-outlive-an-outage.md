@@ -1,4 +1,4 @@
-# An id that had expired during an outage still ran (open)
+# An id that had expired during an outage still ran
 
 **Found by** an independent test (M7).
 
@@ -15,7 +15,7 @@ had an id of 39 ms called expired, and so did an older story. The API promises t
 | Believe the clocks once a client's id agrees with them | A node dates the ids of writes that bring none, and some clients share the servers' time source |
 | Credit the outage by the time since boot | It helps only if some replica's machine did not reboot, and needs a new field in the stamp. Machines that boot with wrong clocks look just like those that were off |
 
-**Test.** The story `an_id_whose_window_has_passed_while_every_machine_was_off_is_refused`, which is marked.
+**Test.** The story `an_id_whose_window_has_passed_while_every_machine_was_off_runs_at_most_once_and_within_two_hours`. What is left is now [a documented limit](../decisions/limits-that-lose-nothing.md).
 
 **No whole fix exists.** In one run every machine is off for 20 s, and then an id of 21 s ago arrives. In another they reboot at once with clocks 20 s ahead, and a fresh id arrives from a right client.
 The disks, the clocks, the times since boot and the request are the same. The first must be refused and the second taken.

@@ -32,7 +32,7 @@ A shard that has a leader for only moments between its outages does not age at a
 **Not taken.** Visiting every replica after each silence would cost 13,000 visits for a hiccup. A sum for each peer needs no list, but cannot show whether two silences overlapped.
 
 **No whole fix exists for `brief-outages-age-records`.** An idle leader is cut off between two heartbeats in one run, and not in another. Every node gets the same messages at the same times.
-Counting none of the time between heartbeats would stop all expiry. The marked story is `outages_that_miss_no_heartbeat_age_no_record`.
+Counting none of the time between heartbeats would stop all expiry. It is now [a documented limit](../decisions/limits-that-lose-nothing.md), and the story is `outages_that_miss_no_heartbeat_expire_no_record_before_its_age`.
 
 ## Three that left a trace, and still counted
 

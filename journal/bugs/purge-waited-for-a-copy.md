@@ -1,6 +1,6 @@
 # A purge waited for a copy until it was late
 
-**Who found it.** Reviews, J33 and H17. The rest is open, as `purge-beside-a-copy`.
+**Who found it.** Reviews, J33 and H17. The rest was the known issue `purge-beside-a-copy`, and is now [a documented limit](../decisions/limits-that-lose-nothing.md).
 
 **How it showed.** In the engine's test, a removed value stayed on the disk for as long as a scrub, snapshot or backup read its shard.
 

@@ -24,5 +24,5 @@ TTLs and logs' own ages run as usual. The next list starts the rules again, and 
 The shard's model draws the new command, among its restarts, snapshots and feeds.
 
 **What is left.** Format 5 has no such command, so the first test has a marked twin.
-In format 6, records under rules are late by one wait, which `a_record_under_an_unchanged_rule_expires_on_time_while_a_list_of_ages_is_queued` shows.
+In format 6, records under rules are late by one wait, which `a_record_under_an_unchanged_rule_is_late_only_until_a_queued_list_of_ages_is_taken` shows. That is now [a documented limit](../decisions/limits-that-lose-nothing.md).
 The command could name just the rules that the list raises. The header, the cache, compaction and the feed would then need a time for each rule, and that was not built.

@@ -29,4 +29,4 @@ The time without an answer is excused in both. Neither 2 nor 3 was measured alon
 
 **What is left.** A leader that falls silent may have been out of reach since its last echo, or only since just before its next heartbeat was due. Its followers see the same in both runs.
 To count that time ages records in an outage in the first, and to leave it out makes them late in the second. Late is the safer mistake, and it passes a sixteenth only if leaders fall silent every two or three seconds.
-The marked story is `power_losses_in_quick_succession_do_not_add_up_in_a_ttl`.
+It is now [a documented limit](../decisions/limits-that-lose-nothing.md), and the story is `power_losses_in_quick_succession_add_at_most_375_ms_each_to_a_ttl`.
