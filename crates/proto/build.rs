@@ -7,12 +7,13 @@ use std::{env, fs, io};
 use prost::Message;
 
 const ROOT: &str = "../../proto";
-const PRINTED_AS_JSON: [&str; 5] = [
+const PRINTED_AS_JSON: [&str; 6] = [
     ".flotilla.v1.ClusterStatus",
     ".flotilla.v1.NodeStatus",
     ".flotilla.v1.CatchUp",
     ".flotilla.v1.Leadership",
     ".flotilla.v1.Location",
+    ".flotilla.v1.Safeguards",
 ];
 
 fn main() -> Result<(), Box<dyn Error>> {

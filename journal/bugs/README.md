@@ -171,9 +171,11 @@
 - [Asking to keep a log for ever let a rule trim it](longest-max-age-trimmed.md)
 - [Lost nodes started again, and acted as the old group](lost-nodes-returned.md)
 - [Lost nodes that returned served clients that had met the survivor](lost-nodes-served-clients-that-knew-better.md)
+- [A refused vouch gave the machine's id away](machine-id-leaked.md)
 - [Reads failed, or waited, for being among many](many-reads-failed-together.md)
 - [A move put two of a shard's three voters in one rack](move-crowded-a-rack.md)
 - [A moved volume left a stamp that proved the old copy](moved-volume-left-its-stamp.md)
+- [A safeguard that the operator had named was passed over](named-safeguards-were-passed-over.md)
 - [If every address changed there was no way out, and the message advised emptying the disks](new-addresses-left-no-way-out.md)
 - [`init` took a seed for new if its new disk was at another path](new-disk-at-another-path.md)
 - [A new stream inherited from an old one, and a post brought a deleted one back](new-stream-inherited-from-an-old-one.md)

@@ -32,4 +32,6 @@ But a vouch must take effect within 5 s, so the stamp would have to lapse sooner
 
 **The cost.** One more step before a vouch for a volume that has changed machines. `flotilla local --nodes 1` takes that step itself, as it does the vouch.
 
-**What stays open.** Two machines with one id, or none, and a volume that last ran under 0.2. At the vouch, the move then looks just like a reboot, which must be vouched for. At the old copy's start, it looks just like a restart, which must count at once. So nothing can refuse either.
+**Since then** [the host name counts too](machine-id-leaked.md), and [other rules were tried](../decisions/witnesses.md#another-rule-for-the-moved-volume).
+
+**What stays open.** Two machines with one id, or none, and one host name, and a volume that last ran under 0.2. At the vouch, the move then looks just like a reboot, which must be vouched for. At the old copy's start, it looks just like a restart, which must count at once. So nothing can refuse either.

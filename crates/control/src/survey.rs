@@ -256,6 +256,7 @@ impl Survey {
             commit: report.commit.clone(),
             newest_format: report.newest_format,
             directory_format: report.directory_format,
+            safeguards: report.safeguards,
             replicas: report.replicas,
             leaders: report.led.iter().filter(|&&shard| shard != ShardId::DIRECTORY.0).count()
                 as u32,
@@ -328,6 +329,7 @@ pub(crate) async fn own_report<L: LocalNode>(
         commit: node.settings.build.commit.into(),
         newest_format: FormatVersion::newest().0,
         directory_format: node.seat.mark.get().0,
+        safeguards: Some(node.settings.safeguards),
         map_version: report.map_version,
         replicas: (counters.replicas as u32).saturating_sub(directory.len() as u32),
         led: report.led.iter().map(|shard| shard.0).collect(),

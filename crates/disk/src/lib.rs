@@ -28,7 +28,7 @@ use std::time::SystemTime;
 pub use aligned::AlignedBuf;
 pub use bad_sectors::{is_bad_sector, read_past_bad_pages};
 pub use batch::{ReadBatch, ReadMethod};
-pub use private_folder::{claim_folder, private_folder, users_folder};
+pub use private_folder::{claim_folder, named_folder, private_folder, users_folder};
 pub use queue_depth::QueueDepth;
 pub use real::RealDisk;
 pub use schedule::{IoClass, IoScheduler, STEP_BYTES, SpareCpu, lower_priority};

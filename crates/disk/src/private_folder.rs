@@ -7,10 +7,13 @@ use std::path::{Path, PathBuf};
 
 /// `flotilla-UID`, in the folder that the environment's `variable` names, or else in `default`.
 pub fn private_folder(variable: &str, default: &str) -> PathBuf {
+    users_folder(&named_folder(variable).unwrap_or(default.into()))
+}
+
+/// The folder that the environment's `variable` names, if any.
+pub fn named_folder(variable: &str) -> Option<PathBuf> {
     // systemd may list several.
-    let root = std::env::var_os(variable).filter(|it| !it.is_empty());
-    let root = root.and_then(|it| std::env::split_paths(&it).next());
-    users_folder(&root.unwrap_or(default.into()))
+    std::env::split_paths(&std::env::var_os(variable).filter(|it| !it.is_empty())?).next()
 }
 
 /// This user's folder in `root`.

@@ -12,6 +12,7 @@ pub mod node;
 pub mod purge;
 pub mod recover;
 pub mod retire;
+mod safeguards;
 pub mod status;
 mod unapplied;
 pub mod upgrade;

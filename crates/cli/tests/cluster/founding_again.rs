@@ -118,17 +118,3 @@ async fn a_node_remembers_those_that_joined_and_one_that_was_decommissioned_is_f
     restart_empty(&mut cluster, 2);
     run(&format!("init --shards 8 --addr {} --timeout 90s", cluster.addr(2))).await.text();
 }
-
-#[tokio::test]
-async fn a_machine_with_no_writable_cache_directory_says_so_and_serves() {
-    let mut cluster = Cluster::stopped(1, "");
-    fs::write(cluster.data_dir(0).with_extension("cache"), "a file").unwrap();
-    for round in 1..=2 {
-        cluster.found(1, 1).await;
-        cluster.run("put lobby topic news").await.text();
-        let warnings = || cluster.log_text(0).matches("cannot record the cluster's").count();
-        eventually("it says so", async || warnings() == round).await;
-        cluster.kill([0]);
-        cluster.wipe(0);
-    }
-}

@@ -115,7 +115,7 @@ async fn a_volume_that_knows_it_has_left_another_machine_refuses_a_vouch_until_t
     std::fs::write(cluster.data_dir(1).join("stamp-places"), list).unwrap();
     cluster.restart(1);
     await_node(&cluster, 2, |it| it.waits_for == [3]).await;
-    cluster.run("vouch 2 --yes").await.fails(1, "machine-id is \"earlier\"");
+    cluster.run("vouch 2 --yes").await.fails(1, "a machine whose id is not this one");
     assert!(cluster.status().await.nodes[1].unproved);
     cluster.shell("rm node-1/stamp-places").await;
     cluster.run("vouch 2 --yes").await.text();

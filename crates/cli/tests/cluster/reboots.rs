@@ -181,14 +181,22 @@ async fn a_rolling_reboot_fails_no_request() {
 }
 
 #[tokio::test]
-async fn a_node_with_no_tmpfs_says_so_and_takes_each_restart_for_a_reboot() {
+async fn a_node_with_no_place_for_a_stamp_says_so_and_takes_each_restart_for_a_reboot() {
     let mut cluster = Cluster::stopped(3, "");
-    cluster.set_env("RUNTIME_DIRECTORY", "on-the-disk");
+    cluster.set_env("RUNTIME_DIRECTORY", "");
     cluster.found(3, 8).await;
-    assert!(cluster.log_text(0).contains("it is not on a tmpfs"), "{}", cluster.log_text(0));
+    cluster.kill(0..3);
+    let stamp = "stamp=$(grep -ao '/dev/shm/.*[.]stamp' node-0/stamp-places)";
+    cluster.shell(&format!("{stamp}; rm $stamp; mkdir $stamp; echo $stamp > in-the-way")).await;
+    cluster.restart_all();
+    cluster.await_whole().await;
+    cluster.await_proved().await;
+    assert!(cluster.log_text(0).contains("cannot keep a stamp in memory"));
+    assert!(cluster.run("status").await.text().contains("a stamp in memory on all but [1]"));
     cluster.kill(0..3);
     (0..2).for_each(|node| cluster.restart(node));
-    await_waiting(&cluster, &[1, 2]).await;
+    await_waiting(&cluster, &[1]).await;
+    cluster.shell("rmdir $(cat in-the-way)").await;
 }
 
 /// The stamp that it no longer writes would prove an image from just before, and nothing has fenced that off.

@@ -42,6 +42,7 @@ async fn a_setting_that_could_mean_something_else_is_refused() {
         ("dead_after = '5M'", "minutes or months"),
         ("request_id_window = '10M'", "minutes or months"),
         ("catch_up_rate = '100 Mb'", "bits or bytes"),
+        ("catch_up_rate = '1 MB'\ncatch_up_budget = false", "limits nothing"),
     ] {
         cluster.configure(setting);
         cluster.try_node(0, 0).await.fails(2, complaint);

@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 
 use crate::lifecycle::data_dir::{DataDirError, Doubt};
 use crate::lifecycle::rebirth;
+use crate::lifecycle::safeguards::SafeguardError;
 use crate::os::{clock, process};
 
 #[derive(Debug, thiserror::Error)]
@@ -55,6 +56,8 @@ pub enum Failure {
     Job(#[from] JobError),
     #[error("the state engine is damaged, and every shard here is complete on other nodes")]
     RefillDue,
+    #[error(transparent)]
+    Safeguard(#[from] SafeguardError),
     #[error("cannot write a stamp file: {0}")]
     Stamp(io::Error),
     #[error(

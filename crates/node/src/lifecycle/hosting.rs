@@ -15,7 +15,7 @@ use mio::Poll;
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
 
-use super::{Node, bad_sectors, memory_stamp};
+use super::{Node, bad_sectors, memory_stamp, safeguards};
 use crate::api::local::Local;
 use crate::config::Config;
 use crate::driver::pools::{Log, LogThread, Pools, Readers};
@@ -112,7 +112,16 @@ impl Node {
         });
         loop {
             membership.changed().await.ok()?;
-            self.host.input(Input::Map(membership.borrow_and_update().clone()?.map));
+            let map = membership.borrow_and_update().clone()?.map;
+            let (places, format) = (self.stamp_places.clone(), map.format());
+            self.host.input(Input::Map(map));
+            if places.is_behind(format) {
+                tokio::task::spawn_blocking(move || {
+                    if let Err(error) = places.follow_format(format) {
+                        tracing::warn!(%error, "cannot take the machine's id out of its list of stamps");
+                    }
+                });
+            }
         }
     }
 
@@ -128,8 +137,9 @@ impl Node {
         let replicas = map.shards_on(node).count();
         let huge_pages = HugeHeap::for_node(replicas, self.config.memory.as_u64());
         let config = self.config.beside(replicas);
-        let engine = self.open_engine(&config)?;
         let seat = map.node(node).expect("a member has a seat");
+        safeguards::check_rack(&self.rack, seat)?;
+        let engine = self.open_engine(&config)?;
         // Where there can be no such file, `recover` finds none either, and takes this for another machine.
         let residence = Residence::of(map.cluster(), seat).ok();
         let declared_lost = residence.filter(|it| it.take_up().unwrap_or_else(|_| it.exists()));
@@ -140,6 +150,7 @@ impl Node {
             );
             self.data_dir.custody.lock().accept_no_proof();
         }
+        self.stamp_places.follow_format(map.format()).map_err(Failure::Stamp)?;
         self.stamp_places.add_own().map_err(Failure::Stamp)?;
         let (mut host, wal) =
             self.recover(&config, Identity { node, incarnation }, &*engine, &mut stamps)?;

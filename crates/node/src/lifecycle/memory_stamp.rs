@@ -23,6 +23,7 @@ use rustix::fs::FallocateFlags;
 use super::proven_date;
 use crate::os::vm_generation;
 
+pub const VARIABLE: &str = "RUNTIME_DIRECTORY";
 /// `TMPFS_MAGIC` in statfs(2).
 const TMPFS: u64 = 0x0102_1994;
 /// No node can know that another's is of no more use, so the oldest beyond these are deleted.
@@ -31,12 +32,7 @@ const KEPT_FILES: usize = 256;
 const ADDRESS_DIGITS: usize = 8;
 
 #[derive(Debug, thiserror::Error)]
-#[error(
-    "cannot keep a stamp in memory, in {}: {cause}. Unless `stamp_dir` is set, each restart of this node \
-     counts as a reboot, and waits for both peers of each shard. Set RUNTIME_DIRECTORY to a folder on a \
-     tmpfs that outlives the process",
-    folder.display()
-)]
+#[error("cannot keep a stamp in memory, in {}: {cause}", folder.display())]
 pub struct Nowhere {
     folder: PathBuf,
     cause: io::Error,
@@ -52,7 +48,11 @@ pub struct MemoryStamp {
 }
 
 fn folder() -> PathBuf {
-    private_folder("RUNTIME_DIRECTORY", "/dev/shm")
+    private_folder(VARIABLE, "/dev/shm")
+}
+
+pub fn is_on_tmpfs(path: &Path) -> io::Result<bool> {
+    Ok(rustix::fs::statfs(path)?.f_type as u64 == TMPFS)
 }
 
 /// Deletes the stamps of `addr` that no process holds. Call it once the disk has been judged, so that a
@@ -89,7 +89,7 @@ impl MemoryStamp {
     fn claim_in(folder: &Path, name: String) -> io::Result<MemoryStamp> {
         claim_folder(folder)?;
         // On a disk it could be rolled back together with the log.
-        if rustix::fs::statfs(folder)?.f_type as u64 != TMPFS {
+        if !is_on_tmpfs(folder)? {
             return Err(io::Error::other("it is not on a tmpfs"));
         }
         let path = folder.join(&name);

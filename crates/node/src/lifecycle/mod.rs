@@ -9,9 +9,11 @@ mod data_dir;
 mod engine;
 pub mod failure;
 mod hosting;
+mod machine_name;
 mod memory_stamp;
 mod proven_date;
 mod rebirth;
+mod safeguards;
 pub mod stamp_places;
 
 use std::path::PathBuf;
@@ -35,6 +37,7 @@ use tokio_util::task::TaskTracker;
 use self::addresses::{Addresses, Doors};
 use self::data_dir::DataDir;
 use self::failure::Failure;
+use self::machine_name::ThisMachine;
 use self::memory_stamp::MemoryStamp;
 use self::stamp_places::StampPlaces;
 use crate::Config;
@@ -83,6 +86,8 @@ pub struct Options {
 struct Node {
     build: Build,
     config: Config,
+    /// As the operator has named it.
+    rack: String,
     data_dir: DataDir,
     stamp_places: Arc<StampPlaces>,
     proven_date: Arc<flotilla_multiraft::ProvenDate>,
@@ -143,9 +148,12 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
     let in_memory = memory_stamp.as_ref().ok().map(|it| it.path.clone());
     let proven_date = in_memory.as_deref().map(proven_date::keep_beside).unwrap_or_default();
     let on_disk = config.stamp_dir().map(|it| it.join(Config::stamp_name(&addresses.advertise)));
-    let stamp_places = StampPlaces::new(data_dir.disk.clone(), in_memory, on_disk);
+    let format = data_dir.custody.lock().format();
+    let stamp_places =
+        StampPlaces::new(data_dir.disk.clone(), ThisMachine::read(), format, in_memory, on_disk);
     let stamp_places = Arc::new(stamp_places.map_err(Failure::Stamp)?);
-    let _memory_stamp = memory_stamp.inspect_err(|nowhere| tracing::warn!("{nowhere}"));
+    let safeguards =
+        safeguards::check(data_dir.disk.root(), config.stamp_dir(), memory_stamp.as_ref())?;
     rebirth::prepare(data_dir.disk.clone());
     let doors = addresses.bind()?;
 
@@ -158,8 +166,9 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
         advertise,
         moved_from,
         join,
-        rack,
+        rack: rack.clone(),
         new_rack,
+        safeguards,
         dead_after: config.dead_after,
         refill_bytes_per_s: config.refill_bytes_per_s(),
         max_age_history_bytes: config.max_age_history.as_u64() as usize,
@@ -200,6 +209,7 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
         log: OnceLock::new(),
         build,
         config,
+        rack,
         data_dir,
         stamp_places,
         proven_date,

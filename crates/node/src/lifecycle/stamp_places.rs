@@ -5,7 +5,7 @@
 //! if it cannot.
 //!
 //! ```text
-//! stamp-places   | a line for each: the machine's id or "-", a space, and the path |, checksummed. An operator may delete it
+//! stamp-places   | a line for each: the machine's name (see `machine_name`), a space, and the path |, checksummed. An operator may delete it
 //! ```
 //!
 //! A stamp in `stamp_dir` has "disk " before that. If it is not there, its disk may only be unmounted. So once
@@ -15,12 +15,15 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use flotilla_disk::{RealDisk, read_checked, write_atomic};
+use flotilla_types::FormatVersion;
 use parking_lot::Mutex;
 
+use super::machine_name::{ThisMachine, describe_other};
+
 pub const FILE: &str = "stamp-places";
-const UNKNOWN_MACHINE: &str = "-";
 const ON_DISK: &str = "disk ";
 const MISSING: &str = "missing ";
 
@@ -36,41 +39,69 @@ pub struct LeftBehind {
 
 pub struct StampPlaces {
     disk: Arc<RealDisk>,
-    machine: String,
-    /// The lines of this process's own stamps.
-    own: Vec<String>,
+    machine: ThisMachine,
+    /// Whether machines are named as in format 7. It changes only under `writing`.
+    is_hashed: AtomicBool,
+    in_memory: Option<PathBuf>,
     on_disk: Option<PathBuf>,
     writing: Mutex<()>,
 }
 
 impl StampPlaces {
+    /// `format` is the data directory's.
     pub fn new(
         disk: Arc<RealDisk>,
+        machine: ThisMachine,
+        format: FormatVersion,
         in_memory: Option<PathBuf>,
         on_disk: Option<PathBuf>,
     ) -> io::Result<StampPlaces> {
-        let id = fs::read_to_string("/etc/machine-id").unwrap_or_default();
-        let machine = id.split_whitespace().next().unwrap_or(UNKNOWN_MACHINE).to_owned();
+        Ok(StampPlaces {
+            disk,
+            machine,
+            is_hashed: (format >= FormatVersion::V7).into(),
+            in_memory: in_memory.map(fs::canonicalize).transpose()?,
+            on_disk: on_disk.map(fs::canonicalize).transpose()?,
+            writing: Mutex::default(),
+        })
+    }
+
+    pub fn is_behind(&self, format: FormatVersion) -> bool {
+        format >= FormatVersion::V7 && !self.is_hashed.load(Relaxed)
+    }
+
+    /// Takes the machines' ids out of the list, once `format` has ended the way back to a release that needs them.
+    pub fn follow_format(&self, format: FormatVersion) -> io::Result<()> {
+        let _writing = self.writing.lock();
+        self.is_hashed.fetch_or(format >= FormatVersion::V7, Relaxed);
+        match (self.read_stored(), self.read()) {
+            (Ok(stored), Ok(lines)) if stored != lines => self.write(&lines),
+            _ => Ok(()),
+        }
+    }
+
+    fn own_name(&self) -> String {
+        self.machine.name(self.is_hashed.load(Relaxed))
+    }
+
+    /// The lines of this process's own stamps.
+    fn own(&self) -> Vec<String> {
         let line = |(kind, path): (&str, &Option<PathBuf>)| {
-            let path = fs::canonicalize(path.as_ref()?);
-            Some(path.map(|path| format!("{kind}{machine} {}", path.display())))
+            Some(format!("{kind}{} {}", self.own_name(), path.as_ref()?.display()))
         };
-        let own = [("", &in_memory), (ON_DISK, &on_disk)].into_iter().filter_map(line);
-        let own = own.collect::<io::Result<_>>()?;
-        Ok(StampPlaces { disk, machine, own, on_disk, writing: Mutex::default() })
+        [("", &self.in_memory), (ON_DISK, &self.on_disk)].into_iter().filter_map(line).collect()
     }
 
     /// Call before the disk is judged, which writes to the stamps.
     pub fn add_own(&self) -> io::Result<()> {
         let _writing = self.writing.lock();
         // An unreadable list must neither stop the node nor pass for an empty one.
-        let mut lines = self.read().unwrap_or_else(|_| vec![String::new()]);
+        let (own, mut lines) = (self.own(), self.read().unwrap_or_else(|_| vec![String::new()]));
         let is_blank = |path| fs::read(path).is_ok_and(|it| it.iter().all(|&byte| byte == 0));
         let is_made_anew = self.on_disk.as_ref().is_some_and(is_blank);
-        let listed = self.own.iter().filter(|it| is_made_anew && lines.contains(it));
+        let listed = own.iter().filter(|it| is_made_anew && lines.contains(it));
         let lost = listed.filter_map(|it| Some(format!("{MISSING}{}", it.strip_prefix(ON_DISK)?)));
-        let new =
-            Vec::from_iter(self.own.iter().cloned().chain(lost).filter(|it| !lines.contains(it)));
+        let new = Vec::from_iter(own.iter().cloned().chain(lost).filter(|it| !lines.contains(it)));
         if new.is_empty() {
             return Ok(());
         }
@@ -80,45 +111,45 @@ impl StampPlaces {
 
     /// Call once peers have confirmed the disk, or no other stamp is left.
     pub fn forget_others(&self) -> io::Result<()> {
-        let _writing = self.writing.lock();
-        if self.read().is_ok_and(|lines| lines == self.own) {
-            Ok(())
-        } else {
-            self.write(&self.own)
-        }
+        let (_writing, own) = (self.writing.lock(), self.own());
+        if self.read_stored().is_ok_and(|lines| lines == own) { Ok(()) } else { self.write(&own) }
     }
 
     /// Call before a vouch.
     pub fn delete_others(&self) -> Result<(), LeftBehind> {
         let of_list = |error| LeftBehind { trouble: format!("`{FILE}`: {error}") };
-        for line in self.read().map_err(of_list)?.iter().filter(|it| !self.own.contains(it)) {
-            self.delete(line).map_err(|trouble| LeftBehind { trouble })?;
+        let writing = self.writing.lock();
+        let (own, mut left) = (self.own(), self.read().map_err(of_list)?);
+        while let Some(place) = left.iter().position(|it| !own.contains(it)) {
+            self.delete(&left.remove(place)).map_err(|trouble| LeftBehind { trouble })?;
             // Otherwise the next try would miss it.
-            self.strike_off(line).map_err(of_list)?;
+            self.write(&left).map_err(of_list)?;
         }
+        drop(writing);
         // An operator may have deleted the list.
         self.forget_others().map_err(of_list)
     }
 
-    fn strike_off(&self, line: &str) -> io::Result<()> {
-        let _writing = self.writing.lock();
-        self.write(&Vec::from_iter(self.read()?.into_iter().filter(|it| it != line)))
-    }
-
     fn delete(&self, line: &str) -> Result<(), String> {
-        let place = line.strip_prefix(ON_DISK).or(line.strip_prefix(MISSING));
-        let (machine, path) =
-            place.unwrap_or(line).split_once(' ').ok_or("the list of its stamps was damaged")?;
-        if machine != self.machine {
-            return Err(format!("{path:?}, on the machine whose /etc/machine-id is {machine:?}"));
+        let (kind, machine, path) = parse(line).ok_or("the list of its stamps was damaged")?;
+        if machine != self.own_name() {
+            return Err(format!("{path:?}, on {}", describe_other(machine)));
         }
-        if line.starts_with(MISSING) || place.is_some() && !Path::new(path).exists() {
+        if kind == MISSING || kind == ON_DISK && !Path::new(path).exists() {
             return Err(format!("{path:?} was not found, and its disk may only be unmounted"));
         }
         delete_unless_held(path.as_ref()).map_err(|error| format!("{path:?}: {error}"))
     }
 
     fn read(&self) -> io::Result<Vec<String>> {
+        let in_format = |line: String| match parse(&line).filter(|_| self.is_hashed.load(Relaxed)) {
+            Some((kind, machine, path)) => format!("{kind}{} {path}", self.machine.hashed(machine)),
+            None => line,
+        };
+        Ok(self.read_stored()?.into_iter().map(in_format).collect())
+    }
+
+    fn read_stored(&self) -> io::Result<Vec<String>> {
         let text = read_checked(&*self.disk, FILE)?.unwrap_or_default();
         Ok(String::from_utf8_lossy(&text).lines().map(String::from).collect())
     }
@@ -127,6 +158,13 @@ impl StampPlaces {
         let text: String = lines.iter().map(|line| format!("{line}\n")).collect();
         write_atomic(&*self.disk, FILE, text.as_bytes())
     }
+}
+
+/// A line's kind, machine and path.
+fn parse(line: &str) -> Option<(&'static str, &str, &str)> {
+    let kind = [ON_DISK, MISSING].into_iter().find(|it| line.starts_with(it)).unwrap_or("");
+    let (machine, path) = line[kind.len()..].split_once(' ')?;
+    Some((kind, machine, path))
 }
 
 fn delete_unless_held(path: &Path) -> io::Result<()> {
@@ -143,13 +181,61 @@ fn delete_unless_held(path: &Path) -> io::Result<()> {
 mod tests {
     use super::*;
 
+    const ID: &str = "0123456789abcdef0123456789abcdef";
+
     /// A start with its stamp in memory at `name`.
     fn start(root: &Path, name: &str) -> StampPlaces {
+        start_on(ThisMachine::new(ID, "db1"), FormatVersion::V7, root, name)
+    }
+
+    fn start_on(
+        machine: ThisMachine,
+        format: FormatVersion,
+        root: &Path,
+        name: &str,
+    ) -> StampPlaces {
         let (disk, stamp) = (Arc::new(RealDisk::new(root).unwrap()), root.join(name));
         fs::write(&stamp, "proof").unwrap();
-        let places = StampPlaces::new(disk, Some(stamp), None).unwrap();
+        let places = StampPlaces::new(disk, machine, format, Some(stamp), None).unwrap();
         places.add_own().unwrap();
         places
+    }
+
+    #[test]
+    fn a_machines_id_is_stored_only_while_release_0_3_may_need_it_and_is_never_told() {
+        let (root, other_id) = (tempfile::tempdir().unwrap(), "f".repeat(32));
+        let stored =
+            || String::from_utf8_lossy(&fs::read(root.path().join(FILE)).unwrap()).into_owned();
+        let start =
+            |id, name| start_on(ThisMachine::new(id, "db1"), FormatVersion::V6, root.path(), name);
+        start(ID, "first.stamp");
+        start(&other_id, "second.stamp");
+        let places = start(ID, "third.stamp");
+        assert!(
+            stored().contains(&format!("{ID} {}\n", root.path().join("third.stamp").display()))
+        );
+
+        places.follow_format(FormatVersion::V7).unwrap();
+        assert!(!stored().contains(ID) && !stored().contains(&other_id), "{}", stored());
+        // It still tells this machine's stamps from the other's.
+        let refusal = places.delete_others().unwrap_err().to_string();
+        assert!(refusal.contains("second.stamp") && !refusal.contains(&other_id), "{refusal}");
+        assert!(!root.path().join("first.stamp").exists());
+
+        let root = tempfile::tempdir().unwrap();
+        let start =
+            |id| start_on(ThisMachine::new(id, "db1"), FormatVersion::V6, root.path(), "a.stamp");
+        start(&other_id);
+        assert!(!start(ID).delete_others().unwrap_err().to_string().contains(&other_id));
+    }
+
+    #[test]
+    fn a_machine_with_the_same_id_and_another_host_name_is_another_machine() {
+        let root = tempfile::tempdir().unwrap();
+        start(root.path(), "first.stamp");
+        let twin =
+            start_on(ThisMachine::new(ID, "db2"), FormatVersion::V7, root.path(), "second.stamp");
+        assert!(twin.delete_others().unwrap_err().to_string().contains("called \"db1\""));
     }
 
     #[test]
@@ -173,7 +259,9 @@ mod tests {
                 let (disk, stamp) =
                     (Arc::new(RealDisk::new(&root).unwrap()), root.path().join(name));
                 fs::write(&stamp, bytes).unwrap();
-                let places = StampPlaces::new(disk, None, Some(stamp)).unwrap();
+                let machine = ThisMachine::new(ID, "db1");
+                let places =
+                    StampPlaces::new(disk, machine, FormatVersion::V7, None, Some(stamp)).unwrap();
                 places.add_own().map(|()| places).unwrap()
             };
             start("first.stamp", &[0; 48]);

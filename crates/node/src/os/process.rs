@@ -33,6 +33,10 @@ pub fn log_to_stderr() -> WorkerGuard {
             "ignoring FLOTILLA_LOG; give error, warn, info, debug or MODULE=LEVEL"
         );
     }
+    let is_known = |it: &String| ["", "json", "text"].contains(&it.to_ascii_lowercase().as_str());
+    if let Some(wanted) = std::env::var("FLOTILLA_LOG_FORMAT").ok().filter(|it| !is_known(it)) {
+        tracing::warn!(wanted, "ignoring FLOTILLA_LOG_FORMAT; give json or text");
+    }
     guard
 }
 

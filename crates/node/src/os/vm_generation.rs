@@ -22,17 +22,31 @@ const FLAGS_AT: usize = 24;
 const HAS_COUNTER: u64 = 1 << 8;
 const COUNTER_AT: usize = 104;
 
-static COUNTER: LazyLock<Option<Counter>> = LazyLock::new(|| {
-    let path = std::env::var_os("FLOTILLA_VMCLOCK").map_or(DEVICE.into(), PathBuf::from);
-    Counter::open(&path).unwrap_or_else(|error| {
-        tracing::warn!(
-            "cannot read {}: {error}. So this node cannot tell if its machine is reverted with its \
-             memory, which can lose writes. Let the node's user read that device",
-            path.display()
-        );
-        None
-    })
+static COUNTER: LazyLock<Result<Counter, NoCounter>> = LazyLock::new(|| {
+    let named = std::env::var_os("FLOTILLA_VMCLOCK").filter(|it| !it.is_empty());
+    let (is_named, path) = (named.is_some(), named.map_or(DEVICE.into(), PathBuf::from));
+    Counter::open(&path).map_err(|cause| NoCounter { path, cause, is_named })
 });
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot use {} as a VMClock: {cause}", path.display())]
+pub struct NoCounter {
+    path: PathBuf,
+    cause: io::Error,
+    /// The operator has asked for this device.
+    pub is_named: bool,
+}
+
+impl NoCounter {
+    /// Most machines have no such device, or one without a counter.
+    pub fn is_usual(&self) -> bool {
+        matches!(self.cause.kind(), ErrorKind::NotFound | ErrorKind::Unsupported)
+    }
+}
+
+pub fn check() -> Result<(), &'static NoCounter> {
+    COUNTER.as_ref().map(drop)
+}
 
 /// The count when this process first asked, or 0 if the machine has none.
 pub fn at_start() -> u64 {
@@ -41,7 +55,7 @@ pub fn at_start() -> u64 {
 
 /// It makes no system call.
 pub fn has_changed() -> bool {
-    COUNTER.as_ref().is_some_and(|it| it.word(COUNTER_AT) != it.first)
+    COUNTER.as_ref().is_ok_and(|it| it.word(COUNTER_AT) != it.first)
 }
 
 struct Counter {
@@ -50,11 +64,8 @@ struct Counter {
 }
 
 impl Counter {
-    fn open(path: &Path) -> io::Result<Option<Counter>> {
-        let device = match File::open(path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            opened => opened?,
-        };
+    fn open(path: &Path) -> io::Result<Counter> {
+        let device = File::open(path)?;
         let mut magic = [0; MAGIC.len()];
         io::Read::read_exact(&mut &device, &mut magic)?;
         if magic != MAGIC {
@@ -63,8 +74,10 @@ impl Counter {
         // The driver maps exactly one page.
         let page = MmapOptions::new().len(rustix::param::page_size()).map_raw_read_only(&device)?;
         let counter = Counter { page, first: 0 };
-        let has_counter = counter.word(FLAGS_AT) & HAS_COUNTER != 0;
-        Ok(has_counter.then(|| Counter { first: counter.word(COUNTER_AT), ..counter }))
+        if counter.word(FLAGS_AT) & HAS_COUNTER == 0 {
+            return Err(io::Error::new(ErrorKind::Unsupported, "it has no generation counter"));
+        }
+        Ok(Counter { first: counter.word(COUNTER_AT), ..counter })
     }
 
     #[expect(unsafe_code, reason = "the hypervisor changes the page behind the compiler's back")]

@@ -181,7 +181,7 @@ impl Cluster {
         std::io::Write::write_all(&mut file.unwrap(), &page).unwrap();
     }
 
-    fn vmclock_file(&self, node: usize) -> PathBuf {
+    pub fn vmclock_file(&self, node: usize) -> PathBuf {
         self.data_dir(node).with_extension("vmclock")
     }
 
@@ -251,7 +251,11 @@ impl Cluster {
         command
             .env("CACHE_DIRECTORY", self.data_dir(node).with_extension("cache"))
             .env("RUNTIME_DIRECTORY", self.runtime_dir(node))
-            .env("FLOTILLA_VMCLOCK", self.vmclock_file(node))
+            .envs(
+                Some(self.vmclock_file(node))
+                    .filter(|it| it.exists())
+                    .map(|it| ("FLOTILLA_VMCLOCK", it)),
+            )
             .envs(self.env.iter().copied())
             .current_dir(&self.dir)
             .args(["node", "--listen", &addr, "--http", &http, "--join", &join]);
