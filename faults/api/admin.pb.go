@@ -76,7 +76,7 @@ func (x TopRequest_Order) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TopRequest_Order.Descriptor instead.
 func (TopRequest_Order) EnumDescriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{5, 0}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type ChangeNodesRequest_Action int32
@@ -131,7 +131,7 @@ func (x ChangeNodesRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeNodesRequest_Action.Descriptor instead.
 func (ChangeNodesRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{14, 0}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type StatusRequest struct {
@@ -202,6 +202,8 @@ type ClusterStatus struct {
 	Format uint32 `protobuf:"varint,90,opt,name=format,proto3" json:"format,omitempty"`
 	// For shards that have a majority but take no writes: whom they wait for, in words, and how many do.
 	Stalls map[string]uint32 `protobuf:"bytes,130,rep,name=stalls,proto3" json:"stalls,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// For how much longer `Hold` puts moves off. Unset if it does not.
+	HeldForMs *uint64 `protobuf:"varint,150,opt,name=held_for_ms,json=heldForMs,proto3,oneof" json:"held_for_ms,omitempty"`
 	// Of this history. It comes before the `@` in the cluster's address. Empty until format 7 is in force.
 	Name          string `protobuf:"bytes,140,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -343,6 +345,13 @@ func (x *ClusterStatus) GetStalls() map[string]uint32 {
 	return nil
 }
 
+func (x *ClusterStatus) GetHeldForMs() uint64 {
+	if x != nil && x.HeldForMs != nil {
+		return *x.HeldForMs
+	}
+	return 0
+}
+
 func (x *ClusterStatus) GetName() string {
 	if x != nil {
 		return x.Name
@@ -411,8 +420,10 @@ type NodeStatus struct {
 	NewestFormat uint32 `protobuf:"varint,92,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
 	// What a binary must speak to open its data directory.
 	DirectoryFormat uint32 `protobuf:"varint,93,opt,name=directory_format,json=directoryFormat,proto3" json:"directory_format,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Unset if it did not answer, or runs release 0.3.
+	Safeguards    *Safeguards `protobuf:"bytes,150,opt,name=safeguards,proto3" json:"safeguards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -690,6 +701,283 @@ func (x *NodeStatus) GetDirectoryFormat() uint32 {
 	return 0
 }
 
+func (x *NodeStatus) GetSafeguards() *Safeguards {
+	if x != nil {
+		return x.Safeguards
+	}
+	return nil
+}
+
+// What a node has with which to tell an old copy of itself: see docs/operating/disks.md.
+type Safeguards struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without it or `stamp_dir`, each restart counts as a reboot.
+	MemoryStamp bool `protobuf:"varint,1,opt,name=memory_stamp,json=memoryStamp,proto3" json:"memory_stamp,omitempty"`
+	// A reboot waits for no peer.
+	StampDir bool `protobuf:"varint,2,opt,name=stamp_dir,json=stampDir,proto3" json:"stamp_dir,omitempty"`
+	// It notices if its virtual machine is reverted together with its memory.
+	Vmclock       bool `protobuf:"varint,3,opt,name=vmclock,proto3" json:"vmclock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Safeguards) Reset() {
+	*x = Safeguards{}
+	mi := &file_flotilla_v1_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Safeguards) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Safeguards) ProtoMessage() {}
+
+func (x *Safeguards) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Safeguards.ProtoReflect.Descriptor instead.
+func (*Safeguards) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Safeguards) GetMemoryStamp() bool {
+	if x != nil {
+		return x.MemoryStamp
+	}
+	return false
+}
+
+func (x *Safeguards) GetStampDir() bool {
+	if x != nil {
+		return x.StampDir
+	}
+	return false
+}
+
+func (x *Safeguards) GetVmclock() bool {
+	if x != nil {
+		return x.Vmclock
+	}
+	return false
+}
+
+type HoldRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// After this, at most a day, moves go on though `Release` was never called.
+	DurationMs uint64 `protobuf:"varint,1,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	// As in ChangeNodesRequest.
+	ChangeId      uint64 `protobuf:"fixed64,2,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldRequest) Reset() {
+	*x = HoldRequest{}
+	mi := &file_flotilla_v1_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldRequest) ProtoMessage() {}
+
+func (x *HoldRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldRequest.ProtoReflect.Descriptor instead.
+func (*HoldRequest) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *HoldRequest) GetDurationMs() uint64 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
+func (x *HoldRequest) GetChangeId() uint64 {
+	if x != nil {
+		return x.ChangeId
+	}
+	return 0
+}
+
+type HoldReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For `Release`. Unset while earlier moves have yet to finish.
+	Ticket *uint64 `protobuf:"varint,1,opt,name=ticket,proto3,oneof" json:"ticket,omitempty"`
+	// The shards that are still moving. The directory counts too.
+	Moving        uint32 `protobuf:"varint,2,opt,name=moving,proto3" json:"moving,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldReply) Reset() {
+	*x = HoldReply{}
+	mi := &file_flotilla_v1_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldReply) ProtoMessage() {}
+
+func (x *HoldReply) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldReply.ProtoReflect.Descriptor instead.
+func (*HoldReply) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *HoldReply) GetTicket() uint64 {
+	if x != nil && x.Ticket != nil {
+		return *x.Ticket
+	}
+	return 0
+}
+
+func (x *HoldReply) GetMoving() uint32 {
+	if x != nil {
+		return x.Moving
+	}
+	return 0
+}
+
+type ReleaseRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ticket uint64                 `protobuf:"varint,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// Ends any hold, whatever the ticket, and says nothing of its snapshots.
+	Abandon bool `protobuf:"varint,2,opt,name=abandon,proto3" json:"abandon,omitempty"`
+	// As in ChangeNodesRequest.
+	ChangeId      uint64 `protobuf:"fixed64,3,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseRequest) Reset() {
+	*x = ReleaseRequest{}
+	mi := &file_flotilla_v1_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseRequest) ProtoMessage() {}
+
+func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
+func (*ReleaseRequest) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReleaseRequest) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
+func (x *ReleaseRequest) GetAbandon() bool {
+	if x != nil {
+		return x.Abandon
+	}
+	return false
+}
+
+func (x *ReleaseRequest) GetChangeId() uint64 {
+	if x != nil {
+		return x.ChangeId
+	}
+	return 0
+}
+
+type ReleaseReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseReply) Reset() {
+	*x = ReleaseReply{}
+	mi := &file_flotilla_v1_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseReply) ProtoMessage() {}
+
+func (x *ReleaseReply) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseReply.ProtoReflect.Descriptor instead.
+func (*ReleaseReply) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{7}
+}
+
 type FinalizeUpgradeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -698,7 +986,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[3]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +998,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[3]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +1011,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 type FinalizeUpgradeReply struct {
@@ -736,7 +1024,7 @@ type FinalizeUpgradeReply struct {
 
 func (x *FinalizeUpgradeReply) Reset() {
 	*x = FinalizeUpgradeReply{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[4]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +1036,7 @@ func (x *FinalizeUpgradeReply) String() string {
 func (*FinalizeUpgradeReply) ProtoMessage() {}
 
 func (x *FinalizeUpgradeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[4]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +1049,7 @@ func (x *FinalizeUpgradeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeReply.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeReply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FinalizeUpgradeReply) GetFormat() uint32 {
@@ -784,7 +1072,7 @@ type TopRequest struct {
 
 func (x *TopRequest) Reset() {
 	*x = TopRequest{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[5]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +1084,7 @@ func (x *TopRequest) String() string {
 func (*TopRequest) ProtoMessage() {}
 
 func (x *TopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[5]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +1097,7 @@ func (x *TopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopRequest.ProtoReflect.Descriptor instead.
 func (*TopRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TopRequest) GetOrder() TopRequest_Order {
@@ -845,7 +1133,7 @@ type TopReply struct {
 
 func (x *TopReply) Reset() {
 	*x = TopReply{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[6]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +1145,7 @@ func (x *TopReply) String() string {
 func (*TopReply) ProtoMessage() {}
 
 func (x *TopReply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[6]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +1158,7 @@ func (x *TopReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopReply.ProtoReflect.Descriptor instead.
 func (*TopReply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TopReply) GetPartitions() []*PartitionLoad {
@@ -903,7 +1191,7 @@ type PartitionLoad struct {
 
 func (x *PartitionLoad) Reset() {
 	*x = PartitionLoad{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[7]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1203,7 @@ func (x *PartitionLoad) String() string {
 func (*PartitionLoad) ProtoMessage() {}
 
 func (x *PartitionLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[7]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1216,7 @@ func (x *PartitionLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionLoad.ProtoReflect.Descriptor instead.
 func (*PartitionLoad) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PartitionLoad) GetPartition() []byte {
@@ -983,7 +1271,7 @@ type PurgeRequest struct {
 
 func (x *PurgeRequest) Reset() {
 	*x = PurgeRequest{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[8]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1283,7 @@ func (x *PurgeRequest) String() string {
 func (*PurgeRequest) ProtoMessage() {}
 
 func (x *PurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[8]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1296,7 @@ func (x *PurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeRequest.ProtoReflect.Descriptor instead.
 func (*PurgeRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PurgeRequest) GetTickets() map[uint32]uint64 {
@@ -1031,7 +1319,7 @@ type PurgeReply struct {
 
 func (x *PurgeReply) Reset() {
 	*x = PurgeReply{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[9]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1331,7 @@ func (x *PurgeReply) String() string {
 func (*PurgeReply) ProtoMessage() {}
 
 func (x *PurgeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[9]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1344,7 @@ func (x *PurgeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeReply.ProtoReflect.Descriptor instead.
 func (*PurgeReply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PurgeReply) GetTickets() map[uint32]uint64 {
@@ -1093,7 +1381,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[10]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1393,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[10]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1406,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Leadership) GetCapacitySixteenths() uint32 {
@@ -1156,7 +1444,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[11]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1456,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[11]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1469,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CatchUp) GetShardsLeft() uint64 {
@@ -1221,7 +1509,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[12]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1521,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[12]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1534,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LocateRequest) GetPartition() []byte {
@@ -1272,7 +1560,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[13]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1572,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[13]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1585,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Location) GetShard() uint32 {
@@ -1349,7 +1637,7 @@ type ChangeNodesRequest struct {
 
 func (x *ChangeNodesRequest) Reset() {
 	*x = ChangeNodesRequest{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[14]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1649,7 @@ func (x *ChangeNodesRequest) String() string {
 func (*ChangeNodesRequest) ProtoMessage() {}
 
 func (x *ChangeNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[14]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1662,7 @@ func (x *ChangeNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodesRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodesRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChangeNodesRequest) GetAction() ChangeNodesRequest_Action {
@@ -1408,7 +1696,7 @@ type ChangeNodesReply struct {
 
 func (x *ChangeNodesReply) Reset() {
 	*x = ChangeNodesReply{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[15]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1708,7 @@ func (x *ChangeNodesReply) String() string {
 func (*ChangeNodesReply) ProtoMessage() {}
 
 func (x *ChangeNodesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[15]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1721,7 @@ func (x *ChangeNodesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodesReply.ProtoReflect.Descriptor instead.
 func (*ChangeNodesReply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ChangeNodesReply) GetMapVersion() uint64 {
@@ -1459,7 +1747,7 @@ type MaxAgeRule struct {
 
 func (x *MaxAgeRule) Reset() {
 	*x = MaxAgeRule{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[16]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1759,7 @@ func (x *MaxAgeRule) String() string {
 func (*MaxAgeRule) ProtoMessage() {}
 
 func (x *MaxAgeRule) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[16]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1772,7 @@ func (x *MaxAgeRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaxAgeRule.ProtoReflect.Descriptor instead.
 func (*MaxAgeRule) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MaxAgeRule) GetPrefix() []byte {
@@ -1525,7 +1813,7 @@ type SetMaxAgesRequest struct {
 
 func (x *SetMaxAgesRequest) Reset() {
 	*x = SetMaxAgesRequest{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[17]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1825,7 @@ func (x *SetMaxAgesRequest) String() string {
 func (*SetMaxAgesRequest) ProtoMessage() {}
 
 func (x *SetMaxAgesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[17]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1838,7 @@ func (x *SetMaxAgesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaxAgesRequest.ProtoReflect.Descriptor instead.
 func (*SetMaxAgesRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetMaxAgesRequest) GetRules() []*MaxAgeRule {
@@ -1584,7 +1872,7 @@ type SetMaxAgesReply struct {
 
 func (x *SetMaxAgesReply) Reset() {
 	*x = SetMaxAgesReply{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[18]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1884,7 @@ func (x *SetMaxAgesReply) String() string {
 func (*SetMaxAgesReply) ProtoMessage() {}
 
 func (x *SetMaxAgesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[18]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1897,7 @@ func (x *SetMaxAgesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaxAgesReply.ProtoReflect.Descriptor instead.
 func (*SetMaxAgesReply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SetMaxAgesReply) GetMapVersion() uint64 {
@@ -1627,7 +1915,7 @@ type MaxAgesRequest struct {
 
 func (x *MaxAgesRequest) Reset() {
 	*x = MaxAgesRequest{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[19]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1927,7 @@ func (x *MaxAgesRequest) String() string {
 func (*MaxAgesRequest) ProtoMessage() {}
 
 func (x *MaxAgesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[19]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1940,7 @@ func (x *MaxAgesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaxAgesRequest.ProtoReflect.Descriptor instead.
 func (*MaxAgesRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 type MaxAgesReply struct {
@@ -1674,7 +1962,7 @@ type MaxAgesReply struct {
 
 func (x *MaxAgesReply) Reset() {
 	*x = MaxAgesReply{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[20]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1974,7 @@ func (x *MaxAgesReply) String() string {
 func (*MaxAgesReply) ProtoMessage() {}
 
 func (x *MaxAgesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[20]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1987,7 @@ func (x *MaxAgesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaxAgesReply.ProtoReflect.Descriptor instead.
 func (*MaxAgesReply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MaxAgesReply) GetVersion() uint64 {
@@ -1749,7 +2037,7 @@ var File_flotilla_v1_admin_proto protoreflect.FileDescriptor
 const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x17flotilla/v1/admin.proto\x12\vflotilla.v1\"\x0f\n" +
-	"\rStatusRequest\"\xaf\x05\n" +
+	"\rStatusRequest\"\xe5\x05\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -1769,13 +2057,15 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\x14max_ages_unconfirmed\x18F \x01(\bR\x12maxAgesUnconfirmed\x12/\n" +
 	"\x11purged_through_ms\x18P \x01(\x04H\x01R\x0fpurgedThroughMs\x88\x01\x01\x12\x16\n" +
 	"\x06format\x18Z \x01(\rR\x06format\x12?\n" +
-	"\x06stalls\x18\x82\x01 \x03(\v2&.flotilla.v1.ClusterStatus.StallsEntryR\x06stalls\x12\x13\n" +
+	"\x06stalls\x18\x82\x01 \x03(\v2&.flotilla.v1.ClusterStatus.StallsEntryR\x06stalls\x12$\n" +
+	"\vheld_for_ms\x18\x96\x01 \x01(\x04H\x02R\theldForMs\x88\x01\x01\x12\x13\n" +
 	"\x04name\x18\x8c\x01 \x01(\tR\x04name\x1a9\n" +
 	"\vStallsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B\x13\n" +
 	"\x11_directory_leaderB\x14\n" +
-	"\x12_purged_through_ms\"\xc3\t\n" +
+	"\x12_purged_through_msB\x0e\n" +
+	"\f_held_for_ms\"\xfd\t\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -1821,8 +2111,29 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\arelease\x18Z \x01(\tR\arelease\x12\x16\n" +
 	"\x06commit\x18[ \x01(\tR\x06commit\x12#\n" +
 	"\rnewest_format\x18\\ \x01(\rR\fnewestFormat\x12)\n" +
-	"\x10directory_format\x18] \x01(\rR\x0fdirectoryFormatB\x14\n" +
-	"\x12_purged_through_ms\"\x18\n" +
+	"\x10directory_format\x18] \x01(\rR\x0fdirectoryFormat\x128\n" +
+	"\n" +
+	"safeguards\x18\x96\x01 \x01(\v2\x17.flotilla.v1.SafeguardsR\n" +
+	"safeguardsB\x14\n" +
+	"\x12_purged_through_ms\"f\n" +
+	"\n" +
+	"Safeguards\x12!\n" +
+	"\fmemory_stamp\x18\x01 \x01(\bR\vmemoryStamp\x12\x1b\n" +
+	"\tstamp_dir\x18\x02 \x01(\bR\bstampDir\x12\x18\n" +
+	"\avmclock\x18\x03 \x01(\bR\avmclock\"K\n" +
+	"\vHoldRequest\x12\x1f\n" +
+	"\vduration_ms\x18\x01 \x01(\x04R\n" +
+	"durationMs\x12\x1b\n" +
+	"\tchange_id\x18\x02 \x01(\x06R\bchangeId\"K\n" +
+	"\tHoldReply\x12\x1b\n" +
+	"\x06ticket\x18\x01 \x01(\x04H\x00R\x06ticket\x88\x01\x01\x12\x16\n" +
+	"\x06moving\x18\x02 \x01(\rR\x06movingB\t\n" +
+	"\a_ticket\"_\n" +
+	"\x0eReleaseRequest\x12\x16\n" +
+	"\x06ticket\x18\x01 \x01(\x04R\x06ticket\x12\x18\n" +
+	"\aabandon\x18\x02 \x01(\bR\aabandon\x12\x1b\n" +
+	"\tchange_id\x18\x03 \x01(\x06R\bchangeId\"\x0e\n" +
+	"\fReleaseReply\"\x18\n" +
 	"\x16FinalizeUpgradeRequest\".\n" +
 	"\x14FinalizeUpgradeReply\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\"\xaa\x01\n" +
@@ -1932,7 +2243,7 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\vmap_version\x18\x04 \x01(\x04R\n" +
 	"mapVersion\x12 \n" +
 	"\vunconfirmed\x18\x05 \x01(\bR\vunconfirmed\x123\n" +
-	"\bproposed\x18\x06 \x03(\v2\x17.flotilla.v1.MaxAgeRuleR\bproposed2\x83\x05\n" +
+	"\bproposed\x18\x06 \x03(\v2\x17.flotilla.v1.MaxAgeRuleR\bproposed2\x80\x06\n" +
 	"\x05Admin\x12@\n" +
 	"\x06Status\x12\x1a.flotilla.v1.StatusRequest\x1a\x1a.flotilla.v1.ClusterStatus\x12;\n" +
 	"\x06Locate\x12\x1a.flotilla.v1.LocateRequest\x1a\x15.flotilla.v1.Location\x12M\n" +
@@ -1943,7 +2254,9 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\aMaxAges\x12\x1b.flotilla.v1.MaxAgesRequest\x1a\x19.flotilla.v1.MaxAgesReply\x12;\n" +
 	"\x05Purge\x12\x19.flotilla.v1.PurgeRequest\x1a\x17.flotilla.v1.PurgeReply\x125\n" +
 	"\x03Top\x12\x17.flotilla.v1.TopRequest\x1a\x15.flotilla.v1.TopReply\x12Y\n" +
-	"\x0fFinalizeUpgrade\x12#.flotilla.v1.FinalizeUpgradeRequest\x1a!.flotilla.v1.FinalizeUpgradeReplyb\x06proto3"
+	"\x0fFinalizeUpgrade\x12#.flotilla.v1.FinalizeUpgradeRequest\x1a!.flotilla.v1.FinalizeUpgradeReply\x128\n" +
+	"\x04Hold\x12\x18.flotilla.v1.HoldRequest\x1a\x16.flotilla.v1.HoldReply\x12A\n" +
+	"\aRelease\x12\x1b.flotilla.v1.ReleaseRequest\x1a\x19.flotilla.v1.ReleaseReplyb\x06proto3"
 
 var (
 	file_flotilla_v1_admin_proto_rawDescOnce sync.Once
@@ -1958,75 +2271,85 @@ func file_flotilla_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_flotilla_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_flotilla_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_flotilla_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_flotilla_v1_admin_proto_goTypes = []any{
 	(TopRequest_Order)(0),          // 0: flotilla.v1.TopRequest.Order
 	(ChangeNodesRequest_Action)(0), // 1: flotilla.v1.ChangeNodesRequest.Action
 	(*StatusRequest)(nil),          // 2: flotilla.v1.StatusRequest
 	(*ClusterStatus)(nil),          // 3: flotilla.v1.ClusterStatus
 	(*NodeStatus)(nil),             // 4: flotilla.v1.NodeStatus
-	(*FinalizeUpgradeRequest)(nil), // 5: flotilla.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeReply)(nil),   // 6: flotilla.v1.FinalizeUpgradeReply
-	(*TopRequest)(nil),             // 7: flotilla.v1.TopRequest
-	(*TopReply)(nil),               // 8: flotilla.v1.TopReply
-	(*PartitionLoad)(nil),          // 9: flotilla.v1.PartitionLoad
-	(*PurgeRequest)(nil),           // 10: flotilla.v1.PurgeRequest
-	(*PurgeReply)(nil),             // 11: flotilla.v1.PurgeReply
-	(*Leadership)(nil),             // 12: flotilla.v1.Leadership
-	(*CatchUp)(nil),                // 13: flotilla.v1.CatchUp
-	(*LocateRequest)(nil),          // 14: flotilla.v1.LocateRequest
-	(*Location)(nil),               // 15: flotilla.v1.Location
-	(*ChangeNodesRequest)(nil),     // 16: flotilla.v1.ChangeNodesRequest
-	(*ChangeNodesReply)(nil),       // 17: flotilla.v1.ChangeNodesReply
-	(*MaxAgeRule)(nil),             // 18: flotilla.v1.MaxAgeRule
-	(*SetMaxAgesRequest)(nil),      // 19: flotilla.v1.SetMaxAgesRequest
-	(*SetMaxAgesReply)(nil),        // 20: flotilla.v1.SetMaxAgesReply
-	(*MaxAgesRequest)(nil),         // 21: flotilla.v1.MaxAgesRequest
-	(*MaxAgesReply)(nil),           // 22: flotilla.v1.MaxAgesReply
-	nil,                            // 23: flotilla.v1.ClusterStatus.StallsEntry
-	nil,                            // 24: flotilla.v1.PurgeRequest.TicketsEntry
-	nil,                            // 25: flotilla.v1.PurgeReply.TicketsEntry
-	nil,                            // 26: flotilla.v1.PurgeReply.WaitingForEntry
-	nil,                            // 27: flotilla.v1.Leadership.ChangesEntry
+	(*Safeguards)(nil),             // 5: flotilla.v1.Safeguards
+	(*HoldRequest)(nil),            // 6: flotilla.v1.HoldRequest
+	(*HoldReply)(nil),              // 7: flotilla.v1.HoldReply
+	(*ReleaseRequest)(nil),         // 8: flotilla.v1.ReleaseRequest
+	(*ReleaseReply)(nil),           // 9: flotilla.v1.ReleaseReply
+	(*FinalizeUpgradeRequest)(nil), // 10: flotilla.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeReply)(nil),   // 11: flotilla.v1.FinalizeUpgradeReply
+	(*TopRequest)(nil),             // 12: flotilla.v1.TopRequest
+	(*TopReply)(nil),               // 13: flotilla.v1.TopReply
+	(*PartitionLoad)(nil),          // 14: flotilla.v1.PartitionLoad
+	(*PurgeRequest)(nil),           // 15: flotilla.v1.PurgeRequest
+	(*PurgeReply)(nil),             // 16: flotilla.v1.PurgeReply
+	(*Leadership)(nil),             // 17: flotilla.v1.Leadership
+	(*CatchUp)(nil),                // 18: flotilla.v1.CatchUp
+	(*LocateRequest)(nil),          // 19: flotilla.v1.LocateRequest
+	(*Location)(nil),               // 20: flotilla.v1.Location
+	(*ChangeNodesRequest)(nil),     // 21: flotilla.v1.ChangeNodesRequest
+	(*ChangeNodesReply)(nil),       // 22: flotilla.v1.ChangeNodesReply
+	(*MaxAgeRule)(nil),             // 23: flotilla.v1.MaxAgeRule
+	(*SetMaxAgesRequest)(nil),      // 24: flotilla.v1.SetMaxAgesRequest
+	(*SetMaxAgesReply)(nil),        // 25: flotilla.v1.SetMaxAgesReply
+	(*MaxAgesRequest)(nil),         // 26: flotilla.v1.MaxAgesRequest
+	(*MaxAgesReply)(nil),           // 27: flotilla.v1.MaxAgesReply
+	nil,                            // 28: flotilla.v1.ClusterStatus.StallsEntry
+	nil,                            // 29: flotilla.v1.PurgeRequest.TicketsEntry
+	nil,                            // 30: flotilla.v1.PurgeReply.TicketsEntry
+	nil,                            // 31: flotilla.v1.PurgeReply.WaitingForEntry
+	nil,                            // 32: flotilla.v1.Leadership.ChangesEntry
 }
 var file_flotilla_v1_admin_proto_depIdxs = []int32{
 	4,  // 0: flotilla.v1.ClusterStatus.nodes:type_name -> flotilla.v1.NodeStatus
-	23, // 1: flotilla.v1.ClusterStatus.stalls:type_name -> flotilla.v1.ClusterStatus.StallsEntry
-	13, // 2: flotilla.v1.NodeStatus.catch_up:type_name -> flotilla.v1.CatchUp
-	12, // 3: flotilla.v1.NodeStatus.leadership:type_name -> flotilla.v1.Leadership
-	0,  // 4: flotilla.v1.TopRequest.order:type_name -> flotilla.v1.TopRequest.Order
-	9,  // 5: flotilla.v1.TopReply.partitions:type_name -> flotilla.v1.PartitionLoad
-	24, // 6: flotilla.v1.PurgeRequest.tickets:type_name -> flotilla.v1.PurgeRequest.TicketsEntry
-	25, // 7: flotilla.v1.PurgeReply.tickets:type_name -> flotilla.v1.PurgeReply.TicketsEntry
-	26, // 8: flotilla.v1.PurgeReply.waiting_for:type_name -> flotilla.v1.PurgeReply.WaitingForEntry
-	27, // 9: flotilla.v1.Leadership.changes:type_name -> flotilla.v1.Leadership.ChangesEntry
-	1,  // 10: flotilla.v1.ChangeNodesRequest.action:type_name -> flotilla.v1.ChangeNodesRequest.Action
-	18, // 11: flotilla.v1.SetMaxAgesRequest.rules:type_name -> flotilla.v1.MaxAgeRule
-	18, // 12: flotilla.v1.MaxAgesReply.rules:type_name -> flotilla.v1.MaxAgeRule
-	18, // 13: flotilla.v1.MaxAgesReply.proposed:type_name -> flotilla.v1.MaxAgeRule
-	2,  // 14: flotilla.v1.Admin.Status:input_type -> flotilla.v1.StatusRequest
-	14, // 15: flotilla.v1.Admin.Locate:input_type -> flotilla.v1.LocateRequest
-	16, // 16: flotilla.v1.Admin.ChangeNodes:input_type -> flotilla.v1.ChangeNodesRequest
-	19, // 17: flotilla.v1.Admin.SetMaxAges:input_type -> flotilla.v1.SetMaxAgesRequest
-	19, // 18: flotilla.v1.Admin.ConfirmMaxAges:input_type -> flotilla.v1.SetMaxAgesRequest
-	21, // 19: flotilla.v1.Admin.MaxAges:input_type -> flotilla.v1.MaxAgesRequest
-	10, // 20: flotilla.v1.Admin.Purge:input_type -> flotilla.v1.PurgeRequest
-	7,  // 21: flotilla.v1.Admin.Top:input_type -> flotilla.v1.TopRequest
-	5,  // 22: flotilla.v1.Admin.FinalizeUpgrade:input_type -> flotilla.v1.FinalizeUpgradeRequest
-	3,  // 23: flotilla.v1.Admin.Status:output_type -> flotilla.v1.ClusterStatus
-	15, // 24: flotilla.v1.Admin.Locate:output_type -> flotilla.v1.Location
-	17, // 25: flotilla.v1.Admin.ChangeNodes:output_type -> flotilla.v1.ChangeNodesReply
-	20, // 26: flotilla.v1.Admin.SetMaxAges:output_type -> flotilla.v1.SetMaxAgesReply
-	20, // 27: flotilla.v1.Admin.ConfirmMaxAges:output_type -> flotilla.v1.SetMaxAgesReply
-	22, // 28: flotilla.v1.Admin.MaxAges:output_type -> flotilla.v1.MaxAgesReply
-	11, // 29: flotilla.v1.Admin.Purge:output_type -> flotilla.v1.PurgeReply
-	8,  // 30: flotilla.v1.Admin.Top:output_type -> flotilla.v1.TopReply
-	6,  // 31: flotilla.v1.Admin.FinalizeUpgrade:output_type -> flotilla.v1.FinalizeUpgradeReply
-	23, // [23:32] is the sub-list for method output_type
-	14, // [14:23] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	28, // 1: flotilla.v1.ClusterStatus.stalls:type_name -> flotilla.v1.ClusterStatus.StallsEntry
+	18, // 2: flotilla.v1.NodeStatus.catch_up:type_name -> flotilla.v1.CatchUp
+	17, // 3: flotilla.v1.NodeStatus.leadership:type_name -> flotilla.v1.Leadership
+	5,  // 4: flotilla.v1.NodeStatus.safeguards:type_name -> flotilla.v1.Safeguards
+	0,  // 5: flotilla.v1.TopRequest.order:type_name -> flotilla.v1.TopRequest.Order
+	14, // 6: flotilla.v1.TopReply.partitions:type_name -> flotilla.v1.PartitionLoad
+	29, // 7: flotilla.v1.PurgeRequest.tickets:type_name -> flotilla.v1.PurgeRequest.TicketsEntry
+	30, // 8: flotilla.v1.PurgeReply.tickets:type_name -> flotilla.v1.PurgeReply.TicketsEntry
+	31, // 9: flotilla.v1.PurgeReply.waiting_for:type_name -> flotilla.v1.PurgeReply.WaitingForEntry
+	32, // 10: flotilla.v1.Leadership.changes:type_name -> flotilla.v1.Leadership.ChangesEntry
+	1,  // 11: flotilla.v1.ChangeNodesRequest.action:type_name -> flotilla.v1.ChangeNodesRequest.Action
+	23, // 12: flotilla.v1.SetMaxAgesRequest.rules:type_name -> flotilla.v1.MaxAgeRule
+	23, // 13: flotilla.v1.MaxAgesReply.rules:type_name -> flotilla.v1.MaxAgeRule
+	23, // 14: flotilla.v1.MaxAgesReply.proposed:type_name -> flotilla.v1.MaxAgeRule
+	2,  // 15: flotilla.v1.Admin.Status:input_type -> flotilla.v1.StatusRequest
+	19, // 16: flotilla.v1.Admin.Locate:input_type -> flotilla.v1.LocateRequest
+	21, // 17: flotilla.v1.Admin.ChangeNodes:input_type -> flotilla.v1.ChangeNodesRequest
+	24, // 18: flotilla.v1.Admin.SetMaxAges:input_type -> flotilla.v1.SetMaxAgesRequest
+	24, // 19: flotilla.v1.Admin.ConfirmMaxAges:input_type -> flotilla.v1.SetMaxAgesRequest
+	26, // 20: flotilla.v1.Admin.MaxAges:input_type -> flotilla.v1.MaxAgesRequest
+	15, // 21: flotilla.v1.Admin.Purge:input_type -> flotilla.v1.PurgeRequest
+	12, // 22: flotilla.v1.Admin.Top:input_type -> flotilla.v1.TopRequest
+	10, // 23: flotilla.v1.Admin.FinalizeUpgrade:input_type -> flotilla.v1.FinalizeUpgradeRequest
+	6,  // 24: flotilla.v1.Admin.Hold:input_type -> flotilla.v1.HoldRequest
+	8,  // 25: flotilla.v1.Admin.Release:input_type -> flotilla.v1.ReleaseRequest
+	3,  // 26: flotilla.v1.Admin.Status:output_type -> flotilla.v1.ClusterStatus
+	20, // 27: flotilla.v1.Admin.Locate:output_type -> flotilla.v1.Location
+	22, // 28: flotilla.v1.Admin.ChangeNodes:output_type -> flotilla.v1.ChangeNodesReply
+	25, // 29: flotilla.v1.Admin.SetMaxAges:output_type -> flotilla.v1.SetMaxAgesReply
+	25, // 30: flotilla.v1.Admin.ConfirmMaxAges:output_type -> flotilla.v1.SetMaxAgesReply
+	27, // 31: flotilla.v1.Admin.MaxAges:output_type -> flotilla.v1.MaxAgesReply
+	16, // 32: flotilla.v1.Admin.Purge:output_type -> flotilla.v1.PurgeReply
+	13, // 33: flotilla.v1.Admin.Top:output_type -> flotilla.v1.TopReply
+	11, // 34: flotilla.v1.Admin.FinalizeUpgrade:output_type -> flotilla.v1.FinalizeUpgradeReply
+	7,  // 35: flotilla.v1.Admin.Hold:output_type -> flotilla.v1.HoldReply
+	9,  // 36: flotilla.v1.Admin.Release:output_type -> flotilla.v1.ReleaseReply
+	26, // [26:37] is the sub-list for method output_type
+	15, // [15:26] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_flotilla_v1_admin_proto_init() }
@@ -2036,18 +2359,19 @@ func file_flotilla_v1_admin_proto_init() {
 	}
 	file_flotilla_v1_admin_proto_msgTypes[1].OneofWrappers = []any{}
 	file_flotilla_v1_admin_proto_msgTypes[2].OneofWrappers = []any{}
-	file_flotilla_v1_admin_proto_msgTypes[10].OneofWrappers = []any{}
-	file_flotilla_v1_admin_proto_msgTypes[11].OneofWrappers = []any{}
-	file_flotilla_v1_admin_proto_msgTypes[13].OneofWrappers = []any{}
+	file_flotilla_v1_admin_proto_msgTypes[5].OneofWrappers = []any{}
+	file_flotilla_v1_admin_proto_msgTypes[15].OneofWrappers = []any{}
 	file_flotilla_v1_admin_proto_msgTypes[16].OneofWrappers = []any{}
-	file_flotilla_v1_admin_proto_msgTypes[17].OneofWrappers = []any{}
+	file_flotilla_v1_admin_proto_msgTypes[18].OneofWrappers = []any{}
+	file_flotilla_v1_admin_proto_msgTypes[21].OneofWrappers = []any{}
+	file_flotilla_v1_admin_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_flotilla_v1_admin_proto_rawDesc), len(file_flotilla_v1_admin_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   26,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

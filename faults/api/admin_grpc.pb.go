@@ -33,6 +33,8 @@ const (
 	Admin_Purge_FullMethodName           = "/flotilla.v1.Admin/Purge"
 	Admin_Top_FullMethodName             = "/flotilla.v1.Admin/Top"
 	Admin_FinalizeUpgrade_FullMethodName = "/flotilla.v1.Admin/FinalizeUpgrade"
+	Admin_Hold_FullMethodName            = "/flotilla.v1.Admin/Hold"
+	Admin_Release_FullMethodName         = "/flotilla.v1.Admin/Release"
 )
 
 // AdminClient is the client API for Admin service.
@@ -62,6 +64,11 @@ type AdminClient interface {
 	// Puts in force the newest format that the nodes speak, after which no earlier binary can be used. It is
 	// refused unless every node is up and speaks it. It needs the admin role, and is safe to repeat.
 	FinalizeUpgrade(ctx context.Context, in *FinalizeUpgradeRequest, opts ...grpc.CallOption) (*FinalizeUpgradeReply, error)
+	// Puts off every move of a replica that is not a repair, so that snapshots of the nodes' disks make a whole set.
+	// Call it again until the reply has a ticket, and only then take them. It needs the admin role, and format 7.
+	Hold(ctx context.Context, in *HoldRequest, opts ...grpc.CallOption) (*HoldReply, error)
+	// Ends the hold. It is refused if any replica has moved since the ticket was given. It needs the admin role.
+	Release(ctx context.Context, in *ReleaseRequest, opts ...grpc.CallOption) (*ReleaseReply, error)
 }
 
 type adminClient struct {
@@ -162,6 +169,26 @@ func (c *adminClient) FinalizeUpgrade(ctx context.Context, in *FinalizeUpgradeRe
 	return out, nil
 }
 
+func (c *adminClient) Hold(ctx context.Context, in *HoldRequest, opts ...grpc.CallOption) (*HoldReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(HoldReply)
+	err := c.cc.Invoke(ctx, Admin_Hold_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) Release(ctx context.Context, in *ReleaseRequest, opts ...grpc.CallOption) (*ReleaseReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReleaseReply)
+	err := c.cc.Invoke(ctx, Admin_Release_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -189,6 +216,11 @@ type AdminServer interface {
 	// Puts in force the newest format that the nodes speak, after which no earlier binary can be used. It is
 	// refused unless every node is up and speaks it. It needs the admin role, and is safe to repeat.
 	FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*FinalizeUpgradeReply, error)
+	// Puts off every move of a replica that is not a repair, so that snapshots of the nodes' disks make a whole set.
+	// Call it again until the reply has a ticket, and only then take them. It needs the admin role, and format 7.
+	Hold(context.Context, *HoldRequest) (*HoldReply, error)
+	// Ends the hold. It is refused if any replica has moved since the ticket was given. It needs the admin role.
+	Release(context.Context, *ReleaseRequest) (*ReleaseReply, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -225,6 +257,12 @@ func (UnimplementedAdminServer) Top(context.Context, *TopRequest) (*TopReply, er
 }
 func (UnimplementedAdminServer) FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*FinalizeUpgradeReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method FinalizeUpgrade not implemented")
+}
+func (UnimplementedAdminServer) Hold(context.Context, *HoldRequest) (*HoldReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Hold not implemented")
+}
+func (UnimplementedAdminServer) Release(context.Context, *ReleaseRequest) (*ReleaseReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Release not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -409,6 +447,42 @@ func _Admin_FinalizeUpgrade_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_Hold_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(HoldRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Hold(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Hold_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Hold(ctx, req.(*HoldRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_Release_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReleaseRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Release(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Release_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Release(ctx, req.(*ReleaseRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -451,6 +525,14 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FinalizeUpgrade",
 			Handler:    _Admin_FinalizeUpgrade_Handler,
+		},
+		{
+			MethodName: "Hold",
+			Handler:    _Admin_Hold_Handler,
+		},
+		{
+			MethodName: "Release",
+			Handler:    _Admin_Release_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

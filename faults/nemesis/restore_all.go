@@ -19,7 +19,7 @@ import (
 )
 
 // restoreAll puts every node, or all but one, back to snapshots of different moments, and then does as
-// docs/operating/disks.md tells an operator to. Only what was acknowledged before the first snapshot must be kept,
+// docs/operating/recovery.md tells an operator to. Only what was acknowledged before the first snapshot must be kept,
 // so the recorded clients stop at that instant, and others that nobody records carry on.
 func restoreAll(t *turn) {
 	members := t.Cluster.Members
@@ -102,7 +102,7 @@ func (t *turn) giveUpOnMissingFolders(harm history.Harm, mayWait map[*cluster.No
 }
 
 // recoverShards runs `recover` once all the nodes are up, and again while any shard stays leaderless.
-func (t *turn) recoverShards(harm history.Harm, mayWait map[*cluster.Node]bool) {
+func (t *turn) recoverShards(harm history.Harm, mayWait map[*cluster.Node]bool, flags ...string) {
 	var ran time.Time
 	t.await("recover to give every shard a leader", func() string {
 		if ran.IsZero() {
@@ -116,7 +116,7 @@ func (t *turn) recoverShards(harm history.Harm, mayWait map[*cluster.Node]bool) 
 			return ""
 		}
 		if time.Since(ran) > 5*time.Second {
-			said, err := t.Cluster.Command("recover", "--accept-data-loss")
+			said, err := t.Cluster.Command(append([]string{"recover", "--accept-data-loss"}, flags...)...)
 			t.note(harm, "recover said %.600q (error: %v)", strings.TrimSpace(said), err)
 			if ran.IsZero() && t.coin() { // While the chosen copies are the only ones.
 				node := oneOf(t, t.Cluster.Members...)

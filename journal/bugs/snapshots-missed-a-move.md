@@ -37,6 +37,7 @@ Nodes now report that count too (`copies_that_moves_have_left_behind_make_no_rep
 
 **Turned down.** Leaving the replica in its seat would have shown in `status`, `/stoppable`, `/readyz` and the neighbours, and held up purges.
 
-## What remains
+## What remained
 
-`snapshots-miss-a-move`, for a set that takes longer than the replica is kept. A node is not told of snapshots, so to it a run with such a set is the same as one with none. There it must delete in the end, and at once for `purge --wait`, which promises that nothing removed is left. It cannot know what has been removed from a shard that it no longer hears of.
+The known issue `snapshots-miss-a-move`, for a set that took longer than the replica was kept. We argued that nothing could be done: a node is not told of snapshots, must delete in the end, and must do so at once for `purge --wait`.
+That was true of the node, and overlooked both `recover` and the operator. [Such a set is now refused, and can be announced](../decisions/whole-snapshots.md).

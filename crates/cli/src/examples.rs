@@ -30,6 +30,8 @@ const EXAMPLES: &[(&str, &[&str])] = &[
     ("drain", &["7", "10.0.0.4:7400 10.0.0.5:7400"]),
     ("resume", &["7"]),
     ("decommission", &["4 5 6", "4 --no-wait"]),
+    ("hold", &["--for 30m", "--json"]),
+    ("release", &["412", "--abandon"]),
     ("upgrade", &["--json", "--finalize"]),
     ("purge", &["--wait"]),
     ("vouch", &["1 2 --yes", "10.0.0.4:7400 --yes"]),

@@ -43,6 +43,10 @@ enum Command {
     Resume(commands::retire::Args),
     /// Move every replica off nodes, and remove them for good
     Decommission(commands::retire::Args),
+    /// Keep replicas from moving while you take snapshots of the disks, and print a ticket
+    Hold(commands::hold::HoldArgs),
+    /// End a hold; fails if a replica has moved since its ticket was given
+    Release(commands::hold::ReleaseArgs),
     /// Show each node's build and formats, or finalize an upgrade
     Upgrade(commands::upgrade::Args),
     /// Take the bytes of what has been removed out of every node's files now
@@ -123,6 +127,8 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Locate(args) => block_on(commands::status::locate(args)),
         Command::Drain(args) => block_on(commands::retire::run(Action::Drain, args)),
         Command::Resume(args) => block_on(commands::retire::run(Action::Resume, args)),
+        Command::Hold(args) => block_on(commands::hold::hold(args)),
+        Command::Release(args) => block_on(commands::hold::release(args)),
         Command::Upgrade(args) => block_on(commands::upgrade::run(args)),
         Command::Purge(args) => block_on(commands::purge::run(args)),
         Command::Vouch(args) => block_on(commands::vouch::run(args)),

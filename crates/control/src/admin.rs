@@ -113,6 +113,30 @@ impl Admin {
         Ok(self.change(attempts, change).await?.map_version)
     }
 
+    /// Puts moves off for at least `length`.
+    pub async fn hold(&self, length: Duration) -> Result<v1::HoldReply, AdminError> {
+        let request =
+            v1::HoldRequest { duration_ms: length.as_millis() as u64, change_id: rand::random() };
+        let attempts = &Attempts::default();
+        let hold =
+            |mut node: AdminClient<Channel>| async move { attempts.send(node.hold(request)).await };
+        self.change(attempts, hold).await
+    }
+
+    /// With a `ticket` it is refused if anything has moved since. Without one it ends any hold.
+    pub async fn release(&self, ticket: Option<u64>) -> Result<(), AdminError> {
+        let request = v1::ReleaseRequest {
+            ticket: ticket.unwrap_or_default(),
+            abandon: ticket.is_none(),
+            change_id: rand::random(),
+        };
+        let attempts = &Attempts::default();
+        let release = |mut node: AdminClient<Channel>| async move {
+            attempts.send(node.release(request)).await
+        };
+        self.change(attempts, release).await.map(drop)
+    }
+
     /// Puts the newest format of the nodes in force, and returns it.
     pub async fn finalize_upgrade(&self) -> Result<u32, AdminError> {
         let attempts = &Attempts::default();

@@ -13,7 +13,7 @@ use std::time::Duration;
 use flotilla_placement::{ClusterMap, Delta, Planner};
 use flotilla_proto::metadata::pinned;
 use flotilla_security::Dialer;
-use flotilla_types::{Error, Limit, NodeId, ShardId};
+use flotilla_types::{Error, Limit, NodeId, ShardId, WallTime};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{Mutex, mpsc, oneshot};
@@ -214,7 +214,8 @@ async fn decide<L: LocalNode>(
         let decision;
         (decision, batch) = blocking(move || {
             let Batch { changes, survey, planner, rule_changes } = &mut batch;
-            (policy::decide(&map, survey, planner, rule_changes, changes, rand::random()), batch)
+            let (now, random) = (WallTime::now(), rand::random());
+            (policy::decide(&map, survey, planner, rule_changes, changes, now, random), batch)
         })
         .await;
         let Some((delta, next)) = decision.outcome else { return Ok(decision.verdicts) };
@@ -229,8 +230,13 @@ async fn decide<L: LocalNode>(
 }
 
 fn id_of(change: &Kind) -> Option<u64> {
-    let Kind::Operator(request) = change else { return None };
-    Some(request.change_id).filter(|&id| id != 0)
+    let id = match change {
+        Kind::Operator(request) => request.change_id,
+        Kind::Hold(request) => request.change_id,
+        Kind::Release(request) => request.change_id,
+        _ => 0,
+    };
+    Some(id).filter(|&id| id != 0)
 }
 
 /// Returns false, and does nothing, if this node's map has moved on since `delta` was made.

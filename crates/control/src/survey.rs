@@ -21,7 +21,7 @@ use tonic::Status;
 
 use crate::control::Shared;
 use crate::dial::{Client, FAN_OUT, call};
-use crate::{LocalNode, blocking, overview, spread, wire};
+use crate::{LocalNode, blocking, hold, overview, spread, wire};
 
 const PATIENCE: Duration = Duration::from_secs(1);
 /// How much longer a survey waits for a node that it has reached and a neighbour hears, and so is only slow.
@@ -215,6 +215,7 @@ impl Survey {
             under_replicated: self.at_risk(map, &leaders).len() as u32,
             moving: count(&|shard| !map.previous_replicas(shard).is_empty()),
             stalls: tally(self.reports.values().flat_map(|it| it.stalls.clone())),
+            held_for_ms: hold::time_left(map, WallTime::now()).map(|it| it.as_millis() as u64),
             unplaced: map.unplaced(),
             crowded: map.crowded(),
             restoring: self

@@ -155,8 +155,16 @@ mod tests {
     fn decided(map: &ClusterMap, answers: &[(u32, u32)], changes: &[Kind]) -> u32 {
         let survey = survey(answers);
         let mut planner = Planner::new(crate::capacity::capacities(map, &survey));
-        let outcome =
-            decide(map, &survey, &mut planner, &mut Default::default(), changes, 0).outcome;
+        let outcome = decide(
+            map,
+            &survey,
+            &mut planner,
+            &mut Default::default(),
+            changes,
+            Default::default(),
+            0,
+        )
+        .outcome;
         outcome.map_or(map.format(), |(_, next)| next.format()).0
     }
 

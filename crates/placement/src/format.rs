@@ -8,11 +8,13 @@
 //!          list(rules)                              those that await confirmation, if any do
 //!          time                                     of the last backup
 //!          list(id number)                          the epoch that each node has reached
+//!          list(version time)                       the hold, if there is one. From format 7
 //! delta  = format:u8(5) version epoch
 //!          list(node) list(shard ids) list(shard)   nodes, targets, settled
 //!          list(token) list(rules)                  splits, maximum ages if they change, and then any new proposal
 //!          list(time)                               of a backup
 //!          list(id number)                          epochs that nodes have reached
+//!          list(time)                               when the hold ends, if that changes. From format 7
 //! epoch  = number offset
 //! node   = id addr:blob rack:blob incarnation:u64 state:u8
 //! ids    = list(node id)
@@ -33,7 +35,7 @@ use flotilla_types::{
     ShardId, Token, TokenMap, WallTime,
 };
 
-use crate::{ClusterMap, Delta, NodeInfo, NodeState, REPLICAS, Replicas};
+use crate::{ClusterMap, Delta, Hold, NodeInfo, NodeState, REPLICAS, Replicas};
 
 const OLDEST_FORMAT: u8 = 2;
 const BELOW_FORMAT_IN_FORCE: u32 = 2;
@@ -63,6 +65,12 @@ impl ClusterMap {
         put_rules(&mut out, self.max_ages.version, self.proposed_max_ages.iter());
         out.varint(self.last_backup.0);
         put_reached(&mut out, &self.reached);
+        if self.format >= FormatVersion::V7 {
+            put_list(&mut out, self.hold, |out, hold| {
+                out.varint(hold.since);
+                out.varint(hold.until.0);
+            });
+        }
         out
     }
 
@@ -96,6 +104,7 @@ impl ClusterMap {
             proposed_max_ages: if *format == OLDEST_FORMAT { None } else { rules(input)?.next() },
             last_backup: if *format == OLDEST_FORMAT { WallTime(0) } else { time(input)? },
             reached: reached(input, *format)?,
+            hold: optional_from_7(input, format_of(bytes), hold)?,
         };
         let named = map.targets.iter().flat_map(|target| target.iter());
         let consistent = input.is_empty()
@@ -122,6 +131,9 @@ impl Delta {
         put_rules(&mut out, self.version, self.max_ages.iter().chain(&self.proposed_max_ages));
         put_list(&mut out, self.backup, |out, time| out.varint(time.0));
         put_reached(&mut out, &self.reached);
+        if self.format >= FormatVersion::V7 {
+            put_list(&mut out, self.held_until, |out, time| out.varint(time.0));
+        }
         out
     }
 
@@ -147,6 +159,7 @@ impl Delta {
                 list::<_, Vec<_>>(input, time)?.pop()
             },
             reached: reached(input, *format)?,
+            held_until: optional_from_7(input, format_of(bytes), time)?,
         };
         input.is_empty().then_some(delta).ok_or(Malformed("bytes follow the delta"))
     }
@@ -239,6 +252,18 @@ fn reached(input: &mut Decoder, format: u8) -> Result<BTreeMap<NodeId, Epoch>, M
         return Ok(BTreeMap::new());
     }
     list(input, |input| Ok((node_id(input)?, input.varint32()?.try_into()?)))
+}
+
+fn optional_from_7<T>(
+    input: &mut Decoder,
+    format: FormatVersion,
+    item: impl Fn(&mut Decoder) -> Result<T, Malformed>,
+) -> Result<Option<T>, Malformed> {
+    Ok(if format < FormatVersion::V7 { None } else { list::<_, Vec<_>>(input, item)?.pop() })
+}
+
+fn hold(input: &mut Decoder) -> Result<Hold, Malformed> {
+    Ok(Hold { since: input.varint()?, until: time(input)? })
 }
 
 fn shard(input: &mut Decoder) -> Result<ShardId, Malformed> {

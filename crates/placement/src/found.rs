@@ -54,6 +54,7 @@ pub fn found(
     let targets = leaders::rank(&nodes, layout.into_placement(), &[]);
     let previous = BTreeMap::new();
     Ok(ClusterMap {
+        hold: None,
         format: Default::default(),
         cluster,
         version: 1,

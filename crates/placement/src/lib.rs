@@ -17,7 +17,9 @@ mod survey;
 pub use format::format_of;
 pub use found::{DEFAULT_NEIGHBOURS, FoundError, MAX_SHARDS, found};
 pub use kinship::Kinship;
-pub use map::{ClusterMap, Delta, DeltaError, NodeInfo, NodeState, REPLICAS, Replicas, leap_past};
+pub use map::{
+    ClusterMap, Delta, DeltaError, Hold, NodeInfo, NodeState, REPLICAS, Replicas, leap_past,
+};
 pub use plan::{Planner, plan};
 pub use shares::{Capacities, have_room, skews};
 pub use survey::NodeSurvey;

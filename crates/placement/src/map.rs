@@ -99,6 +99,15 @@ impl fmt::Debug for Replicas {
     }
 }
 
+/// An operator's wish that no replica move. The map drops it as soon as one does, or an epoch begins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Hold {
+    /// The first version that had it.
+    pub since: u64,
+    /// After this it puts nothing off, but still shows that nothing has moved.
+    pub until: WallTime,
+}
+
 /// The nodes of a cluster, and the tokens and the target of every shard.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ClusterMap {
@@ -118,6 +127,7 @@ pub struct ClusterMap {
     pub(crate) max_ages: MaxAgeRules,
     pub(crate) proposed_max_ages: Option<Vec<MaxAgeRule>>,
     pub(crate) last_backup: WallTime,
+    pub(crate) hold: Option<Hold>,
     pub(crate) reached: BTreeMap<NodeId, Epoch>,
 }
 
@@ -143,6 +153,8 @@ pub struct Delta {
     pub proposed_max_ages: Option<Vec<MaxAgeRule>>,
     /// When a backup was completed.
     pub backup: Option<WallTime>,
+    /// When the hold is to end, if that changes. 0 lifts it. None before format 7.
+    pub held_until: Option<WallTime>,
     /// Nodes that now have a later epoch on their disks. None before format 6.
     pub reached: BTreeMap<NodeId, Epoch>,
 }
@@ -191,6 +203,10 @@ impl ClusterMap {
     /// When the last backup was completed, or 0.
     pub fn last_backup(&self) -> WallTime {
         self.last_backup
+    }
+
+    pub fn hold(&self) -> Option<Hold> {
+        self.hold
     }
 
     pub fn epoch_start(&self) -> EpochStart {
@@ -304,7 +320,7 @@ impl ClusterMap {
     /// latest list that any replica goes by.
     pub fn leap(&mut self, version: u64, newest: MaxAgeRules) {
         assert!(version > self.version.max(newest.version), "a leap passes every known version");
-        (self.version, self.moves_version) = (version, version);
+        (self.version, self.moves_version, self.hold) = (version, version, None);
         let own = std::mem::replace(&mut self.max_ages, MaxAgeRules { version, rules: Vec::new() });
         if newest.version > own.version {
             self.proposed_max_ages = Some(newest.rules);
@@ -322,6 +338,7 @@ impl ClusterMap {
         self.reached.extend(&delta.reached);
         if delta.epoch.epoch() > self.epoch() {
             self.epochs.push(delta.epoch);
+            self.hold = None;
         }
         if let Some(rules) = &delta.max_ages {
             self.max_ages = MaxAgeRules { version: delta.version, rules: rules.clone() };
@@ -340,7 +357,7 @@ impl ClusterMap {
             let index = self.index(shard).expect("the delta was checked");
             let old = std::mem::replace(&mut self.targets[index], target);
             if !old.same_nodes(&target) {
-                self.moves_version = delta.version;
+                (self.moves_version, self.hold) = (delta.version, None);
                 let previous = self.previous.entry(shard).or_default();
                 for node in old.iter() {
                     if !previous.contains(node) {
@@ -348,6 +365,10 @@ impl ClusterMap {
                     }
                 }
             }
+        }
+        if let Some(until) = delta.held_until {
+            let since = self.hold.map_or(delta.version, |hold| hold.since);
+            self.hold = (until != WallTime(0)).then_some(Hold { since, until });
         }
         Ok(())
     }

@@ -44,6 +44,7 @@ fn maps_of_formats_2_and_3_are_read() {
 fn deltas_of_formats_2_and_3_are_read() {
     let (addr, rack) = ("d:1".into(), "s".into());
     let delta = Delta {
+        held_until: None,
         format: FormatVersion::OLDEST,
         version: 3,
         epoch: Epoch(6).into(),
@@ -169,4 +170,13 @@ fn a_map_of_format_6_records_each_nodes_epoch_and_so_tells_disks_of_other_histor
     ] {
         assert_eq!(map.kinship(NodeId(node), theirs), kinship, "node {node} at {theirs:?}");
     }
+}
+
+#[test]
+fn a_hold_is_the_last_field_of_a_map_and_of_a_delta() {
+    let mut map = ClusterMap::decode(MAP).unwrap().with_format(FormatVersion::V7);
+    let delta = Delta { held_until: Some(WallTime(9)), ..map.next_delta() };
+    map.apply(&delta).unwrap();
+    assert!(delta.encode().ends_with(&[1, 9]) && map.encode().ends_with(&[1, 3, 9]));
+    assert_eq!(ClusterMap::decode(&map.encode()), Ok(map));
 }

@@ -5,6 +5,7 @@ pub mod bench;
 pub mod cert;
 pub mod data;
 pub mod gateway;
+pub mod hold;
 pub mod init;
 pub mod inspect;
 pub mod local;

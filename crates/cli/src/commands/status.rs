@@ -93,6 +93,8 @@ fn summary(status: &ClusterStatus) -> String {
     if status.max_ages_unconfirmed {
         text += &format!("\n{}", flotilla_control::UNCONFIRMED);
     }
+    text += &super::hold::summary(status);
+    text += &super::safeguards::summary(status);
     text += &format!("\n{}", super::upgrade::summary(status));
     text + "\n" + &super::purge::summary(status) + &super::vouch::advice(status)
 }

@@ -120,6 +120,50 @@ async fn snapshots_from_before_a_move_and_after_a_purge_are_refused_until_the_lo
     assert!(!lost.is_empty() && lost.is_subset(&named), "{lost:?} are lost, and {named:?} named");
 }
 
+#[tokio::test]
+async fn snapshots_that_are_taken_under_a_hold_are_whole_whatever_moves_afterwards() {
+    let mut cluster = found_and_write(6, 16).await;
+    let ticket = cluster.run("hold").await.text();
+    start_and_copy_the_new_nodes(&mut cluster).await;
+    let is_put_off = async || cluster.log_text(3).contains("replicas are held for snapshots");
+    eventually("a new node says why it waits", is_put_off).await;
+    cluster.run("purge --wait").await.text();
+    // The hold outlasts the directory's leader.
+    for node in 0..3 {
+        cluster.stop(node).await;
+        cluster.shell(&format!("cp -a node-{node} copy-{node}")).await;
+        cluster.restart(node);
+        cluster.await_whole().await;
+    }
+    cluster.run("decommission 1").await.fails(1, "replicas are held for snapshots");
+    let status = cluster.run("status").await.text();
+    assert!(status.contains("3 of 3 nodes up") && status.contains("are held"), "{status}");
+    cluster.run(&format!("release {}", ticket.trim())).await.text();
+    cluster.run(&format!("release {}", ticket.trim())).await.fails(1, "no hold with that ticket");
+
+    await_moves(&cluster, 6).await;
+    cluster.run("purge --wait").await.text();
+    restore_the_copies(&mut cluster).await;
+    recover_in_the_end(&cluster, "--snapshots").await;
+    assert_eq!(shards_with_losses(&cluster).await, [].into());
+}
+
+#[tokio::test]
+async fn a_hold_delays_no_repair_and_its_release_then_fails() {
+    let mut cluster = Cluster::stopped(4, "dead_after = '3s'");
+    cluster.found(4, 8).await;
+    let ticket = cluster.run("hold --json").await.json()["ticket"].take();
+    cluster.kill([3]);
+    eventually("its replicas are rebuilt", async || {
+        let status = cluster.status().await;
+        status.nodes[3].state == "dead" && status.moving + status.under_replicated == 0
+    })
+    .await;
+    let later = cluster.run("hold --json").await.json()["ticket"].take();
+    cluster.run(&format!("release {ticket}")).await.fails(1, "take them again");
+    cluster.run(&format!("release {later}")).await.text();
+}
+
 /// Returns a room, its shard and its nodes, of which one has taken the place of a node that still keeps a copy.
 async fn move_a_shard() -> (Cluster, String, u64, Vec<usize>) {
     let mut cluster = found_and_write(4, 8).await;

@@ -12,7 +12,7 @@ use super::Reply;
 use crate::attempts::not_begun;
 use crate::max_ages::HistoryLimit;
 use crate::wire::change::Kind;
-use crate::{Control, LocalNode, controller, max_ages, survey, upgrade};
+use crate::{Control, LocalNode, controller, hold, max_ages, survey, upgrade};
 
 /// Enough to remove every rule, and set as many others.
 const MAX_AGES_REQUEST_BYTES: usize = 4 * limits::MAX_AGE_RULE_BYTES;
@@ -65,6 +65,18 @@ impl<L: LocalNode> v1::admin_server::Admin for Control<L> {
         self.admit(&request).map_err(not_begun)?;
         let map_version = controller::submit(&self.0, Kind::Operator(request.into_inner())).await?;
         Ok(Response::new(v1::ChangeNodesReply { map_version }))
+    }
+
+    async fn hold(&self, request: Request<v1::HoldRequest>) -> Reply<v1::HoldReply> {
+        self.admit(&request).map_err(not_begun)?;
+        controller::submit(&self.0, Kind::Hold(request.into_inner())).await?;
+        hold::reply(&self.0.member().map).map(Response::new)
+    }
+
+    async fn release(&self, request: Request<v1::ReleaseRequest>) -> Reply<v1::ReleaseReply> {
+        self.admit(&request).map_err(not_begun)?;
+        controller::submit(&self.0, Kind::Release(request.into_inner())).await?;
+        Ok(Response::new(v1::ReleaseReply {}))
     }
 
     async fn set_max_ages(
