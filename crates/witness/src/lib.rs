@@ -11,7 +11,7 @@
 //!   [`Testimony`]. The [`RollbackCheck`] lets no Raft traffic pass until the disk has honoured the
 //!   stamps that the peer holds of it. One that cannot begins a new incarnation, in which no old replica votes.
 //!
-//! `docs/operating/disks.md` tells the whole story, and `tests/rule` and `tests/model` check it.
+//! `docs/internals/old-disks.md` tells the whole story, and `tests/rule` and `tests/model` check it.
 
 pub mod abandoned;
 mod boots;

@@ -1,4 +1,4 @@
-//! Runs the production rules of `docs/operating/disks.md` in every interleaving of a small cluster.
+//! Runs the production rules of `docs/internals/old-disks.md` in every interleaving of a small cluster.
 //!
 //! `MODEL_TERMS` and `MODEL_POWER_LOSSES` raise the bounds; `--nocapture` shows the state counts
 //! and the counterexample found for each missing rule.
