@@ -328,6 +328,7 @@
 - [One unreadable sector could make a node refuse all writes for minutes](unreadable-block-stopped-writers.md)
 - [An increment that could not be looked at was taken for absent](unreadable-increment-was-taken-for-absent.md)
 - [One unreadable sector in a root kept the node from starting](unreadable-root-kept-a-node-down.md)
+- [Uploads to S3 never got past silent addresses](uploads-stuck-at-silent-addresses.md)
 - [A voter waited for an election that it had itself refused](voter-waited-for-an-election-that-it-had-refused.md)
 - [A voter was born again as a learner](voter-was-born-again-as-a-learner.md)
 - [The only voter that could win was slow to ask again](voter-with-the-longer-log-asked-late.md)
