@@ -158,7 +158,7 @@ func (h *hub) search(shard uint32, w *waiters) {
 
 // findLeader does so by a read, with all the care that any call takes. It lets go of the lock meanwhile.
 func (h *hub) findLeader(scout *Subscription, w *waiters) (*subscribeStream, error) {
-	target, failures, lastError := scout.target, int(scout.failures), w.lastError
+	target, wanted, failures, lastError := scout.target, scout.wanted, int(scout.failures), w.lastError
 	if failures == 0 {
 		if stream := h.attach(target.Partition, failures); stream != nil {
 			return stream, nil
@@ -168,7 +168,7 @@ func (h *hub) findLeader(scout *Subscription, w *waiters) (*subscribeStream, err
 	readsOwed := failures > 1 && !errors.Is(lastError, ErrOverloaded) && target.Of == OfLog && !target.Edits && target.From != FromNow
 	read := &pb.ReadRequest{Partition: []byte(target.Partition), Log: []byte(target.Name), Limit: 1, Range: &pb.ReadRequest_From{From: math.MaxUint64}}
 	if readsOwed {
-		read.Limit, read.Range = owedRecords, &pb.ReadRequest_From{From: target.From}
+		read.Limit, read.Range = owedRecords, &pb.ReadRequest_From{From: wanted}
 	}
 	oldest := scout.unserved
 	for _, s := range w.all {
@@ -189,7 +189,7 @@ func (h *hub) findLeader(scout *Subscription, w *waiters) (*subscribeStream, err
 		}
 		return nil, err
 	}
-	if page := reply.GetRead(); len(page.GetRecords()) > 0 && scout.place == waiting && scout.target == target {
+	if page := reply.GetRead(); len(page.GetRecords()) > 0 && scout.place == waiting && scout.target == target && scout.wanted == wanted {
 		scout.takePage(page)
 		scout.unserved = h.now()
 	}
@@ -200,12 +200,12 @@ func (h *hub) findLeader(scout *Subscription, w *waiters) (*subscribeStream, err
 }
 
 func (s *Subscription) takePage(page *pb.ReadReply) {
-	if page.TrimmedBefore > s.target.From && s.offer(Event{Kind: Trimmed, Before: page.TrimmedBefore}) {
+	if page.TrimmedBefore > s.wanted && s.offer(Event{Kind: Trimmed, Before: page.TrimmedBefore}) {
 		s.pass(page.TrimmedBefore-1, 0)
 	}
 	for _, record := range page.Records {
 		if s.place == waiting && s.offer(Event{Kind: Appended, Record: toRecord(record)}) {
-			s.pass(record.Position, 0)
+			s.passRecord(record.Position, 0)
 		}
 	}
 }

@@ -180,7 +180,7 @@ func (s *Subscription) encode() *pb.Subscription {
 	if s.target.From == FromNow {
 		add.Start = &pb.Subscription_FromNow{FromNow: true}
 	} else if s.target.From > 0 {
-		add.Start = &pb.Subscription_After{After: &pb.Cursor{Through: s.target.From - 1, EpochStart: s.epochStart}}
+		add.Start = &pb.Subscription_After{After: &pb.Cursor{Through: s.target.From - 1, From: s.wanted, EpochStart: s.epochStart}}
 	}
 	return add
 }
@@ -226,7 +226,7 @@ func (s *Subscription) onEvent(event *pb.Event, epochStart uint64) {
 	switch it := event.Kind.(type) {
 	case *pb.Event_Record:
 		if s.offer(Event{Kind: Appended, Record: toRecord(it.Record)}) {
-			s.pass(it.Record.Position, epochStart)
+			s.passRecord(it.Record.Position, epochStart)
 		}
 	case *pb.Event_TrimmedBefore:
 		if s.offer(Event{Kind: Trimmed, Before: it.TrimmedBefore}) {

@@ -94,14 +94,16 @@ type Subscription struct {
 	// Its From is one past everything that has been queued. A watch with 0 has no cursor.
 	target     Target
 	epochStart uint64 // The history of that cursor.
-	stream     *subscribeStream
-	id         uint64
-	unserved   time.Duration // Since when, on the hub's clock, or 0 after an event.
-	cutShort   time.Duration // When it first failed amid its state, or 0 once it has caught up.
-	credit     int32         // What is left of its share of bytes since it was resumed.
-	shard      uint32
-	place      stage
-	failures   uint8 // Since its last event.
+	// Of a log: one past its last record, or where it started. A restore may yet fill the positions from here on.
+	wanted   uint64
+	stream   *subscribeStream
+	id       uint64
+	unserved time.Duration // Since when, on the hub's clock, or 0 after an event.
+	cutShort time.Duration // When it first failed amid its state, or 0 once it has caught up.
+	credit   int32         // What is left of its share of bytes since it was resumed.
+	shard    uint32
+	place    stage
+	failures uint8 // Since its last event.
 	// A prefix's state is taken whole, since after a pause it would begin again.
 	takesState bool
 }
@@ -118,7 +120,7 @@ func (s *Subscriptions) Add(target Target) *Subscription {
 	} else if target.From >= endOfLog {
 		target.From = FromNow
 	}
-	added := &Subscription{set: s, target: target}
+	added := &Subscription{set: s, target: target, wanted: max(target.From, 1)}
 	s.hub.locked(func() { s.hub.resume(added) })
 	return added
 }
@@ -214,8 +216,17 @@ func (s *Subscription) offer(event Event) bool {
 	return true
 }
 
+// passRecord moves its cursor past a record that has been queued.
+func (s *Subscription) passRecord(position, epochStart uint64) {
+	s.pass(position, epochStart)
+	s.wanted = position + 1
+}
+
 // pass moves its cursor to a version that it has been given everything up to, unless that is behind.
 func (s *Subscription) pass(through, epochStart uint64) {
+	if s.target.From == FromNow {
+		s.wanted = through + 1
+	}
 	if s.target.From == FromNow || through >= s.target.From {
 		s.target.From, s.epochStart = through+1, epochStart
 	}

@@ -211,3 +211,31 @@ func TestAFollowFromTheEndOfALogGivesJustWhatIsNew(t *testing.T) {
 		check(t, err)
 	}
 }
+
+func TestAFollowerOfADroppedRoomGetsTheRestoredRecordsThatItLacks(t *testing.T) {
+	cluster, place := startCluster(t), t.TempDir()
+	client, addr := cluster.connect(flotilla.Options{Timeout: time.Minute}), "--addr="+cluster.addrs()[0]
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var positions []uint64
+	for range 3 {
+		positions = append(positions, must(client.Append(ctx, "room", "log", []byte("old"))))
+	}
+	cluster.run("backup", place, addr)
+	cluster.run("drop", "room", addr)
+	var got []uint64
+	isRestored := false
+	for event, err := range client.Subscribe(ctx, flotilla.Target{Partition: "room", Name: "log", From: positions[1]}) {
+		if check(t, err); event.Kind == flotilla.CaughtUp && !isRestored {
+			cluster.run("restore", place, "--partition", "room", addr)
+			positions, isRestored = append(positions, must(client.Append(ctx, "room", "log", []byte("new")))), true
+		} else if event.Kind == flotilla.Appended {
+			if got = append(got, event.Record.Position); string(event.Record.Value) == "new" {
+				break
+			}
+		}
+	}
+	if !slices.Equal(got, positions[1:]) {
+		t.Fatalf("got %v of %v", got, positions)
+	}
+}

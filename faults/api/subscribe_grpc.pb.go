@@ -7,6 +7,8 @@
 //
 // A FOLLOWED LOG gives each record from its start on exactly once, in order of position, except
 // those that `trimmed_before` has announced. Its erased records and markers come only with `edits`.
+// When `restore --partition` begins to fill the log, the subscription is ended as a slow one is. It then
+// resumes with the restored records after the last that it was given, even below a `trimmed_before`.
 //
 // A WATCH gives the state of its keys, and then their changes. A client that applies its events in
 // order holds the latest state once writes have stopped. States between may be left out, and one

@@ -49,14 +49,30 @@ func importAndRestore(t *turn) {
 			t.mention("ran the restore again (error: %v)", err)
 		}
 		t.expectRecords(t.Cluster, prefix+"again", rooms[prefix+"0"], "the restore of a partition")
+		t.expectPositions(t.Cluster, prefix+"again", t.positions(t.Cluster, prefix+"0"), "the restore of a partition")
+	})
+
+	// The increment must carry the records of a room that came back below every earlier copy's counter.
+	dropped := prefix + "1"
+	positions := t.positions(t.Cluster, dropped)
+	var last struct{ Digest string }
+	t.amid([]func(*turn){kill, killAll}, func() {
+		t.together([]string{"drop", dropped})
+		restore := []string{"restore", place, "--partition", dropped}
+		t.together(restore, restore)
+		t.expectPositions(t.Cluster, dropped, positions, "the restore of a dropped partition")
+		printed, err := t.Cluster.Command("backup", place, "--incremental", "--json", "--timeout", "60s")
+		t.must(err)
+		t.must(json.Unmarshal([]byte(printed), &last))
 	})
 
 	wider, err := t.Cluster.FoundAnother(2)
 	defer wider.Close()
 	t.must(err)
-	_, err = wider.Command("restore", place, "--timeout", "60s")
+	_, err = wider.Command("restore", place, "--digest", last.Digest, "--timeout", "60s")
 	t.must(err)
 	expectAll(wider, "a restore into more shards")
+	t.expectPositions(wider, dropped, positions, "a restore into more shards")
 }
 
 func (t *turn) writeHistory(file, prefix string) map[string][]datedRecord {
@@ -107,5 +123,21 @@ func (t *turn) expectRecords(in *cluster.Cluster, room string, want []datedRecor
 	t.must(json.Unmarshal([]byte(printed), &got))
 	if !slices.Equal(got.Records, want) {
 		t.Load.Lapse(fmt.Sprintf("after %s, the %d records of %s are not the %d of the file", after, len(got.Records), room, len(want)))
+	}
+}
+
+type position struct{ Position uint64 }
+
+func (t *turn) positions(in *cluster.Cluster, room string) []position {
+	printed, err := in.Command("read", room, "log", "--json", "--timeout", "60s")
+	t.must(err)
+	var got struct{ Records []position }
+	t.must(json.Unmarshal([]byte(printed), &got))
+	return got.Records
+}
+
+func (t *turn) expectPositions(in *cluster.Cluster, room string, want []position, after string) {
+	if got := t.positions(in, room); !slices.Equal(got, want) {
+		t.Load.Lapse(fmt.Sprintf("after %s, the %d records of %s are not at the %d positions of the original", after, len(got), room, len(want)))
 	}
 }

@@ -6,17 +6,21 @@
 #![no_main]
 
 #[expect(dead_code)]
+#[path = "../../crates/backup/src/digest.rs"]
+mod digest;
+#[expect(dead_code)]
 #[path = "../../crates/backup/src/manifest.rs"]
 mod manifest;
 
 use bytes::Bytes;
 use flotilla_fuzz::replica::{KINDS, Replica, START, queries, set_max_ages, write};
 use flotilla_fuzz::sow;
-use flotilla_shard::{ChunkHead, Command, Merge, Merged, Removals, check_chunk, visit_chunk};
+use flotilla_shard::{ChunkHead, Command, ContentsReader, Merge, Merged, Removals, check_chunk};
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{LogRange, Query, ShardId, Token, TokenRange};
 use futures::executor::block_on;
 
+use self::digest::Digest;
 use self::manifest::{Manifest, Receipt, ShardCopy};
 
 /// As much of the backup crate's as `manifest` uses.
@@ -56,7 +60,8 @@ fn seeds() -> Vec<Vec<u8>> {
     }
     layers.pop();
     let (summary, cluster) = Default::default();
-    let copy = ShardCopy { tokens: TokenRange::ALL, summary, run: 1, counter, is_whole: true };
+    let (tokens, digest) = (TokenRange::ALL, Some(Digest::of(b"")));
+    let copy = ShardCopy { tokens, summary, run: 1, counter, is_whole: true, digest };
     let manifest = Manifest { copies: vec![copy], ..Manifest::default() };
     let (max_ages, copies) = (vec![replica.shard.max_ages().clone()], vec![(ShardId(0), copy)]);
     let receipt = Receipt { cluster, began: START, parent: 1, max_ages, copies };
@@ -94,12 +99,13 @@ fn merge(mut input: Decoder) -> Result<(), Malformed> {
     layers[1..].iter().flatten().try_for_each(|chunk| removals.note(chunk))?;
     let (mut merge, mut replica) = (Merge::new(removals)?, Replica::default());
     let mut layers = Vec::from_iter(layers.iter().map(|layer| layer.iter()));
+    let mut room = ContentsReader::new("room".into());
     loop {
         match merge.advance(300)? {
             Merged::Needs(layer) => merge.supply(layers[layer].next())?,
             Merged::Chunk(chunk) => {
                 replica.install(std::slice::from_ref(&chunk))?;
-                visit_chunk(&chunk, |_| true, |_, _, _| {}).expect("a shard took it");
+                room.take(&chunk).expect("a shard took it");
             }
             Merged::Done => break,
         }

@@ -1,5 +1,7 @@
 # A restored room's positions fall below its stored cursors
 
+**Superseded** in format 7, where [a restored room keeps its positions](../decisions/restored-positions.md).
+
 An independent test found it (P3). After `--partition lobby --as` another name, five new messages at 25 to 29 counted as read, since the restored cursor was 3,039.
 
 **Cause.** The restore appends at the target shard's next positions, and cannot know which values are positions.

@@ -146,7 +146,7 @@ class Hub:
         reads_owed = scout.failures > 1 and not was_refused and scout.can_be_read()
         if reads_owed:
             read.log, read.limit = scout.wanted.log, OWED_RECORDS
-            setattr(read, "from", scout.next_position)
+            setattr(read, "from", scout.first_wanted)
         page = await self.pipeline.call(READ, read)
         if reads_owed and page.records and scout.stage is Stage.WAITING:
             scout.take_page(page)

@@ -36,6 +36,8 @@ class Subscription:
         # One past everything that has been queued, and its history. A watch with 0 has no cursor.
         self.next_position: int = getattr(wanted, "from")
         self.epoch_start = 0
+        # Of a log: one past its last record, or where it started. A restore may yet fill the positions from here on.
+        self.first_wanted = self.next_position if wanted.from_now else max(self.next_position, 1)
         self.stream: Stream | None = None
         self.unread: list[Event] = []
         self.unread_bytes = 0
@@ -87,6 +89,7 @@ class Subscription:
         return had_one
 
     def advance(self, through: int, epoch_start: int) -> None:
+        self.first_wanted = self.first_wanted or through + 1
         if through >= self.next_position:
             self.next_position, self.epoch_start = through + 1, epoch_start
 
@@ -111,6 +114,7 @@ class Subscription:
             case "record":
                 self.unread.append(to_record(event.record))
                 self.advance(event.record.position, epoch_start)
+                self.first_wanted = event.record.position + 1
             case "trimmed_before":
                 self.unread.append(Trimmed(event.trimmed_before))
                 self.advance(event.trimmed_before - 1, epoch_start)
@@ -188,6 +192,7 @@ class Stream:
                 add.id = each.id
                 if each.next_position:
                     add.after.through, add.after.epoch_start = each.next_position - 1, each.epoch_start
+                    setattr(add.after, "from", each.first_wanted)
         if request.add or request.cancel:
             self.rpc.send(request.SerializeToString(), is_last=False)
             self.flush_soon()

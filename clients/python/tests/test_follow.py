@@ -1,4 +1,5 @@
 import itertools
+import tempfile
 import unittest
 
 import flotilla
@@ -16,3 +17,19 @@ class FollowTest(unittest.TestCase):
             store.append("room", "log", "new")
             values = (it.value for it in itertools.islice(follow, 60) if it)
             self.assertEqual(next(values, None), b"new")
+
+    def test_a_follower_of_a_dropped_room_gets_the_restored_records_that_it_lacks(self):
+        cluster, place = LocalCluster(), tempfile.TemporaryDirectory()
+        self.addCleanup(cluster.close)
+        self.addCleanup(place.cleanup)
+        with flotilla.Client(cluster.addrs, timeout=60) as store:
+            positions = [store.append("room", "log", "old") for _ in range(3)]
+            cluster.run("backup", place.name)
+            store.drop_partition("room")
+            follow = store.follow("room", "log", positions[1], heartbeats=True)
+            self.assertIsInstance(next(follow), flotilla.Trimmed)
+            self.assertIsNone(next(follow))
+            cluster.run("restore", place.name, "--partition", "room")
+            positions.append(store.append("room", "log", "new"))
+            records = (it.position for it in itertools.islice(follow, 60) if it)
+            self.assertEqual(list(itertools.islice(records, 3)), positions[1:])

@@ -1,5 +1,7 @@
 //! A base and its increments, read as one whole copy of each shard.
 
+use std::hash::{BuildHasher, RandomState};
+
 use bytes::Bytes;
 use flotilla_shard::{ChunkHead, Merge, Merged, Removals, check_chunk};
 use flotilla_types::codec::Malformed;
@@ -10,7 +12,7 @@ use crate::manifest::{MANIFEST, Manifest, ShardCopy};
 use crate::pace::Meter;
 use crate::place::{Folder, Place};
 use crate::shard_file::{FileReader, READ_BYTES};
-use crate::{Error, Progress, Report, aside, for_each_shard};
+use crate::{Digest, Error, Progress, Report, aside, for_each_shard};
 
 const SHARDS_AT_ONCE: usize = 16;
 const MERGED_CHUNK_BYTES: usize = 256 << 10;
@@ -26,10 +28,18 @@ pub struct Archive {
     /// What the shards know it by while they are restored. Only the same chunks have the same id, since
     /// a restore that is run again carries on from a chunk's number. Its upper half is the base's.
     pub(crate) id: u64,
-    /// How many each shard has.
-    pub(crate) chunks: Vec<u32>,
+    /// For each shard, a [tag](tag) of each of its chunks.
+    tags: Vec<Vec<u32>>,
+    key: RandomState,
     /// What a cluster must have in force to take them.
     pub(crate) format: FormatVersion,
+}
+
+/// The copy of one shard that an increment rests on.
+#[derive(Clone, Copy)]
+pub(crate) struct Footing {
+    pub counter: u64,
+    pub digest: Digest,
 }
 
 /// The chunks of a whole copy of one shard.
@@ -37,6 +47,9 @@ pub(crate) struct ShardReader {
     shard: ShardId,
     /// The oldest first.
     layers: Vec<FileReader>,
+    copies: Vec<ShardCopy>,
+    /// Of all but the first, which have been read once already.
+    noted: Vec<Digest>,
     /// If there are several.
     merge: Option<Box<Merge>>,
     chunks_merged: u32,
@@ -78,6 +91,15 @@ impl Chain {
         Err(Error::Damaged("it is only an increment. Name the place that holds its base".into()))
     }
 
+    /// Fails unless the backup has this digest. Its files are held to that as they are read.
+    pub fn require(&self, required: Digest) -> Result<(), Error> {
+        match self.newest().digest {
+            Some(found) if found == required => Ok(()),
+            Some(_) => Err(Error::OtherDigest { increment: self.links[0].0.increment }),
+            None => Err(Error::NoDigest),
+        }
+    }
+
     pub(crate) fn newest(&self) -> &Manifest {
         &self.links[0].1
     }
@@ -88,7 +110,7 @@ impl Chain {
 
     /// Its bytes are those that a restore reads.
     pub fn report(&self) -> Report {
-        let (folder, Manifest { cluster, began, epoch, copies, .. }) = &self.links[0];
+        let (folder, Manifest { cluster, began, epoch, copies, digest, .. }) = &self.links[0];
         let layers = self.shards().flat_map(|shard| self.layers(shard));
         Report {
             cluster: *cluster,
@@ -98,6 +120,7 @@ impl Chain {
             epoch: *epoch,
             increment: folder.increment,
             is_complete: true,
+            digest: *digest,
         }
     }
 
@@ -108,64 +131,73 @@ impl Chain {
         copies.take(increments + 1).rev().collect()
     }
 
-    /// The counter that an increment of the shard may go on from. It reads every file that such an
+    /// What an increment of the shard may go on from. It reads every file that such an
     /// increment would rest on, and fails unless they are as they were written.
-    pub(crate) async fn counter(&self, shard: ShardId) -> Result<Option<u64>, Error> {
+    pub(crate) async fn footing(&self, shard: ShardId) -> Result<Option<Footing>, Error> {
         let last = self.newest().copies.get(shard.0 as usize);
         let Some(last) = last.filter(|it| it.run != 0) else { return Ok(None) };
+        let mut files = Vec::new();
         for (folder, copy) in self.layers(shard) {
-            FileReader::check_unchanged(folder, shard, copy).await?;
+            files.push((copy, FileReader::check_unchanged(folder, shard, copy).await?));
         }
-        Ok(Some(last.counter))
+        Ok(Some(Footing { counter: last.counter, digest: check_digest(shard, files)? }))
     }
 
     pub(crate) async fn read(&self, shard: ShardId) -> Result<ShardReader, Error> {
         let layers = self.layers(shard);
-        let mut merge = None;
+        let (mut merge, mut noted) = (None, Vec::new());
         if layers.len() > 1 {
             let mut removals = Removals::default();
             for &(folder, copy) in &layers[1..] {
                 let mut file = FileReader::open(folder, shard, copy, READ_BYTES).await?;
                 while let Some(chunk) = file.next_chunk().await? {
-                    let noted = aside(move || removals.note(&chunk).map(|()| removals)).await;
-                    removals = noted.map_err(|it| unmergeable(shard, it))?;
+                    let more = aside(move || removals.note(&chunk).map(|()| removals)).await;
+                    removals = more.map_err(|it| unmergeable(shard, it))?;
                 }
+                noted.push(file.digest());
             }
             merge = Some(Merge::new(removals).map_err(|it| unmergeable(shard, it))?.into());
         }
         let read_bytes = READ_BYTES / layers.len().min(16);
-        let mut files = Vec::new();
+        let (mut files, copies) = (Vec::new(), layers.iter().map(|it| it.1).collect());
         for (folder, copy) in layers {
             files.push(FileReader::open(folder, shard, copy, read_bytes).await?);
         }
-        Ok(ShardReader { shard, layers: files, merge, chunks_merged: 0 })
+        Ok(ShardReader { shard, layers: files, copies, noted, merge, chunks_merged: 0 })
     }
 
     pub async fn verify(mut self, progress: &dyn Fn(Progress)) -> Result<Archive, Error> {
         let meter = Meter::new("verifying", self.newest().copies.len() as u32, u64::MAX, progress);
+        let key = RandomState::new();
         let found = for_each_shard(self.shards(), SHARDS_AT_ONCE, async |shard| {
-            let (mut reader, mut chunks, mut hash, mut counter) =
-                (self.read(shard).await?, 0, 0, 0);
+            let (mut reader, mut tags, mut hash, mut counter) =
+                (self.read(shard).await?, Vec::new(), 0, 0);
             while let Some(chunk) = reader.next_chunk().await? {
-                if chunks == 0 {
+                if tags.is_empty() {
                     counter = ChunkHead::of(&chunk).expect("it has been checked").counter;
                 }
                 if reader.merge.is_some() {
                     hash = xxh3_64_with_seed(&chunk, hash);
                 }
-                chunks += 1;
+                tags.push(tag(&key, &chunk).await);
                 meter.pace(chunk.len()).await;
             }
             meter.finish_shard();
             let format = reader.layers.iter().map(|it| it.format).max();
-            Ok((chunks, hash as u32, Epoch::of(counter), format))
+            Ok((tags, hash as u32, Epoch::of(counter), format))
         });
         let (found, newest) = (found.await?, &mut self.links[0].1);
         // Before format 5, a recovery could leave the map in an earlier epoch than the shards.
         newest.epoch = found.iter().map(|it| it.2).fold(newest.epoch, Epoch::max);
         let id = found.iter().fold(newest.id, |id, it| id ^ u64::from(it.1));
         let format = found.iter().filter_map(|it| it.3).fold(FormatVersion::OLDEST, Ord::max);
-        Ok(Archive { chain: self, id, format, chunks: found.iter().map(|it| it.0).collect() })
+        Ok(Archive {
+            chain: self,
+            id,
+            format,
+            tags: found.into_iter().map(|it| it.0).collect(),
+            key,
+        })
     }
 }
 
@@ -173,11 +205,38 @@ impl Archive {
     pub fn report(&self) -> Report {
         self.chain.report()
     }
+
+    pub(crate) fn chunks(&self, shard: ShardId) -> u32 {
+        self.tags[shard.0 as usize].len() as u32
+    }
+
+    /// A restore reads each file again, and sends its chunks long before its digest is known. So it asks this of each.
+    pub(crate) async fn check_unchanged(
+        &self,
+        shard: ShardId,
+        number: u32,
+        chunk: &Bytes,
+    ) -> Result<(), Error> {
+        let verified = self.tags[shard.0 as usize].get(number as usize);
+        (verified == Some(&tag(&self.key, chunk).await)).then_some(()).ok_or_else(|| altered(shard))
+    }
 }
 
 impl ShardReader {
-    /// Each has been checked. Returns `None` only once every layer has been read to its end.
+    /// Each has been checked. Returns `None` only once every layer has been read to its end, and fits its digest.
     pub async fn next_chunk(&mut self) -> Result<Option<Bytes>, Error> {
+        let chunk = self.next_merged().await?;
+        if chunk.is_none() {
+            let digests = Vec::from_iter(self.layers.iter().map(FileReader::digest));
+            if digests[1..] != self.noted {
+                return Err(altered(self.shard));
+            }
+            check_digest(self.shard, self.copies.iter().copied().zip(digests).collect())?;
+        }
+        Ok(chunk)
+    }
+
+    async fn next_merged(&mut self) -> Result<Option<Bytes>, Error> {
         let Some(mut merge) = self.merge.take() else { return self.layers[0].next_chunk().await };
         let mut supply: Option<Option<Bytes>> = None;
         let number = self.chunks_merged;
@@ -201,6 +260,26 @@ impl ShardReader {
         (self.merge, self.chunks_merged) = (Some(merge), number + 1);
         Ok(chunk)
     }
+}
+
+/// Takes a shard's copies, the oldest first, each with the digest of its file. Returns that of the last copy.
+fn check_digest(shard: ShardId, files: Vec<(ShardCopy, Digest)>) -> Result<Digest, Error> {
+    let chained = |earlier, &(copy, file): &(ShardCopy, Digest)| {
+        Some(file.of_copy(earlier, copy.is_compressed()))
+    };
+    let found = files.iter().fold(None, chained).expect("a shard has a copy");
+    let recorded = files.last().and_then(|it| it.0.digest);
+    recorded.is_none_or(|it| it == found).then_some(found).ok_or_else(|| altered(shard))
+}
+
+/// Four bytes for each chunk are enough, since nobody who could alter one knows the key.
+async fn tag(key: &RandomState, chunk: &Bytes) -> u32 {
+    let (key, chunk) = (key.clone(), chunk.clone());
+    aside(move || key.hash_one(chunk) as u32).await
+}
+
+fn altered(shard: ShardId) -> Error {
+    Error::Damaged(format!("a file of shard {shard} has been altered since it was written"))
 }
 
 fn unmergeable(shard: ShardId, why: Malformed) -> Error {

@@ -14,6 +14,7 @@ use flotilla_types::{MaxAgeRules, ShardId, Slice, Token, TokenRange, WallTime};
 use tokio::time::timeout;
 use tonic::{Status, Streaming};
 
+use crate::chain::Footing;
 use crate::leaders::{Leaders, Setback};
 use crate::manifest::{MANIFEST, Manifest, Receipt, ShardCopy, file_of, is_work_of_a_run};
 use crate::pace::Meter;
@@ -21,7 +22,7 @@ use crate::place::{Folder, Lock};
 use crate::receipts::{self, Receipts};
 use crate::shard_file::{FileReader, FileWriter, READ_BYTES};
 use crate::watch::Watch;
-use crate::{Chain, Error, Place, Report, Settings, Warning, for_each_shard};
+use crate::{Chain, Digest, Error, Place, Report, Settings, Warning, for_each_shard};
 
 const SHARDS_AT_ONCE: usize = 8;
 /// A backup is most wanted when the cluster is ailing, so it does not wait long for the directory.
@@ -32,6 +33,8 @@ pub struct Scope {
     /// Whether to add to a backup that is there.
     pub is_incremental: bool,
     pub slice: Slice,
+    /// That which the backup that is there must have.
+    pub digest: Option<Digest>,
 }
 
 /// This process's part in one base or increment.
@@ -56,13 +59,20 @@ pub async fn back_up(
     let leaders = &Leaders::connect(settings).await?;
     let lock = place.lock(scope.slice != Slice::WHOLE)?;
     let increment = next_increment(place, scope.is_incremental).await?;
-    let take = async |increment| {
-        Run::new(place, increment, leaders, settings).await?.take(scope.slice, &lock).await
+    let take = async |increment, digest: Option<Digest>| {
+        let run = Run::new(place, increment, leaders, settings).await?;
+        match (digest, &run.chain) {
+            (Some(_), None) if increment == 0 => return Err(Error::Incomplete),
+            (Some(digest), Some(chain)) => chain.require(digest)?,
+            // With no chain, it rests on nothing that is there.
+            _ => {}
+        }
+        run.take(scope.slice, &lock).await
     };
-    let (mut report, was_begun) = take(increment).await?;
+    let (mut report, was_begun) = take(increment, scope.digest).await?;
     // The shards that an earlier run copied lack what has happened since.
     if was_begun && scope.slice == Slice::WHOLE {
-        (report, _) = take(increment + 1).await?;
+        (report, _) = take(increment + 1, report.digest).await?;
     } else if was_begun {
         (settings.warn)(Warning::Resumed);
     }
@@ -142,7 +152,7 @@ impl<'a> Run<'a> {
         let receipts = Receipts::new(&self.folder, self.number, blank);
         let meter = Meter::new("copying", shards.len() as u32, bytes_per_s, progress);
         let copying = for_each_shard(shards, SHARDS_AT_ONCE, async |shard| {
-            let since = self.counter(shard).await;
+            let since = self.footing(shard).await;
             if !self.can_keep(shard, done.get(&shard), since).await {
                 let (copy, head) = self.copy(shard, since, &meter).await?;
                 let mut file = FileReader::open(&self.folder, shard, copy, READ_BYTES).await?;
@@ -174,7 +184,7 @@ impl<'a> Run<'a> {
             }
         }
         let written = Manifest::read(&self.folder).await?;
-        let Manifest { began, epoch, ref copies, .. } = *written.as_ref().unwrap_or(&draft);
+        let Manifest { began, epoch, ref copies, digest, .. } = *written.as_ref().unwrap_or(&draft);
         if let Some(other) = written.as_ref().filter(|it| it.cluster != cluster) {
             return Err(Error::OtherCluster(other.cluster));
         }
@@ -189,19 +199,26 @@ impl<'a> Run<'a> {
             epoch,
             increment: self.folder.increment,
             is_complete: written.is_some(),
+            digest,
         };
         Ok((report, was_begun))
     }
 
-    /// That of the shard's last copy, if an increment can rest on it.
-    async fn counter(&self, shard: ShardId) -> Option<u64> {
-        self.if_sound(self.chain.as_ref()?.counter(shard).await)?
+    /// The shard's last copy, if an increment can rest on it.
+    async fn footing(&self, shard: ShardId) -> Option<Footing> {
+        self.if_sound(self.chain.as_ref()?.footing(shard).await)?
     }
 
     /// Whether an earlier run has left a copy that can be restored.
-    async fn can_keep(&self, shard: ShardId, copy: Option<&ShardCopy>, since: Option<u64>) -> bool {
+    async fn can_keep(
+        &self,
+        shard: ShardId,
+        copy: Option<&ShardCopy>,
+        since: Option<Footing>,
+    ) -> bool {
         let Some(&copy) = copy.filter(|it| it.is_whole || since.is_some()) else { return false };
-        self.if_sound(FileReader::check_unchanged(&self.folder, shard, copy).await).is_some()
+        let file = self.if_sound(FileReader::check_unchanged(&self.folder, shard, copy).await);
+        file.is_some_and(|file| copy.digest == Some(digest_of(file, copy.is_whole, since)))
     }
 
     fn if_sound<T>(&self, read: Result<T, Error>) -> Option<T> {
@@ -220,13 +237,13 @@ impl<'a> Run<'a> {
     async fn copy(
         &self,
         shard: ShardId,
-        since: Option<u64>,
+        since: Option<Footing>,
         meter: &Meter<'_>,
     ) -> Result<(ShardCopy, ChunkHead), Error> {
         let Run { leaders, folder, number: run, .. } = self;
         let copy = leaders.call(shard, async |mut node, watch| {
             let replies = match since {
-                Some(counter) => {
+                Some(Footing { counter, .. }) => {
                     let request = ExportSinceRequest { shard: shard.0, counter };
                     watch.over(node.export_since(watch.request(request))).await?
                 }
@@ -239,11 +256,10 @@ impl<'a> Run<'a> {
                 Ok((head, last)) => {
                     let tokens =
                         TokenRange { first: Token(last.first_token), last: Token(last.last_token) };
-                    let (summary, is_whole) = (file.finish().await?, !last.partial);
-                    Ok((
-                        ShardCopy { tokens, summary, run: *run, counter: head.counter, is_whole },
-                        head,
-                    ))
+                    let ((summary, digest), is_whole) = (file.finish().await?, !last.partial);
+                    let (counter, digest) =
+                        (head.counter, Some(digest_of(digest, is_whole, since)));
+                    Ok((ShardCopy { tokens, summary, run: *run, counter, is_whole, digest }, head))
                 }
                 Err(setback) => {
                     file.discard().await;
@@ -253,6 +269,11 @@ impl<'a> Run<'a> {
         });
         copy.await
     }
+}
+
+/// Of a new copy whose file has that digest.
+fn digest_of(file: Digest, is_whole: bool, since: Option<Footing>) -> Digest {
+    file.of_copy(since.filter(|_| !is_whole).map(|it| it.digest), true)
 }
 
 /// Returns what the first chunk says, and the last reply.

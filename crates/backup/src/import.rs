@@ -146,15 +146,17 @@ impl Restore<'_> {
     }
 
     fn chunks(&self, shard: ShardId) -> u32 {
-        self.archive.chunks[self.sources[shard.0 as usize].0 as usize]
+        self.archive.chunks(self.sources[shard.0 as usize])
     }
 
     /// Sends the chunks after the first `taken`.
     async fn load(&self, shard: ShardId, mut taken: u32, meter: &Meter<'_>) -> Result<(), Error> {
-        let open = || self.archive.chain.read(self.sources[shard.0 as usize]);
+        let source = self.sources[shard.0 as usize];
+        let open = || self.archive.chain.read(source);
         let (mut file, mut number) = (open().await?, 0);
         while let Some(chunk) = file.next_chunk().await? {
             if number == taken {
+                self.archive.check_unchanged(source, number, &chunk).await?;
                 meter.pace(chunk.len()).await;
                 taken = self.send(shard, chunk).await?.chunks;
             }

@@ -5,6 +5,7 @@
 //! before it writes anything. A new cluster serves no shard until every shard has been loaded once.
 
 mod chain;
+mod digest;
 mod export;
 mod import;
 mod leaders;
@@ -21,13 +22,14 @@ mod window;
 use std::io;
 
 pub use chain::{Archive, Chain};
+pub use digest::Digest;
 pub use export::{Scope, back_up};
 use flotilla_client::ConnectError;
 use flotilla_control::{Admin, AdminError};
 use flotilla_types::{ClusterId, Epoch, ShardId, Token, WallTime};
 use futures::stream::{self, StreamExt, TryStreamExt};
 pub use import::restore;
-pub use partition::{Partition, RestoredPartition};
+pub use partition::{Moved, Partition, Positions, RestoredPartition};
 pub use place::Place;
 
 use crate::manifest::{FORMAT, OLDEST_FORMAT};
@@ -74,16 +76,13 @@ pub struct Report {
     pub increment: u32,
     /// Otherwise other slices have yet to finish.
     pub is_complete: bool,
+    /// `None` until it is complete, or if release 0.3 or an earlier one wrote any of this base or increment.
+    pub digest: Option<Digest>,
 }
 
 /// What the user should know of a backup or restore that goes on.
 #[derive(Debug, thiserror::Error)]
 pub enum Warning {
-    #[error(
-        "the partition's new positions may be below its old ones, since an earlier release began \
-         this restore; drop any keys that hold positions"
-    )]
-    LowerPositions,
     #[error("{}", Error::HalfRestored)]
     HalfRestored,
     #[error("{0}. This backup does without that file")]
@@ -150,6 +149,15 @@ pub enum Error {
     #[error("the backup is damaged: {0}")]
     Damaged(String),
     #[error(
+        "the backup has another digest as of increment {increment}. Nothing was changed. Either it has been \
+         altered, or the digest is that of another backup or --increment"
+    )]
+    OtherDigest { increment: u32 },
+    #[error(
+        "the backup has no digest: either it has been altered, or an earlier release wrote it. Nothing was changed"
+    )]
+    NoDigest,
+    #[error(
         "the backup has format {0}, and this version reads only formats {OLDEST_FORMAT} to {FORMAT}. \
          Nothing was changed: restore it with the version of Flotilla that wrote it"
     )]
@@ -175,7 +183,7 @@ pub enum Error {
     PartitionNotEmpty,
     #[error(
         "the partition holds an unfinished restore of something else. Nothing was changed: finish that \
-         one, with its --increment, or drop the partition"
+         one, with its --increment and --new-positions if it had those, or drop the partition"
     )]
     OtherRestore,
     #[error(
@@ -189,12 +197,15 @@ pub enum Error {
     )]
     DroppedMeanwhile,
     #[error(
-        "the partition's new positions would be below its old ones, so a stored cursor would skip records. Nothing \
-         was restored. If an upgrade is under way, finishing it may be enough. Or begin a later epoch \
-         with `flotilla recover --epoch {0} --accept-data-loss`, which loses nothing \
-         while every shard has a leader, but resets each change feed. Then run this again"
+        "the records cannot keep their positions, since {0}. Nothing was restored. To give them new ones, \
+         which changes every message's id, add --new-positions FILE"
     )]
-    LowerPositions(Epoch),
+    CannotKeepPositions(Obstacle),
+    #[error(
+        "the partition is restored, but its records have been changed since, so their new positions cannot be \
+         listed. Restore it --as another"
+    )]
+    Unmapped,
     #[error(
         "the backup holds data of a later format than the cluster's. Nothing was changed: upgrade every node, run \
          `flotilla upgrade --finalize`, and restore again"
@@ -216,6 +227,22 @@ pub enum Error {
     Storage(String),
     #[error("cannot use the backup's storage")]
     Io(#[from] io::Error),
+}
+
+/// Why a partition's records cannot keep their positions.
+#[derive(Debug, thiserror::Error)]
+pub enum Obstacle {
+    #[error("that needs the admin role")]
+    Role,
+    #[error(
+        "the cluster's upgrade is unfinished: upgrade every node, and run `flotilla upgrade --finalize`"
+    )]
+    Format,
+    #[error(
+        "they are of a later epoch than the cluster. `flotilla recover --epoch {0} --accept-data-loss` would \
+         begin one above them, which loses nothing while every shard has a leader, but resets each change feed"
+    )]
+    Epoch(Epoch),
 }
 
 /// Its own message repeats its nearer causes, but lacks the first: a refused connection, or a bad certificate.

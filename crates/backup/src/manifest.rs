@@ -3,10 +3,13 @@
 //! ```text
 //! shard-N-RUN      (length: u32, little-endian │ a snapshot's chunk, as a Zstandard frame)*
 //! manifest         format u8 │ id u64 │ cluster u64 │ began │ epoch │ maximum ages │ count │ copy* │ parent u64
-//!                  │ the maximum ages that await confirmation, if any do. Release 0.2 ignores them
+//!                  │ [the maximum ages that await confirmation │ [digest*]]
 //! receipt-RUN-N    format u8 │ cluster u64 │ began │ parent u64 │ count │ maximum ages* │ count │ (shard │ copy)*
+//!                  │ [digest*]
 //! copy             token range │ bytes │ chunks │ XXH3-64 of the frames u64 │ run u64 │ counter │ 1 if whole
 //! ```
+//!
+//! The [digests](crate::digest) are one for each copy, of 32 bytes. Release 0.3 writes none, and ignores them.
 //!
 //! Formats 3 and 4 have no increments and no compression. A copy ends with its hash, its file is
 //! `shard-N`, and a manifest ends with its copies.
@@ -22,8 +25,8 @@ use flotilla_types::{
     ClusterId, Epoch, MaxAgeRule, MaxAgeRules, ShardId, Token, TokenRange, WallTime,
 };
 
-use crate::Error;
 use crate::place::Folder;
+use crate::{Digest, Error};
 
 pub(crate) const FORMAT: u8 = 5;
 /// Every format from this one on is read.
@@ -48,6 +51,8 @@ pub(crate) struct Manifest {
     pub copies: Vec<ShardCopy>,
     /// The id of the manifest before, or 0 for the base.
     pub parent: u64,
+    /// Of the file that it was read from, if its copies have digests.
+    pub digest: Option<Digest>,
 }
 
 /// One shard's file.
@@ -61,6 +66,8 @@ pub(crate) struct ShardCopy {
     pub counter: u64,
     /// Otherwise it holds only what is new since the copy before.
     pub is_whole: bool,
+    /// Of its file and all that it rests on.
+    pub digest: Option<Digest>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -91,6 +98,10 @@ impl ShardCopy {
         file_of(shard, self.run)
     }
 
+    pub fn is_compressed(&self) -> bool {
+        self.run != 0
+    }
+
     fn encode(&self, out: &mut Vec<u8>) {
         self.tokens.encode(out);
         out.varint(self.summary.bytes);
@@ -109,8 +120,23 @@ impl ShardCopy {
             FORMAT => (input.fixed()?, input.varint()?, input.byte()? == 1),
             _ => (0, 0, true),
         };
-        Ok(ShardCopy { tokens, summary, run, counter, is_whole })
+        Ok(ShardCopy { tokens, summary, run, counter, is_whole, digest: None })
     }
+}
+
+/// `None` unless each has one.
+fn digests_of<'a>(copies: impl Iterator<Item = &'a ShardCopy>) -> Option<Vec<u8>> {
+    copies.map(|it| Some(it.digest?.0)).collect::<Option<Vec<_>>>().map(|it| it.concat())
+}
+
+fn decode_digests<'a>(
+    input: &mut Decoder,
+    mut copies: impl Iterator<Item = &'a mut ShardCopy>,
+) -> Result<(), Malformed> {
+    if input.is_empty() {
+        return Ok(());
+    }
+    copies.try_for_each(|copy| input.array().map(|it| copy.digest = Some(Digest(it))))
 }
 
 pub(crate) fn file_of(shard: ShardId, run: u64) -> String {
@@ -120,7 +146,9 @@ pub(crate) fn file_of(shard: ShardId, run: u64) -> String {
 impl Manifest {
     pub async fn read(folder: &Folder) -> Result<Option<Manifest>, Error> {
         let manifest = read(folder, MANIFEST, Manifest::decode).await?;
-        manifest.map(|it| it.check_tiling().map(|()| it)).transpose()
+        let Some((mut manifest, digest)) = manifest else { return Ok(None) };
+        manifest.digest = manifest.copies.iter().all(|it| it.digest.is_some()).then_some(digest);
+        manifest.check_tiling().map(|()| Some(manifest))
     }
 
     fn check_tiling(&self) -> Result<(), Error> {
@@ -154,14 +182,16 @@ impl Manifest {
         out.varint(self.copies.len() as u64);
         self.copies.iter().for_each(|copy| copy.encode(&mut out));
         out.fixed(self.parent);
-        if !self.proposed_max_ages.is_empty() {
+        let digests = digests_of(self.copies.iter());
+        if !self.proposed_max_ages.is_empty() || digests.is_some() {
             MaxAgeRules { rules: self.proposed_max_ages.clone(), ..self.max_ages }.encode(&mut out);
         }
+        out.extend(digests.unwrap_or_default());
         with_checksum(&out)
     }
 
     fn decode(input: &mut Decoder, format: u8) -> Result<Manifest, Malformed> {
-        Ok(Manifest {
+        let mut manifest = Manifest {
             id: input.fixed()?,
             cluster: ClusterId(input.fixed()?),
             began: WallTime(input.varint()?),
@@ -173,13 +203,15 @@ impl Manifest {
                 true => Vec::new(),
                 false => MaxAgeRules::decode(input)?.rules,
             },
-        })
+            digest: None,
+        };
+        decode_digests(input, manifest.copies.iter_mut()).map(|()| manifest)
     }
 }
 
 impl Receipt {
     pub async fn read(folder: &Folder, file: &str) -> Result<Option<Receipt>, Error> {
-        read(folder, file, Receipt::decode).await
+        Ok(read(folder, file, Receipt::decode).await?.map(|it| it.0))
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -194,11 +226,12 @@ impl Receipt {
             out.varint(shard.0.into());
             copy.encode(&mut out);
         }
+        out.extend(digests_of(self.copies.iter().map(|it| &it.1)).unwrap_or_default());
         with_checksum(&out)
     }
 
     fn decode(input: &mut Decoder, format: u8) -> Result<Receipt, Malformed> {
-        Ok(Receipt {
+        let mut receipt = Receipt {
             cluster: ClusterId(input.fixed()?),
             began: WallTime(input.varint()?),
             parent: input.fixed()?,
@@ -206,20 +239,23 @@ impl Receipt {
             copies: list(input, |it| {
                 Ok((ShardId(it.varint32()?), ShardCopy::decode(it, format)?))
             })?,
-        })
+        };
+        decode_digests(input, receipt.copies.iter_mut().map(|it| &mut it.1)).map(|()| receipt)
     }
 }
 
+/// With the digest of its bytes.
 async fn read<T>(
     folder: &Folder,
     file: &str,
     decode: fn(&mut Decoder, u8) -> Result<T, Malformed>,
-) -> Result<Option<T>, Error> {
+) -> Result<Option<(T, Digest)>, Error> {
     let Some(bytes) = folder.read(file).await? else { return Ok(None) };
     let damaged = || Error::Damaged(format!("{} is unreadable", folder.name(file)));
     match checked_contents(&bytes).and_then(<[u8]>::split_first).ok_or_else(damaged)? {
         (&format @ OLDEST_FORMAT..=FORMAT, fields) => {
-            decode(&mut Decoder(fields), format).map(Some).map_err(|_| damaged())
+            let decoded = decode(&mut Decoder(fields), format).map_err(|_| damaged())?;
+            Ok(Some((decoded, Digest::of(&bytes))))
         }
         (&format, _) => Err(Error::Format(format)),
     }
@@ -239,7 +275,8 @@ mod tests {
     #[test]
     fn a_manifest_that_could_not_be_read_back_is_refused() {
         let (tokens, summary) = (TokenRange::ALL, Summary::default());
-        let copies = vec![ShardCopy { tokens, summary, run: 1, counter: 0, is_whole: true }];
+        let copies =
+            vec![ShardCopy { tokens, summary, run: 1, counter: 0, is_whole: true, digest: None }];
         let mut manifest = Manifest { copies, ..Manifest::default() };
         let rule = MaxAgeRule { prefix: "".into(), log: None, max_age: Default::default() };
         for is_readable in [true, false] {
@@ -259,6 +296,7 @@ mod tests {
                     run: 0,
                     counter: 0,
                     is_whole: true,
+                    digest: None,
                 }
             };
             let copies = ranges.iter().map(copy).collect();

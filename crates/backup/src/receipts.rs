@@ -141,6 +141,7 @@ pub fn manifest(
         proposed_max_ages: Vec::new(),
         copies: copies.into_values().collect(),
         parent,
+        digest: None,
     }
 }
 

@@ -8,9 +8,10 @@ use object_store::buffered::BufWriter;
 use tokio::io::AsyncWriteExt;
 use xxhash_rust::xxh3::Xxh3;
 
+use crate::digest::Digester;
 use crate::manifest::{ShardCopy, Summary};
 use crate::place::Folder;
-use crate::{Error, aside};
+use crate::{Digest, Error, aside};
 
 const COMPRESSION_LEVEL: i32 = 1;
 const LENGTH_BYTES: usize = size_of::<u32>();
@@ -21,10 +22,12 @@ pub const READ_BYTES: usize = 4 << 20;
 struct Tally {
     summary: Summary,
     hasher: Xxh3,
+    digester: Digester,
 }
 
 impl Tally {
-    fn add(&mut self, frame: &[u8]) {
+    fn add(&mut self, frame: &[u8], digest: Digest) {
+        self.digester.add(digest);
         self.hasher.update(frame);
         self.summary.bytes += (LENGTH_BYTES + frame.len()) as u64;
         self.summary.chunks += 1;
@@ -46,18 +49,20 @@ impl FileWriter {
     pub async fn push(&mut self, chunk: Bytes) -> Result<(), Error> {
         let number = self.tally.summary.chunks;
         let compress = move || {
-            check_chunk(&chunk, number).map(|_| zstd::bulk::compress(&chunk, COMPRESSION_LEVEL))
+            check_chunk(&chunk, number)?;
+            Ok(zstd::bulk::compress(&chunk, COMPRESSION_LEVEL).map(|it| (Digest::of(&it), it)))
         };
-        let frame = aside(compress).await.map_err(|it| holds(&self.name, it))??;
-        self.tally.add(&frame);
+        let (digest, frame) = aside(compress).await.map_err(|it| holds(&self.name, it))??;
+        self.tally.add(&frame, digest);
         self.out.put(Bytes::copy_from_slice(&(frame.len() as u32).to_le_bytes())).await?;
         // Its buffer has room for the whole chunk, and may be held until a part is full.
         Ok(self.out.put(Bytes::copy_from_slice(&frame)).await?)
     }
 
-    pub async fn finish(mut self) -> Result<Summary, Error> {
+    /// The digest is of what it was given, whatever the storage now holds.
+    pub async fn finish(mut self) -> Result<(Summary, Digest), Error> {
         self.out.shutdown().await?;
-        Ok(self.tally.summary)
+        Ok((self.tally.summary, self.tally.digester.finish()))
     }
 
     /// If this fails, what was written only takes space.
@@ -105,22 +110,27 @@ impl FileReader {
         }
     }
 
-    /// Its chunks were checked when it was written, so its hash is enough.
+    /// Its chunks were checked when it was written, so its hash is enough. Returns the file's digest.
     pub async fn check_unchanged(
         folder: &Folder,
         shard: ShardId,
         copy: ShardCopy,
-    ) -> Result<(), Error> {
+    ) -> Result<Digest, Error> {
         let mut file = FileReader::open(folder, shard, copy, READ_BYTES).await?;
         while file.next_frame().await?.is_some() {}
-        Ok(())
+        Ok(file.digest())
+    }
+
+    /// Of what has been read.
+    pub fn digest(&self) -> Digest {
+        self.tally.digester.finish()
     }
 
     /// Returns `None` only after exactly the chunks that the manifest vouches for.
     pub async fn next_chunk(&mut self) -> Result<Option<Bytes>, Error> {
         let number = self.tally.summary.chunks;
         let Some(frame) = self.next_frame().await? else { return Ok(None) };
-        let is_compressed = self.copy.run != 0;
+        let is_compressed = self.copy.is_compressed();
         let open = move || {
             let chunk = match is_compressed.then(|| zstd::bulk::decompress(&frame, MAX_CHUNK_BYTES))
             {
@@ -143,7 +153,8 @@ impl FileReader {
         let length = LENGTH_BYTES + (&self.buffer[..]).get_u32_le() as usize;
         self.fill(length).await?;
         let frame = self.buffer.split_to(length).freeze().slice(LENGTH_BYTES..);
-        self.tally.add(&frame);
+        let (digest, frame) = aside(move || (Digest::of(&frame), frame)).await;
+        self.tally.add(&frame, digest);
         Ok(Some(frame))
     }
 

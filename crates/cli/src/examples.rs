@@ -37,7 +37,7 @@ const EXAMPLES: &[(&str, &[&str])] = &[
     ("vouch", &["1 2 --yes", "10.0.0.4:7400 --yes"]),
     ("recover", &["--lost 4,9 --dry-run", "--lost 4,9 --accept-data-loss", "--snapshots --accept-data-loss"]),
     ("backup", &["/backups/monday --rate 200MiB", "s3://backups/chat --incremental --slice 1/4"]),
-    ("restore", &["/backups/monday --verify-only", "/backups/monday --addr 10.0.1.1:7400", "s3://backups/chat --partition room/42 --as room/42-restored"]),
+    ("restore", &["/backups/monday --verify-only", "/backups/monday --addr 10.0.1.1:7400", "s3://backups/chat --partition room/42 --as room/42-restored", "/backups/monday --partition room/42 --new-positions moved.jsonl"]),
     ("inspect", &["/var/lib/flotilla", "/var/lib/flotilla --records --from 1200"]),
     ("bench", &["--workload chat --rate 20000 --report chat.html", "--workload puts --find-rate"]),
     ("man", &["~/.local/share/man/man1"]),

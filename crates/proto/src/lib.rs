@@ -13,6 +13,7 @@ mod plain;
 mod reply;
 mod reply_bytes;
 mod request;
+mod restoring;
 mod subscribe;
 mod unary;
 pub mod wire;

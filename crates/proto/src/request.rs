@@ -458,6 +458,7 @@ impl TryFrom<v1::Mutation> for Mutation {
             Some(Kind::AppendAt(v1::AppendAt { record, time_ms })) => {
                 Mutation::AppendAt { log: name, record, time: WallTime(time_ms) }
             }
+            Some(Kind::Restore(step)) => Mutation::restore(name, step.try_into()?),
             Some(Kind::Delete(false) | Kind::DropLog(false))
             | Some(Kind::DropKeys(false) | Kind::DropPartition(false))
             | None => return Err(invalid("a mutation has no kind")),
@@ -488,6 +489,7 @@ impl From<Mutation> for v1::Mutation {
             Mutation::DropLog { log } => (log, Kind::DropLog(true)),
             Mutation::DropKeys { prefix } => (prefix, Kind::DropKeys(true)),
             Mutation::DropPartition => (Bytes::new(), Kind::DropPartition(true)),
+            Mutation::Restore { log, step } => (log, Kind::Restore((*step).into())),
         };
         v1::Mutation { name, kind: Some(kind) }
     }
@@ -531,11 +533,11 @@ fn guard_on(key: &Bytes, if_version: Option<u64>) -> Vec<Guard> {
     Vec::from_iter(if_version.map(|version| v1::Guard { key: key.clone(), version }.into()))
 }
 
-fn max_age(ms: u64) -> Option<Duration> {
+pub(crate) fn max_age(ms: u64) -> Option<Duration> {
     (ms != 0).then(|| Duration::from_millis(ms))
 }
 
-fn max_age_ms(max_age: Option<Duration>) -> u64 {
+pub(crate) fn max_age_ms(max_age: Option<Duration>) -> u64 {
     max_age.map_or(0, lifetime_ms)
 }
 

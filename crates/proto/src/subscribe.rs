@@ -20,9 +20,9 @@ impl v1::Subscription {
         let start = match start {
             Start::Beginning => None,
             Start::Now => Some(wire::Start::FromNow(true)),
-            Start::After(Cursor { through, cluster, epoch_start }) => {
+            Start::After(Cursor { through, from, cluster, epoch_start }) => {
                 let (cluster_id, epoch_start) = (cluster.0, epoch_start.0);
-                Some(wire::Start::After(v1::Cursor { through, cluster_id, epoch_start }))
+                Some(wire::Start::After(v1::Cursor { through, from, cluster_id, epoch_start }))
             }
         };
         v1::Subscription { id, partition, target: Some(target), start, edits }
@@ -48,9 +48,9 @@ impl TryFrom<v1::Subscription> for Subscription {
                 return invalid("only a log has positions; resume a watch from a cursor");
             }
             Some(wire::Start::From(position)) => Start::at(position),
-            Some(wire::Start::After(v1::Cursor { through, cluster_id, epoch_start })) => {
+            Some(wire::Start::After(v1::Cursor { through, from, cluster_id, epoch_start })) => {
                 let (cluster, epoch_start) = (ClusterId(cluster_id), EpochStart(epoch_start));
-                Start::After(Cursor { through, cluster, epoch_start })
+                Start::After(Cursor { through, from, cluster, epoch_start })
             }
         };
         let subscription = Subscription { partition, name, target, start };
@@ -62,7 +62,7 @@ impl v1::SubscribeReply {
     /// The history that its events are of.
     pub fn history(&self) -> Cursor {
         let (cluster, epoch_start) = (ClusterId(self.cluster_id), EpochStart(self.epoch_start));
-        Cursor { through: 0, cluster, epoch_start }
+        Cursor { cluster, epoch_start, ..Cursor::default() }
     }
 }
 

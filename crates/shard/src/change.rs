@@ -31,6 +31,8 @@ pub enum ChangeKind<'a> {
     Trimmed { before: u64 },
     /// The log's trim mark is now the change's version.
     LogDropped,
+    /// A restore has emptied the log. The records that follow may have positions below any that it has had.
+    LogRestored,
     /// Also the result of an increment. The key is absent from `expiry` on.
     Put { value: &'a [u8], expiry: ShardTime },
     /// The key may have been absent already.

@@ -134,7 +134,7 @@ impl Shard {
     }
 
     /// All of a log's records after a position, with its markers, if memory has them and they are few.
-    /// Unless it `may_copy`, that means none.
+    /// Unless it `may_copy`, that means none. If any has been restored since, only a read can tell which are wanted.
     pub fn recent_records(
         &self,
         partition: &[u8],
@@ -162,8 +162,23 @@ impl Shard {
         if !may_copy && newest.is_some_and(|it| it.position > after) {
             return Ok(None);
         }
+        if self.may_have_restored_since(after) {
+            let records = self.buffered_records(&log).into_iter().flatten();
+            let mut new = records.take_while(|it| it.position > after).take(FEW as usize);
+            let state = self.buffered_log_state(partition, &log);
+            if new.any(|it| it.shown < it.position)
+                || state.is_some_and(|it| it.restored_at > 0 && it.version >= after)
+            {
+                return Ok(None);
+            }
+        }
         let from = after.max(self.stored_counter).saturating_add(1);
         Ok(self.read_buffered(partition, log, from, FEW, view).filter(|page| !page.more))
+    }
+
+    /// Whether any log may have been given records after that version which are shown below it.
+    pub fn may_have_restored_since(&self, version: u64) -> bool {
+        self.header.last_restored() > version
     }
 
     /// Whether memory shows that a key, or else each key of the partition, is as it was at `after`.

@@ -104,7 +104,18 @@ mod tests {
                 let (times, kind, value) = (Times::default(), RecordKind::Data, VALUES[1]);
                 let checksum = Value::computed(value, is_checked).checksum(&log, position);
                 let mut one = pack::Builder::default();
-                one.push(Packed { position, times, kind, value, checksum }, Origin::Appended);
+                one.push(
+                    Packed {
+                        position,
+                        shown: position,
+                        stored_target: 0,
+                        times,
+                        kind,
+                        value,
+                        checksum,
+                    },
+                    Origin::Appended,
+                );
                 joiner.push(&crate::keys::record(&log, position), one.bytes(), &mut count).unwrap();
             }
             joiner.flush(&mut count).unwrap();
@@ -123,7 +134,18 @@ mod tests {
             for position in [9, 5] {
                 let checksum = Value::computed(value, true).checksum(&log, position);
                 let (times, kind) = (Times::default(), RecordKind::Data);
-                sound.push(Packed { position, times, kind, value, checksum }, Origin::Appended);
+                sound.push(
+                    Packed {
+                        position,
+                        shown: position,
+                        stored_target: 0,
+                        times,
+                        kind,
+                        value,
+                        checksum,
+                    },
+                    Origin::Appended,
+                );
             }
             for flipped in each_flip(sound.bytes()) {
                 // A read ends at the first that is undecodable or fails.

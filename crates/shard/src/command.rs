@@ -8,7 +8,11 @@
 //!             guard      key or log │ 0 (absent), 1 │ version, 2 (exists), or 3 │ the log's end
 //!             mutation   kind u8 │ key, prefix or log │ [number]     it may take the next value
 //!                        kind 20, from format 6 on, renews a key: see `Command::renewals`
-//! 7 write   the same bytes, from format 6 on: see `Batch::is_of_format_6`
+//!                        kinds 14 to 16, from format 7 on, restore a log, and have more numbers:
+//!                          14 the backup's counter │ random,   15 trim mark │ maximum age,
+//!                          16 position │ time │ 0 (data), 1 (erased), 2 (erasure) or 3 │ target or 0
+//! 7 write   the same bytes, in format 6: see `Batch::is_of_format_6`
+//! 8 write   the same bytes, from format 7 on: see `Batch::is_of_format_7`
 //! 2 jump    count of versions to skip │ epoch to reach
 //! 6 start   count of versions to skip │ epoch │ its offset       a jump that starts a span
 //! 13 skip   count of versions to skip     from format 6 on. It starts a span too, but undoes nothing
@@ -33,8 +37,8 @@ use bytes::Bytes;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::prefetch::prefetch_start;
 use flotilla_types::{
-    Condition, Epoch, EpochStart, FormatVersion, MaxAgeRules, Mutation, RequestId, Token, WallTime,
-    Write, limits,
+    Condition, Epoch, EpochStart, FormatVersion, MaxAgeRules, Mutation, Record, RecordKind,
+    RequestId, Restoring, Token, WallTime, Write, limits,
 };
 use smallvec::SmallVec;
 
@@ -55,6 +59,7 @@ const RESTORE: u8 = 4;
 const WRITE: u8 = 5;
 const START_EPOCH: u8 = 6;
 const WRITE_OF_FORMAT_6: u8 = 7;
+const WRITE_OF_FORMAT_7: u8 = 8;
 const UNNOTED_SKIP: u8 = 9;
 const STOP_MAX_AGES: u8 = 10;
 const REVIEW_STREAMS: u8 = 11;
@@ -74,6 +79,9 @@ const DROP_KEYS: u8 = 10;
 const DROP_PARTITION: u8 = 11;
 const REPLACE: u8 = 12;
 const APPEND_AT: u8 = 13;
+const PASS_COUNTER: u8 = 14;
+const BEGIN_LOG: u8 = 15;
+const RESTORE_RECORD: u8 = 16;
 const RENEW: u8 = 20;
 
 const WALL_TIME_BITS: u32 = 48;
@@ -91,6 +99,7 @@ pub struct Command {
     only_frees_space: bool,
     sets_max_age: bool,
     cuts_logs: bool,
+    restores: bool,
     counts_time: bool,
     /// What its operations take when each has a whole key.
     growth_bytes: u32,
@@ -120,6 +129,7 @@ impl Command {
             only_frees_space: write.only_frees_space(),
             sets_max_age,
             cuts_logs: write.mutations.iter().any(cuts),
+            restores: write.restores(),
             counts_time: true,
             growth_bytes,
             most_read_mib: most_read_mib(write),
@@ -129,8 +139,12 @@ impl Command {
     /// As a leader proposes it while `format` is in force.
     #[inline]
     pub fn in_format(mut self, format: impl FnOnce() -> FormatVersion) -> Command {
-        if is_write(self.bytes[0]) && format() >= FormatVersion::V6 {
-            self.bytes[0] = SEALED + WRITE_OF_FORMAT_6;
+        if is_write(self.bytes[0]) {
+            match format() {
+                FormatVersion(7..) => self.bytes[0] = SEALED + WRITE_OF_FORMAT_7,
+                FormatVersion::V6 => self.bytes[0] = SEALED + WRITE_OF_FORMAT_6,
+                _ => {}
+            }
         }
         self
     }
@@ -145,6 +159,7 @@ impl Command {
             only_frees_space: true,
             sets_max_age: false,
             cuts_logs: false,
+            restores: false,
             counts_time: true,
             growth_bytes: 0,
             most_read_mib: 0,
@@ -338,6 +353,12 @@ impl Command {
         self.cuts_logs
     }
 
+    /// Whether it has a step of a partition's restore, which must not be proposed before format 7.
+    #[inline]
+    pub fn restores(&self) -> bool {
+        self.restores
+    }
+
     /// A step of a restore counts no time, since the shard then has the backup's maximum ages, which
     /// may be shorter than the cluster's. Nor does a new epoch, which may come between two steps.
     #[inline]
@@ -355,7 +376,7 @@ impl Command {
 
 #[inline]
 fn is_write(first_byte: u8) -> bool {
-    matches!(first_byte.wrapping_sub(SEALED), WRITE | WRITE_OF_FORMAT_6)
+    matches!(first_byte.wrapping_sub(SEALED), WRITE | WRITE_OF_FORMAT_6 | WRITE_OF_FORMAT_7)
 }
 
 /// Any key or record that it names may hold the largest value, and no read is of less than a block.
@@ -368,7 +389,11 @@ fn most_read_mib(write: &Write) -> u16 {
         match mutation {
             Mutation::Increment { .. } => keys += 1,
             Mutation::Erase { .. } | Mutation::Replace { .. } => records += 1,
-            Mutation::AppendAt { log, .. } if dated_log.replace(log) != Some(log) => records += 1,
+            Mutation::AppendAt { log, .. } | Mutation::Restore { log, .. }
+                if dated_log.replace(log) != Some(log) =>
+            {
+                records += 1
+            }
             Mutation::Trim { .. } | Mutation::SetMaxAge { .. } => marks += 1,
             _ => {}
         }
@@ -425,6 +450,10 @@ fn encode_batch<'a>(write: &'a Write, out: &mut impl Encode, mut set_apart: impl
             Mutation::DropLog { log } => (DROP_LOG, log, None, None),
             Mutation::DropKeys { prefix } => (DROP_KEYS, prefix, None, None),
             Mutation::DropPartition => (DROP_PARTITION, &Bytes::new(), None, None),
+            Mutation::Restore { log, step } => {
+                encode_restoring(log, step, out, &mut set_apart);
+                continue;
+            }
         };
         out.varint(kind.into());
         out.blob(name);
@@ -435,6 +464,33 @@ fn encode_batch<'a>(write: &'a Write, out: &mut impl Encode, mut set_apart: impl
             out.varint(number);
         }
     }
+}
+
+fn encode_restoring<'a>(
+    log: &[u8],
+    step: &'a Restoring,
+    out: &mut impl Encode,
+    set_apart: &mut impl FnMut(&'a [u8]),
+) {
+    let (kind, numbers): (_, &[u64]) = match *step {
+        Restoring::PassCounter { counter, random } => (PASS_COUNTER, &[counter, random.into()]),
+        Restoring::Begin { trimmed_before, max_age } => {
+            (BEGIN_LOG, &[trimmed_before, age_code(max_age)])
+        }
+        Restoring::Record(Record { position, time, kind, ref value }) => {
+            set_apart(value);
+            let code = match kind {
+                RecordKind::Data => 0,
+                RecordKind::Erased => 1,
+                RecordKind::Erasure(_) => 2,
+                RecordKind::Replacement(_) => 3,
+            };
+            (RESTORE_RECORD, &[position, time.0, code, kind.target().unwrap_or(0)])
+        }
+    };
+    out.varint(kind.into());
+    out.blob(log);
+    numbers.iter().for_each(|&number| out.varint(number));
 }
 
 /// Counts the bytes that it is given.
@@ -502,8 +558,10 @@ pub(crate) struct Batch<'a> {
     pub other_id: Option<ScopedId>,
     pub is_of_format_3: bool,
     /// Then its id is always hashed, its whole fingerprint is kept, its dates are checked in another way, and it is
-    /// held to the rules of streams and of a partition's restore.
+    /// held to the rules of streams. It is true of later formats too.
     pub is_of_format_6: bool,
+    /// Then no key's name or value makes it a restore's.
+    pub is_of_format_7: bool,
     /// Formats 3 and 4 had none.
     pub fingerprint: Option<Fingerprint>,
     pub partition: &'a [u8],
@@ -530,6 +588,18 @@ pub(crate) enum Change<'a> {
     DropPartition,
     /// It is alone in its batch.
     Renew,
+    /// These three are those of [`Restoring`].
+    PassCounter(u64, u32),
+    BeginLog(u64, Option<Duration>),
+    Restored(RestoredRecord<'a>),
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct RestoredRecord<'a> {
+    pub position: u64,
+    pub date: WallTime,
+    pub kind: RecordKind,
+    pub value: Value<'a>,
 }
 
 impl<'a> Batch<'a> {
@@ -587,9 +657,9 @@ pub(crate) fn decode<'a>(
         (kind, decoder.0, values) = (kind.wrapping_sub(SEALED), body, Some(all.iter()));
     }
     let body = match (kind, is_sealed) {
-        (WRITE, _) | (WRITE_OF_FORMAT_6, true) | (WRITE_OF_FORMAT_3, false) => {
+        (WRITE, _) | (WRITE_OF_FORMAT_6 | WRITE_OF_FORMAT_7, true) | (WRITE_OF_FORMAT_3, false) => {
             let fingerprint = sealed.as_ref().map(|it| Fingerprint {
-                high: it.fingerprint.high.filter(|_| kind == WRITE_OF_FORMAT_6),
+                high: it.fingerprint.high.filter(|_| kind >= WRITE_OF_FORMAT_6),
                 ..it.fingerprint
             });
             let value = |decoder: &mut Decoder<'a>| match &mut values {
@@ -634,14 +704,15 @@ fn decode_batch<'a>(
     let old = id.filter(|id| fingerprint.is_some() && ids.is_summed(id.time(), false));
     let mut other_id = old.map(|id| ScopedId::hashed(id, partition, token));
     let mut id = id.map(|id| scope(id, partition, token, is_of_format_3, ids));
-    if other_id.is_some() && kind == WRITE_OF_FORMAT_6 {
+    if other_id.is_some() && kind >= WRITE_OF_FORMAT_6 {
         (id, other_id) = (other_id, id);
     }
     let mut batch = Batch {
         id,
         other_id,
         is_of_format_3,
-        is_of_format_6: kind == WRITE_OF_FORMAT_6,
+        is_of_format_6: kind >= WRITE_OF_FORMAT_6,
+        is_of_format_7: kind >= WRITE_OF_FORMAT_7,
         fingerprint,
         partition,
         token,
@@ -678,6 +749,15 @@ fn decode_batch<'a>(
                 Change::AppendAt(value(decoder)?, WallTime(decoder.varint()?))
             }
             RENEW if fingerprint.is_some() => Change::Renew,
+            PASS_COUNTER if batch.is_of_format_7 => {
+                Change::PassCounter(decoder.varint()?, decoder.varint32()?)
+            }
+            BEGIN_LOG if batch.is_of_format_7 => {
+                Change::BeginLog(decoder.varint()?, decode_age(decoder)?)
+            }
+            RESTORE_RECORD if batch.is_of_format_7 => {
+                Change::Restored(decode_restored(value(decoder)?, decoder)?)
+            }
             DROP_LOG => Change::DropLog,
             DROP_KEYS => Change::DropKeys,
             DROP_PARTITION => Change::DropPartition,
@@ -686,6 +766,21 @@ fn decode_batch<'a>(
         batch.changes.push((name, change));
     }
     Ok(batch)
+}
+
+fn decode_restored<'a>(
+    value: Value<'a>,
+    decoder: &mut Decoder,
+) -> Result<RestoredRecord<'a>, Malformed> {
+    let (position, date) = (decoder.varint()?, WallTime(decoder.varint()?));
+    let kind = match (decoder.varint()?, decoder.varint()?, value.bytes) {
+        (0, 0, _) => RecordKind::Data,
+        (1, 0, []) => RecordKind::Erased,
+        (2, target, []) if target < position => RecordKind::Erasure(target),
+        (3, target, []) if target < position => RecordKind::Replacement(target),
+        _ => return Err(Malformed("no log has such a record")),
+    };
+    Ok(RestoredRecord { position, date, kind, value })
 }
 
 #[inline]

@@ -4,7 +4,8 @@
 //! after an id, `chunks taken << 1 | finished`. A byte says whether lifetimes (1) and spans (2) follow it,
 //! whether it has streams (4), whether the end of its idle streams (16), the time at which its rules stopped (8)
 //! and its dated streams (32) follow those, whether that end is in doubt (64), and whether the spans have skips (128).
-//! From 4 on they are of format 6.
+//! From 4 on they are of format 6. A header with parts of format 7 has bit 2 set, and in place of the spans a 0 and
+//! a second byte of that kind. It says whether spans (1) and the last restored position (4) follow.
 //! In the engine, the number of the freeze follows. So does the count of a backup's chunks that the replica
 //! holds, if a restore is under way and has taken another number.
 
@@ -311,6 +312,17 @@ impl Header {
         });
     }
 
+    /// No log was begun by a restore, or given a restored record, after this version. So beyond it every
+    /// record is shown at the position at which it is stored.
+    #[inline]
+    pub fn last_restored(&self) -> u64 {
+        self.lifetimes.as_ref().map_or(0, |own| own.last_restored)
+    }
+
+    pub fn note_restored(&mut self, version: u64) {
+        self.lifetimes.get_or_insert_default().last_restored = version;
+    }
+
     /// Whether any log's records may expire other than by a rule.
     #[inline]
     pub fn has_own_ages(&self) -> bool {
@@ -331,9 +343,10 @@ impl Header {
         self.appends.encode(out);
         out.varint(self.last_date.0);
         out.varint(self.era.into());
+        let is_restored = self.last_restored() > 0;
         out.push(
             u8::from(self.lifetimes.is_some())
-                | u8::from(self.spans.is_some()) << 1
+                | u8::from(self.spans.is_some() || is_restored) << 1
                 | u8::from(self.has_streams()) << 2
                 | u8::from(self.rules_stopped_at().is_some()) << 3
                 | u8::from(self.idle_streams_end().is_some()) << 4
@@ -344,8 +357,14 @@ impl Header {
         if let Some(lifetimes) = &self.lifetimes {
             lifetimes.encode(out);
         }
+        if is_restored {
+            out.extend([0, u8::from(self.spans.is_some()) | 4]);
+        }
         if let Some(spans) = &self.spans {
             spans.encode(out);
+        }
+        if is_restored {
+            out.varint(self.last_restored());
         }
         if let Some(end) = self.idle_streams_end() {
             out.varint(end.0);
@@ -380,8 +399,15 @@ impl Header {
         if parts & 4 != 0 {
             header.note_stream();
         }
-        if parts & 2 != 0 {
+        let mut more = u8::from(parts & 2 != 0);
+        if more == 1 && decoder.0.first() == Some(&0) {
+            [_, more] = decoder.array()?;
+        }
+        if more & 1 != 0 {
             header.spans = Some(Spans::decode(decoder, header.counter, parts & 128 != 0)?.into());
+        }
+        if more & 4 != 0 {
+            header.note_restored(decoder.varint()?);
         }
         if parts & 16 != 0 {
             header.note_idle_stream(ShardTime(decoder.varint()?));
@@ -399,7 +425,9 @@ impl Header {
             header.doubt_idle_streams();
         }
         header.origin = Origin::decode(decoder)?;
-        if header.counter > LARGEST_COUNTER || header.last_drop > header.counter {
+        if header.counter > LARGEST_COUNTER
+            || header.last_drop.max(header.last_restored()) > header.counter
+        {
             return Err(Malformed("a shard's counter is out of range"));
         }
         Ok(header)

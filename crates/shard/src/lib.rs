@@ -80,7 +80,7 @@ pub use restore::{
 pub use seal::{Fingerprint, is_intact, reseal};
 pub use shard::Shard;
 pub use snapshot::{
-    Content, Merge, Merged, Piece, Removals, SnapshotReader, WrittenPiece, visit_chunk,
-    write_pieces,
+    Contents, ContentsReader, CopiedKey, CopiedLog, Merge, Merged, Piece, Removals, SnapshotReader,
+    WrittenPiece, write_pieces,
 };
 pub use tail::TailSegment;

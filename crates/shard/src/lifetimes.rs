@@ -36,6 +36,8 @@ pub(crate) struct OwnLifetimes {
     pub dated_streams: Option<Dated>,
     pub review: Option<Box<Progress>>,
     pub rules_stopped_at: Option<ShardTime>,
+    /// See [`Header::last_restored`](crate::header::Header::last_restored). It is here since few shards have one.
+    pub last_restored: u64,
 }
 
 impl OwnLifetimes {

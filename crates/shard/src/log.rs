@@ -24,13 +24,14 @@ pub(crate) struct Log<'a> {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Found {
     pub position: u64,
+    pub shown: u64,
     pub times: Times,
     pub kind: RecordKind,
 }
 
 impl From<Packed<'_>> for Found {
-    fn from(Packed { position, times, kind, .. }: Packed) -> Found {
-        Found { position, times, kind }
+    fn from(Packed { position, shown, times, kind, .. }: Packed) -> Found {
+        Found { position, shown, times, kind }
     }
 }
 
@@ -135,10 +136,15 @@ impl Log<'_> {
         Ok(Erasures { stored, covered })
     }
 
-    /// The first position from `start` on above all the records that were appended before `time`.
-    pub fn after_expired(self, start: u64, time: ShardTime) -> Result<u64, EngineError> {
-        let newest = self.search(start..u64::MAX, |record| record.times.shard < time)?;
-        Ok(newest.map_or(start, |record| record.position + 1))
+    /// The newest record from `start` on that was appended before `time`.
+    pub fn last_expired(self, start: u64, time: ShardTime) -> Result<Option<Found>, EngineError> {
+        self.search(start..u64::MAX, |record| record.times.shard < time)
+    }
+
+    /// The newest record from the log's `mark` on that is shown below `end`. Shown positions rise only
+    /// from there, since what lies below it may be from before a restore.
+    pub fn last_shown_before(self, mark: u64, end: u64) -> Result<Option<Found>, EngineError> {
+        self.search(mark..u64::MAX, |record| record.position < mark || record.shown < end)
     }
 
     /// The record, from `start` on, that comes just before the first one dated `time` or later.

@@ -2,10 +2,13 @@
 //!
 //! ```text
 //! pack     origin + 2 if checked, u8 │ record │ (gap in positions │ record)*     newest first; varints
-//! record   length × 8 + 4 if an era follows + kind │ shard time │ wall time │ [era] │ content
+//! record   [alias] │ length × 8 + 4 if an era follows + kind │ shard time │ wall time │ [era] │ content
 //! content  checksum u32 │ value (kind 3), nothing if erased (1), or the position that a marker names:
 //!          that of an erasure (2), or of a replacement (2, with 1 for its length)
+//! alias    9 │ the position that it is shown at │ where its target is stored, or 0      format 7
 //! ```
+//!
+//! Only a [restored](crate::apply::restored_log) record has an alias, and the marker of an edit of one.
 //!
 //! A record of format 3 or 4 is of kind 0, and has only its value. A pack is *checked* if it has
 //! kind 3 and no kind 0, so that no flipped bit can make what follows it pass for an old record.
@@ -31,6 +34,8 @@ use crate::{Damage, EngineError};
 const PACK_BYTES: usize = 4000;
 const NEW_ERA: u64 = 4;
 const CHECKED: u8 = 2;
+/// It would be an erased record with a length.
+const ALIAS: u64 = 9;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Origin {
@@ -51,7 +56,13 @@ pub(crate) struct Times {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Packed<'a> {
+    /// Where it is stored. Marks, erasures' keys and checksums go by this.
     pub position: u64,
+    /// The position that clients know it by. It is lower only if the record was restored.
+    pub shown: u64,
+    /// Where a marker's target is stored, while its `kind` has the shown position. It is 0 for any other record,
+    /// and for a restored marker, whose edit had been made before the restore.
+    pub stored_target: u64,
     pub times: Times,
     pub kind: RecordKind,
     pub value: &'a [u8],
@@ -61,8 +72,18 @@ pub(crate) struct Packed<'a> {
 
 impl<'a> Packed<'a> {
     pub fn erased(self) -> Packed<'static> {
-        let Packed { position, times, .. } = self;
-        Packed { position, times, kind: RecordKind::Erased, value: &[], checksum: None }
+        let (Packed { position, shown, times, .. }, kind) = (self, RecordKind::Erased);
+        Packed { position, shown, stored_target: 0, times, kind, value: &[], checksum: None }
+    }
+
+    /// Where the record that it edited is stored.
+    pub fn edited(self) -> Option<u64> {
+        Some(self.stored_target).filter(|&it| it > 0)
+    }
+
+    #[inline]
+    pub fn has_alias(self) -> bool {
+        (self.shown, self.stored_target) != (self.position, self.kind.target().unwrap_or(0))
     }
 
     /// For whoever hands on its value. `log` is the key of the log, in any space.
@@ -85,7 +106,7 @@ impl<'a> Packed<'a> {
     }
 
     pub fn to_record(self) -> Record {
-        let Packed { position, times, kind, value, .. } = self;
+        let Packed { shown: position, times, kind, value, .. } = self;
         Record { position, time: times.wall, kind, value: bytes::Bytes::copy_from_slice(value) }
     }
 
@@ -112,6 +133,9 @@ impl<'a> Packed<'a> {
             RecordKind::Erasure(_) => (2, 0),
             RecordKind::Replacement(_) => (2, 1),
         };
+        if self.has_alias() {
+            [ALIAS, self.shown, self.stored_target].into_iter().for_each(|it| out.varint(it));
+        }
         let new_era = if era == before.era { 0 } else { NEW_ERA };
         out.varint(length << 3 | new_era | kind);
         let step = shard.0.wrapping_sub(before.shard.0);
@@ -131,7 +155,11 @@ impl<'a> Packed<'a> {
 
     #[inline]
     fn decode(position: u64, before: Times, input: &mut Decoder<'a>) -> Result<Self, Malformed> {
-        let code = input.varint()?;
+        let (mut code, mut alias) = (input.varint()?, None);
+        if code == ALIAS {
+            alias = Some((input.varint()?, input.varint()?));
+            code = input.varint()?;
+        }
         let (step, lead) = (unzigzag(input.varint()?), unzigzag(input.varint()?));
         let times = Times {
             shard: ShardTime(before.shard.0.wrapping_add(step)),
@@ -147,7 +175,9 @@ impl<'a> Packed<'a> {
         };
         let length = if kind == RecordKind::Data { code >> 3 } else { 0 };
         let checksum = (code & 3 == 3).then(|| Checksum::decode(input)).transpose()?;
-        Ok(Packed { position, times, kind, value: input.take(length as usize)?, checksum })
+        let (shown, stored_target) = alias.unwrap_or((position, kind.target().unwrap_or(0)));
+        let value = input.take(length as usize)?;
+        Ok(Packed { position, shown, stored_target, times, kind, value, checksum })
     }
 }
 

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use flotilla_types::codec::Malformed;
-use flotilla_types::{Guard, Mutation, RequestId, Write};
+use flotilla_types::{Guard, Mutation, Record, RequestId, Restoring, Write};
 
 use crate::Command;
-use crate::command::{Batch, Body, Change, Undecodable, decode};
+use crate::command::{Batch, Body, Change, RestoredRecord, Undecodable, decode};
 use crate::request_ids::IdExpiry;
 
 fn batch_of(stamped: &[u8]) -> Result<Option<Batch<'_>>, Malformed> {
@@ -57,6 +57,16 @@ impl Command {
                 Change::DropLog => Mutation::DropLog { log: name },
                 Change::DropKeys => Mutation::DropKeys { prefix: name },
                 Change::DropPartition => Mutation::DropPartition,
+                Change::PassCounter(counter, random) => {
+                    Mutation::restore(name, Restoring::PassCounter { counter, random })
+                }
+                Change::BeginLog(trimmed_before, max_age) => {
+                    Mutation::restore(name, Restoring::Begin { trimmed_before, max_age })
+                }
+                Change::Restored(RestoredRecord { position, date, kind, value }) => {
+                    let record = Record { position, time: date, kind, value: own(value.bytes) };
+                    Mutation::restore(name, Restoring::Record(record))
+                }
                 Change::Renew => return None,
             })
         };

@@ -263,7 +263,9 @@ impl Shard {
         // The shard's time goes on from the backup's, and ids may have been forgotten since.
         let Header { time, ids, .. } = if chunk.number == 0 { theirs } else { ours };
         // These bound the entries, and those of earlier chunks have been taken already.
-        let bounds = |it: &Header| (it.last_drop, it.era, it.own_ages(), it.has_streams());
+        let bounds = |it: &Header| {
+            (it.last_drop, it.last_restored(), it.era, it.own_ages(), it.has_streams())
+        };
         if theirs.time > *time || (chunk.number > 0 && bounds(theirs) != bounds(ours)) {
             return Err(Malformed("a chunk is from another snapshot"));
         }

@@ -4,6 +4,7 @@
 //! item      1 │ checksum u32 │ version × 2, + 1 with a TTL │ [shard time of its expiry] │ value
 //! log       version │ trim mark │ maximum age │ expired before │ first generation │ last erased
 //!           │ [the end of its stream]                                                        format 6
+//!           │ [restored at │ shown mark], and then 0 stands for no stream                     format 7
 //! drop      version
 //! erasure   shard time of the record │ [1 │ checksum u32 │ the bytes that replace it]
 //! ```
@@ -151,6 +152,10 @@ pub(crate) struct LogState {
     pub version: u64,
     /// Records below this position are gone, whether or not the engine still holds them.
     pub mark: u64,
+    /// The trim mark that clients are told. It differs only in a log that was restored.
+    pub shown_mark: u64,
+    /// The version at which a [restore](crate::apply::restored_log) began it, or 0.
+    pub restored_at: u64,
     pub max_age: Option<Duration>,
     /// Records appended before this had expired when `max_age` last changed.
     pub expired_before: ShardTime,
@@ -164,7 +169,7 @@ pub(crate) struct LogState {
 
 impl LogState {
     pub fn dropped_at(version: u64) -> LogState {
-        LogState { version, mark: version, ..LogState::default() }
+        LogState { version, mark: version, shown_mark: version, ..LogState::default() }
     }
 
     /// When its stream ended, if it has.
@@ -185,9 +190,12 @@ impl LogState {
 
     pub fn decode(stored: &[u8]) -> Result<LogState, Malformed> {
         let mut decoder = Decoder(stored);
-        Ok(LogState {
-            version: decoder.varint()?,
-            mark: decoder.varint()?,
+        let (version, mark) = (decoder.varint()?, decoder.varint()?);
+        let mut state = LogState {
+            version,
+            mark,
+            shown_mark: mark,
+            restored_at: 0,
             max_age: decode_age(&mut decoder)?,
             expired_before: ShardTime(decoder.varint()?),
             first_generation: decoder.varint()?,
@@ -195,7 +203,12 @@ impl LogState {
             stream_end: (!decoder.is_empty())
                 .then(|| decoder.varint().map(ShardTime))
                 .transpose()?,
-        })
+        };
+        if !decoder.is_empty() {
+            state.stream_end.take_if(|end| *end == ShardTime(0));
+            (state.restored_at, state.shown_mark) = (decoder.varint()?, decoder.varint()?);
+        }
+        Ok(state)
     }
 
     pub fn encode(&self, out: &mut Vec<u8>) {
@@ -205,7 +218,12 @@ impl LogState {
         out.varint(self.expired_before.0);
         out.varint(self.first_generation);
         out.varint(self.last_erased);
-        if let Some(end) = self.stream_end {
+        if self.restored_at > 0 {
+            let stream_end = self.stream_end.map_or(0, |end| end.0.max(1));
+            [stream_end, self.restored_at, self.shown_mark]
+                .into_iter()
+                .for_each(|it| out.varint(it));
+        } else if let Some(end) = self.stream_end {
             out.varint(end.0);
         }
     }

@@ -40,6 +40,9 @@ pub enum Start {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Cursor {
     pub through: u64,
+    /// Of a log: the first position that is still wanted, or 0 for the one after `through`. Only a record
+    /// raises it, since a restore may yet give the log records that lie below `through`.
+    pub from: u64,
     /// These two are not checked if they are 0.
     pub cluster: ClusterId,
     pub epoch_start: EpochStart,
@@ -90,7 +93,7 @@ impl Subscription {
                 Err(Error::Invalid("only a log can be followed from now on".into()))
             }
             // Its sender would keep it, and so miss records after a failover.
-            (start, _) if start.position() >= END_OF_LOG => Err(Error::Invalid(
+            (start, _) if start.through() >= Some(END_OF_LOG - 1) => Err(Error::Invalid(
                 "a cursor cannot mean the end of a log; use `from_now`, or upgrade the client"
                     .into(),
             )),
@@ -123,17 +126,30 @@ impl Start {
             Event::Item(_) | Event::Absent(_) | Event::AbsentPrefix(_) | Event::Ended(_) => return,
         };
         self.raise(Cursor { through, ..history });
+        if let (Event::Record(_), Start::After(cursor)) = (event, self) {
+            cursor.from = cursor.from.max(through.saturating_add(1));
+        }
     }
 
     /// The first position that is wanted, once it is known.
     pub fn position(self) -> u64 {
-        self.through().map_or(0, |through| through.saturating_add(1))
+        match self {
+            Start::After(Cursor { through, from, .. }) if from == 0 || from > through => {
+                through.saturating_add(1)
+            }
+            Start::After(cursor) => cursor.from,
+            Start::Beginning | Start::Now => 0,
+        }
     }
 
-    /// Moves to `cursor`, unless that is behind.
+    /// Moves to `cursor`, unless that is behind. The first position that is wanted stays.
     pub fn raise(&mut self, cursor: Cursor) {
         if self.through() <= Some(cursor.through) {
-            *self = Start::After(cursor);
+            let from = match self {
+                Start::Now => cursor.through.saturating_add(1),
+                _ => self.position().max(1),
+            };
+            *self = Start::After(Cursor { from, ..cursor });
         }
     }
 }

@@ -6,9 +6,10 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 use crate::limits::{self, check, check_name};
-use crate::{Error, NodeId, RequestId, ShardId, WallTime};
+use crate::{Error, NodeId, Record, RecordKind, RequestId, ShardId, WallTime};
 
-/// A partition has this key while `flotilla restore --partition` fills it.
+/// A partition has this key while `flotilla restore --partition` fills it. The restore also
+/// [begins](Restoring::Begin) a log of this name, which stands for all those that the backup lacks.
 pub const RESTORE_KEY: Bytes = Bytes::from_static(b"flotilla/restore");
 /// Of the keys in which `flotilla import` keeps its place. Each of its writes is first guarded on one.
 pub const IMPORT_PREFIX: &str = "flotilla/import/";
@@ -101,6 +102,27 @@ pub enum Mutation {
     },
     /// Drops every key and every log.
     DropPartition,
+    /// Only for `flotilla restore --partition`. It needs the admin role and format 7.
+    Restore {
+        log: Bytes,
+        step: Box<Restoring>,
+    },
+}
+
+/// A step in giving a log the records of a backup, at the positions that they had there.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Restoring {
+    /// After this batch the shard's numbers are above `counter`, unless that is of a much later epoch.
+    /// `random` picks where they go on. It concerns no log.
+    PassCounter { counter: u64, random: u32 },
+    /// Empties the log, and gives it this trim mark, even if that is lower than its own. Its version is the
+    /// highest position that the log can then be given, and any cursor up to that is taken.
+    ///
+    /// The log keeps an age of its own only if that is longer than `max_age`, or with none than the rules'.
+    Begin { trimmed_before: u64, max_age: Option<Duration> },
+    /// Fails as [`Error::TimeOutOfOrder`] unless its time is in order, as for [`Mutation::AppendAt`], and its
+    /// position is too: within what `Begin` allows, and above any that the log has had since.
+    Record(Record),
 }
 
 /// What one mutation did.
@@ -148,12 +170,27 @@ impl Write {
                 Mutation::AppendAt { time: WallTime::UNKNOWN, .. } => {
                     return Err(Error::Invalid("a record's time must be above 0".into()));
                 }
+                Mutation::Restore { step, .. } => step.validate()?,
                 _ => {}
             }
+        }
+        let is_allowed = |it: &Mutation| {
+            matches!(it, Mutation::Restore { .. } | Mutation::Put { .. } | Mutation::Delete { .. })
+        };
+        if self.restores() && !self.mutations.iter().all(is_allowed) {
+            return Err(Error::Invalid(
+                "only puts and deletes may go with a restore's steps".into(),
+            ));
         }
         let length =
             self.byte_count() - self.repeated_name_bytes().min(limits::REPEATED_NAME_BYTES);
         check("the length of the batch", length, limits::BATCH_BYTES)
+    }
+
+    /// Whether it has a step of a partition's restore.
+    #[inline]
+    pub fn restores(&self) -> bool {
+        self.mutations.iter().any(|it| matches!(it, Mutation::Restore { .. }))
     }
 
     fn repeated_name_bytes(&self) -> usize {
@@ -183,14 +220,28 @@ impl Write {
                 value.is_empty() && self.mutations.len() == 1 && self.guards.iter().any(exists)
             }
             Put { .. } | Increment { .. } | Append { .. } => false,
-            AppendAt { .. } | Replace { .. } => false,
+            AppendAt { .. } | Replace { .. } | Restore { .. } => false,
             Delete { .. } | Trim { .. } | SetMaxAge { .. } | Erase { .. } => true,
             DropLog { .. } | DropKeys { .. } | DropPartition => true,
         })
     }
 }
 
+impl Restoring {
+    fn validate(&self) -> Result<(), Error> {
+        let Restoring::Record(Record { position, time, kind, value }) = self else { return Ok(()) };
+        let is_possible = *time != WallTime::UNKNOWN
+            && kind.target().unwrap_or(0) < *position
+            && (*kind == RecordKind::Data || value.is_empty());
+        is_possible.then_some(()).ok_or_else(|| Error::Invalid("no log has such a record".into()))
+    }
+}
+
 impl Mutation {
+    pub fn restore(log: impl Into<Bytes>, step: Restoring) -> Mutation {
+        Mutation::Restore { log: log.into(), step: step.into() }
+    }
+
     /// The name is of its key or log, or is its prefix.
     pub fn name_and_value(&self) -> (&[u8], &[u8]) {
         match self {
@@ -203,6 +254,10 @@ impl Mutation {
             Mutation::Erase { log, .. } | Mutation::DropLog { log } => (log, &[]),
             Mutation::DropKeys { prefix } => (prefix, &[]),
             Mutation::DropPartition => (&[], &[]),
+            Mutation::Restore { log, step } => match &**step {
+                Restoring::Record(record) => (log, &record.value),
+                Restoring::PassCounter { .. } | Restoring::Begin { .. } => (log, &[]),
+            },
         }
     }
 }

@@ -166,7 +166,7 @@ func (x Error_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Outcome.Descriptor instead.
 func (Error_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{33, 0}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{34, 0}
 }
 
 type Error_Reason int32
@@ -273,7 +273,7 @@ func (x Error_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Reason.Descriptor instead.
 func (Error_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{33, 1}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{34, 1}
 }
 
 // More may be added.
@@ -350,7 +350,7 @@ func (x Error_Limit) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Limit.Descriptor instead.
 func (Error_Limit) EnumDescriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{33, 2}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{34, 2}
 }
 
 type GetRequest struct {
@@ -1929,6 +1929,7 @@ type Mutation struct {
 	//	*Mutation_DropPartition
 	//	*Mutation_PutWithTtl
 	//	*Mutation_AppendAt
+	//	*Mutation_Restore
 	Kind          isMutation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2095,6 +2096,15 @@ func (x *Mutation) GetAppendAt() *AppendAt {
 	return nil
 }
 
+func (x *Mutation) GetRestore() *Restoring {
+	if x != nil {
+		if x, ok := x.Kind.(*Mutation_Restore); ok {
+			return x.Restore
+		}
+	}
+	return nil
+}
+
 type isMutation_Kind interface {
 	isMutation_Kind()
 }
@@ -2163,6 +2173,10 @@ type Mutation_AppendAt struct {
 	AppendAt *AppendAt `protobuf:"bytes,14,opt,name=append_at,json=appendAt,proto3,oneof"`
 }
 
+type Mutation_Restore struct {
+	Restore *Restoring `protobuf:"bytes,20,opt,name=restore,proto3,oneof"`
+}
+
 func (*Mutation_Put) isMutation_Kind() {}
 
 func (*Mutation_Delete) isMutation_Kind() {}
@@ -2189,6 +2203,110 @@ func (*Mutation_PutWithTtl) isMutation_Kind() {}
 
 func (*Mutation_AppendAt) isMutation_Kind() {}
 
+func (*Mutation_Restore) isMutation_Kind() {}
+
+// What `flotilla restore --partition` sends, so that records keep their positions. Applications have no
+// use for it. It needs the admin role and format 7, and only puts and deletes may share its batch.
+type Restoring struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Step:
+	//
+	//	*Restoring_PassCounter_
+	//	*Restoring_Begin_
+	//	*Restoring_Record
+	Step          isRestoring_Step `protobuf_oneof:"step"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restoring) Reset() {
+	*x = Restoring{}
+	mi := &file_flotilla_v1_store_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restoring) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restoring) ProtoMessage() {}
+
+func (x *Restoring) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_store_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restoring.ProtoReflect.Descriptor instead.
+func (*Restoring) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Restoring) GetStep() isRestoring_Step {
+	if x != nil {
+		return x.Step
+	}
+	return nil
+}
+
+func (x *Restoring) GetPassCounter() *Restoring_PassCounter {
+	if x != nil {
+		if x, ok := x.Step.(*Restoring_PassCounter_); ok {
+			return x.PassCounter
+		}
+	}
+	return nil
+}
+
+func (x *Restoring) GetBegin() *Restoring_Begin {
+	if x != nil {
+		if x, ok := x.Step.(*Restoring_Begin_); ok {
+			return x.Begin
+		}
+	}
+	return nil
+}
+
+func (x *Restoring) GetRecord() *Record {
+	if x != nil {
+		if x, ok := x.Step.(*Restoring_Record); ok {
+			return x.Record
+		}
+	}
+	return nil
+}
+
+type isRestoring_Step interface {
+	isRestoring_Step()
+}
+
+type Restoring_PassCounter_ struct {
+	PassCounter *Restoring_PassCounter `protobuf:"bytes,1,opt,name=pass_counter,json=passCounter,proto3,oneof"`
+}
+
+type Restoring_Begin_ struct {
+	Begin *Restoring_Begin `protobuf:"bytes,2,opt,name=begin,proto3,oneof"`
+}
+
+type Restoring_Record struct {
+	// TIME_OUT_OF_ORDER unless its time is in order, as for `append_at`, and its position is too:
+	// within what `begin` allows, and above any that the log has had since.
+	Record *Record `protobuf:"bytes,3,opt,name=record,proto3,oneof"`
+}
+
+func (*Restoring_PassCounter_) isRestoring_Step() {}
+
+func (*Restoring_Begin_) isRestoring_Step() {}
+
+func (*Restoring_Record) isRestoring_Step() {}
+
 // The record keeps its position and its time, and so its age.
 type Replace struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2200,7 +2318,7 @@ type Replace struct {
 
 func (x *Replace) Reset() {
 	*x = Replace{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[22]
+	mi := &file_flotilla_v1_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2212,7 +2330,7 @@ func (x *Replace) String() string {
 func (*Replace) ProtoMessage() {}
 
 func (x *Replace) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[22]
+	mi := &file_flotilla_v1_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2225,7 +2343,7 @@ func (x *Replace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replace.ProtoReflect.Descriptor instead.
 func (*Replace) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{22}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Replace) GetPosition() uint64 {
@@ -2256,7 +2374,7 @@ type PutWithTtl struct {
 
 func (x *PutWithTtl) Reset() {
 	*x = PutWithTtl{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[23]
+	mi := &file_flotilla_v1_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +2386,7 @@ func (x *PutWithTtl) String() string {
 func (*PutWithTtl) ProtoMessage() {}
 
 func (x *PutWithTtl) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[23]
+	mi := &file_flotilla_v1_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2281,7 +2399,7 @@ func (x *PutWithTtl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutWithTtl.ProtoReflect.Descriptor instead.
 func (*PutWithTtl) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{23}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PutWithTtl) GetValue() []byte {
@@ -2312,7 +2430,7 @@ type AppendAt struct {
 
 func (x *AppendAt) Reset() {
 	*x = AppendAt{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[24]
+	mi := &file_flotilla_v1_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2324,7 +2442,7 @@ func (x *AppendAt) String() string {
 func (*AppendAt) ProtoMessage() {}
 
 func (x *AppendAt) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[24]
+	mi := &file_flotilla_v1_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2337,7 +2455,7 @@ func (x *AppendAt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendAt.ProtoReflect.Descriptor instead.
 func (*AppendAt) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{24}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AppendAt) GetRecord() []byte {
@@ -2375,7 +2493,7 @@ type WriteReply struct {
 
 func (x *WriteReply) Reset() {
 	*x = WriteReply{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[25]
+	mi := &file_flotilla_v1_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2505,7 @@ func (x *WriteReply) String() string {
 func (*WriteReply) ProtoMessage() {}
 
 func (x *WriteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[25]
+	mi := &file_flotilla_v1_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2518,7 @@ func (x *WriteReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteReply.ProtoReflect.Descriptor instead.
 func (*WriteReply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{25}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WriteReply) GetVersion() uint64 {
@@ -2455,7 +2573,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[26]
+	mi := &file_flotilla_v1_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2467,7 +2585,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[26]
+	mi := &file_flotilla_v1_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2480,7 +2598,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{26}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Effect) GetVersion() uint64 {
@@ -2511,7 +2629,7 @@ type ListLogsRequest struct {
 
 func (x *ListLogsRequest) Reset() {
 	*x = ListLogsRequest{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[27]
+	mi := &file_flotilla_v1_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2523,7 +2641,7 @@ func (x *ListLogsRequest) String() string {
 func (*ListLogsRequest) ProtoMessage() {}
 
 func (x *ListLogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[27]
+	mi := &file_flotilla_v1_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2536,7 +2654,7 @@ func (x *ListLogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLogsRequest.ProtoReflect.Descriptor instead.
 func (*ListLogsRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{27}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListLogsRequest) GetPartition() []byte {
@@ -2580,7 +2698,7 @@ type ListPartitionsRequest struct {
 
 func (x *ListPartitionsRequest) Reset() {
 	*x = ListPartitionsRequest{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[28]
+	mi := &file_flotilla_v1_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2592,7 +2710,7 @@ func (x *ListPartitionsRequest) String() string {
 func (*ListPartitionsRequest) ProtoMessage() {}
 
 func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[28]
+	mi := &file_flotilla_v1_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2605,7 +2723,7 @@ func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*ListPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{28}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListPartitionsRequest) GetPrefix() []byte {
@@ -2645,7 +2763,7 @@ type Prefix struct {
 
 func (x *Prefix) Reset() {
 	*x = Prefix{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[29]
+	mi := &file_flotilla_v1_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2657,7 +2775,7 @@ func (x *Prefix) String() string {
 func (*Prefix) ProtoMessage() {}
 
 func (x *Prefix) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[29]
+	mi := &file_flotilla_v1_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2670,7 +2788,7 @@ func (x *Prefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prefix.ProtoReflect.Descriptor instead.
 func (*Prefix) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{29}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Prefix) GetPrefix() []byte {
@@ -2695,7 +2813,7 @@ type ListReply struct {
 
 func (x *ListReply) Reset() {
 	*x = ListReply{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[30]
+	mi := &file_flotilla_v1_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2707,7 +2825,7 @@ func (x *ListReply) String() string {
 func (*ListReply) ProtoMessage() {}
 
 func (x *ListReply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[30]
+	mi := &file_flotilla_v1_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2720,7 +2838,7 @@ func (x *ListReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReply.ProtoReflect.Descriptor instead.
 func (*ListReply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{30}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListReply) GetNames() [][]byte {
@@ -2749,7 +2867,7 @@ type ReadManyRequest struct {
 
 func (x *ReadManyRequest) Reset() {
 	*x = ReadManyRequest{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[31]
+	mi := &file_flotilla_v1_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2761,7 +2879,7 @@ func (x *ReadManyRequest) String() string {
 func (*ReadManyRequest) ProtoMessage() {}
 
 func (x *ReadManyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[31]
+	mi := &file_flotilla_v1_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2774,7 +2892,7 @@ func (x *ReadManyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadManyRequest.ProtoReflect.Descriptor instead.
 func (*ReadManyRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{31}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReadManyRequest) GetCalls() []*Call {
@@ -2794,7 +2912,7 @@ type ReadManyReply struct {
 
 func (x *ReadManyReply) Reset() {
 	*x = ReadManyReply{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[32]
+	mi := &file_flotilla_v1_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2806,7 +2924,7 @@ func (x *ReadManyReply) String() string {
 func (*ReadManyReply) ProtoMessage() {}
 
 func (x *ReadManyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[32]
+	mi := &file_flotilla_v1_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2819,7 +2937,7 @@ func (x *ReadManyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadManyReply.ProtoReflect.Descriptor instead.
 func (*ReadManyReply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{32}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReadManyReply) GetReplies() []*Reply {
@@ -2872,7 +2990,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[33]
+	mi := &file_flotilla_v1_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2884,7 +3002,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[33]
+	mi := &file_flotilla_v1_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2897,7 +3015,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{33}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Error) GetOutcome() Error_Outcome {
@@ -3003,7 +3121,7 @@ type StreamRequest struct {
 
 func (x *StreamRequest) Reset() {
 	*x = StreamRequest{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[34]
+	mi := &file_flotilla_v1_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3015,7 +3133,7 @@ func (x *StreamRequest) String() string {
 func (*StreamRequest) ProtoMessage() {}
 
 func (x *StreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[34]
+	mi := &file_flotilla_v1_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3028,7 +3146,7 @@ func (x *StreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRequest.ProtoReflect.Descriptor instead.
 func (*StreamRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{34}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StreamRequest) GetTimeoutMs() uint32 {
@@ -3073,7 +3191,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[35]
+	mi := &file_flotilla_v1_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3085,7 +3203,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[35]
+	mi := &file_flotilla_v1_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3098,7 +3216,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{35}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Call) GetTag() uint64 {
@@ -3358,7 +3476,7 @@ type StreamReply struct {
 
 func (x *StreamReply) Reset() {
 	*x = StreamReply{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[36]
+	mi := &file_flotilla_v1_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3370,7 +3488,7 @@ func (x *StreamReply) String() string {
 func (*StreamReply) ProtoMessage() {}
 
 func (x *StreamReply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[36]
+	mi := &file_flotilla_v1_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3383,7 +3501,7 @@ func (x *StreamReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamReply.ProtoReflect.Descriptor instead.
 func (*StreamReply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{36}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StreamReply) GetReplies() []*Reply {
@@ -3425,7 +3543,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[37]
+	mi := &file_flotilla_v1_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3437,7 +3555,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[37]
+	mi := &file_flotilla_v1_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3450,7 +3568,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{37}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Reply) GetTag() uint64 {
@@ -3571,7 +3689,7 @@ type RoutesRequest struct {
 
 func (x *RoutesRequest) Reset() {
 	*x = RoutesRequest{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[38]
+	mi := &file_flotilla_v1_store_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3583,7 +3701,7 @@ func (x *RoutesRequest) String() string {
 func (*RoutesRequest) ProtoMessage() {}
 
 func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[38]
+	mi := &file_flotilla_v1_store_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3596,7 +3714,7 @@ func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesRequest.ProtoReflect.Descriptor instead.
 func (*RoutesRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{38}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RoutesRequest) GetSinceVersion() uint64 {
@@ -3641,7 +3759,7 @@ type RoutesReply struct {
 
 func (x *RoutesReply) Reset() {
 	*x = RoutesReply{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[39]
+	mi := &file_flotilla_v1_store_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3653,7 +3771,7 @@ func (x *RoutesReply) String() string {
 func (*RoutesReply) ProtoMessage() {}
 
 func (x *RoutesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[39]
+	mi := &file_flotilla_v1_store_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3666,7 +3784,7 @@ func (x *RoutesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesReply.ProtoReflect.Descriptor instead.
 func (*RoutesReply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{39}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RoutesReply) GetClusterId() uint64 {
@@ -3759,7 +3877,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[40]
+	mi := &file_flotilla_v1_store_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3771,7 +3889,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[40]
+	mi := &file_flotilla_v1_store_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3784,7 +3902,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{40}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *NodeAddress) GetId() uint32 {
@@ -3806,6 +3924,115 @@ func (x *NodeAddress) GetRack() string {
 		return x.Rack
 	}
 	return ""
+}
+
+// After this batch the shard's numbers are above `counter`, unless that is of a much later epoch.
+type Restoring_PassCounter struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Counter uint64                 `protobuf:"varint,1,opt,name=counter,proto3" json:"counter,omitempty"`
+	// Picks where they go on.
+	Random        uint32 `protobuf:"fixed32,2,opt,name=random,proto3" json:"random,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restoring_PassCounter) Reset() {
+	*x = Restoring_PassCounter{}
+	mi := &file_flotilla_v1_store_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restoring_PassCounter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restoring_PassCounter) ProtoMessage() {}
+
+func (x *Restoring_PassCounter) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_store_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restoring_PassCounter.ProtoReflect.Descriptor instead.
+func (*Restoring_PassCounter) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{22, 0}
+}
+
+func (x *Restoring_PassCounter) GetCounter() uint64 {
+	if x != nil {
+		return x.Counter
+	}
+	return 0
+}
+
+func (x *Restoring_PassCounter) GetRandom() uint32 {
+	if x != nil {
+		return x.Random
+	}
+	return 0
+}
+
+// Empties the log, and gives it this trim mark. Its version is the highest position that the log can
+// then be given. The log keeps an age of its own only if that is longer than this one, or with 0
+// than the rules'.
+type Restoring_Begin struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TrimmedBefore uint64                 `protobuf:"varint,1,opt,name=trimmed_before,json=trimmedBefore,proto3" json:"trimmed_before,omitempty"`
+	MaxAgeMs      uint64                 `protobuf:"varint,2,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restoring_Begin) Reset() {
+	*x = Restoring_Begin{}
+	mi := &file_flotilla_v1_store_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restoring_Begin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restoring_Begin) ProtoMessage() {}
+
+func (x *Restoring_Begin) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_store_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restoring_Begin.ProtoReflect.Descriptor instead.
+func (*Restoring_Begin) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{22, 1}
+}
+
+func (x *Restoring_Begin) GetTrimmedBefore() uint64 {
+	if x != nil {
+		return x.TrimmedBefore
+	}
+	return 0
+}
+
+func (x *Restoring_Begin) GetMaxAgeMs() uint64 {
+	if x != nil {
+		return x.MaxAgeMs
+	}
+	return 0
 }
 
 var File_flotilla_v1_store_proto protoreflect.FileDescriptor
@@ -3942,7 +4169,7 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04H\x00R\aversion\x12\x18\n" +
 	"\x06exists\x18\x03 \x01(\bH\x00R\x06exists\x12 \n" +
 	"\vlog_ends_at\x18\x04 \x01(\x04H\x00R\tlogEndsAtB\x06\n" +
-	"\x04kind\"\xf3\x03\n" +
+	"\x04kind\"\xa7\x04\n" +
 	"\bMutation\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x03put\x18\x02 \x01(\fH\x00R\x03put\x12\x18\n" +
@@ -3961,8 +4188,21 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\x0edrop_partition\x18\f \x01(\bH\x00R\rdropPartition\x12;\n" +
 	"\fput_with_ttl\x18\r \x01(\v2\x17.flotilla.v1.PutWithTtlH\x00R\n" +
 	"putWithTtl\x124\n" +
-	"\tappend_at\x18\x0e \x01(\v2\x15.flotilla.v1.AppendAtH\x00R\bappendAtB\x06\n" +
-	"\x04kind\"=\n" +
+	"\tappend_at\x18\x0e \x01(\v2\x15.flotilla.v1.AppendAtH\x00R\bappendAt\x122\n" +
+	"\arestore\x18\x14 \x01(\v2\x16.flotilla.v1.RestoringH\x00R\arestoreB\x06\n" +
+	"\x04kind\"\xd0\x02\n" +
+	"\tRestoring\x12G\n" +
+	"\fpass_counter\x18\x01 \x01(\v2\".flotilla.v1.Restoring.PassCounterH\x00R\vpassCounter\x124\n" +
+	"\x05begin\x18\x02 \x01(\v2\x1c.flotilla.v1.Restoring.BeginH\x00R\x05begin\x12-\n" +
+	"\x06record\x18\x03 \x01(\v2\x13.flotilla.v1.RecordH\x00R\x06record\x1a?\n" +
+	"\vPassCounter\x12\x18\n" +
+	"\acounter\x18\x01 \x01(\x04R\acounter\x12\x16\n" +
+	"\x06random\x18\x02 \x01(\aR\x06random\x1aL\n" +
+	"\x05Begin\x12%\n" +
+	"\x0etrimmed_before\x18\x01 \x01(\x04R\rtrimmedBefore\x12\x1c\n" +
+	"\n" +
+	"max_age_ms\x18\x02 \x01(\x04R\bmaxAgeMsB\x06\n" +
+	"\x04step\"=\n" +
 	"\aReplace\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\"9\n" +
@@ -4157,7 +4397,7 @@ func file_flotilla_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_flotilla_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_flotilla_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_flotilla_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_flotilla_v1_store_proto_goTypes = []any{
 	(Record_Kind)(0),              // 0: flotilla.v1.Record.Kind
 	(Error_Outcome)(0),            // 1: flotilla.v1.Error.Outcome
@@ -4185,25 +4425,28 @@ var file_flotilla_v1_store_proto_goTypes = []any{
 	(*BatchIfRequest)(nil),        // 23: flotilla.v1.BatchIfRequest
 	(*Condition)(nil),             // 24: flotilla.v1.Condition
 	(*Mutation)(nil),              // 25: flotilla.v1.Mutation
-	(*Replace)(nil),               // 26: flotilla.v1.Replace
-	(*PutWithTtl)(nil),            // 27: flotilla.v1.PutWithTtl
-	(*AppendAt)(nil),              // 28: flotilla.v1.AppendAt
-	(*WriteReply)(nil),            // 29: flotilla.v1.WriteReply
-	(*Effect)(nil),                // 30: flotilla.v1.Effect
-	(*ListLogsRequest)(nil),       // 31: flotilla.v1.ListLogsRequest
-	(*ListPartitionsRequest)(nil), // 32: flotilla.v1.ListPartitionsRequest
-	(*Prefix)(nil),                // 33: flotilla.v1.Prefix
-	(*ListReply)(nil),             // 34: flotilla.v1.ListReply
-	(*ReadManyRequest)(nil),       // 35: flotilla.v1.ReadManyRequest
-	(*ReadManyReply)(nil),         // 36: flotilla.v1.ReadManyReply
-	(*Error)(nil),                 // 37: flotilla.v1.Error
-	(*StreamRequest)(nil),         // 38: flotilla.v1.StreamRequest
-	(*Call)(nil),                  // 39: flotilla.v1.Call
-	(*StreamReply)(nil),           // 40: flotilla.v1.StreamReply
-	(*Reply)(nil),                 // 41: flotilla.v1.Reply
-	(*RoutesRequest)(nil),         // 42: flotilla.v1.RoutesRequest
-	(*RoutesReply)(nil),           // 43: flotilla.v1.RoutesReply
-	(*NodeAddress)(nil),           // 44: flotilla.v1.NodeAddress
+	(*Restoring)(nil),             // 26: flotilla.v1.Restoring
+	(*Replace)(nil),               // 27: flotilla.v1.Replace
+	(*PutWithTtl)(nil),            // 28: flotilla.v1.PutWithTtl
+	(*AppendAt)(nil),              // 29: flotilla.v1.AppendAt
+	(*WriteReply)(nil),            // 30: flotilla.v1.WriteReply
+	(*Effect)(nil),                // 31: flotilla.v1.Effect
+	(*ListLogsRequest)(nil),       // 32: flotilla.v1.ListLogsRequest
+	(*ListPartitionsRequest)(nil), // 33: flotilla.v1.ListPartitionsRequest
+	(*Prefix)(nil),                // 34: flotilla.v1.Prefix
+	(*ListReply)(nil),             // 35: flotilla.v1.ListReply
+	(*ReadManyRequest)(nil),       // 36: flotilla.v1.ReadManyRequest
+	(*ReadManyReply)(nil),         // 37: flotilla.v1.ReadManyReply
+	(*Error)(nil),                 // 38: flotilla.v1.Error
+	(*StreamRequest)(nil),         // 39: flotilla.v1.StreamRequest
+	(*Call)(nil),                  // 40: flotilla.v1.Call
+	(*StreamReply)(nil),           // 41: flotilla.v1.StreamReply
+	(*Reply)(nil),                 // 42: flotilla.v1.Reply
+	(*RoutesRequest)(nil),         // 43: flotilla.v1.RoutesRequest
+	(*RoutesReply)(nil),           // 44: flotilla.v1.RoutesReply
+	(*NodeAddress)(nil),           // 45: flotilla.v1.NodeAddress
+	(*Restoring_PassCounter)(nil), // 46: flotilla.v1.Restoring.PassCounter
+	(*Restoring_Begin)(nil),       // 47: flotilla.v1.Restoring.Begin
 }
 var file_flotilla_v1_store_proto_depIdxs = []int32{
 	8,  // 0: flotilla.v1.ScanReply.items:type_name -> flotilla.v1.Item
@@ -4214,83 +4457,87 @@ var file_flotilla_v1_store_proto_depIdxs = []int32{
 	25, // 5: flotilla.v1.BatchRequest.mutations:type_name -> flotilla.v1.Mutation
 	24, // 6: flotilla.v1.BatchIfRequest.conditions:type_name -> flotilla.v1.Condition
 	25, // 7: flotilla.v1.BatchIfRequest.mutations:type_name -> flotilla.v1.Mutation
-	26, // 8: flotilla.v1.Mutation.replace:type_name -> flotilla.v1.Replace
-	27, // 9: flotilla.v1.Mutation.put_with_ttl:type_name -> flotilla.v1.PutWithTtl
-	28, // 10: flotilla.v1.Mutation.append_at:type_name -> flotilla.v1.AppendAt
-	30, // 11: flotilla.v1.WriteReply.effects:type_name -> flotilla.v1.Effect
-	33, // 12: flotilla.v1.ListPartitionsRequest.any_of:type_name -> flotilla.v1.Prefix
-	39, // 13: flotilla.v1.ReadManyRequest.calls:type_name -> flotilla.v1.Call
-	41, // 14: flotilla.v1.ReadManyReply.replies:type_name -> flotilla.v1.Reply
-	1,  // 15: flotilla.v1.Error.outcome:type_name -> flotilla.v1.Error.Outcome
-	2,  // 16: flotilla.v1.Error.reason:type_name -> flotilla.v1.Error.Reason
-	3,  // 17: flotilla.v1.Error.limit:type_name -> flotilla.v1.Error.Limit
-	39, // 18: flotilla.v1.StreamRequest.calls:type_name -> flotilla.v1.Call
-	4,  // 19: flotilla.v1.Call.get:type_name -> flotilla.v1.GetRequest
-	6,  // 20: flotilla.v1.Call.scan:type_name -> flotilla.v1.ScanRequest
-	9,  // 21: flotilla.v1.Call.put:type_name -> flotilla.v1.PutRequest
-	10, // 22: flotilla.v1.Call.delete:type_name -> flotilla.v1.DeleteRequest
-	11, // 23: flotilla.v1.Call.increment:type_name -> flotilla.v1.IncrementRequest
-	12, // 24: flotilla.v1.Call.append:type_name -> flotilla.v1.AppendRequest
-	13, // 25: flotilla.v1.Call.read:type_name -> flotilla.v1.ReadRequest
-	17, // 26: flotilla.v1.Call.trim:type_name -> flotilla.v1.TrimRequest
-	18, // 27: flotilla.v1.Call.set_max_age:type_name -> flotilla.v1.SetMaxAgeRequest
-	21, // 28: flotilla.v1.Call.batch:type_name -> flotilla.v1.BatchRequest
-	6,  // 29: flotilla.v1.Call.reverse_scan:type_name -> flotilla.v1.ScanRequest
-	14, // 30: flotilla.v1.Call.read_log:type_name -> flotilla.v1.ReadLogRequest
-	31, // 31: flotilla.v1.Call.list_logs:type_name -> flotilla.v1.ListLogsRequest
-	32, // 32: flotilla.v1.Call.list_partitions:type_name -> flotilla.v1.ListPartitionsRequest
-	23, // 33: flotilla.v1.Call.batch_if:type_name -> flotilla.v1.BatchIfRequest
-	41, // 34: flotilla.v1.StreamReply.replies:type_name -> flotilla.v1.Reply
-	29, // 35: flotilla.v1.Reply.write:type_name -> flotilla.v1.WriteReply
-	5,  // 36: flotilla.v1.Reply.get:type_name -> flotilla.v1.GetReply
-	7,  // 37: flotilla.v1.Reply.scan:type_name -> flotilla.v1.ScanReply
-	15, // 38: flotilla.v1.Reply.read:type_name -> flotilla.v1.ReadReply
-	37, // 39: flotilla.v1.Reply.error:type_name -> flotilla.v1.Error
-	34, // 40: flotilla.v1.Reply.list:type_name -> flotilla.v1.ListReply
-	44, // 41: flotilla.v1.RoutesReply.nodes:type_name -> flotilla.v1.NodeAddress
-	4,  // 42: flotilla.v1.Store.Get:input_type -> flotilla.v1.GetRequest
-	6,  // 43: flotilla.v1.Store.Scan:input_type -> flotilla.v1.ScanRequest
-	6,  // 44: flotilla.v1.Store.ReverseScan:input_type -> flotilla.v1.ScanRequest
-	9,  // 45: flotilla.v1.Store.Put:input_type -> flotilla.v1.PutRequest
-	10, // 46: flotilla.v1.Store.Delete:input_type -> flotilla.v1.DeleteRequest
-	11, // 47: flotilla.v1.Store.Increment:input_type -> flotilla.v1.IncrementRequest
-	12, // 48: flotilla.v1.Store.Append:input_type -> flotilla.v1.AppendRequest
-	13, // 49: flotilla.v1.Store.Read:input_type -> flotilla.v1.ReadRequest
-	14, // 50: flotilla.v1.Store.ReadLog:input_type -> flotilla.v1.ReadLogRequest
-	17, // 51: flotilla.v1.Store.Trim:input_type -> flotilla.v1.TrimRequest
-	18, // 52: flotilla.v1.Store.SetMaxAge:input_type -> flotilla.v1.SetMaxAgeRequest
-	21, // 53: flotilla.v1.Store.Batch:input_type -> flotilla.v1.BatchRequest
-	23, // 54: flotilla.v1.Store.BatchIf:input_type -> flotilla.v1.BatchIfRequest
-	31, // 55: flotilla.v1.Store.ListLogs:input_type -> flotilla.v1.ListLogsRequest
-	32, // 56: flotilla.v1.Store.ListPartitions:input_type -> flotilla.v1.ListPartitionsRequest
-	35, // 57: flotilla.v1.Store.ReadMany:input_type -> flotilla.v1.ReadManyRequest
-	19, // 58: flotilla.v1.Store.Follow:input_type -> flotilla.v1.FollowRequest
-	38, // 59: flotilla.v1.Store.Stream:input_type -> flotilla.v1.StreamRequest
-	42, // 60: flotilla.v1.Store.Routes:input_type -> flotilla.v1.RoutesRequest
-	5,  // 61: flotilla.v1.Store.Get:output_type -> flotilla.v1.GetReply
-	7,  // 62: flotilla.v1.Store.Scan:output_type -> flotilla.v1.ScanReply
-	7,  // 63: flotilla.v1.Store.ReverseScan:output_type -> flotilla.v1.ScanReply
-	29, // 64: flotilla.v1.Store.Put:output_type -> flotilla.v1.WriteReply
-	29, // 65: flotilla.v1.Store.Delete:output_type -> flotilla.v1.WriteReply
-	29, // 66: flotilla.v1.Store.Increment:output_type -> flotilla.v1.WriteReply
-	29, // 67: flotilla.v1.Store.Append:output_type -> flotilla.v1.WriteReply
-	15, // 68: flotilla.v1.Store.Read:output_type -> flotilla.v1.ReadReply
-	15, // 69: flotilla.v1.Store.ReadLog:output_type -> flotilla.v1.ReadReply
-	29, // 70: flotilla.v1.Store.Trim:output_type -> flotilla.v1.WriteReply
-	29, // 71: flotilla.v1.Store.SetMaxAge:output_type -> flotilla.v1.WriteReply
-	29, // 72: flotilla.v1.Store.Batch:output_type -> flotilla.v1.WriteReply
-	29, // 73: flotilla.v1.Store.BatchIf:output_type -> flotilla.v1.WriteReply
-	34, // 74: flotilla.v1.Store.ListLogs:output_type -> flotilla.v1.ListReply
-	34, // 75: flotilla.v1.Store.ListPartitions:output_type -> flotilla.v1.ListReply
-	36, // 76: flotilla.v1.Store.ReadMany:output_type -> flotilla.v1.ReadManyReply
-	20, // 77: flotilla.v1.Store.Follow:output_type -> flotilla.v1.FollowReply
-	40, // 78: flotilla.v1.Store.Stream:output_type -> flotilla.v1.StreamReply
-	43, // 79: flotilla.v1.Store.Routes:output_type -> flotilla.v1.RoutesReply
-	61, // [61:80] is the sub-list for method output_type
-	42, // [42:61] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	27, // 8: flotilla.v1.Mutation.replace:type_name -> flotilla.v1.Replace
+	28, // 9: flotilla.v1.Mutation.put_with_ttl:type_name -> flotilla.v1.PutWithTtl
+	29, // 10: flotilla.v1.Mutation.append_at:type_name -> flotilla.v1.AppendAt
+	26, // 11: flotilla.v1.Mutation.restore:type_name -> flotilla.v1.Restoring
+	46, // 12: flotilla.v1.Restoring.pass_counter:type_name -> flotilla.v1.Restoring.PassCounter
+	47, // 13: flotilla.v1.Restoring.begin:type_name -> flotilla.v1.Restoring.Begin
+	16, // 14: flotilla.v1.Restoring.record:type_name -> flotilla.v1.Record
+	31, // 15: flotilla.v1.WriteReply.effects:type_name -> flotilla.v1.Effect
+	34, // 16: flotilla.v1.ListPartitionsRequest.any_of:type_name -> flotilla.v1.Prefix
+	40, // 17: flotilla.v1.ReadManyRequest.calls:type_name -> flotilla.v1.Call
+	42, // 18: flotilla.v1.ReadManyReply.replies:type_name -> flotilla.v1.Reply
+	1,  // 19: flotilla.v1.Error.outcome:type_name -> flotilla.v1.Error.Outcome
+	2,  // 20: flotilla.v1.Error.reason:type_name -> flotilla.v1.Error.Reason
+	3,  // 21: flotilla.v1.Error.limit:type_name -> flotilla.v1.Error.Limit
+	40, // 22: flotilla.v1.StreamRequest.calls:type_name -> flotilla.v1.Call
+	4,  // 23: flotilla.v1.Call.get:type_name -> flotilla.v1.GetRequest
+	6,  // 24: flotilla.v1.Call.scan:type_name -> flotilla.v1.ScanRequest
+	9,  // 25: flotilla.v1.Call.put:type_name -> flotilla.v1.PutRequest
+	10, // 26: flotilla.v1.Call.delete:type_name -> flotilla.v1.DeleteRequest
+	11, // 27: flotilla.v1.Call.increment:type_name -> flotilla.v1.IncrementRequest
+	12, // 28: flotilla.v1.Call.append:type_name -> flotilla.v1.AppendRequest
+	13, // 29: flotilla.v1.Call.read:type_name -> flotilla.v1.ReadRequest
+	17, // 30: flotilla.v1.Call.trim:type_name -> flotilla.v1.TrimRequest
+	18, // 31: flotilla.v1.Call.set_max_age:type_name -> flotilla.v1.SetMaxAgeRequest
+	21, // 32: flotilla.v1.Call.batch:type_name -> flotilla.v1.BatchRequest
+	6,  // 33: flotilla.v1.Call.reverse_scan:type_name -> flotilla.v1.ScanRequest
+	14, // 34: flotilla.v1.Call.read_log:type_name -> flotilla.v1.ReadLogRequest
+	32, // 35: flotilla.v1.Call.list_logs:type_name -> flotilla.v1.ListLogsRequest
+	33, // 36: flotilla.v1.Call.list_partitions:type_name -> flotilla.v1.ListPartitionsRequest
+	23, // 37: flotilla.v1.Call.batch_if:type_name -> flotilla.v1.BatchIfRequest
+	42, // 38: flotilla.v1.StreamReply.replies:type_name -> flotilla.v1.Reply
+	30, // 39: flotilla.v1.Reply.write:type_name -> flotilla.v1.WriteReply
+	5,  // 40: flotilla.v1.Reply.get:type_name -> flotilla.v1.GetReply
+	7,  // 41: flotilla.v1.Reply.scan:type_name -> flotilla.v1.ScanReply
+	15, // 42: flotilla.v1.Reply.read:type_name -> flotilla.v1.ReadReply
+	38, // 43: flotilla.v1.Reply.error:type_name -> flotilla.v1.Error
+	35, // 44: flotilla.v1.Reply.list:type_name -> flotilla.v1.ListReply
+	45, // 45: flotilla.v1.RoutesReply.nodes:type_name -> flotilla.v1.NodeAddress
+	4,  // 46: flotilla.v1.Store.Get:input_type -> flotilla.v1.GetRequest
+	6,  // 47: flotilla.v1.Store.Scan:input_type -> flotilla.v1.ScanRequest
+	6,  // 48: flotilla.v1.Store.ReverseScan:input_type -> flotilla.v1.ScanRequest
+	9,  // 49: flotilla.v1.Store.Put:input_type -> flotilla.v1.PutRequest
+	10, // 50: flotilla.v1.Store.Delete:input_type -> flotilla.v1.DeleteRequest
+	11, // 51: flotilla.v1.Store.Increment:input_type -> flotilla.v1.IncrementRequest
+	12, // 52: flotilla.v1.Store.Append:input_type -> flotilla.v1.AppendRequest
+	13, // 53: flotilla.v1.Store.Read:input_type -> flotilla.v1.ReadRequest
+	14, // 54: flotilla.v1.Store.ReadLog:input_type -> flotilla.v1.ReadLogRequest
+	17, // 55: flotilla.v1.Store.Trim:input_type -> flotilla.v1.TrimRequest
+	18, // 56: flotilla.v1.Store.SetMaxAge:input_type -> flotilla.v1.SetMaxAgeRequest
+	21, // 57: flotilla.v1.Store.Batch:input_type -> flotilla.v1.BatchRequest
+	23, // 58: flotilla.v1.Store.BatchIf:input_type -> flotilla.v1.BatchIfRequest
+	32, // 59: flotilla.v1.Store.ListLogs:input_type -> flotilla.v1.ListLogsRequest
+	33, // 60: flotilla.v1.Store.ListPartitions:input_type -> flotilla.v1.ListPartitionsRequest
+	36, // 61: flotilla.v1.Store.ReadMany:input_type -> flotilla.v1.ReadManyRequest
+	19, // 62: flotilla.v1.Store.Follow:input_type -> flotilla.v1.FollowRequest
+	39, // 63: flotilla.v1.Store.Stream:input_type -> flotilla.v1.StreamRequest
+	43, // 64: flotilla.v1.Store.Routes:input_type -> flotilla.v1.RoutesRequest
+	5,  // 65: flotilla.v1.Store.Get:output_type -> flotilla.v1.GetReply
+	7,  // 66: flotilla.v1.Store.Scan:output_type -> flotilla.v1.ScanReply
+	7,  // 67: flotilla.v1.Store.ReverseScan:output_type -> flotilla.v1.ScanReply
+	30, // 68: flotilla.v1.Store.Put:output_type -> flotilla.v1.WriteReply
+	30, // 69: flotilla.v1.Store.Delete:output_type -> flotilla.v1.WriteReply
+	30, // 70: flotilla.v1.Store.Increment:output_type -> flotilla.v1.WriteReply
+	30, // 71: flotilla.v1.Store.Append:output_type -> flotilla.v1.WriteReply
+	15, // 72: flotilla.v1.Store.Read:output_type -> flotilla.v1.ReadReply
+	15, // 73: flotilla.v1.Store.ReadLog:output_type -> flotilla.v1.ReadReply
+	30, // 74: flotilla.v1.Store.Trim:output_type -> flotilla.v1.WriteReply
+	30, // 75: flotilla.v1.Store.SetMaxAge:output_type -> flotilla.v1.WriteReply
+	30, // 76: flotilla.v1.Store.Batch:output_type -> flotilla.v1.WriteReply
+	30, // 77: flotilla.v1.Store.BatchIf:output_type -> flotilla.v1.WriteReply
+	35, // 78: flotilla.v1.Store.ListLogs:output_type -> flotilla.v1.ListReply
+	35, // 79: flotilla.v1.Store.ListPartitions:output_type -> flotilla.v1.ListReply
+	37, // 80: flotilla.v1.Store.ReadMany:output_type -> flotilla.v1.ReadManyReply
+	20, // 81: flotilla.v1.Store.Follow:output_type -> flotilla.v1.FollowReply
+	41, // 82: flotilla.v1.Store.Stream:output_type -> flotilla.v1.StreamReply
+	44, // 83: flotilla.v1.Store.Routes:output_type -> flotilla.v1.RoutesReply
+	65, // [65:84] is the sub-list for method output_type
+	46, // [46:65] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_flotilla_v1_store_proto_init() }
@@ -4331,13 +4578,19 @@ func file_flotilla_v1_store_proto_init() {
 		(*Mutation_DropPartition)(nil),
 		(*Mutation_PutWithTtl)(nil),
 		(*Mutation_AppendAt)(nil),
+		(*Mutation_Restore)(nil),
 	}
-	file_flotilla_v1_store_proto_msgTypes[25].OneofWrappers = []any{}
+	file_flotilla_v1_store_proto_msgTypes[22].OneofWrappers = []any{
+		(*Restoring_PassCounter_)(nil),
+		(*Restoring_Begin_)(nil),
+		(*Restoring_Record)(nil),
+	}
 	file_flotilla_v1_store_proto_msgTypes[26].OneofWrappers = []any{}
 	file_flotilla_v1_store_proto_msgTypes[27].OneofWrappers = []any{}
-	file_flotilla_v1_store_proto_msgTypes[30].OneofWrappers = []any{}
-	file_flotilla_v1_store_proto_msgTypes[33].OneofWrappers = []any{}
-	file_flotilla_v1_store_proto_msgTypes[35].OneofWrappers = []any{
+	file_flotilla_v1_store_proto_msgTypes[28].OneofWrappers = []any{}
+	file_flotilla_v1_store_proto_msgTypes[31].OneofWrappers = []any{}
+	file_flotilla_v1_store_proto_msgTypes[34].OneofWrappers = []any{}
+	file_flotilla_v1_store_proto_msgTypes[36].OneofWrappers = []any{
 		(*Call_Get)(nil),
 		(*Call_Scan)(nil),
 		(*Call_Put)(nil),
@@ -4354,7 +4607,7 @@ func file_flotilla_v1_store_proto_init() {
 		(*Call_ListPartitions)(nil),
 		(*Call_BatchIf)(nil),
 	}
-	file_flotilla_v1_store_proto_msgTypes[37].OneofWrappers = []any{
+	file_flotilla_v1_store_proto_msgTypes[38].OneofWrappers = []any{
 		(*Reply_Write)(nil),
 		(*Reply_Get)(nil),
 		(*Reply_Scan)(nil),
@@ -4368,7 +4621,7 @@ func file_flotilla_v1_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_flotilla_v1_store_proto_rawDesc), len(file_flotilla_v1_store_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   41,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -7,6 +7,8 @@
 //
 // A FOLLOWED LOG gives each record from its start on exactly once, in order of position, except
 // those that `trimmed_before` has announced. Its erased records and markers come only with `edits`.
+// When `restore --partition` begins to fill the log, the subscription is ended as a slow one is. It then
+// resumes with the restored records after the last that it was given, even below a `trimmed_before`.
 //
 // A WATCH gives the state of its keys, and then their changes. A client that applies its events in
 // order holds the latest state once writes have stopped. States between may be left out, and one
@@ -324,14 +326,18 @@ func (*Subscription_After) isSubscription_Start() {}
 // after its `caught_up` and not after its `ended`. For a watch only the last two count, and `reset`
 // leaves it with no cursor until the next `caught_up`.
 //
-// The other two fields are those of the reply that brought that number. A cursor of another
+// `cluster_id` and `epoch_start` are those of the reply that brought that number. A cursor of another
 // cluster, or of a history that this cluster does not descend from, ends its subscription as
 // INVALID. Neither is checked if it is 0.
 type Cursor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Through       uint64                 `protobuf:"varint,1,opt,name=through,proto3" json:"through,omitempty"`
-	ClusterId     uint64                 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	EpochStart    uint64                 `protobuf:"fixed64,3,opt,name=epoch_start,json=epochStart,proto3" json:"epoch_start,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Through    uint64                 `protobuf:"varint,1,opt,name=through,proto3" json:"through,omitempty"`
+	ClusterId  uint64                 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	EpochStart uint64                 `protobuf:"fixed64,3,opt,name=epoch_start,json=epochStart,proto3" json:"epoch_start,omitempty"`
+	// For a log: one past the last record that the subscription has been given, or else where it started,
+	// and at least 1. `restore --partition` gives a log records at their old positions, which may lie
+	// below `through`. A subscription gets those from here on. 0 stands for one past `through`.
+	From          uint64 `protobuf:"varint,4,opt,name=from,proto3" json:"from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -383,6 +389,13 @@ func (x *Cursor) GetClusterId() uint64 {
 func (x *Cursor) GetEpochStart() uint64 {
 	if x != nil {
 		return x.EpochStart
+	}
+	return 0
+}
+
+func (x *Cursor) GetFrom() uint64 {
+	if x != nil {
+		return x.From
 	}
 	return 0
 }
@@ -789,13 +802,14 @@ const file_flotilla_v1_subscribe_proto_rawDesc = "" +
 	"\x05after\x18\b \x01(\v2\x13.flotilla.v1.CursorH\x01R\x05after\x12\x14\n" +
 	"\x05edits\x18\t \x01(\bR\x05editsB\b\n" +
 	"\x06targetB\a\n" +
-	"\x05start\"b\n" +
+	"\x05start\"v\n" +
 	"\x06Cursor\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x12\x1f\n" +
 	"\vepoch_start\x18\x03 \x01(\x06R\n" +
-	"epochStart\"\xaf\x01\n" +
+	"epochStart\x12\x12\n" +
+	"\x04from\x18\x04 \x01(\x04R\x04from\"\xaf\x01\n" +
 	"\x0eSubscribeReply\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.flotilla.v1.EventR\x06events\x121\n" +
 	"\bprogress\x18\x02 \x03(\v2\x15.flotilla.v1.ProgressR\bprogress\x12\x1d\n" +

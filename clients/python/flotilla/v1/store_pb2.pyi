@@ -283,7 +283,7 @@ class ListReply(_message.Message):
     def __init__(self, names: _Optional[_Iterable[bytes]] = ..., next: _Optional[bytes] = ...) -> None: ...
 
 class Mutation(_message.Message):
-    __slots__ = ["append", "append_at", "delete", "drop_keys", "drop_log", "drop_partition", "erase", "increment", "max_age_ms", "name", "put", "put_with_ttl", "replace", "trim_before"]
+    __slots__ = ["append", "append_at", "delete", "drop_keys", "drop_log", "drop_partition", "erase", "increment", "max_age_ms", "name", "put", "put_with_ttl", "replace", "restore", "trim_before"]
     APPEND_AT_FIELD_NUMBER: _ClassVar[int]
     APPEND_FIELD_NUMBER: _ClassVar[int]
     DELETE_FIELD_NUMBER: _ClassVar[int]
@@ -297,6 +297,7 @@ class Mutation(_message.Message):
     PUT_FIELD_NUMBER: _ClassVar[int]
     PUT_WITH_TTL_FIELD_NUMBER: _ClassVar[int]
     REPLACE_FIELD_NUMBER: _ClassVar[int]
+    RESTORE_FIELD_NUMBER: _ClassVar[int]
     TRIM_BEFORE_FIELD_NUMBER: _ClassVar[int]
     append: bytes
     append_at: AppendAt
@@ -311,8 +312,9 @@ class Mutation(_message.Message):
     put: bytes
     put_with_ttl: PutWithTtl
     replace: Replace
+    restore: Restoring
     trim_before: int
-    def __init__(self, name: _Optional[bytes] = ..., put: _Optional[bytes] = ..., delete: bool = ..., increment: _Optional[int] = ..., append: _Optional[bytes] = ..., trim_before: _Optional[int] = ..., max_age_ms: _Optional[int] = ..., erase: _Optional[int] = ..., replace: _Optional[_Union[Replace, _Mapping]] = ..., drop_log: bool = ..., drop_keys: bool = ..., drop_partition: bool = ..., put_with_ttl: _Optional[_Union[PutWithTtl, _Mapping]] = ..., append_at: _Optional[_Union[AppendAt, _Mapping]] = ...) -> None: ...
+    def __init__(self, name: _Optional[bytes] = ..., put: _Optional[bytes] = ..., delete: bool = ..., increment: _Optional[int] = ..., append: _Optional[bytes] = ..., trim_before: _Optional[int] = ..., max_age_ms: _Optional[int] = ..., erase: _Optional[int] = ..., replace: _Optional[_Union[Replace, _Mapping]] = ..., drop_log: bool = ..., drop_keys: bool = ..., drop_partition: bool = ..., put_with_ttl: _Optional[_Union[PutWithTtl, _Mapping]] = ..., append_at: _Optional[_Union[AppendAt, _Mapping]] = ..., restore: _Optional[_Union[Restoring, _Mapping]] = ...) -> None: ...
 
 class NodeAddress(_message.Message):
     __slots__ = ["addr", "id", "rack"]
@@ -451,6 +453,30 @@ class Reply(_message.Message):
     tag: int
     write: WriteReply
     def __init__(self, tag: _Optional[int] = ..., write: _Optional[_Union[WriteReply, _Mapping]] = ..., get: _Optional[_Union[GetReply, _Mapping]] = ..., scan: _Optional[_Union[ScanReply, _Mapping]] = ..., read: _Optional[_Union[ReadReply, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., list: _Optional[_Union[ListReply, _Mapping]] = ...) -> None: ...
+
+class Restoring(_message.Message):
+    __slots__ = ["begin", "pass_counter", "record"]
+    class Begin(_message.Message):
+        __slots__ = ["max_age_ms", "trimmed_before"]
+        MAX_AGE_MS_FIELD_NUMBER: _ClassVar[int]
+        TRIMMED_BEFORE_FIELD_NUMBER: _ClassVar[int]
+        max_age_ms: int
+        trimmed_before: int
+        def __init__(self, trimmed_before: _Optional[int] = ..., max_age_ms: _Optional[int] = ...) -> None: ...
+    class PassCounter(_message.Message):
+        __slots__ = ["counter", "random"]
+        COUNTER_FIELD_NUMBER: _ClassVar[int]
+        RANDOM_FIELD_NUMBER: _ClassVar[int]
+        counter: int
+        random: int
+        def __init__(self, counter: _Optional[int] = ..., random: _Optional[int] = ...) -> None: ...
+    BEGIN_FIELD_NUMBER: _ClassVar[int]
+    PASS_COUNTER_FIELD_NUMBER: _ClassVar[int]
+    RECORD_FIELD_NUMBER: _ClassVar[int]
+    begin: Restoring.Begin
+    pass_counter: Restoring.PassCounter
+    record: Record
+    def __init__(self, pass_counter: _Optional[_Union[Restoring.PassCounter, _Mapping]] = ..., begin: _Optional[_Union[Restoring.Begin, _Mapping]] = ..., record: _Optional[_Union[Record, _Mapping]] = ...) -> None: ...
 
 class RoutesReply(_message.Message):
     __slots__ = ["changed", "cluster_id", "delta", "epoch", "equal_shards", "first_tokens", "name", "nodes", "replicas", "shard_count", "version"]

@@ -18,11 +18,12 @@ class Cursor(_message.Message):
     __slots__ = ["cluster_id", "epoch_start", "through"]
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     EPOCH_START_FIELD_NUMBER: _ClassVar[int]
+    FROM_FIELD_NUMBER: _ClassVar[int]
     THROUGH_FIELD_NUMBER: _ClassVar[int]
     cluster_id: int
     epoch_start: int
     through: int
-    def __init__(self, through: _Optional[int] = ..., cluster_id: _Optional[int] = ..., epoch_start: _Optional[int] = ...) -> None: ...
+    def __init__(self, through: _Optional[int] = ..., cluster_id: _Optional[int] = ..., epoch_start: _Optional[int] = ..., **kwargs) -> None: ...
 
 class Event(_message.Message):
     __slots__ = ["absent", "absent_prefix", "also", "caught_up", "ended", "id", "item", "record", "reset", "trimmed_before"]

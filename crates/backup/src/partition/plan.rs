@@ -1,21 +1,19 @@
 //! The order of a partition's writes, by which it does not matter how long they take.
 //!
-//! 1. The logs that have ages of their own get them, before a rule can expire anything. The others keep an age
-//!    that they have in the target only if it is longer than the rules'.
+//! 1. Each log is begun, and gets its age before a rule can expire anything.
 //! 2. The records follow, in their original order across the logs.
 //! 3. Then come the keys, which may speak of those records. Those that expire are first, but with no TTL yet,
 //!    since the absence of one beside the others would say that its time was up.
 //! 4. Those keys get their TTLs, in the same order.
 //!
-//! The progress key counts these steps, so their order is a stored format.
-
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+//! The progress key counts these steps, and has their hash.
 
 use bytes::Bytes;
-use flotilla_types::{Condition, Guard, Mutation};
+use flotilla_shard::{Contents, CopiedKey, CopiedLog};
+use flotilla_types::{Mutation, RESTORE_KEY, Record, RecordKind, Restoring};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Partition, parts};
+use super::Positions;
 
 /// A batch holds up its shard while it is applied, so it stays well below the limits.
 const BATCH_MUTATIONS: usize = 500;
@@ -23,58 +21,62 @@ const BATCH_BYTES: usize = 256 << 10;
 
 pub struct Plan {
     steps: Vec<Mutation>,
-    /// Where the keys begin, and the TTLs. No batch spans one of these.
-    breaks: [usize; 2],
-    /// The logs with no age of their own, by the step that has the first record.
-    ageless_logs: BTreeMap<usize, Bytes>,
+    /// Where the records begin, the keys, and the TTLs. No batch spans one of these.
+    breaks: [usize; 3],
 }
 
 impl Plan {
-    /// The first `written` of the partition's mutations are in already.
-    pub fn new(partition: &Partition, written: usize) -> Plan {
-        let (mut records, mut expiring, mut lasting) = (BTreeMap::new(), Vec::new(), Vec::new());
-        let (mut steps, mut ttls) = (Vec::new(), Vec::new());
-        for (index, mutation) in partition.mutations.iter().enumerate() {
-            match mutation.clone() {
-                age @ Mutation::SetMaxAge { .. } => steps.push(age),
-                _ if index < written => {}
-                Mutation::AppendAt { .. } => {
-                    records.insert(partition.positions[index - partition.counts.keys], mutation);
-                }
-                Mutation::PutWithTtl { key, value, .. } => {
-                    expiring.push(Mutation::Put { key, value });
-                    ttls.push(mutation.clone());
-                }
-                put => lasting.push(put),
-            }
+    pub fn new(Contents { keys, logs, .. }: &Contents, positions: Positions) -> Plan {
+        let mut steps =
+            Vec::from_iter(logs.iter().filter_map(|(name, log)| begin(name, log, positions)));
+        if !logs.contains_key(&RESTORE_KEY) {
+            steps.extend(begin(&RESTORE_KEY, &CopiedLog::default(), positions));
         }
-        steps.extend(records.into_values().cloned());
-        let breaks = [steps.len(), steps.len() + expiring.len() + lasting.len()];
-        steps.extend(expiring.into_iter().chain(lasting));
-        steps.extend(ttls);
-        let earlier = partition.mutations.iter().take(written).skip(partition.counts.keys);
-        let mut named = BTreeSet::from_iter(earlier.map(|it| parts(it)[0]));
-        let mut ageless_logs = BTreeMap::new();
-        for (index, step) in steps[..breaks[0]].iter().enumerate() {
-            if let (true, Mutation::AppendAt { log, .. }) = (named.insert(parts(step)[0]), step) {
-                ageless_logs.insert(index, log.clone());
-            }
-        }
-        Plan { steps, breaks, ageless_logs }
+        let begun = steps.len();
+        let all = logs.iter().flat_map(|(name, log)| log.records.iter().map(move |it| (name, it)));
+        let mut records = Vec::from_iter(all);
+        records.sort_by_key(|it| it.1.position);
+        steps.extend(records.into_iter().filter_map(|(log, it)| append(log, it, positions)));
+
+        let breaks = [begun, steps.len(), steps.len() + keys.len()];
+        let (expiring, lasting): (Vec<_>, Vec<_>) =
+            keys.iter().cloned().partition(|it| it.ttl.is_some());
+        let put = |CopiedKey { name, value, .. }| Mutation::Put { key: name, value };
+        steps.extend(expiring.iter().cloned().chain(lasting).map(put));
+        let give_ttl = |CopiedKey { name, value, ttl, .. }| {
+            Some(Mutation::PutWithTtl { key: name, value, ttl: ttl? })
+        };
+        steps.extend(expiring.into_iter().filter_map(give_ttl));
+        Plan { steps, breaks }
     }
 
-    /// Which of `steps`, from 0, begin a log with no age of its own. The guard tells the shard so.
-    pub fn ageless_logs_begun(&self, steps: Range<usize>) -> Vec<(usize, Guard)> {
-        let is_empty = |log: &Bytes| Guard { key: log.clone(), condition: Condition::LogEndsAt(0) };
-        let begun = self.ageless_logs.range(steps.clone());
-        begun.map(|(step, log)| (step - steps.start, is_empty(log))).collect()
+    /// The same for every run that may carry on another's work. So it leaves out the times, which a run may have
+    /// changed by its own clock, and what is left of TTLs.
+    pub fn hash(&self) -> u64 {
+        let numbers = |step: &Mutation| match step {
+            Mutation::Restore { step, .. } => match **step {
+                Restoring::Record(Record { position, kind, .. }) => {
+                    [position, kind.target().unwrap_or(0)]
+                }
+                Restoring::Begin { trimmed_before, .. } => [trimmed_before, u64::MAX],
+                Restoring::PassCounter { .. } => unreachable!("it goes with the claim"),
+            },
+            _ => [0; 2],
+        };
+        self.steps.iter().fold(0, |hash, step| {
+            let ((name, value), numbers) =
+                (step.name_and_value(), numbers(step).map(u64::to_le_bytes));
+            [name, value, numbers.as_flattened()]
+                .iter()
+                .fold(hash, |hash, it| xxh3_64_with_seed(it, hash))
+        })
     }
 
     /// The TTLs of just those keys that the first `done` steps have put.
     pub fn ttls_owed(&self, done: usize) -> Plan {
-        let [keys, ttls] = self.breaks;
+        let [_, keys, ttls] = self.breaks;
         let owed = self.steps[ttls..].iter().take(done.saturating_sub(keys));
-        Plan { steps: owed.cloned().collect(), breaks: [0; 2], ageless_logs: BTreeMap::new() }
+        Plan { steps: owed.cloned().collect(), breaks: [0; 3] }
     }
 
     pub fn len(&self) -> usize {
@@ -86,9 +88,34 @@ impl Plan {
         let limit = self.breaks.into_iter().find(|&it| it > done).unwrap_or(self.len());
         let (mut end, mut bytes) = (done, 0);
         while end < limit.min(done + BATCH_MUTATIONS) && bytes < BATCH_BYTES {
-            bytes += parts(&self.steps[end]).iter().map(|part| part.len()).sum::<usize>();
-            end += 1;
+            let (name, value) = self.steps[end].name_and_value();
+            (end, bytes) = (end + 1, bytes + name.len() + value.len());
         }
         (&self.steps[done..end], bytes)
+    }
+}
+
+fn begin(name: &Bytes, log: &CopiedLog, positions: Positions) -> Option<Mutation> {
+    let &CopiedLog { trimmed_before, max_age, ref records } = log;
+    match positions {
+        Positions::Kept => {
+            Some(Mutation::restore(name.clone(), Restoring::Begin { trimmed_before, max_age }))
+        }
+        // An age that is left over may be the very mistake that emptied the log.
+        Positions::New if max_age.is_some() || !records.is_empty() => {
+            Some(Mutation::SetMaxAge { log: name.clone(), max_age })
+        }
+        Positions::New => None,
+    }
+}
+
+fn append(log: &Bytes, record: &Record, positions: Positions) -> Option<Mutation> {
+    let (log, record) = (log.clone(), record.clone());
+    match (positions, record.kind) {
+        (Positions::Kept, _) => Some(Mutation::restore(log, Restoring::Record(record))),
+        (Positions::New, RecordKind::Data) => {
+            Some(Mutation::AppendAt { log, record: record.value, time: record.time })
+        }
+        (Positions::New, _) => None,
     }
 }

@@ -2,20 +2,24 @@
 
 use std::cell::Cell;
 use std::ffi::OsString;
-use std::io::IsTerminal;
+use std::fs::File;
+use std::io::{BufWriter, IsTerminal, Write};
 use std::os::unix::ffi::OsStrExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
+use anyhow::Context;
 use bytesize::ByteSize;
 use flotilla_backup::{
-    Chain, Error, Partition, Place, Progress, Report, RestoredPartition, Scope, Settings,
+    Chain, Digest, Error, Moved, Partition, Place, Positions, Progress, Report, RestoredPartition,
+    Scope, Settings,
 };
 use flotilla_types::{Epoch, Slice, WallTime};
 use indicatif::{ProgressBar, ProgressStyle};
 use rustix::fs::Mode;
 use serde_json::json;
 
+use super::data::show::set_bytes;
 use crate::ClientOptions;
 use crate::exit::Failure;
 use crate::options::{parse_path, parse_rate};
@@ -49,6 +53,10 @@ pub struct Args {
     #[arg(long, value_name = "I/N")]
     slice: Option<Slice>,
 
+    /// Add to the backup only if it has this digest, which the last run printed
+    #[arg(long, value_name = "SHA256", requires = "incremental")]
+    digest: Option<Digest>,
+
     #[command(flatten)]
     common: Common,
 }
@@ -63,6 +71,10 @@ pub struct RestoreArgs {
     #[arg(long, value_name = "N")]
     increment: Option<u32>,
 
+    /// Refuse the backup unless it has this digest, which `flotilla backup` printed
+    #[arg(long, value_name = "SHA256")]
+    digest: Option<Digest>,
+
     /// Restore only this partition. The cluster may be in use, if the partition is empty there
     #[arg(long, value_name = "P", conflicts_with = "epoch")]
     partition: Option<OsString>,
@@ -70,6 +82,11 @@ pub struct RestoreArgs {
     /// Give the partition this name
     #[arg(long = "as", value_name = "Q", requires = "partition", conflicts_with = "verify_only")]
     new_name: Option<OsString>,
+
+    /// Give the partition's records new positions, which changes every message's id. This file gets a line of JSON
+    /// for each, with its log, its old position and its new one
+    #[arg(long, value_name = "FILE", value_parser = parse_path, requires = "partition", conflicts_with = "verify_only")]
+    new_positions: Option<PathBuf>,
 
     /// Begin in this epoch or a later one. If a backup of the same cluster has been restored before,
     /// name one above any that the result reached, so that its positions are not used again
@@ -80,11 +97,11 @@ pub struct RestoreArgs {
     common: Common,
 }
 
-pub async fn backup(Args { incremental, slice, common }: Args) -> anyhow::Result<()> {
+pub async fn backup(Args { incremental, slice, digest, common }: Args) -> anyhow::Result<()> {
     // Only their owner may read a backup's files.
     rustix::process::umask(Mode::RWXG | Mode::RWXO);
     let (place, progress) = (Place::new(&common.place)?, show_progress());
-    let scope = Scope { is_incremental: incremental, slice: slice.unwrap_or(Slice::WHOLE) };
+    let scope = Scope { is_incremental: incremental, slice: slice.unwrap_or(Slice::WHOLE), digest };
     let report = flotilla_backup::back_up(&place, scope, &common.settings(&progress)).await?;
     drop(progress);
     common.print("backed up", report)
@@ -93,6 +110,7 @@ pub async fn backup(Args { incremental, slice, common }: Args) -> anyhow::Result
 pub async fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     let RestoreArgs { verify_only, increment, epoch, ref common, .. } = args;
     let chain = Chain::open(&Place::new(&common.place)?, increment).await?;
+    args.digest.map_or(Ok(()), |digest| chain.require(digest))?;
     if let Some(name) = &args.partition {
         return restore_partition(&chain, name.as_bytes(), &args).await;
     }
@@ -115,10 +133,16 @@ async fn restore_partition(chain: &Chain, name: &[u8], args: &RestoreArgs) -> an
         partition => partition?,
     };
     let name = args.new_name.as_ref().map_or(name, |it| it.as_bytes());
-    let (done, RestoredPartition { keys, records, redated, was_there }) = match args.verify_only {
+    // A file that cannot be written is found before the cluster is changed.
+    let map = args.new_positions.as_deref().map(MapFile::open).transpose()?;
+    let positions = if map.is_some() { Positions::New } else { Positions::Kept };
+    let (done, RestoredPartition { keys, records, redated, was_there, moves }) = match args
+        .verify_only
+    {
         true => ("verified", partition.counts()),
-        false => ("restored", partition.restore(name.to_vec().into(), &settings).await?),
+        false => ("restored", partition.restore(name.to_vec().into(), positions, &settings).await?),
     };
+    map.map_or(Ok(()), |map| map.write(&moves))?;
     drop(progress);
     if redated > 0 {
         say!(
@@ -127,10 +151,47 @@ async fn restore_partition(chain: &Chain, name: &[u8], args: &RestoreArgs) -> an
     }
     let (began, done) =
         (date(chain.report().began), if was_there { "had already restored" } else { done });
+    let moved = if positions == Positions::New { ", at new positions" } else { "" };
     args.common.client.print_done(
-        &json!({ "keys": keys, "records": records, "redated": redated, "already_restored": was_there, "began": began }),
-        format_args!("{done} {}, as of {began}: {keys} keys and {records} records", escaped(name)),
+        &json!({
+            "keys": keys, "records": records, "redated": redated, "already_restored": was_there, "began": began,
+            "new_positions": positions == Positions::New,
+        }),
+        format_args!("{done} {}, as of {began}: {keys} keys and {records} records{moved}", escaped(name)),
     )
+}
+
+/// Where a restore lists the records' new positions. A restore that fails leaves what was in it.
+struct MapFile<'a>(File, &'a Path);
+
+impl MapFile<'_> {
+    fn open(path: &Path) -> anyhow::Result<MapFile<'_>> {
+        let file = File::options().append(true).create(true).open(path);
+        Ok(MapFile(file.with_context(|| format!("cannot write {}", path.display()))?, path))
+    }
+
+    fn write(self, moves: &[Moved]) -> anyhow::Result<()> {
+        let MapFile(file, path) = self;
+        let write = || {
+            // It may be a pipe.
+            let is_file = file.metadata()?.is_file();
+            is_file.then(|| file.set_len(0)).transpose()?;
+            let mut out = BufWriter::new(&file);
+            for Moved { log, old, new } in moves {
+                let mut line = json!({ "old": old, "new": new });
+                set_bytes(&mut line, "log", log);
+                writeln!(out, "{line}")?;
+            }
+            out.flush()?;
+            if is_file { file.sync_all() } else { Ok(()) }
+        };
+        write().with_context(|| {
+            format!(
+                "the partition is restored, but {} cannot be written. Run this again",
+                path.display()
+            )
+        })
+    }
 }
 
 impl Common {
@@ -146,12 +207,16 @@ impl Common {
             (report.cluster.to_string(), date(report.began), ByteSize(bytes));
         let which =
             if increment > 0 { format!(", at increment {increment}") } else { String::new() };
-        let rest =
-            if is_complete { "" } else { ". It is not complete until the other slices have ended" };
+        let digest = report.digest.map(|it| it.to_string());
+        let rest = match &digest {
+            Some(digest) => format!(", with digest {digest}"),
+            None if is_complete => String::new(),
+            None => ". It is not complete until the other slices have ended".into(),
+        };
         self.client.print_done(
             &json!({
                 "cluster": cluster, "shards": shards, "bytes": bytes, "began": began, "epoch": epoch,
-                "increment": increment, "complete": is_complete,
+                "increment": increment, "complete": is_complete, "digest": digest,
             }),
             format_args!("{done} {shards} shards of cluster {cluster}, as of {began}: {size}, in epoch {epoch}{which}{rest}"),
         )

@@ -128,6 +128,8 @@ fn step_json(mutation: &Mutation) -> Value {
         DropLog { log } => ("drop-log", Some(log), None, json!({})),
         DropKeys { prefix } => ("drop-prefix", Some(prefix), None, json!({})),
         DropPartition => ("drop-partition", None, None, json!({})),
+        // The backup has its bytes, and `restore --partition` carries on when it is run again.
+        Restore { log, .. } => ("restore", Some(log), None, json!({})),
     };
     object["step"] = step.into();
     for (field, bytes) in [("name", name), ("value", value)] {

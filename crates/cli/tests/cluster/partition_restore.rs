@@ -3,24 +3,18 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_client::{Client, Followed};
-use flotilla_known_issue::known_issue;
-use flotilla_types::{Error, LogPage, LogRange, WallTime};
+use flotilla_types::{LogRange, WallTime};
 
 use crate::backup::{add_large_room, begin, new_cluster, new_directory};
 use crate::harness::{Cluster, PATIENCE, eventually, faketime, finish, flotilla, read_all};
-use crate::upgrades::after_format_5;
-
-async fn messages(client: &Client, room: &str) -> Vec<(WallTime, Bytes)> {
-    read_all(client, room).await.into_iter().map(|it| (it.time, it.value)).collect()
-}
 
 #[tokio::test]
 async fn a_partition_comes_back_with_its_times_and_edits_and_only_where_nothing_is() {
     let (cluster, (_parent, directory)) = (new_cluster(1, 1).await, new_directory());
     let (client, place) = (cluster.client().await, directory.display());
+    let mut positions = Vec::new();
     for text in ["trimmed", "erased", "misspelt", "kept"] {
-        client.append("room", "messages", text).await.unwrap();
+        positions.push(client.append("room", "messages", text).await.unwrap());
     }
     client.put_with_ttl("room", "invitation", "open", Duration::from_secs(3600)).await.unwrap();
     let backup = &format!("backup {place} --incremental");
@@ -29,9 +23,9 @@ async fn a_partition_comes_back_with_its_times_and_edits_and_only_where_nothing_
         "put room deleted soon",
         "put neighbour key value",
         backup,
-        "trim room messages 2",
-        "erase room messages 2",
-        "replace room messages 3 mended",
+        &format!("trim room messages {}", positions[1]),
+        &format!("erase room messages {}", positions[1]),
+        &format!("replace room messages {} mended", positions[2]),
         "delete room deleted",
         "append room events joined",
         "max-age room typing 1ms",
@@ -39,14 +33,14 @@ async fn a_partition_comes_back_with_its_times_and_edits_and_only_where_nothing_
     ] {
         cluster.run(line).await.text();
     }
-    let original = messages(&client, "room").await;
-    assert!(original.iter().map(|it| &it.1).eq(["mended", "kept"]));
+    let original = read_all(&client, "room").await;
+    assert!(original.iter().map(|it| &it.value).eq(["mended", "kept"]));
 
     let restore =
         async |rest: &str| cluster.run(&format!("restore {place} --json --partition {rest}")).await;
     for was_there in [false, true] {
         assert_eq!(restore("room --as copy").await.json()["already_restored"], was_there);
-        assert_eq!(messages(&client, "copy").await, original);
+        assert_eq!(read_all(&client, "copy").await, original);
         let items =
             client.scan_prefix("copy", "").await.unwrap().into_iter().map(|it| [it.key, it.value]);
         assert_eq!(Vec::from_iter(items), [["invitation", "open"], ["topic", "boats"]]);
@@ -68,7 +62,7 @@ async fn a_partition_comes_back_with_its_times_and_edits_and_only_where_nothing_
     cluster.run(backup).await.text();
     restore("room").await.fails(3, "try an earlier --increment");
     restore("room --increment 1").await.json();
-    assert_eq!(messages(&client, "room").await, original);
+    assert_eq!(read_all(&client, "room").await, original);
 }
 
 #[tokio::test]
@@ -93,7 +87,7 @@ async fn a_partitions_restore_that_is_killed_and_run_twice_at_once_through_a_fai
         let output = rerun.wait_with_output().await.unwrap();
         assert!(output.status.success(), "{output:?}");
     }
-    assert!(messages(&client, "copy").await == messages(&client, "large").await);
+    assert!(read_all(&client, "copy").await == read_all(&client, "large").await);
     // Finding the leader wrote this key, in the middle of the restore.
     assert!(client.scan_prefix("copy", "").await.unwrap().iter().map(|it| &it.key).eq(["probe"]));
 }
@@ -119,7 +113,7 @@ async fn nothing_expires_while_a_partitions_restore_is_unfinished() {
     eventually("the rule bites", async || read_all(&client, "copy of nothing").await.is_empty())
         .await;
     cluster.run(&restore).await.text();
-    assert!(messages(&client, "copy").await == messages(&client, "large").await);
+    assert!(read_all(&client, "copy").await == read_all(&client, "large").await);
 }
 
 #[tokio::test]
@@ -199,7 +193,8 @@ async fn a_log_that_a_mistaken_age_emptied_is_restored_without_that_age() {
 }
 
 #[tokio::test]
-async fn a_partitions_restore_that_release_0_2_left_unfinished_ends_with_no_double() {
+async fn a_partitions_restore_that_an_earlier_release_left_unfinished_is_not_mixed_with_a_new_one()
+{
     let (cluster, (_parent, directory)) = (new_cluster(1, 1).await, new_directory());
     let client = cluster.client().await;
     for room in ["room", "copy"] {
@@ -207,13 +202,16 @@ async fn a_partitions_restore_that_release_0_2_left_unfinished_ends_with_no_doub
         client.append_at(room, "messages", "one", WallTime(1000)).await.unwrap();
     }
     client.append("room", "messages", "two").await.unwrap();
-    client.put("copy", "flotilla/restore", "4867678754623060277 2").await.unwrap();
     cluster.run(&format!("backup {}", directory.display())).await.text();
-    cluster
-        .run(&format!("restore {} --partition room --as copy", directory.display()))
-        .await
-        .text();
-    assert_eq!(messages(&client, "copy").await, messages(&client, "room").await);
+    let restore = format!("restore {} --partition room --as copy", directory.display());
+    for progress in ["4867678754623060277 2", "4867678754623060277 0 1 5 9"] {
+        client.put("copy", "flotilla/restore", progress).await.unwrap();
+        cluster.run(&restore).await.fails(1, "or drop the partition");
+        assert_eq!(read_all(&client, "copy").await.len(), 1);
+    }
+    cluster.run("drop copy").await.text();
+    cluster.run(&restore).await.text();
+    assert_eq!(read_all(&client, "copy").await, read_all(&client, "room").await);
     assert_eq!(client.scan_prefix("copy", "").await.unwrap().len(), 1);
 }
 
@@ -230,101 +228,6 @@ async fn a_stored_position_skips_nothing_after_a_restore_into_an_earlier_epoch()
     new.run(&format!("backup {}", directory.display())).await.text();
     old.run(&format!("restore {}", directory.display())).await.text();
     restore_a_stored_position(&old, &new, Some("recover --epoch 33 --accept-data-loss")).await;
-}
-
-/// Whichever shard is behind.
-#[tokio::test]
-async fn after_format_5_a_room_is_restored_as_any_other_above_its_old_positions() {
-    after_format_5(async |cluster| {
-        let ((_parent, directory), client) = (new_directory(), cluster.client().await);
-        let mut cursor = 0;
-        for _ in 0..100 {
-            cursor = client.append("busy", "messages", "read").await.unwrap();
-        }
-        cluster.run(&format!("backup {}", directory.display())).await.text();
-        for copy in (0..6).map(|it| format!("copy-{it}")) {
-            let restore = format!("restore {} --partition busy --as {copy}", directory.display());
-            cluster.run(&restore).await.text();
-            let page = client.read(copy, "messages", LogRange::From(cursor + 1), 0).await.unwrap();
-            assert_eq!(page.records.len(), 100);
-        }
-    })
-    .await;
-}
-
-#[tokio::test]
-async fn a_cursor_between_two_skips_is_taken_by_a_restored_room_and_not_where_it_would_pass_a_record()
- {
-    let ((_parent, directory), mut cluster) = (new_directory(), new_cluster(1, 1).await);
-    cluster.run("append used messages old").await.text();
-    cluster.run("trim used messages 2").await.text();
-    let cursor = cursor_between_two_skips(&mut cluster).await;
-    cluster.run(&format!("backup {}", directory.display())).await.text();
-    cluster
-        .run(&format!("restore {} --partition room --as copy", directory.display()))
-        .await
-        .text();
-
-    let (client, from) = (cluster.client().await, LogRange::From(cursor));
-    let refusal = Some(Error::from_another_history());
-    assert_eq!(client.read("room", "messages", from, 0).await.err(), refusal);
-    assert_eq!(client.follow("room", "messages", cursor).next().await.err(), refusal);
-    let mut follower = client.follow("copy", "messages", cursor);
-    let records = client.read("copy", "messages", from, 0).await.unwrap().records;
-    assert_eq!(records.len(), 2);
-    for record in records {
-        assert_eq!(follower.next().await, Ok(Followed::Record(record)));
-    }
-
-    // Nor does it matter that the log once held something.
-    cluster
-        .run(&format!("restore {} --partition room --as used", directory.display()))
-        .await
-        .text();
-    assert_eq!(client.read("used", "messages", from, 0).await.unwrap().records.len(), 2);
-}
-
-/// Each is followed by a record in the room's messages.
-async fn cursor_between_two_skips(cluster: &mut Cluster) -> u64 {
-    let mut cursor = 0;
-    for _ in 0..2 {
-        cluster.cut_power([0]);
-        cluster.restart(0);
-        eventually("it is vouched for", async || {
-            cluster.run("vouch 1 --yes").await.status == Some(0)
-        })
-        .await;
-        cursor =
-            cluster.client().await.append("room", "messages", "hello").await.unwrap() - (1 << 30);
-    }
-    cursor
-}
-
-/// Reads `log` from a stored cursor, in a room that is restored where `removal` has emptied that log.
-async fn read_after_restore_over(log: &'static str, removal: &str) -> Result<LogPage, Error> {
-    let ((_parent, directory), mut cluster) = (new_directory(), new_cluster(1, 1).await);
-    cluster.run(&format!("append used {log} old")).await.text();
-    cluster.run(removal).await.text();
-    let (cursor, place) = (cursor_between_two_skips(&mut cluster).await, directory.display());
-    cluster.run(&format!("backup {place}")).await.text();
-    cluster.run(&format!("restore {place} --partition room --as used")).await.text();
-    cluster.client().await.read("used", log, LogRange::From(cursor), 0).await
-}
-
-#[tokio::test]
-#[known_issue("restored-over-old-logs", fails_with = "it is told of a trim")]
-async fn a_room_that_is_restored_over_a_dropped_one_shows_no_trim_after_a_stored_cursor() {
-    let page = read_after_restore_over("messages", "drop used").await.unwrap();
-    assert_eq!(page.records.len(), 2);
-    assert_eq!(page.trimmed_before, None, "it is told of a trim");
-}
-
-#[tokio::test]
-#[known_issue("restored-over-old-logs", fails_with = "its cursor is refused")]
-async fn a_log_that_was_empty_in_the_backup_takes_its_stored_cursor_over_one_that_was_trimmed() {
-    let page = read_after_restore_over("empty", "trim used empty 2").await;
-    assert_ne!(page.as_ref().err(), Some(&Error::from_another_history()), "its cursor is refused");
-    assert_eq!(page.unwrap().records, []);
 }
 
 /// If there is `advice`, the restore must first be refused with it.
@@ -346,6 +249,8 @@ async fn restore_a_stored_position(old: &Cluster, new: &Cluster, advice: Option<
     new.run(&restore).await.text();
     let unread = new.client().await.append("room", "messages", "unread").await.unwrap();
     assert!(unread > cursor, "{unread} is not past the stored cursor, {cursor}");
+    let records = read_all(&new.client().await, "room").await;
+    assert!(records.iter().map(|it| it.position).eq([cursor, unread]));
 }
 
 #[tokio::test]
@@ -411,5 +316,5 @@ async fn a_restore_from_a_machine_whose_clock_is_behind_keeps_the_records_times(
     ));
     restore.envs(faketime::environment(&clock));
     finish(restore).await.text();
-    assert_eq!(messages(&client, "copy").await, messages(&client, "room").await);
+    assert_eq!(read_all(&client, "copy").await, read_all(&client, "room").await);
 }

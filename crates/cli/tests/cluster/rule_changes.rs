@@ -132,7 +132,7 @@ async fn a_leader_that_missed_a_raise_during_a_restore_expires_nothing() {
     old.run(&format!("backup {}", directory.display())).await.text();
     new.run("max-age --prefix room/ 1ms").await.text();
 
-    let mut restore = begin(&new, &format!("restore {} --rate 200KiB", directory.display()));
+    let restore = begin(&new, &format!("restore {} --rate 200KiB", directory.display()));
     let pid = Pid::from_raw(restore.id().unwrap() as i32).unwrap();
     let client = new.client().await;
     for room in rooms.clone() {
@@ -149,7 +149,8 @@ async fn a_leader_that_missed_a_raise_during_a_restore_expires_nothing() {
     eventually("it leads", async || new.status().await.nodes[0].leaders > 0).await;
     kill_process(pid, Signal::CONT).unwrap();
 
-    assert!(restore.wait().await.unwrap().success());
+    let output = restore.wait_with_output().await.unwrap();
+    assert!(output.status.success(), "{output:?}");
     // Long enough for each leader to have proposed the rules that it has.
     for room in rooms.clone() {
         client.put_with_ttl(room, "clock", "", Duration::from_secs(2)).await.unwrap();

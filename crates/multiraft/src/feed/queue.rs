@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use flotilla_shard::feed::{Page, Position};
 use flotilla_types::feed::{Change, Kind};
 use flotilla_types::{Moment, PackedChanges, limits};
@@ -122,8 +123,8 @@ impl Queue {
         held: &mut Held,
     ) -> Taken {
         let (mut taken, edits) = (Taken::default(), self.has_edits.then(|| self.edits()));
-        let push = |batch: &mut Batch, mut change: Change| {
-            edits.iter().for_each(|edits| edit(&mut change, edits));
+        let push = |batch: &mut Batch, mut change: Change, entries_after: usize| {
+            edits.iter().for_each(|edits| edit(&mut change, entries_after, edits));
             batch.bytes += change.bytes();
             batch.changes.push(&change);
         };
@@ -132,7 +133,7 @@ impl Queue {
                 (_, Entry::Change(change, counter)) => {
                     held.change_bytes -= change.bytes();
                     if position.wants(&change) {
-                        push(batch, change);
+                        push(batch, change, self.entries.len());
                     }
                     position.raise(counter);
                     taken.has_moved = true;
@@ -146,7 +147,7 @@ impl Queue {
                     } else {
                         for change in changes.unpack() {
                             match batch.bytes < LARGEST_DELIVERY_BYTES {
-                                true => push(batch, change),
+                                true => push(batch, change, self.entries.len()),
                                 false => page.changes.push(&change),
                             }
                         }
@@ -169,26 +170,62 @@ impl Queue {
         taken
     }
 
-    /// The last edit of each position. No two logs of a shard share a position.
-    fn edits(&self) -> Map<u64, Change> {
-        let edits = self.entries.iter().filter_map(|(_, entry)| match entry {
+    fn edits(&self) -> Edits {
+        let newest_first = self.entries.iter().rev().enumerate();
+        let edits = newest_first.filter_map(|(entries_after, (_, entry))| match entry {
             Entry::Change(it @ Change { kind: Kind::Erased | Kind::Replaced, .. }, _) => {
-                Some((it.version, it.clone()))
+                Some((record_of(it), (entries_after, it.clone())))
             }
             _ => None,
         });
-        edits.collect()
+        edits.rev().collect()
     }
 }
 
-/// Bytes that were erased or replaced while they waited are not sent.
-fn edit(change: &mut Change, edits: &Map<u64, Change>) {
+/// The last edit of each record, with how many entries follow it.
+type Edits = Map<(Bytes, Bytes, u64), (usize, Change)>;
+
+/// Logs that were restored may share positions.
+fn record_of(change: &Change) -> (Bytes, Bytes, u64) {
+    (change.partition.clone(), change.name.clone(), change.version)
+}
+
+/// Bytes that were erased or replaced while they waited are not sent. Those that come after the edit were restored.
+fn edit(change: &mut Change, entries_after: usize, edits: &Edits) {
     if matches!(change.kind, Kind::Record(_) | Kind::Replaced)
-        && let Some(edit) = edits.get(&change.version)
+        && let Some((_, edit)) = edits.get(&record_of(change)).filter(|it| it.0 < entries_after)
     {
         change.value = edit.value.clone();
         if edit.kind == Kind::Erased {
             change.kind = Kind::Erased;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flotilla_types::{ShardId, WallTime};
+
+    use super::*;
+
+    #[test]
+    fn an_erasure_blanks_neither_another_rooms_record_at_its_position_nor_one_that_is_restored_later()
+     {
+        let record = Kind::Record(WallTime(1));
+        let (mut queue, mut held, mut batch) = <(Queue, Held, Batch)>::default();
+        for (room, kind) in
+            [("room", &record), ("copy", &record), ("room", &Kind::Erased), ("room", &record)]
+        {
+            let change = Change { partition: room.into(), version: 5, ..kind.clone().into() };
+            queue.push_change(change, 9, Moment(0), &mut held);
+        }
+        queue.take(
+            &mut Position::decode(ShardId(0), &[]).unwrap(),
+            &mut batch,
+            usize::MAX,
+            &mut held,
+        );
+        let kinds = Vec::from_iter(batch.changes.unpack().map(|it| it.kind));
+        assert_eq!(kinds, [Kind::Erased, record.clone(), Kind::Erased, record]);
     }
 }

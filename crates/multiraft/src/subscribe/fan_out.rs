@@ -63,6 +63,8 @@ impl FanOut<'_> {
             // They learn of it from its marker.
             ChangeKind::Replaced { .. } => {}
             ChangeKind::LogDropped => self.tell_drop(rows.named(Kind::Log, name), version),
+            // Only their cursors say which of its old positions they have been given.
+            ChangeKind::LogRestored => self.unpaid.extend(rows.named(Kind::Log, name)),
             ChangeKind::Put { value, expiry } => self.tell_watches(name, || {
                 Event::Item(Item { key: copy(name), value: copy(value), version, expiry })
             }),

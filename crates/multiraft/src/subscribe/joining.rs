@@ -28,6 +28,8 @@ pub(super) struct Joining {
     pub is_cancelled: bool,
     /// The shard's counter before the reads began.
     pub through: u64,
+    /// By then, its log may have been given records that lie below its cursor's `through`.
+    pub may_be_restored: bool,
     /// Since when every attempt has been refused as overloaded.
     pub refused_since: Moment,
     /// Since its first ask, or the last page that took it further. It is by the session's own clock.
@@ -86,6 +88,7 @@ impl Joining {
             is_asked: false,
             is_cancelled: false,
             through: 0,
+            may_be_restored: false,
             refused_since,
             unserved_since: Moment::NEVER,
             page_items: PAGE_ITEMS,
@@ -158,7 +161,10 @@ impl Joining {
     pub fn on_answer(&mut self, answer: Answer, mut deliver: impl FnMut(Event)) -> bool {
         match (answer, &mut self.state) {
             (Answer::Log(page), None) => {
-                let trimmed = page.trimmed_before.map(Event::TrimmedBefore);
+                // The read began at its last record, and so may show a trim that cost it nothing.
+                let had = self.wanted.start.through().filter(|_| !self.may_be_restored);
+                let is_news = |mark: &u64| Some(mark - 1) > had;
+                let trimmed = page.trimmed_before.filter(is_news).map(Event::TrimmedBefore);
                 for event in trimmed.into_iter().chain(page.records.into_iter().map(Event::Record))
                 {
                     self.wanted.start.pass(&event, Cursor::default());

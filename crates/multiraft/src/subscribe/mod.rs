@@ -77,6 +77,8 @@ pub enum Notice {
     Behind {
         id: u64,
         through: u64,
+        /// The log may have been given records that lie below its cursor's own `through`.
+        may_be_restored: bool,
     },
     Refused {
         id: u64,

@@ -262,7 +262,10 @@ impl Registry {
                         let through = state.counter();
                         let notice = match joins.clone() {
                             Joins::Now { needs_state } => {
-                                let after = wanted.start.through().unwrap_or(0);
+                                let after = match wanted.start {
+                                    Start::Now => through,
+                                    start => start.position().saturating_sub(1),
+                                };
                                 self.insert(
                                     Row::new(stream, id, shard, wanted, after),
                                     state,
@@ -270,7 +273,11 @@ impl Registry {
                                 );
                                 Notice::Joined { id, through, needs_state }
                             }
-                            Joins::Later => Notice::Behind { id, through },
+                            Joins::Later => {
+                                let had = wanted.start.through().unwrap_or(0);
+                                let may_be_restored = state.may_have_restored_since(had);
+                                Notice::Behind { id, through, may_be_restored }
+                            }
                             Joins::Never(error) => Notice::Refused { id, error },
                         };
                         self.streams.tell(stream, notice);

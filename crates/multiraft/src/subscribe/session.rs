@@ -222,10 +222,10 @@ impl Session {
                 Notice::Joined { id, through, needs_state } => {
                     self.on_joined(id, through, needs_state, now)
                 }
-                Notice::Behind { id, through } => match self.answered(id) {
+                Notice::Behind { id, through, may_be_restored } => match self.answered(id) {
                     Joining { is_cancelled: true, .. } => self.give_up(id, None),
                     joining => {
-                        joining.through = through;
+                        (joining.through, joining.may_be_restored) = (through, may_be_restored);
                         self.to_read.push_back(id);
                     }
                 },

@@ -23,7 +23,8 @@ fn a_stream_is_reassured_only_if_every_worker_is_sure() {
 
 #[test]
 fn subscriptions_whose_reads_hang_are_ended_and_a_late_answer_is_ignored() {
-    let mut session = following(&[3, 5], |id| Notice::Behind { id, through: 9 });
+    let mut session =
+        following(&[3, 5], |id| Notice::Behind { id, through: 9, may_be_restored: false });
     assert_eq!(reads(&mut session), [(0, 3)]);
 
     // A read has hung by then, but no subscription is yet ended merely for being unserved.
@@ -36,7 +37,11 @@ fn subscriptions_whose_reads_hang_are_ended_and_a_late_answer_is_ignored() {
     let mut reads = Vec::new();
     session.add(2, ShardId(0), Subscription::log("room", "log", 7));
     session.start(later, Ok(()), &mut Vec::new(), &mut reads);
-    session.on_notices(vec![Notice::Behind { id: 2, through: 9 }], 0, later);
+    session.on_notices(
+        vec![Notice::Behind { id: 2, through: 9, may_be_restored: false }],
+        0,
+        later,
+    );
     session.start(later, Ok(()), &mut Vec::new(), &mut reads);
     assert!(matches!(reads[..], [(2, _, Query::Read { range: LogRange::From(7), .. })]));
 
@@ -84,7 +89,8 @@ fn page(record: &Record, more: bool) -> Result<Answer, Error> {
 
 #[test]
 fn followers_at_one_position_share_a_read_even_if_the_first_is_cancelled() {
-    let mut session = following(&[3, 3, 3, 5], |id| Notice::Behind { id, through: 9 });
+    let mut session =
+        following(&[3, 3, 3, 5], |id| Notice::Behind { id, through: 9, may_be_restored: false });
     assert_eq!(reads(&mut session), [(0, 3)]);
     session.cancel(0);
     session.on_answer(0, page(&record(3, 10), true));
@@ -98,7 +104,8 @@ fn followers_at_one_position_share_a_read_even_if_the_first_is_cancelled() {
 
 #[test]
 fn followers_for_which_a_shared_page_is_too_large_read_it_again() {
-    let mut session = following(&[3; 5], |id| Notice::Behind { id, through: 9 });
+    let mut session =
+        following(&[3; 5], |id| Notice::Behind { id, through: 9, may_be_restored: false });
     let large = record(3, 400_000);
     assert_eq!(reads(&mut session), [(0, 3)]);
     session.on_answer(0, page(&large, true));
@@ -165,7 +172,10 @@ fn a_subscription_whose_add_goes_unanswered_is_ended_and_gets_nothing_after_that
     let event = Notice::Event(Audience::from_iter([1]), ShardId(0), Event::Record(record(1, 1)));
     let joined = Notice::Joined { id: 1, through: 9, needs_state: false };
     let left = Notice::Left { id: 1, name_bytes: 7, error: None };
-    for late in [vec![event, joined, left], vec![Notice::Behind { id: 1, through: 9 }]] {
+    for late in [
+        vec![event, joined, left],
+        vec![Notice::Behind { id: 1, through: 9, may_be_restored: false }],
+    ] {
         let mut session = Session::default();
         session.add(1, ShardId(0), Subscription::log("room", "log", 0));
         run_at(&mut session, 0, vec![]);
@@ -177,7 +187,8 @@ fn a_subscription_whose_add_goes_unanswered_is_ended_and_gets_nothing_after_that
 
 #[test]
 fn the_time_that_a_client_takes_over_a_page_does_not_end_its_subscription() {
-    let mut session = following(&[3], |id| Notice::Behind { id, through: 9 });
+    let mut session =
+        following(&[3], |id| Notice::Behind { id, through: 9, may_be_restored: false });
     assert_eq!(reads(&mut session), [(0, 3)]);
     session.on_answer(0, page(&record(3, 10), true));
     assert!(session.take(Moment(0)).unwrap().is_some());
@@ -187,7 +198,8 @@ fn the_time_that_a_client_takes_over_a_page_does_not_end_its_subscription() {
 
 #[test]
 fn a_page_that_has_waited_behind_other_events_is_read_again_but_a_slow_read_is_not() {
-    let mut session = following(&[3], |id| Notice::Behind { id, through: 9 });
+    let mut session =
+        following(&[3], |id| Notice::Behind { id, through: 9, may_be_restored: false });
     assert_eq!(reads(&mut session), [(0, 3)]);
     session.on_answer(0, page(&record(3, 10), true));
     let mut now = Moment(0);
@@ -210,7 +222,8 @@ fn a_page_that_has_waited_behind_other_events_is_read_again_but_a_slow_read_is_n
 
 #[test]
 fn a_node_that_is_short_of_room_sends_and_reads_less_at_a_time() {
-    let mut session = following(&[3], |id| Notice::Behind { id, through: 9 });
+    let mut session =
+        following(&[3], |id| Notice::Behind { id, through: 9, may_be_restored: false });
     session.set_room_for_deliveries(128 * 25_000, usize::MAX);
     assert_eq!(reads(&mut session), [(0, 3)]);
     let records = Vec::from_iter((3..=9).map(|position| record(position, 10_000)));
@@ -279,7 +292,8 @@ fn beside_a_busy_watch(
 #[test]
 fn a_follow_joins_and_goes_live_beside_a_watch_that_keeps_the_client_busy() {
     for (pause_ms, bytes) in [(50, 100), (50, 1_200_000), (300, 100), (600, 1_500_000)] {
-        let mut session = following(&[3], |id| Notice::Behind { id, through: 9 });
+        let mut session =
+            following(&[3], |id| Notice::Behind { id, through: 9, may_be_restored: false });
         let (followed, watched) =
             beside_a_busy_watch(&mut session, Duration::from_millis(pause_ms), bytes);
         let [read, remembered] = [3, 4].map(|it| Event::Record(record(it, 10)));

@@ -192,7 +192,6 @@ impl Env<'_> {
     }
 
     /// Whether every node reads what `format` has added.
-    #[allow(dead_code, reason = "nothing is gated while the newest format adds nothing")]
     pub fn is_in_force(&self, format: FormatVersion) -> bool {
         self.map.is_some_and(|map| map.format() >= format)
     }

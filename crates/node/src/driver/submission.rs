@@ -86,6 +86,11 @@ pub fn confine(pass: Option<&Pass>, mut request: Request) -> Result<Request, Err
 }
 
 fn authorise(pass: Option<&Pass>, request: &Request) -> Result<(), Error> {
-    let role = if matches!(request, Request::Write(_)) { Role::Write } else { Role::Read };
+    let role = match request {
+        // It chooses positions, and moves the numbers of a shard that others share.
+        Request::Write(write) if write.restores() => Role::Admin,
+        Request::Write(_) => Role::Write,
+        Request::Read(_) => Role::Read,
+    };
     pass.map_or(Ok(()), |pass| pass.check(role, request.partition()))
 }

@@ -12,6 +12,14 @@ use crate::keys::{self, Partition};
 use crate::pack::{Origin, Packed, Times};
 use crate::values::{Erasure, LogState, StoredItem};
 
+/// What a record brings with it. A plain append brings nothing.
+#[derive(Clone, Copy, Default)]
+struct Own {
+    times: Option<Times>,
+    shown: Option<u64>,
+    stored_target: u64,
+}
+
 impl Shard {
     #[inline]
     pub(super) fn carry_out(
@@ -35,7 +43,9 @@ impl Shard {
                 | Change::Trim(_)
                 | Change::SetMaxAge(_)
                 | Change::Edit(..)
-                | Change::AppendAt(..) => steps.next(),
+                | Change::AppendAt(..)
+                | Change::BeginLog(..)
+                | Change::Restored(_) => steps.next(),
                 _ => None,
             };
             match (change, step) {
@@ -48,19 +58,41 @@ impl Shard {
                     let value = Value::computed(value.as_bytes(), batch.fingerprint.is_some());
                     self.put(partition, name, expiry, value, tell);
                 }
-                (_, Some(Step::Log(None))) | (Change::Renew, _) => {}
+                (_, Some(Step::Log(None))) | (Change::Renew | Change::PassCounter(..), _) => {}
                 (Change::Trim(_), Some(Step::Log(Some(state)))) => {
                     self.put_log(partition, name, state);
-                    tell.tell(partition, name, version, ChangeKind::Trimmed { before: state.mark });
+                    tell.tell(
+                        partition,
+                        name,
+                        version,
+                        ChangeKind::Trimmed { before: state.shown_mark },
+                    );
+                }
+                (Change::BeginLog(..), Some(Step::Log(Some(state)))) => {
+                    self.header.note_restored(version);
+                    self.put_log(partition, name, state);
+                    tell.tell(partition, name, version, ChangeKind::LogRestored);
+                }
+                (Change::Restored(record), Some(Step::Dated(times))) => {
+                    self.header.note_restored(version);
+                    let value =
+                        if record.kind == RecordKind::Data { record.value } else { Value::NONE };
+                    let own =
+                        Own { times: Some(times), shown: Some(record.position), ..Own::default() };
+                    self.append(partition, name, record.kind, value, own, tell);
                 }
                 (_, Some(Step::Log(Some(state)))) => self.put_log(partition, name, state),
-                (Change::Edit(replacement, position), Some(Step::Erase(state, appended_at))) => {
-                    let log = partition.log(name);
+                (Change::Edit(replacement, position), Some(Step::Erase(state, edited))) => {
+                    let (log, stored_target) = (partition.log(name), edited.position);
+                    let appended_at = edited.times.shard;
                     let replacement = replacement.map(|it| {
-                        (it.bytes, it.checksum(&log, position).expect("only format 5 replaces"))
+                        (
+                            it.bytes,
+                            it.checksum(&log, stored_target).expect("only format 5 replaces"),
+                        )
                     });
                     let (key, erasure) =
-                        (keys::erasure(&log, position), Erasure { appended_at, replacement });
+                        (keys::erasure(&log, stored_target), Erasure { appended_at, replacement });
                     let bytes = replacement.map_or(0, |it| it.0.len());
                     self.change().active.put_sized(&key, bytes, |out| erasure.encode(out));
                     self.put_log(partition, name, state);
@@ -72,10 +104,12 @@ impl Shard {
                             RecordKind::Replacement(position)
                         }
                     };
-                    self.append(partition, name, marker, Value::NONE, None, tell);
+                    let own = Own { stored_target, ..Own::default() };
+                    self.append(partition, name, marker, Value::NONE, own, tell);
                 }
                 (Change::AppendAt(value, _), Some(Step::Dated(times))) => {
-                    self.append(partition, name, RecordKind::Data, value, Some(times), tell);
+                    let own = Own { times: Some(times), ..Own::default() };
+                    self.append(partition, name, RecordKind::Data, value, own, tell);
                 }
                 (Change::DropLog, _) => {
                     self.put_log(partition, name, LogState::dropped_at(version));
@@ -108,7 +142,7 @@ impl Shard {
         self.header.counter += 1;
         match change {
             Change::Append(value) => {
-                self.append(partition, name, RecordKind::Data, value, None, tell)
+                self.append(partition, name, RecordKind::Data, value, Own::default(), tell)
             }
             Change::Put(value, None) => self.put(partition, name, ShardTime::NEVER, value, tell),
             Change::Put(value, Some(ttl)) => {
@@ -143,14 +177,16 @@ impl Shard {
         log: &[u8],
         kind: RecordKind,
         value: Value,
-        own_times: Option<Times>,
+        own: Own,
         tell: &mut Listener,
     ) {
         let (position, now) = (self.header.counter, self.header.note_append(self.lag_ms()));
         let key = partition.record(log, position);
         let (value, checksum) =
             (value.bytes, value.checksum(keys::without_position(&key), position));
-        let record = Packed { position, times: own_times.unwrap_or(now), kind, value, checksum };
+        let (shown, times) = (own.shown.unwrap_or(position), own.times.unwrap_or(now));
+        let stored_target = own.stored_target;
+        let record = Packed { position, shown, stored_target, times, kind, value, checksum };
         self.header.era = self.header.era.max(record.times.era);
         let write = |out: &mut Vec<u8>| record.encode_alone(Origin::Appended, out);
         self.change().active.put_sized(&key, value.len(), write);

@@ -1,10 +1,13 @@
 //! Decides a batch's outcome. Only the facts are changed, so that later changes in the batch see
 //! earlier ones, and a failure leaves the shard as it was.
 
+use std::time::Duration;
+
 use flotilla_types::{Condition, Effect, Effects, Error, RecordKind, ShardTime, WallTime};
 
+use super::restored_log::check_restored_position;
 use crate::Shard;
-use crate::command::{Batch, Change};
+use crate::command::{Batch, Change, RestoredRecord};
 use crate::facts::{Facts, ItemState, LAST_DATA, passes_over};
 use crate::keys::{self, Key, Partition};
 use crate::log::Found;
@@ -21,8 +24,8 @@ pub(super) enum Step {
     Expiry(ShardTime),
     /// `None` if it is unchanged.
     Log(Option<LogState>),
-    /// Also when the record was appended.
-    Erase(LogState, ShardTime),
+    /// Also the record that is edited.
+    Erase(LogState, Found),
     /// Those of a record that brings its own date.
     Dated(Times),
 }
@@ -49,7 +52,7 @@ impl Shard {
             match change {
                 Change::Append(_) if facts.records.is_empty() => {}
                 Change::Append(_) => {
-                    note_end(partition.log(name), last, now, RecordKind::Data, facts)
+                    note_end(partition.log(name), appended(last, now, RecordKind::Data), facts)
                 }
                 Change::AppendAt(_, date) => {
                     let log = partition.log(name);
@@ -58,8 +61,22 @@ impl Shard {
                         false => self.plan_date_of_format_5(&log, date, now, facts)?,
                     };
                     now.era = now.era.max(times.era);
-                    note_end(log, last, times, RecordKind::Data, facts);
+                    note_end(log, appended(last, times, RecordKind::Data), facts);
                     steps.push(Step::Dated(times));
+                }
+                Change::Restored(RestoredRecord { position: shown, date, kind, .. }) => {
+                    let log = partition.log(name);
+                    check_restored_position(&log, shown, facts)?;
+                    let times = self.plan_date(&log, date, now, facts)?;
+                    now.era = now.era.max(times.era);
+                    note_end(log, Found { position: last, shown, times, kind }, facts);
+                    steps.push(Step::Dated(times));
+                }
+                Change::BeginLog(mark, max_age) => {
+                    let (log, begun) = (partition.log(name), (last, mark, max_age));
+                    let state = self.begun_log(partition, name, facts.logs[&log], begun);
+                    facts.logs.insert(log, state);
+                    steps.push(Step::Log(Some(state)));
                 }
                 Change::Put(..) | Change::Delete if facts.items.is_empty() => {}
                 Change::Put(..) | Change::Delete | Change::Increment(_) => {
@@ -78,7 +95,7 @@ impl Shard {
                 Change::DropLog => {
                     _ = facts.logs.insert(partition.log(name), LogState::dropped_at(last))
                 }
-                Change::Renew => {}
+                Change::Renew | Change::PassCounter(..) => {}
                 Change::DropKeys => forget_items(facts, &partition.item(name)),
                 Change::DropPartition => {
                     forget_items(facts, &partition.item(&[]));
@@ -126,43 +143,64 @@ impl Shard {
         let mut new = LogState { version: effect.version, ..old };
         let step = match change {
             Change::Trim(before) => {
-                let is_below_the_log = self.header.has_skips()
-                    && self.header.is_between_spans(before)
-                    && self.readable_record(&log, before - 1, facts).is_none();
-                if !is_below_the_log {
+                let last_cut = || self.readable_record(&log, before - 1, facts);
+                let is_below_the_log = self.may_be_below_a_log(before) && last_cut().is_none();
+                if !is_below_the_log && before > old.restored_at {
                     self.header.check_cursor(before, effect.version + 1)?;
                 }
-                new.mark = old.mark.max(before.min(effect.version + 1));
-                effect.version = new.mark;
-                Step::Log((new.mark > old.mark).then_some(new))
+                let shown_mark = before.min(effect.version + 1);
+                let mark = match old.restored_at > 0 && self.may_cut_restored_records(before) {
+                    true => last_cut().map_or(0, |it| it.position + 1),
+                    false => shown_mark,
+                };
+                (new.mark, new.shown_mark) = (old.mark.max(mark), old.shown_mark.max(shown_mark));
+                effect.version = new.shown_mark;
+                Step::Log((new.shown_mark > old.shown_mark).then_some(new))
             }
             Change::SetMaxAge(max_age) if max_age == old.max_age => {
-                effect.version = old.mark;
+                effect.version = old.shown_mark;
                 Step::Log(None)
             }
             Change::SetMaxAge(max_age) => {
-                new.expired_before = self.expiry().expired_before(&log, &old);
-                (new.max_age, new.first_generation) = (max_age, self.rules().generation);
-                effect.version = old.mark;
+                new = self.with_max_age(&log, new, max_age);
+                effect.version = old.shown_mark;
                 Step::Log(Some(new))
             }
             Change::Edit(replacement, position) => {
                 let record = self.readable_record(&log, position, facts);
                 let record =
-                    record.filter(|it| (it.position, it.kind) == (position, RecordKind::Data));
+                    record.filter(|it| (it.shown, it.kind) == (position, RecordKind::Data));
                 let record = record.ok_or(Error::NoSuchRecord)?;
                 if replacement.is_none() {
                     let erased = Found { kind: RecordKind::Erased, ..record };
                     facts.records.insert((log.clone(), position), Some(erased));
                 }
-                note_end(log.clone(), effect.version, now, RecordKind::Erasure(position), facts);
-                new.last_erased = old.last_erased.max(position);
-                Step::Erase(new, record.times.shard)
+                let marker = appended(effect.version, now, RecordKind::Erasure(position));
+                note_end(log.clone(), marker, facts);
+                new.last_erased = old.last_erased.max(record.position);
+                Step::Erase(new, record)
             }
             _ => unreachable!("only these read a log"),
         };
         facts.logs.insert(log, new);
         Ok(step)
+    }
+
+    /// What has expired by the age that it had stays expired.
+    pub(super) fn with_max_age(
+        &self,
+        log: &Key,
+        state: LogState,
+        max_age: Option<Duration>,
+    ) -> LogState {
+        let expired_before = self.expiry().expired_before(log, &state);
+        LogState { max_age, expired_before, first_generation: self.rules().generation, ..state }
+    }
+
+    /// Whether a trim to `before` is of another history, and so is taken only if it removes nothing.
+    #[inline]
+    pub(super) fn may_be_below_a_log(&self, before: u64) -> bool {
+        self.header.has_skips() && self.header.is_between_spans(before)
     }
 
     /// A record that brings its own date must not be earlier than the last that is no marker.
@@ -219,9 +257,9 @@ impl Shard {
     ) -> Result<(), Error> {
         for (guard, &(name, condition)) in (0..).zip(&batch.guards) {
             let version = match condition {
-                Condition::LogEndsAt(_) => self
-                    .readable_record(&partition.log(name), u64::MAX, facts)
-                    .map(|it| it.position),
+                Condition::LogEndsAt(_) => {
+                    self.readable_record(&partition.log(name), u64::MAX, facts).map(|it| it.shown)
+                }
                 _ => facts.items[&partition.item(name)].map(|item| item.version),
             };
             let holds = match condition {
@@ -239,12 +277,16 @@ impl Shard {
 }
 
 /// Of a record that the batch appends, if anything in the batch asks where the log ends.
-fn note_end(log: Key, position: u64, times: Times, kind: RecordKind, facts: &mut Facts) {
-    for at_most in [u64::MAX, LAST_DATA].into_iter().filter(|&it| !passes_over(it, kind)) {
+fn note_end(log: Key, record: Found, facts: &mut Facts) {
+    for at_most in [u64::MAX, LAST_DATA].into_iter().filter(|&it| !passes_over(it, record.kind)) {
         if let Some(end) = facts.records.get_mut(&(log.clone(), at_most)) {
-            *end = Some(Found { position, times, kind });
+            *end = Some(record);
         }
     }
+}
+
+fn appended(position: u64, times: Times, kind: RecordKind) -> Found {
+    Found { position, shown: position, times, kind }
 }
 
 pub(super) fn forget_items(facts: &mut Facts, prefix: &[u8]) {

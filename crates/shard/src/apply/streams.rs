@@ -56,7 +56,7 @@ fn touched<'a>(batch: &Batch<'a>) -> BTreeMap<&'a [u8], Touch> {
             logs.entry(log).or_default().changes_keys = true;
         }
         match change {
-            Change::Append(_) | Change::AppendAt(..) => {
+            Change::Append(_) | Change::AppendAt(..) | Change::Restored(_) => {
                 logs.entry(name).or_default().appends = true
             }
             Change::DropLog => logs.entry(name).or_default().drops = true,

@@ -12,13 +12,13 @@ impl crate::Change<'_> {
         let &crate::Change { token, partition, name, version, kind } = self;
         let (kind, version, value): (_, _, &[u8]) = match kind {
             ChangeKind::Appended(NewRecord(record)) => match record.kind {
-                RecordKind::Data => (Kind::Record(record.times.wall), version, record.value),
+                RecordKind::Data => (Kind::Record(record.times.wall), record.shown, record.value),
                 RecordKind::Erasure(position) => (Kind::Erased, position, &[]),
                 RecordKind::Replacement(_) | RecordKind::Erased => return None,
             },
             ChangeKind::Replaced { position, value } => (Kind::Replaced, position, value),
             ChangeKind::Trimmed { before } => (Kind::Trimmed, before, &[]),
-            ChangeKind::LogDropped => (Kind::Trimmed, version, &[]),
+            ChangeKind::LogDropped | ChangeKind::LogRestored => (Kind::Trimmed, version, &[]),
             ChangeKind::Put { value, .. } => (Kind::Put, version, value),
             ChangeKind::Deleted => (Kind::Deleted, version, &[]),
             ChangeKind::KeysDropped => (Kind::KeysDropped, version, &[]),

@@ -2,11 +2,13 @@
 //!
 //! They are stored newest first. One scan takes each short log's new records and turns them round. A log
 //! that is long or has been edited is read as a client reads it.
+//!
+//! Counters and places go by where records are stored, and only the changes have their shown positions.
 
 use std::ops::Range;
 
 use flotilla_types::feed::Kind;
-use flotilla_types::{LogPage, Record, RecordKind, ShardTime};
+use flotilla_types::{Record, RecordKind, ShardTime};
 
 use super::Walk;
 use super::position::{Place, Point};
@@ -15,6 +17,7 @@ use crate::batch::through;
 use crate::keys::{self, Key, Parts, Space};
 use crate::log::Log;
 use crate::max_ages::Expiry;
+use crate::read::{Places, StoredPage};
 use crate::values::LogState;
 use crate::{Access, EngineError, pack, read};
 
@@ -110,7 +113,10 @@ impl Walker<'_> {
                 break;
             }
             record.check(&log.prefix)?;
-            self.push(parts, Kind::Record(record.times.wall), record.position, record.value);
+            // A restore brings others, whose edits no consumer has to make.
+            if record.kind == RecordKind::Data {
+                self.push(parts, Kind::Record(record.times.wall), record.shown, record.value);
+            }
         }
         Ok(None)
     }
@@ -124,26 +130,27 @@ impl Walker<'_> {
         }
         loop {
             let room = self.walk.request.page_bytes.saturating_sub(self.bytes);
-            let LogPage { records, more, trimmed_before, .. } =
+            let StoredPage { records, more, trimmed_before } =
                 self.read(&log, from, room / RECORD_BYTES + 2)?;
             // The marker of an edit may be among what has expired.
             if let Some(mark) = trimmed_before.filter(|_| removals) {
                 self.push(parts, Kind::Trimmed, mark, &[]);
             }
-            for Record { position, time, kind, value } in records {
+            for (Record { position, time, kind, value }, places) in records {
+                let Places { own, target: edited } = places;
                 if self.is_full() && from > start {
                     let before = Place::of(prefix, parts.partition.token);
-                    return Ok(Some(before.within_log(position)));
+                    return Ok(Some(before.within_log(own)));
                 }
-                (from, self.read_bytes) = (position + 1, self.read_bytes + RECORD_BYTES);
+                (from, self.read_bytes) = (own + 1, self.read_bytes + RECORD_BYTES);
                 match kind {
                     RecordKind::Data => self.push(parts, Kind::Record(time), position, &value),
-                    RecordKind::Erasure(target) if removals => {
+                    RecordKind::Erasure(target) if removals && edited > 0 => {
                         self.push(parts, Kind::Erased, target, &[])
                     }
-                    RecordKind::Replacement(target) if removals && target < start => {
+                    RecordKind::Replacement(target) if removals && (1..start).contains(&edited) => {
                         self.read_bytes += SEEK_BYTES;
-                        let present = self.read(&log, target, 1)?.records.pop();
+                        let present = self.read(&log, edited, 1)?.records.pop().map(|it| it.0);
                         if let Some(Record { position, kind: RecordKind::Data, value, .. }) =
                             present
                             && position == target
@@ -162,7 +169,7 @@ impl Walker<'_> {
         }
     }
 
-    fn read(&self, log: &Key, from: u64, limit: usize) -> Result<LogPage, EngineError> {
+    fn read(&self, log: &Key, from: u64, limit: usize) -> Result<StoredPage, EngineError> {
         let Walk { view, header, expiry, .. } = self.walk;
         let access = Access { expected_bytes: limit * RECORD_BYTES / 2, ..Access::default() };
         through(&**view, access, |view| {
@@ -198,14 +205,14 @@ impl Walker<'_> {
         }
         if !log.is_done && self.read_bytes > log.before.2 + 4 * SEEK_BYTES {
             let whole = Log { view: &**view, key: &key_of_state };
-            newest = whole.last(1..whole.after_expired(log.state.mark, log.expired_before)?)?;
+            newest = whole.last_expired(log.state.mark, log.expired_before)?;
             (log.is_done, self.read_bytes) = (true, self.read_bytes + 4 * SEEK_BYTES);
         }
         if let Some(newest) = newest
             && newest.position >= log.state.mark
             && newest.times.shard >= known_before
         {
-            self.push(parts, Kind::Trimmed, newest.position + 1, &[]);
+            self.push(parts, Kind::Trimmed, newest.shown + 1, &[]);
         }
         Ok(())
     }

@@ -148,7 +148,10 @@ impl<'a> Walker<'a> {
                     this.push(parts, Kind::PartitionDropped, values::number(stored)?, &[]);
                 }
                 keys::Kind::Log => {
-                    let LogState { version, mark, .. } = LogState::decode(stored)?;
+                    let LogState { version, shown_mark, restored_at, .. } =
+                        LogState::decode(stored)?;
+                    // All that it had from before a restore goes. The restored records are newer, and follow.
+                    let mark = shown_mark.max(if restored_at > since { restored_at } else { 0 });
                     // One at the consumer's own counter may have been made after it was there.
                     if version >= since && mark > 0 {
                         this.push(parts, Kind::Trimmed, mark, &[]);

@@ -16,8 +16,8 @@ use flotilla_types::prefetch::Reach;
 use flotilla_types::{Answer, Error, Item, LogPage, LogRange, Query, Record, ShardTime};
 
 use self::list::{Lister, Listing};
-pub(crate) use self::records::log_page;
 use self::records::{Doubt, LogRead, Wanted};
+pub(crate) use self::records::{Places, StoredPage, log_page};
 use self::scan::ItemScan;
 use crate::batch::{Task, through};
 use crate::cache::Offered;
@@ -98,11 +98,12 @@ impl Shard {
                 self.defer(view, Plan::Scan(ItemScan { range, name_at, direction, room }.into()))
             }
             &Query::Read { ref log, range, limit, .. } => {
-                let wanted = Wanted { range, limit, edits: false, end: range == LogRange::LATEST };
+                let (edits, end) = (false, range == LogRange::LATEST);
+                let wanted = Wanted { range, is_shown: true, limit, edits, end };
                 self.read_log(partition, partition.log(log), wanted, view)
             }
             &Query::ReadLog { ref log, range, limit, edits, .. } => {
-                let wanted = Wanted { range, limit, edits, end: true };
+                let wanted = Wanted { range, is_shown: true, limit, edits, end: true };
                 self.read_log(partition, partition.log(log), wanted, view)
             }
             Query::ListLogs { after, limit, .. } => {
@@ -139,7 +140,7 @@ impl Shard {
         self.header.is_between_spans(cursor).then_some(cursor)
     }
 
-    /// A log's records and markers from a position that is above all in the engine, unless that takes a lookup.
+    /// A log's records and markers from a stored position that is above all in the engine, unless that takes a lookup.
     pub(crate) fn read_buffered(
         &self,
         partition: Partition,
@@ -148,7 +149,7 @@ impl Shard {
         limit: u32,
         view: &Arc<dyn View>,
     ) -> Option<LogPage> {
-        let wanted = Wanted { range: LogRange::From(from), limit, edits: true, end: false };
+        let wanted = Wanted::stored_from(from, limit);
         let Read::Ready(Answer::Log(page)) = self.read_log(partition, log, wanted, view) else {
             return None;
         };

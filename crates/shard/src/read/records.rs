@@ -3,6 +3,9 @@
 //! A log begins at its trim mark, or just after its newest expired record if that is later. Only the
 //! first is stored, so the second is found while reading.
 //!
+//! It goes by where records are stored. In a [restored](crate::apply::restored_log) log, a client's cursor is first
+//! turned into such a position.
+//!
 //! A reader that wants no edits passes over erased records and markers, however many they are: an
 //! empty page would look like the end of the log to it. It jumps over the [gaps](super::gaps) that are known.
 
@@ -11,7 +14,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use flotilla_types::limits::PAGE_ITEMS;
-use flotilla_types::{Answer, LogPage, LogRange, Record, RecordKind, ShardTime, WallTime};
+use flotilla_types::{
+    Answer, LogPage, LogRange, RESTORE_KEY, Record, RecordKind, ShardTime, WallTime,
+};
 use smallvec::SmallVec;
 
 use super::gaps::Gaps;
@@ -38,11 +43,34 @@ const FURTHER_ERASURES: usize = 1024;
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Wanted {
     pub range: LogRange,
+    /// Whether its position is a client's, and not a stored one.
+    pub is_shown: bool,
     pub limit: u32,
     /// Erased records and markers.
     pub edits: bool,
     /// The position of the log's last record.
     pub end: bool,
+}
+
+impl Wanted {
+    pub fn stored_from(position: u64, limit: u32) -> Wanted {
+        Wanted { range: LogRange::From(position), is_shown: false, limit, edits: true, end: false }
+    }
+}
+
+/// A page for a reader that goes by where records are stored.
+pub(crate) struct StoredPage {
+    pub records: Vec<(Record, Places)>,
+    /// As it is shown, if any records from the reader's position on may have gone.
+    pub trimmed_before: Option<u64>,
+    pub more: bool,
+}
+
+/// Where a record is stored, and the [one that it edited](Packed::stored_target).
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Places {
+    pub own: u64,
+    pub target: u64,
 }
 
 /// Of a cursor that lies between two of the shard's spans.
@@ -52,21 +80,28 @@ pub(super) struct Doubt {
     spans: Box<Spans>,
     /// Of the partition, if the buffers know.
     dropped_at: Option<u64>,
+    /// The log that [stands for](RESTORE_KEY) those which a restore did not begin, and its state if the buffers know.
+    others: (Key, Option<LogState>),
 }
 
 /// A page of a log in the making.
 #[derive(Clone, Debug)]
 pub(super) struct LogRead {
     log: Key,
+    /// As the reader gave it, and in stored positions.
+    asked: LogRange,
     range: LogRange,
+    /// Those two differ if the log was restored.
+    may_differ: bool,
     wants_edits: bool,
     wants_end: bool,
     expiry: Expiry,
     /// `None` while only the engine knows.
     state: Option<LogState>,
     expired_before: ShardTime,
-    /// Where the log is so far known to begin.
+    /// Where the log is so far known to begin, as it is stored and as it is shown.
     mark: u64,
+    shown_mark: u64,
     /// The last position that has been dealt with.
     passed: Option<u64>,
     end: Option<u64>,
@@ -74,6 +109,8 @@ pub(super) struct LogRead {
     newest: Option<Found>,
     /// In the order of reading.
     pub records: Vec<Record>,
+    /// One for each of those, if they are wanted.
+    places: Option<Vec<Places>>,
     room: Room,
     gaps: Gaps,
     /// One of them has failed its checksum.
@@ -89,7 +126,7 @@ impl Shard {
         view: &Arc<dyn View>,
     ) -> Read {
         let Wanted { range, limit, .. } = wanted;
-        let mut read = LogRead::new(log, wanted, self.expiry(), self.header.counter);
+        let mut read = LogRead::new(log, wanted, self.expiry(), &self.header);
         if let Some(state) = self.buffered_log_state(partition, &read.log) {
             read.learn(state);
         }
@@ -98,8 +135,9 @@ impl Shard {
         {
             let [erasures, records] =
                 [keys::erasures, keys::records].map(|of| of(&read.log, 1..u64::MAX));
-            let doubt =
-                Doubt { cursor, spans: spans.clone(), dropped_at: self.buffered_drop(partition) };
+            let (dropped_at, others) = (self.buffered_drop(partition), partition.log(&RESTORE_KEY));
+            let state = self.buffered_log_state(partition, &others);
+            let doubt = Doubt { cursor, spans: spans.clone(), dropped_at, others: (others, state) };
             let view = self.overlay(&[erasures, records], view);
             return self.defer(view, Plan::Doubted(read.into(), doubt.into()));
         }
@@ -123,7 +161,7 @@ impl Shard {
             return self.defer(self.overlay(&ranges, view), Plan::Log(read.into()));
         };
         if matches!(range, LogRange::From(_)) {
-            read.end = buffered.last().map(|last| last.position);
+            read.end = buffered.last().map(|last| last.shown);
         }
         let is_full =
             !buffered.into_iter().all(|it| read.push(it, erasure(&read.log, it.position)));
@@ -154,6 +192,7 @@ impl Shard {
         let first_buffered = self.stored_counter + 1;
         let wanted = read.positions();
         let enough = match read.range {
+            _ if read.may_differ => return None,
             LogRange::From(_) if wanted.start >= first_buffered => usize::MAX,
             LogRange::Before(_) => read.room.items,
             LogRange::From(_) | LogRange::Since(_) => return None,
@@ -189,7 +228,7 @@ impl Shard {
     }
 }
 
-/// A log's records and markers from a position on. `view` must have the buffers laid over it.
+/// A log's records and markers from a stored position on. `view` must have the buffers laid over it.
 pub(crate) fn log_page(
     view: &dyn View,
     header: &Header,
@@ -197,30 +236,42 @@ pub(crate) fn log_page(
     log: &Key,
     from: u64,
     limit: u32,
-) -> Result<LogPage, EngineError> {
-    let wanted = Wanted { range: LogRange::From(from), limit, edits: true, end: false };
-    let read = LogRead::new(log.clone(), wanted, expiry.clone(), header.counter);
-    let Answer::Log(page) = read.scan(view, header.last_drop)? else { unreachable!("not a log") };
-    Ok(page)
+) -> Result<StoredPage, EngineError> {
+    let mut read =
+        LogRead::new(log.clone(), Wanted::stored_from(from, limit), expiry.clone(), header);
+    read.places = Some(Vec::new());
+    read.fill(view, header.last_drop)?;
+    read.damage.take().map_or(Ok(()), Err)?;
+    Ok(StoredPage {
+        trimmed_before: Some(read.shown_mark).filter(|&it| from.max(1) < read.mark && it > 1),
+        more: read.room.is_spent(),
+        records: read.records.into_iter().zip(read.places.unwrap_or_default()).collect(),
+    })
 }
 
 impl LogRead {
-    fn new(log: Key, wanted: Wanted, expiry: Expiry, counter: u64) -> LogRead {
+    fn new(log: Key, wanted: Wanted, expiry: Expiry, header: &Header) -> LogRead {
+        let may_differ = matches!(wanted.range, LogRange::From(cursor) | LogRange::Before(cursor)
+            if wanted.is_shown && (1..=header.last_restored()).contains(&cursor));
         LogRead {
             log,
+            asked: wanted.range,
             range: wanted.range,
+            may_differ,
             wants_edits: wanted.edits,
             wants_end: wanted.end,
             expiry,
             state: None,
             expired_before: ShardTime(0),
             mark: 0,
+            shown_mark: 0,
             passed: None,
             end: None,
             newest: None,
             records: Vec::new(),
+            places: None,
             room: Room::new(wanted.limit),
-            gaps: Gaps::at(counter),
+            gaps: Gaps::at(header.counter),
             damage: None,
         }
     }
@@ -233,7 +284,7 @@ impl LogRead {
     fn learn(&mut self, state: LogState) {
         if self.state.is_none() {
             self.expired_before = self.expiry.expired_before(&self.log, &state);
-            (self.state, self.mark) = (Some(state), state.mark);
+            (self.state, self.mark, self.shown_mark) = (Some(state), state.mark, state.shown_mark);
         }
     }
 
@@ -290,9 +341,11 @@ impl LogRead {
 
     /// Whether a reader at `cursor` would miss no record unawares: none is below it, and none has been trimmed or
     /// has expired there since the partition was last dropped. A mark that is itself in a gap has removed nothing.
+    ///
+    /// A cursor from before a restore may be of any shard. It means what it meant there, as the positions do.
     pub fn began_above(
         &mut self,
-        &Doubt { cursor, ref spans, dropped_at }: &Doubt,
+        &Doubt { cursor, ref spans, dropped_at, ref others }: &Doubt,
         view: &dyn View,
         last_drop: u64,
     ) -> Result<bool, EngineError> {
@@ -303,27 +356,45 @@ impl LogRead {
         let log = Log { view, key: &key };
         self.skip_expired(log)?;
         let mark = self.mark;
+        if let Some(LogState { restored_at: restored_at @ 1.., .. }) = self.state {
+            return Ok(cursor <= restored_at || self.shown_mark > cursor);
+        }
+        let others = || others.1.map_or_else(|| stored::log_state(view, &others.0, last_drop), Ok);
         Ok(mark > cursor
             || (mark == 0
+                || cursor <= others()?.restored_at
                 || spans.have_a_gap_at(mark)
                 || mark == dropped_at.map_or_else(|| stored::logs_dropped_at(view, &key), Ok)?)
                 && log.last(mark.max(1)..cursor)?.is_none())
     }
 
     pub fn scan(mut self, view: &dyn View, last_drop: u64) -> Result<Answer, EngineError> {
+        self.fill(view, last_drop)?;
+        Ok(self.finish()?)
+    }
+
+    fn fill(&mut self, view: &dyn View, last_drop: u64) -> Result<(), EngineError> {
         if self.state.is_none() {
             self.learn(stored::log_state(view, &self.log, last_drop)?);
         }
-        let key = self.log.clone();
+        let (key, state) = (self.log.clone(), self.state.unwrap_or_default());
         let log = Log { view, key: &key };
-        if !self.wants_edits && self.state.is_some_and(|state| state.last_erased > 0) {
+        if !self.wants_edits && state.last_erased.max(state.restored_at) > 0 {
             self.gaps.recall(view, &key);
+        }
+        if let LogRange::From(cursor) | LogRange::Before(cursor) = &mut self.range
+            && self.may_differ
+            && state.restored_at > 0
+        {
+            *cursor = log.last_shown_before(state.mark, *cursor)?.map_or(0, |it| it.position + 1);
         }
         match self.range {
             LogRange::From(_) => self.scan_on(log, WallTime(0))?,
             LogRange::Before(_) => self.scan_back(log)?,
             LogRange::Since(time) => {
-                self.range = LogRange::From(self.position_at(log, time)?);
+                let before = self.last_before(log, time)?;
+                self.asked = LogRange::From(before.map_or(0, |it| it.shown + 1));
+                self.range = LogRange::From(before.map_or(0, |it| it.position + 1));
                 self.scan_on(log, time)?;
             }
         }
@@ -333,22 +404,22 @@ impl LogRead {
                 None => log.last(self.mark.max(1)..u64::MAX)?,
                 newest => newest.filter(|it| it.position >= self.mark),
             };
-            self.end =
-                last.filter(|it| it.times.shard >= self.expired_before).map(|it| it.position);
+            self.end = last.filter(|it| it.times.shard >= self.expired_before).map(|it| it.shown);
         }
-        Ok(self.finish()?)
+        Ok(())
     }
 
-    /// 0 if records of that time may have gone.
-    fn position_at(&mut self, log: Log, time: WallTime) -> Result<u64, EngineError> {
+    /// The record before the first of that time. `None` if records of that time may have gone.
+    fn last_before(&mut self, log: Log, time: WallTime) -> Result<Option<Found>, EngineError> {
         self.skip_expired(log)?;
         let mut before = log.last_before_date(self.mark, time)?;
         // The newest expired record keeps its date, which may show that none was missed. It is not
         // searched with the others, since records that were imported after it may be dated earlier.
-        if before.is_none() && self.state.is_some_and(|state| state.mark < self.mark) {
-            before = log.last(self.mark - 1..self.mark)?.filter(|it| it.times.wall < time);
+        if let (None, Some(state)) = (before, self.state.filter(|it| it.mark < self.mark)) {
+            let last = log.last(self.mark - 1..self.mark)?;
+            before = last.filter(|it| it.times.wall < time && it.shown >= state.shown_mark);
         }
-        Ok(before.map_or(0, |record| record.position + 1))
+        Ok(before)
     }
 
     /// Passes over the records that are dated before `since`.
@@ -424,10 +495,17 @@ impl LogRead {
 
     /// Raises the mark past every expired record, without stepping over each.
     fn skip_expired(&mut self, log: Log) -> Result<(), EngineError> {
-        if self.expired_before > ShardTime(0) {
-            self.mark = log.after_expired(self.mark, self.expired_before)?;
+        if self.expired_before > ShardTime(0)
+            && let Some(last) = log.last_expired(self.mark, self.expired_before)?
+        {
+            self.begin_after(last);
         }
         Ok(())
+    }
+
+    fn begin_after(&mut self, expired: Found) {
+        (self.mark, self.shown_mark) =
+            (expired.position + 1, self.shown_mark.max(expired.shown + 1));
     }
 
     /// The next `count` erasures that the page could reach.
@@ -444,7 +522,7 @@ impl LogRead {
     /// If it is not, the log begins after it.
     fn is_live(&mut self, record: Packed) -> bool {
         if record.times.shard < self.expired_before {
-            self.mark = record.position + 1;
+            self.begin_after(record.into());
             return false;
         }
         true
@@ -457,11 +535,11 @@ impl LogRead {
 
     #[inline]
     fn push_with(&mut self, record: Packed, own: impl FnOnce(&[u8]) -> Bytes) -> bool {
-        let Packed { position, times, kind, value, .. } = record;
+        let Packed { position, shown, stored_target, times, kind, value, .. } = record;
         if self.passed.replace(position).is_none() {
             self.records.reserve(self.room.items.min(16));
             if self.range == LogRange::LATEST {
-                self.end = Some(position);
+                self.end = Some(shown);
             }
         }
         self.gaps.pass(position, self.wants_edits || kind == RecordKind::Data);
@@ -471,7 +549,10 @@ impl LogRead {
             if let Err(damage) = (Packed { value: &value, ..record }).check(&self.log) {
                 self.damage = Some(damage);
             }
-            self.records.push(Record { position, time: times.wall, kind, value });
+            self.records.push(Record { position: shown, time: times.wall, kind, value });
+            if let Some(places) = &mut self.places {
+                places.push(Places { own: position, target: stored_target });
+            }
         }
         !self.room.is_spent()
     }
@@ -479,7 +560,7 @@ impl LogRead {
     fn finish(mut self) -> Result<Answer, Box<Damage>> {
         self.damage.take().map_or(Ok(()), Err)?;
         let more = self.room.is_spent();
-        let lowest_wanted = match self.range {
+        let lowest_wanted = match self.asked {
             LogRange::From(position) => Some(position.max(1)),
             LogRange::Since(_) => unreachable!("a time is first turned into a position"),
             LogRange::Before(_) => {
@@ -487,7 +568,8 @@ impl LogRead {
                 (!more).then_some(1)
             }
         };
-        let trimmed_before = lowest_wanted.is_some_and(|low| low < self.mark).then_some(self.mark);
+        let mark = self.shown_mark;
+        let trimmed_before = lowest_wanted.is_some_and(|low| low < mark).then_some(mark);
         let end = self.wants_end.then(|| self.end.unwrap_or(0));
         Ok(Answer::Log(LogPage { records: self.records, trimmed_before, more, end }))
     }

@@ -1,68 +1,148 @@
-//! What a snapshot's chunks hold, in the terms of the API.
+//! What a snapshot's chunks hold of one partition, as its readers would have been shown it.
 
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_types::codec::Malformed;
-use flotilla_types::{Record, ShardTime};
+use flotilla_types::{Record, RecordKind, ShardTime};
 
 use super::install::{Chunk, Entry};
-use crate::keys::{self, Kind, Parts};
+use crate::keys::{self, Key, Kind, Parts};
+use crate::max_ages::Expiry;
 use crate::values::{self, Erasure, LogState, StoredItem};
 use crate::{Slot, pack};
 
-/// A snapshot has all its replacements first, then its keys and marks, and then its records.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Content {
-    /// The present bytes of a record, which itself then comes as erased.
-    Replacement { position: u64, value: Bytes },
-    /// With what is left of its TTL.
-    Key { version: u64, value: Bytes, ttl: Option<Duration> },
-    /// Only for a log that had more done to it than appends.
-    Log { trimmed_before: u64, max_age: Option<Duration> },
-    /// All the partition's logs were dropped.
-    LogsDropped { version: u64 },
-    /// A log's records come newest first.
-    Record(Record),
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Contents {
+    /// In order.
+    pub keys: Vec<CopiedKey>,
+    /// Those that have records, or have had more done to them than appends.
+    pub logs: BTreeMap<Bytes, CopiedLog>,
+    /// The shard's counter when the last of their records was written.
+    pub last_append: u64,
+    /// The shard's, in the snapshot.
+    pub counter: u64,
 }
 
-/// Visits what `chunk` holds of the partitions that are `wanted`, each with its partition and the name of
-/// its key or log.
-pub fn visit_chunk(
-    chunk: &[u8],
-    wanted: impl Fn(&[u8]) -> bool,
-    mut visit: impl FnMut(&[u8], &[u8], Content),
-) -> Result<(), Malformed> {
-    let mut chunk = Chunk::open(chunk)?;
-    for entry in chunk.entries(Slot(0))? {
-        let Entry::Stored(kind, key, stored) = entry else { continue };
-        let Parts { partition, name, .. } = Parts::of(&key)?;
-        let mut visit = |content| visit(partition.name, name, content);
-        match kind {
-            _ if !wanted(partition.name) => {}
-            Kind::Erasure => {
-                if let Some((value, _)) = Erasure::decode(stored)?.replacement {
-                    let value = Bytes::copy_from_slice(value);
-                    visit(Content::Replacement { position: keys::position_of(&key)?, value });
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CopiedKey {
+    pub name: Bytes,
+    pub version: u64,
+    pub value: Bytes,
+    /// What is left of it.
+    pub ttl: Option<Duration>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct CopiedLog {
+    /// By trims, drops and expiry.
+    pub trimmed_before: u64,
+    pub max_age: Option<Duration>,
+    /// In order, with the erased ones and the markers.
+    pub records: Vec<Record>,
+}
+
+/// A snapshot has its replacements first, then its keys and marks, and then each log's records, newest first.
+#[derive(Debug, Default)]
+pub struct ContentsReader {
+    partition: Bytes,
+    contents: Contents,
+    expiry: Expiry,
+    /// By the stored position of their records, which come as erased.
+    replacements: HashMap<u64, Bytes>,
+    logs_dropped_at: u64,
+    states: HashMap<Key, LogState>,
+}
+
+impl ContentsReader {
+    pub fn new(partition: Bytes) -> ContentsReader {
+        ContentsReader { partition, ..ContentsReader::default() }
+    }
+
+    /// Takes every chunk, in order.
+    pub fn take(&mut self, chunk: &[u8]) -> Result<(), Malformed> {
+        let mut chunk = Chunk::open(chunk)?;
+        if let Some(max_ages) = chunk.max_ages.take() {
+            self.expiry = Expiry::of(&chunk.header, Some(max_ages.into()));
+            self.contents.counter = chunk.header.counter;
+        }
+        for entry in chunk.entries(Slot(0))? {
+            match entry {
+                Entry::Stored(_, key, stored) => self.take_entry(&key, stored)?,
+                Entry::Lapsed(lapsed) => {
+                    Arc::make_mut(self.expiry.max_ages.get_or_insert_default()).lapsed.push(lapsed)
                 }
+                Entry::Id(..) => {}
+            }
+        }
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> Contents {
+        self.contents.logs.values_mut().for_each(|log| log.records.reverse());
+        self.contents
+    }
+
+    fn take_entry(&mut self, key: &Key, stored: &[u8]) -> Result<(), Malformed> {
+        let Parts { partition, kind, name } = Parts::of(key)?;
+        if partition.name != self.partition {
+            return Ok(());
+        }
+        let copy = Bytes::copy_from_slice;
+        match kind {
+            Kind::Erasure => {
+                let value = Erasure::decode(stored)?.replacement.map(|it| copy(it.0));
+                self.replacements.extend(Some(keys::position_of(key)?).zip(value));
             }
             Kind::Item => {
                 let StoredItem { version, expiry, value, .. } = StoredItem::decode(stored)?;
-                let ttl = (expiry != ShardTime::NEVER).then(|| expiry - chunk.header.time);
-                visit(Content::Key { version, value: Bytes::copy_from_slice(value), ttl });
+                let ttl = (expiry != ShardTime::NEVER).then(|| expiry - self.expiry.now);
+                self.contents.keys.push(CopiedKey {
+                    name: copy(name),
+                    version,
+                    value: copy(value),
+                    ttl,
+                });
             }
+            Kind::LogsDropped => self.logs_dropped_at = values::number(stored)?,
             Kind::Log => {
-                let LogState { mark, max_age, .. } = LogState::decode(stored)?;
-                visit(Content::Log { trimmed_before: mark, max_age });
+                let state = LogState::decode(stored)?;
+                self.states.insert(key.clone(), state);
+                self.contents.logs.insert(copy(name), CopiedLog::empty(state));
             }
-            Kind::LogsDropped => visit(Content::LogsDropped { version: values::number(stored)? }),
-            Kind::Pack => {
-                for record in pack::records(keys::position_of(&key)?, stored) {
-                    visit(Content::Record(record?.to_record()));
-                }
-            }
+            Kind::Pack => self.take_pack(copy(name), key, stored)?,
             Kind::KeysDropped => unreachable!("a chunk that holds one is refused"),
         }
+        Ok(())
     }
-    Ok(())
+
+    fn take_pack(&mut self, name: Bytes, key: &Key, pack: &[u8]) -> Result<(), Malformed> {
+        let key_of_state = keys::log_of(key);
+        let state = self.states.get(&key_of_state).copied().unwrap_or_default();
+        let state = state.after_drop(self.logs_dropped_at);
+        let expired_before = self.expiry.expired_before(&key_of_state, &state);
+        let log = self.contents.logs.entry(name).or_insert_with(|| CopiedLog::empty(state));
+        for stored in pack::records(keys::position_of(key)?, pack) {
+            let stored = stored?;
+            if stored.times.shard < expired_before {
+                log.trimmed_before = log.trimmed_before.max(stored.shown + 1);
+                continue;
+            }
+            let mut record = stored.to_record();
+            if let Some(value) = self.replacements.remove(&stored.position) {
+                (record.kind, record.value) = (RecordKind::Data, value);
+            }
+            log.records.push(record);
+            self.contents.last_append = self.contents.last_append.max(stored.position);
+        }
+        Ok(())
+    }
+}
+
+impl CopiedLog {
+    fn empty(LogState { shown_mark, max_age, .. }: LogState) -> CopiedLog {
+        CopiedLog { trimmed_before: shown_mark, max_age, records: Vec::new() }
+    }
 }

@@ -92,7 +92,7 @@ impl<'a> Chunk<'a> {
             return Err(Malformed("a chunk fails its checksum"));
         }
         let mut decoder = Decoder(content);
-        let format @ (3 | 6) = decoder.byte()? else {
+        let format @ (3 | 6 | 7) = decoder.byte()? else {
             return Err(Malformed("a chunk is in an unknown format"));
         };
         let (number, header) = (decoder.varint32()?, Header::decode(&mut decoder)?);
@@ -167,7 +167,7 @@ impl<'a> Chunk<'a> {
             let outcome = Remembered::decode(&mut self.entries)?;
             require(outcome.first_write().is_ok() && self.header.keeps(id))?;
             if outcome.fingerprint.is_some_and(|it| it.high.is_some()) {
-                self.format = FormatVersion::V6;
+                self.format = self.format.max(FormatVersion::V6);
             }
             return Ok(Some((Some(id.token()), Entry::Id(id, outcome))));
         }
@@ -205,7 +205,9 @@ impl<'a> Chunk<'a> {
             Kind::Log => {
                 let state = LogState::decode(value)?;
                 let is_issued = state.version.max(state.last_erased) <= counter
-                    && state.mark <= counter + 1
+                    && state.mark.max(state.shown_mark) <= counter + 1
+                    && state.restored_at <= state.mark.min(self.header.last_restored())
+                    && (state.restored_at > 0 || state.shown_mark == state.mark)
                     && state.expired_before <= time;
                 let is_noted = state.max_age.is_none_or(|age| own_ages.with(age) == own_ages)
                     && (state.stream_end.is_none() || self.header.has_streams());
@@ -234,12 +236,19 @@ impl<'a> Chunk<'a> {
         require(newest <= self.header.counter && !pack.is_empty())?;
         let Header { time: shard, last_date: wall, era, .. } = self.header;
         let (mut oldest, mut later) = (newest, Times { shard, wall, era });
+        let mut shown_later = u64::MAX;
         for record in pack::records(newest, pack) {
-            let record @ Packed { position, times, kind, .. } = record?;
+            let record @ Packed { position, shown, stored_target, times, kind, .. } = record?;
             record.check(log).or(Err(ALTERED))?;
             let is_in_order = times.shard <= later.shard && times.era <= later.era;
-            require(is_in_order && kind.target().is_none_or(|at| at < position))?;
-            (oldest, later) = (position, times);
+            require(is_in_order && kind.target().is_none_or(|at| at < shown))?;
+            require(
+                (1..shown_later).contains(&shown) && shown <= position && stored_target < position,
+            )?;
+            let restored = if shown < position { position } else { stored_target };
+            require(!record.has_alias() || (1..=self.header.last_restored()).contains(&restored))?;
+            require(kind.target().is_some() || stored_target == 0)?;
+            (oldest, later, shown_later) = (position, times, shown);
         }
         require(oldest > 0).map(|()| oldest)
     }

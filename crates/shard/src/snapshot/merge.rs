@@ -56,7 +56,7 @@ impl Removals {
                 }
                 Entry::Stored(Kind::Pack, key, pack) => {
                     for record in pack::records(keys::position_of(&key)?, pack) {
-                        if let Some(position) = record?.kind.target() {
+                        if let Some(position) = record?.edited() {
                             let erasure = keys::erasure(keys::without_position(&key), position);
                             self.edits.insert(Bytes::copy_from_slice(&erasure), self.layer);
                         }

@@ -2,7 +2,7 @@
 //!
 //! A reader that is limited so leaves out only what a snapshot at that counter must have held:
 //!
-//! - the records at or below it. An edit of one shows as a marker, which is newer;
+//! - the records that are stored at or below it, as no later restore's are. An edit of one shows as a marker, which is newer;
 //! - the replacements that no newer marker names;
 //! - the request ids of writes whose outcomes show that they came before it.
 //!
@@ -60,7 +60,7 @@ impl Since {
         if *known != log {
             positions.clear();
             Log { view, key: &log }.newest_first(self.counter + 1..u64::MAX, |record| {
-                positions.extend(record.kind.target());
+                positions.extend(record.edited());
                 true
             })?;
             *known = log;

@@ -10,7 +10,7 @@ use flotilla_types::{
 
 use crate::replica::*;
 
-fn hex(all: &[Bytes]) -> String {
+pub fn hex(all: &[Bytes]) -> String {
     all.iter().map(|bytes| format!("{bytes:x}\n")).collect()
 }
 

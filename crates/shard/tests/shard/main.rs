@@ -28,6 +28,7 @@ mod renewals;
 mod replica;
 mod request_ids;
 mod restore;
+mod restored_logs;
 mod runs;
 mod space;
 mod stream_reviews;

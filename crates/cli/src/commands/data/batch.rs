@@ -61,7 +61,7 @@ fn value_of(mutation: &mut Mutation) -> Option<&mut Bytes> {
         Put { value, .. } | PutWithTtl { value, .. } => Some(value),
         Append { record, .. } | AppendAt { record, .. } | Replace { record, .. } => Some(record),
         Delete { .. } | Increment { .. } | Trim { .. } | SetMaxAge { .. } | Erase { .. } => None,
-        DropLog { .. } | DropKeys { .. } | DropPartition => None,
+        DropLog { .. } | DropKeys { .. } | DropPartition | Restore { .. } => None,
     }
 }
 

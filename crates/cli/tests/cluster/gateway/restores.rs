@@ -48,3 +48,20 @@ async fn a_stream_is_not_renewed_while_a_restore_has_yet_to_give_it_its_ttl() {
     cluster.run("delete room flotilla/restore").await.text();
     gateway.get("stream/room/talk").await.is(200);
 }
+
+#[tokio::test]
+async fn a_reader_goes_on_from_its_offset_in_a_stream_that_was_dropped_and_restored() {
+    let (cluster, (_parent, directory)) = (new_cluster(1, 1).await, new_directory());
+    let (gateway, place) = (Gateway::start(&cluster, "").await, directory.display());
+    gateway.send("PUT stream/room/talk", &[TEXT], "read").await.is(201);
+    let offset = gateway.get("stream/room/talk").await.is(200).offset();
+    gateway.send("POST stream/room/talk", &[TEXT], "unread").await.is(204);
+    for line in
+        [&format!("backup {place}"), "drop room", &format!("restore {place} --partition room")]
+    {
+        cluster.run(line).await.text();
+    }
+    gateway.send("POST stream/room/talk", &[TEXT], ", new").await.is(204);
+    let rest = gateway.get(&format!("stream/room/talk?offset={offset}")).await.is(200);
+    assert_eq!(rest.body, "unread, new");
+}

@@ -4,6 +4,7 @@ mod changes;
 mod listings;
 mod open_calls;
 mod refusals;
+mod restores;
 mod upkeep;
 mod watching;
 

@@ -1,7 +1,7 @@
 //! Whether a leader may take a write, by its members' disks and clocks.
 
 use flotilla_shard::{Command, FAR_AHEAD, Shard};
-use flotilla_types::{Error, Limit, ShardId, limits};
+use flotilla_types::{Error, FormatVersion, Limit, ShardId, limits};
 
 use crate::format::frame::Heartbeat;
 use crate::replica::group::Group;
@@ -45,7 +45,9 @@ impl Conditions {
         let rationed_bytes = out.spent.rationed_bytes + Ration::cost_of(command);
         // While dates that the shard has forgotten pass again, this one may be far ahead.
         let usable = || state.usable_id_date(Some(wall.latest));
-        if !has_log_room(group, command, batched_bytes, env, out) {
+        if command.restores() && !env.is_in_force(FormatVersion::V7) {
+            Err(Error::Invalid("a restore's steps need a finalized upgrade to format 7".into()))
+        } else if !has_log_room(group, command, batched_bytes, env, out) {
             Err(Error::Overloaded(Limit::Storage))
         } else if needs_room && is_short {
             Err(judged_by_majority(group, Error::DiskFull, env))

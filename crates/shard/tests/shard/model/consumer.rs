@@ -19,7 +19,7 @@ pub struct Consumer {
     is_listening: bool,
     pub mirror: Mirror,
     saved: Vec<u8>,
-    /// The last record of each log since it last began to listen.
+    /// The last record of each log since it last began to listen, or a restore began the log.
     last_records: BTreeMap<(Bytes, Bytes), u64>,
 }
 
@@ -37,6 +37,10 @@ impl Consumer {
     }
 
     pub fn hear(&mut self, change: &flotilla_shard::Change) {
+        if let flotilla_shard::ChangeKind::LogRestored = change.kind {
+            let [partition, log] = [change.partition, change.name].map(Bytes::copy_from_slice);
+            self.last_records.remove(&(partition, log));
+        }
         if self.is_listening {
             let PageRequest { position, prefix, .. } = &mut self.request;
             let is_wanted = |it: &Change| it.partition.starts_with(prefix) && position.wants(it);

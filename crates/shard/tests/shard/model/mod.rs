@@ -2,13 +2,14 @@
 //! its digest to that of a twin that never touches an engine. Consumers of its feed must have exact copies.
 
 pub mod consumer;
+mod restores;
 mod steps;
 mod subject;
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_shard::{Command, Engine, MemEngine, Shard, Slot, SlotRange, Stamp};
+use flotilla_shard::{Command, Contents, Engine, MemEngine, Shard, Slot, SlotRange, Stamp};
 use flotilla_types::*;
 use proptest::prelude::*;
 
@@ -55,6 +56,9 @@ struct World<'a> {
     now: ShardTime,
     clock_error_ms: i64,
     sent: Vec<Write>,
+    backup: Contents,
+    /// A partition that is being restored, and the steps that are left.
+    restoring: (Bytes, Vec<Mutation>),
 }
 
 impl<'a> World<'a> {
@@ -69,6 +73,8 @@ impl<'a> World<'a> {
             now: ShardTime(0),
             clock_error_ms: 0,
             sent: Vec::new(),
+            backup: Contents::default(),
+            restoring: Default::default(),
         }
     }
 
@@ -137,6 +143,9 @@ impl<'a> World<'a> {
                     let names = self.reference.data.partitions(&prefixes);
                     self.subject.expect_partitions(prefixes, limit, names);
                 }
+                Step::BackUp(partition) => self.back_up(partition),
+                Step::Restore(partition, steps) => self.restore(partition, steps),
+                Step::RestoreMore(steps) => self.restore_more(steps),
                 Step::CheckpointDuringFetch => self.subject.checkpoint_during_fetch = true,
                 Step::Disturb(disturbance) => {
                     self.subject.disturb(disturbance);
@@ -181,11 +190,22 @@ impl<'a> World<'a> {
         if informed {
             self.inform(&partition, &mut guards, &mut mutations);
         }
+        self.aim_restored_records(&partition, &mut mutations, informed);
         for mutation in &mut mutations {
             if let Mutation::AppendAt { time, .. } = mutation {
                 *time = WallTime(self.wall().0 + 1 - time.0);
             }
         }
+        self.send(partition, guards, mutations, skew_ms);
+    }
+
+    fn send(
+        &mut self,
+        partition: Bytes,
+        guards: Vec<Guard>,
+        mutations: Vec<Mutation>,
+        skew_ms: i64,
+    ) {
         let id =
             request_id(WallTime(self.wall().0.strict_add_signed(skew_ms)), self.sent.len() as u64);
         let write = Write { id, partition, guards, mutations: mutations.into() };
@@ -216,8 +236,9 @@ impl<'a> World<'a> {
 
     fn write(&mut self, write: &Write) {
         // A retry may come in another format than its first attempt.
-        let format = FormatVersion(5 + self.sent.len() as u32 % 2);
-        self.reference.data.is_of_format_6 = format == FormatVersion::V6;
+        let format =
+            FormatVersion(if write.restores() { 7 } else { 5 + self.sent.len() as u32 % 3 });
+        self.reference.data.is_of_format_6 = format >= FormatVersion::V6;
         let command = Command::write(write).in_format(|| format);
         assert_eq!(command.id(), Some(write.id));
         let (outcome, appends) = self.propose(command);

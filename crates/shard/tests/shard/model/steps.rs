@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_types::{Condition, Guard, LogRange, MaxAgeRule, Mutation, Query, WallTime};
+use flotilla_types::{
+    Condition, Guard, LogRange, MaxAgeRule, Mutation, Query, Record, RecordKind, Restoring,
+    WallTime,
+};
 use proptest::collection::{btree_map, vec};
 use proptest::option;
 use proptest::prelude::*;
@@ -58,6 +61,12 @@ pub enum Step {
         prefixes: Vec<Bytes>,
         limit: u32,
     },
+    /// Notes what the partition's logs hold.
+    BackUp(Bytes),
+    /// Gives the partition's logs what was last noted, whatever they hold. Only so many steps are taken at once.
+    Restore(Bytes, usize),
+    /// Takes so many more.
+    RestoreMore(usize),
     Disturb(Disturbance),
     /// Between the next `Needs` and its supply.
     CheckpointDuringFetch,
@@ -98,6 +107,10 @@ pub fn history() -> impl Strategy<Value = Vec<Step>> {
         prop_oneof![Just(0), -1_000..1_000i64, -200_000..200_000i64, -1i64 << 40..1 << 40];
     let step = prop_oneof![
         30 => write.prop_map(|(batch, skew_ms, times)| Step::Write { batch, skew_ms, times }),
+        4 => restoring().prop_map(|batch| Step::Write { batch, skew_ms: 0, times: 1 }),
+        2 => partition().prop_map(Step::BackUp),
+        2 => (partition(), 1..400usize).prop_map(|(to, steps)| Step::Restore(to, steps)),
+        2 => (1..400usize).prop_map(Step::RestoreMore),
         10 => any::<Index>().prop_map(Step::Retry),
         4 => any::<(Index, Index)>().prop_map(|(write, id)| Step::Reuse(write, id)),
         4 => (any::<Index>(), partition()).prop_map(|(index, to)| Step::Resend(index, to)),
@@ -173,6 +186,31 @@ fn batch() -> impl Strategy<Value = Batch> {
     let mutations = prop_oneof![vec(mutation(), 1), vec(mutation(), 1..6)];
     (partition(), guards, any::<bool>(), mutations).prop_map(
         |(partition, guards, informed, mutations)| Batch { partition, guards, informed, mutations },
+    )
+}
+
+/// Steps that no backup need have. If it is informed, a record's position counts from the first that is free.
+fn restoring() -> impl Strategy<Value = Batch> {
+    let kinds = [RecordKind::Erased, RecordKind::Erasure(0), RecordKind::Replacement(0)];
+    let content = prop_oneof![
+        6 => value().prop_map(|value| (RecordKind::Data, value)),
+        1 => select(kinds.to_vec()).prop_map(|kind| (kind, Bytes::new())),
+    ];
+    let step = prop_oneof![
+        1 => (prop_oneof![3 => 0..3u64, 1 => position()], option::weighted(0.2, age()))
+            .prop_map(|(trimmed_before, max_age)| Restoring::Begin { trimmed_before, max_age }),
+        4 => (prop_oneof![6 => 1..4u64, 1 => 1..800u64], content).prop_map(|(position, (kind, value))| {
+            Restoring::Record(Record { position, time: WallTime(1), kind, value })
+        }),
+    ];
+    let mutations = vec((log(), step).prop_map(|(log, step)| Mutation::restore(log, step)), 1..4);
+    (partition(), proptest::bool::weighted(0.8), mutations).prop_map(
+        |(partition, informed, mutations)| Batch {
+            partition,
+            guards: Vec::new(),
+            informed,
+            mutations,
+        },
     )
 }
 

@@ -96,6 +96,13 @@ impl<'a> Subject<'a> {
         self.consumers.iter_mut().for_each(|it| act(it, (&self.shard, &self.lists, &self.view)));
     }
 
+    /// As `restore --partition` reads it from a backup.
+    pub fn contents(&mut self, partition: Bytes) -> Contents {
+        let mut reader = ContentsReader::new(partition);
+        chunks(self.shard.snapshot(&self.view), 300).iter().for_each(|it| reader.take(it).unwrap());
+        reader.finish()
+    }
+
     pub fn chores_due(&self) -> Option<ShardTime> {
         self.shard.chores_due()
     }

@@ -201,6 +201,7 @@ impl Data {
                 let (_, record) = self.log_mut(room, log).records.last_mut().unwrap();
                 record.time = time;
             }
+            Mutation::Restore { log, step } => self.restore(room, log, *step)?,
             Mutation::DropLog { log } => self.log_mut(room, log).drop_at(version),
             Mutation::DropKeys { prefix } => {
                 self.items.retain(|(p, key), _| p != room || !key.starts_with(&prefix));
@@ -213,6 +214,43 @@ impl Data {
             }
         }
         Ok(Effect { version, counter })
+    }
+
+    fn restore(&mut self, room: &Bytes, name: Bytes, step: Restoring) -> Result<(), Error> {
+        match step {
+            Restoring::PassCounter { counter, .. } => assert!(counter <= self.counter),
+            Restoring::Begin { trimmed_before, max_age: theirs } => {
+                let by_rule = max_age(&self.rules, &(room.clone(), name.clone()), &Log::default());
+                let age = match (self.log(room, &name).max_age, theirs) {
+                    (own, Some(_)) => own.max(theirs),
+                    (own, None) => own.filter(|&own| own >= by_rule.unwrap_or(Duration::MAX)),
+                };
+                *self.log_mut(room, name) = Log::begun(trimmed_before, age, self.counter);
+            }
+            Restoring::Record(record) => {
+                if !self.restorable(room, &name).contains(&record.position) {
+                    return Err(Error::TimeOutOfOrder);
+                }
+                // It is dated as an import is, and takes no version besides its own.
+                self.counter -= 1;
+                self.mutate(
+                    room,
+                    Mutation::AppendAt {
+                        log: name.clone(),
+                        record: Bytes::new(),
+                        time: record.time,
+                    },
+                )?;
+                self.appended.last_mut().unwrap().2 = record.clone();
+                self.log_mut(room, name).records.last_mut().unwrap().1 = record;
+            }
+        }
+        Ok(())
+    }
+
+    /// The positions at which a restore may now give the log a record.
+    pub fn restorable(&self, room: &Bytes, log: &Bytes) -> std::ops::RangeInclusive<u64> {
+        self.log(room, log).restorable()
     }
 
     /// Only the records from before the batch can be edited.

@@ -12,6 +12,8 @@ pub struct Log {
     pub max_age: Option<Duration>,
     pub records: Vec<(ShardTime, Record)>,
     last_expired: Option<(ShardTime, Record)>,
+    /// The highest position that a restore may give it.
+    restorable: u64,
 }
 
 impl Log {
@@ -23,7 +25,16 @@ impl Log {
 
     pub fn drop_at(&mut self, version: u64) {
         self.trim(version);
-        self.max_age = None;
+        (self.max_age, self.restorable) = (None, 0);
+    }
+
+    pub fn begun(mark: u64, max_age: Option<Duration>, version: u64) -> Log {
+        Log { mark: mark.min(version), max_age, restorable: version, ..Log::default() }
+    }
+
+    pub fn restorable(&self) -> std::ops::RangeInclusive<u64> {
+        let last = self.records.last().or(self.last_expired.as_ref());
+        self.mark.max(last.map_or(1, |it| it.1.position + 1))..=self.restorable
     }
 
     pub fn expire(&mut self, age: Duration, now: ShardTime) {

@@ -1,5 +1,6 @@
-//! What a shard adds to the ordinary writes of `flotilla restore --partition` (format 6). Those are known by their
-//! first guard and their last change, which both name [`RESTORE_KEY`].
+//! What a shard adds to the ordinary writes of release 0.3's `flotilla restore --partition`, so that commands of
+//! format 6 do what they did. Those are known by their first guard and their last change, which both name
+//! [`RESTORE_KEY`]. Format 7 has [steps of its own](super::restored_log) instead.
 //!
 //! - The fourth number that is put in that key is the counter of the shard that was backed up. This shard's goes past
 //!   it, so that no position which the partition has stored skips a later record. The fifth is random, for a skip.
@@ -19,6 +20,7 @@ impl Batch<'_> {
     #[inline]
     pub(super) fn is_of_a_restore(&self) -> bool {
         self.is_of_format_6
+            && !self.is_of_format_7
             && self.guards.first().is_some_and(|it| it.0 == RESTORE_KEY)
             && self.changes.last().is_some_and(|it| it.0 == RESTORE_KEY)
     }
