@@ -230,6 +230,11 @@ func (c *Client) onFailure(k *call, l *link, failure *pb.Error, now time.Time) {
 	case overloaded && (k.inDoubt || c.budget.spend()): // A write in doubt pays when its pause ends.
 		c.pause(k)
 		c.endSearch(k.shard, l.addr, now)
+	case isAboutTheName(failure) && !c.believes(failure, k.began): // This node may be the one that is out of date.
+		signal(c.staleRoutes)
+		c.onFailed(l, now)
+		c.hold(k, l.addr)
+		c.searches[k.shard].wrongName = k.err
 	case overloaded || isFinal(failure):
 		c.finish(k, nil, k.err)
 		c.endSearch(k.shard, l.addr, now)

@@ -150,6 +150,7 @@ type feed struct {
 	request *pb.ChangesRequest // With the cursor, as far as it has got.
 	yield   func(ChangeBatch, error) bool
 	heard   time.Time
+	refused time.Time // When the client's name was first refused, since the feed last caught up.
 	// They add up to that cursor. None is ever changed, so each batch can keep those up to its own.
 	steps []step
 }
@@ -196,7 +197,7 @@ func (f *feed) run(ctx context.Context) error {
 		switch {
 		case failure == nil:
 			return nil
-		case ctx.Err() == nil && isFinal(failure):
+		case ctx.Err() == nil && f.isRefusedForGood(failure):
 			return errorFrom(addr, failure)
 		case !sleep(ctx, 100*time.Millisecond):
 			return context.Cause(ctx)
@@ -205,6 +206,17 @@ func (f *feed) run(ctx context.Context) error {
 		}
 		signal(c.staleRoutes)
 	}
+}
+
+func (f *feed) isRefusedForGood(failure *pb.Error) (is bool) {
+	if !isAboutTheName(failure) {
+		return isFinal(failure)
+	}
+	if f.refused.IsZero() {
+		f.refused = time.Now()
+	}
+	f.client.locked(func() { is = f.client.believes(failure, f.refused) })
+	return is
 }
 
 // addrs says whom to ask, without end. Any number may be silent, so each that gives nothing is followed by
@@ -269,6 +281,9 @@ func (f *feed) readFrom(ctx context.Context, addr string, toConnect time.Duratio
 			return nil
 		}
 		isYielding.Store(false)
+		if reply.ShardsBehind == 0 {
+			f.refused = time.Time{}
+		}
 		// A node that reaches no leader sends heartbeats too, until it gives up.
 		if isServed = isServed || reply.ShardsBehind == 0 || len(reply.Cursor.GetShards()) > 0; isServed {
 			f.heard = time.Now()

@@ -17,7 +17,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -86,6 +85,7 @@ func readPEM(path string) ([]byte, error) {
 // A Client is safe for concurrent use, and is faster the more goroutines share it.
 type Client struct {
 	options Options
+	name    string // From the address. Nothing changes it.
 	seeds   []string
 	ctx     context.Context // Ends with Close.
 	cancel  context.CancelFunc
@@ -106,15 +106,19 @@ type Client struct {
 	hub hub
 
 	// mu guards the rest, and all that it leads to. Nothing waits while holding it.
-	mu       sync.Mutex
-	routes   *routes
-	leaders  map[int]string   // The address that last served each shard, unless that is the preferred one.
-	links    map[string]*link // By address.
-	calls    map[uint64]*call // By tag.
-	lastTag  uint64
-	searches map[int]*search   // By shard.
-	doubted  map[int]time.Time // The shards whose leader was lately doubted, and when.
-	detours  map[int]detour    // The latest of each shard.
+	mu     sync.Mutex
+	routes *routes
+	// The seeds, and some nodes of the last routes that had our name.
+	whereToAsk []string
+	// When the last refresh began that found only nodes which have been renamed.
+	nameMissed time.Time
+	leaders    map[int]string   // The address that last served each shard, unless that is the preferred one.
+	links      map[string]*link // By address.
+	calls      map[uint64]*call // By tag.
+	lastTag    uint64
+	searches   map[int]*search   // By shard.
+	doubted    map[int]time.Time // The shards whose leader was lately doubted, and when.
+	detours    map[int]detour    // The latest of each shard.
 	// When a long search last succeeded, which gives the others hope.
 	recovered time.Time
 	budget    budget
@@ -122,11 +126,14 @@ type Client struct {
 	refused   time.Time // When a node last had no room for a call.
 }
 
-// Connect learns the cluster's layout from any one of addrs, each a HOST:PORT. From then on the
-// client refuses to talk to any other cluster, or to a node in an earlier epoch than one that it has seen.
+// Connect takes the cluster's address, NAME@HOST:PORT[,HOST:PORT...], as one string or in parts.
+//
+// Every call carries the name, and nothing changes it. Without NAME@ the client trusts whichever cluster answers,
+// and fails with [ErrAddressesDisagree] if the addresses lead to two. It then talks to no other cluster.
 func Connect(ctx context.Context, addrs []string, options Options) (*Client, error) {
-	if len(addrs) == 0 {
-		return nil, errors.New("flotilla: no address given")
+	name, seeds, err := parseAddress(addrs)
+	if err != nil {
+		return nil, err
 	}
 	if options.Token != "" && options.TLS == nil {
 		return nil, errors.New("flotilla: a token needs TLS")
@@ -138,7 +145,9 @@ func Connect(ctx context.Context, addrs []string, options Options) (*Client, err
 	options.Timeout = cmp.Or(options.Timeout, 10*time.Second)
 	c := &Client{
 		options:     options,
-		seeds:       slices.Clone(addrs),
+		name:        name,
+		seeds:       seeds,
+		whereToAsk:  seeds,
 		staleRoutes: make(chan struct{}, 1),
 		leaders:     map[int]string{},
 		links:       map[string]*link{},
@@ -148,13 +157,16 @@ func Connect(ctx context.Context, addrs []string, options Options) (*Client, err
 		budget: retriesPerSecond,
 	}
 	// Seeds that lose the race may still be using the other client.
-	scout := &Client{options: options, seeds: c.seeds}
+	scout := &Client{options: options, name: name, seeds: seeds}
 	known, err := scout.discover(ctx)
 	if err != nil {
 		return nil, err
 	}
+	if known, err = scout.orBetter(ctx, known, seeds); err != nil {
+		return nil, fmt.Errorf("flotilla: connecting: %w", err)
+	}
 	c.routes, c.clusterID = known, fmt.Sprintf("%016x", known.ClusterId)
-	c.epoch.Store(known.Epoch)
+	c.admitRoutes(known)
 	c.informant.Store(scout.informant.Load())
 	c.nodeIDs.Store(&known.ids)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
@@ -227,6 +239,9 @@ func (c *Client) withHeaders(ctx context.Context, addr string) context.Context {
 	if c.options.Token != "" {
 		headers.Set("authorization", "Bearer "+c.options.Token)
 	}
+	if c.name != "" {
+		headers.Set("flotilla-name", c.name)
+	}
 	if c.clusterID != "" {
 		headers.Set("flotilla-cluster-id", c.clusterID)
 		headers.Set("flotilla-node-id", strconv.FormatUint(uint64((*c.nodeIDs.Load())[addr]), 10))
@@ -237,10 +252,14 @@ func (c *Client) withHeaders(ctx context.Context, addr string) context.Context {
 
 // admitEpoch notes a node's epoch, or says why the node must not be believed. Nodes that a recovery gave
 // up on may return and reach only each other. They cannot know, and serve what they had.
+// A client with a name counts only the epochs in routes of that name, since any other node may have been
+// recovered by mistake.
 func (c *Client) admitEpoch(epoch uint32) error {
 	if seen := c.epoch.Load(); epoch < seen {
 		return fmt.Errorf("it is in epoch %d, and this client has seen epoch %d", epoch, seen)
 	}
-	c.epoch.Store(epoch)
+	if c.name == "" {
+		c.epoch.Store(epoch)
+	}
 	return nil
 }

@@ -35,6 +35,13 @@ var (
 	ErrOverloaded      = errors.New("overloaded")
 	ErrUnavailable     = errors.New("no leader could be reached")
 	ErrClosed          = errors.New("client closed")
+
+	// ErrUnknownName says that the nodes have never had the name in the client's address.
+	ErrUnknownName = errors.New("unknown name")
+	// ErrRenamed says that the shard has been recovered, and takes only the address that the recovery printed.
+	ErrRenamed = errors.New("the cluster has a new name")
+	// ErrAddressesDisagree says that an address with no name leads to more than one cluster.
+	ErrAddressesDisagree = errors.New("the addresses disagree")
 )
 
 // WriteError is the type of every error from a write.
@@ -66,6 +73,18 @@ type OverloadedError struct {
 func (e *OverloadedError) Error() string { return fmt.Sprintf("overloaded, at the limit %q", e.Limit) }
 func (e *OverloadedError) Unwrap() error { return ErrOverloaded }
 
+// ForeignPositionError says that a position is not from its shard's history, as when a recovery has lost
+// writes that the reader had seen. It matches [ErrInvalid].
+type ForeignPositionError struct {
+	// Forget the log's records from ResumeFrom on, and read again from there.
+	ResumeFrom uint64
+}
+
+func (e *ForeignPositionError) Error() string {
+	return fmt.Sprintf("the position is not from this shard's history; read again from position %d", e.ResumeFrom)
+}
+func (e *ForeignPositionError) Unwrap() error { return ErrInvalid }
+
 // misdated is the refusal of a request id's date, for a call of which no attempt can take effect.
 type misdated struct {
 	error
@@ -74,7 +93,7 @@ type misdated struct {
 
 func (e *misdated) Unwrap() error { return e.error }
 
-// finalReasons are those that no retry can change.
+// finalReasons are those that no retry at the same node can change.
 var finalReasons = map[pb.Error_Reason]error{
 	pb.Error_GUARD_FAILED:       ErrGuardFailed,
 	pb.Error_NOT_A_COUNTER:      ErrNotACounter,
@@ -87,6 +106,8 @@ var finalReasons = map[pb.Error_Reason]error{
 	pb.Error_FUTURE_REQUEST_ID:  ErrFutureID,
 	pb.Error_UNAUTHENTICATED:    ErrUnauthenticated,
 	pb.Error_DENIED:             ErrDenied,
+	pb.Error_UNKNOWN_NAME:       ErrUnknownName,
+	pb.Error_RENAMED:            ErrRenamed,
 }
 
 func isFinal(failure *pb.Error) bool { return finalReasons[failure.GetReason()] != nil }
@@ -106,6 +127,8 @@ func toError(failure *pb.Error) error {
 	switch {
 	case failure.Reason == pb.Error_GUARD_FAILED:
 		return &GuardError{Guard: int(failure.Guard), Version: failure.Version}
+	case failure.ResumeFrom != nil:
+		return &ForeignPositionError{ResumeFrom: *failure.ResumeFrom}
 	case failure.Reason == pb.Error_OVERLOADED:
 		return &OverloadedError{Limit: strings.ToLower(strings.TrimPrefix(failure.Limit.String(), "LIMIT_"))}
 	case err == nil && detail == "":

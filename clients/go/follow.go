@@ -17,7 +17,8 @@ func (e *TrimmedError) Error() string {
 // Follow yields a log's records from a position on, in order, with no gap or repeat, and then
 // waits for more. It carries on by itself after a failover.
 //
-// The sequence goes on after a [TrimmedError]. Any other error ends it: the end of ctx, a refusal,
+// The sequence goes on after a [TrimmedError], and after a [ForeignPositionError] from the position that
+// it names. Any other error ends it: the end of ctx, a refusal,
 // or the client's timeout passing with no node serving the log, as when the shard has no leader
 // ([ErrUnavailable]) or the leader has no room ([ErrOverloaded]). To resume, follow from one past
 // the last position received.
@@ -26,6 +27,8 @@ func (c *Client) Follow(ctx context.Context, partition, log string, from uint64)
 		for event, err := range c.Subscribe(ctx, Target{Partition: partition, Name: log, From: from}) {
 			if event.Kind == Trimmed {
 				err = &TrimmedError{Before: event.Before}
+			} else if event.Kind == Rewound {
+				err = event.Err
 			}
 			if (err != nil || event.Kind == Appended) && !yield(event.Record, err) {
 				return

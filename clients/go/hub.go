@@ -104,9 +104,11 @@ func (h *hub) fail(s *Subscription, failedOn *subscribeStream, err error, served
 		s.unserved = servedAt
 	}
 	s.failures = min(s.failures, math.MaxUint8-1) + 1
+	// The scout's read finds out whether a refusal of the name is final.
+	isName := errors.Is(err, ErrRenamed) || errors.Is(err, ErrUnknownName)
 	if errors.Is(err, ErrInvalid) && s.target.Of != OfLog && s.target.From != 0 {
 		s.target.From = 0 // A watch loses nothing by starting afresh, as it must in another history.
-	} else if !mayPass(err) || getsNowhere || !wasServed && h.isOverdue(s) {
+	} else if !mayPass(err) && !isName || getsNowhere || !wasServed && h.isOverdue(s) {
 		s.end(err)
 		return
 	}
@@ -117,7 +119,15 @@ func mayPass(err error) bool { return errors.Is(err, ErrOverloaded) || errors.Is
 
 func (h *hub) isOverdue(s *Subscription) bool { return h.now()-s.unserved >= h.client.options.Timeout }
 
+// end ends it, unless the error names a place to go on from.
 func (s *Subscription) end(err error) {
+	if foreign, is := errors.AsType[*ForeignPositionError](err); is && foreign.ResumeFrom != s.target.From {
+		s.offer(Event{Kind: Rewound, Err: foreign})
+		s.target.From, s.epochStart = min(foreign.ResumeFrom, s.wanted), 0
+		s.wanted = max(s.target.From, 1)
+		s.set.hub.resume(s)
+		return
+	}
 	s.place = ended
 	s.offer(Event{Kind: Ended, Err: fmt.Errorf("flotilla: follow: %w", err)})
 }

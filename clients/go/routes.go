@@ -33,6 +33,7 @@ const (
 // routes say where the shards are. They are hints: stale ones cost a redirect, never a wrong answer.
 type routes struct {
 	*pb.RoutesReply
+	source string            // The address that gave them.
 	addrs  map[uint32]string // By node id.
 	ids    map[string]uint32 // By address.
 	starts []start           // In order of token. Empty if all ranges are equal.
@@ -44,7 +45,7 @@ type start struct{ token, shard uint32 }
 func newRoutes(reply *pb.RoutesReply) (*routes, error) {
 	count, equal := int(reply.ShardCount), uint64(reply.EqualShards)
 	if equal == 0 || count != int(equal)+len(reply.FirstTokens) {
-		return nil, errors.New("the routes lack token ranges; is the server an older version?")
+		return nil, errors.New("the routes lack token ranges")
 	}
 	if len(reply.Replicas) != replicasPerShard*count {
 		return nil, fmt.Errorf("the routes have %d replicas for %d shards", len(reply.Replicas), count)
@@ -114,8 +115,10 @@ func (c *Client) discover(ctx context.Context) (*routes, error) {
 	defer cancel()
 	found, failed := make(chan *routes, 2*len(c.seeds)), make(chan error, len(c.seeds))
 	keepAsking := func(seed string, pause time.Duration) error {
-		last := unanswered(errSilent)
-		for ; !isFinal(last) && sleep(ctx, pause); pause = refreshPause {
+		last, began := unanswered(errSilent), time.Now()
+		// A node may be a moment late with a name that has just been printed.
+		mayChange := func() bool { return !isFinal(last) || isAboutTheName(last) && time.Since(began) < secondTryAfter }
+		for ; mayChange() && sleep(ctx, pause); pause = refreshPause {
 			fresh, failure := c.fetchRoutes(ctx, seed)
 			if failure == nil {
 				found <- fresh
@@ -154,20 +157,31 @@ func (c *Client) keepRoutesFresh() {
 			return
 		}
 		var source string
+		var others []string
+		began := time.Now()
 		c.locked(func() {
-			addrs := slices.AppendSeq(slices.Clone(c.seeds), maps.Values(c.routes.addrs))
+			others = c.whereToAsk
+			addrs := slices.AppendSeq(slices.Clone(others), maps.Values(c.routes.addrs))
 			source = addrs[rand.IntN(len(addrs))]
 			if l := pick(c.answering()); l != nil {
 				source = l.addr
 			}
 		})
-		if fresh, failure := c.fetchRoutes(c.ctx, source); failure == nil {
-			c.locked(func() { c.adopt(fresh) })
+		first, failure := c.fetchRoutes(c.ctx, source)
+		if failure != nil {
+			continue
+		}
+		if fresh, err := c.orBetter(c.ctx, first, others); err == nil {
+			c.locked(func() {
+				if c.adopt(fresh); c.isRenamed(fresh) {
+					c.nameMissed = began
+				}
+			})
 		}
 	}
 }
 
-func (c *Client) fetchRoutes(ctx context.Context, addr string) (*routes, *pb.Error) {
+func (c *Client) askForRoutes(ctx context.Context, addr string, since uint64) (*pb.RoutesReply, *pb.Error) {
 	conn, err := c.dial(addr, new(atomic.Int64))
 	if err != nil {
 		return nil, unanswered(err)
@@ -176,23 +190,52 @@ func (c *Client) fetchRoutes(ctx context.Context, addr string) (*routes, *pb.Err
 	ctx, cancel := context.WithTimeout(c.withHeaders(ctx, ""), fetchLimit) // Any node will do.
 	defer cancel()
 	var trailer metadata.MD
-	reply, err := pb.NewStoreClient(conn).Routes(ctx, &pb.RoutesRequest{}, grpc.Trailer(&trailer))
+	reply, err := pb.NewStoreClient(conn).Routes(ctx, &pb.RoutesRequest{SinceVersion: since}, grpc.Trailer(&trailer))
 	if err != nil {
 		return nil, failureOf(err, trailer)
+	}
+	if c.name != "" && reply.Name == "" { // A node of release 0.3 ignores the name that it is sent.
+		return nil, &pb.Error{Outcome: pb.Error_NOT_APPLIED, Reason: pb.Error_UNKNOWN_NAME, Message: "its cluster has no name yet; check the address"}
+	}
+	return reply, nil
+}
+
+func (c *Client) fetchRoutes(ctx context.Context, addr string) (*routes, *pb.Error) {
+	reply, failure := c.askForRoutes(ctx, addr, 0)
+	if failure != nil {
+		return nil, failure
 	}
 	fresh, err := newRoutes(reply)
 	if err != nil {
 		return nil, &pb.Error{Outcome: pb.Error_NOT_APPLIED, Reason: pb.Error_INVALID, Message: err.Error()}
 	}
+	fresh.source = addr
 	c.informant.Store(&addr)
 	return fresh, nil
 }
 
-// adopt takes routes if they are newer. They say where a shard is going: its leader serves until it
+// admitRoutes notes their epoch and their nodes, and reports whether they may be believed.
+func (c *Client) admitRoutes(fresh *routes) bool {
+	if c.admitEpoch(fresh.Epoch) != nil {
+		return false
+	}
+	if !c.isRenamed(fresh) {
+		c.epoch.Store(fresh.Epoch)
+		c.whereToAsk = slices.Clone(c.seeds)
+		for _, at := range rand.Perm(len(fresh.Nodes))[:min(nodesAsked, len(fresh.Nodes))] {
+			if addr := fresh.Nodes[at].Addr; !slices.Contains(c.seeds, addr) {
+				c.whereToAsk = append(c.whereToAsk, addr)
+			}
+		}
+	}
+	return true
+}
+
+// adopt takes routes if they are newer, or of another name, under which versions cannot be compared. They say where a shard is going: its leader serves until it
 // gets there, and then redirects, so the guesses stay.
 func (c *Client) adopt(fresh *routes) {
 	old := c.routes
-	if c.admitEpoch(fresh.Epoch) != nil || fresh.Version <= old.Version {
+	if !c.admitRoutes(fresh) || fresh.Version <= old.Version && (c.name == "" || fresh.Name == old.Name) {
 		return
 	}
 	c.routes = fresh

@@ -57,6 +57,9 @@ const (
 	// Ended has an Err, and is the last. The subscription was refused for good, or no node has
 	// served it for the client's timeout.
 	Ended
+	// Rewound has a [*ForeignPositionError] as its Err. Records that have been given may have been lost in a
+	// recovery, so forget those from its ResumeFrom on. The log is followed again from there.
+	Rewound
 )
 
 // An Event is news for one subscription. Each one's events come in order.
@@ -193,7 +196,7 @@ func (s *Subscription) offer(event Event) bool {
 		room *= 2
 	}
 	// Each resumption brings one CaughtUp, so refusing those would only bring more.
-	if set.bytes >= room && event.Kind != Ended && event.Kind != CaughtUp && !s.takesState {
+	if set.bytes >= room && event.Kind != Ended && event.Kind != Rewound && event.Kind != CaughtUp && !s.takesState {
 		s.detach()
 		place := len(set.paused)
 		if s.credit > 0 { // It has not had its turn.

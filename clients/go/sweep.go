@@ -3,6 +3,7 @@ package flotilla
 // Calls that have had no answer: when to wait, when to ask elsewhere, and when to give up.
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -29,6 +30,9 @@ func (c *Client) watch() {
 			for _, l := range c.links {
 				// If this process was held up, the silence may be our own.
 				l.checkSilence(now, now.Sub(last) < 3*tick)
+			}
+			if len(c.searches) > 0 && c.isRenamed(c.routes) {
+				signal(c.staleRoutes) // The nodes that have our name may be back, and nothing else would show it.
 			}
 			if !now.Before(nextSweep) {
 				nextSweep = c.sweep(now)
@@ -162,8 +166,8 @@ func (c *Client) expire(k *call, cause error) {
 	if k.abandonAttempt(); k.place == sent && k.isLarge() {
 		k.link.distrustBulk()
 	}
-	if s := c.searches[k.shard]; s != nil && s.unconfirmed != nil {
-		k.err = s.unconfirmed
+	if s := c.searches[k.shard]; s != nil {
+		k.err = cmp.Or(s.unconfirmed, s.wrongName, k.err)
 	}
 	c.finish(k, nil, fmt.Errorf("%w: %w%s", cause, k.err, c.describeLost(k.shard)))
 	c.searchOnWithout(k)

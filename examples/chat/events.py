@@ -26,12 +26,17 @@ def event(name: str, data: object, position: int | None = None) -> str:
 
 
 def messages(room: Room, after: int, edits: bool) -> Events:
-    for change in room.live(after, edits):
-        if change:
-            position, message = change
-            yield event("message" if message["position"] == position else "edit", message, position)
-        else:
-            yield QUIET
+    while True:
+        for change in room.live(after, edits):
+            if change:
+                position, message = change
+                yield event("message" if message["position"] == position else "edit", message, position)
+            else:
+                yield QUIET
+        # The reader may be showing lost messages, so it starts again from the latest page.
+        page = room.page()
+        after = int(page["end"])
+        yield event("page", page, after)
 
 
 def for_tab(room: Room, user: str, after: int | None) -> Events:

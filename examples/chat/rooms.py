@@ -80,8 +80,13 @@ class Room:
                 self.store.put(self.partition, f"cursor/{user}", str(position), if_version=version)
 
     def live(self, after: int, edits: bool) -> Generator[tuple[int, Json] | None, None, None]:
-        """Yields each later position with the message that it adds or changes, and None while quiet."""
+        """Yields each later position with the message that it adds or changes, and None while quiet.
+
+        It ends if a recovery may have lost messages that the reader has.
+        """
         for record in self.store.follow(self.partition, LOG, after + 1, heartbeats=True, edits=edits):
+            if isinstance(record, flotilla.Rewound):
+                return
             if not isinstance(record, flotilla.Record) or record.kind == "erased":
                 yield None
             elif record.kind == "data":

@@ -91,7 +91,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("index", help="the SQLite file")
     parser.add_argument("words", nargs="*", help="what to find; with none, keep the index up to date")
-    parser.add_argument("--addr", default=os.environ.get("FLOTILLA_ADDR", "127.0.0.1:7400"))
+    address = os.environ.get("FLOTILLA_ADDR", "127.0.0.1:7400")
+    parser.add_argument("--addr", default=address, metavar="NAME@HOST:PORT,...")
     parser.add_argument("--once", action="store_true", help="stop when the index has caught up")
     args = parser.parse_args()
     with closing(open_index(args.index)) as index:

@@ -7,13 +7,14 @@ from .async_client import AsyncClient
 from .batch import ABSENT, Batch
 from .changes import Change, ChangeBatch, Scope
 from .client import Client
-from .errors import Error, GuardFailed, OutcomeUnknown, Overloaded
+from .errors import Error, ForeignPosition, GuardFailed, OutcomeUnknown, Overloaded
 from .ids import new_request_id
 from .queries import Get, ReadLog, Scan
-from .results import Absent, AbsentPrefix, CaughtUp, Effect, Item, Page, Record, Reset, Trimmed
+from .results import Absent, AbsentPrefix, CaughtUp, Effect, Item, Page, Record, Reset, Rewound, Trimmed
 
 __all__ = [
     "ABSENT", "Absent", "AbsentPrefix", "AsyncClient", "Batch", "CaughtUp", "Change", "ChangeBatch",
-    "Client", "Effect", "Error", "Get", "GuardFailed", "Item", "OutcomeUnknown", "Overloaded", "Page",
-    "ReadLog", "Record", "Reset", "Scan", "Scope", "Trimmed", "new_request_id",
+    "Client", "Effect", "Error", "ForeignPosition", "Get", "GuardFailed", "Item", "OutcomeUnknown",
+    "Overloaded", "Page", "ReadLog", "Record", "Reset", "Rewound", "Scan", "Scope", "Trimmed",
+    "new_request_id",
 ]

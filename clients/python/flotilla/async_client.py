@@ -13,15 +13,16 @@ from .call import (
     SCAN, Method,
 )
 from .changes import ChangeBatch, feed
-from .errors import CLOSED, Error
+from .errors import CLOSED, Error, exception_for
 from .follow import Hub
 from .ids import new_id_bytes
 from .many import ManyReads
 from .pipeline import Pipeline
 from .queries import Answer, Get, Query, ReadLog
-from .results import Effect, Event, Item, Page, Record, Trimmed, Watched, to_page
+from .results import Effect, Event, Item, Page, Record, Rewound, Trimmed, Watched, to_page
 from .routes import discover
-from .rpc import Dialer, File
+from .rpc import Dialer, Failure, File
+from .seeds import or_better, parse_address
 from .v1 import feed_pb2
 from .v1 import store_pb2 as pb
 from .v1 import subscribe_pb2 as wire
@@ -33,7 +34,11 @@ class AsyncClient:
     It is faster the more tasks share it. Strings are sent as UTF-8, and what comes back is bytes.
     Cancelling a write leaves its outcome unknown.
 
-    `addrs` are any nodes of the cluster, as HOST:PORT. Each call is retried for `timeout` seconds.
+    `addrs` is the cluster's address, NAME@HOST:PORT[,HOST:PORT...], as one string or in parts. Every
+    call carries the name, and nothing changes it. Without NAME@ the client trusts whichever cluster
+    answers, and fails to connect if the addresses lead to two.
+
+    Each call is retried for `timeout` seconds.
     `tls_ca` turns TLS on, and then either `token` or `tls_cert` with `tls_key` names the user.
     """
 
@@ -47,22 +52,24 @@ class AsyncClient:
         tls_key: File = None,
         token: str | None = None,
     ):
-        self._seeds = [it.strip() for it in (addrs.split(",") if isinstance(addrs, str) else addrs)]
-        if not self._seeds:
-            raise ValueError("no address given")
+        name, self._seeds = parse_address(addrs)
         if timeout is None or not timeout > 0:
             raise ValueError("the timeout must be a number of seconds above 0")
-        self._timeout, self._dialer = timeout, Dialer(tls_ca, tls_cert, tls_key, token)
+        self._timeout, self._dialer = timeout, Dialer(tls_ca, tls_cert, tls_key, token, name)
         self._connected: Pipeline | None = None
 
     async def connect(self) -> "AsyncClient":
         """Learns the cluster's layout from any one of the addresses."""
         if not self._connected:
             routes = await discover(self._dialer, self._seeds, self._timeout)
+            try:
+                routes = await or_better(self._dialer, routes, self._seeds, self._timeout)
+            except Failure as failure:
+                raise exception_for(failure.error, "while connecting") from None
             if not self._connected:  # Another task may have been quicker.
                 # From now on, a node of another cluster at a reused address refuses us.
                 self._dialer.headers.append(("flotilla-cluster-id", f"{routes.cluster_id:016x}"))
-                self._dialer.admit_epoch(routes.epoch)
+                self._dialer.admit_epoch(routes.epoch, routes.name)
                 self._connected = Pipeline(routes, self._seeds, self._dialer, self._timeout)
                 self._hub = Hub(self._connected)
                 # `asyncio.run` cancels every task as it ends. No call would then be sent or time out.
@@ -339,13 +346,14 @@ class AsyncClient:
     async def follow(
         self, partition: Data, log: Data, start: int = 0, *, heartbeats: bool = False,
         edits: bool = False,
-    ) -> AsyncGenerator[Record | Trimmed | None, None]:
+    ) -> AsyncGenerator[Record | Trimmed | Rewound | None, None]:
         """A log's records from `start` on, with no gap or repeat, for ever.
 
         It carries on by itself after a failover, and raises only if it is refused for good, or if
         no node has served it for the client's timeout. With `heartbeats`, it yields None once it
         has begun and after each second of quiet, which gives the caller a chance to stop.
-        With `edits`, it also yields erased records and markers.
+        With `edits`, it also yields erased records and markers. If a recovery has lost records
+        that it has given, it yields a `Rewound`, and goes on from the position in that.
         """
         async with aclosing(self._batches(partition, log, start, heartbeats, edits)) as batches:
             async for batch in batches:
@@ -386,12 +394,12 @@ class AsyncClient:
 
     async def _batches(
         self, partition: Data, log: Data, start: int, heartbeats: bool, edits: bool
-    ) -> AsyncGenerator[list[Record | Trimmed], None]:
+    ) -> AsyncGenerator[list[Record | Trimmed | Rewound], None]:
         wanted = wire.Subscription(partition=to_bytes(partition), log=to_bytes(log), edits=edits)
         setattr(wanted, "from", start)
         async with aclosing(self._subscribe(wanted, heartbeats)) as batches:
             async for batch in batches:
-                yield [event for event in batch if isinstance(event, (Record, Trimmed))]
+                yield [event for event in batch if isinstance(event, (Record, Trimmed, Rewound))]
 
     async def _watched(
         self, partition: Data, key: Data, prefix: bool, heartbeats: bool
@@ -400,7 +408,7 @@ class AsyncClient:
         setattr(wanted, "prefix" if prefix else "key", to_bytes(key))
         async with aclosing(self._subscribe(wanted, heartbeats)) as batches:
             async for batch in batches:
-                yield [event for event in batch if not isinstance(event, (Record, Trimmed))]
+                yield [event for event in batch if not isinstance(event, (Record, Trimmed, Rewound))]
 
     def _subscribe(
         self, wanted: wire.Subscription, heartbeats: bool

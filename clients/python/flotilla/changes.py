@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from google.protobuf.message import DecodeError
 
-from .errors import CLOSED, RETRYABLE, Error, exception_for, unanswered
+from .errors import ABOUT_THE_NAME, CLOSED, RETRYABLE, Error, exception_for, unanswered
 from .nodes import Nodes
 from .pipeline import Pipeline
 from .rpc import Connection, Failure
@@ -114,6 +114,7 @@ async def feed(
     shards = {shard: it for shard, it in given if shard % max(request.slices, 1) == request.slice}
     # They add up to `shards`. None is ever changed, so each batch can keep those up to its own.
     steps, to_connect = list(shards.items()), SILENT_SECONDS
+    refused = 0.0  # When the client's name was first refused, since the feed last caught up.
     for addr in addrs_to_ask(nodes, request.slice, lambda: heard):
         if pipeline.is_closed:
             raise Error(*CLOSED)
@@ -137,11 +138,16 @@ async def feed(
                     if len(steps) > 2 * len(shards):
                         steps = list(shards.items())
                     yield ChangeBatch(reply, steps)
+                    refused = refused if reply.shards_behind else 0.0
                     # A node that reaches no leader sends heartbeats too, until it gives up.
                     if is_served or reply.cursor.shards or not reply.shards_behind:
                         is_served, heard = True, time.monotonic()
         except Failure as failure:
-            if failure.error.reason not in RETRYABLE or time.monotonic() > heard + pipeline.timeout:
+            is_final = failure.error.reason not in RETRYABLE
+            if failure.error.reason in ABOUT_THE_NAME:
+                refused = refused or time.monotonic()
+                is_final = nodes.believes(failure.error, refused)
+            if is_final or time.monotonic() > heard + pipeline.timeout:
                 raise exception_for(failure.error, f"at {addr}") from None
             # That node may still serve some shards, which wait meanwhile.
             to_connect = 1 if is_served and failure.error.reason == pb.Error.NO_QUORUM else SILENT_SECONDS

@@ -15,7 +15,7 @@ from .batch import Data
 from .changes import ChangeBatch
 from .errors import CLOSED, Error
 from .queries import Answer, Query
-from .results import Item, Record, Trimmed, Watched
+from .results import Item, Record, Rewound, Trimmed, Watched
 from .rpc import File
 
 P = ParamSpec("P")
@@ -242,7 +242,7 @@ class Client:
     def follow(
         self, partition: Data, log: Data, start: int = 0, *, heartbeats: bool = False,
         edits: bool = False,
-    ) -> Generator[Record | Trimmed | None, None, None]:
+    ) -> Generator[Record | Trimmed | Rewound | None, None, None]:
         """See `AsyncClient.follow`."""
         batches = self._runner.client._batches(partition, log, start, heartbeats, edits)
         for batch in self._runner.iterate(batches):

@@ -13,6 +13,8 @@ RETRYABLE = {
     pb.Error.UNSPECIFIED, pb.Error.NOT_LEADER, pb.Error.NO_QUORUM, pb.Error.OVERLOADED,
     pb.Error.DEADLINE_PASSED, pb.Error.INTERRUPTED,
 }
+# A node of another history may take the name that these refuse.
+ABOUT_THE_NAME = {pb.Error.UNKNOWN_NAME, pb.Error.RENAMED}
 CLOSED = "CLOSED", "the client is closed"
 
 
@@ -20,7 +22,8 @@ class Error(Exception):
     """A call failed. If it was a write, it had no effect, unless this is an `OutcomeUnknown`.
 
     `reason` is the last attempt's, as named in store.proto: "DENIED", say. It is "UNSPECIFIED" if
-    no node answered. The text names the addresses that refused, or could not be reached.
+    no node answered, and "ADDRESSES_DISAGREE" if an address with no name leads to two clusters.
+    The text names the addresses that refused, or could not be reached.
     """
 
     def __init__(self, reason: str, message: str):
@@ -51,6 +54,18 @@ class Overloaded(Error):
         self.limit = limit
 
 
+class ForeignPosition(Error):
+    """The position is not from its shard's history, as when a recovery has lost writes that were seen.
+
+    Forget the log's records from `resume_from` on, and read again from there.
+    """
+
+    def __init__(self, resume_from: int):
+        why = f"the position is not from this shard's history; read again from position {resume_from}"
+        super().__init__("INVALID", why)
+        self.resume_from = resume_from
+
+
 class OutcomeUnknown(Error):
     """The write may have taken effect, or may yet. To find out, repeat it with `request_id`."""
 
@@ -61,6 +76,10 @@ class OutcomeUnknown(Error):
 
 def may_pass(error: Error) -> bool:
     return error.reason in map(pb.Error.Reason.Name, RETRYABLE)
+
+
+def is_about_the_name(error: Error) -> bool:
+    return error.reason in map(pb.Error.Reason.Name, ABOUT_THE_NAME)
 
 
 def joined(*parts: str) -> str:
@@ -77,6 +96,8 @@ def exception_for(failure: pb.Error, where: str) -> Error:
     reason = pb.Error.Reason.Name(failure.reason) if known else str(failure.reason)
     if failure.reason == pb.Error.GUARD_FAILED:
         return GuardFailed(failure.guard, failure.version)
+    if failure.HasField("resume_from"):
+        return ForeignPosition(failure.resume_from)
     if failure.reason == pb.Error.OVERLOADED:
         known = failure.limit in pb.Error.Limit.values()
         limit = pb.Error.Limit.Name(failure.limit if known else pb.Error.LIMIT_UNKNOWN)

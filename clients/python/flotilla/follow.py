@@ -11,7 +11,7 @@ from collections.abc import AsyncGenerator
 from time import monotonic
 
 from .call import READ
-from .errors import CLOSED, Error, exception_for, may_pass, unanswered
+from .errors import CLOSED, Error, exception_for, is_about_the_name, may_pass, unanswered
 from .link import Link
 from .pipeline import Pipeline, probe_request
 from .results import Event
@@ -98,7 +98,9 @@ class Hub:
         subscription.failures, subscription.last_error = subscription.failures + 1, error
         # A watch loses nothing by starting afresh, as it must in another history.
         starts_afresh = error.reason == "INVALID" and subscription.forget_cursor_of_watch()
-        if not self.pipeline.is_closed and (starts_afresh or may_pass(error) and is_patient):
+        # The scout's read finds out whether a refusal of the name is final.
+        is_retried = is_patient and (may_pass(error) or is_about_the_name(error))
+        if not self.pipeline.is_closed and (starts_afresh or is_retried):
             self.route(subscription, failed_on)
         else:
             subscription.end(error)

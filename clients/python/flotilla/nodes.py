@@ -5,10 +5,14 @@ from collections.abc import Sequence
 from time import monotonic
 
 from .call import PATIENCE
-from .link import Link, Owner
+from .link import NEVER, Link, Owner
 from .names import why_unresolved
 from .routes import Routes
 from .rpc import Dialer
+from .v1 import store_pb2 as pb
+
+# So many nodes are asked, with the seeds, whether they still have the caller's name.
+NODES_ASKED = 8
 
 
 class Nodes:
@@ -17,6 +21,27 @@ class Nodes:
         self.leaders: dict[int, str] = {}  # The address that last served each shard.
         self.links: dict[str, Link] = {}  # Dialled on first use.
         dialer.node_ids = routes.ids
+        # The seeds, and some nodes of the last routes that had our name.
+        self.where_to_ask = self.seeds
+        # When the last refresh began that found only nodes which have been renamed.
+        self.name_missed = NEVER
+        self.remember(routes)
+
+    def is_renamed(self, routes: Routes) -> bool:
+        """Whether the caller gave a name, and these are from a node that has had another since."""
+        return self.dialer.name not in ("", routes.name)
+
+    def remember(self, routes: Routes) -> None:
+        if not self.is_renamed(routes):
+            others = list(routes.advertised.difference(self.seeds))
+            self.where_to_ask = self.seeds + random.sample(others, min(NODES_ASKED, len(others)))
+
+    def believes(self, refusal: pb.Error, began: float) -> bool:
+        """Whether a refusal by name settles a call that began then.
+
+        For a client with a name, it does only once the other nodes have been asked in vain for that name.
+        """
+        return refusal.reason == pb.Error.RENAMED and (not self.dialer.name or self.name_missed >= began)
 
     def leader(self, shard: int) -> str:
         """The best guess, or "" if the routes give no address."""
@@ -73,7 +98,8 @@ class Nodes:
         return random.choice(answering) if answering else None
 
     def any_addr(self) -> str:
-        return random.choice([*self.seeds, *self.routes.advertised])
+        others = self.where_to_ask if self.is_renamed(self.routes) else self.seeds
+        return random.choice([*others, *self.routes.advertised])
 
     def on_failed(self, link: Link, now: float) -> None:
         """A call found no majority there, or was left unanswered."""
@@ -96,6 +122,7 @@ class Nodes:
         redirects, so the guesses stay.
         """
         self.routes, self.dialer.node_ids = routes, routes.ids
+        self.remember(routes)
         for addr, link in self.links.items():
             link.is_shared = addr not in routes.advertised
         known = routes.advertised.union(self.seeds)

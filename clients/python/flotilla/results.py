@@ -73,6 +73,16 @@ class Trimmed(NamedTuple):
 
 
 @dataclass(frozen=True)
+class Rewound:
+    """Records that were followed may have been lost in a recovery.
+
+    Forget those from `resume_from` on. The log is followed again from there.
+    """
+
+    resume_from: int
+
+
+@dataclass(frozen=True)
 class Absent:
     """The key is deleted, dropped or expired, or never was."""
 
@@ -97,7 +107,7 @@ class CaughtUp:
 
 
 Watched = Item | Absent | AbsentPrefix | Reset | CaughtUp
-Event = Record | Trimmed | Watched
+Event = Record | Trimmed | Rewound | Watched
 
 
 class Effect(NamedTuple):

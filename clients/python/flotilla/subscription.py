@@ -5,9 +5,9 @@ import enum
 from collections import deque
 from typing import TYPE_CHECKING
 
-from .errors import Error, exception_for, unanswered
+from .errors import Error, ForeignPosition, exception_for, unanswered
 from .link import Link
-from .results import Absent, AbsentPrefix, CaughtUp, Event, Item, Reset, Trimmed, to_record
+from .results import Absent, AbsentPrefix, CaughtUp, Event, Item, Reset, Rewound, Trimmed, to_record
 from .rpc import Connection
 from .v1 import store_pb2 as pb
 from .v1 import subscribe_pb2 as wire
@@ -79,7 +79,14 @@ class Subscription:
             self.waiter.set_result(has_news)
 
     def end(self, error: Error) -> None:
-        self.stage, self.error = Stage.ENDED, error
+        """Ends it, unless the error names a place to go on from. Its reader then resumes it."""
+        if isinstance(error, ForeignPosition) and error.resume_from != self.next_position:
+            self.unread.append(Rewound(error.resume_from))
+            self.next_position = min(error.resume_from, self.first_wanted)
+            self.stage, self.first_wanted, self.epoch_start = Stage.PAUSED, max(self.next_position, 1), 0
+            self.wanted.ClearField("start")
+        else:
+            self.stage, self.error = Stage.ENDED, error
         self.wake()
 
     def forget_cursor_of_watch(self) -> bool:

@@ -15,6 +15,7 @@ class FakeNode:
         self.accepted = 0  # Calls.
         self.asked_to_forward = asyncio.Event()  # It never does.
         self.sizes = []  # Of each.
+        self.names_heard = set()
 
     async def __aenter__(self):
         loop = asyncio.get_running_loop()
@@ -61,6 +62,7 @@ class Session(asyncio.Protocol):
         for event in self.h2.receive_data(data):
             if isinstance(event, h2.events.RequestReceived):
                 self.headers[event.stream_id] = dict(event.headers)
+                self.node.names_heard.add(dict(event.headers).get("flotilla-name"))
                 self.unparsed[event.stream_id] = bytearray()
                 self.h2.send_headers(event.stream_id, [(":status", "200")])
             elif isinstance(event, h2.events.DataReceived):

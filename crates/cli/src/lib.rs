@@ -8,6 +8,7 @@ macro_rules! say {
     }};
 }
 
+mod address;
 pub mod commands;
 mod credentials;
 pub mod examples;

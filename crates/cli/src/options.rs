@@ -7,6 +7,7 @@ use flotilla_client::{Client, Dialer, Options, Routes};
 use flotilla_control::{Admin, OneCluster};
 pub use flotilla_types::settings::{parse_duration, parse_path, parse_rate};
 
+use crate::address::Address;
 use crate::credentials::Credentials;
 
 /// As good as for ever, and can still be added to any reading of the clock.
@@ -15,10 +16,8 @@ const LONGEST_WAIT: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 #[derive(Clone, Debug, clap::Args)]
 #[command(about = None, long_about = None, next_help_heading = "Client options")]
 pub struct ClientOptions {
-    /// Any nodes of the cluster
-    #[arg(long, env = "FLOTILLA_ADDR", default_value = "127.0.0.1:7400")]
-    #[arg(value_name = "ADDR,...", value_delimiter = ',', value_parser = parse_addr)]
-    pub addr: Vec<String>,
+    #[command(flatten)]
+    pub addr: Address,
 
     /// How long to keep retrying
     #[arg(long, default_value = "10s", value_parser = parse_wait)]
@@ -36,8 +35,9 @@ pub struct ClientOptions {
 }
 
 impl ClientOptions {
+    /// Its calls carry the name in the address.
     pub fn dialer(&self) -> Dialer {
-        self.credentials.0.clone()
+        self.credentials.0.clone().naming(self.addr.name())
     }
 
     pub fn client_options(&self) -> Options {
@@ -69,7 +69,7 @@ impl ClientOptions {
     }
 
     pub fn admin(&self) -> Admin {
-        self.admin_at(self.addr.clone())
+        self.admin_at(self.addr.to_vec())
     }
 
     pub fn admin_at(&self, addrs: Vec<String>) -> Admin {

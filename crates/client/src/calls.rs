@@ -119,6 +119,14 @@ impl<T> Call<T> {
         if self.in_doubt && !error.is_recorded() && !error.is_outcome_unknown() {
             return match error {
                 Unreachable { tried, .. } => Unreachable { tried, in_doubt: true },
+                // A retry will be refused too, so the caller must still be told what to do.
+                _ if error.is_about_the_name() => {
+                    let why = error.to_string().replacen("not applied: ", "", 1);
+                    Unreachable {
+                        tried: format!("the shard by this address: {why}").into(),
+                        in_doubt: true,
+                    }
+                }
                 _ => Interrupted,
             };
         }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_proto::{Request, Response, prefix_end};
 use flotilla_types::{
-    Answer, ClusterId, Condition, Effect, Error, Guard, Item, LogPage, LogRange, Mutation, NodeId,
-    Query, RequestId, ScanPage, Subscription, TokenMap, WallTime, Write, Written,
+    Answer, ClusterId, Condition, Effect, Error, Guard, Item, LogPage, LogRange, Mutation, Query,
+    RequestId, ScanPage, ShardId, Subscription, TokenMap, WallTime, Write, Written,
 };
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
@@ -15,8 +15,8 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::follow::Hub;
 use crate::known::Known;
-use crate::link::Attachment;
 use crate::options::LONGEST_TIMEOUT;
+use crate::pipeline::Nodes;
 use crate::{
     Changes, Completion, ConnectError, FeedOptions, Follower, Options, Pipeline, Routes,
     Subscriber, Subscriptions,
@@ -36,21 +36,25 @@ const MOST_NEW_IDS: usize = 3;
 pub struct Client {
     pub(crate) options: Arc<Options>,
     commands: mpsc::Sender<Command>,
-    known: Known,
+    pub(crate) known: Known,
     runtime: Handle,
     /// Started by the first subscriber.
     hub: Arc<OnceLock<Hub>>,
 }
 
-type Caller = oneshot::Sender<Result<Response, Error>>;
+pub(crate) type Caller = oneshot::Sender<Result<Response, Error>>;
 
-enum Command {
+pub(crate) enum Command {
     Call(Request, Caller),
-    Attach(Bytes, Option<NodeId>, oneshot::Sender<Option<(Attachment, TokenMap)>>),
+    Seek(ShardId, Caller),
+    Consult(Box<dyn FnOnce(&mut Nodes) + Send>),
 }
 
 impl Client {
-    /// `addrs` are any of the cluster's nodes, as `HOST:PORT`.
+    /// `addrs` are the cluster's address, `NAME@HOST:PORT[,HOST:PORT...]`, as one string or in parts.
+    ///
+    /// Every call carries the name, and nothing changes it. Without `NAME@` the client trusts whichever cluster
+    /// answers, and fails to connect if the addresses lead to two.
     pub async fn connect(
         addrs: &[impl AsRef<str>],
         options: Options,
@@ -62,12 +66,12 @@ impl Client {
     pub fn new(routes: Routes, options: Options) -> Client {
         let options = Options { timeout: options.timeout.min(LONGEST_TIMEOUT), ..options };
         let (commands, queue) = mpsc::channel(COMMAND_QUEUE);
-        let mut pipeline = Pipeline::new(routes, options.clone());
+        let mut pipeline = Pipeline::new(routes, options);
         pipeline.tells_dates = true;
-        let known = pipeline.known().clone();
+        let known = pipeline.nodes().known.clone();
         tokio::spawn(serve(pipeline, queue));
         Client {
-            options: options.into(),
+            options: known.options.clone(),
             commands,
             known,
             runtime: Handle::current(),
@@ -81,7 +85,7 @@ impl Client {
 
     /// All that the cluster holds, and then each change. Use it within a Tokio runtime.
     pub fn changes(&self, wanted: FeedOptions) -> Changes {
-        Changes::new(self.known.clone(), Options::clone(&self.options), wanted)
+        Changes::new(self.clone(), wanted)
     }
 
     pub async fn get(
@@ -330,14 +334,15 @@ impl Client {
         self.options.timeout
     }
 
-    pub(crate) async fn attach(
+    /// Looks at what the pipeline knows of the nodes. `None` if its runtime has shut down.
+    pub(crate) async fn consult<T: Send + 'static>(
         &self,
-        partition: Bytes,
-        us: Option<NodeId>,
-    ) -> Option<(Attachment, TokenMap)> {
+        look: impl FnOnce(&mut Nodes, Instant) -> T + Send + 'static,
+    ) -> Option<T> {
         let (caller, reply) = oneshot::channel();
-        self.commands.send(Command::Attach(partition, us, caller)).await.ok()?;
-        reply.await.ok()?
+        let consult = move |nodes: &mut Nodes| drop(caller.send(look(nodes, Instant::now())));
+        self.commands.send(Command::Consult(Box::new(consult))).await.ok()?;
+        reply.await.ok()
     }
 
     pub(crate) async fn mutate(
@@ -362,9 +367,16 @@ impl Client {
     }
 
     async fn call(&self, request: Request) -> Result<Response, Error> {
+        self.submit(|caller| Command::Call(request, caller)).await
+    }
+
+    pub(crate) async fn submit(
+        &self,
+        command: impl FnOnce(Caller) -> Command,
+    ) -> Result<Response, Error> {
         let (caller, reply) = oneshot::channel();
         let stopped = |_| Error::Invalid("the client's runtime has shut down".into());
-        self.commands.send(Command::Call(request, caller)).await.map_err(stopped)?;
+        self.commands.send(command(caller)).await.map_err(stopped)?;
         reply.await.unwrap_or(Err(Error::Interrupted))
     }
 }
@@ -388,10 +400,8 @@ async fn serve(mut pipeline: Pipeline<Caller>, mut queue: mpsc::Receiver<Command
         for command in commands.drain(..) {
             match command {
                 Command::Call(request, caller) => pipeline.submit(request, caller),
-                Command::Attach(partition, us, caller) => {
-                    let tokens = pipeline.routes().tokens().clone();
-                    drop(caller.send(pipeline.attach(&partition, us).map(|it| (it, tokens))))
-                }
+                Command::Seek(shard, caller) => pipeline.seek(shard, caller),
+                Command::Consult(consult) => consult(pipeline.nodes()),
             }
         }
     }

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use flotilla_proto::v1::RoutesReply;
 use flotilla_proto::{MAX_MESSAGE_BYTES, Outcome, Replies};
 use flotilla_security::{Channel, Dialer, names, root_cause};
 use flotilla_types::NodeId;
@@ -49,8 +48,8 @@ pub enum Event {
     Unary(NodeId, Outcome),
     /// With the cause.
     Closed(NodeId, String),
-    /// A refresh has ended.
-    Routes(Option<RoutesReply>),
+    /// A refresh of the routes has ended.
+    Refreshed,
 }
 
 pub struct Open {

@@ -34,6 +34,9 @@ impl Follower {
     /// Fails if it is refused for good, or if no node has served it for the client's timeout, as when
     /// the shard has no leader or the leader has no room. Calling again carries on from the same
     /// place. Cancel safe.
+    ///
+    /// [`Error::ForeignPosition`] says that records which it has given may have been lost in a recovery. Forget
+    /// those from the error's position on, and call again: it carries on from there.
     pub async fn next(&mut self) -> Result<Followed, Error> {
         loop {
             match self.0.next().await? {

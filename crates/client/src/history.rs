@@ -1,7 +1,8 @@
-//! Which history the client belongs to: one cluster's, from the latest epoch that it has seen on.
+//! Which nodes a client believes: those of one cluster, from one epoch on.
 //!
-//! Nodes that `recover` gave up on may return and reach only each other. They cannot know, and serve
-//! what they had. But they are in an earlier epoch than the survivors.
+//! Nodes that `recover` gave up on may return and reach only each other. They cannot know, and serve what they
+//! had. A client with no name can tell only by their epoch, which is before the survivors'. A client with a name
+//! counts only the epochs of nodes that have that name now, since any other may have been recovered by mistake.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
@@ -16,13 +17,14 @@ use crate::Routes;
 pub struct History {
     cluster: ClusterId,
     epoch: Arc<AtomicU32>,
+    is_named: bool,
     /// Whom the calls are for, or 0 for any node.
     node: NodeId,
 }
 
 impl History {
-    pub fn new(cluster: ClusterId, epoch: u32) -> History {
-        History { cluster, epoch: Arc::new(epoch.into()), node: NodeId(0) }
+    pub fn new(cluster: ClusterId, is_named: bool) -> History {
+        History { cluster, epoch: Arc::default(), is_named, node: NodeId(0) }
     }
 
     /// For calls that any other node at `node`'s address will refuse. A seed may lead to any.
@@ -31,9 +33,19 @@ impl History {
         History { node, ..self.clone() }
     }
 
-    /// Notes a node's epoch. An error says why the node must not be believed.
+    /// For the epoch in any reply, which does not say the node's name. An error says why the node must not
+    /// be believed.
     pub fn admit(&self, epoch: u32) -> Result<(), String> {
-        match self.epoch.fetch_max(epoch, SeqCst) {
+        self.judge(epoch, !self.is_named)
+    }
+
+    /// The same for routes, which do.
+    pub fn admit_routes(&self, routes: &Routes) -> Result<(), String> {
+        self.judge(routes.epoch(), !routes.are_renamed())
+    }
+
+    fn judge(&self, epoch: u32, counts: bool) -> Result<(), String> {
+        match self.epoch.fetch_max(if counts { epoch } else { 0 }, SeqCst) {
             seen if seen > epoch => {
                 Err(format!("it is in epoch {epoch}, and this client has seen epoch {seen}"))
             }

@@ -1,34 +1,79 @@
 //! What all of a client's calls, subscriptions and feeds know of the cluster, whichever of them learnt it.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use flotilla_proto::v1::RoutesReply;
+use flotilla_types::Error;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
-use crate::Routes;
 use crate::history::History;
+use crate::routes::fetch;
+use crate::seeds::Sighting;
+use crate::{Options, Routes};
 
 /// Clones share it.
 #[derive(Clone, Debug)]
 pub struct Known {
     pub history: History,
+    /// They hold every call to the cluster and the name.
+    pub options: Arc<Options>,
     routes: watch::Sender<Arc<Routes>>,
+    /// When the last refresh began that found only nodes which have been renamed.
+    name_missed_at: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Known {
-    pub fn new(routes: Routes) -> Known {
-        let history = History::new(routes.cluster(), routes.epoch());
-        Known { history, routes: watch::Sender::new(routes.into()) }
+    pub fn new(routes: Routes, options: Options) -> Known {
+        let options = Arc::new(routes.pin(options));
+        let history = History::new(routes.cluster(), options.dialer.name().is_some());
+        history.admit_routes(&routes).expect("it has seen no other epoch");
+        let routes = watch::Sender::new(routes.into());
+        Known { history, options, routes, name_missed_at: Arc::default() }
     }
 
     pub fn routes(&self) -> Arc<Routes> {
         self.routes.borrow().clone()
     }
 
-    /// Ignores routes that are stale or unsound, or from an earlier epoch.
-    pub fn learn(&self, reply: RoutesReply) {
-        if self.history.admit(reply.epoch).is_ok() && reply.version > self.routes().version() {
-            self.routes.send_modify(|routes| _ = Arc::make_mut(routes).update(reply));
+    /// Whether a refusal by name settles a call that began at `began`. For a client with a name, it does only
+    /// once the other nodes have been asked in vain for that name.
+    pub fn believes(&self, refusal: &Error, began: Instant) -> bool {
+        let is_missed = *self.name_missed_at.lock().unwrap() >= Some(began);
+        matches!(refusal, Error::Renamed { .. })
+            && (is_missed || self.options.dialer.name().is_none())
+    }
+
+    /// Asks the node at `source` for newer routes. If it has been renamed, others are asked too.
+    pub async fn refresh(&self, source: &str) -> Option<()> {
+        let (began, held, options) = (Instant::now(), self.routes(), &*self.options);
+        let mut reply = fetch(source, options, held.version()).await.ok()?;
+        let first = Sighting::of(source, &reply);
+        let chosen = first.or_better(&held.where_to_ask(), options).await.ok()?;
+        if chosen.addr != source || chosen.name != held.name() {
+            let since = if chosen.name == held.name() { held.version() } else { 0 };
+            reply = fetch(&chosen.addr, options, since).await.ok()?;
         }
+        self.routes.send_modify(|routes| _ = self.learn(routes, reply));
+        if chosen.name != options.dialer.name() {
+            *self.name_missed_at.lock().unwrap() = Some(began);
+        }
+        Some(())
+    }
+
+    /// Ignores routes that are stale or unsound, or from an earlier epoch.
+    fn learn(&self, routes: &mut Arc<Routes>, reply: RoutesReply) -> Option<()> {
+        let is_named = self.options.dialer.name().is_some();
+        let newer = if is_named && reply.name.parse().ok() != routes.name() {
+            routes.replaced_by(Some(reply).filter(|it| !it.delta)?).ok()?
+        } else {
+            self.history.admit(reply.epoch).ok().filter(|()| reply.version > routes.version())?;
+            let mut newer = Routes::clone(routes);
+            newer.update(reply).ok()?;
+            newer
+        };
+        self.history.admit_routes(&newer).ok()?;
+        *routes = newer.into();
+        Some(())
     }
 }

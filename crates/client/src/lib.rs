@@ -13,7 +13,8 @@
 //! # }
 //! ```
 //!
-//! For a secured cluster, set [`Options::dialer`].
+//! That is the address of `flotilla local`. Give any other cluster's as `flotilla init` printed it, with its
+//! name: `k3f9-2xq7-m4hd@10.0.0.1:7400,10.0.0.2:7400`. For a secured cluster, set [`Options::dialer`].
 //!
 //! [`Client`] has one method for each operation. Beneath it is a [`Pipeline`], which a program that
 //! makes hundreds of thousands of calls a second can drive itself.
@@ -31,6 +32,7 @@ mod encode;
 mod follow;
 mod history;
 mod known;
+mod leader;
 mod link;
 mod many;
 mod message;
@@ -40,6 +42,7 @@ mod queries;
 mod removal;
 mod retry;
 mod routes;
+mod seeds;
 mod subscriptions;
 mod unary;
 mod window;
@@ -59,4 +62,6 @@ pub use many::ManyReads;
 pub use options::Options;
 pub use pipeline::{Completion, Pipeline};
 pub use routes::{ConnectError, Routes};
+#[doc(hidden)]
+pub use seeds::{Sighting, parse_address};
 pub use subscriptions::{Key, Subscriptions};

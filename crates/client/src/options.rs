@@ -13,7 +13,7 @@ pub(crate) const LONGEST_TIMEOUT: Duration = Duration::from_secs(100 * 365 * 86_
 pub struct Options {
     /// How long a call may take, retries included. Also the limit on connecting.
     pub timeout: Duration,
-    /// Talk only to this cluster. By default, only to the first that answers.
+    /// Talk only to the cluster with this id. An address that has a name needs none.
     pub cluster: Option<ClusterId>,
     /// The least time between two messages to a busy node. Calls to a quiet one leave at once.
     /// With none, the calls that are ready together still share a message. Some saves CPU at both ends.

@@ -5,17 +5,23 @@ use std::time::Duration;
 
 use flotilla_proto::v1::store_client::StoreClient;
 use flotilla_proto::v1::{RoutesReply, RoutesRequest};
-use flotilla_proto::{MAX_MESSAGE_BYTES, ROUTE_WIDTH, metadata};
+use flotilla_proto::{
+    MAX_MESSAGE_BYTES, ROUTE_WIDTH, error_from_status, metadata, status_from_error,
+};
 use flotilla_security::root_cause;
 use flotilla_types::codec::Malformed;
-use flotilla_types::{ClusterId, NodeId, ShardId, Token, TokenMap};
+use flotilla_types::{
+    ClusterAddress, ClusterId, Error, HistoryName, NodeId, ShardId, Token, TokenMap,
+};
 use futures::stream::{FuturesUnordered, StreamExt};
+use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::{Code, Status};
 
 use crate::Options;
 use crate::connection::{explain, why_silent};
 use crate::options::LONGEST_TIMEOUT;
+use crate::seeds::{Sighting, parse_address};
 
 /// The head start that each address has over the next.
 const STAGGER: Duration = Duration::from_millis(50);
@@ -23,6 +29,10 @@ const STAGGER: Duration = Duration::from_millis(50);
 const SECOND_TRY_AFTER: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
+/// Of the nodes in the routes, those that are asked, with the seeds, whether they still have the caller's name.
+const NODES_ASKED: usize = 8;
+/// As the version that a caller has, it gets a reply that lists no shard.
+pub(crate) const NO_ROUTES: u64 = u64::MAX;
 
 #[derive(Debug, thiserror::Error)]
 #[error("cannot reach a cluster at {addrs}: {cause}")]
@@ -42,10 +52,14 @@ impl ConnectError {
 #[derive(Clone, Debug)]
 pub struct Routes {
     cluster: ClusterId,
+    /// Of the history that they describe. Versions and epochs can be compared only under one name.
+    name: Option<HistoryName>,
+    /// The name that the user gave. Nothing changes it.
+    wanted: Option<HistoryName>,
     version: u64,
     epoch: u32,
     addrs: BTreeMap<NodeId, String>,
-    /// The addresses that the user gave.
+    /// The addresses that the user gave, and then any that are kept from routes of the wanted name.
     seeds: Vec<String>,
     tokens: TokenMap,
     /// By shard. Padded with node 0.
@@ -53,57 +67,56 @@ pub struct Routes {
 }
 
 impl Routes {
-    /// Asks the nodes at `addrs` until one answers, time runs out, or all have refused our
-    /// credentials or given routes that we cannot use.
+    /// `addrs` are the cluster's address, `NAME@HOST:PORT,...`, whole or in parts. With no name, it fails
+    /// if they lead to different clusters.
     pub async fn discover(
         addrs: &[impl AsRef<str>],
         options: &Options,
     ) -> Result<Routes, ConnectError> {
-        let ask = async |addr: &str, pause: Duration| {
-            sleep(pause).await;
-            let reply = fetch(addr, options, 0).await?;
-            Routes::from_whole(reply).map_err(|Malformed(why)| Status::unimplemented(why))
+        let failed = |(cause, is_unauthenticated)| {
+            let addrs = addrs.iter().map(AsRef::as_ref).collect::<Vec<_>>().join(",");
+            ConnectError { addrs, cause, is_unauthenticated }
         };
-        let attempt =
-            |index: usize, pause| async move { (index, ask(addrs[index].as_ref(), pause).await) };
-        let mut attempts: FuturesUnordered<_> =
-            (0..addrs.len()).map(|index| attempt(index, STAGGER * index as u32)).collect();
-        let mut second_try = Some(Instant::now() + SECOND_TRY_AFTER);
-        let deadline = Instant::now() + options.timeout.min(LONGEST_TIMEOUT);
-        let (mut cause, mut is_unauthenticated) = (None, false);
-        loop {
-            tokio::select! {
-                Some((index, result)) = attempts.next() => match result {
-                    Ok(routes) => {
-                        let seeds = addrs.iter().map(|addr| addr.as_ref().into()).collect();
-                        return Ok(Routes { seeds, ..routes });
-                    }
-                    Err(why) => {
-                        cause = Some(why.message().into());
-                        is_unauthenticated |= why.code() == Code::Unauthenticated;
-                        if !matches!(why.code(), Code::Unauthenticated | Code::Unimplemented) {
-                            attempts.push(attempt(index, RETRY_PAUSE));
-                        } else if attempts.is_empty() {
-                            break;
-                        }
-                    }
-                },
-                () = sleep_until(second_try.unwrap_or(deadline).min(deadline)) => {
-                    if second_try.take().is_none() {
-                        break;
-                    }
-                    attempts.extend((0..addrs.len()).map(|index| attempt(index, STAGGER * index as u32)));
-                }
-            }
+        let ClusterAddress { name, nodes: seeds } =
+            parse_address(addrs).map_err(|why| failed((why, false)))?;
+        let wanted = name.or(options.dialer.name());
+        let options = &Options { dialer: options.dialer.clone().naming(wanted), ..options.clone() };
+        let (first, mut routes) = first_to_answer(&seeds, options).await.map_err(failed)?;
+        let chosen = first.or_better(&seeds, options).await.map_err(|why| failed((why, false)))?;
+        if chosen.name != routes.name {
+            routes = first_to_answer(&[chosen.addr], options).await.map_err(failed)?.1;
         }
-        let first = addrs.first().map_or("", AsRef::as_ref);
-        let cause = cause.unwrap_or_else(|| why_silent(first));
-        let addrs = addrs.iter().map(AsRef::as_ref).collect::<Vec<_>>().join(",");
-        Err(ConnectError { addrs, cause, is_unauthenticated })
+        Ok(Routes { wanted, seeds, ..routes })
     }
 
     pub fn cluster(&self) -> ClusterId {
         self.cluster
+    }
+
+    /// The name that the nodes have now, which after a recovery may not be the caller's.
+    pub fn name(&self) -> Option<HistoryName> {
+        self.name
+    }
+
+    /// Whether the caller gave a name, and these routes are from nodes that have had another since.
+    pub(crate) fn are_renamed(&self) -> bool {
+        self.wanted.is_some() && self.name != self.wanted
+    }
+
+    /// Holds every call that is made with `options` to this cluster, and to the name that the caller gave.
+    pub fn pin(&self, options: Options) -> Options {
+        Options {
+            cluster: Some(self.cluster),
+            dialer: options.dialer.naming(self.wanted),
+            ..options
+        }
+    }
+
+    /// Where a node that has the caller's name may be found. It begins with the seeds, in their order.
+    pub(crate) fn where_to_ask(&self) -> Vec<String> {
+        let nodes =
+            self.addrs.values().filter(|it| !self.are_renamed() && !self.seeds.contains(it));
+        [self.seeds.clone(), nodes.cloned().sample(&mut rand::rng(), NODES_ASKED)].concat()
     }
 
     pub fn version(&self) -> u64 {
@@ -158,6 +171,8 @@ impl Routes {
     fn from_whole(reply: RoutesReply) -> Result<Routes, Malformed> {
         let mut routes = Routes {
             cluster: ClusterId(reply.cluster_id),
+            name: None,
+            wanted: None,
             version: 0,
             epoch: 0,
             addrs: BTreeMap::new(),
@@ -167,6 +182,12 @@ impl Routes {
         };
         routes.update(RoutesReply { delta: false, ..reply })?;
         Ok(routes)
+    }
+
+    /// The same caller's routes, under another name. `reply` is whole.
+    pub(crate) fn replaced_by(&self, reply: RoutesReply) -> Result<Routes, Malformed> {
+        let seeds = self.where_to_ask();
+        Ok(Routes { wanted: self.wanted, seeds, ..Routes::from_whole(reply)? })
     }
 
     /// Takes in a reply to a request that named our version. After an error nothing has changed.
@@ -190,7 +211,8 @@ impl Routes {
             self.replicas[shard as usize] = triple.map(NodeId);
         }
         self.addrs = reply.nodes.into_iter().map(|node| (NodeId(node.id), node.addr)).collect();
-        (self.version, self.epoch) = (reply.version, reply.epoch);
+        (self.name, self.version, self.epoch) =
+            (reply.name.parse().ok(), reply.version, reply.epoch);
         Ok(())
     }
 
@@ -198,10 +220,65 @@ impl Routes {
         let splits: Vec<_> = reply.first_tokens.iter().copied().map(Token).collect();
         let known = if reply.delta { self.shard_count() } else { reply.equal_shards };
         if reply.shard_count.checked_sub(known) != Some(splits.len() as u32) {
-            return Err(Malformed("the routes lack token ranges; is the server an older version?"));
+            return Err(Malformed("the routes lack token ranges"));
         }
         if reply.delta { self.tokens.split_at(&splits) } else { TokenMap::new(known, splits) }
     }
+}
+
+/// Asks the nodes at `addrs` until one answers, time runs out, or all have refused our credentials or our name,
+/// or given routes that we cannot use. An error has the cause, and whether any refused the credentials.
+async fn first_to_answer(
+    addrs: &[String],
+    options: &Options,
+) -> Result<(Sighting, Routes), (String, bool)> {
+    let ask = async |addr: &str, pause: Duration| {
+        sleep(pause).await;
+        let reply = fetch(addr, options, 0).await?;
+        let sighting = Sighting::of(addr, &reply);
+        let routes =
+            Routes::from_whole(reply).map_err(|Malformed(why)| Status::unimplemented(why))?;
+        Ok::<_, Status>((sighting, routes))
+    };
+    let attempt = |index: usize, pause| async move { (index, ask(&addrs[index], pause).await) };
+    let each = || (0..addrs.len()).map(|index| attempt(index, STAGGER * index as u32));
+    let mut attempts: FuturesUnordered<_> = each().collect();
+    let mut second_try = Some(Instant::now() + SECOND_TRY_AFTER);
+    let deadline = Instant::now() + options.timeout.min(LONGEST_TIMEOUT);
+    let (mut cause, mut wrong_name, mut is_unauthenticated) = (None, None, false);
+    loop {
+        tokio::select! {
+            Some((index, result)) = attempts.next() => match result {
+                Ok(found) => return Ok(found),
+                Err(why) if matches!(error_from_status(&why), Some(Error::UnknownName { .. })) => {
+                    wrong_name = Some(format!("{}: {}", addrs[index], why.message()));
+                    // A node may be a moment late with a name that has just been printed.
+                    if attempts.is_empty() && second_try.is_none() {
+                        break;
+                    }
+                }
+                Err(why) => {
+                    cause = Some(why.message().into());
+                    is_unauthenticated |= why.code() == Code::Unauthenticated;
+                    if !matches!(why.code(), Code::Unauthenticated | Code::Unimplemented) {
+                        attempts.push(attempt(index, RETRY_PAUSE));
+                    } else if attempts.is_empty() {
+                        break;
+                    }
+                }
+            },
+            () = sleep_until(second_try.unwrap_or(deadline).min(deadline)) => {
+                if second_try.take().is_none() {
+                    break;
+                }
+                attempts.extend(each());
+            }
+        }
+    }
+    let causes = Vec::from_iter(wrong_name.into_iter().chain(cause));
+    let cause =
+        if causes.is_empty() { why_silent(&addrs[0]) } else { causes.join("; and elsewhere: ") };
+    Err((cause, is_unauthenticated))
 }
 
 /// Asks one node, once.
@@ -221,8 +298,15 @@ pub(crate) async fn fetch(
         let channel =
             options.dialer.connect(endpoint).await.map_err(|error| unreachable(&error))?;
         let mut store = StoreClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
-        let explained = |status: Status| Status::new(status.code(), explain(&status));
-        Ok(store.routes(request).await.map_err(explained)?.into_inner())
+        let explained = |status: Status| {
+            Status::with_metadata(status.code(), explain(&status), status.metadata().clone())
+        };
+        let reply = store.routes(request).await.map_err(explained)?.into_inner();
+        // A node of release 0.3 ignores the name that it is sent.
+        match options.dialer.name().is_some() && reply.name.is_empty() {
+            true => Err(status_from_error(Error::UnknownName { name: None })),
+            false => Ok(reply),
+        }
     };
     timeout(FETCH_TIMEOUT, call)
         .await

@@ -1,6 +1,7 @@
 //! What the client does when nodes redirect, refuse, hang up and fall silent.
 
 mod fake;
+mod naming;
 
 use std::time::Duration;
 
@@ -722,4 +723,20 @@ async fn a_read_goes_round_a_leader_that_answers_only_pings() {
     cluster.state().script.extend((0..1000).map(|_| Step::Ignore));
     let client = cluster.client(Duration::from_secs(30)).await;
     client.read("room", "log", flotilla_client::LogRange::LATEST, 1).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_follower_that_has_seen_lost_writes_is_told_and_goes_on_from_where_they_began() {
+    let cluster = Cluster::start();
+    let client = cluster.client(PATIENT).await;
+    append_many(&client, 3).await;
+    let mut follower = client.follow("room", "log", 0);
+    let mut next = async || match follower.next().await? {
+        Followed::Record(record) => Ok(record.position),
+        other => panic!("{other:?}"),
+    };
+    assert_eq!([next().await, next().await, next().await], [Ok(10), Ok(20), Ok(30)]);
+    cluster.state().history_ends_before = Some(15);
+    let told = Err(Error::ForeignPosition { resume_from: 15 });
+    assert_eq!([next().await, next().await, next().await], [told, Ok(20), Ok(30)]);
 }

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_proto::v1;
+use flotilla_client::{Options, Sighting};
 use flotilla_proto::v1::admin_client::AdminClient;
 use flotilla_proto::v1::change_nodes_request::Action;
+use flotilla_proto::{error_from_status, v1};
 use flotilla_security::{Channel, Dialer, names};
-use flotilla_types::{ClusterId, MaxAgeRule, NodeId};
+use flotilla_types::{ClusterId, Error, MaxAgeRule, NodeId};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -17,6 +18,7 @@ use tonic::{Code, Response, Status};
 use crate::OneCluster;
 use crate::attempts::Attempts;
 use crate::dial::{is_refusal, with_answering_channel};
+use crate::one_cluster::describe;
 use crate::rule_changes::changed_meanwhile;
 use crate::wire::control_client::ControlClient;
 use crate::wire::{Empty, VouchRequest};
@@ -24,6 +26,8 @@ use crate::wire::{Empty, VouchRequest};
 /// A node that has not answered by then may be paused, so the next is asked as well.
 const HEDGE_AFTER: Duration = Duration::from_millis(500);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// A node may be a moment late with a name that has just been printed.
+const NAME_SPREADS_WITHIN: Duration = Duration::from_secs(1);
 const ASK_AT_ONCE: usize = 4;
 
 #[derive(Debug, thiserror::Error)]
@@ -51,7 +55,8 @@ impl AdminError {
     }
 }
 
-/// Each call is retried across the addresses until the timeout. All go to the first cluster that answers.
+/// Each call is retried across the addresses until the timeout. All go to one cluster: that of the dialer's
+/// name, or with none the one on which the addresses agree.
 #[derive(Clone, Debug)]
 pub struct Admin {
     addrs: Vec<String>,
@@ -77,10 +82,14 @@ impl Admin {
 
     /// The reply names its cluster, so it need not wait behind clients that ask for routes.
     pub async fn status(&self) -> Result<v1::ClusterStatus, AdminError> {
-        let status = |channel| async {
+        let status = |channel, addr| async {
             let reply = AdminClient::new(channel).status(v1::StatusRequest {}).await?;
-            let id = u64::from_str_radix(&reply.get_ref().cluster, 16);
-            self.cluster.meet(ClusterId(id.or(Err(Status::unknown("it names no cluster")))?))?;
+            let v1::ClusterStatus { cluster, name, nodes, .. } = reply.get_ref();
+            let id =
+                u64::from_str_radix(cluster, 16).or(Err(Status::unknown("it names no cluster")))?;
+            let nodes = nodes.iter().map(|node| node.addr.clone()).collect();
+            self.admit(Sighting { addr, cluster: ClusterId(id), name: name.parse().ok(), nodes })
+                .await?;
             Ok(reply)
         };
         self.ask_any_cluster(&Attempts::default(), status).await
@@ -287,20 +296,27 @@ impl Admin {
         call: impl Fn(Channel) -> F,
     ) -> Result<T, AdminError> {
         let call = &call;
-        let checked = |channel: Channel| async move {
-            self.cluster.check(channel.clone()).await?;
+        let checked = |channel: Channel, addr: String| async move {
+            self.admit(Sighting::of(&addr, &describe(channel.clone()).await?)).await?;
             call(channel).await
         };
         self.ask_any_cluster(attempts, checked).await
+    }
+
+    async fn admit(&self, found: Sighting) -> Result<(), Status> {
+        let options =
+            Options { timeout: self.timeout, dialer: self.dialer.clone(), ..Options::default() };
+        self.cluster.admit(found, &self.addrs, options).await
     }
 
     /// After a refusal it asks no more, but waits for the `attempts` that are under way.
     async fn ask_any_cluster<T, F: Future<Output = Result<Response<T>, Status>>>(
         &self,
         attempts: &Attempts,
-        call: impl Fn(Channel) -> F,
+        call: impl Fn(Channel, String) -> F,
     ) -> Result<T, AdminError> {
-        let deadline = Instant::now() + self.timeout;
+        let (began, mut strangers) = (Instant::now(), std::collections::HashSet::new());
+        let deadline = began + self.timeout;
         let call = &call;
         let mut idle: std::collections::VecDeque<_> = self.addrs.iter().collect();
         let mut asked = FuturesUnordered::new();
@@ -325,6 +341,17 @@ impl Admin {
                 }
                 Some((answer, addr)) = asked.next() => match answer {
                     Ok(reply) => return Ok(reply),
+                    // Another address may lead to a node that has our name.
+                    Err(status) if matches!(error_from_status(&status), Some(Error::UnknownName { .. })) => {
+                        let why = format!("{addr}: {}", status.message());
+                        strangers.insert(addr);
+                        if self.addrs.iter().all(|it| strangers.contains(it)) && Instant::now() > began + NAME_SPREADS_WITHIN {
+                            refusal = Some(AdminError::Refused(why.clone()));
+                        }
+                        (problem, was_put_off) = (Some(why), true);
+                        idle.push_back(addr);
+                        next_ask = Instant::now() + RETRY_PAUSE;
+                    }
                     Err(status) if is_refusal(&status) => {
                         refusal = Some(AdminError::Refused(Status::message(&status).into()));
                     }
@@ -341,7 +368,7 @@ impl Admin {
                 },
                 () = sleep_until(next_ask), if may_ask => {
                     let addr = idle.pop_front().expect("an address is idle");
-                    let answer = with_answering_channel(&self.dialer, addr, self.timeout, call);
+                    let answer = with_answering_channel(&self.dialer, addr, self.timeout, |it| call(it, addr.clone()));
                     asked.push(async move { (answer.await, addr) });
                     next_ask = Instant::now() + HEDGE_AFTER;
                 }

@@ -2,20 +2,20 @@
 
 use std::sync::{Arc, OnceLock};
 
-use flotilla_proto::MAX_MESSAGE_BYTES;
-use flotilla_proto::v1::RoutesRequest;
+use flotilla_client::{Options, Sighting};
 use flotilla_proto::v1::store_client::StoreClient;
+use flotilla_proto::v1::{RoutesReply, RoutesRequest};
 use flotilla_security::Channel;
-use flotilla_types::ClusterId;
-use parking_lot::Mutex;
+use flotilla_types::{ClusterId, HistoryName};
+use tokio::sync::OnceCell;
 use tonic::Status;
 
 /// The first cluster that was met. Its clones share that.
 #[derive(Clone, Debug, Default)]
 pub struct OneCluster {
     id: Arc<OnceLock<ClusterId>>,
-    /// So that a node need not send all its routes each time.
-    routes_version: Arc<Mutex<u64>>,
+    /// The name that the chosen node had, once the addresses have been compared.
+    name: Arc<OnceCell<Option<HistoryName>>>,
 }
 
 impl From<ClusterId> for OneCluster {
@@ -39,13 +39,39 @@ impl OneCluster {
         }
     }
 
-    /// Asks the node on `channel` whose it is.
-    pub(crate) async fn check(&self, channel: Channel) -> Result<(), Status> {
-        let request = RoutesRequest { since_version: *self.routes_version.lock() };
-        let mut node = StoreClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
-        let routes = node.routes(request).await?.into_inner();
-        self.meet(ClusterId(routes.cluster_id))?;
-        *self.routes_version.lock() = routes.version;
-        Ok(())
+    /// As [`Self::meet`], but first compares the node with those at the other `addrs`, as a client does. A caller
+    /// with a name then keeps to nodes that have the same name as the one that was chosen.
+    pub(crate) async fn admit(
+        &self,
+        found: Sighting,
+        addrs: &[String],
+        options: Options,
+    ) -> Result<(), Status> {
+        let (wanted, options) = (options.dialer.name(), Options { cluster: self.id(), ..options });
+        // A node of release 0.3 ignores the name that it is sent.
+        if wanted.is_some() && found.name.is_none() {
+            return Err(Status::unavailable(found.to_string()));
+        }
+        self.id().map_or(Ok(()), |_| self.meet(found.cluster))?;
+        let choose = async || {
+            let chosen = found
+                .clone()
+                .or_better(addrs, &options)
+                .await
+                .map_err(Status::failed_precondition)?;
+            self.meet(chosen.cluster).map(|()| chosen.name)
+        };
+        let name = *self.name.get_or_try_init(choose).await?;
+        self.meet(found.cluster)?;
+        match wanted.is_none() || found.name == name {
+            true => Ok(()),
+            false => Err(Status::unavailable(found.to_string())),
+        }
     }
+}
+
+/// The node's routes, with no shard in them.
+pub(crate) async fn describe(channel: Channel) -> Result<RoutesReply, Status> {
+    let request = RoutesRequest { since_version: u64::MAX };
+    Ok(StoreClient::new(channel).routes(request).await?.into_inner())
 }

@@ -54,7 +54,9 @@ impl Outlook {
         let rank = |it: &ClusterStatus| (it.leaderless, down(it).count(), Reverse(it.map_version));
         let (mut status, mut running) = (first, BTreeSet::new());
         while let Some((answer, addr)) = answers.next().await {
-            let Some(view) = answer.ok().filter(|it| it.cluster == status.cluster) else {
+            let Some(view) =
+                answer.ok().filter(|it| (&it.cluster, &it.name) == (&status.cluster, &status.name))
+            else {
                 continue;
             };
             // A node that is still starting is down in its own view too.

@@ -38,6 +38,10 @@ impl Failure {
         self.body["error"].as_str().unwrap_or_default()
     }
 
+    pub fn field(&self, name: &str) -> Option<&serde_json::Value> {
+        self.body.get(name)
+    }
+
     pub fn with_field(mut self, name: &str, value: impl Into<Value>) -> Failure {
         self.body[name] = value.into();
         self

@@ -28,8 +28,7 @@ use self::sessions::Sessions;
 pub use self::stream::adopt::adopt_streams;
 
 pub struct Settings {
-    /// Any of the cluster's nodes.
-    pub addrs: Vec<String>,
+    pub address: flotilla_types::ClusterAddress,
     /// The authority of a secured cluster. With it, every request needs a token.
     pub cluster_ca: Option<PathBuf>,
     /// The files of the certificate and key that callers are shown.

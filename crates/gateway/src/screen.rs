@@ -10,6 +10,7 @@ use std::time::Duration;
 use flotilla_proto::v1::RoutesRequest;
 use flotilla_proto::v1::store_client::StoreClient;
 use flotilla_security::{Channel, Dialer, Token};
+use flotilla_types::HistoryName;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
@@ -25,6 +26,7 @@ const PATIENCE: Duration = Duration::from_millis(500);
 const ATTEMPTS: usize = 3;
 
 pub struct Screen {
+    name: Option<HistoryName>,
     places: Semaphore,
     /// How many nodes have failed it, and so which to ask.
     failures: AtomicUsize,
@@ -33,8 +35,13 @@ pub struct Screen {
 }
 
 impl Screen {
-    pub fn new() -> Screen {
-        Screen { places: Semaphore::new(PLACES), failures: 0.into(), channel: Mutex::default() }
+    pub fn new(name: Option<HistoryName>) -> Screen {
+        Screen {
+            name,
+            places: Semaphore::new(PLACES),
+            failures: 0.into(),
+            channel: Mutex::default(),
+        }
     }
 
     /// Whether a node knows it. `None` if none has said.
@@ -62,7 +69,10 @@ impl Screen {
         if channel.as_ref().is_none_or(|it| it.0 < failures) {
             let addr = addrs.get(failures.checked_rem(addrs.len())?)?;
             let endpoint = Endpoint::from_shared(format!("http://{addr}")).ok()?;
-            *channel = Some((failures, Dialer::anonymous(ca).ok()?.connect_lazy(endpoint)));
+            *channel = Some((
+                failures,
+                Dialer::anonymous(ca).ok()?.naming(self.name).connect_lazy(endpoint),
+            ));
         }
         channel.clone()
     }

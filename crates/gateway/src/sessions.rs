@@ -79,11 +79,15 @@ impl Sessions {
     ) -> anyhow::Result<Arc<Sessions>> {
         let share_bytes = settings.memory_bytes / if settings.cluster_ca.is_some() { 2 } else { 1 };
         let sessions = Sessions {
-            addrs: settings.addrs.clone(),
+            addrs: settings.address.nodes.clone(),
             spare_addrs: RwLock::default(),
             next_refresh: Mutex::new(Instant::now() + REFRESH),
             cluster_ca: settings.cluster_ca.clone(),
-            options: Options { timeout: settings.timeout, ..Options::default() },
+            options: Options {
+                timeout: settings.timeout,
+                dialer: Dialer::default().naming(settings.address.name),
+                ..Options::default()
+            },
             cluster: OnceLock::new(),
             budget: Budget::new(settings.memory_bytes),
             share_bytes,
@@ -93,7 +97,7 @@ impl Sessions {
             trials: Semaphore::new(TRIALS),
             strangers: Semaphore::new(STRANGERS),
             suspects: Semaphore::new(SUSPECTS),
-            screen: Screen::new(),
+            screen: Screen::new(settings.address.name),
         };
         match &sessions.cluster_ca {
             Some(ca) => drop(Dialer::anonymous(ca)?),
@@ -171,7 +175,8 @@ impl Sessions {
         token: Token,
         dialer: Dialer,
     ) -> Result<Arc<Session>, ConnectError> {
-        let options = Options { dialer, ..self.options.clone() };
+        let options =
+            Options { dialer: dialer.naming(self.options.dialer.name()), ..self.options.clone() };
         let client = Client::new(self.ask(&options).await?, options.clone());
         let mut open = self.open.write();
         let session = open.entry(token.reveal().into()).or_insert_with(|| {

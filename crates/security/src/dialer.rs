@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll};
 use std::{fmt, io};
 
+use flotilla_types::HistoryName;
 use hyper_util::rt::TokioIo;
 use parking_lot::RwLock;
 use rustls::ClientConfig;
@@ -31,6 +32,7 @@ pub struct Dialer {
     /// Shared by all clones, so that a reload reaches them.
     tls: Option<Arc<RwLock<Arc<ClientConfig>>>>,
     authorization: Option<HeaderValue>,
+    name: Option<HistoryName>,
     source: Option<IpAddr>,
     received: Option<Arc<AtomicU64>>,
     shortcut: Option<(Arc<str>, SocketAddr)>,
@@ -64,6 +66,15 @@ impl Dialer {
 
     pub(crate) fn replace(&self, config: ClientConfig) {
         *self.tls.as_ref().expect("only TLS is reloaded").write() = config.into();
+    }
+
+    /// Makes every gRPC call on its connections carry `name`, from the address `NAME@HOST:PORT`.
+    pub fn naming(self, name: Option<HistoryName>) -> Dialer {
+        Dialer { name, ..self }
+    }
+
+    pub fn name(&self) -> Option<HistoryName> {
+        self.name
     }
 
     /// Makes its connections come from `source`, so that a firewall can tell nodes apart.
@@ -103,7 +114,13 @@ impl Dialer {
     }
 
     fn channel(&self, inner: transport::Channel) -> Channel {
-        Channel { inner, is_secured: self.tls.is_some(), authorization: self.authorization.clone() }
+        let name = self.name.map(|it| it.as_str().parse().expect("a name is a valid header"));
+        Channel {
+            inner,
+            is_secured: self.tls.is_some(),
+            authorization: self.authorization.clone(),
+            name,
+        }
     }
 
     async fn resolve(&self, host_and_port: &str) -> io::Result<Vec<SocketAddr>> {
@@ -233,12 +250,13 @@ impl Service<Uri> for Connector {
     }
 }
 
-/// A gRPC channel that adds its dialer's token to every call.
+/// A gRPC channel that adds its dialer's token and name to every call.
 #[derive(Clone, Debug)]
 pub struct Channel {
     inner: transport::Channel,
     is_secured: bool,
     authorization: Option<HeaderValue>,
+    name: Option<HeaderValue>,
 }
 
 impl Channel {
@@ -261,6 +279,9 @@ impl Service<Request<Body>> for Channel {
     fn call(&mut self, mut request: Request<Body>) -> Self::Future {
         if let Some(authorization) = &self.authorization {
             request.headers_mut().insert(header::AUTHORIZATION, authorization.clone());
+        }
+        if let Some(name) = &self.name {
+            request.headers_mut().entry("flotilla-name").or_insert_with(|| name.clone());
         }
         self.inner.call(request)
     }

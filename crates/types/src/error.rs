@@ -171,6 +171,11 @@ impl Error {
         )
     }
 
+    /// Whether it refuses the name in the caller's address. A node of another history may take that name.
+    pub fn is_about_the_name(&self) -> bool {
+        matches!(self, Error::UnknownName { .. } | Error::Renamed { .. })
+    }
+
     /// Whether the same request, sent again soon or elsewhere, may get a different answer.
     pub fn is_retryable(&self) -> bool {
         use Error::*;

@@ -108,7 +108,7 @@ pub struct Args {
 
 pub async fn run(mut args: Args) -> anyhow::Result<()> {
     if let Some(path) = &args.cluster {
-        (args.options.addr, args.metrics) =
+        (args.options.addr.0.nodes, args.metrics) =
             addresses(path).with_context(|| format!("cannot read {}", path.display()))?;
     }
     if let Some(path) = &args.verify {
@@ -171,7 +171,7 @@ impl Args {
         };
         let most = count.map_or(MOST_DEFAULT_THREADS, |_| MOST_DEFAULT_THREADS_FOR_MANY);
         Ok(Settings {
-            addrs: self.options.addr.clone(),
+            addrs: self.options.addr.to_vec(),
             client: Options {
                 linger: self.linger,
                 keep_warm: true,

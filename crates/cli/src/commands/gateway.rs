@@ -12,6 +12,7 @@ use flotilla_gateway::{Server, Settings};
 use rustix::process::{Resource, getrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::address::Address;
 use crate::exit::Failure;
 use crate::options::{parse_addr, parse_wait};
 
@@ -29,16 +30,14 @@ Routes, in which a / within a name is written %2F:
 
 Examples:
   flotilla gateway --listen 127.0.0.1:4437 --allow-origin http://localhost:3000
-  flotilla gateway --listen 0.0.0.0:443 --addr 10.0.0.1:7400 --tls-ca certs/ca.crt \\
+  flotilla gateway --listen 0.0.0.0:443 --addr NAME@10.0.0.1:7400 --tls-ca certs/ca.crt \\
     --https-cert site.crt --https-key site.key")]
 pub struct Args {
     /// Where to serve HTTP
     #[arg(long, default_value = "127.0.0.1:4437", value_name = "ADDR", value_parser = parse_addr)]
     listen: String,
-    /// Any nodes of the cluster
-    #[arg(long, env = "FLOTILLA_ADDR", default_value = "127.0.0.1:7400")]
-    #[arg(value_name = "ADDR,...", value_delimiter = ',', value_parser = parse_addr)]
-    addr: Vec<String>,
+    #[command(flatten)]
+    addr: Address,
     /// A secured cluster's authority. Each request then needs a token, and acts with that token's rights
     #[arg(long, env = "FLOTILLA_TLS_CA", value_name = "FILE")]
     tls_ca: Option<PathBuf>,
@@ -92,7 +91,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let max_connections = args.max_connections.get().min(files - OWN_FILES.min(files / 2));
     let settings = Settings {
-        addrs: args.addr,
+        address: args.addr.0,
         cluster_ca: args.tls_ca,
         https,
         only_local_hosts: !has_tokens && !args.insecure,

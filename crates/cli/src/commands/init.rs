@@ -32,7 +32,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let Args { shards, nodes, neighbours: max_neighbours, abandon, client } = args;
-    let (addrs, timeout) = (client.addr.clone(), client.timeout);
+    let (addrs, timeout) = (client.addr.to_vec(), client.timeout);
     let options = InitOptions {
         addrs,
         shards,

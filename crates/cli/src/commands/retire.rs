@@ -42,7 +42,7 @@ pub async fn run(action: Action, args: Args) -> anyhow::Result<()> {
     let nodes = resolve(&status, &args.nodes)?;
     // A decommissioned node stops, and it may be the only one that we were told of.
     let others = status.nodes.iter().filter(|node| node.up && !nodes.contains(&NodeId(node.id)));
-    let addrs = others.map(|node| node.addr.clone()).chain(args.client.addr.clone());
+    let addrs = others.map(|node| node.addr.clone()).chain(args.client.addr.to_vec());
     let admin = args.client.admin_at(addrs.collect());
 
     let version = admin.change_nodes(action, &nodes).await?;

@@ -118,10 +118,14 @@ async fn check_kept_apart(cluster: &Cluster, [version, position]: [u64; 2]) {
     let [own_version, own_position] = put_and_append(cluster).await;
     assert_eq!(Epoch::of(own_version), Epoch::of(version));
     cluster.run(&format!("put room key stale --if-version {version}")).await.fails(3, "");
-    for stale in ["read room messages --from", "follow room messages --from", "trim room messages"]
-    {
+    for stale in ["read room messages --from", "trim room messages"] {
         cluster.run(&format!("{stale} {position}")).await.fails(1, "not from this shard's history");
     }
+    // A follower is told, and then passes over nothing that this history has written.
+    let followed =
+        cluster.run(&format!("follow room messages --from {position} --limit 1 --json")).await;
+    assert!(followed.stderr.contains("not from this shard's history"), "{followed:?}");
+    assert!(followed.json()["position"].as_u64().unwrap() <= own_position);
     let records = cluster.run("read room messages --from 1").await.text();
     assert!(records.contains(&own_position.to_string()) && records.lines().count() == 2);
 }

@@ -59,3 +59,20 @@ async fn a_command_changes_no_node_of_a_cluster_other_than_the_one_that_it_looke
     .await;
     assert!(admin.status().await.unwrap().nodes.iter().any(|node| node.state == "drained"));
 }
+
+#[tokio::test]
+async fn a_caller_with_no_name_changes_nothing_if_one_of_its_addresses_is_another_clusters() {
+    let (meant, other) = tokio::join!(new_cluster(3, 1), new_cluster(1, 1));
+    let ours = meant.addrs().join(",");
+    for addrs in [format!("{},{ours}", other.addr(0)), format!("{ours},{}", other.addr(0))] {
+        for command in ["put room topic boats", "max-age --prefix room/ 1s", "drain 1", "status"] {
+            run(&format!("{command} --addr {addrs} --timeout {PATIENCE:?}"))
+                .await
+                .fails(1, "disagree");
+        }
+    }
+    for cluster in [meant, other] {
+        assert_eq!(cluster.client().await.get("room", "topic").await, Ok(None));
+        assert!(cluster.admin().max_ages().await.unwrap().rules.is_empty());
+    }
+}

@@ -31,15 +31,15 @@ pub(super) struct Call {
 
 impl Call {
     pub fn open(
-        Feed { routes, known, options, user, .. }: &Feed,
+        Feed { routes, client, user, .. }: &Feed,
         node: NodeId,
         path: &'static str,
         requests: impl Stream<Item: Message + 'static> + Send + 'static,
     ) -> Call {
-        let received = Arc::<AtomicU64>::default();
+        let (received, options) = (Arc::<AtomicU64>::default(), &client.options);
         let dialer = options.dialer.clone().counting(received.clone());
         let endpoint = routes.addr(node).and_then(|addr| options.endpoint(addr).ok());
-        let mut request = known.history.at(node, routes).request(requests);
+        let mut request = client.known.history.at(node, routes).request(requests);
         if let Some(user) = user {
             request.metadata_mut().insert(metadata::RELAYED_FOR, user.clone());
         }
@@ -76,9 +76,9 @@ impl Call {
                 self.silence = Duration::ZERO;
                 Reply::decode_apart(reply).or(Err(NO_LEADER))
             }
-            // A feed has no outcome that could be unknown.
+            // A feed has no outcome that could be unknown. The search finds out whether a refusal of the name is final.
             Poll::Ready(Some(Err(status))) => Err(error_from_status(&status)
-                .filter(|it| !it.is_outcome_unknown())
+                .filter(|it| !it.is_outcome_unknown() && !it.is_about_the_name())
                 .unwrap_or(NO_LEADER)),
             Poll::Pending if self.silence < SILENCE => return Poll::Pending,
             Poll::Ready(None) | Poll::Pending => Err(NO_LEADER),

@@ -1,6 +1,6 @@
 //! A feed's call to each node that leads any of its shards.
 //!
-//! Invariant: each shard is on one call, or is lost. It leaves a call only with that call's last word of
+//! Invariant: each shard is on one call, is sought by the [pipeline](crate::leader), or waits to be added. It leaves a call only with that call's last word of
 //! it, so no reply from an earlier leader follows one from a later.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -11,13 +11,16 @@ use flotilla_proto::v1::{LedChangesReply, LedChangesRequest};
 use flotilla_types::feed::Change;
 use flotilla_types::{Error, NodeId, ShardId};
 use foldhash::{HashMap, HashSet};
-use rand::seq::IteratorRandom;
+use futures::future::{BoxFuture, FutureExt};
+use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::sync::mpsc;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use tokio_stream::wrappers::UnboundedReceiverStream;
 
 use super::call::Call;
-use super::{ChangeBatch, Feed, HEARTBEAT_TICKS};
+use super::{ChangeBatch, Feed, HEARTBEAT_TICKS, TICK};
+use crate::leader::Reach;
+use crate::retry::backoff;
 
 /// The replies that a node may have on their way.
 const CREDITS: u32 = 3;
@@ -27,12 +30,21 @@ const LONGEST_WAIT: Duration = Duration::from_millis(500);
 const OUT_OF_REACH_TICKS: u32 = 30;
 /// Longer than a node with no leader takes to refuse a shard.
 const KEPT_TICKS: u32 = 15;
+/// Before a shard is sought again, if it has been lost again and again.
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+
+type Found = (ShardId, Result<Option<NodeId>, Error>);
 
 pub(super) struct Leaders {
     /// They take turns.
     calls: VecDeque<Led>,
     /// By the node to ask at the next tick.
-    lost: BTreeMap<NodeId, Vec<ShardId>>,
+    to_add: BTreeMap<NodeId, Vec<ShardId>>,
+    searches: FuturesUnordered<BoxFuture<'static, Found>>,
+    /// The tick since which each of those shards has had no leader that answers.
+    sought: HashMap<ShardId, u32>,
+    /// Asked for now and then while any is sought.
+    reach: Option<BoxFuture<'static, Reach>>,
     shards: u32,
     is_forwarding: bool,
     ticks: u32,
@@ -52,18 +64,21 @@ struct Losses {
     last: u32,
     /// The first since a node last kept it for a while, as a leader does until its turn comes.
     first_in_a_row: u32,
+    /// Since then.
+    count: u32,
 }
 
 impl Losses {
     fn new(now: u32) -> Losses {
-        Losses { first: now, last: now, first_in_a_row: now }
+        Losses { first: now, last: now, first_in_a_row: now, count: 0 }
     }
 
     /// Returns whether it has been refused all along for longer than an election takes.
     fn add(&mut self, now: u32) -> bool {
         if now > std::mem::replace(&mut self.last, now) + KEPT_TICKS {
-            self.first_in_a_row = now;
+            (self.first_in_a_row, self.count) = (now, 0);
         }
+        self.count += 1;
         now > self.first_in_a_row + OUT_OF_REACH_TICKS
     }
 }
@@ -85,11 +100,15 @@ struct Led {
 
 impl Leaders {
     pub fn new(feed: &Feed, is_forwarding: bool) -> Leaders {
-        let mut lost = BTreeMap::<_, Vec<_>>::new();
-        feed.shards().for_each(|it| lost.entry(feed.routes.replicas(it)[0]).or_default().push(it));
+        let mut to_add = BTreeMap::<_, Vec<_>>::new();
+        feed.shards()
+            .for_each(|it| to_add.entry(feed.routes.replicas(it)[0]).or_default().push(it));
         Leaders {
             calls: VecDeque::new(),
-            lost,
+            to_add,
+            searches: FuturesUnordered::new(),
+            sought: HashMap::default(),
+            reach: None,
             shards: feed.shards().count() as u32,
             is_forwarding,
             ticks: 0,
@@ -111,16 +130,16 @@ impl Leaders {
 
     /// Whether another node had better forward. One that does so already can always reach itself.
     pub fn are_out_of_reach(&self) -> bool {
-        self.has_unreachable_leader
-            || (!self.is_forwarding && self.ticks > self.heard_at + OUT_OF_REACH_TICKS)
+        self.has_unreachable_leader || (!self.is_forwarding && self.is_long_ago(self.heard_at))
     }
 
     pub fn tick(&mut self, feed: &mut Feed) {
         self.ticks += 1;
-        if !self.lost.is_empty() && self.ticks.is_multiple_of(HEARTBEAT_TICKS) {
-            self.refresh_routes(feed);
+        if !self.sought.is_empty() && self.ticks.is_multiple_of(HEARTBEAT_TICKS / 2) {
+            let client = feed.client.clone();
+            self.reach.get_or_insert_with(|| async move { client.reach().await }.boxed());
         }
-        for (node, shards) in std::mem::take(&mut self.lost) {
+        for (node, shards) in std::mem::take(&mut self.to_add) {
             if self.calls.iter().all(|it| it.node != node) {
                 self.calls.push_back(Led::open(feed, node));
             }
@@ -139,6 +158,21 @@ impl Leaders {
         context: &mut Context,
     ) -> Poll<Result<ChangeBatch, Error>> {
         let now = Instant::now();
+        while let Poll::Ready(Some(found)) = self.searches.poll_next_unpin(context) {
+            self.on_found(found, feed)?;
+        }
+        if let Some(Poll::Ready(reach)) = self.reach.as_mut().map(|it| it.poll_unpin(context)) {
+            self.reach = None;
+            self.on_reach(&reach, feed);
+            // Nodes that have no leader to name are heard only by the pipeline.
+            if reach.answering > 0 {
+                self.heard_at = self.ticks;
+                return Poll::Ready(Ok(ChangeBatch {
+                    shards_behind: self.shards_behind(),
+                    ..Default::default()
+                }));
+            }
+        }
         self.give_credits(now);
         for _ in 0..self.calls.len() {
             let mut led = self.calls.pop_front().expect("each is put back");
@@ -160,9 +194,13 @@ impl Leaders {
                     }));
                 }
                 Poll::Ready(Err(error)) => {
-                    self.failing.entry(led.node).or_insert(self.ticks);
-                    led.shards.iter().for_each(|&shard| self.lose(shard, led.node, None, feed));
-                    self.refresh_routes(feed);
+                    let since = *self.failing.entry(led.node).or_insert(self.ticks);
+                    for &shard in &led.shards {
+                        // It answers the pipeline as the leader, and yet none of our calls.
+                        self.has_unreachable_leader |=
+                            self.is_long_ago(since) && self.is_long_unserved(shard);
+                        self.lose(shard, feed);
+                    }
                     return Poll::Ready(Err(error));
                 }
             }
@@ -193,9 +231,8 @@ impl Leaders {
         self.failing.remove(&led.node);
         moved.keys().for_each(|&shard| _ = self.unserved.remove(&ShardId(shard)));
         (led.shards_live, led.credits) = (shards_live, led.credits.saturating_sub(1));
-        for (shard, error) in ended.into_iter().filter(|it| led.shards.remove(&ShardId(it.0))) {
-            let hint = if let Error::NotLeader { leader } = error.into() { leader } else { None };
-            self.lose(ShardId(shard), led.node, hint, feed);
+        for shard in ended.into_keys().map(ShardId).filter(|it| led.shards.remove(it)) {
+            self.lose(shard, feed);
         }
         if std::mem::take(&mut led.is_stale) && !changes.is_empty() {
             led.add(feed, &Vec::from_iter(moved.into_keys().map(ShardId)));
@@ -206,33 +243,62 @@ impl Leaders {
         ChangeBatch { changes, moved, shards_behind: 0 }
     }
 
-    /// It goes to the leader that `node` named, or else to the replica after `node`.
-    fn lose(&mut self, shard: ShardId, node: NodeId, hint: Option<NodeId>, feed: &Feed) {
-        let (replicas, now) = (feed.routes.replicas(shard), self.ticks);
-        let is_long_ago = |since: &u32| now > since + OUT_OF_REACH_TICKS;
+    fn is_long_ago(&self, tick: u32) -> bool {
+        self.ticks > tick + OUT_OF_REACH_TICKS
+    }
+
+    fn is_long_unserved(&self, shard: ShardId) -> bool {
+        self.unserved.get(&shard).is_some_and(|it| self.is_long_ago(it.first))
+    }
+
+    fn lose(&mut self, shard: ShardId, feed: &Feed) {
+        let now = self.ticks;
         let losses = self.unserved.entry(shard).or_insert(Losses::new(now));
         if losses.add(now) {
             self.sought_in_vain_at = Some(now);
         }
-        if is_long_ago(&losses.first) {
-            let is_out = |node: &&NodeId| self.failing.get(node).is_some_and(is_long_ago);
-            // From one side of a cut, a majority on the other looks dead, and nobody names its leader.
-            // But no other node would do better, unless this one is on the smaller side.
-            let reached = self.calls.iter().filter(|it| !self.failing.contains_key(&it.node));
-            let may_be_cut_off = self.is_forwarding
-                && 2 * replicas.iter().filter(is_out).count() > replicas.len()
-                && self.failing.keys().filter(is_out).count() > reached.count();
-            self.has_unreachable_leader |= may_be_cut_off || hint.iter().any(|it| is_out(&it));
-        }
-        let after = replicas.iter().position(|&it| it == node).map_or(0, |at| at + 1);
-        let hint = hint.filter(|&it| feed.routes.is_advertised(it));
-        self.lost.entry(hint.unwrap_or(replicas[after % replicas.len()])).or_default().push(shard);
+        let pause = backoff(losses.count - 1, TICK, LONGEST_PAUSE);
+        self.seek(shard, pause, feed);
     }
 
-    fn refresh_routes(&self, feed: &mut Feed) {
-        let nodes = feed.routes.nodes().map(|it| it.0).chain(feed.routes.seeds());
-        let node = nodes.filter(|it| !self.failing.contains_key(it)).choose(&mut rand::rng());
-        node.into_iter().for_each(|it| feed.refresh_routes(it));
+    fn seek(&mut self, shard: ShardId, pause: Duration, feed: &Feed) {
+        self.sought.entry(shard).or_insert(self.ticks);
+        let client = feed.client.clone();
+        self.searches.push(Box::pin(async move {
+            sleep(pause).await;
+            (shard, client.find_leader(shard).await)
+        }));
+    }
+
+    /// After an error the search goes on.
+    fn on_found(&mut self, (shard, found): Found, feed: &Feed) -> Result<(), Error> {
+        if let Ok(Some(leader)) = found {
+            self.sought.remove(&shard);
+            self.to_add.entry(leader).or_default().push(shard);
+            return Ok(());
+        }
+        // Just after a leader has failed, another node may forward to its successor.
+        self.has_unreachable_leader |= found.is_ok() && self.is_long_unserved(shard);
+        self.seek(shard, 2 * TICK, feed);
+        found.map(drop)
+    }
+
+    fn on_reach(&mut self, Reach { out, answering }: &Reach, feed: &Feed) {
+        let long_sought = self.sought.iter().filter(|it| self.is_long_ago(*it.1));
+        let long_sought = Vec::from_iter(long_sought.map(|it| *it.0));
+        if !long_sought.is_empty() {
+            self.sought_in_vain_at = Some(self.ticks);
+        }
+        // From one side of a cut, a majority on the other looks dead, and nobody names its leader.
+        // But no other node would do better, unless this one is on the smaller side.
+        let reached = self.calls.iter().filter(|it| !self.failing.contains_key(&it.node)).count();
+        let lacks_a_majority = |&shard: &ShardId| {
+            let replicas = feed.routes.replicas(shard);
+            2 * replicas.iter().filter(|it| out.contains(it)).count() > replicas.len()
+        };
+        self.has_unreachable_leader |= self.is_forwarding
+            && out.len() > reached.max(*answering)
+            && long_sought.iter().any(lacks_a_majority);
     }
 }
 

@@ -21,9 +21,7 @@ use tonic::metadata::AsciiMetadataValue;
 
 use self::call::Call;
 use self::leaders::Leaders;
-use crate::known::Known;
-use crate::routes::fetch;
-use crate::{Options, Routes};
+use crate::{Client, Routes};
 
 /// Time is counted in these, and only while the consumer waits, so that its own pauses are blamed on no node.
 const TICK: Duration = Duration::from_millis(100);
@@ -79,11 +77,10 @@ pub struct Changes {
 
 /// What outlasts a source.
 struct Feed {
-    known: Known,
+    client: Client,
     /// Those that were known at the last tick.
     routes: Arc<Routes>,
     refresh: Option<AbortOnDropHandle<()>>,
-    options: Options,
     wanted: FeedOptions,
     cursor: FeedCursor,
     /// Stands for each shard that the cursor lacks.
@@ -94,14 +91,13 @@ struct Feed {
 }
 
 enum Source {
-    Leaders(Leaders),
+    Leaders(Box<Leaders>),
     Relay(Call),
 }
 
 impl Changes {
-    pub(crate) fn new(known: Known, options: Options, mut wanted: FeedOptions) -> Changes {
-        let routes = known.routes();
-        let options = Options { cluster: Some(routes.cluster()), ..options };
+    pub(crate) fn new(client: Client, mut wanted: FeedOptions) -> Changes {
+        let routes = client.routes();
         let mut cursor = wanted.cursor.take().unwrap_or_default();
         let refusal = cursor.check(routes.cluster(), &wanted.prefix);
         let unknown = Bytes::from_static(if cursor.is_none() { &[] } else { &[0] });
@@ -111,21 +107,12 @@ impl Changes {
             });
             (cursor.cluster_id, cursor.prefix) = (routes.cluster().0, wanted.prefix.clone());
         }
-        let feed = Feed {
-            known,
-            routes,
-            refresh: None,
-            options,
-            wanted,
-            cursor,
-            unknown,
-            refusal,
-            user: None,
-        };
+        let feed =
+            Feed { client, routes, refresh: None, wanted, cursor, unknown, refusal, user: None };
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Changes {
-            source: Source::Leaders(Leaders::new(&feed, false)),
+            source: Source::Leaders(Leaders::new(&feed, false).into()),
             feed,
             may_relay: true,
             relays: 0,
@@ -143,7 +130,7 @@ impl Changes {
     pub fn for_forwarding(mut self, user: AsciiMetadataValue) -> Changes {
         self.feed.user = Some(user);
         Changes {
-            source: Source::Leaders(Leaders::new(&self.feed, true)),
+            source: Source::Leaders(Leaders::new(&self.feed, true).into()),
             may_relay: false,
             ..self
         }
@@ -202,7 +189,7 @@ impl Changes {
                         shards_behind,
                     },
                     Err(error) => {
-                        self.source = Source::Leaders(Leaders::new(&self.feed, false));
+                        self.source = Source::Leaders(Leaders::new(&self.feed, false).into());
                         return Poll::Ready(Err(error));
                     }
                 }
@@ -238,7 +225,7 @@ impl Changes {
     fn tick(&mut self) -> Result<(), Error> {
         self.idle_ticks += 1;
         self.feed.refresh.take_if(|it| it.is_finished());
-        self.feed.routes = self.feed.known.routes();
+        self.feed.routes = self.feed.client.routes();
         // There may be more slices than shards.
         if self.feed.shards().next().is_none() {
             return Ok(());
@@ -255,7 +242,7 @@ impl Changes {
             Source::Leaders(leaders) => leaders.tick(&mut self.feed),
             Source::Relay(call) => call.tick(),
         }
-        if TICK * self.unheard_ticks > self.feed.options.timeout.max(call::SILENCE) {
+        if TICK * self.unheard_ticks > self.feed.client.timeout().max(call::SILENCE) {
             self.unheard_ticks = 0;
             return Err(self.last_error.clone());
         }
@@ -291,7 +278,7 @@ impl Feed {
     /// Notes what a node says of itself in a reply. An error says that it must not be believed.
     fn hear(&mut self, node: NodeId, routes_version: u64, epoch: u32) -> Result<(), Error> {
         if routes_version > 0 {
-            self.known.history.admit(epoch).or(Err(Error::NoQuorum))?;
+            self.client.known.history.admit(epoch).or(Err(Error::NoQuorum))?;
         }
         if routes_version > self.routes.version() {
             self.refresh_routes(node);
@@ -301,13 +288,9 @@ impl Feed {
 
     fn refresh_routes(&mut self, source: NodeId) {
         if let (None, Some(addr)) = (&self.refresh, self.routes.addr(source)) {
-            let (addr, options, known) =
-                (addr.to_string(), self.options.clone(), self.known.clone());
-            self.refresh = Some(AbortOnDropHandle::new(tokio::spawn(async move {
-                if let Ok(reply) = fetch(&addr, &options, known.routes().version()).await {
-                    known.learn(reply);
-                }
-            })));
+            let (addr, client) = (addr.to_string(), self.client.clone());
+            let refresh = async move { client.refresh_routes(&addr).await };
+            self.refresh = Some(AbortOnDropHandle::new(tokio::spawn(refresh)));
         }
     }
 

@@ -17,20 +17,19 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use flotilla_proto::{Outcome, Replies, Request, Response, v1};
+use flotilla_proto::{Outcome, Replies, Request, Response};
 use flotilla_types::{Error, Limit, NodeId, Query, RequestId, ShardId, Token};
 use foldhash::HashMap;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
-use self::nodes::Nodes;
+pub(crate) use self::nodes::Nodes;
 use self::search::Search;
 use self::sweep::Detour;
 use crate::calls::{Call, Calls, Held, MOST_CALLS, PATIENCE, Place, Tag};
 use crate::connection::Event;
 use crate::encode::encode_call;
 use crate::known::Known;
-use crate::link::Attachment;
 use crate::options::LONGEST_TIMEOUT;
 use crate::retry::{Budget, Doubts, backoff};
 use crate::{ConnectError, Options, Routes};
@@ -85,7 +84,7 @@ enum Timer {
 }
 
 impl<T> Pipeline<T> {
-    /// `addrs` are any of the cluster's nodes.
+    /// `addrs` are as for [`Client::connect`](crate::Client::connect).
     pub async fn connect(
         addrs: &[impl AsRef<str>],
         options: Options,
@@ -95,13 +94,12 @@ impl<T> Pipeline<T> {
 
     /// Starts from routes that are already known. Use it within a Tokio runtime.
     pub fn new(routes: Routes, mut options: Options) -> Pipeline<T> {
-        options.cluster = Some(routes.cluster());
         options.max_pending_calls = options.max_pending_calls.min(MOST_CALLS);
         options.timeout = options.timeout.min(LONGEST_TIMEOUT);
         let (sender, events) = mpsc::channel(EVENT_QUEUE);
         let now = Instant::now();
         Pipeline {
-            nodes: Nodes::new(routes, options.clone(), sender, now),
+            nodes: Nodes::new(Known::new(routes, options.clone()), sender, now),
             options,
             events,
             calls: Calls::new(),
@@ -123,8 +121,8 @@ impl<T> Pipeline<T> {
         self.nodes.routes()
     }
 
-    pub(crate) fn known(&self) -> &Known {
-        &self.nodes.known
+    pub(crate) fn nodes(&mut self) -> &mut Nodes {
+        &mut self.nodes
     }
 
     /// Calls whose completions have yet to be handed out.
@@ -145,6 +143,18 @@ impl<T> Pipeline<T> {
             return;
         }
         let tag = self.insert(request, Some(token), partition, shard, now + self.options.timeout);
+        self.route(tag, shard, now);
+    }
+
+    /// Submits a read that costs next to nothing, and that only `shard`'s leader can answer. It lists the
+    /// partitions of one token, since any user who may read anything may do that.
+    pub(crate) fn seek(&mut self, shard: ShardId, token: T) {
+        let (now, last) = (Instant::now(), self.routes().tokens().range(shard).last);
+        let cursor = last.0.to_be_bytes().to_vec().into();
+        let probe = Query::ListPartitions { prefixes: vec![Default::default()], cursor, limit: 1 };
+        let tag =
+            self.insert(Request::Read(probe), Some(token), last, shard, now + self.options.timeout);
+        self.calls.get(tag).expect("it is new").spans_shards = false;
         self.route(tag, shard, now);
     }
 
@@ -222,10 +232,6 @@ impl<T> Pipeline<T> {
         }
     }
 
-    pub(crate) fn attach(&mut self, partition: &[u8], us: Option<NodeId>) -> Option<Attachment> {
-        self.nodes.attach(self.routes().shard_of(partition), us, Instant::now())
-    }
-
     /// Sends a call to its shard's leader, or holds it until that is found.
     fn route(&mut self, tag: Tag, shard: ShardId, now: Instant) {
         let leader = self.nodes.leader(shard, now);
@@ -301,13 +307,13 @@ impl<T> Pipeline<T> {
                     self.evacuate(node, now);
                 }
             }
-            Event::Routes(reply) => self.on_routes(reply, now),
+            Event::Refreshed => self.on_refreshed(now),
         }
     }
 
-    fn on_routes(&mut self, reply: Option<v1::RoutesReply>, now: Instant) {
+    fn on_refreshed(&mut self, now: Instant) {
         let before = self.routes().tokens().clone();
-        let removed = self.nodes.on_routes(reply, now);
+        let removed = self.nodes.on_refreshed(now);
         let tokens = self.nodes.routes().tokens();
         if *tokens != before {
             self.calls.reshard(tokens);
@@ -369,7 +375,7 @@ impl<T> Pipeline<T> {
         let error = if self.tells_dates && !call.in_doubt { error } else { error.undated() };
         call.failures += 1;
         call.in_doubt |= call.is_write && error.is_outcome_unknown();
-        let (shard, failures) = (call.shard, call.failures);
+        let (shard, failures, began) = (call.shard, call.failures, call.began);
         if matches!(error, Error::Overloaded(limit) if limit.is_node_wide()) {
             self.nodes.on_overloaded(node, now);
         }
@@ -394,6 +400,13 @@ impl<T> Pipeline<T> {
                     Error::NoQuorum => _ = it.lack_of_quorum.get_or_insert(error),
                     _ => {}
                 });
+            }
+            // This node may be the one that is out of date, so the others are asked first.
+            error if error.is_about_the_name() && !self.nodes.known.believes(&error, began) => {
+                self.nodes.refresh(Some(node), now);
+                self.nodes.on_failed(node, now);
+                self.hold(tag, node, now);
+                self.searches.entry(shard).and_modify(|it| it.wrong_name = Some(error));
             }
             error => {
                 self.finish(tag, Err(error));
@@ -476,6 +489,10 @@ impl<T> Pipeline<T> {
         self.budget.on_time_passed(TICK);
         for node in self.nodes.find_silent(punctual, now) {
             self.evacuate(node, now);
+        }
+        // The nodes that have our name may be back, and nothing else would show it.
+        if !self.searches.is_empty() && self.routes().are_renamed() {
+            self.nodes.refresh(None, now);
         }
         if now >= self.next_sweep {
             self.sweep(now);

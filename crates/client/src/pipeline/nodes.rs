@@ -4,7 +4,6 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_proto::v1::RoutesReply;
 use flotilla_security::names;
 use flotilla_types::{NodeId, ShardId};
 use foldhash::HashMap;
@@ -12,12 +11,12 @@ use rand::seq::IteratorRandom;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
+use crate::Routes;
 use crate::calls::{Calls, Tag};
 use crate::connection::{Connection, Event, NO_ANSWER, Open};
 use crate::known::Known;
+use crate::leader::Reach;
 use crate::link::{Attachment, Link};
-use crate::routes::fetch;
-use crate::{Options, Routes};
 
 /// The least time between two refreshes of the routes.
 const REFRESH_PAUSE: Duration = Duration::from_millis(200);
@@ -27,7 +26,6 @@ const DETOUR_LIFETIME: Duration = Duration::from_secs(1);
 const UNUSED: NodeId = NodeId(0);
 
 pub struct Nodes {
-    options: Options,
     events: mpsc::Sender<Event>,
     /// Those that were known at the last refresh.
     routes: Arc<Routes>,
@@ -45,17 +43,10 @@ pub struct Nodes {
 }
 
 impl Nodes {
-    pub fn new(
-        routes: Routes,
-        options: Options,
-        events: mpsc::Sender<Event>,
-        now: Instant,
-    ) -> Nodes {
-        let leaders = vec![UNUSED; routes.shard_count() as usize];
+    pub fn new(known: Known, events: mpsc::Sender<Event>, now: Instant) -> Nodes {
+        let leaders = vec![UNUSED; known.routes().shard_count() as usize];
         let (links, unflushed, detours) = Default::default();
-        let known = Known::new(routes);
         Nodes {
-            options,
             events,
             routes: known.routes(),
             known,
@@ -123,7 +114,7 @@ impl Nodes {
     }
 
     fn warm(&mut self, shard: ShardId, now: Instant) {
-        if self.options.keep_warm {
+        if self.known.options.keep_warm {
             for replica in self.routes.replicas(shard).to_vec() {
                 self.usable(replica, now);
             }
@@ -199,6 +190,22 @@ impl Nodes {
         self.usable(node, now)?.attach(may_forward)
     }
 
+    /// The node believed to lead `shard`, unless it is lost, or the shard's last answer had to be forwarded.
+    pub fn direct_leader(&mut self, shard: ShardId, now: Instant) -> Option<NodeId> {
+        let leader = self.leader(shard, now);
+        let is_lost = self.links.get(&leader).is_some_and(Link::is_lost);
+        (!is_lost && !self.detours.contains_key(&shard) && self.routes.is_advertised(leader))
+            .then_some(leader)
+    }
+
+    pub fn reach(&self, now: Instant) -> Reach {
+        let nodes = || self.links.iter().filter(|(node, _)| self.routes.is_advertised(**node));
+        Reach {
+            out: nodes().filter(|it| it.1.is_out_of_reach(now)).map(|it| *it.0).collect(),
+            answering: nodes().filter(|it| it.1.is_answering()).count(),
+        }
+    }
+
     pub fn link(&mut self, node: NodeId) -> Option<&mut Link> {
         self.links.get_mut(&node)
     }
@@ -211,10 +218,10 @@ impl Nodes {
                 let connection = Connection {
                     node,
                     is_shared: !self.routes.is_advertised(node),
-                    timeout: self.options.timeout,
+                    timeout: self.known.options.timeout,
                     history: self.known.history.at(node, &self.routes),
-                    endpoint: self.options.endpoint(self.routes.addr(node)?).ok()?,
-                    dialer: self.options.dialer.clone(),
+                    endpoint: self.known.options.endpoint(self.routes.addr(node)?).ok()?,
+                    dialer: self.known.options.dialer.clone(),
                     events: self.events.clone(),
                     signals: Default::default(),
                 };
@@ -244,7 +251,7 @@ impl Nodes {
             let Some(link) = self.links.get_mut(node).filter(|link| link.has_queued()) else {
                 return false;
             };
-            next = next.into_iter().chain(link.flush(calls, self.options.linger, now)).min();
+            next = next.into_iter().chain(link.flush(calls, self.known.options.linger, now)).min();
             link.has_queued()
         });
         next
@@ -302,13 +309,11 @@ impl Nodes {
         newly_lost
     }
 
-    /// Returns the nodes that we had links to and that have left the cluster.
-    pub fn on_routes(&mut self, reply: Option<RoutesReply>, now: Instant) -> Vec<NodeId> {
+    /// Returns the nodes that we had links to and that have left the cluster, or their address.
+    pub fn on_refreshed(&mut self, now: Instant) -> Vec<NodeId> {
         self.next_refresh = Some(now + REFRESH_PAUSE);
-        reply.into_iter().for_each(|reply| self.known.learn(reply));
-        if std::mem::replace(&mut self.routes, self.known.routes()).version()
-            == self.routes.version()
-        {
+        let before = std::mem::replace(&mut self.routes, self.known.routes());
+        if Arc::ptr_eq(&before, &self.routes) {
             return Vec::new();
         }
         self.leaders.resize(self.routes.shard_count() as usize, UNUSED);
@@ -321,12 +326,12 @@ impl Nodes {
                 self.warm(shard, now);
             }
         }
-        let removed = self.links.extract_if(|&node, _| self.routes.addr(node).is_none());
+        let removed = self.links.extract_if(|&node, _| self.routes.addr(node) != before.addr(node));
         removed.map(|(node, _)| node).collect()
     }
 
     /// Asks `source` for newer routes; failing that a node that answers, or else any node or seed.
-    fn refresh(&mut self, source: Option<NodeId>, now: Instant) {
+    pub fn refresh(&mut self, source: Option<NodeId>, now: Instant) {
         if self.next_refresh.is_none_or(|next| now < next) {
             return;
         }
@@ -343,11 +348,10 @@ impl Nodes {
         let Some(addr) = source.and_then(|node| self.routes.addr(node)) else { return };
 
         self.next_refresh = None;
-        let (addr, version) = (addr.to_string(), self.known.routes().version());
-        let (options, events) = (self.options.clone(), self.events.clone());
+        let (addr, known, events) = (addr.to_string(), self.known.clone(), self.events.clone());
         tokio::spawn(async move {
-            let reply = fetch(&addr, &options, version).await.ok();
-            let _ = events.send(Event::Routes(reply)).await;
+            known.refresh(&addr).await;
+            let _ = events.send(Event::Refreshed).await;
         });
     }
 }

@@ -163,10 +163,13 @@ impl<T> Pipeline<T> {
             link.distrust_bulk();
         }
         let shard = call.shard;
-        let lack = self.searches.get(&shard).and_then(|it| it.lack_of_quorum.clone());
+        let search = self.searches.get(&shard);
+        let (lack, wrong_name) =
+            search.map(|it| (it.lack_of_quorum.clone(), it.wrong_name.clone())).unwrap_or_default();
         let error = match (self.nodes.why_unreachable(shard), call.place, lack) {
             (_, Place::BackingOff(limit), _) => Error::Overloaded(limit),
             (_, _, Some(error @ Error::Unconfirmed { .. })) => error,
+            _ if let Some(error) = wrong_name => error,
             (Some(tried), ..) => Error::Unreachable { tried: tried.into(), in_doubt: false },
             (None, Place::Held, Some(error)) => error,
             (None, Place::Held | Place::Queued(_) | Place::Sent(..), _) => Error::DeadlinePassed,

@@ -6,7 +6,7 @@
 //! one timer for all.
 
 mod clock;
-mod search;
+mod scout;
 mod stream;
 
 use std::future::poll_fn;
@@ -24,7 +24,7 @@ use slab::Slab;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval};
 
 use self::clock::Clock;
-use self::search::Scout;
+use self::scout::Scout;
 use self::stream::{Relay, Stream};
 use crate::Client;
 
@@ -44,7 +44,8 @@ pub struct Key(u32);
 /// Made by [`Client::subscriptions`]. Each subscription carries a `T` of the caller's.
 ///
 /// Nothing happens unless it is polled. A subscription that is refused for good, or that no node has
-/// served for the client's timeout, gets [`Event::Ended`] and is paused.
+/// served for the client's timeout, gets [`Event::Ended`] and is paused. After [`Error::ForeignPosition`] it
+/// resumes from the position that the error names.
 pub struct Subscriptions<T> {
     client: Client,
     may_forward: bool,
@@ -83,6 +84,17 @@ struct Entry<T> {
     cut_short_at: Option<Instant>,
 }
 
+impl<T> Entry<T> {
+    /// For one that is on no stream.
+    fn end(&mut self, key: Key, error: Error, accept: &mut Accept<T>) {
+        self.place = Place::Paused;
+        if let Error::ForeignPosition { resume_from } = error {
+            self.wanted.start = Start::at(resume_from.min(self.wanted.start.position()));
+        }
+        accept(key, &mut self.token, Event::Ended(error));
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Place {
     Paused,
@@ -104,7 +116,7 @@ struct Waiting {
     last_error: Error,
 }
 
-type Found = (ShardId, Key, Scout, search::Outcome);
+type Found = (ShardId, Key, Scout, scout::Outcome);
 type Accept<'a, T> = dyn FnMut(Key, &mut T, Event) -> bool + 'a;
 
 impl<T> Subscriptions<T> {
@@ -423,11 +435,13 @@ impl<T> Subscriptions<T> {
         // One that was being served gets another attempt, however long its stream was silent.
         let is_patient = self.clock.now() < give_up_at
             || (entry.failures == 1 && entry.unserved_since == Some(served_at));
-        if starts_afresh || (error.is_retryable() && is_patient && !gets_nowhere) {
+        // The scout's read finds out whether a refusal of the name is final.
+        let may_pass = error.is_retryable() || error.is_about_the_name();
+        if starts_afresh || (may_pass && is_patient && !gets_nowhere) {
             self.route(key, failed_on, error);
         } else {
             entry.cut_short_at = None;
-            accept(key, &mut entry.token, Event::Ended(error));
+            entry.end(key, error, accept);
         }
     }
 
@@ -563,8 +577,7 @@ impl<T> Subscriptions<T> {
             }
             (Ok((attachment, _)), _) => attachment,
             (Err(error), Some(entry)) if !error.is_retryable() => {
-                entry.place = Place::Paused;
-                accept(key, &mut entry.token, Event::Ended(error));
+                entry.end(key, error, accept);
                 None
             }
             (Err(error), entry) => {

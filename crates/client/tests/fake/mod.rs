@@ -30,6 +30,16 @@ pub struct State {
     pub flapping: u32,
     /// A node that belongs to another cluster.
     pub foreign: u32,
+    /// What the routes give, but for the nodes below.
+    pub name: &'static str,
+    /// Nodes that have been recovered, and so have the name [`LATER`], a later epoch and no shard for us.
+    pub renamed: Vec<u32>,
+    /// Nodes that refuse to open a stream or give routes, as if they were down.
+    pub down: Vec<u32>,
+    /// What each call has had for the caller's name.
+    pub names_heard: HashSet<String>,
+    /// A follow from after this position is told to go on from it.
+    pub history_ends_before: Option<u64>,
     /// What the leader does with the next calls, instead of serving them.
     pub script: VecDeque<Step>,
     /// What the leader answers once the script is over, instead of serving.
@@ -68,6 +78,12 @@ pub struct State {
     pub addrs: Vec<String>,
     /// What the routes give for every node, in place of its address.
     pub advertised: Option<&'static str>,
+}
+
+pub const LATER: &str = "later";
+
+pub fn renamed() -> Error {
+    Error::Renamed { name: LATER.parse().unwrap() }
 }
 
 pub enum Step {
@@ -156,14 +172,22 @@ impl State {
             };
             replies.push(v1::Reply::new(tag, result));
         }
-        (id != self.silent).then_some(Ok(v1::StreamReply {
-            replies,
-            routes_version: self.routes_version,
-            epoch: self.epoch,
-        }))
+        let (_, routes_version, epoch) = self.standing(id);
+        (id != self.silent).then_some(Ok(v1::StreamReply { replies, routes_version, epoch }))
+    }
+
+    /// Its name, the version of its routes, and its epoch.
+    fn standing(&self, id: u32) -> (&'static str, u64, u32) {
+        match self.renamed.contains(&id) {
+            true => (LATER, self.routes_version + 1000, self.epoch + 1),
+            false => (self.name, self.routes_version, self.epoch),
+        }
     }
 
     fn next_step(&mut self, id: u32) -> Option<Step> {
+        if self.renamed.contains(&id) {
+            return Some(Step::Fail(renamed()));
+        }
         if id != self.leader {
             let knows = self
                 .replicas
@@ -212,6 +236,16 @@ impl Node {
         }
     }
 
+    fn admit<T>(&self, request: &tonic::Request<T>) -> Result<(), Status> {
+        let name = request.metadata().get(metadata::NAME).map_or("", |it| it.to_str().unwrap());
+        let mut state = self.cluster.state();
+        state.names_heard.insert(name.into());
+        if state.down.contains(&self.id) {
+            return Err(Status::unavailable("connection refused"));
+        }
+        Ok(())
+    }
+
     fn check_pin<T>(&self, request: &tonic::Request<T>) -> Result<(), Status> {
         let ours = if self.cluster.state().foreign == self.id { 8 } else { 7 };
         metadata::check_pin(request.metadata(), ClusterId(ours)).map_err(status_from_error)
@@ -247,6 +281,7 @@ store! {
         &self,
         request: tonic::Request<Streaming<v1::StreamRequest>>,
     ) -> Reply<Self::StreamStream> {
+        self.admit(&request)?;
         self.check_pin(&request)?;
         let (id, cluster) = (self.id, self.cluster.clone());
         cluster.state().connections.insert(request.remote_addr());
@@ -291,16 +326,19 @@ store! {
         }
     }
 
-    async fn routes(&self, _: tonic::Request<v1::RoutesRequest>) -> Reply<v1::RoutesReply> {
+    async fn routes(&self, request: tonic::Request<v1::RoutesRequest>) -> Reply<v1::RoutesReply> {
+        self.admit(&request)?;
         let state = self.cluster.state();
+        let (name, version, epoch) = state.standing(self.id);
         let node = |(id, addr)| {
             let addr = state.advertised.map_or(addr, String::from);
             v1::NodeAddress { id, addr, rack: String::new() }
         };
         Ok(tonic::Response::new(v1::RoutesReply {
             cluster_id: 7,
-            version: state.routes_version,
-            epoch: state.epoch,
+            name: name.into(),
+            version,
+            epoch,
             shard_count: state.replicas.len() as u32 / 3,
             equal_shards: state.equal_shards,
             first_tokens: state.first_tokens.clone(),
@@ -319,6 +357,7 @@ impl Subscriptions for Node {
         &self,
         request: tonic::Request<Streaming<v1::SubscribeRequest>>,
     ) -> Reply<Self::SubscribeStream> {
+        self.admit(&request)?;
         let (id, cluster) = (self.id, self.cluster.clone());
         cluster.state().connections.insert(request.remote_addr());
         let followers = (request.into_inner(), HashMap::new());
@@ -351,6 +390,20 @@ async fn next_records(
                 ..Default::default()
             };
             return Ok(Some((reply, (requests, wanted))));
+        }
+        if state.renamed.contains(&id) {
+            return Err(status_from_error(renamed()));
+        }
+        if let Some(resume_from) = state.history_ends_before
+            && let Some((id, _)) = wanted.extract_if(|_, from| *from > resume_from).next()
+        {
+            state.history_ends_before = None;
+            let events =
+                vec![v1::Event::new(id, Event::Ended(Error::ForeignPosition { resume_from }))];
+            return Ok(Some((
+                v1::SubscribeReply { events, ..Default::default() },
+                (requests, wanted),
+            )));
         }
         if state.silent == id || matches!(state.on_follow, Some(Step::Ignore)) {
             continue;
@@ -400,8 +453,12 @@ impl Feed for Node {
     /// Says that the one shard has caught up.
     async fn led_changes(
         &self,
-        _: tonic::Request<Streaming<v1::LedChangesRequest>>,
+        request: tonic::Request<Streaming<v1::LedChangesRequest>>,
     ) -> Reply<Self::LedChangesStream> {
+        self.admit(&request)?;
+        if self.cluster.state().renamed.contains(&self.id) {
+            return Err(status_from_error(renamed()));
+        }
         let State { routes_version, epoch, .. } = *self.cluster.state();
         let reply =
             v1::LedChangesReply { shards_live: 1, routes_version, epoch, ..Default::default() };

@@ -156,7 +156,9 @@ impl Stream {
         tails.insert(name.clone(), recent.clone());
         let tail = Tail { stream: self.clone(), version, recent };
         tokio::spawn(async move {
-            let failure = tail.run().await.err();
+            // The tail's position is not its readers'. Each of them finds out about its own by a read.
+            let failure =
+                tail.run().await.err().filter(|it| !matches!(it, Error::ForeignPosition { .. }));
             tail.stream.session.streams.tails.lock().remove(&name);
             tail.recent.send_modify(|it| (it.failure, it.batches) = (failure, VecDeque::new()));
             drop(charge);

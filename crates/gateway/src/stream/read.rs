@@ -95,11 +95,22 @@ pub(super) fn cursor_after(last: Option<u64>) -> u64 {
     last.filter(|&last| last >= now).map_or(now, |last| last.saturating_add(jump()))
 }
 
+/// A refusal that names the position to go on from also gets the offset for that.
+fn with_offset(failure: Failure, start: Start) -> Failure {
+    match (start, failure.field("resume_from").and_then(|it| it.as_u64())) {
+        (Start::After(offset), Some(from @ 1..)) => {
+            failure.with_field("offset", Offset { through: from - 1, ..offset }.to_string())
+        }
+        (_, Some(_)) => failure.with_field("offset", "-1"),
+        (_, None) => failure,
+    }
+}
+
 impl Stream {
     /// A linearizable read, which also renews the stream's TTL if the caller may write.
     pub(super) async fn read(&self, start: Start) -> Result<Page, Failure> {
         for _ in 0..ATTEMPTS {
-            if let Some(page) = self.try_read(start).await? {
+            if let Some(page) = self.try_read(start).await.map_err(|it| with_offset(it, start))? {
                 return Ok(page);
             }
         }

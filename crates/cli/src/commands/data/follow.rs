@@ -1,7 +1,7 @@
 //! `flotilla follow`.
 
 use bytes::Bytes;
-use flotilla_client::{Event, Subscription, Target};
+use flotilla_client::{Error, Event, Subscription, Target};
 use flotilla_types::LogRange;
 
 use super::raw;
@@ -54,7 +54,17 @@ impl Follow {
         let mut follower = client.subscribe(Subscription { target, ..log });
         let mut printed = 0;
         while room_left(self.limit, printed).is_some() {
-            match follower.next().await? {
+            let event = match follower.next().await {
+                Err(Error::ForeignPosition { resume_from }) => {
+                    say!(
+                        "note: the position is not from this shard's history, so forget any records from \
+                         position {resume_from} on; the log is followed again from there"
+                    );
+                    continue;
+                }
+                event => event?,
+            };
+            match event {
                 Event::TrimmedBefore(before) => note_trim(before),
                 Event::Record(record) => {
                     printed += 1;

@@ -1,4 +1,4 @@
-//! Finds the node at which one shard's subscriptions are to be added.
+//! Has the [pipeline](crate::leader) find the node at which one shard's subscriptions are to be added.
 
 use std::time::Duration;
 
