@@ -37,6 +37,8 @@ def answer(process: Process, limit_s: float = ANSWER_LIMIT_S) -> Figures:
 class Rival(System):
     """Its generator stays up, and answers each order with a line of JSON."""
 
+    greeting_limit_s = ANSWER_LIMIT_S
+
     def __init__(self, options: Namespace, shards: int, syncs: bool = True, rooms: int = ROOMS) -> None:
         super().__init__(options, shards)
         self.syncs, self.rooms, self.is_followed = syncs, rooms, False
@@ -78,7 +80,7 @@ class Rival(System):
         nodes = [self.spawn(self.node_command(node), node) for node in range(NODES)]
         self.pids = [process.pid for process in nodes]
         self.generator = self.start_generator(nodes)
-        self.greeting = answer(self.generator)
+        self.greeting = answer(self.generator, self.greeting_limit_s)
 
     def order(self, words: str, takes_s: int = 0) -> Figures:
         assert self.generator.stdin

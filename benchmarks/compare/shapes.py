@@ -17,15 +17,18 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 
 import time_spent
-from builds import ROOT, WORK, build_commit
+from builds import ROOT, WORK, build_commit, build_go, build_java
 from ladder import find_holding_rate
 from search import TARGET_P99_MS, Step, step_of
 from shape import SHAPES, Shape, ShapedFlotilla
 from shape_tables import rates_table, time_table
+from shaped_peers import Cassandra, JetStream
 from system import Figures, System
 
 STEP_WARMUP_S = 2
 USUAL_CORES = 2
+PEERS = {"cassandra": Cassandra, "jetstream": JetStream}
+PEERS_SHAPES = "fleet", "crowd"
 
 Contender = Callable[[argparse.Namespace, Shape], System]
 
@@ -43,7 +46,8 @@ def parse_options() -> argparse.Namespace:
         return text.split(",")
 
     parser.add_argument("shapes", nargs="*", metavar="SHAPE", help=f"default: {' '.join(SHAPES)}")
-    option("--systems", words, "flotilla", "which take turns: `flotilla` is this tree's build, and another is a commit or a binary's path")
+    option("--systems", words, "flotilla", "which take turns: `flotilla` for this tree's build, a commit, a binary's path, "
+           "`cassandra` or `jetstream`")
     option("--rounds", int, 3, "with 0, only print the table of --results")
     option("--rates", lambda text: list(map(int, words(text))), None, "make a whole run at each of these, with no search")
     option("--first-rate", int, None, "where a search starts")
@@ -53,6 +57,8 @@ def parse_options() -> argparse.Namespace:
     option("--duration", int, None, "likewise")
     option("--preload", str, None, "a size such as 500MB, in place of the 4.4 GB of `fleet`")
     option("--bench-flags", str, "", "more for `flotilla bench`, as in --bench-flags='--values json'")
+    option("--jvm-warmup", int, 120, "the seconds of load that Cassandra first gets")
+    parser.add_argument("--set", dest="settings", action="append", default=[], metavar="KEY=VALUE", help="a peer's setting")
     option("--cores-per-node", int, USUAL_CORES, "the nodes get the first cores")
     option("--load-cores", int, 16, "and the load generator at most this many more")
     option("--port", int, 7400, "the first of the nodes' six")
@@ -68,6 +74,10 @@ def parse_options() -> argparse.Namespace:
 
 def contender(name: str, options: argparse.Namespace) -> Contender:
     """Builds it, if need be."""
+    if name in PEERS:
+        options.peers = build_go("peers")
+        options.cassandra = build_java("cassandra") if "cassandra" in options.systems else None
+        return PEERS[name]
     binary = options.binary if name == "flotilla" else Path(name).resolve() if Path(name).is_file() else build_commit(name)
     return partial(ShapedFlotilla, binary=binary)
 
@@ -99,7 +109,8 @@ class Trial:
         self.runs: list[Figures] = []
 
     def make(self) -> None:
-        first_rate = self.options.first_rate or self.shape.first_rate * self.options.cores_per_node // USUAL_CORES
+        usual_rate = self.shape.first_rate * self.system.usual_share * self.options.cores_per_node / USUAL_CORES
+        first_rate = self.options.first_rate or round(usual_rate)
         with self.system.running():
             if self.system.warmup_s:
                 self.system.load((self.options.rates or [first_rate])[0], 0, self.system.warmup_s)
@@ -162,6 +173,8 @@ def main() -> None:
     for _ in range(options.rounds):
         for shape in options.shapes or SHAPES:
             for name, make in contenders.items():
+                if name in PEERS and shape not in PEERS_SHAPES:
+                    continue
                 result = run(shape, name, make, options)
                 with open(kept, "a") as file:
                     file.write(json.dumps(result) + "\n")

@@ -20,6 +20,7 @@ class System(ABC):
 
     syncs = True  # Whether it claims to sync a write before it acknowledges it.
     warmup_s = 0  # Load that it needs once, before any step.
+    usual_share = 1.0  # Of the rate at which a search of Flotilla starts in a shape.
     preload_s = 0.0  # What its last start spent on loading data.
 
     def __init__(self, options: Namespace, shards: int) -> None:

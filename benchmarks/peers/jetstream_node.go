@@ -3,13 +3,13 @@ package main
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/nats-io/nats-server/v2/server"
-	"github.com/nats-io/nats.go"
 	"github.com/nats-io/nats.go/jetstream"
 )
 
@@ -31,10 +31,16 @@ func jetStreamConfig(spec options) string {
 	if spec.NoFsync {
 		interval = "" // every two minutes
 	}
+	security := ""
+	if spec.Certs != "" {
+		security = fmt.Sprintf("tls { cert_file: %[1]q, key_file: %[1]q, ca_file: %[2]q, verify: true, timeout: 30 }",
+			filepath.Join(spec.Certs, identityFile), filepath.Join(spec.Certs, trustFile))
+	}
 	return fmt.Sprintf(`
 		server_name: %s
 		listen: %q
 		disable_sublist_cache: true
+		%s
 		jetstream {
 			store_dir: "."
 			%s
@@ -44,9 +50,10 @@ func jetStreamConfig(spec options) string {
 			listen: %q
 			routes: ["nats://%s"]
 			compression: off
+			%s
 		}`,
-		serverName(spec.Index), spec.ClientAddrs[spec.Index], interval,
-		spec.RaftAddrs[spec.Index], strings.Join(spec.RaftAddrs, `", "nats://`))
+		serverName(spec.Index), spec.ClientAddrs[spec.Index], security, interval,
+		spec.RaftAddrs[spec.Index], strings.Join(spec.RaftAddrs, `", "nats://`), security)
 }
 
 // serveJetStream runs an unmodified nats-server. It is ready once it leads its share of the streams.
@@ -65,7 +72,7 @@ func serveJetStream(spec options, ready func()) error {
 		time.Sleep(setupPause)
 	}
 
-	conn, err := nats.Connect(spec.ClientAddrs[spec.Index])
+	conn, err := connectNATS(spec, spec.ClientAddrs[spec.Index])
 	if err != nil {
 		return err
 	}
@@ -77,7 +84,9 @@ func serveJetStream(spec options, ready func()) error {
 	for task := range streamsAtOnce {
 		tasks.Go(func() {
 			for shard := spec.Index + task*spec.Nodes; shard < spec.Shards; shard += streamsAtOnce * spec.Nodes {
-				createAndLead(s, js, shard)
+				for _, config := range streamsOf(spec, shard) {
+					createAndLead(s, js, config)
+				}
 			}
 		})
 	}
@@ -88,15 +97,16 @@ func serveJetStream(spec options, ready func()) error {
 	return nil
 }
 
-// createAndLead keeps trying. Whoever started the node gives up in the end.
-func createAndLead(s *server.Server, js jetstream.JetStream, shard int) {
-	config := jetstream.StreamConfig{
-		Name:       streamName(shard),
-		Subjects:   []string{strconv.Itoa(shard) + ".*"},
-		Storage:    jetstream.FileStorage,
-		Replicas:   replicas,
-		Duplicates: duplicateWindow,
+func streamsOf(spec options, shard int) []jetstream.StreamConfig {
+	if spec.Mix != nil {
+		return chatStreams(shard, spec.Mix)
 	}
+	return []jetstream.StreamConfig{{Name: streamName(shard), Subjects: []string{strconv.Itoa(shard) + ".*"}}}
+}
+
+// createAndLead keeps trying. Whoever started the node gives up in the end.
+func createAndLead(s *server.Server, js jetstream.JetStream, config jetstream.StreamConfig) {
+	config.Storage, config.Replicas, config.Duplicates = jetstream.FileStorage, replicas, duplicateWindow
 	for {
 		ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
 		_, err := js.CreateStream(ctx, config)
