@@ -1,4 +1,4 @@
-"""What one fsync and one round trip cost here. Both are timed after a pause, as a lone write
+"""What one fsync and one round trip cost here. By default both are timed after a pause, as a lone write
 finds them: with cores asleep and the disk idle."""
 
 import os
@@ -12,17 +12,17 @@ PAUSE_S = 0.02
 PAGE = 4096
 
 
-def median_ms(action):
+def median_ms(action, pause_s=PAUSE_S):
     times = []
     for sample in range(SAMPLES):
-        time.sleep(PAUSE_S)
+        time.sleep(pause_s)
         start = time.perf_counter()
         action(sample)
         times.append(time.perf_counter() - start)
     return statistics.median(times) * 1000
 
 
-def fsync_ms(directory):
+def fsync_ms(directory, pause_s=PAUSE_S):
     """Overwrites a page and syncs it, as the log does."""
     with tempfile.TemporaryFile(dir=directory, buffering=0) as file:
         page = os.urandom(PAGE)
@@ -34,10 +34,10 @@ def fsync_ms(directory):
             os.pwrite(file.fileno(), page, sample * PAGE)
             os.fdatasync(file.fileno())
 
-        return median_ms(write)
+        return median_ms(write, pause_s)
 
 
-def round_trip_ms():
+def round_trip_ms(pause_s=PAUSE_S):
     """Over TCP on loopback, to a process on another core."""
     cores = sorted(os.sched_getaffinity(0))
     with socket.create_server(("127.0.0.1", 0)) as listener:
@@ -54,7 +54,7 @@ def round_trip_ms():
     far.close()
     os.sched_setaffinity(0, cores[-1:])
     try:
-        return median_ms(lambda _: (near.send(bytes(256)), near.recv(PAGE)))
+        return median_ms(lambda _: (near.send(bytes(256)), near.recv(PAGE)), pause_s)
     finally:
         os.sched_setaffinity(0, cores)
         near.close()

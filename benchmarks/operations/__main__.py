@@ -1,194 +1,162 @@
-"""Times edits, drops, listings, pages and imports, through each interface, on small and large rooms.
-
-    python benchmarks/operations [--large 1000000] [--cpus 0-5] [--shards 64] [--rest 0]
-
-It needs the Python client, Go, a build of the Rust client's examples, and `flotilla` on the PATH or as
-$FLOTILLA_BIN. Each figure is a median in milliseconds, of calls that are made one at a time. Drops, the
-reads after them and listings of partitions are timed once. Every answer is checked.
-"""
+"""Times every feature through every client, the command and the gateway, at the usual size and at ten times it,
+and sets each against its floor. `make bench-operations` builds what it needs, and runs it. See README.md."""
 
 import argparse
+import contextlib
 import json
-import random
+import os
+import socket
 import statistics
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable, Iterable
-from datetime import datetime, timedelta, timezone
+from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import Any
+from typing import NamedTuple
 
 import flotilla
-from flotilla import Batch
 from flotilla.testing import LocalCluster
 
-START_MS = 1_600_000_000_000
-SMALL = 200
-PAGE = 50
-INTERFACES = ["command", "stub", "rust", "go", "python"]
-ROOT = Path(__file__).resolve().parents[2]
-Calls = dict[str, Callable[[int], object]]
+from drivers import Command, Driver, Gateway, Program, Python
+from features import FEATURES, IMPORT, RECORD_BYTES, ROOM, SIDEBAR, START_MS, Feature, Room
+from floors import Floors
+
+SCALES = 1, 10
+PROGRAMS = Path(__file__).resolve().parents[2] / "target/release"
+Line = dict[str, object]
 
 
-def record(room: str, number: int) -> dict[str, Any]:
-    value = random.randbytes(75).hex()
-    return {"partition": room, "log": "log", "time_ms": START_MS + number, "value": value}
+class Timing(NamedTuple):
+    feature: str
+    interface: str
+    scale: int
+    seconds: float
+    floor_s: float
+
+    @property
+    def ratio(self) -> float:
+        return self.seconds / self.floor_s
 
 
-def room_of(name: str, size: int) -> Iterable[dict[str, Any]]:
+def record(room: str, number: int) -> Line:
+    return {"partition": room, "log": "log", "time_ms": START_MS + number, "value": os.urandom(RECORD_BYTES // 2).hex()}
+
+
+def room_of(name: str, size: int) -> Iterator[Line]:
     for number in range(size):
         yield record(name, number)
         yield {"partition": name, "key": f"key/{number:07}", "value": "x" * 32}
 
 
-def load(cluster: LocalCluster, lines: Iterable[dict[str, Any]]) -> tuple[float, float]:
-    """Returns the lines a second of an import, and of its rerun."""
+def load(cluster: LocalCluster, lines: Iterable[Line], fields: Iterable[str] = ("imported",)) -> list[float]:
+    """Imports the lines once for each field, which must count them all. Returns the seconds of each import."""
     with tempfile.NamedTemporaryFile("w") as file:
-        count = sum(bool(file.write(json.dumps(line) + "\n")) for line in lines)
+        count, seconds = sum(bool(file.write(json.dumps(line) + "\n")) for line in lines), []
         file.flush()
-        rates = []
-        for field in "imported", "skipped":
+        for field in fields:
             began = time.perf_counter()
             result = json.loads(cluster.run("import", file.name, "--json", "--timeout", "60s"))
-            rates.append(count / (time.perf_counter() - began))
-            assert result[field] == count, result
-    return rates[0], rates[1]
+            seconds.append(time.perf_counter() - began)
+            if result[field] != count:
+                raise RuntimeError(f"an import of {count} lines said {result}")
+    return seconds
 
 
-def median_ms(call: Callable[[int], object], count: int) -> str:
-    """Each call must return something true."""
+def start_gateway(stack: contextlib.ExitStack, cluster: LocalCluster) -> str:
+    with socket.create_server(("127.0.0.1", 0)) as unused:
+        port = unused.getsockname()[1]
+    command = [cluster.binary, "gateway", "--listen", f"127.0.0.1:{port}", "--addr", cluster.addrs[0]]
+    gateway = stack.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL))
+    stack.callback(gateway.kill)
+    while gateway.poll() is None:
+        with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", port)):
+            return f"127.0.0.1:{port}"
+        time.sleep(0.05)
+    raise RuntimeError("the gateway did not start")
+
+
+def start_drivers(stack: contextlib.ExitStack, cluster: LocalCluster) -> dict[str, Driver]:
+    return {
+        "rust": Program(stack, PROGRAMS / "examples/timing", cluster.addrs[0]),
+        "go": Program(stack, PROGRAMS / "go-timing", "client", cluster.addrs[0]),
+        "python": Python(stack, cluster.addrs, is_async=False),
+        "asyncio": Python(stack, cluster.addrs, is_async=True),
+        "stub": Program(stack, PROGRAMS / "go-timing", "stub", cluster.addrs[0], lacks=("watch", "changes")),
+        "command": Command(cluster),
+        "gateway": Gateway(stack, start_gateway(stack, cluster)),
+    }
+
+
+def median_s(feature: Feature, driver: Driver, room: Room, scale: int) -> float:
     times = []
-    for number in range(count):
-        began = time.perf_counter()
-        assert call(number)
-        times.append(time.perf_counter() - began)
-    return f"{statistics.median(times) * 1000:.2f}"
+    for call in range(feature.calls):
+        order = feature.order(room, scale, call)
+        seconds, result = driver.time(order)
+        if not feature.accepts(order, result):
+            raise RuntimeError(f"{order} gave {result}")
+        times.append(seconds)
+    return statistics.median(times)
 
 
-def report(title: str, count: int, repeated: Calls, once: Calls) -> None:
-    timed = [(it, count) for it in repeated.items()] + [(it, 1) for it in once.items()]
-    print(title, *(f"{name}={median_ms(call, count)}" for (name, call), count in timed), flush=True)
+def find_room(client: flotilla.Client, name: str, sidebar: str) -> Room:
+    positions: list[int] = []
+    while records := client.read(name, "log", start=positions[-1] + 1 if positions else 0).records:
+        positions += [it.position for it in records]
+    return Room(name, positions, lambda: client.read_log(name, "log", limit=1).end or 0, sidebar)
 
 
-def time_python(client: flotilla.Client, room: str) -> None:
-    first = client.read_log(room, "log", start=0, limit=PAGE)
-    at, ends = [it.position for it in first.records], [first.end]
-
-    def since(n: int) -> bool:
-        date = datetime.fromtimestamp(0, timezone.utc) + timedelta(milliseconds=START_MS + n)
-        return client.read_log(room, "log", since=date, limit=PAGE).records[0].position == at[n]
-
-    def append_at_end(_: int) -> bool:
-        [effect] = client.write(room, Batch().if_log_ends_at("log", ends[-1]).append("log", "new"))
-        ends.append(effect.version)
-        return True
-
-    repeated: Calls = {
-        "back": lambda _: len(list(client.scan(room, reverse=True, limit=PAGE))) == PAGE,
-        "since": since,
-        "logs": lambda _: list(client.logs(room)) == [b"log"],
-        "ttl": lambda _: client.put(room, "online", "", ttl=timedelta(hours=1)),
-        "exists": lambda _: client.write(room, Batch().if_exists("online").put("online", "")),
-        "ends": append_at_end,
-        "replace": lambda n: client.replace(room, "log", at[n], "new"),
-        "erase": lambda n: client.erase(room, "log", at[n]),
-    }
-    once: Calls = {
-        "drop-keys": lambda _: client.write(room, Batch().drop_keys("")),
-        "then-scan": lambda _: not list(client.scan(room, limit=1)),
-        "drop-log": lambda _: client.write(room, Batch().drop_log("log")),
-        "then-read": lambda _: not client.read(room, "log").records,
-        "drop": lambda _: client.write(room, Batch().drop_partition()),
-    }
-    report(room, 40, repeated, once)
+def measure(cluster: LocalCluster, rest_s: float) -> Iterator[Timing]:
+    floors = Floors(cluster.dir, cluster.binary)
+    print(floors, end="\n\n")
+    with contextlib.ExitStack() as stack:
+        drivers, client = start_drivers(stack, cluster), stack.enter_context(flotilla.Client(cluster.addrs))
+        for scale in SCALES:
+            lines = (record(f"sidebar/{scale}/{n % (SIDEBAR * scale)}", n) for n in range(IMPORT * scale))
+            first_s, again_s = load(cluster, lines, ("imported", "skipped"))
+            for name, is_write, seconds in ("import", True, first_s), ("import again", False, again_s):
+                yield Timing(name, "command", scale, seconds, floors.seconds(drivers["command"], is_write, IMPORT * scale * RECORD_BYTES))
+            load(cluster, (line for interface in drivers for line in room_of(f"{interface}/{scale}/", ROOM * scale)))
+        time.sleep(rest_s)
+        for scale in SCALES:
+            for interface, driver in drivers.items():
+                room = find_room(client, f"{interface}/{scale}/", f"sidebar/{scale}/")
+                for feature in FEATURES:
+                    if (feature.operation or feature.name) not in driver.lacks:
+                        floor_s = floors.seconds(driver, feature.is_write, feature.size * scale * feature.bytes_each)
+                        yield Timing(feature.name, interface, scale, median_s(feature, driver, room, scale), floor_s)
 
 
-def time_command(cluster: LocalCluster, room: str) -> None:
-    def run(*words: object) -> Any:
-        return json.loads(cluster.run(str(words[0]), room, *map(str, words[1:]), "--json"))
-
-    first = run("read", "log", "--from", 0, "--limit", PAGE)
-    at, ends = [it["position"] for it in first["records"]], [first["end"]]
-
-    def since(n: int) -> object:
-        return run("read", "log", "--since", START_MS + n, "--limit", PAGE)["records"][0]["position"] == at[n]
-
-    def append_at_end(_: int) -> bool:
-        ends.append(run("append", "log", "new", "--if-ends-at", ends[-1])["position"])
-        return True
-
-    repeated: Calls = {
-        "back": lambda _: len(run("scan", "--reverse", "--limit", PAGE)["items"]) == PAGE,
-        "since": since,
-        "logs": lambda _: run("list")["logs"] == ["log"],
-        "ttl": lambda _: run("put", "online", "", "--ttl", "1h"),
-        "exists": lambda _: run("put", "online", "", "--if-exists"),
-        "ends": append_at_end,
-        "replace": lambda n: run("replace", "log", at[n], "new"),
-        "erase": lambda n: run("erase", "log", at[n]),
-    }
-    once: Calls = {
-        "drop-keys": lambda _: run("drop", "--prefix", ""),
-        "then-scan": lambda _: not run("scan", "--limit", 1)["items"],
-        "drop-log": lambda _: run("drop", "--log", "log"),
-        "then-read": lambda _: not run("read", "log")["records"],
-        "drop": lambda _: run("drop"),
-    }
-    report(room, 15, repeated, once)
+def print_table(timings: list[Timing]) -> None:
+    features, interfaces = dict.fromkeys(it.feature for it in timings), dict.fromkeys(it.interface for it in timings)
+    print("Median ms, and times the floor: at the usual size, and then at ten times it.\n")
+    print("| |", " | ".join(interfaces), "|\n|" + "---|" * (1 + len(interfaces)))
+    for feature in features:
+        cells = ([it for it in timings if (it.feature, it.interface) == (feature, interface)] for interface in interfaces)
+        print(f"| {feature} |", " | ".join("; ".join(f"{1e3 * it.seconds:.2f} ({it.ratio:.0f})" for it in cell) for cell in cells), "|")
 
 
-def time_many_rooms(cluster: LocalCluster, client: flotilla.Client) -> None:
-    prefix = "room/1000/"
-    rooms = [f"{prefix}{rank}" for rank in range(200)]
-    queries = [flotilla.ReadLog(room, "log", limit=1) for room in rooms]
-
-    def sidebar(_: int) -> bool:
-        return all(isinstance(it, flotilla.Page) and it.records for it in client.read_many(queries))
-
-    def lines(*words: str) -> int:
-        return len(cluster.run(*words).splitlines())
-
-    listing: Calls = {"partitions": lambda _: len(list(client.partitions(prefix))) == 1000}
-    report("python", 40, {"sidebar": sidebar}, listing)
-    with tempfile.NamedTemporaryFile("w") as file:
-        print(*(f"{room}\tlog" for room in rooms), sep="\n", file=file, flush=True)
-        many: Calls = {"sidebar": lambda _: lines("read", "--many", file.name, "--latest", "1") == len(rooms)}
-        report("command", 15, many, {"partitions": lambda _: lines("list", "--prefix", prefix) == 1000})
-
-
-def measure(cluster: LocalCluster, client: flotilla.Client, large: int, rest_s: float) -> None:
-    for rooms in 1_000, 100_000:
-        names = [f"room/{rooms}/{rank}" for rank in range(rooms)]
-        chosen = random.choices(names, [1 / (rank + 40) for rank in range(rooms)], k=2 * large)
-        first, again = load(cluster, (record(room, n) for n, room in enumerate(chosen)))
-        print(f"import into {rooms} rooms: {first:.0f} records/s, rerun {again:.0f}")
-    sizes = {"small": SMALL, "large": large // 4}
-    for name, size in sizes.items():
-        load(cluster, (it for interface in INTERFACES for it in room_of(f"{interface}-{name}", size)))
-    time.sleep(rest_s)
-    for name in sizes:
-        time_python(client, f"python-{name}")
-        time_command(cluster, f"command-{name}")
-    time_many_rooms(cluster, client)
-    addr = cluster.addrs[0]
-    subprocess.run(["go", "run", "./internal/timing", addr, *sizes], cwd=ROOT / "clients/go", check=True)
-    subprocess.run([ROOT / "target/release/examples/timing", addr, "rust-small", "rust-large"], check=True)
+def print_worst(timings: list[Timing], count: int) -> None:
+    """Each feature once, with the quickest interface beside it: what they share is the nodes' doing."""
+    worst = {it.feature: it for it in sorted(timings, key=lambda it: it.ratio)}
+    print("\nFurthest from their floors:\n")
+    for it in sorted(worst.values(), key=lambda it: -it.ratio)[:count]:
+        best = min((other for other in timings if (other.feature, other.scale) == (it.feature, it.scale)), key=lambda other: other.seconds)
+        print(f"- {it.feature} x{it.scale}: {it.interface} {1e3 * it.seconds:.2f} ms, {it.ratio:.0f} floors; "
+              f"{best.interface} {1e3 * best.seconds:.2f} ms, {best.ratio:.0f}")
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--large", type=int, default=1_000_000, help="half the records of an import")
-    parser.add_argument("--cpus", default="0-5", help="shared among the three nodes")
+    parser = argparse.ArgumentParser("operations", description=__doc__)
+    parser.add_argument("--cpus", default="0-5", help="shared among the three nodes (default: 0-5)")
     parser.add_argument("--shards", type=int, default=64)
-    parser.add_argument("--rest", type=float, default=0, help="seconds; 35 let the rooms reach the engine")
-    arguments = parser.parse_args()
-    cluster = LocalCluster("--cpus", arguments.cpus, shards=arguments.shards)
-    try:
-        with flotilla.Client(cluster.addrs) as client:
-            measure(cluster, client, arguments.large, arguments.rest)
-    finally:
-        cluster.close()
+    parser.add_argument("--rest", type=float, default=35, help="seconds for the rooms to reach the engine (default: 35)")
+    parser.add_argument("--worst", type=int, default=12, help="how many features to list at the end (default: 12)")
+    options = parser.parse_args()
+    os.environ.setdefault("FLOTILLA_BIN", str(PROGRAMS / "flotilla"))
+    with contextlib.closing(LocalCluster("--cpus", options.cpus, shards=options.shards)) as cluster:
+        timings = list(measure(cluster, options.rest))
+    print_table(timings)
+    print_worst(timings, options.worst)
 
 
 main()

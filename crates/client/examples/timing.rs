@@ -1,109 +1,146 @@
-//! The part of benchmarks/operations for this client.
+//! The driver of benchmarks/operations for this client: timing ADDR
 //!
-//! Usage: timing ADDR ROOM... It prints medians in milliseconds, and drops the rooms.
+//! It answers each line `OPERATION ROOM SIZE AT` with `SECONDS RESULT`. `features.py` there says what they mean.
 
 use std::time::{Duration, Instant};
 
+use flotilla_client::feed::Kind;
 use flotilla_client::{
-    Answer, Client, Condition, Error, Guard, LogRange, Mutation, Options, Query, RequestId, Write,
+    Answer, Client, Condition, Error, Event, FeedOptions, Guard, LogRange, Mutation, Options,
+    Query, RequestId, WallTime, Write,
 };
 
-const CALLS: usize = 40;
-const PAGE: u32 = 50;
+const HOUR: Duration = Duration::from_secs(3600);
 
-/// Times calls that each return whether their answer was right.
-async fn report(name: &str, count: usize, mut call: impl AsyncFnMut(usize) -> Result<bool, Error>) {
-    let mut times = Vec::new();
-    for n in 0..count {
-        let began = Instant::now();
-        assert_eq!(call(n).await, Ok(true), "{name}");
-        times.push(began.elapsed());
-    }
-    times.sort();
-    print!(" {name}={:.2}", times[count / 2].as_secs_f64() * 1e3);
+struct Order {
+    room: String,
+    size: usize,
+    at: u64,
+    /// An operation that has something to prepare sets it again.
+    began: Instant,
 }
 
-async fn time_room(client: &Client, room: &'static str) -> Result<(), Error> {
-    print!("{room}");
-    let page = client.read_log(room, "log", LogRange::From(0), PAGE, false).await?;
-    let (records, mut end) = (page.records, page.end.unwrap_or(0));
-    report("back", CALLS, async |_| {
-        Ok(client.reverse_scan(room, "", None, PAGE).await?.items.len() == PAGE as usize)
-    })
-    .await;
-    report("since", CALLS, async |n| {
-        let since = LogRange::Since(records[n].time);
-        Ok(client.read_log(room, "log", since, PAGE, false).await?.records[0] == records[n])
-    })
-    .await;
-    report("logs", CALLS, async |_| Ok(client.list_logs(room, None, 0).await?.names == ["log"]))
-        .await;
-    let hour = Duration::from_secs(3600);
-    report("ttl", CALLS, async |_| Ok(client.put_with_ttl(room, "online", "", hour).await? > 0))
-        .await;
-    report("exists", CALLS, async |_| {
-        Ok(client.put_if(room, "online", "", Condition::Exists).await? > 0)
-    })
-    .await;
-    report("ends", CALLS, async |_| {
-        let guards = vec![Guard { key: "log".into(), condition: Condition::LogEndsAt(end) }];
-        let mutations = [Mutation::Append { log: "log".into(), record: "new".into() }].into();
-        let id = RequestId::generate();
-        end = client.write(Write { id, partition: room.into(), guards, mutations }).await?.effects
-            [0]
-        .version;
-        Ok(true)
-    })
-    .await;
-    let at = |n: usize| records[n].position;
-    report("replace", CALLS, async |n| Ok(client.replace(room, "log", at(n), "new").await? > end))
-        .await;
-    report("erase", CALLS, async |n| Ok(client.erase(room, "log", at(n)).await? > end)).await;
-    report("drop-keys", 1, async |_| client.drop_keys(room, "").await.map(|()| true)).await;
-    report("then-scan", 1, async |_| Ok(client.scan(room, "", None, 1).await?.items.is_empty()))
-        .await;
-    report("drop-log", 1, async |_| client.drop_log(room, "log").await.map(|()| true)).await;
-    report("then-read", 1, async |_| {
-        Ok(client.read(room, "log", LogRange::LATEST, 1).await?.records.is_empty())
-    })
-    .await;
-    report("drop", 1, async |_| client.drop_partition(room).await.map(|()| true)).await;
-    println!();
-    Ok(())
-}
-
-async fn time_many_rooms(client: &Client) {
-    print!("rust");
-    let latest = |rank| Query::Read {
-        partition: format!("room/1000/{rank}").into(),
-        log: "log".into(),
-        range: LogRange::LATEST,
-        limit: 1,
+async fn write(client: &Client, operation: &str, order: &Order) -> Result<u64, Error> {
+    let &Order { size, at, .. } = order;
+    let (room, value) = (order.room.clone(), vec![b'x'; size]);
+    let batch = |guards, mutations| {
+        let (id, partition) = (RequestId::generate(), order.room.clone().into());
+        client.write(Write { id, partition, guards, mutations })
     };
-    report("sidebar", CALLS, async |_| {
-        let answers = client.read_many((0..200).map(latest)).await;
-        Ok(answers.iter().all(|it| matches!(it, Ok(Answer::Log(it)) if it.records.len() == 1)))
-    })
-    .await;
-    report("partitions", 1, async |_| {
-        let (mut cursor, mut count) = (Some(Default::default()), 0);
-        while cursor.is_some() {
-            let page = client.list_partitions("room/1000/", cursor, 0).await?;
-            (cursor, count) = (page.next, count + page.names.len());
+    match operation {
+        "put" => client.put(room, "value", value).await,
+        "put-if" => client.put_if(room, "value", value, Condition::Exists).await,
+        "put-ttl" => client.put_with_ttl(room, "online", value, HOUR).await,
+        "delete" => client.delete(room, "online").await.map(|()| 1),
+        "increment" => client.increment(room, "count", 1).await.map(|count| count as u64),
+        "append" => client.append(room, "log", value).await,
+        "append-if" => {
+            let guard = Guard { key: "log".into(), condition: Condition::LogEndsAt(at) };
+            let append = Mutation::Append { log: "log".into(), record: value.into() };
+            Ok(batch(vec![guard], [append].into()).await?.effects[0].version)
         }
-        Ok(count == 1000)
-    })
-    .await;
-    println!();
+        "batch" => {
+            let put = |n| Mutation::Put { key: format!("batch/{n}").into(), value: "x".into() };
+            Ok(batch(Vec::new(), (0..size).map(put).collect()).await?.effects.len() as u64)
+        }
+        "replace" => client.replace(room, "log", at, value).await,
+        "erase" => client.erase(room, "log", at).await,
+        "trim" => client.trim(room, "log", at).await,
+        "max-age" => client.set_max_age(room, "log", Some(HOUR)).await.map(|()| 1),
+        "drop-keys" => client.drop_keys(room, "").await.map(|()| 1),
+        "drop-log" => client.drop_log(room, "log").await.map(|()| 1),
+        "drop" => client.drop_partition(room).await.map(|()| 1),
+        _ => Err(Error::Invalid(format!("there is no operation {operation}"))),
+    }
 }
 
-#[tokio::main(flavor = "current_thread")]
+/// Counts what was read, or else makes a write.
+async fn perform(client: &Client, operation: &str, order: &mut Order) -> Result<u64, Error> {
+    let (room, size, at, limit) = (order.room.clone(), order.size, order.at, order.size as u32);
+    let page = async |range| client.read_log(order.room.clone(), "log", range, limit, false).await;
+    let count = match operation {
+        "get" => client.get(room, "value").await?.map_or(0, |item| item.value.len()),
+        "latest" => client.read(room, "log", LogRange::LATEST, limit).await?.records.len(),
+        "before" => page(LogRange::Before(at)).await?.records.len(),
+        "from" => page(LogRange::From(at)).await?.records.len(),
+        "since" => page(LogRange::Since(WallTime(at))).await?.records.len(),
+        "scan" => client.scan(room, "", None, limit).await?.items.len(),
+        "scan-back" => client.reverse_scan(room, "", None, limit).await?.items.len(),
+        "logs" => client.list_logs(room, None, 0).await?.names.len(),
+        "read-many" => {
+            let latest = |rank| Query::Read {
+                partition: format!("{room}{rank}").into(),
+                log: "log".into(),
+                range: LogRange::LATEST,
+                limit: 1,
+            };
+            let answers = client.read_many((0..size).map(latest)).await;
+            answers
+                .iter()
+                .filter(|it| matches!(it, Ok(Answer::Log(it)) if it.records.len() == 1))
+                .count()
+        }
+        "partitions" => {
+            let (mut cursor, mut count) = (Some(Default::default()), 0);
+            while cursor.is_some() {
+                let page = client.list_partitions(room.clone(), cursor, 0).await?;
+                (cursor, count) = (page.next, count + page.names.len());
+            }
+            count
+        }
+        "follow" | "watch" | "changes" | "deliver" => stream(client, operation, order).await?,
+        _ => return write(client, operation, order).await,
+    };
+    Ok(count as u64)
+}
+
+async fn stream(client: &Client, operation: &str, order: &mut Order) -> Result<usize, Error> {
+    let (room, mut count) = (order.room.clone(), 0);
+    match operation {
+        "watch" => {
+            let mut keys = client.watch_prefix(room, "key/");
+            while count < order.size {
+                count += usize::from(matches!(keys.next().await?, Event::Item(_)));
+            }
+        }
+        "changes" => {
+            let mut feed =
+                client.changes(FeedOptions { prefix: room.into(), ..Default::default() });
+            while count < order.size {
+                let changes = feed.next().await?.changes.into_iter();
+                count +=
+                    changes.filter(|it| matches!(it.kind, Kind::Put | Kind::Record(_))).count();
+            }
+        }
+        _ => {
+            let mut records = client.follow(room.clone(), "log", order.at);
+            if operation == "deliver" {
+                records.next().await?;
+                order.began = Instant::now();
+                client.append(room, "log", vec![b'x'; order.size]).await?;
+                return records.next().await.map(|_| 1);
+            }
+            while count < order.size {
+                count += records.next().await.map(|_| 1)?;
+            }
+        }
+    }
+    Ok(count)
+}
+
+#[tokio::main]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let addr = std::env::args().nth(1).ok_or("see the usage")?;
     let client = Client::connect(&[addr], Options::default()).await?;
-    for room in std::env::args().skip(2) {
-        time_room(&client, room.leak()).await?;
+    for line in std::io::stdin().lines() {
+        let line = line?;
+        let [operation, room, size, at] = line.split(' ').collect::<Vec<_>>()[..] else {
+            return Err("an order has four words".into());
+        };
+        let (room, size, at) = (room.into(), size.parse()?, at.parse()?);
+        let mut order = Order { room, size, at, began: Instant::now() };
+        let result = perform(&client, operation, &mut order).await?;
+        println!("{} {result}", order.began.elapsed().as_secs_f64());
     }
-    time_many_rooms(&client).await;
     Ok(())
 }
