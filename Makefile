@@ -16,7 +16,7 @@ FLOTILLA_BUILD_DIR ?= target
 deliver = $(if $(filter target,$(FLOTILLA_BUILD_DIR)),,install -D $(FLOTILLA_BUILD_DIR)/release/$1 target/release/$1)
 
 .PHONY: quick quick-tests compile compile-tests lint-rust install-s3 install-browser test-go test-python test-chat
-.PHONY: drills build release check-release test lint sim planted test-clients test-gateway conformance-scripts test-benchmarks check-peers check-kafka check-floor check-compare stubs fixtures test-faults known-stalls long-checks check-upgrade faults client-faults drivers faults-tool bench fuzz demo audit tools
+.PHONY: drills build release check-release test lint sim planted test-clients test-gateway conformance-scripts test-benchmarks check-peers check-kafka check-floor check-compare stubs fixtures test-faults known-stalls long-checks check-upgrade faults client-faults drivers faults-tool bench bench-operations compare fuzz demo audit tools
 
 # Leaves the binary at target/release/flotilla.
 build: compile
@@ -136,6 +136,7 @@ test-benchmarks:
 check-peers:
 	! gofmt -l benchmarks | grep .
 	go -C benchmarks/peers vet .
+	go -C benchmarks/peers test .
 	go -C benchmarks/gateway vet .
 
 check-kafka:
@@ -243,8 +244,20 @@ faults-tool:
 	@scripts/install-tools.sh faults
 	CGO_ENABLED=0 go -C faults build -o ../target/release/faults ./cmd/faults
 
-# Measures Flotilla, its baseline and its rivals in turn: see benchmarks/compare/README.md.
+# Runs the main job in each of its shapes, and prints one table. AGAINST=8d480792,cassandra adds builds or peers: see benchmarks/README.md.
+comma := ,
 bench: build
+	$(if $(findstring cassandra,$(AGAINST))$(findstring jetstream,$(AGAINST)),@scripts/install-tools.sh rivals)
+	python3 benchmarks/compare/shapes.py --systems flotilla$(if $(AGAINST),$(comma)$(AGAINST)) $(BENCH_FLAGS)
+
+# Times every feature through every client and the gateway, against its floor: see benchmarks/operations/README.md.
+bench-operations: build target/venv/installed
+	cargo build $(CARGO_FLAGS) --package flotilla --package flotilla-client --example timing
+	go -C clients/go build -o ../../target/release/go-timing ./internal/timing
+	target/venv/bin/python -B benchmarks/operations $(BENCH_FLAGS)
+
+# Measures Flotilla, its first baseline and its rivals in turn, on plainer loads: see benchmarks/compare/README.md.
+compare: build
 	@scripts/install-tools.sh rivals
 	python3 benchmarks/compare $(BENCH_FLAGS)
 

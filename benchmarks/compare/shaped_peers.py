@@ -56,11 +56,14 @@ class ShapedPeer(Rival):
 
 
 class JetStream(ShapedPeer):
-    name, usual_share, warmup_s = "jetstream", 0.1, 10
-    SHARDS = 3  # A leader on each node. Every stream syncs by itself, so more are slower.
+    name, usual_share, warmup_s = "jetstream", 0.16, 10
+    SHARDS = 12  # Every stream syncs by itself, so hundreds are far slower.
 
     def __init__(self, options: Namespace, shape: Shape) -> None:
-        super().__init__(options, shape, int(dict(it.split("=", 1) for it in options.settings).get("shards", self.SHARDS)))
+        super().__init__(options, shape, self.SHARDS)
+
+    def peers(self, command: str, *more: str) -> Command:
+        return super().peers(command, *more, *(f"--{setting}" for setting in self.options.settings))
 
     def node_command(self, node: int) -> Command:
         # Each collection shows in the tail. Its index of subjects must fit, whatever memory the shape gives.

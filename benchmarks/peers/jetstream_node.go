@@ -99,7 +99,7 @@ func serveJetStream(spec options, ready func()) error {
 
 func streamsOf(spec options, shard int) []jetstream.StreamConfig {
 	if spec.Mix != nil {
-		return chatStreams(shard, spec.Mix)
+		return chatStreams(shard, spec)
 	}
 	return []jetstream.StreamConfig{{Name: streamName(shard), Subjects: []string{strconv.Itoa(shard) + ".*"}}}
 }

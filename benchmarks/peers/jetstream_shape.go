@@ -14,9 +14,9 @@ import (
 // In the shapes a shard is three streams, since its cursors, its messages and its history are each kept by another rule.
 func chatStream(shard int, k kind) string { return fmt.Sprintf("chat%d-%d", shard, k) }
 
-func chatStreams(shard int, m *mix) (configs []jetstream.StreamConfig) {
-	for k, config := range []jetstream.StreamConfig{messages: {MaxAge: m.MaxAge}, cursor: {MaxMsgsPerSubject: 1}, history: {}} {
-		config.Name = chatStream(shard, kind(k))
+func chatStreams(shard int, o options) (configs []jetstream.StreamConfig) {
+	for k, config := range []jetstream.StreamConfig{messages: {MaxAge: o.Mix.MaxAge}, cursor: {MaxMsgsPerSubject: 1}, history: {}} {
+		config.Name, config.AllowDirect = chatStream(shard, kind(k)), o.DirectGets
 		config.Subjects = []string{config.Name + ".>"}
 		configs = append(configs, config)
 	}
@@ -26,11 +26,12 @@ func chatStreams(shard int, m *mix) (configs []jetstream.StreamConfig) {
 // A jetStreamCaller has a connection to each node, and sends straight to a stream's first leader.
 type jetStreamCaller struct {
 	shards int
+	direct bool
 	nodes  []jetstream.JetStream
 }
 
 func dialJetStreamCaller(o options) (caller, error) {
-	c := jetStreamCaller{shards: o.Shards}
+	c := jetStreamCaller{shards: o.Shards, direct: o.DirectGets}
 	for _, addr := range o.ClientAddrs {
 		conn, err := connectNATS(o, addr)
 		if err != nil {
@@ -85,9 +86,12 @@ func (c jetStreamCaller) write(values []value) (version uint64, err error) {
 	return version, err
 }
 
-// read gives only the last record, since no call reads a subject backwards. It asks the leader: a direct get may be stale.
+// read gives only the last record, since no call reads a subject backwards.
 func (c jetStreamCaller) read(p place, _ uint64, _ int) ([]value, error) {
 	js, stream, subject := c.locate(p)
+	if c.direct {
+		return getFromAnyReplica(js.Conn(), p, stream, subject)
+	}
 	reply, err := js.Conn().Request(fmt.Sprintf(server.JSApiMsgGetT, stream), toJSON(server.JSApiMsgGetRequest{LastFor: subject}), requestTimeout)
 	if err != nil {
 		return nil, err
@@ -102,4 +106,13 @@ func (c jetStreamCaller) read(p place, _ uint64, _ int) ([]value, error) {
 		return nil, nil
 	}
 	return nil, got.Error
+}
+
+func getFromAnyReplica(conn *nats.Conn, p place, stream, subject string) ([]value, error) {
+	reply, err := conn.Request(fmt.Sprintf(server.JSDirectGetLastBySubjectT, stream, subject), nil, requestTimeout)
+	if err != nil || reply.Header.Get("Status") == "404" {
+		return nil, err
+	}
+	sequence, err := strconv.ParseUint(reply.Header.Get(server.JSSequence), 10, 64)
+	return []value{{p, sequence, reply.Data}}, err
 }

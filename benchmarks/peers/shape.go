@@ -70,6 +70,7 @@ func shapeCommand(o options) error {
 	}
 	printJSON(map[string]float64{"preload_s": preloaded.Sub(began).Seconds(), "connect_last_ms": float64(time.Since(preloaded).Milliseconds())})
 	traffic := newTraffic(o.Mix, callers, store.readsPages)
+	traffic.allowsStale = o.DirectGets
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
 		var rate float64
 		var warmup, duration time.Duration

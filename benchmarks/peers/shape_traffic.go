@@ -83,8 +83,9 @@ type bookmark struct {
 // traffic makes a mix's requests, each from a caller at random, and checks their answers.
 type traffic struct {
 	*mix
-	callers    []caller
-	readsPages bool
+	callers     []caller
+	readsPages  bool
+	allowsStale bool
 
 	mu        sync.Mutex
 	lastStamp uint64
@@ -144,7 +145,7 @@ func (t *traffic) readNewest(p place, limit int) error {
 		return wrongAnswer("a value that was never written there")
 	case len(values) == 0 && p.kind == cursor && t.Preload.Size > 0:
 		return wrongAnswer("a preloaded key is missing")
-	case floor.version > 0 && !mayBeGone && (len(values) == 0 || values[0].version < floor.version):
+	case floor.version > 0 && !t.allowsStale && !mayBeGone && (len(values) == 0 || values[0].version < floor.version):
 		return wrongAnswer("a stale value")
 	}
 	return nil
