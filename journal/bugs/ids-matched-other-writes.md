@@ -1,5 +1,7 @@
 # A request id could match another write
 
+What it leaves open is superseded by [retiring-format-5](../decisions/retiring-format-5.md#request-ids-of-old-formats).
+
 **Found by** a review (J25, J39).
 
 **How it showed.** A test found two puts with one fingerprint. Under one id, the second was acknowledged and never applied (J25).

@@ -11,6 +11,6 @@ impl Shard {
         self.check_serving().ok()?;
         let id = command.scoped_id(&self.header.ids).filter(|&id| self.header.keeps(id))?;
         let (first, fingerprint) = (self.recent_outcome(id)?, Some(command.fingerprint()));
-        first.is_repeated_by(fingerprint).then(|| first.answer(fingerprint))
+        first.is_repeated_by(fingerprint)?.then(|| first.answer(fingerprint))
     }
 }

@@ -38,13 +38,24 @@ pub(crate) struct FirstWrite {
 }
 
 impl FirstWrite {
-    /// Of a later write with the same id. One of format 3 or 4 has no fingerprint, and matches any.
-    pub fn is_repeated_by(&self, later: Option<Fingerprint>) -> bool {
-        self.fingerprint.zip(later).is_none_or(|(first, later)| first.matches(later))
+    /// Whether a later write with the same id is this one again. `None` if too little was stored to tell: formats 3
+    /// and 4 kept no fingerprint, and format 5 half of one. A write of those formats asks for no more than it has.
+    pub fn is_repeated_by(&self, later: Option<Fingerprint>) -> Option<bool> {
+        if self.fingerprint.zip(later).is_some_and(|(first, later)| !first.matches(later)) {
+            return Some(false);
+        }
+        let is_whole =
+            |fingerprint: Option<Fingerprint>| fingerprint.is_some_and(|it| it.high.is_some());
+        (is_whole(self.fingerprint) || !is_whole(later)).then_some(true)
     }
 
+    /// The later write never runs. In doubt its outcome is unknown, as if the id had been forgotten.
     pub fn answer(self, later: Option<Fingerprint>) -> Outcome {
-        if self.is_repeated_by(later) { self.outcome } else { Err(Error::reused_request_id()) }
+        match self.is_repeated_by(later) {
+            Some(true) => self.outcome,
+            Some(false) => Err(Error::reused_request_id()),
+            None => Err(Error::ExpiredRequestId),
+        }
     }
 }
 

@@ -3,7 +3,6 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use flotilla_known_issue::known_issue;
 use flotilla_shard::{Command, Engine};
 use flotilla_types::{Condition, Guard, Mutation, Write};
 
@@ -76,7 +75,6 @@ fn no_other_write_with_the_same_id_is_taken_for_a_retry() {
 }
 
 #[test]
-#[known_issue("ids-from-before-the-upgrade", fails_with = "acknowledged, and never applied")]
 fn no_other_write_is_taken_for_a_retry_of_one_in_format_5() {
     reuse_an_id_with_half_the_fingerprint(5);
 }
@@ -95,26 +93,37 @@ fn reuse_an_id_with_half_the_fingerprint(first_format: u8) {
     let [first, other] = most_alike.unwrap_or([0, 1]).map(numbered);
     for move_state in MOVES {
         let mut replica = Replica::in_memory();
+        let unknown = Err(flotilla_types::Error::ExpiredRequestId);
         let outcome = replica.send_in_format(first_format, &first);
         move_state(&mut replica);
+        let get = flotilla_types::Query::Get { partition: ROOM, key: "a".into() };
+        let item = replica.read(get.clone());
         assert_eq!(
             replica.send_in_format(6, &other),
-            reused_id(),
+            if first_format == 5 { unknown.clone() } else { reused_id() },
             "acknowledged, and never applied"
         );
-        assert!([5, 6].iter().all(|&format| replica.send_in_format(format, &first) == outcome));
+        assert_eq!(replica.send_in_format(5, &first), outcome);
+        assert_eq!(
+            replica.send_in_format(6, &first),
+            if first_format == 5 { unknown } else { outcome.clone() }
+        );
+        assert_eq!(replica.read(get), item, "a retry ran");
     }
 }
 
 #[test]
-fn an_id_from_format_3_or_4_matches_any_write() {
+fn an_id_from_format_3_or_4_runs_no_write_again_and_acknowledges_none_from_format_6_on() {
     for (move_state, format) in MOVES.into_iter().flat_map(|it| [(it, 3), (it, 4)]) {
         let mut replica = Replica::in_memory();
         let write = replica.new_write(START, append(1));
         let outcome = replica.send_in_format(format, &write);
         move_state(&mut replica);
         for other in variants(&write) {
-            assert_eq!(replica.send(&other), outcome);
+            assert_eq!(replica.send_in_format(5, &other), outcome);
+            assert_eq!(replica.shard.remembered_outcome(&Command::write(&other)), None);
+            let answer = replica.send_in_format(6, &other);
+            assert_eq!(answer, Err(flotilla_types::Error::ExpiredRequestId));
         }
         assert_eq!(replica.positions(), [1]);
     }
@@ -127,7 +136,7 @@ fn only_a_true_retry_is_answered_from_memory() {
     let remembered =
         |replica: &Replica<_>, write| replica.shard.remembered_outcome(&Command::write(write));
     assert_eq!(remembered(&replica, &writes[0]), None);
-    let outcome = replica.send(&writes[0]);
+    let outcome = replica.send_in_format(6, &writes[0]);
     assert_eq!(remembered(&replica, &writes[0]), Some(outcome));
     assert!(writes[1..].iter().all(|other| remembered(&replica, other).is_none()));
     let elsewhere = Write { partition: "elsewhere".into(), ..writes[0].clone() };

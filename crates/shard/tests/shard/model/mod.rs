@@ -246,6 +246,9 @@ impl<'a> World<'a> {
             return assert_eq!((outcome, appends), (Err(MISSED), Vec::new()));
         }
         let is_expired = outcome == Err(Error::ExpiredRequestId);
+        if self.reference.cannot_recognize(write) {
+            return assert!(is_expired && appends.is_empty(), "{write:?}: {outcome:?}");
+        }
         assert!(
             self.reference.allows_expiry(write.id, is_expired, WINDOW),
             "{write:?}: {outcome:?}"

@@ -3,7 +3,7 @@
 mod data;
 mod log;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -29,6 +29,7 @@ pub struct Reference {
     /// No id from this date on has expired.
     highest_floor: WallTime,
     outcomes: BTreeMap<(Bytes, RequestId), (Write, Outcome)>,
+    first_used_in_format_5: BTreeSet<(Bytes, RequestId)>,
 }
 
 impl Reference {
@@ -53,6 +54,14 @@ impl Reference {
         }
     }
 
+    /// Whether it repeats one of format 5, of which too little is kept for a later format to be sure of that.
+    pub fn cannot_recognize(&self, write: &Write) -> bool {
+        let id = (write.partition.clone(), write.id);
+        self.data.is_of_format_6
+            && self.first_used_in_format_5.contains(&id)
+            && self.outcomes[&id].0 == *write
+    }
+
     /// Also gives the records that it appended now.
     pub fn write(&mut self, write: &Write) -> (Outcome, Appends) {
         let id = (write.partition.clone(), write.id);
@@ -64,6 +73,7 @@ impl Reference {
         if outcome.is_ok() {
             self.data = data;
         }
+        self.first_used_in_format_5.extend((!self.data.is_of_format_6).then(|| id.clone()));
         self.outcomes.insert(id, (write.clone(), outcome.clone()));
         (outcome, std::mem::take(&mut self.data.appended))
     }
