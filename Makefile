@@ -169,7 +169,7 @@ stubs:
 	go -C faults generate ./...
 	protoc -I proto --python_out=clients/python --pyi_out=clients/python flotilla/v1/store.proto flotilla/v1/subscribe.proto flotilla/v1/feed.proto
 
-# Regenerates the fixtures of the current formats, after a change to one: see docs/internals/formats.md.
+# Regenerates the fixtures of the newest format, which is not released, after a change to it: see docs/internals/formats.md.
 fixtures: build
 	crates/cli/tests/fixtures/make.sh target/release/flotilla crates/cli/tests/fixtures/v7
 	UPDATE_EXPECT=1 cargo test $(CARGO_FLAGS) --workspace --lib --test shard -- keep_their_bytes keeps_its_bytes
@@ -213,7 +213,7 @@ long-checks: build faults-tool
 	cargo test $(CARGO_FLAGS) --package flotilla-multiraft --test log_only -- --ignored
 	target/release/faults cuts
 
-# Upgrades to a build with a further format, and back, under load and faults: see docs/internals/formats.md.
+# Upgrades from the last release, and to a build with a further format, and back, under load and faults: see docs/internals/formats.md.
 check-upgrade: tools
 	scripts/check-upgrade.sh
 

@@ -56,7 +56,7 @@ fn walk(replica: &Replica, mut position: Position, flags: u8, page_bytes: usize)
         }
         position = page.position;
         let stop = encode(&position);
-        assert_eq!(Position::decode(ShardId(0), &stop).map(|it| encode(&it, flags)).as_ref(), Ok(&stop));
+        assert_eq!(Position::decode(ShardId(0), &stop).map(|it| encode(&it)).as_ref(), Ok(&stop));
         stops.push(stop);
         assert!(stops.len() < MOST_PAGES, "the walk never ends");
         if position.is_whole() && !position.is_sweeping() {

@@ -1,5 +1,7 @@
 # A stream with a date ended early, and a DELETE left an ended one's records
 
+Its choice between two clocks is superseded by [doubtful-streams](../decisions/doubtful-streams.md#clocks).
+
 **Found by** an independent test (RB1, GC3).
 
 **How it showed.** Two clocks were 59 minutes ahead for 3 s, as eight streams were made. All eight lost their records 3,535 s before their date. Release 0.2 did not.

@@ -1,5 +1,7 @@
 # Other clients broke a stream's rules, since shards knew nothing of streams
 
+What it says of streams of format 5 is superseded by [doubtful-streams](../decisions/doubtful-streams.md).
+
 **Found by** an independent test (G23, U3, U4, OA1) and a review (H41, J24).
 
 **How it showed.**

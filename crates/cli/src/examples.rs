@@ -33,6 +33,7 @@ const EXAMPLES: &[(&str, &[&str])] = &[
     ("hold", &["--for 30m", "--json"]),
     ("release", &["412", "--abandon"]),
     ("upgrade", &["--json", "--finalize"]),
+    ("settle-streams", &["--json", "room/42 messages --keep", "--expire"]),
     ("purge", &["--wait"]),
     ("vouch", &["1 2 --yes", "10.0.0.4:7400 --yes"]),
     ("recover", &["--lost 4,9 --dry-run", "--lost 4,9 --accept-data-loss", "--snapshots --accept-data-loss"]),

@@ -49,6 +49,8 @@ enum Command {
     Release(commands::hold::ReleaseArgs),
     /// Show each node's build and formats, or finalize an upgrade
     Upgrade(commands::upgrade::Args),
+    /// Find the gateway's streams that an old release left in doubt, and keep or expire them
+    SettleStreams(commands::settle_streams::Args),
     /// Take the bytes of what has been removed out of every node's files now
     Purge(commands::purge::Args),
     /// Let rebooted nodes count while a peer is absent; loses writes if one was rolled back
@@ -130,6 +132,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Hold(args) => block_on(commands::hold::hold(args)),
         Command::Release(args) => block_on(commands::hold::release(args)),
         Command::Upgrade(args) => block_on(commands::upgrade::run(args)),
+        Command::SettleStreams(args) => block_on(commands::settle_streams::run(args)),
         Command::Purge(args) => block_on(commands::purge::run(args)),
         Command::Vouch(args) => block_on(commands::vouch::run(args)),
         Command::Recover(args) => block_on(commands::recover::run(args)),

@@ -64,11 +64,6 @@ impl From<Error> for Failure {
             _ if error.is_recorded() || error == Error::closed_stream() => {
                 failure(StatusCode::CONFLICT)
             }
-            // Nodes of release 0.2 name no date for another id.
-            Error::FutureRequestId => Failure::new(
-                StatusCode::SERVICE_UNAVAILABLE,
-                "not applied: the gateway's clock is ahead of the nodes'",
-            ),
             Error::Invalid(_) => failure(StatusCode::BAD_REQUEST),
             Error::Unauthenticated => failure(StatusCode::UNAUTHORIZED),
             Error::Denied => failure(StatusCode::FORBIDDEN),

@@ -25,7 +25,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use self::http::server::Server;
 use self::sessions::Sessions;
-pub use self::stream::adopt::adopt_streams;
+pub use self::stream::settle::{Settling, Verdict};
 
 pub struct Settings {
     pub address: flotilla_types::ClusterAddress,

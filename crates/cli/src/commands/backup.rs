@@ -122,7 +122,11 @@ pub async fn restore(args: RestoreArgs) -> anyhow::Result<()> {
             flotilla_backup::restore(&archive, Epoch(epoch), &common.settings(&progress)).await?;
     }
     drop(progress);
-    common.print(if verify_only { "verified" } else { "restored" }, report)
+    common.print(if verify_only { "verified" } else { "restored" }, report)?;
+    if !verify_only {
+        super::settle_streams::after("the cluster is restored", &common.client).await?;
+    }
+    Ok(())
 }
 
 async fn restore_partition(chain: &Chain, name: &[u8], args: &RestoreArgs) -> anyhow::Result<()> {

@@ -14,6 +14,7 @@ pub mod purge;
 pub mod recover;
 pub mod retire;
 mod safeguards;
+pub mod settle_streams;
 pub mod status;
 mod unapplied;
 pub mod upgrade;

@@ -1,13 +1,10 @@
 //! `flotilla upgrade`: each node's build and formats, and the step that ends the way back.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use anyhow::Context;
 use comfy_table::{Table, presets};
 use flotilla_proto::v1::{ClusterStatus, NodeStatus};
 use serde_json::json;
-use tokio::time::Instant;
 
 use crate::ClientOptions;
 
@@ -24,11 +21,8 @@ pub struct Args {
 pub async fn run(Args { finalize, client }: Args) -> anyhow::Result<()> {
     let admin = client.admin();
     if finalize {
-        admin.finalize_upgrade().await?;
-        adopt_streams(&client).await.context(
-            "the new format is in force, but some of the gateway's streams may not be under its rules \
-             yet. Run this command again",
-        )?;
+        let format = admin.finalize_upgrade().await?;
+        super::settle_streams::after(&format!("format {format} is in force"), &client).await?;
     }
     let status = admin.status().await?;
     let nodes = status.nodes.iter().map(|node| {
@@ -42,24 +36,6 @@ pub async fn run(Args { finalize, client }: Args) -> anyhow::Result<()> {
     let value = json!({ "format": status.format, "nodes": Vec::from_iter(nodes) });
     let text = format!("{}\n\n{}", summary(&status), table(&status).trim_fmt());
     if finalize { client.print_done(&value, text) } else { client.print(&value, text) }
-}
-
-async fn adopt_streams(client: &ClientOptions) -> anyhow::Result<()> {
-    let mut told_at = Instant::now();
-    let progress = |partitions| {
-        if told_at.elapsed() >= Duration::from_secs(10) {
-            told_at = Instant::now();
-            say!("finalized; looked for the gateway's streams in {partitions} partitions");
-        }
-    };
-    let passed_over = |partition: &[u8], log: &[u8]| {
-        say!(
-            "warning: the stream in log \"{}\" of partition \"{}\" may have ended, and is left as it was",
-            log.escape_ascii(),
-            partition.escape_ascii()
-        );
-    };
-    flotilla_gateway::adopt_streams(client.connect_to_stay().await?, progress, passed_over).await
 }
 
 /// Also for `status`.

@@ -60,9 +60,14 @@ async fn replace_binary(cluster: &mut Cluster, node: usize, is_successor: bool) 
     cluster.await_whole().await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn going_forward_back_and_forward_again_under_load_and_faults_fails_no_request() {
-    let mut cluster = Cluster::with_config("scrub_interval = '1s'").await;
+/// Takes a cluster whose format is `from` to the next, and checks its rooms. `set_new` gives a node one of the two
+/// binaries, and `after_step` runs whenever a node has been replaced, and once the upgrade has been finalized.
+pub async fn roll_forward_back_and_forward(
+    cluster: &mut Cluster,
+    from: u64,
+    set_new: fn(&mut Cluster, usize, bool),
+    mut after_step: impl AsyncFnMut(&Cluster),
+) {
     let client = Client::connect(&cluster.addrs(), Options::default()).await.unwrap();
     let (stopping, writes) = (AtomicBool::new(false), [(); ROOMS].map(|()| AtomicUsize::new(0)));
     let progress = async || {
@@ -71,7 +76,7 @@ async fn going_forward_back_and_forward_again_under_load_and_faults_fails_no_req
         eventually("every room takes writes", are_met).await;
     };
     let upgrade = async {
-        for (round, is_successor) in [true, false, true].into_iter().enumerate() {
+        for (round, is_new) in [true, false, true].into_iter().enumerate() {
             for node in cluster.nodes() {
                 match (round + node) % 3 {
                     0 => cluster.stop(node).await,
@@ -87,31 +92,39 @@ async fn going_forward_back_and_forward_again_under_load_and_faults_fails_no_req
                     cluster.wipe(node);
                 }
                 progress().await;
-                cluster.set_successor(node, is_successor);
+                set_new(cluster, node, is_new);
                 cluster.restart(node);
                 cluster.await_whole().await;
                 cluster.await_proved().await;
-                scrubs_agree(&cluster).await;
+                after_step(cluster).await;
+                scrubs_agree(cluster).await;
             }
         }
         assert!(cluster.nodes().all(|node| !cluster.log_text(node).contains("met a new")));
-        assert_eq!(cluster.run("upgrade --json").await.json()["format"], 7);
-        assert_eq!(cluster.run("upgrade --finalize --json").await.json()["format"], 8);
-        await_format(&cluster, 8).await;
-        scrubs_agree(&cluster).await;
+        assert_eq!(cluster.run("upgrade --json").await.json()["format"], from);
+        assert_eq!(cluster.run("upgrade --finalize --json").await.json()["format"], from + 1);
+        await_format(cluster, from + 1).await;
+        after_step(cluster).await;
+        scrubs_agree(cluster).await;
         cluster.kill([1]);
         progress().await;
         cluster.restart(1);
         cluster.await_whole().await;
-        scrubs_agree(&cluster).await;
+        scrubs_agree(cluster).await;
         stopping.store(true, Relaxed);
     };
     let rooms = (0..ROOMS).map(|room| chat(&client, room, &writes[room], &stopping));
     let (records, ()) = tokio::join!(futures::future::join_all(rooms), upgrade);
-    Acknowledged(records).verify(&cluster).await;
+    Acknowledged(records).verify(cluster).await;
     for node in cluster.nodes() {
         assert!(!cluster.log_text(node).contains("cannot be trusted"), "node {node} began anew");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn going_forward_back_and_forward_again_under_load_and_faults_fails_no_request() {
+    let mut cluster = Cluster::with_config("scrub_interval = '1s'").await;
+    roll_forward_back_and_forward(&mut cluster, 7, Cluster::set_successor, async |_| {}).await;
     if std::env::var_os("FLOTILLA_SUCCESSOR").is_some() {
         for novelty in ["command", "record", "message"] {
             assert!(cluster.log_text(1).contains(&format!("met a new {novelty}")), "no {novelty}");

@@ -21,6 +21,7 @@ use crate::gateway::Gateway;
 use crate::harness::{Cluster, eventually, flotilla, undated};
 
 /// Released builds made these, so they are never made again.
+const FIXTURES_6: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v6");
 const FIXTURES_5: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v5");
 const FIXTURES_4: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v4");
 const FIXTURES_3: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v3");
@@ -71,21 +72,32 @@ async fn a_data_directory_of_format_4_is_opened_and_read() {
 }
 
 #[tokio::test]
-async fn a_data_directory_of_format_5_opens_whole_and_its_cursor_and_offset_go_on() {
+async fn a_data_directory_of_format_5_or_6_opens_whole_and_its_cursor_and_offset_go_on() {
     let _turn = FIXTURE_ADDR_TURN.lock().await;
-    let (cluster, _node) = is_opened_and_read(FIXTURES_5).await;
-    at_the_fixtures_address(&cluster, goes_on_from_format_5(&cluster)).await;
+    for fixtures in [FIXTURES_5, FIXTURES_6] {
+        let (cluster, _node) = is_opened_and_read(fixtures).await;
+        at_the_fixtures_address(&cluster, goes_on_from(fixtures, &cluster)).await;
+    }
 }
 
 #[tokio::test]
 async fn a_cluster_of_format_5_is_finalized_and_holds_everything_after_a_crash() {
+    is_finalized_and_outlasts_a_crash(FIXTURES_5).await;
+}
+
+#[tokio::test]
+async fn a_cluster_of_format_6_is_finalized_and_holds_everything_after_a_crash() {
+    is_finalized_and_outlasts_a_crash(FIXTURES_6).await;
+}
+
+async fn is_finalized_and_outlasts_a_crash(fixtures: &str) {
     let _turn = FIXTURE_ADDR_TURN.lock().await;
-    let (cluster, mut node) = is_opened_and_read(FIXTURES_5).await;
+    let (cluster, mut node) = is_opened_and_read(fixtures).await;
     at_the_fixtures_address(&cluster, async {
         assert_eq!(cluster.run("upgrade --json").await.json()["format"], 6);
         assert_eq!(cluster.run("upgrade --finalize --json").await.json()["format"], 7);
         holds_the_fixtures_data(&cluster.addr(0)).await;
-        cluster.run("put upgraded format six").await.text();
+        cluster.run("put upgraded format seven").await.text();
 
         node.kill().await.unwrap();
         node = start_fixture(&cluster).await;
@@ -94,9 +106,9 @@ async fn a_cluster_of_format_5_is_finalized_and_holds_everything_after_a_crash()
             formats["format"] == 7 && formats["nodes"][0]["directory_format"] == 7,
             "{formats}"
         );
-        assert_eq!(cluster.run("get upgraded format").await.text(), "six");
+        assert_eq!(cluster.run("get upgraded format").await.text(), "seven");
         holds_the_fixtures_data(&cluster.addr(0)).await;
-        goes_on_from_format_5(&cluster).await;
+        goes_on_from(fixtures, &cluster).await;
     })
     .await;
 }
@@ -123,25 +135,27 @@ async fn at_the_fixtures_address(cluster: &Cluster, test: impl Future<Output = (
     }
 }
 
-async fn goes_on_from_format_5(cluster: &Cluster) {
+async fn goes_on_from(fixtures: &str, cluster: &Cluster) {
     let cursor = cluster.data_dir(0).with_file_name("cursor");
-    copy(&format!("{FIXTURES_5}/cursor"), &cursor);
+    copy(&format!("{fixtures}/cursor"), &cursor);
     let changes =
         cluster.run(&format!("changes --once --cursor {}", cursor.display())).await.text();
     // The key of version 5 was deleted, so it is not among those kept.
     assert!(changes.contains("late\tlasting") && changes.contains("\t4,8,15,"), "{changes}");
     assert!(changes.contains("closed") && !changes.contains("boats"), "{changes}");
-    let offset = fs::read_to_string(format!("{FIXTURES_5}/offset")).unwrap();
+    let offset = fs::read_to_string(format!("{fixtures}/offset")).unwrap();
     holds_what_format_5_added(cluster, &offset, "twothree").await;
 }
 
 #[tokio::test]
-async fn a_backup_of_format_5_is_restored_with_its_increment() {
-    let mut cluster = Cluster::stopped(1, "");
-    cluster.found(1, 2).await;
-    cluster.run(&format!("restore {FIXTURES_5}/backup")).await.text();
-    holds_the_fixtures_data(&cluster.addr(0)).await;
-    holds_what_format_5_added(&cluster, "-1", "onetwothree").await;
+async fn a_backup_of_format_5_or_6_is_restored_with_its_increment() {
+    for fixtures in [FIXTURES_5, FIXTURES_6] {
+        let mut cluster = Cluster::stopped(1, "");
+        cluster.found(1, 2).await;
+        cluster.run(&format!("restore {fixtures}/backup")).await.text();
+        holds_the_fixtures_data(&cluster.addr(0)).await;
+        holds_what_format_5_added(&cluster, "-1", "onetwothree").await;
+    }
 }
 
 /// `fixtures/make.sh` says what that is. The stream must have `rest` after `offset`, once its producer has gone on.
@@ -195,7 +209,7 @@ async fn is_opened_and_read(fixtures: &str) -> (Cluster, tokio::process::Child) 
     let (addr, directory) = (cluster.addr(0), cluster.data_dir(0));
     copy(&format!("{fixtures}/node"), &directory);
     let half_recycled = directory.join("wal/draft");
-    if fixtures != FIXTURES_5 {
+    if [FIXTURES_3, FIXTURES_4].contains(&fixtures) {
         std::fs::write(&half_recycled, "old records").unwrap();
     }
     let node = start_fixture(&cluster).await;

@@ -10,11 +10,10 @@ use bytes::Bytes;
 use flotilla_types::{Error, Guard, Item, Mutation};
 
 use super::content::Format;
-use super::expiry::Life;
 use super::requests::{
     Append, CLOSED, EXPECTED_SEQ, NEXT_OFFSET, PRODUCER_EPOCH, PRODUCER_SEQ, Producer, RECEIVED_SEQ,
 };
-use super::state::{State, overwritten, tail_of, unchanged};
+use super::state::{State, not_found, overwritten, tail_of, unchanged};
 use super::{ATTEMPTS, Stream, contended};
 use crate::failure::Failure;
 use crate::http::WithHeader;
@@ -85,7 +84,7 @@ impl Appending<'_> {
             let guards = vec![unchanged(stream.key("config"), state.version)];
             if !state.lifetime.may_be_past()
                 && self.judge(&state, &items).is_ok()
-                && let Some(response) = self.write(state, Life::Running, guards, &items).await?
+                && let Some(response) = self.write(state, guards, &items).await?
             {
                 return Ok(response);
             }
@@ -93,16 +92,16 @@ impl Appending<'_> {
         for _ in 0..ATTEMPTS {
             let (seen, guards) = stream.hold(&self.keys).await?;
             if let Err(why) = self.judge(&seen.state, &seen.items) {
-                if matches!(why, Declined::AlreadyDone(None)) {
-                    // It may have been closed in format 5. A change to any of its keys has the shard take note.
-                    let nothing = Mutation::Delete { key: stream.key("bare") };
-                    stream.write(guards, vec![nothing]).await?;
-                }
                 return Ok(self.decline(why, &seen.state, tail_of(&seen.page)));
             } else if let Some(response) =
-                self.write(seen.state, seen.life, guards, &seen.items).await?
+                self.write(seen.state.clone(), guards, &seen.items).await?
             {
                 return Ok(response);
+            } else if stream.is_past_its_date(&seen.state).await?
+                && stream.is_over_by_its_shard().await?
+            {
+                // This machine's clock has yet to show that date.
+                return Err(not_found());
             }
         }
         Err(contended())
@@ -139,12 +138,11 @@ impl Appending<'_> {
     async fn write(
         &self,
         mut state: State,
-        life: Life,
         mut guards: Vec<Guard>,
         items: &[Option<Item>],
     ) -> Result<Option<Response>, Failure> {
         let (stream, producer) = (self.stream, &self.request.producer);
-        let (is_alive, renewal) = stream.touch(&state, life);
+        let (is_alive, renewal) = stream.touch(&state);
         guards.extend(is_alive);
         let versions = items.iter().map(|item| item.as_ref().map(|it| it.version));
         guards.extend(self.keys.iter().cloned().zip(versions).map(|(key, it)| unchanged(key, it)));
@@ -158,7 +156,7 @@ impl Appending<'_> {
         let outcome = stream.write(guards, mutations).await;
         if outcome == Err(Error::DiskFull) {
             // Its writer is still using it.
-            stream.renew(&state, life).await.ok();
+            stream.renew(&state).await.ok();
         }
         let Some(written) = outcome? else { return Ok(None) };
 

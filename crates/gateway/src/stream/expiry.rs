@@ -1,234 +1,173 @@
-//! When a stream with a lifetime ends, and which records go with it.
+//! When a stream with a lifetime ends.
 //!
-//! The key `alive` counts the lifetime down in the shard's time. In format 6 the shard renews it for any append, ends
-//! the records with it, and drops the `config` before a later append. So no record is ever left to judge here.
+//! The key `alive` counts the lifetime down in the shard's time. The shard renews it for any append, ends the records
+//! with it, and drops the `config` before a later append. So a gateway never judges which records were a stream's.
+//! It removes records only for a `DELETE`, or for a `PUT` once the shard has said that their stream is over.
 //!
-//! To a stream that was last used in format 5, other clients append without
-//! renewing that key, both before it runs out and long after. So each use through a gateway also leaves one
-//! record in the log `used`, which the shard dates as it does the stream's own. Once `alive` has gone, each
-//! later record that came within the lifetime counts as a use. The first that did not was never the stream's,
-//! and it stays, with all that follow it.
-//!
-//! Dates settle nothing about a record that brought its own, one that follows trimmed ones, or any at all if `used`
-//! is empty. Such a doubt does not end the stream, and when that does end, the records from there on stay.
+//! A shard of format 5 did none of that, and other clients could append to the log long after the stream's end.
+//! So records that are there once `alive` has gone are *doubtful*, and wait for an [operator's word](super::settle).
 
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
+use axum::http::StatusCode;
 use bytes::Bytes;
-use flotilla_types::limits::REQUEST_ID_LEAD;
-use flotilla_types::{Condition, Error, Guard, Limit, LogRange, Mutation, Record, WallTime};
+use flotilla_types::{Condition, Error, Guard, Limit, LogRange, Mutation, WallTime};
 use jiff::Timestamp;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 
-use super::Stream;
 use super::requests::Lifetime;
 use super::state::{State, unchanged};
+use super::{ATTEMPTS, Stream, contended};
 use crate::failure::Failure;
+
+/// How far a gateway's clock may be from a shard's, if it is to turn a date into a TTL.
+const CLOCK_SKEW: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Life {
-    /// It has no lifetime, or `alive` is there.
+    /// It has no lifetime, or `alive` is there and any date has yet to come.
     Running,
-    /// `alive` has gone, but other clients' appends have kept the stream in use.
-    Prolonged,
-    /// The same, unless they came after its end, which only `used` could have told. Nothing renews it,
-    /// or they would expire with it. So it ends once they stop, and they all stay.
-    Doubted,
-    Ended(Ending),
+    /// The shard's clocks have passed its date while `alive` is still there, as after an outage.
+    /// Clocks can be wrong, so no read removes its records.
+    Overdue,
+    /// `alive` has gone, and so have its records.
+    Ended,
+    /// `alive` has gone, and the log has records that may or may not be the stream's.
+    Doubtful,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Ending {
-    /// The position of the first record that may have come too late to be the stream's.
-    pub latecomer: Option<u64>,
-    /// Where the stream's log and `used` ended when this was judged.
-    log_end: u64,
-    used_end: u64,
-    /// Only a wall clock says so, as when a date passes while an outage holds `alive` back.
-    /// Clocks can be wrong, so its records then go only if a caller asks for that.
-    pub is_only_by_date: bool,
-}
-
-/// A place in the shard's history, and the date that the shard gave it.
-#[derive(Clone, Copy)]
-struct Moment {
-    position: u64,
-    time: WallTime,
-}
-
-struct Uses {
-    last: Moment,
-    /// The position of the first record that may or may not have come in time.
-    doubt: Option<u64>,
+pub(super) fn doubtful() -> Failure {
+    Failure::conflict(
+        "the stream's lifetime is over, but its log has records that may have come later. \
+         DELETE removes them all, or an operator can run `flotilla settle-streams`",
+    )
 }
 
 impl Stream {
     /// Holds only if the `config` is afterwards found unchanged.
     pub(super) async fn life(&self, state: &State) -> Result<Life, Failure> {
-        let date = match state.lifetime {
-            Lifetime::Unlimited => return Ok(Life::Running),
-            Lifetime::Idle(_) => None,
-            Lifetime::Until(date) => Some(wall_time(date)),
-        };
-        let is_alive = self.fetch(&self.key("alive")).await?.is_some();
-        if is_alive {
-            match date.filter(|_| state.lifetime.may_be_past()) {
-                Some(date) if self.has_come(date).await? == Some(true) => {}
-                _ => return Ok(Life::Running),
+        if state.lifetime == Lifetime::Unlimited {
+            return Ok(Life::Running);
+        }
+        let alive = self.key("alive");
+        if self.fetch(&alive).await?.is_none() {
+            // A restore may have yet to bring that key, or may bring it while the log is read.
+            self.check_not_restoring().await?;
+            let has_records = self.read_log(None).await?.end > Some(0);
+            if self.fetch(&alive).await?.is_none() {
+                return Ok(if has_records { Life::Doubtful } else { Life::Ended });
             }
         }
-        let renewal = self.last_renewal().await?;
-        let (Uses { last, doubt }, log_end, late) = self.follow_uses(state, renewal).await?;
-        let (latecomer, used_end) = (doubt.or(late), renewal.position);
-        let ending = Ending { latecomer, log_end, used_end, is_only_by_date: is_alive };
-        if date.is_some() || late.is_some() || last.time == renewal.time {
-            return Ok(Life::Ended(ending));
-        }
-        let due = state.lifetime.due_after(last.time);
-        Ok(match self.has_come(due).await? {
-            Some(true) => Life::Ended(ending),
-            // With only its own clock to go by, the gateway allows for what a node would.
-            None if due <= wall_time(Timestamp::now() - REQUEST_ID_LEAD) => {
-                Life::Ended(Ending { is_only_by_date: true, ..ending })
-            }
-            _ if used_end == 0 => Life::Doubted,
-            _ => Life::Prolonged,
-        })
-    }
-
-    /// Whether all that came after the last renewal surely came in time.
-    pub(super) async fn has_no_doubtful_record(&self, state: &State) -> Result<bool, Error> {
-        let (uses, _, late) = self.follow_uses(state, self.last_renewal().await?).await?;
-        Ok(uses.doubt.or(late).is_none())
-    }
-
-    /// Goes through the records after `renewal`. Also returns the log's end, and the position of the first
-    /// record that was surely late.
-    async fn follow_uses(
-        &self,
-        state: &State,
-        renewal: Moment,
-    ) -> Result<(Uses, u64, Option<u64>), Error> {
-        // A caller who may only read never renews, and would go through more with each request.
-        let reached = self.key(&format!("reached/{}/{}", state.id, renewal.position));
-        let mut uses = match self.recall(&reached) {
-            Some((position, time, doubt)) => {
-                Uses { last: Moment { position, time: WallTime(time) }, doubt }
-            }
-            None => Uses { last: self.before_any_later_record(renewal).await?, doubt: None },
-        };
-        let is_idle = matches!(state.lifetime, Lifetime::Idle(_));
-        let lacks_renewal = is_idle && renewal.position == 0;
-        loop {
-            let page = self.read_log(Some(uses.last.position + 1)).await?;
-            let mut may_lack_uses = lacks_renewal || (is_idle && page.trimmed_before.is_some());
-            let log_end = page.end.unwrap_or(0);
-            for &Record { position, time, kind, .. } in &page.records {
-                uses.last.position = position;
-                let is_late = time > state.lifetime.due_after(uses.last.time);
-                if is_late && kind.target().is_some() {
-                    // A marker holds nothing to keep.
-                    continue;
-                } else if is_late && !may_lack_uses {
-                    return Ok((uses, log_end, Some(position)));
-                } else if is_late || time < uses.last.time {
-                    uses.doubt.get_or_insert(position);
-                }
-                (uses.last.time, may_lack_uses) = (time.max(uses.last.time), lacks_renewal);
-            }
-            self.memorize(&reached, (uses.last.position, uses.last.time.0, uses.doubt));
-            if !page.more {
-                return Ok((uses, log_end, None));
-            }
+        match state.lifetime.may_be_past() && self.is_past_its_date(state).await? {
+            true => Ok(Life::Overdue),
+            false => Ok(Life::Running),
         }
     }
 
-    /// The restore of a partition keeps dates, but numbers one log after another.
-    async fn before_any_later_record(&self, renewal: Moment) -> Result<Moment, Error> {
-        let (partition, log) = (self.partition.clone(), self.log.clone());
-        let later = LogRange::Since(WallTime(renewal.time.0 + 1));
-        let page = self.session.client.read_log(partition, log, later, 1, true).await?;
-        let position = page.records.first().map_or(u64::MAX, |first| first.position - 1);
-        Ok(Moment { position: position.min(renewal.position), ..renewal })
+    /// By the shard's clocks. A caller who cannot write cannot ask them, and is told that it is not.
+    pub(super) async fn is_past_its_date(&self, state: &State) -> Result<bool, Error> {
+        let Lifetime::Until(date) = state.lifetime else { return Ok(false) };
+        match self.has_come(date).await {
+            Err(Error::Denied | Error::DiskFull) => Ok(false),
+            answer => answer,
+        }
     }
 
-    fn recall<T: DeserializeOwned>(&self, name: &Bytes) -> Option<T> {
-        serde_json::from_slice(&self.hint(name)?.value).ok()
-    }
-
-    /// Among the hints, so it may be forgotten.
-    fn memorize(&self, name: &Bytes, value: impl Serialize) {
-        self.remember(name, &serde_json::to_vec(&value).expect("it is plain data"), 0);
-    }
-
-    /// At position 0 if there is no record of one.
-    async fn last_renewal(&self) -> Result<Moment, Error> {
-        let (partition, log) = (self.partition.clone(), self.key("used"));
-        let page = self.session.client.read_log(partition, log, LogRange::LATEST, 1, true).await?;
-        let last = page.records.last().map(|it| Moment { position: it.position, time: it.time });
-        Ok(last.unwrap_or(Moment { position: 0, time: WallTime::UNKNOWN }))
-    }
-
-    /// Whether the shard's wall clock has reached `date`. `None` if this caller cannot write.
+    /// Whether the shard's wall clock has reached `date`.
     ///
     /// The batch never applies. A shard refuses a record that is dated in its future, and otherwise goes on to
     /// an erasure that must fail.
-    async fn has_come(&self, date: WallTime) -> Result<Option<bool>, Error> {
-        let log = self.key("clock");
-        let dated = Mutation::AppendAt { log: log.clone(), record: Bytes::new(), time: date };
+    async fn has_come(&self, date: Timestamp) -> Result<bool, Error> {
+        // A record's date must be above 0.
+        let (log, time) = (self.key("clock"), WallTime(date.as_millisecond().max(1) as u64));
+        let dated = Mutation::AppendAt { log: log.clone(), record: Bytes::new(), time };
         match self.write(Vec::new(), vec![dated, Mutation::Erase { log, position: 1 }]).await {
-            Ok(_) | Err(Error::NoSuchRecord) => Ok(Some(true)),
-            Err(Error::TimeOutOfOrder | Error::FutureRequestId) => Ok(Some(false)),
-            Err(Error::Denied | Error::DiskFull) => Ok(None),
+            Ok(_) | Err(Error::NoSuchRecord) => Ok(true),
+            Err(Error::TimeOutOfOrder) => Ok(false),
             Err(error) => Err(error),
         }
     }
 
-    /// What a batch that creates a stream must do to start its lifetime.
-    pub(super) async fn begin_life(&self, lifetime: Lifetime) -> Result<Vec<Mutation>, Error> {
+    /// Whether the shard holds that the stream is over, and that all its log's records are the stream's.
+    ///
+    /// The batch never applies, since one of its guards must fail. The shard hides the keys of such a stream
+    /// from a batch that appends.
+    pub(super) async fn is_over_by_its_shard(&self) -> Result<bool, Error> {
+        let guard = |condition| Guard { key: self.key("config"), condition };
+        let guards = [Condition::Absent, Condition::Exists].map(guard).into();
+        match self.send(guards, self.appends(&[Bytes::new()]).collect()).await {
+            Err(Error::GuardFailed { guard, .. }) => Ok(guard == 1),
+            outcome => outcome.map(|_| false),
+        }
+    }
+
+    /// A time that the shard's clocks have reached, and at most twice [`CLOCK_SKEW`] ago.
+    ///
+    /// If they are further than that skew from this machine's, nothing shows which is wrong, and so what a date means.
+    async fn agreed_time(&self) -> Result<Timestamp, Failure> {
+        let disagree = |which: &str| {
+            let why = format!(
+                "the gateway's clock is over {CLOCK_SKEW:?} {which} the nodes', so no date can be set; \
+                 put the clocks right, or use Stream-TTL"
+            );
+            Failure::new(StatusCode::SERVICE_UNAVAILABLE, why)
+        };
+        for _ in 0..ATTEMPTS {
+            let soon = Timestamp::now() + CLOCK_SKEW;
+            if !self.has_come(soon).await? {
+                for lead in [Duration::ZERO, CLOCK_SKEW / 10, CLOCK_SKEW] {
+                    let earlier = Timestamp::now() - lead;
+                    if self.has_come(earlier).await? {
+                        return Ok(earlier);
+                    }
+                }
+                return Err(disagree("ahead of"));
+            } else if Timestamp::now() < soon {
+                return Err(disagree("behind"));
+            }
+            // The question took so long that the answer shows nothing.
+        }
+        Err(contended())
+    }
+
+    /// What a batch that creates a stream must do to start its lifetime. `None` if it has none, or that is over already.
+    pub(super) async fn begin_life(&self, lifetime: Lifetime) -> Result<Option<Mutation>, Failure> {
         let ttl = match lifetime {
-            Lifetime::Unlimited => return Ok(Vec::new()),
+            Lifetime::Unlimited => Duration::ZERO,
             Lifetime::Idle(seconds) => Duration::from_secs(seconds),
             Lifetime::Until(date) => {
-                // If the guard fails, so will the creation's.
-                let is_new = unchanged(self.key("config"), None);
-                self.write(vec![is_new], self.note_use().into()).await?;
-                // A clock that is ahead would shorten it for good.
-                let now = self.last_renewal().await?.time.min(wall_time(Timestamp::now()));
-                Duration::from_millis(wall_time(date).0.saturating_sub(now.0))
+                let left = date.as_millisecond() - self.agreed_time().await?.as_millisecond();
+                let is_near = left <= 2 * CLOCK_SKEW.as_millis() as i64;
+                match is_near && self.has_come(date).await? {
+                    true => Duration::ZERO,
+                    false => Duration::from_millis(left.max(1) as u64),
+                }
             }
         };
-        Ok(self.keep_alive(ttl).into_iter().chain(self.note_use()).collect())
+        Ok(self.keep_alive(ttl))
     }
 
     /// The start of a batch that applies only while the stream has not expired, and counts as a use.
-    pub(super) fn touch(&self, state: &State, life: Life) -> (Option<Guard>, Vec<Mutation>) {
-        let renewal = match state.lifetime {
-            _ if life == Life::Doubted => return (None, Vec::new()),
-            Lifetime::Unlimited => return (None, Vec::new()),
-            Lifetime::Idle(seconds) => self.keep_alive(Duration::from_secs(seconds)),
-            Lifetime::Until(_) => None,
-        };
-        let is_alive = Guard { key: self.key("alive"), condition: Condition::Exists };
-        let guard = (life != Life::Prolonged).then_some(is_alive);
-        (guard, renewal.into_iter().chain(self.note_use()).collect())
+    pub(super) fn touch(&self, state: &State) -> (Option<Guard>, Option<Mutation>) {
+        let is_alive = Some(Guard { key: self.key("alive"), condition: Condition::Exists });
+        match state.lifetime {
+            Lifetime::Unlimited => (None, None),
+            Lifetime::Idle(seconds) => (is_alive, self.keep_alive(Duration::from_secs(seconds))),
+            Lifetime::Until(_) => (is_alive, None),
+        }
     }
 
     /// Renews the stream's TTL, if it has one and the caller may write. `false` if it is no longer as it was found.
-    pub(super) async fn renew(&self, state: &State, life: Life) -> Result<bool, Error> {
-        let Lifetime::Idle(seconds) = state.lifetime else { return Ok(true) };
-        let (is_alive, mutations) = self.touch(state, life);
-        if mutations.is_empty() {
-            return Ok(true);
-        }
-        let mut guards = vec![unchanged(self.key("config"), state.version)];
-        guards.extend(is_alive);
-        let mut outcome = self.write(guards.clone(), mutations).await.map(|it| it.is_some());
+    pub(super) async fn renew(&self, state: &State) -> Result<bool, Error> {
+        let Lifetime::Idle(seconds @ 1..) = state.lifetime else { return Ok(true) };
+        let (key, ttl) = (self.key("alive"), Duration::from_secs(seconds));
+        let is_alive = Guard { key: key.clone(), condition: Condition::Exists };
+        let guards = vec![unchanged(self.key("config"), state.version), is_alive];
+        // With no value, each read would take from a nearly full disk's ration for deletes.
+        let renewal = Mutation::PutWithTtl { key, value: "+".into(), ttl };
+        let mut outcome = self.write(guards.clone(), vec![renewal]).await.map(|it| it.is_some());
         if outcome == Err(Error::DiskFull) {
-            outcome = match self.renew_in_no_room(state, guards, Duration::from_secs(seconds)).await
-            {
+            outcome = match self.renew_in_no_room(state, guards, ttl).await {
                 // The ration is spent. The shard's time stands still meanwhile.
                 Err(Error::Overloaded(Limit::Storage)) => Ok(true),
                 outcome => outcome,
@@ -240,7 +179,7 @@ impl Stream {
         }
     }
 
-    /// A nearly full disk takes a renewal by itself, but out of its ration for deletes. So one lasts a while longer,
+    /// A nearly full disk takes an empty renewal, but out of its ration for deletes. So one lasts a while longer,
     /// and stands for all the uses in that while.
     async fn renew_in_no_room(
         &self,
@@ -249,42 +188,47 @@ impl Stream {
         ttl: Duration,
     ) -> Result<bool, Error> {
         static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+        // This is only among the hints, so it may be forgotten.
         let (covered, now) = (self.key(&format!("covered/{}", state.id)), ORIGIN.elapsed());
-        if self.recall(&covered).is_some_and(|until: Duration| now < until) {
+        let until = self.hint(&covered).and_then(|it| serde_json::from_slice(&it.value).ok());
+        if until.is_some_and(|until: Duration| now < until) {
             return Ok(true);
         }
-        // The record in `used` would no longer be of the last use.
-        self.write(guards.clone(), vec![self.drop_uses()]).await.ok();
         let renewal = Vec::from_iter(self.keep_alive(ttl + ttl / 4));
-        let written = self.write(guards, renewal).await?;
-        Ok(written.inspect(|_| self.memorize(&covered, now + ttl / 4)).is_some())
+        let is_renewed = self.write(guards, renewal).await?.is_some();
+        if is_renewed {
+            let until = serde_json::to_vec(&(now + ttl / 4)).expect("it is plain data");
+            self.remember(&covered, &until, 0);
+        }
+        Ok(is_renewed)
     }
 
-    /// Removes a stream that has ended. Returns whether it was still as it was found.
-    pub(super) async fn expire(&self, state: &State, ending: Ending) -> Result<bool, Error> {
-        let mut guards = vec![
-            unchanged(self.key("config"), state.version),
-            Guard { key: self.key("used"), condition: Condition::LogEndsAt(ending.used_end) },
-        ];
-        guards.extend((!ending.is_only_by_date).then(|| unchanged(self.key("alive"), None)));
-        let log = self.log.clone();
-        let records = match ending.latecomer {
-            Some(before) => Mutation::Trim { log, before },
-            None => {
-                guards.push(self.ends_at(ending.log_end));
-                Mutation::DropLog { log }
-            }
-        };
-        let drops = vec![records, self.drop_keys(), self.drop_uses()];
+    /// Removes the stream and its log, if its `config` is unchanged and `guards` hold. Returns whether it did.
+    pub(super) async fn remove(
+        &self,
+        state: &State,
+        mut guards: Vec<Guard>,
+    ) -> Result<bool, Error> {
+        guards.push(unchanged(self.key("config"), state.version));
+        // In this order the log's trim mark is beyond even the last offset, which is then refused.
+        let mut drops = vec![self.drop_keys(), Mutation::DropLog { log: self.log.clone() }];
+        drops.extend(self.drop_of_uses(state).await?);
         Ok(self.write(guards, drops).await?.is_some())
     }
 
-    pub(super) fn drop_uses(&self) -> Mutation {
-        Mutation::DropLog { log: self.key("used") }
+    /// Removes what is left of one that has [ended](Life::Ended), which is no record.
+    pub(super) async fn clear_away(&self, state: &State) -> Result<bool, Error> {
+        self.remove(state, vec![unchanged(self.key("alive"), None), self.ends_at(0)]).await
     }
 
-    fn note_use(&self) -> [Mutation; 2] {
-        [self.drop_uses(), Mutation::Append { log: self.key("used"), record: Bytes::new() }]
+    /// Release 0.3 kept a log `used` for each stream with a lifetime. A drop of an absent log would leave a mark.
+    pub(super) async fn drop_of_uses(&self, state: &State) -> Result<Option<Mutation>, Error> {
+        if state.lifetime == Lifetime::Unlimited {
+            return Ok(None);
+        }
+        let (partition, log) = (self.partition.clone(), self.key("used"));
+        let page = self.session.client.read(partition, log.clone(), LogRange::LATEST, 1).await?;
+        Ok((!page.records.is_empty()).then_some(Mutation::DropLog { log }))
     }
 
     fn keep_alive(&self, ttl: Duration) -> Option<Mutation> {
@@ -298,20 +242,4 @@ impl Lifetime {
     pub(super) fn may_be_past(self) -> bool {
         matches!(self, Lifetime::Until(date) if date <= Timestamp::now())
     }
-
-    /// The last date at which the stream lives, if it was last used at `last_use`.
-    fn due_after(self, last_use: WallTime) -> WallTime {
-        match self {
-            Lifetime::Unlimited => WallTime(u64::MAX),
-            Lifetime::Idle(seconds) => {
-                WallTime(last_use.0.saturating_add(seconds.saturating_mul(1000)))
-            }
-            Lifetime::Until(date) => wall_time(date).max(last_use),
-        }
-    }
-}
-
-/// A record's date must be above 0.
-fn wall_time(date: Timestamp) -> WallTime {
-    WallTime(date.as_millisecond().max(1) as u64)
 }

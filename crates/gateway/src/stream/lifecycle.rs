@@ -9,7 +9,7 @@ use flotilla_types::{Guard, Mutation};
 use super::content::Format;
 use super::expiry::Life;
 use super::requests::{CLOSED, Create, EXPIRES_AT, Lifetime, NEXT_OFFSET, TTL};
-use super::state::{Seen, State, tail_of};
+use super::state::{Seen, State, not_found, tail_of};
 use super::{ATTEMPTS, Stream, contended};
 use crate::failure::Failure;
 use crate::http::call::Call;
@@ -56,18 +56,17 @@ pub async fn head(call: Call) -> Result<Response, Failure> {
 pub async fn delete(call: Call) -> Result<StatusCode, Failure> {
     let stream = Stream::of(&call)?;
     for _ in 0..ATTEMPTS {
-        // One whose date has passed is not found, but may still have its records.
+        // One that is no longer running is not found, but may still have its records.
         let seen = stream.look(None, &[]).await?;
-        if let Life::Ended(ending) = seen.life
-            && !stream.expire(&seen.state, ending).await?
-        {
-            continue;
+        if matches!(seen.life, Life::Overdue | Life::Doubtful) {
+            match stream.remove(&seen.state, Vec::new()).await? {
+                true if seen.life == Life::Doubtful => return Ok(StatusCode::NO_CONTENT),
+                true => return Err(not_found()),
+                false => continue,
+            }
         }
         let (seen, guards) = stream.hold(&[]).await?;
-        // In this order the log's trim mark is beyond even the last offset, which is then refused.
-        let mut drops = vec![stream.drop_keys(), Mutation::DropLog { log: stream.log.clone() }];
-        drops.extend((seen.state.lifetime != Lifetime::Unlimited).then(|| stream.drop_uses()));
-        if stream.write(guards, drops).await?.is_some() {
+        if stream.remove(&seen.state, guards).await? {
             return Ok(StatusCode::NO_CONTENT);
         }
     }
@@ -97,7 +96,11 @@ impl Stream {
         }
         let value = state.encode();
         let mut mutations = vec![clear, Mutation::Put { key: key.clone(), value: value.clone() }];
-        mutations.extend(self.begin_life(lifetime).await?);
+        let alive = self.begin_life(lifetime).await?;
+        // With no `alive`, nothing would end the records of a stream that is over as it begins.
+        let records =
+            if alive.is_some() || lifetime == Lifetime::Unlimited { records } else { &[] };
+        mutations.extend(alive);
         mutations.extend(self.appends(records));
         let Some(written) = self.write(guards, mutations).await? else { return Ok(None) };
         self.remember(&key, &value, written.effects[1].version);

@@ -5,16 +5,14 @@
 //! ```text
 //! flotilla/stream/LENGTH:LOG/config        its type, its lifetime and whether it is closed, as JSON
 //!                           /alive         has the stream's TTL, if it has one
-//!                           /used          a log, whose one record dates the last use, if it has a lifetime
 //!                           /bare          stands in for `config` in guards, if there is none
 //!                           /seq           the last Stream-Seq
 //!                           /producer/ID   [epoch, last sequence number]
 //! ```
 //!
-//! A log that has records and no `config` is an open stream of bytes. From format 6 on, shards read `config`, `alive`
+//! A log that has records and no `config` is an open stream of bytes. Shards read `config`, `alive`
 //! and `bare` too, and hold other clients to them: see `shard/apply/streams.rs`.
 
-pub mod adopt;
 pub mod append;
 pub mod content;
 pub mod events;
@@ -24,6 +22,7 @@ mod live;
 pub mod offset;
 pub mod read;
 pub mod requests;
+pub mod settle;
 pub mod state;
 mod text;
 mod turns;
@@ -123,12 +122,16 @@ impl Stream {
         guards: Vec<Guard>,
         mutations: Vec<Mutation>,
     ) -> Result<Option<Written>, Error> {
-        let (id, partition) = (RequestId::generate(), self.partition.clone());
-        let mut write = Write { id, partition, guards, mutations: mutations.into() };
-        match self.session.client.write_or_redate(&mut write).await {
+        match self.send(guards, mutations).await {
             Err(Error::GuardFailed { .. }) => Ok(None),
             outcome => outcome.map(Some),
         }
+    }
+
+    async fn send(&self, guards: Vec<Guard>, mutations: Vec<Mutation>) -> Result<Written, Error> {
+        let (id, partition) = (RequestId::generate(), self.partition.clone());
+        let mut write = Write { id, partition, guards, mutations: mutations.into() };
+        self.session.client.write_or_redate(&mut write).await
     }
 
     fn drop_keys(&self) -> Mutation {

@@ -145,8 +145,7 @@ impl Stream {
             Start::Beginning => Some(0),
             Start::Now => None,
         };
-        let Seen { state, life, mut page, charge, .. } =
-            self.find(through.map(|it| it + 1), &[]).await?;
+        let Seen { state, mut page, charge, .. } = self.find(through.map(|it| it + 1), &[]).await?;
         match start {
             Start::After(offset) if offset.stream != state.id => {
                 return Err(gone("the offset is from another stream, or one that was deleted"));
@@ -165,7 +164,7 @@ impl Stream {
             Start::Now => (page.records, page.more) = (Vec::new(), false),
             _ => {}
         }
-        if !self.renew(&state, life).await? {
+        if !self.renew(&state).await? {
             return Ok(None);
         }
         let last = page.records.last().map(|record| record.position);

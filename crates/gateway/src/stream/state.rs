@@ -7,7 +7,7 @@ use mime::Mime;
 use serde::{Deserialize, Serialize};
 
 use super::content::Format;
-use super::expiry::{Ending, Life};
+use super::expiry::{Life, doubtful};
 use super::offset::Offset;
 use super::requests::{Lifetime, Producer};
 use super::{ATTEMPTS, Stream, contended};
@@ -95,6 +95,10 @@ pub fn overwritten(item: &Item) -> Failure {
     ))
 }
 
+pub fn not_found() -> Failure {
+    Failure::new(StatusCode::NOT_FOUND, "there is no such stream; PUT makes one")
+}
+
 /// Holds if the key is as it was found.
 pub fn unchanged(key: Bytes, version: Option<u64>) -> Guard {
     Guard { key, condition: version.map_or(Condition::Absent, Condition::Version) }
@@ -119,10 +123,12 @@ pub(super) struct Seen {
 
 impl Seen {
     pub fn exists(&self) -> bool {
-        match self.life {
-            Life::Ended(ending) => ending.latecomer.is_some(),
-            _ => self.state.version.is_some() || self.page.end > Some(0),
-        }
+        self.life == Life::Running && (self.state.version.is_some() || self.end() > 0)
+    }
+
+    /// The position of the log's last record, or 0.
+    pub fn end(&self) -> u64 {
+        self.page.end.unwrap_or(0)
     }
 }
 
@@ -205,15 +211,15 @@ impl Stream {
     /// away. If this caller may not, or cannot, then a later one will.
     pub(super) async fn find(&self, from: Option<u64>, keys: &[Bytes]) -> Result<Seen, Failure> {
         for _ in 0..ATTEMPTS {
-            let mut seen = self.look(from, keys).await?;
-            if let Life::Ended(ending) = seen.life
-                && !ending.is_only_by_date
-            {
-                match self.expire(&seen.state, ending).await {
+            let seen = self.look(from, keys).await?;
+            match seen.life {
+                Life::Doubtful => return Err(doubtful()),
+                Life::Ended => match self.clear_away(&seen.state).await {
                     Ok(_) => continue,
                     Err(Error::Denied | Error::DiskFull) => {}
                     Err(error) => return Err(error.into()),
-                }
+                },
+                Life::Running | Life::Overdue => {}
             }
             if !seen.exists() {
                 if seen.bare.is_some() {
@@ -221,17 +227,7 @@ impl Stream {
                     guards.push(self.ends_at(0));
                     self.write(guards, vec![self.drop_keys()]).await.ok();
                 }
-                let why = "there is no such stream; PUT makes one";
-                return Err(Failure::new(StatusCode::NOT_FOUND, why));
-            }
-            if let Life::Ended(Ending { latecomer: Some(first), .. }) = seen.life {
-                // As it will be once it has been cleared away.
-                seen.state = State { version: seen.state.version, ..State::BARE_LOG };
-                if from.is_some_and(|from| from < first) {
-                    seen.page = self.read_log(Some(first)).await?;
-                    seen.page.trimmed_before.get_or_insert(first);
-                    seen.charge = self.charge(&seen.page)?;
-                }
+                return Err(not_found());
             }
             return Ok(seen);
         }
@@ -250,10 +246,10 @@ impl Stream {
     }
 
     /// Guards that hold while the stream, or its absence, is as it was `seen`. `None` if the caller must look again.
-    pub(super) async fn guards_for(&self, seen: &Seen) -> Result<Option<Vec<Guard>>, Error> {
+    pub(super) async fn guards_for(&self, seen: &Seen) -> Result<Option<Vec<Guard>>, Failure> {
         let config = unchanged(self.key("config"), seen.state.version);
-        if let Life::Ended(ending) = seen.life {
-            self.expire(&seen.state, ending).await.map(|_| None)
+        if seen.life != Life::Running {
+            self.free_its_name(seen).await.map(|()| None)
         } else if seen.state.version.is_some() {
             Ok(Some(vec![config]))
         } else if !seen.exists() {
@@ -264,12 +260,23 @@ impl Stream {
             // The `config` is as absent after a deletion as before, and a busy log's end keeps moving.
             let put = Mutation::Put { key: self.key("bare"), value: Bytes::new() };
             match self.write(self.still_bare(None), vec![put]).await {
-                Err(Error::DiskFull) => {
-                    Ok(Some(vec![config, self.ends_at(seen.page.end.unwrap_or(0))]))
-                }
-                outcome => outcome.map(|_| None),
+                Err(Error::DiskFull) => Ok(Some(vec![config, self.ends_at(seen.end())])),
+                outcome => Ok(outcome.map(|_| None)?),
             }
         }
+    }
+
+    /// Of a stream that is no longer running, unless it has changed since it was `seen`.
+    async fn free_its_name(&self, seen: &Seen) -> Result<(), Failure> {
+        let end = seen.end();
+        match seen.life {
+            Life::Ended => self.clear_away(&seen.state).await?,
+            Life::Overdue if end == 0 || self.is_over_by_its_shard().await? => {
+                self.remove(&seen.state, vec![self.ends_at(end)]).await?
+            }
+            _ => return Err(doubtful()),
+        };
+        Ok(())
     }
 
     fn still_bare(&self, version: Option<u64>) -> Vec<Guard> {

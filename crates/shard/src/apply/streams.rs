@@ -8,6 +8,8 @@
 //! - An append is refused while the stream is closed, unless it is a restore's, or an import's with a guard on the `config`.
 //! - An append after the stream's end begins a plain log, and first drops the stream's keys. A stream with no
 //!   `config` has ended once its log is empty.
+//! - An outage can let a stream's date pass long before `alive` runs out. In format 7 an append is refused meanwhile.
+//!   In format 6 it is taken, and the shard forgets the stream, whose records then stay.
 //!
 //! Only a write of format 6 makes a shard's first such note. Until then appends are blind, as in format 5.
 
@@ -15,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_types::{Effects, Error, IMPORT_PREFIX, ShardTime, stream_keys};
+use flotilla_types::{Condition, Effects, Error, IMPORT_PREFIX, ShardTime, WallTime, stream_keys};
 
 use super::plan::{Steps, forget_items};
 use crate::change::Listener;
@@ -43,6 +45,8 @@ struct Touch {
 pub(super) struct Stream {
     name: Key,
     touch: Touch,
+    /// Its terms hold past its date, since no record in its log can have come after that.
+    outlasts_its_date: bool,
     log: Key,
     config: Key,
     alive: Key,
@@ -122,10 +126,17 @@ impl Shard {
         touched.retain(|log, touch| {
             touch.changes_keys || facts.logs[&partition.log(log)].stream_end.is_some()
         });
+        let empty = batch.guards.iter().filter(|it| it.1 == Condition::LogEndsAt(0));
+        let guarded_as_empty = BTreeSet::from_iter(empty.map(|it| it.0));
         let streams = Vec::from_iter(touched.into_iter().map(|(log, touch)| {
             let [config, alive, bare] =
                 ["config", "alive", "bare"].map(|it| partition.item(&stream_keys::name(log, it)));
-            Stream { name: log.into(), touch, log: partition.log(log), config, alive, bare }
+            let (name, key) = (log.into(), partition.log(log));
+            let can_end = facts.logs[&key].stream_end.is_some_and(|end| end != ShardTime::NEVER);
+            let outlasts_its_date = batch.is_of_format_7
+                && !batch.is_of_a_restore()
+                && (can_end || guarded_as_empty.contains(log));
+            Stream { name, touch, outlasts_its_date, log: key, config, alive, bare }
         }));
         let keys = streams.iter().flat_map(|it| [&it.config, &it.alive, &it.bare]);
         if !learn(facts, keys.cloned().map(Need::Item).collect())? {
@@ -157,6 +168,7 @@ impl Shard {
         };
         let with_ttls = batch.changes.iter().filter(|it| matches!(it.1, Change::Put(_, Some(_))));
         let (renewed, mut closed) = (BTreeSet::from_iter(with_ttls.map(|it| it.0)), Vec::new());
+        let mut is_too_late = false;
         for (stream, [prefix, used, alive]) in &written {
             let removal = [(&prefix[..], Change::DropKeys), (&used[..], Change::DropLog)];
             if !stream.touch.appends {
@@ -175,6 +187,11 @@ impl Shard {
                 continue;
             }
             match self.terms_in_force(stream, facts) {
+                Terms { lifetime: Lifetime::Until(date), .. } if self.has_passed(date) => {
+                    // Guards find it gone, as they soon will anyway.
+                    forget_items(facts, &partition.item(prefix));
+                    is_too_late = true;
+                }
                 Terms { is_closed: true, .. } => closed.push(stream),
                 Terms { lifetime: Lifetime::Idle(ttl), .. }
                     if !renewed.contains(&alive[..])
@@ -189,6 +206,9 @@ impl Shard {
         whole.changes.extend_from_slice(&batch.changes);
         self.keep_longer_ages(&mut whole, facts);
         let effects = self.plan(partition, &whole, facts, &mut steps)?;
+        if is_too_late {
+            return Err(Error::closed_stream());
+        }
         // A copy may have brought the keys before the records.
         let is_of_an_import =
             batch.guards.first().is_some_and(|it| it.0.starts_with(IMPORT_PREFIX.as_bytes()));
@@ -236,11 +256,15 @@ impl Shard {
             && facts.logs[&stream.log].stream_end.is_some_and(|end| end <= now.shard + DATE_LAG)
     }
 
-    /// A stream has none once its lifetime is over. An outage can let its date pass while `alive` is still there.
+    fn has_passed(&self, date: WallTime) -> bool {
+        date < self.header.times(self.lag_ms()).wall
+    }
+
+    /// A stream has none once its lifetime is over.
     fn terms_in_force(&self, stream: &Stream, facts: &Facts) -> Terms {
         let terms = facts.items[&stream.config].map(|it| it.terms).filter(|it| match it.lifetime {
             Lifetime::Unlimited => true,
-            Lifetime::Until(date) if date < self.header.times(self.lag_ms()).wall => false,
+            Lifetime::Until(date) if self.has_passed(date) && !stream.outlasts_its_date => false,
             _ => facts.items[&stream.alive].is_some(),
         });
         terms.unwrap_or_default()

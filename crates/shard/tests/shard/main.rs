@@ -31,6 +31,7 @@ mod restore;
 mod restored_logs;
 mod runs;
 mod space;
+mod stream_histories;
 mod stream_reviews;
 mod streams;
 mod tokens;

@@ -8,13 +8,13 @@ use flotilla_types::*;
 
 use crate::replica::*;
 
-type Room = Replica<MemEngine>;
+pub type Room = Replica<MemEngine>;
 
-const TTL: Duration = Duration::from_secs(100);
+pub const TTL: Duration = Duration::from_secs(100);
 /// That long after `START`.
-const DATE: &str = r#""2027-01-15T08:01:40Z""#;
+pub const DATE: &str = r#""2027-01-15T08:01:40Z""#;
 
-fn key(part: &str) -> Bytes {
+pub fn key(part: &str) -> Bytes {
     format!("flotilla/stream/3:log/{part}").into()
 }
 
@@ -22,17 +22,17 @@ fn mark(part: &str) -> Mutation {
     Mutation::Put { key: key(part), value: Bytes::new() }
 }
 
-fn config(ttl_s: &str, date: &str, closed: bool) -> Mutation {
+pub fn config(ttl_s: &str, date: &str, closed: bool) -> Mutation {
     let terms = format!(r#""ttl_s":{ttl_s},"expires_at":{date},"closed":{closed}"#);
     let value = format!(r#"{{"id":7,"content_type":"text/plain",{terms},"closed_by":null}}"#);
     Mutation::Put { key: key("config"), value: value.into() }
 }
 
-fn alive() -> Mutation {
+pub fn alive() -> Mutation {
     Mutation::PutWithTtl { key: key("alive"), value: Bytes::new(), ttl: TTL }
 }
 
-fn send_in(format: u32, room: &mut Room, mutations: &[Mutation]) -> Outcome {
+pub fn send_in(format: u32, room: &mut Room, mutations: &[Mutation]) -> Outcome {
     let write = Write { mutations: mutations.into(), ..room.new_write(room.wall(), append(0)) };
     room.propose(Command::write(&write).in_format(|| FormatVersion(format)))
 }
@@ -44,7 +44,7 @@ fn send(room: &mut Room, mutations: &[Mutation]) -> u64 {
     effects.last().unwrap().version
 }
 
-fn has(room: &Room, part: &str) -> bool {
+pub fn has(room: &Room, part: &str) -> bool {
     room.read(Query::Get { partition: ROOM, key: key(part) }) != Answer::Item(None)
 }
 
@@ -85,13 +85,78 @@ fn buffered_records_of_a_stream_that_has_reached_its_date_are_not_read() {
 }
 
 #[test]
-fn a_record_that_comes_after_a_streams_date_stays_though_an_outage_has_held_the_end_back() {
+fn in_format_6_a_record_that_comes_after_a_streams_date_stays_though_an_outage_has_held_the_end_back()
+ {
     let room = &mut Replica::in_memory();
     send(room, &[config("null", DATE, true), alive()]);
     room.clock_error_ms = 200_000;
     let late = send(room, &[append(1)]);
     room.wait(TTL * 2);
     assert_eq!(room.positions(), [late]);
+}
+
+/// As a gateway does: one of the guards must fail, and the second if the append finds the stream over.
+pub fn asks_whether_it_is_over(format: u32, room: &mut Room) -> Outcome {
+    let guard = |condition| Guard { key: key("config"), condition };
+    let guards = [Condition::Absent, Condition::Exists].map(guard).into();
+    let write = Write { guards, ..room.new_write(room.wall(), append(1)) };
+    room.send_in_format(format as u8, &write)
+}
+
+#[test]
+fn in_format_7_a_stream_that_an_outage_has_held_past_its_date_takes_no_record_and_still_ends() {
+    for relocate in MOVES {
+        let room = &mut Replica::in_memory();
+        let first = send(room, &[config("null", DATE, false), alive(), append(1)]);
+        assert!(matches!(
+            asks_whether_it_is_over(7, room),
+            Err(Error::GuardFailed { guard: 0, .. })
+        ));
+        room.clock_error_ms = 200_000;
+        relocate(room);
+        assert_eq!(send_in(7, room, &[append(1)]), Err(Error::closed_stream()));
+        assert!(matches!(
+            asks_whether_it_is_over(7, room),
+            Err(Error::GuardFailed { guard: 1, .. })
+        ));
+        send_in(7, room, &[mark("seq")]).unwrap();
+        assert!(room.positions() == [first] && has(room, "config"));
+
+        room.wait(TTL * 2);
+        assert!(room.positions().is_empty());
+        let late = send_in(7, room, &[append(1)]).unwrap()[0].version;
+        room.wait(TTL * 2);
+        assert!(room.positions() == [late] && !has(room, "config"));
+    }
+}
+
+#[test]
+fn in_format_7_a_record_that_an_earlier_format_took_after_a_streams_date_stays() {
+    for format in [5, 6] {
+        let room = &mut Replica::in_memory();
+        send_in(format, room, &[config("null", DATE, false), alive()]).unwrap();
+        room.clock_error_ms = 200_000;
+        let late = send_in(format, room, &[append(1)]).unwrap()[0].version;
+        assert!(matches!(
+            asks_whether_it_is_over(7, room),
+            Err(Error::GuardFailed { guard: 0, .. })
+        ));
+        send_in(7, room, &[mark("seq")]).unwrap();
+        room.wait(TTL * 2);
+        assert_eq!(room.positions(), [late]);
+    }
+}
+
+#[test]
+fn in_format_7_the_first_records_of_a_stream_whose_date_passes_as_it_is_made_go_with_it() {
+    let room = &mut Replica::in_memory();
+    room.clock_error_ms = 200_000;
+    let guards = vec![Guard { key: LOG, condition: Condition::LogEndsAt(0) }];
+    let mutations = vec![config("null", DATE, false), alive(), append(1)].into();
+    let write = Write { guards, mutations, ..room.new_write(room.wall(), append(0)) };
+    room.send_in_format(7, &write).unwrap();
+    room.wait(TTL * 2);
+    assert!(room.positions().is_empty());
 }
 
 #[test]

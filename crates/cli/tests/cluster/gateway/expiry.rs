@@ -165,8 +165,6 @@ async fn a_stream_is_renewed_and_can_be_deleted_on_nearly_full_disks() {
             renewals.push(renewal(&client, room).await);
         }
         assert!(renewals[0] < renewals[1] && renewals[1] == renewals[2], "{renewals:?}");
-        let uses = client.read(room, USED, LogRange::LATEST, 1).await.unwrap();
-        assert!(uses.records.is_empty(), "an earlier use passes for the last");
     }
     for room in ["room", "bare"] {
         gateway.send(&format!("DELETE stream/{room}"), &[], "").await.is(204);
@@ -214,13 +212,44 @@ async fn a_deleted_stream_does_not_stop_time_on_full_disks() {
 }
 
 #[tokio::test]
-#[known_issue("date-is-set-by-wrong-clocks", fails_with = "it outlived its date")]
-async fn a_stream_that_a_slow_gateway_makes_ends_at_its_date() {
+async fn a_gateway_whose_clock_is_far_from_the_nodes_sets_no_date() {
     let (cluster, clock) = (Cluster::start().await, NamedTempFile::new().unwrap());
-    let gateway = gateway_with_clock(&cluster, &clock, -300).await;
-    gateway.send("PUT stream/room", &[TEXT, &expires_in(2)], "a").await.is(201);
-    sleep(Duration::from_secs(5)).await;
-    assert_eq!(text(&cluster.client().await, "room").await, "", "it outlived its date");
+    for (seconds, complaint) in [(-300, "behind the nodes'"), (300, "ahead of the nodes'")] {
+        let gateway = gateway_with_clock(&cluster, &clock, seconds).await;
+        gateway.send("PUT stream/room", &[TEXT, &expires_in(600)], "a").await.fails(503, complaint);
+        gateway.get("stream/room").await.is(404);
+        gateway
+            .send(&format!("PUT stream/{seconds}"), &[TEXT, "stream-ttl: 60"], "a")
+            .await
+            .is(201);
+    }
+    assert_eq!(cluster.client().await.scan_prefix("room", "").await.unwrap(), []);
+}
+
+#[tokio::test]
+async fn a_gateway_whose_clock_is_a_little_off_makes_a_stream_that_ends_and_not_before_its_date() {
+    let (cluster, clocks) =
+        (Cluster::start().await, [(); 2].map(|()| NamedTempFile::new().unwrap()));
+    let client = cluster.client().await;
+    let story = async |room, clock, seconds| {
+        let gateway = gateway_with_clock(&cluster, clock, seconds).await;
+        let (began, date) = (Instant::now(), expires_in(4));
+        gateway.send(&format!("PUT stream/{room}"), &[TEXT, &date], "a").await.is(201);
+        eventually("it has expired", async || text(&client, room).await.is_empty()).await;
+        assert!(began.elapsed() >= Duration::from_secs(4), "{room} ended before its date");
+    };
+    tokio::join!(story("behind", &clocks[0], -2), story("ahead", &clocks[1], 2));
+}
+
+#[tokio::test]
+async fn a_stream_that_is_over_as_it_is_made_leaves_nothing() {
+    let cluster = Cluster::start().await;
+    let (gateway, client) = (Gateway::start(&cluster, "").await, cluster.client().await);
+    for lifetime in ["stream-ttl: 0", "stream-expires-at: 2020-01-01T00:00:00Z"] {
+        gateway.send("PUT stream/room", &[TEXT, lifetime], "a").await.is(201);
+        assert_eq!(text(&client, "room").await, "");
+        gateway.get("stream/room").await.is(404);
+    }
 }
 
 #[tokio::test]
@@ -228,13 +257,11 @@ async fn a_gateway_whose_clock_is_past_a_streams_date_neither_hides_it_nor_short
     let (cluster, clock) = (Cluster::start().await, NamedTempFile::new().unwrap());
     let right = Gateway::start(&cluster, "").await;
     let ahead = gateway_with_clock(&cluster, &clock, 50).await;
-    for (room, maker) in [("stream/one", &right), ("stream/two", &ahead)] {
-        maker.send(&format!("PUT {room}"), &[TEXT, &expires_in(45)], "a").await.is(201);
-        ahead.get(room).await.is(200);
-        ahead.send(&format!("POST {room}"), &[TEXT], "b").await.is(204);
-        ahead.send(&format!("PUT {room}"), &[TEXT], "c").await.fails(409, "exists");
-        assert_eq!(right.get(room).await.is(200).body, "ab");
-    }
+    right.send("PUT stream/room", &[TEXT, &expires_in(45)], "a").await.is(201);
+    ahead.get("stream/room").await.is(200);
+    ahead.send("POST stream/room", &[TEXT], "b").await.is(204);
+    ahead.send("PUT stream/room", &[TEXT], "c").await.fails(409, "exists");
+    assert_eq!(right.get("stream/room").await.is(200).body, "ab");
 }
 
 /// A step of every clock is to a shard what an outage is: the date moves on, and its own time does not.
@@ -248,8 +275,11 @@ async fn a_name_is_free_once_its_date_has_passed_but_no_read_drops_records_on_th
         gateway.send(&format!("PUT stream/{room}"), &[TEXT, &expires_in(200)], "old").await.is(201);
     }
     cluster.set_clock(0, 300).await;
+    let slow = Gateway::start(&cluster, "").await;
     let later = gateway_with_clock(&cluster, &clock, 300).await;
     eventually("it has expired", async || later.get("stream/room").await.status == 404).await;
+    assert_eq!(client.append("room", "stream", "late").await, Err(Error::closed_stream()));
+    slow.send("POST stream/room", &[TEXT], "late").await.is(404);
     assert_eq!(text(&client, "room").await, "old");
     later.send("PUT stream/room", &[TEXT], "new").await.is(201);
     assert_eq!(text(&client, "room").await, "new");
@@ -257,28 +287,19 @@ async fn a_name_is_free_once_its_date_has_passed_but_no_read_drops_records_on_th
     assert_eq!(text(&client, "other").await, "");
 }
 
-/// Its date is 305 s away, and the node is 300 s ahead as it is made.
-async fn outlasts_a_clock_that_was_ahead(gateways_lead: i64) {
+/// Its date is 305 s away, and the clocks are 300 s ahead as it is made.
+#[tokio::test]
+async fn a_stream_that_is_made_while_every_clock_is_ahead_lasts_until_its_date() {
     let (mut cluster, clock) = (Cluster::stopped(1, ""), NamedTempFile::new().unwrap());
     cluster.fake_clocks();
     cluster.found(1, 1).await;
-    let gateway = gateway_with_clock(&cluster, &clock, gateways_lead).await;
+    let gateway = gateway_with_clock(&cluster, &clock, 300).await;
     cluster.set_clock(0, 300).await;
     gateway.send("PUT stream/room", &[TEXT, &expires_in(305)], "a").await.is(201);
     faketime::set_offset(clock.path(), 0);
     cluster.set_clock(0, 0).await;
     sleep(Duration::from_secs(7)).await;
     assert_eq!(text(&cluster.client().await, "room").await, "a", "it ended before its date");
-}
-
-#[tokio::test]
-async fn a_stream_that_is_made_while_the_nodes_clocks_are_ahead_lasts_until_its_date() {
-    outlasts_a_clock_that_was_ahead(0).await;
-}
-
-#[tokio::test]
-async fn a_stream_that_is_made_while_every_clock_is_ahead_lasts_until_its_date() {
-    outlasts_a_clock_that_was_ahead(300).await;
 }
 
 #[tokio::test]

@@ -4,6 +4,7 @@ mod durations;
 mod expiry;
 mod json;
 mod live;
+mod old_streams;
 mod protection;
 mod restores;
 mod streams;
@@ -29,7 +30,7 @@ pub struct Gateway {
 
 #[derive(Debug)]
 pub struct Reply {
-    status: u16,
+    pub status: u16,
     headers: HeaderMap,
     pub body: String,
 }
@@ -37,6 +38,12 @@ pub struct Reply {
 impl Gateway {
     pub async fn start(cluster: &Cluster, flags: &str) -> Gateway {
         Gateway::spawn(cluster, Gateway::command(cluster, flags)).await
+    }
+
+    pub async fn of_the_last_release(cluster: &Cluster) -> Gateway {
+        let mut command = Command::from(crate::harness::predecessor());
+        command.args(Gateway::command(cluster, "").as_std().get_args());
+        Gateway::spawn(cluster, command).await
     }
 
     fn command(cluster: &Cluster, flags: &str) -> Command {
@@ -94,7 +101,7 @@ impl Reply {
         serde_json::from_str(&self.body).unwrap()
     }
 
-    fn offset(&self) -> String {
+    pub fn offset(&self) -> String {
         self.headers["stream-next-offset"].to_str().unwrap().into()
     }
 }

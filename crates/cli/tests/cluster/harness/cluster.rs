@@ -37,6 +37,8 @@ pub struct Cluster {
     flags: BTreeMap<usize, String>,
     /// The nodes that run the next release.
     successors: BTreeSet<usize>,
+    /// And those that run the last.
+    predecessors: BTreeSet<usize>,
     secured: bool,
     has_fake_clocks: bool,
     env: Vec<(&'static str, &'static str)>,
@@ -56,6 +58,11 @@ fn successor() -> Command {
     let mut command = Command::new(built.unwrap_or(BINARY.into()));
     command.envs(rehearsal);
     command
+}
+
+/// The last release's binary, which `make check-upgrade` builds.
+pub fn predecessor() -> Command {
+    Command::new(std::env::var_os("FLOTILLA_PREDECESSOR").expect("run `make check-upgrade`"))
 }
 
 impl Cluster {
@@ -87,6 +94,7 @@ impl Cluster {
             join: None,
             flags: BTreeMap::new(),
             successors: BTreeSet::new(),
+            predecessors: BTreeSet::new(),
             secured: false,
             has_fake_clocks: false,
             env: Vec::new(),
@@ -138,6 +146,12 @@ impl Cluster {
     pub fn set_successor(&mut self, node: usize, is_successor: bool) {
         self.successors.remove(&node);
         self.successors.extend(is_successor.then_some(node));
+    }
+
+    /// Takes effect as the node restarts.
+    pub fn set_predecessor(&mut self, node: usize, is_predecessor: bool) {
+        self.predecessors.remove(&node);
+        self.predecessors.extend(is_predecessor.then_some(node));
     }
 
     /// Takes effect as the node restarts. `flags` is split at spaces.
@@ -207,6 +221,11 @@ impl Cluster {
         0..self.processes.len()
     }
 
+    /// Before any node's first start.
+    pub fn set_host(&mut self, host: Ipv4Addr) {
+        self.host = host;
+    }
+
     /// Before the node's first start.
     pub fn give_own_host(&mut self, node: usize) {
         self.own_hosts.insert(node, fresh_host());
@@ -246,8 +265,11 @@ impl Cluster {
         let join =
             self.nodes().take(self.seeds).map(|seed| self.addr(seed)).collect::<Vec<_>>().join(",");
         let join = self.join.clone().unwrap_or(join);
-        let mut command =
-            if self.successors.contains(&node) { successor() } else { Command::new(BINARY) };
+        let mut command = match node {
+            _ if self.successors.contains(&node) => successor(),
+            _ if self.predecessors.contains(&node) => predecessor(),
+            _ => Command::new(BINARY),
+        };
         command
             .env("CACHE_DIRECTORY", self.data_dir(node).with_extension("cache"))
             .env("RUNTIME_DIRECTORY", self.runtime_dir(node))
@@ -421,6 +443,13 @@ impl Cluster {
             command.envs(names.into_iter().zip(self.admin_files()));
         }
         super::finish(command).await
+    }
+
+    /// Runs a client command of the last release, on a cluster that is not secured.
+    pub async fn run_predecessor(&self, line: &str) -> Outcome {
+        let (mut command, addrs) = (predecessor(), self.addrs().join(","));
+        command.args(format!("{line} --addr {addrs} --timeout {PATIENCE:?}").split(' '));
+        super::finish(command.into()).await
     }
 
     /// Runs a client command of the next release, on a cluster that is not secured.

@@ -15,7 +15,7 @@ use tokio::process::Command;
 
 pub use self::s3::S3;
 pub use browser::Browser;
-pub use cluster::Cluster;
+pub use cluster::{Cluster, predecessor};
 pub use load::{Acknowledged, Load, append, read_all, record_value, undated};
 
 /// How long anything may take before a test gives up.
