@@ -12,8 +12,25 @@ what touches the log or the vote had to read them all.
 The view is `Group`. `Doubts`, `Scrub`, `Barrier`, `Participation`, `Succession`, `Reconfiguration` and `Conditions` own their state and take the view, as `Followers` now does.
 What only judges, such as who should campaign first or which members should come next, is a function of the view. Each visit ends by asserting that applied, committed and last are in order.
 
-`Replica` has 266 methods left. Elections, the log-only voter and loans still are its methods, since they step Raft between one judgement and the next. So [`Role::Lent`](roles.md) stays, and so do the public fields of `Stopped`.
+That left `Replica` 266 methods. Elections, the log-only voter and loans stayed its methods, since they step Raft between one judgement and the next. So [`Role::Lent`](roles.md) stays, and so do the public fields of `Stopped`.
 The review's enum of modes was not built: a replica can be fenced, left over and rejoining in any combination.
 
 Measured: the transcripts, and the fingerprint of 600 seeds from 4,000,036,600,000, were the same before and after. The fields that the fast path uses kept their offsets.
 [The CPU for a write](pieces.md#measured) was timed together with the next change.
+
+## Elections, behind a handle
+
+The reason given above for leaving elections on `Replica` was that they step Raft between judgements. But they need only three steps: ask for pre-votes, forget the leader, and recall it. None touches the log or grants a vote.
+So `Election` now has the methods, and is lent an `Elector` that offers those three and the `Group`. `Replica` keeps the few functions that hand a vote's message to Raft, and tells the `Election` what came of it.
+The 19 closures that reached into the election's fields are gone.
+
+Fields of the replica lent one by one would have been stricter still, but `Group` borrows the same `Consensus` that the handle changes. A handle that wraps the replica in a private field gives the same guarantee, since the policy lies in other modules.
+
+Measured: 1,000 seeds, 200 from each of five families, have the same fingerprints before and after.
+
+## Invariants after each visit
+
+The simulator now checks a dozen rules of a replica's row after every visit (`replica/invariants.rs`). A server does not: it keeps only the cheap assertion that applied, committed and last are in order. The cost of the rest was not measured.
+
+One rule failed at once, in seed 4000034000006, though in none of 1,000 others: a visit did not record all that it had changed. A leader that proposed a chore and then stepped down in the same visit kept the entry only in memory, until its next visit.
+No promise rested on it, since every path that acknowledges or votes records first. But a held message is safe only because its batch has everything, so the visit now always ends by recording.

@@ -244,6 +244,7 @@ impl Shape {
 /// The smallest log that the host allows with checkpoints of this size.
 fn settings(checkpoint_bytes: usize) -> (Config, flotilla_wal::Options) {
     let config = Config {
+        checks_invariants: true,
         checkpoint_bytes,
         entry_cache_bytes: 4 * KIB,
         // So that a story knows which reads reach the engine.

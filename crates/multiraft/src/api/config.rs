@@ -56,6 +56,9 @@ pub struct Config {
     pub keep_moved_for: Duration,
     /// How often each shard's replicas are compared. `None` for never.
     pub scrub_interval: Option<Duration>,
+    /// Checks each replica's invariants after every visit. The simulator turns it on, to find a broken rule where it
+    /// breaks. A server leaves it off, since it adds to each visit: see `journal/decisions/replica-parts.md`.
+    pub checks_invariants: bool,
 }
 
 impl Config {
@@ -185,6 +188,7 @@ impl Default for Config {
             log_only_after: Duration::from_millis(500),
             disk_reserve_bytes: 1 << 30,
             keep_moved_for: Duration::from_secs(3600),
+            checks_invariants: false,
             scrub_interval: Some(Duration::from_secs(24 * 3600)),
         }
     }

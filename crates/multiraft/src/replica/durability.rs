@@ -86,6 +86,11 @@ impl Durability {
         self.last_batch <= env.synced
     }
 
+    /// The last entry of each batch that is not synced yet.
+    pub fn unsynced_entries(&self, env: &Env) -> impl Iterator<Item = EntryId> {
+        self.unsynced.iter().filter(|(batch, _)| *batch > env.synced).map(|&(_, last)| last)
+    }
+
     /// The last entry that has become durable since the last call.
     #[inline]
     pub fn take_synced(&mut self, synced: BatchNo) -> Option<EntryId> {

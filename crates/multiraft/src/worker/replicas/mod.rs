@@ -28,6 +28,7 @@ use self::saving::Changes;
 use self::table::Table;
 use crate::format::division::Stripes;
 use crate::format::message::{Body, Message};
+use crate::replica::invariants::{self, Pledged};
 use crate::replica::{Event, Need, Replica, Step, answer_absent};
 use crate::worker::env::{Env, Review};
 use crate::worker::outbox::Outbox;
@@ -260,9 +261,11 @@ impl Replicas {
         let (before, replica) = (seat.replica.progress(), &mut seat.replica);
         out.counters.visits += 1;
         let have_others_changed = std::mem::take(&mut out.notes.membership_changed);
+        let pledged = env.config.checks_invariants.then(|| Pledged::by(replica));
         replica.begin_visit(env, out);
         events.for_each(|event| replica.handle(event, env, out));
         replica.advance(env, out);
+        pledged.inspect(|&it| invariants::check(replica, it, env));
         if out.notes.membership_changed {
             self.member_nodes.outdate(shard);
         }
