@@ -14,7 +14,7 @@ use flotilla_types::*;
 use proptest::prelude::*;
 
 use self::consumer::Consumer;
-use self::steps::{Batch, Disturbance, ELSEWHERE, Step, cached_history, history};
+use self::steps::{Batch, Disturbance, ELSEWHERE, Step, cached_history, history, restored_history};
 use self::subject::Subject;
 use crate::batches::Cold;
 use crate::cache::Cached;
@@ -45,6 +45,11 @@ proptest! {
     #[test]
     fn a_shard_on_runs_behaves_like_the_reference(steps in history(), fan_in in 2..5u32) {
         World::new(&crate::runs::Compacting::new(fan_in)).run(steps);
+    }
+
+    #[test]
+    fn a_room_that_is_often_restored_behaves_like_the_reference(steps in restored_history()) {
+        World::new(&Cached::new(crate::runs::Compacting::new(2), 64 << 10)).run(steps);
     }
 }
 

@@ -161,6 +161,37 @@ pub fn cached_history() -> impl Strategy<Value = Vec<Step>> {
     })
 }
 
+/// With one room restored again and again, and its records edited and trimmed by their positions.
+pub fn restored_history() -> impl Strategy<Value = Vec<Step>> {
+    let (room, log) = (|| Bytes::from_static(b"a"), || Bytes::from_static(b"a"));
+    let edit = (0..100u64, value(), 0..8).prop_map(move |(position, record, kind)| match kind {
+        0 => Mutation::Trim { log: log(), before: position },
+        1..4 => Mutation::Erase { log: log(), position },
+        _ => Mutation::Replace { log: log(), position, record },
+    });
+    let write = move |mutation| {
+        let batch = Batch {
+            partition: room(),
+            guards: Vec::new(),
+            informed: true,
+            mutations: vec![mutation],
+        };
+        Step::Write { batch, skew_ms: 0, times: 1 }
+    };
+    let extra = prop_oneof![
+        1 => Just(Step::BackUp(room())),
+        1 => Just(Step::Restore(room(), 399)),
+        5 => edit.prop_map(write),
+    ];
+    (history(), vec(option::weighted(0.5, extra), 250)).prop_map(|(steps, extra)| {
+        steps
+            .into_iter()
+            .zip(extra)
+            .flat_map(|(step, extra)| [step].into_iter().chain(extra))
+            .collect()
+    })
+}
+
 fn disturbance() -> impl Strategy<Value = Disturbance> {
     let install = (select(&[1, 300, 1 << 20][..]), 1..20usize);
     prop_oneof![
