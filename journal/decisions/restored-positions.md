@@ -65,4 +65,6 @@ A restore that 0.3 left unfinished is no longer carried on, since its records ha
 ## Checks
 
 The shard's model backs up and restores partitions amid its other steps, and also sends steps that no backup would have. It compares every read, the feeds' copies, the digests of replicas and the merged increments with a reference that really stores records at their old positions.
+One of 4,000 longer runs found a slip: a live feed took a restored marker for a new erasure, though a walk did not. Only a marker that no backup holds could show it.
+The general histories caught two planted bugs only after over a hundred cases, so a further test restores one room again and again.
 The planted bugs whose names begin with `restored-` show that it can fail. The fault `import-and-restore` restores a dropped room by two runs at once while nodes crash, and then restores the cluster from the next increment.

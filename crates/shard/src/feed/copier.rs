@@ -13,8 +13,13 @@ impl crate::Change<'_> {
         let (kind, version, value): (_, _, &[u8]) = match kind {
             ChangeKind::Appended(NewRecord(record)) => match record.kind {
                 RecordKind::Data => (Kind::Record(record.times.wall), record.shown, record.value),
-                RecordKind::Erasure(position) => (Kind::Erased, position, &[]),
-                RecordKind::Replacement(_) | RecordKind::Erased => return None,
+                RecordKind::Erasure(position) if record.edited().is_some() => {
+                    (Kind::Erased, position, &[])
+                }
+                // A restored marker edits nothing.
+                RecordKind::Erasure(_) | RecordKind::Replacement(_) | RecordKind::Erased => {
+                    return None;
+                }
             },
             ChangeKind::Replaced { position, value } => (Kind::Replaced, position, value),
             ChangeKind::Trimmed { before } => (Kind::Trimmed, before, &[]),
