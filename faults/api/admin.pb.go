@@ -79,6 +79,70 @@ func (TopRequest_Order) EnumDescriptor() ([]byte, []int) {
 	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{10, 0}
 }
 
+type DamageLoss_Kind int32
+
+const (
+	// Any partition of the shard whose name is only in the damage. Its feeds and backups begin again.
+	DamageLoss_UNNAMED DamageLoss_Kind = 0
+	// All of the partition's keys and logs.
+	DamageLoss_PARTITION DamageLoss_Kind = 1
+	// All of the partition's keys.
+	DamageLoss_KEYS DamageLoss_Kind = 2
+	// Those of the log's records that lie in the damage.
+	DamageLoss_RECORDS DamageLoss_Kind = 3
+	// The shard refuses the ids of earlier writes as expired.
+	DamageLoss_REQUEST_IDS DamageLoss_Kind = 4
+	// Any log of the partition whose name is only in the damage. It may have had none.
+	DamageLoss_UNNAMED_LOGS DamageLoss_Kind = 5
+)
+
+// Enum value maps for DamageLoss_Kind.
+var (
+	DamageLoss_Kind_name = map[int32]string{
+		0: "UNNAMED",
+		1: "PARTITION",
+		2: "KEYS",
+		3: "RECORDS",
+		4: "REQUEST_IDS",
+		5: "UNNAMED_LOGS",
+	}
+	DamageLoss_Kind_value = map[string]int32{
+		"UNNAMED":      0,
+		"PARTITION":    1,
+		"KEYS":         2,
+		"RECORDS":      3,
+		"REQUEST_IDS":  4,
+		"UNNAMED_LOGS": 5,
+	}
+)
+
+func (x DamageLoss_Kind) Enum() *DamageLoss_Kind {
+	p := new(DamageLoss_Kind)
+	*p = x
+	return p
+}
+
+func (x DamageLoss_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DamageLoss_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_flotilla_v1_admin_proto_enumTypes[1].Descriptor()
+}
+
+func (DamageLoss_Kind) Type() protoreflect.EnumType {
+	return &file_flotilla_v1_admin_proto_enumTypes[1]
+}
+
+func (x DamageLoss_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DamageLoss_Kind.Descriptor instead.
+func (DamageLoss_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{17, 0}
+}
+
 type ChangeNodesRequest_Action int32
 
 const (
@@ -118,11 +182,11 @@ func (x ChangeNodesRequest_Action) String() string {
 }
 
 func (ChangeNodesRequest_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_flotilla_v1_admin_proto_enumTypes[1].Descriptor()
+	return file_flotilla_v1_admin_proto_enumTypes[2].Descriptor()
 }
 
 func (ChangeNodesRequest_Action) Type() protoreflect.EnumType {
-	return &file_flotilla_v1_admin_proto_enumTypes[1]
+	return &file_flotilla_v1_admin_proto_enumTypes[2]
 }
 
 func (x ChangeNodesRequest_Action) Number() protoreflect.EnumNumber {
@@ -131,7 +195,7 @@ func (x ChangeNodesRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeNodesRequest_Action.Descriptor instead.
 func (ChangeNodesRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{19, 0}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{22, 0}
 }
 
 type StatusRequest struct {
@@ -1368,6 +1432,206 @@ func (x *PurgeReply) GetWaitingFor() map[uint32]string {
 	return nil
 }
 
+type GiveUpDamageRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of an earlier reply, or empty only to list. It is refused if the list has changed since.
+	Code string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
+	// How many of the losses to leave out, to get the next page of a long list.
+	Skip          uint64 `protobuf:"varint,2,opt,name=skip,proto3" json:"skip,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GiveUpDamageRequest) Reset() {
+	*x = GiveUpDamageRequest{}
+	mi := &file_flotilla_v1_admin_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GiveUpDamageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GiveUpDamageRequest) ProtoMessage() {}
+
+func (x *GiveUpDamageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_admin_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GiveUpDamageRequest.ProtoReflect.Descriptor instead.
+func (*GiveUpDamageRequest) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *GiveUpDamageRequest) GetCode() string {
+	if x != nil {
+		return x.Code
+	}
+	return ""
+}
+
+func (x *GiveUpDamageRequest) GetSkip() uint64 {
+	if x != nil {
+		return x.Skip
+	}
+	return 0
+}
+
+type GiveUpDamageReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Where the damage is, in words. There are none if the node knows of no damage.
+	Places []string `protobuf:"bytes,1,rep,name=places,proto3" json:"places,omitempty"`
+	// A page of the losses, and how many there are in all.
+	Losses        []*DamageLoss `protobuf:"bytes,2,rep,name=losses,proto3" json:"losses,omitempty"`
+	Total         uint64        `protobuf:"varint,3,opt,name=total,proto3" json:"total,omitempty"`
+	Code          string        `protobuf:"bytes,4,opt,name=code,proto3" json:"code,omitempty"`
+	GivenUp       bool          `protobuf:"varint,5,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GiveUpDamageReply) Reset() {
+	*x = GiveUpDamageReply{}
+	mi := &file_flotilla_v1_admin_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GiveUpDamageReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GiveUpDamageReply) ProtoMessage() {}
+
+func (x *GiveUpDamageReply) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_admin_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GiveUpDamageReply.ProtoReflect.Descriptor instead.
+func (*GiveUpDamageReply) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *GiveUpDamageReply) GetPlaces() []string {
+	if x != nil {
+		return x.Places
+	}
+	return nil
+}
+
+func (x *GiveUpDamageReply) GetLosses() []*DamageLoss {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
+func (x *GiveUpDamageReply) GetTotal() uint64 {
+	if x != nil {
+		return x.Total
+	}
+	return 0
+}
+
+func (x *GiveUpDamageReply) GetCode() string {
+	if x != nil {
+		return x.Code
+	}
+	return ""
+}
+
+func (x *GiveUpDamageReply) GetGivenUp() bool {
+	if x != nil {
+		return x.GivenUp
+	}
+	return false
+}
+
+type DamageLoss struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          DamageLoss_Kind        `protobuf:"varint,1,opt,name=kind,proto3,enum=flotilla.v1.DamageLoss_Kind" json:"kind,omitempty"`
+	Shard         uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Partition     []byte                 `protobuf:"bytes,3,opt,name=partition,proto3" json:"partition,omitempty"`
+	Log           []byte                 `protobuf:"bytes,4,opt,name=log,proto3" json:"log,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DamageLoss) Reset() {
+	*x = DamageLoss{}
+	mi := &file_flotilla_v1_admin_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DamageLoss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DamageLoss) ProtoMessage() {}
+
+func (x *DamageLoss) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_admin_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DamageLoss.ProtoReflect.Descriptor instead.
+func (*DamageLoss) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *DamageLoss) GetKind() DamageLoss_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return DamageLoss_UNNAMED
+}
+
+func (x *DamageLoss) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *DamageLoss) GetPartition() []byte {
+	if x != nil {
+		return x.Partition
+	}
+	return nil
+}
+
+func (x *DamageLoss) GetLog() []byte {
+	if x != nil {
+		return x.Log
+	}
+	return nil
+}
+
 type Leadership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How much of its share of leadership the node can carry, from 0 to 16, and why that is not all.
@@ -1381,7 +1645,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[15]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1657,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[15]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1670,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Leadership) GetCapacitySixteenths() uint32 {
@@ -1444,7 +1708,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[16]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1720,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[16]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1733,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CatchUp) GetShardsLeft() uint64 {
@@ -1509,7 +1773,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[17]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1785,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[17]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1798,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LocateRequest) GetPartition() []byte {
@@ -1560,7 +1824,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[18]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1836,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[18]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1849,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Location) GetShard() uint32 {
@@ -1637,7 +1901,7 @@ type ChangeNodesRequest struct {
 
 func (x *ChangeNodesRequest) Reset() {
 	*x = ChangeNodesRequest{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[19]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1913,7 @@ func (x *ChangeNodesRequest) String() string {
 func (*ChangeNodesRequest) ProtoMessage() {}
 
 func (x *ChangeNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[19]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1926,7 @@ func (x *ChangeNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodesRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodesRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ChangeNodesRequest) GetAction() ChangeNodesRequest_Action {
@@ -1696,7 +1960,7 @@ type ChangeNodesReply struct {
 
 func (x *ChangeNodesReply) Reset() {
 	*x = ChangeNodesReply{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[20]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1708,7 +1972,7 @@ func (x *ChangeNodesReply) String() string {
 func (*ChangeNodesReply) ProtoMessage() {}
 
 func (x *ChangeNodesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[20]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1721,7 +1985,7 @@ func (x *ChangeNodesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodesReply.ProtoReflect.Descriptor instead.
 func (*ChangeNodesReply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ChangeNodesReply) GetMapVersion() uint64 {
@@ -1747,7 +2011,7 @@ type MaxAgeRule struct {
 
 func (x *MaxAgeRule) Reset() {
 	*x = MaxAgeRule{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[21]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +2023,7 @@ func (x *MaxAgeRule) String() string {
 func (*MaxAgeRule) ProtoMessage() {}
 
 func (x *MaxAgeRule) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[21]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +2036,7 @@ func (x *MaxAgeRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaxAgeRule.ProtoReflect.Descriptor instead.
 func (*MaxAgeRule) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MaxAgeRule) GetPrefix() []byte {
@@ -1813,7 +2077,7 @@ type SetMaxAgesRequest struct {
 
 func (x *SetMaxAgesRequest) Reset() {
 	*x = SetMaxAgesRequest{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[22]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +2089,7 @@ func (x *SetMaxAgesRequest) String() string {
 func (*SetMaxAgesRequest) ProtoMessage() {}
 
 func (x *SetMaxAgesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[22]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +2102,7 @@ func (x *SetMaxAgesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaxAgesRequest.ProtoReflect.Descriptor instead.
 func (*SetMaxAgesRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetMaxAgesRequest) GetRules() []*MaxAgeRule {
@@ -1872,7 +2136,7 @@ type SetMaxAgesReply struct {
 
 func (x *SetMaxAgesReply) Reset() {
 	*x = SetMaxAgesReply{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[23]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +2148,7 @@ func (x *SetMaxAgesReply) String() string {
 func (*SetMaxAgesReply) ProtoMessage() {}
 
 func (x *SetMaxAgesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[23]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +2161,7 @@ func (x *SetMaxAgesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaxAgesReply.ProtoReflect.Descriptor instead.
 func (*SetMaxAgesReply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetMaxAgesReply) GetMapVersion() uint64 {
@@ -1915,7 +2179,7 @@ type MaxAgesRequest struct {
 
 func (x *MaxAgesRequest) Reset() {
 	*x = MaxAgesRequest{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[24]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1927,7 +2191,7 @@ func (x *MaxAgesRequest) String() string {
 func (*MaxAgesRequest) ProtoMessage() {}
 
 func (x *MaxAgesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[24]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +2204,7 @@ func (x *MaxAgesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaxAgesRequest.ProtoReflect.Descriptor instead.
 func (*MaxAgesRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 type MaxAgesReply struct {
@@ -1962,7 +2226,7 @@ type MaxAgesReply struct {
 
 func (x *MaxAgesReply) Reset() {
 	*x = MaxAgesReply{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[25]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1974,7 +2238,7 @@ func (x *MaxAgesReply) String() string {
 func (*MaxAgesReply) ProtoMessage() {}
 
 func (x *MaxAgesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[25]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1987,7 +2251,7 @@ func (x *MaxAgesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaxAgesReply.ProtoReflect.Descriptor instead.
 func (*MaxAgesReply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MaxAgesReply) GetVersion() uint64 {
@@ -2178,7 +2442,29 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a=\n" +
 	"\x0fWaitingForEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xec\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"=\n" +
+	"\x13GiveUpDamageRequest\x12\x12\n" +
+	"\x04code\x18\x01 \x01(\tR\x04code\x12\x12\n" +
+	"\x04skip\x18\x02 \x01(\x04R\x04skip\"\xa1\x01\n" +
+	"\x11GiveUpDamageReply\x12\x16\n" +
+	"\x06places\x18\x01 \x03(\tR\x06places\x12/\n" +
+	"\x06losses\x18\x02 \x03(\v2\x17.flotilla.v1.DamageLossR\x06losses\x12\x14\n" +
+	"\x05total\x18\x03 \x01(\x04R\x05total\x12\x12\n" +
+	"\x04code\x18\x04 \x01(\tR\x04code\x12\x19\n" +
+	"\bgiven_up\x18\x05 \x01(\bR\agivenUp\"\xe2\x01\n" +
+	"\n" +
+	"DamageLoss\x120\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x1c.flotilla.v1.DamageLoss.KindR\x04kind\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1c\n" +
+	"\tpartition\x18\x03 \x01(\fR\tpartition\x12\x10\n" +
+	"\x03log\x18\x04 \x01(\fR\x03log\"\\\n" +
+	"\x04Kind\x12\v\n" +
+	"\aUNNAMED\x10\x00\x12\r\n" +
+	"\tPARTITION\x10\x01\x12\b\n" +
+	"\x04KEYS\x10\x02\x12\v\n" +
+	"\aRECORDS\x10\x03\x12\x0f\n" +
+	"\vREQUEST_IDS\x10\x04\x12\x10\n" +
+	"\fUNNAMED_LOGS\x10\x05\"\xec\x01\n" +
 	"\n" +
 	"Leadership\x12/\n" +
 	"\x13capacity_sixteenths\x18\x01 \x01(\rR\x12capacitySixteenths\x12\"\n" +
@@ -2243,7 +2529,7 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\vmap_version\x18\x04 \x01(\x04R\n" +
 	"mapVersion\x12 \n" +
 	"\vunconfirmed\x18\x05 \x01(\bR\vunconfirmed\x123\n" +
-	"\bproposed\x18\x06 \x03(\v2\x17.flotilla.v1.MaxAgeRuleR\bproposed2\x80\x06\n" +
+	"\bproposed\x18\x06 \x03(\v2\x17.flotilla.v1.MaxAgeRuleR\bproposed2\xd2\x06\n" +
 	"\x05Admin\x12@\n" +
 	"\x06Status\x12\x1a.flotilla.v1.StatusRequest\x1a\x1a.flotilla.v1.ClusterStatus\x12;\n" +
 	"\x06Locate\x12\x1a.flotilla.v1.LocateRequest\x1a\x15.flotilla.v1.Location\x12M\n" +
@@ -2252,7 +2538,8 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"SetMaxAges\x12\x1e.flotilla.v1.SetMaxAgesRequest\x1a\x1c.flotilla.v1.SetMaxAgesReply\x12N\n" +
 	"\x0eConfirmMaxAges\x12\x1e.flotilla.v1.SetMaxAgesRequest\x1a\x1c.flotilla.v1.SetMaxAgesReply\x12A\n" +
 	"\aMaxAges\x12\x1b.flotilla.v1.MaxAgesRequest\x1a\x19.flotilla.v1.MaxAgesReply\x12;\n" +
-	"\x05Purge\x12\x19.flotilla.v1.PurgeRequest\x1a\x17.flotilla.v1.PurgeReply\x125\n" +
+	"\x05Purge\x12\x19.flotilla.v1.PurgeRequest\x1a\x17.flotilla.v1.PurgeReply\x12P\n" +
+	"\fGiveUpDamage\x12 .flotilla.v1.GiveUpDamageRequest\x1a\x1e.flotilla.v1.GiveUpDamageReply\x125\n" +
 	"\x03Top\x12\x17.flotilla.v1.TopRequest\x1a\x15.flotilla.v1.TopReply\x12Y\n" +
 	"\x0fFinalizeUpgrade\x12#.flotilla.v1.FinalizeUpgradeRequest\x1a!.flotilla.v1.FinalizeUpgradeReply\x128\n" +
 	"\x04Hold\x12\x18.flotilla.v1.HoldRequest\x1a\x16.flotilla.v1.HoldReply\x12A\n" +
@@ -2270,86 +2557,94 @@ func file_flotilla_v1_admin_proto_rawDescGZIP() []byte {
 	return file_flotilla_v1_admin_proto_rawDescData
 }
 
-var file_flotilla_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_flotilla_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_flotilla_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_flotilla_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_flotilla_v1_admin_proto_goTypes = []any{
 	(TopRequest_Order)(0),          // 0: flotilla.v1.TopRequest.Order
-	(ChangeNodesRequest_Action)(0), // 1: flotilla.v1.ChangeNodesRequest.Action
-	(*StatusRequest)(nil),          // 2: flotilla.v1.StatusRequest
-	(*ClusterStatus)(nil),          // 3: flotilla.v1.ClusterStatus
-	(*NodeStatus)(nil),             // 4: flotilla.v1.NodeStatus
-	(*Safeguards)(nil),             // 5: flotilla.v1.Safeguards
-	(*HoldRequest)(nil),            // 6: flotilla.v1.HoldRequest
-	(*HoldReply)(nil),              // 7: flotilla.v1.HoldReply
-	(*ReleaseRequest)(nil),         // 8: flotilla.v1.ReleaseRequest
-	(*ReleaseReply)(nil),           // 9: flotilla.v1.ReleaseReply
-	(*FinalizeUpgradeRequest)(nil), // 10: flotilla.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeReply)(nil),   // 11: flotilla.v1.FinalizeUpgradeReply
-	(*TopRequest)(nil),             // 12: flotilla.v1.TopRequest
-	(*TopReply)(nil),               // 13: flotilla.v1.TopReply
-	(*PartitionLoad)(nil),          // 14: flotilla.v1.PartitionLoad
-	(*PurgeRequest)(nil),           // 15: flotilla.v1.PurgeRequest
-	(*PurgeReply)(nil),             // 16: flotilla.v1.PurgeReply
-	(*Leadership)(nil),             // 17: flotilla.v1.Leadership
-	(*CatchUp)(nil),                // 18: flotilla.v1.CatchUp
-	(*LocateRequest)(nil),          // 19: flotilla.v1.LocateRequest
-	(*Location)(nil),               // 20: flotilla.v1.Location
-	(*ChangeNodesRequest)(nil),     // 21: flotilla.v1.ChangeNodesRequest
-	(*ChangeNodesReply)(nil),       // 22: flotilla.v1.ChangeNodesReply
-	(*MaxAgeRule)(nil),             // 23: flotilla.v1.MaxAgeRule
-	(*SetMaxAgesRequest)(nil),      // 24: flotilla.v1.SetMaxAgesRequest
-	(*SetMaxAgesReply)(nil),        // 25: flotilla.v1.SetMaxAgesReply
-	(*MaxAgesRequest)(nil),         // 26: flotilla.v1.MaxAgesRequest
-	(*MaxAgesReply)(nil),           // 27: flotilla.v1.MaxAgesReply
-	nil,                            // 28: flotilla.v1.ClusterStatus.StallsEntry
-	nil,                            // 29: flotilla.v1.PurgeRequest.TicketsEntry
-	nil,                            // 30: flotilla.v1.PurgeReply.TicketsEntry
-	nil,                            // 31: flotilla.v1.PurgeReply.WaitingForEntry
-	nil,                            // 32: flotilla.v1.Leadership.ChangesEntry
+	(DamageLoss_Kind)(0),           // 1: flotilla.v1.DamageLoss.Kind
+	(ChangeNodesRequest_Action)(0), // 2: flotilla.v1.ChangeNodesRequest.Action
+	(*StatusRequest)(nil),          // 3: flotilla.v1.StatusRequest
+	(*ClusterStatus)(nil),          // 4: flotilla.v1.ClusterStatus
+	(*NodeStatus)(nil),             // 5: flotilla.v1.NodeStatus
+	(*Safeguards)(nil),             // 6: flotilla.v1.Safeguards
+	(*HoldRequest)(nil),            // 7: flotilla.v1.HoldRequest
+	(*HoldReply)(nil),              // 8: flotilla.v1.HoldReply
+	(*ReleaseRequest)(nil),         // 9: flotilla.v1.ReleaseRequest
+	(*ReleaseReply)(nil),           // 10: flotilla.v1.ReleaseReply
+	(*FinalizeUpgradeRequest)(nil), // 11: flotilla.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeReply)(nil),   // 12: flotilla.v1.FinalizeUpgradeReply
+	(*TopRequest)(nil),             // 13: flotilla.v1.TopRequest
+	(*TopReply)(nil),               // 14: flotilla.v1.TopReply
+	(*PartitionLoad)(nil),          // 15: flotilla.v1.PartitionLoad
+	(*PurgeRequest)(nil),           // 16: flotilla.v1.PurgeRequest
+	(*PurgeReply)(nil),             // 17: flotilla.v1.PurgeReply
+	(*GiveUpDamageRequest)(nil),    // 18: flotilla.v1.GiveUpDamageRequest
+	(*GiveUpDamageReply)(nil),      // 19: flotilla.v1.GiveUpDamageReply
+	(*DamageLoss)(nil),             // 20: flotilla.v1.DamageLoss
+	(*Leadership)(nil),             // 21: flotilla.v1.Leadership
+	(*CatchUp)(nil),                // 22: flotilla.v1.CatchUp
+	(*LocateRequest)(nil),          // 23: flotilla.v1.LocateRequest
+	(*Location)(nil),               // 24: flotilla.v1.Location
+	(*ChangeNodesRequest)(nil),     // 25: flotilla.v1.ChangeNodesRequest
+	(*ChangeNodesReply)(nil),       // 26: flotilla.v1.ChangeNodesReply
+	(*MaxAgeRule)(nil),             // 27: flotilla.v1.MaxAgeRule
+	(*SetMaxAgesRequest)(nil),      // 28: flotilla.v1.SetMaxAgesRequest
+	(*SetMaxAgesReply)(nil),        // 29: flotilla.v1.SetMaxAgesReply
+	(*MaxAgesRequest)(nil),         // 30: flotilla.v1.MaxAgesRequest
+	(*MaxAgesReply)(nil),           // 31: flotilla.v1.MaxAgesReply
+	nil,                            // 32: flotilla.v1.ClusterStatus.StallsEntry
+	nil,                            // 33: flotilla.v1.PurgeRequest.TicketsEntry
+	nil,                            // 34: flotilla.v1.PurgeReply.TicketsEntry
+	nil,                            // 35: flotilla.v1.PurgeReply.WaitingForEntry
+	nil,                            // 36: flotilla.v1.Leadership.ChangesEntry
 }
 var file_flotilla_v1_admin_proto_depIdxs = []int32{
-	4,  // 0: flotilla.v1.ClusterStatus.nodes:type_name -> flotilla.v1.NodeStatus
-	28, // 1: flotilla.v1.ClusterStatus.stalls:type_name -> flotilla.v1.ClusterStatus.StallsEntry
-	18, // 2: flotilla.v1.NodeStatus.catch_up:type_name -> flotilla.v1.CatchUp
-	17, // 3: flotilla.v1.NodeStatus.leadership:type_name -> flotilla.v1.Leadership
-	5,  // 4: flotilla.v1.NodeStatus.safeguards:type_name -> flotilla.v1.Safeguards
+	5,  // 0: flotilla.v1.ClusterStatus.nodes:type_name -> flotilla.v1.NodeStatus
+	32, // 1: flotilla.v1.ClusterStatus.stalls:type_name -> flotilla.v1.ClusterStatus.StallsEntry
+	22, // 2: flotilla.v1.NodeStatus.catch_up:type_name -> flotilla.v1.CatchUp
+	21, // 3: flotilla.v1.NodeStatus.leadership:type_name -> flotilla.v1.Leadership
+	6,  // 4: flotilla.v1.NodeStatus.safeguards:type_name -> flotilla.v1.Safeguards
 	0,  // 5: flotilla.v1.TopRequest.order:type_name -> flotilla.v1.TopRequest.Order
-	14, // 6: flotilla.v1.TopReply.partitions:type_name -> flotilla.v1.PartitionLoad
-	29, // 7: flotilla.v1.PurgeRequest.tickets:type_name -> flotilla.v1.PurgeRequest.TicketsEntry
-	30, // 8: flotilla.v1.PurgeReply.tickets:type_name -> flotilla.v1.PurgeReply.TicketsEntry
-	31, // 9: flotilla.v1.PurgeReply.waiting_for:type_name -> flotilla.v1.PurgeReply.WaitingForEntry
-	32, // 10: flotilla.v1.Leadership.changes:type_name -> flotilla.v1.Leadership.ChangesEntry
-	1,  // 11: flotilla.v1.ChangeNodesRequest.action:type_name -> flotilla.v1.ChangeNodesRequest.Action
-	23, // 12: flotilla.v1.SetMaxAgesRequest.rules:type_name -> flotilla.v1.MaxAgeRule
-	23, // 13: flotilla.v1.MaxAgesReply.rules:type_name -> flotilla.v1.MaxAgeRule
-	23, // 14: flotilla.v1.MaxAgesReply.proposed:type_name -> flotilla.v1.MaxAgeRule
-	2,  // 15: flotilla.v1.Admin.Status:input_type -> flotilla.v1.StatusRequest
-	19, // 16: flotilla.v1.Admin.Locate:input_type -> flotilla.v1.LocateRequest
-	21, // 17: flotilla.v1.Admin.ChangeNodes:input_type -> flotilla.v1.ChangeNodesRequest
-	24, // 18: flotilla.v1.Admin.SetMaxAges:input_type -> flotilla.v1.SetMaxAgesRequest
-	24, // 19: flotilla.v1.Admin.ConfirmMaxAges:input_type -> flotilla.v1.SetMaxAgesRequest
-	26, // 20: flotilla.v1.Admin.MaxAges:input_type -> flotilla.v1.MaxAgesRequest
-	15, // 21: flotilla.v1.Admin.Purge:input_type -> flotilla.v1.PurgeRequest
-	12, // 22: flotilla.v1.Admin.Top:input_type -> flotilla.v1.TopRequest
-	10, // 23: flotilla.v1.Admin.FinalizeUpgrade:input_type -> flotilla.v1.FinalizeUpgradeRequest
-	6,  // 24: flotilla.v1.Admin.Hold:input_type -> flotilla.v1.HoldRequest
-	8,  // 25: flotilla.v1.Admin.Release:input_type -> flotilla.v1.ReleaseRequest
-	3,  // 26: flotilla.v1.Admin.Status:output_type -> flotilla.v1.ClusterStatus
-	20, // 27: flotilla.v1.Admin.Locate:output_type -> flotilla.v1.Location
-	22, // 28: flotilla.v1.Admin.ChangeNodes:output_type -> flotilla.v1.ChangeNodesReply
-	25, // 29: flotilla.v1.Admin.SetMaxAges:output_type -> flotilla.v1.SetMaxAgesReply
-	25, // 30: flotilla.v1.Admin.ConfirmMaxAges:output_type -> flotilla.v1.SetMaxAgesReply
-	27, // 31: flotilla.v1.Admin.MaxAges:output_type -> flotilla.v1.MaxAgesReply
-	16, // 32: flotilla.v1.Admin.Purge:output_type -> flotilla.v1.PurgeReply
-	13, // 33: flotilla.v1.Admin.Top:output_type -> flotilla.v1.TopReply
-	11, // 34: flotilla.v1.Admin.FinalizeUpgrade:output_type -> flotilla.v1.FinalizeUpgradeReply
-	7,  // 35: flotilla.v1.Admin.Hold:output_type -> flotilla.v1.HoldReply
-	9,  // 36: flotilla.v1.Admin.Release:output_type -> flotilla.v1.ReleaseReply
-	26, // [26:37] is the sub-list for method output_type
-	15, // [15:26] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	15, // 6: flotilla.v1.TopReply.partitions:type_name -> flotilla.v1.PartitionLoad
+	33, // 7: flotilla.v1.PurgeRequest.tickets:type_name -> flotilla.v1.PurgeRequest.TicketsEntry
+	34, // 8: flotilla.v1.PurgeReply.tickets:type_name -> flotilla.v1.PurgeReply.TicketsEntry
+	35, // 9: flotilla.v1.PurgeReply.waiting_for:type_name -> flotilla.v1.PurgeReply.WaitingForEntry
+	20, // 10: flotilla.v1.GiveUpDamageReply.losses:type_name -> flotilla.v1.DamageLoss
+	1,  // 11: flotilla.v1.DamageLoss.kind:type_name -> flotilla.v1.DamageLoss.Kind
+	36, // 12: flotilla.v1.Leadership.changes:type_name -> flotilla.v1.Leadership.ChangesEntry
+	2,  // 13: flotilla.v1.ChangeNodesRequest.action:type_name -> flotilla.v1.ChangeNodesRequest.Action
+	27, // 14: flotilla.v1.SetMaxAgesRequest.rules:type_name -> flotilla.v1.MaxAgeRule
+	27, // 15: flotilla.v1.MaxAgesReply.rules:type_name -> flotilla.v1.MaxAgeRule
+	27, // 16: flotilla.v1.MaxAgesReply.proposed:type_name -> flotilla.v1.MaxAgeRule
+	3,  // 17: flotilla.v1.Admin.Status:input_type -> flotilla.v1.StatusRequest
+	23, // 18: flotilla.v1.Admin.Locate:input_type -> flotilla.v1.LocateRequest
+	25, // 19: flotilla.v1.Admin.ChangeNodes:input_type -> flotilla.v1.ChangeNodesRequest
+	28, // 20: flotilla.v1.Admin.SetMaxAges:input_type -> flotilla.v1.SetMaxAgesRequest
+	28, // 21: flotilla.v1.Admin.ConfirmMaxAges:input_type -> flotilla.v1.SetMaxAgesRequest
+	30, // 22: flotilla.v1.Admin.MaxAges:input_type -> flotilla.v1.MaxAgesRequest
+	16, // 23: flotilla.v1.Admin.Purge:input_type -> flotilla.v1.PurgeRequest
+	18, // 24: flotilla.v1.Admin.GiveUpDamage:input_type -> flotilla.v1.GiveUpDamageRequest
+	13, // 25: flotilla.v1.Admin.Top:input_type -> flotilla.v1.TopRequest
+	11, // 26: flotilla.v1.Admin.FinalizeUpgrade:input_type -> flotilla.v1.FinalizeUpgradeRequest
+	7,  // 27: flotilla.v1.Admin.Hold:input_type -> flotilla.v1.HoldRequest
+	9,  // 28: flotilla.v1.Admin.Release:input_type -> flotilla.v1.ReleaseRequest
+	4,  // 29: flotilla.v1.Admin.Status:output_type -> flotilla.v1.ClusterStatus
+	24, // 30: flotilla.v1.Admin.Locate:output_type -> flotilla.v1.Location
+	26, // 31: flotilla.v1.Admin.ChangeNodes:output_type -> flotilla.v1.ChangeNodesReply
+	29, // 32: flotilla.v1.Admin.SetMaxAges:output_type -> flotilla.v1.SetMaxAgesReply
+	29, // 33: flotilla.v1.Admin.ConfirmMaxAges:output_type -> flotilla.v1.SetMaxAgesReply
+	31, // 34: flotilla.v1.Admin.MaxAges:output_type -> flotilla.v1.MaxAgesReply
+	17, // 35: flotilla.v1.Admin.Purge:output_type -> flotilla.v1.PurgeReply
+	19, // 36: flotilla.v1.Admin.GiveUpDamage:output_type -> flotilla.v1.GiveUpDamageReply
+	14, // 37: flotilla.v1.Admin.Top:output_type -> flotilla.v1.TopReply
+	12, // 38: flotilla.v1.Admin.FinalizeUpgrade:output_type -> flotilla.v1.FinalizeUpgradeReply
+	8,  // 39: flotilla.v1.Admin.Hold:output_type -> flotilla.v1.HoldReply
+	10, // 40: flotilla.v1.Admin.Release:output_type -> flotilla.v1.ReleaseReply
+	29, // [29:41] is the sub-list for method output_type
+	17, // [17:29] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_flotilla_v1_admin_proto_init() }
@@ -2360,18 +2655,18 @@ func file_flotilla_v1_admin_proto_init() {
 	file_flotilla_v1_admin_proto_msgTypes[1].OneofWrappers = []any{}
 	file_flotilla_v1_admin_proto_msgTypes[2].OneofWrappers = []any{}
 	file_flotilla_v1_admin_proto_msgTypes[5].OneofWrappers = []any{}
-	file_flotilla_v1_admin_proto_msgTypes[15].OneofWrappers = []any{}
-	file_flotilla_v1_admin_proto_msgTypes[16].OneofWrappers = []any{}
 	file_flotilla_v1_admin_proto_msgTypes[18].OneofWrappers = []any{}
+	file_flotilla_v1_admin_proto_msgTypes[19].OneofWrappers = []any{}
 	file_flotilla_v1_admin_proto_msgTypes[21].OneofWrappers = []any{}
-	file_flotilla_v1_admin_proto_msgTypes[22].OneofWrappers = []any{}
+	file_flotilla_v1_admin_proto_msgTypes[24].OneofWrappers = []any{}
+	file_flotilla_v1_admin_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_flotilla_v1_admin_proto_rawDesc), len(file_flotilla_v1_admin_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   31,
+			NumEnums:      3,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

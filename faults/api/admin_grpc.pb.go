@@ -31,6 +31,7 @@ const (
 	Admin_ConfirmMaxAges_FullMethodName  = "/flotilla.v1.Admin/ConfirmMaxAges"
 	Admin_MaxAges_FullMethodName         = "/flotilla.v1.Admin/MaxAges"
 	Admin_Purge_FullMethodName           = "/flotilla.v1.Admin/Purge"
+	Admin_GiveUpDamage_FullMethodName    = "/flotilla.v1.Admin/GiveUpDamage"
 	Admin_Top_FullMethodName             = "/flotilla.v1.Admin/Top"
 	Admin_FinalizeUpgrade_FullMethodName = "/flotilla.v1.Admin/FinalizeUpgrade"
 	Admin_Hold_FullMethodName            = "/flotilla.v1.Admin/Hold"
@@ -58,6 +59,9 @@ type AdminClient interface {
 	// Has every node take the bytes of all that has been removed so far out of its files, and returns at
 	// once. To learn when they have, call it again with the reply's tickets. It needs the admin role.
 	Purge(ctx context.Context, in *PurgeRequest, opts ...grpc.CallOption) (*PurgeReply, error)
+	// For a cluster of one node. Lists what would be lost if the data that it cannot read were given up, and
+	// changes nothing. With that list's code, it gives the data up for good. It needs the admin role.
+	GiveUpDamage(ctx context.Context, in *GiveUpDamageRequest, opts ...grpc.CallOption) (*GiveUpDamageReply, error)
 	// The busiest of the partitions that the caller may read. The nodes sample their requests for a second,
 	// so allow it four. Works while the directory is down.
 	Top(ctx context.Context, in *TopRequest, opts ...grpc.CallOption) (*TopReply, error)
@@ -149,6 +153,16 @@ func (c *adminClient) Purge(ctx context.Context, in *PurgeRequest, opts ...grpc.
 	return out, nil
 }
 
+func (c *adminClient) GiveUpDamage(ctx context.Context, in *GiveUpDamageRequest, opts ...grpc.CallOption) (*GiveUpDamageReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GiveUpDamageReply)
+	err := c.cc.Invoke(ctx, Admin_GiveUpDamage_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) Top(ctx context.Context, in *TopRequest, opts ...grpc.CallOption) (*TopReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(TopReply)
@@ -210,6 +224,9 @@ type AdminServer interface {
 	// Has every node take the bytes of all that has been removed so far out of its files, and returns at
 	// once. To learn when they have, call it again with the reply's tickets. It needs the admin role.
 	Purge(context.Context, *PurgeRequest) (*PurgeReply, error)
+	// For a cluster of one node. Lists what would be lost if the data that it cannot read were given up, and
+	// changes nothing. With that list's code, it gives the data up for good. It needs the admin role.
+	GiveUpDamage(context.Context, *GiveUpDamageRequest) (*GiveUpDamageReply, error)
 	// The busiest of the partitions that the caller may read. The nodes sample their requests for a second,
 	// so allow it four. Works while the directory is down.
 	Top(context.Context, *TopRequest) (*TopReply, error)
@@ -251,6 +268,9 @@ func (UnimplementedAdminServer) MaxAges(context.Context, *MaxAgesRequest) (*MaxA
 }
 func (UnimplementedAdminServer) Purge(context.Context, *PurgeRequest) (*PurgeReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Purge not implemented")
+}
+func (UnimplementedAdminServer) GiveUpDamage(context.Context, *GiveUpDamageRequest) (*GiveUpDamageReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method GiveUpDamage not implemented")
 }
 func (UnimplementedAdminServer) Top(context.Context, *TopRequest) (*TopReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Top not implemented")
@@ -411,6 +431,24 @@ func _Admin_Purge_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_GiveUpDamage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GiveUpDamageRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).GiveUpDamage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_GiveUpDamage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).GiveUpDamage(ctx, req.(*GiveUpDamageRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_Top_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(TopRequest)
 	if err := dec(in); err != nil {
@@ -517,6 +555,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Purge",
 			Handler:    _Admin_Purge_Handler,
+		},
+		{
+			MethodName: "GiveUpDamage",
+			Handler:    _Admin_GiveUpDamage_Handler,
 		},
 		{
 			MethodName: "Top",

@@ -1,6 +1,6 @@
 # One bad sector stops a lone node's purges
 
-**Who found it.** An independent test, W4. Part of it is open, as `bad-sector-stops-purges`.
+**Who found it.** An independent test, W4. What this entry leaves open was closed by [giving damage up](../decisions/giving-up-damage.md).
 
 **How it showed.** Deleted bytes of a sound shard were still stored after 480 s, with `erase_within` at 40 s. Release 0.2.0 removed them after 430 s.
 

@@ -34,7 +34,7 @@ const EXAMPLES: &[(&str, &[&str])] = &[
     ("release", &["412", "--abandon"]),
     ("upgrade", &["--json", "--finalize"]),
     ("settle-streams", &["--json", "room/42 messages --keep", "--expire"]),
-    ("purge", &["--wait"]),
+    ("purge", &["--wait", "--list-damage", "--give-up-damage 52e55aa7090fedde --wait"]),
     ("vouch", &["1 2 --yes", "10.0.0.4:7400 --yes"]),
     ("recover", &["--lost 4,9 --dry-run", "--lost 4,9 --accept-data-loss", "--snapshots --accept-data-loss"]),
     ("backup", &["/backups/monday --rate 200MiB", "s3://backups/chat --incremental --slice 1/4"]),

@@ -110,6 +110,14 @@ impl Admin {
         self.ask(|mut node| async move { node.purge(request.clone()).await }).await
     }
 
+    /// Lists what cannot be read, or with a code gives it up.
+    pub async fn give_up_damage(
+        &self,
+        request: &v1::GiveUpDamageRequest,
+    ) -> Result<v1::GiveUpDamageReply, AdminError> {
+        self.ask(|mut node| async move { node.give_up_damage(request.clone()).await }).await
+    }
+
     /// Starts a change, and returns a version of the map that has it.
     pub async fn change_nodes(&self, action: Action, nodes: &[NodeId]) -> Result<u64, AdminError> {
         let nodes = nodes.iter().map(|node| node.0).collect();

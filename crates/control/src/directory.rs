@@ -22,7 +22,7 @@ use flotilla_types::{
 
 use crate::LocalNode;
 
-const PARTITION: Bytes = Bytes::from_static(b"directory");
+pub const PARTITION: Bytes = Bytes::from_static(b"directory");
 const HEAD: Bytes = Bytes::from_static(b"head");
 const HISTORY: Bytes = Bytes::from_static(b"history");
 const MADE: Bytes = Bytes::from_static(b"made");

@@ -50,6 +50,7 @@ mod upkeep;
 
 pub use admin::{Admin, AdminError};
 pub use control::{Contents, Control, ControlError, Settings};
+pub use directory::PARTITION as DIRECTORY_PARTITION;
 pub use dispensable::is_dispensable;
 pub use hold::LONGEST_HOLD;
 pub use init::{Founded, InitError, InitOptions, init};

@@ -20,7 +20,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::heap::{Extent, Heap, Purpose};
 use crate::storage::{Reader, Storage};
-use crate::{Error, Result};
+use crate::{Damage, Error, Result};
 
 pub(crate) const CHECKSUM_BYTES: usize = 4;
 
@@ -89,11 +89,12 @@ impl Blob {
             }
         }
         let (file, at) = (self.copies[0].file_name(), self.copies[0].offset() + range.start as u64);
-        if let Some(mut damage) = unreadable {
-            damage.detail += &format!(", at byte {at} of {file}");
-            return Err(Error::Damaged(damage));
-        }
-        Err(Error::damaged(format!("the block at byte {at} of {file} fails its checksum")))
+        let detail = match &unreadable {
+            Some(damage) => format!("{damage}, at byte {at} of {file}"),
+            None => format!("the block at byte {at} of {file} fails its checksum"),
+        };
+        let (is_unreadable, blob) = (unreadable.is_some(), Some(self.id));
+        Err(Error::Damaged(Damage { keys: None, detail, is_unreadable, blob }.into()))
     }
 
     /// The contents of one block.

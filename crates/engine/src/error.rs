@@ -33,11 +33,18 @@ pub struct Damage {
     pub detail: String,
     /// The disk refused the read, so the bytes may yet come back.
     pub is_unreadable: bool,
+    /// The id of the blob that has the bad block.
+    pub(crate) blob: Option<u64>,
 }
 
 impl Error {
     pub(crate) fn damaged(detail: impl Into<String>) -> Error {
-        Error::Damaged(Box::new(Damage { keys: None, detail: detail.into(), is_unreadable: false }))
+        Error::Damaged(Box::new(Damage {
+            keys: None,
+            detail: detail.into(),
+            is_unreadable: false,
+            blob: None,
+        }))
     }
 
     /// For a read of a block. Other reads are of what the store cannot do without.
@@ -46,7 +53,7 @@ impl Error {
             return error.into();
         }
         let detail = format!("a block cannot be read: {error}");
-        Error::Damaged(Box::new(Damage { keys: None, detail, is_unreadable: true }))
+        Error::Damaged(Box::new(Damage { keys: None, detail, is_unreadable: true, blob: None }))
     }
 
     /// If this is damage, says which keys it took.

@@ -15,6 +15,7 @@ mod api;
 mod config;
 mod driver;
 mod feed;
+mod give_up;
 mod lifecycle;
 mod os;
 mod purge;

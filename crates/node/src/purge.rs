@@ -18,6 +18,8 @@ pub struct Purges {
     host: Arc<HostHandle>,
     purger: Mutex<Purger>,
     asked: Notify,
+    /// Held while damage is listed or given up.
+    pub giving_up: tokio::sync::Mutex<()>,
 }
 
 impl Purges {
@@ -26,6 +28,7 @@ impl Purges {
             host,
             purger: Purger::new(erase_within, rand::random()).into(),
             asked: Notify::new(),
+            giving_up: Default::default(),
         }
     }
 

@@ -35,7 +35,8 @@ impl Need {
             | ("flotilla.v1.Admin", "SetMaxAges") => Role::Write,
             (
                 "flotilla.v1.Admin",
-                "ChangeNodes" | "ConfirmMaxAges" | "Purge" | "FinalizeUpgrade" | "Hold" | "Release",
+                "ChangeNodes" | "ConfirmMaxAges" | "Purge" | "GiveUpDamage" | "FinalizeUpgrade"
+                | "Hold" | "Release",
             )
             | ("flotilla.v1.Backup", "Export" | "ExportSince" | "Completed" | "Import") => {
                 Role::Admin

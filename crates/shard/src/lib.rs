@@ -33,6 +33,7 @@ mod header;
 mod keys;
 mod lifetimes;
 mod log;
+mod losses;
 mod max_ages;
 mod pack;
 mod pool;
@@ -71,6 +72,7 @@ pub use engine::{
 pub use fetch::{Fetch, Fetched};
 pub use header::{CLOCK_JITTER, LEAST_SKIP};
 pub use keys::{Slot, SlotRange, is_partition_key};
+pub use losses::{Loss, Losses, ShardLosses};
 pub use max_ages::MaxAgeHistory;
 pub use read::{Lookup, Read};
 pub use request_ids::FAR_AHEAD;

@@ -9,7 +9,11 @@ use crate::harness::{Cluster, eventually};
 
 /// Also returns the folder that says what fails: see `failing_disk.c`.
 async fn on_failing_disks() -> (Cluster, PathBuf) {
-    let mut cluster = Cluster::stopped(3, "");
+    with_failing_disks(3, "").await
+}
+
+pub async fn with_failing_disks(nodes: usize, config: &str) -> (Cluster, PathBuf) {
+    let mut cluster = Cluster::stopped(nodes, config);
     let faults = cluster.data_dir(0).with_file_name("faults");
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/harness/failing_disk.c");
     cluster
@@ -17,7 +21,7 @@ async fn on_failing_disks() -> (Cluster, PathBuf) {
         .await;
     cluster.set_env("LD_PRELOAD", format!("{}/disk.so", faults.display()).leak());
     cluster.set_env("FAULTS", faults.display().to_string().leak());
-    cluster.found(3, 2).await;
+    cluster.found(nodes, 2).await;
     cluster.run("put lobby topic news").await.text();
     (cluster, faults)
 }

@@ -9,7 +9,7 @@ use flotilla_types::WallTime;
 use crate::harness::{Cluster, eventually};
 
 /// Compression leaves it as it is.
-fn secret() -> Bytes {
+pub fn secret() -> Bytes {
     (0..64).map(|_| rand::random::<u8>()).collect()
 }
 
@@ -20,7 +20,7 @@ fn holds(path: &Path, secret: &[u8]) -> bool {
     }
 }
 
-fn holders(cluster: &Cluster, secret: &[u8]) -> Vec<usize> {
+pub fn holders(cluster: &Cluster, secret: &[u8]) -> Vec<usize> {
     cluster.nodes().filter(|&node| holds(&cluster.data_dir(node), secret)).collect()
 }
 

@@ -43,6 +43,19 @@ impl<L: LocalNode> v1::admin_server::Admin for Control<L> {
         Ok(Response::new(reply))
     }
 
+    async fn give_up_damage(
+        &self,
+        request: Request<v1::GiveUpDamageRequest>,
+    ) -> Reply<v1::GiveUpDamageReply> {
+        if survey::present(&self.admit(&request)?.map).count() > 1 {
+            return Err(Status::failed_precondition(
+                "a damaged replica is refilled from the others, so only a cluster of one node gives \
+                 data up. Bring back any node that is down, and `flotilla status` shows the repair",
+            ));
+        }
+        self.0.local.give_up_damage(request.into_inner()).await.map(Response::new)
+    }
+
     async fn top(&self, request: Request<v1::TopRequest>) -> Reply<v1::TopReply> {
         self.admit(&request)?;
         let pass = request.extensions().get::<Arc<Pass>>().cloned();

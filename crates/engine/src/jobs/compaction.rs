@@ -4,7 +4,8 @@
 //! would have too many keys for one filter, it begins another run and splits the partition there.
 //!
 //! A bad block does not stop it. The block's keys are recorded as lost, in the same step that
-//! replaces the runs, so that older entries under them are never taken for the newest.
+//! replaces the runs, so that older entries under them are never taken for the newest. Only a block that has been
+//! [given up](crate::Store::give_up) is passed over with no trace.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -130,6 +131,7 @@ impl Compaction {
                     self.rewriting.finish(shared, &mut output)?;
                     return self.install(shared).map(Some);
                 }
+                Err(Error::Damaged(damage)) if shared.context.is_given_up(&damage) => {}
                 Err(Error::Damaged(damage)) => {
                     // Keys that were dropped from that run are no loss.
                     let span = self.merge.failed().span();

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use flotilla_disk::{AlignedBuf, Disk, PAGE_BYTES};
 use flotilla_engine::{Error, Key};
-use flotilla_known_issue::known_issue;
 
 use crate::rig::*;
 
@@ -86,19 +85,49 @@ fn a_block_that_cannot_be_read_for_an_hour_is_not_given_up_while_all_its_keys_ar
     assert_eq!(rig.store.snapshot().get(&victim, None).unwrap().unwrap(), MARKER);
 }
 
+const SECRET: &[u8] = b"the value that is to be removed";
+
 #[test]
 fn a_purge_removes_what_lies_far_from_a_block_that_cannot_be_read() {
-    purge_beside_a_bad_sector(&[1; 60]);
+    let mut rig = purge_beside_a_bad_sector(&[1; 60]);
+    rig.disk.mend_sectors();
+    assert!(rig.find(SECRET).is_empty(), "the removed value is still stored");
+    assert_eq!(rig.store.snapshot().get(&key(PLAIN, 7), None).unwrap().unwrap(), MARKER);
+    rig.store.purge(Duration::ZERO);
+    rig.idle(60);
+    assert!(!rig.store.is_purging() && !rig.store.has_kept_unjudged());
 }
 
 #[test]
-#[known_issue("bad-sector-stops-purges", fails_with = "the removed value is still stored")]
-fn a_purge_removes_what_shares_a_segment_with_a_block_that_cannot_be_read() {
-    purge_beside_a_bad_sector(b"new");
+fn a_purge_removes_what_shares_a_segment_with_a_block_that_is_given_up() {
+    let mut rig = purge_beside_a_bad_sector(b"new");
+    let holes = rig.store.snapshot().inspect(EVERYTHING, |_| Ok(())).unwrap();
+    let given_up = Vec::from_iter(holes.iter().map(|it| it.keys.clone()));
+    rig.store.give_up(holes);
+    rig.idle(10);
+    assert!(!rig.store.is_purging() && !rig.store.has_kept_unjudged());
+    assert_eq!(rig.store.damage(), []);
+    let rig = rig.reopen().unwrap();
+    let (left, mut lost) = (contents(&rig.store.snapshot(), EVERYTHING).unwrap(), 0);
+    for key in (0..500).filter(|&it| it != 490).map(|it| key(PLAIN, it)) {
+        let is_in_a_hole = given_up.iter().any(|it| it.contains(&Key::from_slice(&key)));
+        assert_eq!(left.contains_key(&key), !is_in_a_hole);
+        lost += usize::from(is_in_a_hole);
+    }
+    assert!((1..200).contains(&lost), "{lost} keys were lost");
+    rig.disk.mend_sectors();
+    assert!(rig.find(SECRET).is_empty(), "the removed value is still stored");
 }
 
-fn purge_beside_a_bad_sector(values_between: &[u8]) {
-    const SECRET: &[u8] = b"the value that is to be removed";
+#[test]
+fn a_block_that_shares_its_segment_with_garbage_is_kept_until_it_is_given_up() {
+    let rig = purge_beside_a_bad_sector(b"new");
+    rig.disk.mend_sectors();
+    assert_eq!(rig.store.snapshot().inspect(EVERYTHING, |_| Ok(())), Ok(Vec::new()));
+    assert_eq!(rig.store.snapshot().get(&key(PLAIN, 7), None).unwrap().unwrap(), MARKER);
+}
+
+fn purge_beside_a_bad_sector(values_between: &[u8]) -> Rig {
     let (mut rig, mut changes) = (Rig::new(1), puts(PLAIN, 0..500, values_between));
     changes.insert(key(PLAIN, 7), Some(MARKER.into()));
     changes.insert(key(PLAIN, 490), Some(SECRET.into()));
@@ -110,12 +139,7 @@ fn purge_beside_a_bad_sector(values_between: &[u8]) {
     rig.store.purge(Duration::ZERO);
     rig.idle(3600);
     assert!(!rig.store.is_purging() && rig.store.has_kept_unjudged(), "the purge does not end");
-    rig.disk.mend_sectors();
-    assert!(rig.find(SECRET).is_empty(), "the removed value is still stored");
-    assert_eq!(rig.store.snapshot().get(&key(PLAIN, 7), None).unwrap().unwrap(), MARKER);
-    rig.store.purge(Duration::ZERO);
-    rig.idle(60);
-    assert!(!rig.store.is_purging() && !rig.store.has_kept_unjudged());
+    rig
 }
 
 #[test]

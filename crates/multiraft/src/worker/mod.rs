@@ -17,6 +17,7 @@ pub mod trickle;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use flotilla_shard::ShardLosses;
 use flotilla_types::{BatchNo, Error, Limit, Moment, NodeId, ShardId};
 
 use self::env::Review;
@@ -24,6 +25,7 @@ use self::mail::Mail;
 use self::multi_append::{Receiver, Sender};
 use self::replicas::Replicas;
 use self::throttle::{Throttle, Verdict};
+use crate::replica::Event;
 use crate::subscribe::StreamId;
 use crate::supervisor::checkpoint::Stride;
 use crate::{Operation, Output, Request, Turn, WorkerCount};
@@ -95,6 +97,11 @@ impl Worker {
 
     pub fn number(&self) -> usize {
         self.number
+    }
+
+    /// Has a shard's only replica take these losses in the next turn, if it can. Repeat it until they are stored.
+    pub fn give_up(&mut self, shard: ShardId, losses: Arc<ShardLosses>) {
+        self.replicas.push(shard, Event::GiveUp(losses));
     }
 
     /// Does this worker's part of a `turn` that was begun with it. It adds news, replies and lookups to `out`.

@@ -12,9 +12,11 @@ use flotilla_multiraft::{
 };
 use flotilla_placement::ClusterMap;
 use flotilla_proto::internal::v1::{Activity, DiskUsage};
+use flotilla_proto::v1;
 use flotilla_proto::v1::PartitionLoad;
 use flotilla_shard::{Command, Engine};
 use flotilla_types::{Answer, Error, MaxAgeRules, NodeId, Query, ShardId, Write, Written};
+use tonic::Status;
 
 use crate::driver::{Call, HostHandle, Mailbox};
 use crate::lifecycle::stamp_places::StampPlaces;
@@ -169,6 +171,17 @@ impl LocalNode for Local {
 
     async fn purge_status(&self) -> Option<PurgeStatus> {
         self.1.purges.status().await
+    }
+
+    async fn give_up_damage(
+        &self,
+        request: v1::GiveUpDamageRequest,
+    ) -> Result<v1::GiveUpDamageReply, Status> {
+        let starting = || Status::unavailable("the node is still starting");
+        let _turn = self.1.purges.giving_up.lock().await;
+        let replicas = self.shard_reports(self.held_shards().await.ok_or_else(starting)?).await;
+        let engine = self.1.engine.get().ok_or_else(starting)?;
+        crate::give_up::run(&self.0, engine, &replicas.ok_or_else(starting)?, request).await
     }
 
     fn disk_usage(&self) -> Option<DiskUsage> {

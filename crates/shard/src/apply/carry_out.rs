@@ -120,9 +120,7 @@ impl Shard {
                     tell.tell(partition, name, version, ChangeKind::KeysDropped);
                 }
                 (Change::DropPartition, _) => {
-                    self.drop_keys(partition, &[]);
-                    let buffer = &mut self.change().active;
-                    buffer.put_mark(&partition.logs_dropped(), |out| out.varint(version));
+                    self.drop_partition(partition);
                     tell.tell(partition, &[], version, ChangeKind::PartitionDropped);
                 }
                 _ => unreachable!("each change that reads was planned a step"),
@@ -200,7 +198,13 @@ impl Shard {
         self.change().active.put_mark(&partition.log(name), |out| state.encode(out));
     }
 
-    fn drop_keys(&mut self, partition: Partition, prefix: &[u8]) {
+    pub(crate) fn drop_partition(&mut self, partition: Partition) {
+        self.drop_keys(partition, &[]);
+        let version = self.header.counter;
+        self.change().active.put_mark(&partition.logs_dropped(), |out| out.varint(version));
+    }
+
+    pub(crate) fn drop_keys(&mut self, partition: Partition, prefix: &[u8]) {
         let version = self.header.counter;
         self.header.last_drop = version;
         self.header.doubt_idle_streams();

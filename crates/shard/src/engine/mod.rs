@@ -18,7 +18,7 @@ pub use self::damage::Damage;
 pub use self::writers::Writers;
 use crate::checkpoint::Store;
 use crate::keys::Key;
-use crate::{Blocks, Checkpoint, Rows};
+use crate::{Blocks, Checkpoint, Losses, Rows};
 
 pub trait Engine: Send + Sync {
     /// The last checkpoint.
@@ -62,7 +62,15 @@ pub trait Engine: Send + Sync {
         Vec::new()
     }
 
-    /// Rises whenever either of those has gained something. Never waits.
+    /// What it would cost to give up all that is known to be damaged, and still is. Waits for the disk.
+    fn find_losses(&self) -> Result<Losses, EngineError> {
+        Ok(Losses::default())
+    }
+
+    /// Takes what could not be read for empty, and purges. Each shard's losses must [be stored](crate::ShardLosses::are_stored).
+    fn give_up(&self, _losses: Losses) {}
+
+    /// Rises whenever the damage or what was mended has gained something. Never waits.
     fn damage_count(&self) -> u64 {
         0
     }

@@ -113,6 +113,13 @@ impl IdExpiry {
         }
     }
 
+    /// For a shard that can no longer tell which ids it has applied.
+    pub fn forget_all(&mut self) {
+        while let Some(dates) = self.remembered.pop_before(WallTime::END) {
+            self.forgotten.insert(whole_periods(dates), Duration::ZERO, self.clock.wall);
+        }
+    }
+
     /// As of the last command. Before any, it is [`WallTime::UNKNOWN`].
     #[inline]
     pub fn confirmed(&self) -> WallTime {

@@ -10,18 +10,18 @@ use flotilla_types::{Answer, LogRange, Mutation, Query};
 use crate::replica::*;
 
 const BLOCK_BYTES: usize = 128;
-const REMOVED: &[u8] = b"what has been removed";
+pub const REMOVED: &[u8] = b"what has been removed";
 /// Above every position in the log.
 const END: u64 = 70;
 
-struct Store {
-    disk: Arc<SimDisk>,
-    replica: Replica<RunsEngine>,
+pub struct Store {
+    pub disk: Arc<SimDisk>,
+    pub replica: Replica<RunsEngine>,
     now: Duration,
 }
 
 impl Store {
-    fn open(disk: SimDisk, fan_in: u32) -> Store {
+    pub fn open(disk: SimDisk, fan_in: u32) -> Store {
         let mut options = RunsOptions { threads: 0, ..RunsOptions::new(4 << 20) };
         for family in &mut options.store.families {
             (family.fan_in, family.block_bytes, family.compressed) = (fan_in, BLOCK_BYTES, false);
@@ -53,7 +53,7 @@ impl Store {
         store
     }
 
-    fn run_jobs(&mut self) {
+    pub fn run_jobs(&mut self) {
         for _ in 0..20 {
             self.now += Duration::from_secs(1);
             while let Some(mut job) = self.replica.engine.store().next_job(self.now) {
@@ -63,7 +63,7 @@ impl Store {
         }
     }
 
-    fn purge(&mut self) {
+    pub fn purge(&mut self) {
         self.replica.engine.purge(Duration::ZERO);
         self.run_jobs();
         assert!(!self.replica.engine.is_purging());
@@ -81,7 +81,7 @@ impl Store {
     }
 
     /// Bits that lie closer together than any two blocks or indexes.
-    fn bits(&self) -> Vec<(String, u64)> {
+    pub fn bits(&self) -> Vec<(String, u64)> {
         let mut bits = Vec::new();
         for (path, bytes) in self.heaps() {
             let pieces = (0..).step_by(32).zip(bytes.chunks(32));
@@ -92,7 +92,7 @@ impl Store {
         bits
     }
 
-    fn find(&self, text: &[u8]) -> Option<(String, u64)> {
+    pub fn find(&self, text: &[u8]) -> Option<(String, u64)> {
         self.heaps().into_iter().find_map(|(path, bytes)| {
             Some((path, 8 * bytes.windows(text.len()).position(|it| it == text)? as u64))
         })
@@ -114,7 +114,7 @@ impl Store {
         queries.map(|it| finish(self.replica.shard.read(it, &self.replica.view))).collect()
     }
 
-    fn digest(&mut self) -> Result<u128, EngineError> {
+    pub fn digest(&mut self) -> Result<u128, EngineError> {
         self.replica.shard.snapshot(&self.replica.view).digest()
     }
 }

@@ -19,6 +19,7 @@ mod histories;
 mod hostile;
 mod increments;
 mod listings;
+mod losses;
 mod max_age;
 mod model;
 mod reads;

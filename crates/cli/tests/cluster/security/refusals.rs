@@ -377,7 +377,8 @@ async fn only_an_admin_may_confirm_the_rules_of_a_recovered_directory() {
 async fn commands_say_at_once_what_they_lack() {
     let Secured { cluster, writer, .. } = Secured::start().await;
     // Were a refusal retried, this timeout would outlast the test's patience.
-    for command in ["init --shards 8", "drain 1", "purge", "put bank/a k v"] {
+    for command in ["init --shards 8", "drain 1", "purge", "purge --list-damage", "put bank/a k v"]
+    {
         let as_writer = format!("{command} --token {writer} --timeout 1h");
         cluster.run(&as_writer).await.fails(1, "permission denied");
         let plain = format!("{command} --addr {} --timeout 1h", cluster.addr(0));

@@ -1,6 +1,7 @@
 //! How a replica's damage is found and mended, and how a group without a majority is rescued.
 
 pub mod borrow;
+mod give_up;
 mod quarantine;
 pub mod reread;
 pub mod rescue;

@@ -40,6 +40,14 @@ impl Reread {
         Box::new(Reread { due, pause: FIRST_PAUSE, askers: Vec::new() })
     }
 
+    /// The cause of its failures is about to go.
+    pub fn hurry(&mut self, now: Moment) {
+        self.pause = FIRST_PAUSE;
+        if self.due != Moment::NEVER {
+            self.due = now + FIRST_PAUSE;
+        }
+    }
+
     pub fn wake_at(&self) -> Moment {
         self.due
     }
@@ -138,6 +146,7 @@ impl Replica {
             return true;
         }
         let stopped = self.stopped.as_deref().filter(|it| !it.is_tail_damaged);
+        let stopped = stopped.filter(|it| !it.has_given_up || self.state.is_stored());
         let Some(stopped) = stopped.filter(|_| self.might_run_again()) else {
             return false;
         };

@@ -51,6 +51,8 @@ pub struct Stopped {
     pub is_reading_back: bool,
     /// The last term whose leader said that it would send a snapshot.
     pub refill_promised_in: Term,
+    /// Its state has been changed outside the log: see `give_up`.
+    pub has_given_up: bool,
 }
 
 impl Stopped {
@@ -70,6 +72,7 @@ impl Stopped {
             is_tail_damaged: false,
             is_reading_back: false,
             refill_promised_in: Term::default(),
+            has_given_up: false,
         })
     }
 

@@ -17,8 +17,8 @@ use self::view::RunsView;
 use crate::checkpoint::{Pacer, write_shards};
 use crate::keys::Space;
 use crate::{
-    ChangeList, Checkpoint, Damage, Debt, Engine, EngineError, EngineStats, Entries, Segments,
-    Slot, View, Writers,
+    ChangeList, Checkpoint, Damage, Debt, Engine, EngineError, EngineStats, Entries, Losses,
+    Segments, Slot, View, Writers,
 };
 
 /// How long a checkpoint waits for room before it tries again.
@@ -167,6 +167,16 @@ impl Engine for RunsEngine {
 
     fn take_mended(&self) -> Vec<Damage> {
         self.store.take_mended().into_iter().map(locate).collect()
+    }
+
+    fn find_losses(&self) -> Result<Losses, EngineError> {
+        let view = RunsView(self.store.snapshot());
+        Losses::find(&view.0, &view, self.store.damage().into_iter().filter_map(|it| it.keys))
+    }
+
+    fn give_up(&self, losses: Losses) {
+        self.store.give_up(losses.holes);
+        self.threads.iter().for_each(Threads::wake);
     }
 
     fn damage_count(&self) -> u64 {

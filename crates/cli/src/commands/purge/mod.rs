@@ -1,7 +1,10 @@
 //! `flotilla purge`: takes the bytes of what has been removed out of every node's files, now.
 
+mod damage;
+
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
+use clap::builder::NonEmptyStringValueParser;
 use flotilla_proto::v1::{ClusterStatus, NodeStatus, PurgeReply, PurgeRequest};
 use serde_json::json;
 
@@ -18,12 +21,25 @@ pub struct Args {
     #[arg(long)]
     wait: bool,
 
+    /// Purge nothing. In a cluster of one node, list what would be lost with the blocks that cannot be read, and a code
+    #[arg(long, conflicts_with_all = ["wait", "give_up_damage"])]
+    list_damage: bool,
+
+    /// First give up, for good, the data that --list-damage listed with this code
+    #[arg(long, value_name = "CODE", value_parser = NonEmptyStringValueParser::new())]
+    give_up_damage: Option<String>,
+
     #[command(flatten)]
     client: ClientOptions,
 }
 
-pub async fn run(Args { wait, client }: Args) -> anyhow::Result<()> {
+pub async fn run(Args { wait, list_damage, give_up_damage, client }: Args) -> anyhow::Result<()> {
     let admin = client.admin();
+    if list_damage {
+        return damage::list(&admin, &client).await;
+    } else if let Some(code) = give_up_damage {
+        damage::give_up(&admin, code).await?;
+    }
     let mut reply = admin.purge(&PurgeRequest::default()).await?;
     let (mut unhindered_at, mut nodes_left) = (Instant::now(), 0);
     let has_begun =
@@ -32,7 +48,8 @@ pub async fn run(Args { wait, client }: Args) -> anyhow::Result<()> {
         match holdups(&reply) {
             None => unhindered_at = Instant::now(),
             Some(holdups) if unhindered_at.elapsed() >= client.timeout => {
-                anyhow::bail!("the purge is held up, and goes on where it can: {holdups}")
+                let hint = if reply.tickets.len() == 1 { damage::HINT } else { "" };
+                anyhow::bail!("the purge is held up, and goes on where it can: {holdups}{hint}")
             }
             Some(_) => {}
         }

@@ -1,0 +1,177 @@
+//! A purge gets past a bad block in `state/`: by a refill if there is another replica, and otherwise on the operator's word.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use flotilla_types::{Condition, Guard, LogRange, Mutation, RequestId, Write};
+
+use crate::harness::{Cluster, eventually};
+use crate::io_errors::with_failing_disks;
+use crate::purge::{holders, secret};
+
+const CONFIG: &str = "io_uring = false\ncheckpoint_interval = '1h'";
+const ROOMS: usize = 400;
+
+fn room(number: usize) -> String {
+    format!("room/{number}")
+}
+
+/// Each room has a key and a record. Returns their values, once they are in `state/`.
+async fn fill(cluster: &Cluster) -> Vec<[Bytes; 2]> {
+    let (client, values) =
+        (cluster.client().await, Vec::from_iter((0..ROOMS).map(|_| [secret(), secret()])));
+    let writes = values.iter().enumerate().map(async |(number, [value, record])| {
+        client.put(room(number), "key", value.clone()).await.unwrap();
+        client.append(room(number), "log", record.clone()).await.unwrap();
+    });
+    futures::future::join_all(writes).await;
+    cluster.run("purge --wait").await.text();
+    values
+}
+
+fn find(cluster: &Cluster, secret: &[u8]) -> (PathBuf, u64) {
+    find_text(cluster, &secret[8..56])
+}
+
+/// The file of node 0's engine that has `text`, and where.
+fn find_text(cluster: &Cluster, text: &[u8]) -> (PathBuf, u64) {
+    let files =
+        fs::read_dir(cluster.data_dir(0).join("state")).unwrap().map(|it| it.unwrap().path());
+    let place = |path: PathBuf| {
+        let at = fs::read(&path).ok()?.windows(text.len()).position(|it| it == text)?;
+        Some((path, at as u64))
+    };
+    files.filter_map(place).next().expect("it is stored")
+}
+
+fn spoil(cluster: &Cluster, faults: &Path, value: &[u8]) {
+    let (file, at) = find(cluster, value);
+    fs::File::create(faults.join("sector")).unwrap().set_len(at / 4096 * 4096).unwrap();
+    fs::hard_link(file, faults.join("unreadable")).unwrap();
+}
+
+fn flip_at((file, at): (PathBuf, u64)) {
+    let byte = fs::read(&file).unwrap()[at as usize];
+    let file = fs::OpenOptions::new().write(true).open(file).unwrap();
+    file.write_all_at(&[!byte], at).and_then(|()| file.sync_all()).unwrap();
+}
+
+/// Returns the partitions that it names, and the code.
+async fn list(cluster: &Cluster) -> (Vec<String>, String) {
+    let json = cluster.run("purge --list-damage --json").await.json();
+    let named = json["losses"].as_array().unwrap().iter().filter_map(|it| it["partition"].as_str());
+    (named.map(String::from).collect(), json["code"].as_str().unwrap().into())
+}
+
+async fn give_up(cluster: &Cluster) -> Vec<String> {
+    let (named, code) = list(cluster).await;
+    cluster.run(&format!("purge --give-up-damage {code} --wait --timeout 60s")).await.text();
+    named
+}
+
+/// Each room that is not named must have all that it had, and no room may have anything else.
+async fn assert_only_named_are_lost(cluster: &Cluster, values: &[[Bytes; 2]], named: &[String]) {
+    let client = cluster.client().await;
+    for (number, [value, record]) in values.iter().enumerate() {
+        let key = client.get(room(number), "key").await.unwrap().map(|it| it.value);
+        let log = client.read(room(number), "log", LogRange::From(0), 0).await.unwrap().records;
+        let is_named = named.contains(&room(number));
+        assert!(key.as_ref().map_or(is_named, |it| it == value), "the key of room {number}");
+        assert!(
+            log.iter().map(|it| &it.value).eq([record]) || is_named && log.is_empty(),
+            "the log of room {number}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_lone_node_purges_past_a_bad_sector_only_on_the_operators_word_and_names_what_is_lost() {
+    let (mut cluster, faults) = with_failing_disks(1, CONFIG).await;
+    let (mut values, removed) = (fill(&cluster).await, secret());
+    assert!(cluster.run("purge --list-damage").await.text().contains("knows of no damage"));
+    let client = cluster.client().await;
+    client.put(room(8), "removed", removed.clone()).await.unwrap();
+    for (number, [value, _]) in values.iter_mut().enumerate() {
+        *value = secret();
+        client.put(room(number), "key", value.clone()).await.unwrap();
+    }
+    cluster.run("purge --wait").await.text();
+    client.delete(room(8), "removed").await.unwrap();
+    spoil(&cluster, &faults, &removed);
+    cluster.run("purge --wait --timeout 3s").await.fails(1, "`flotilla purge --list-damage` shows");
+    cluster.run("purge --give-up-damage 0123").await.fails(1, "Nothing was given up");
+    assert_eq!(holders(&cluster, &removed), [0]);
+
+    let named = give_up(&cluster).await;
+    assert!(named.contains(&room(8)) && named.len() < ROOMS / 2, "{named:?}");
+    assert_eq!(holders(&cluster, &removed), [0; 0]);
+    assert_only_named_are_lost(&cluster, &values, &named).await;
+    cluster.kill([0]);
+    cluster.restart(0);
+    assert_only_named_are_lost(&cluster, &values, &named).await;
+    cluster.run(&format!("backup {}", faults.with_file_name("backup").display())).await.text();
+}
+
+#[tokio::test]
+async fn a_shard_that_a_write_to_a_bad_block_has_stopped_goes_on_once_that_is_given_up() {
+    let (mut cluster, _) = with_failing_disks(1, CONFIG).await;
+    let values = fill(&cluster).await;
+    flip_at(find(&cluster, &values[7][0]));
+    cluster.kill([0]);
+    cluster.restart(0);
+    let (client, put) =
+        (cluster.client().await, Mutation::Put { key: "other".into(), value: "1".into() });
+    let guards = vec![Guard { key: "key".into(), condition: Condition::Exists }];
+    let write = Write {
+        id: RequestId::generate(),
+        partition: room(7).into(),
+        guards,
+        mutations: vec![put].into(),
+    };
+    let stuck = tokio::spawn(async move { client.write(write).await });
+    eventually("it stops", async || cluster.status().await.nodes[0].stopped_replicas > 0).await;
+
+    let named = give_up(&cluster).await;
+    stuck.abort();
+    assert!(named.contains(&room(7)), "{named:?}");
+    assert_only_named_are_lost(&cluster, &values, &named).await;
+    cluster.run("get room/7 other").await.fails(3, "no such key");
+    cluster.run("put room/7 key again").await.text();
+}
+
+#[tokio::test]
+async fn the_map_outlasts_giving_up_the_directorys_data() {
+    let (mut cluster, _) = with_failing_disks(1, CONFIG).await;
+    cluster.run("max-age --prefix first/ log 10days").await.text();
+    cluster.run("purge --wait").await.text();
+    // Nothing else that the engine holds is named so.
+    flip_at(find_text(&cluster, b"history"));
+    cluster.run("put lobby topic boats").await.text();
+    // It finds the damage, and may end all the same, since the block held nothing that was removed.
+    cluster.run("purge --wait --timeout 3s").await;
+    assert_eq!(give_up(&cluster).await, [""; 0]);
+    cluster.run("max-age --prefix second/ log 20days").await.text();
+    cluster.kill([0]);
+    cluster.restart(0);
+    cluster.run("max-age --prefix third/ log 30days").await.text();
+    for prefix in ["first/", "second/", "third/"] {
+        assert!(cluster.run(&format!("max-age --prefix {prefix}")).await.text().contains(prefix));
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_has_peers_gives_nothing_up_and_purges_past_a_bad_sector_once_it_is_refilled() {
+    let (cluster, faults) = with_failing_disks(3, CONFIG).await;
+    let values = fill(&cluster).await;
+    spoil(&cluster, &faults, &values[7][0]);
+    cluster.run("delete room/7 key").await.text();
+    for flag in ["--list-damage", "--give-up-damage 0123"] {
+        cluster.run(&format!("purge {flag}")).await.fails(1, "refilled from the others");
+    }
+    cluster.run("purge --wait --timeout 90s").await.text();
+    assert_eq!(holders(&cluster, &values[7][0]), [0; 0]);
+    cluster.run("drop room/7").await.text();
+    assert_only_named_are_lost(&cluster, &values, &[room(7)]).await;
+}

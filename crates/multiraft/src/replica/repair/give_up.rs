@@ -1,0 +1,37 @@
+//! A group's only replica gives up what it cannot read, on an operator's word.
+//!
+//! That changes its state outside the log. So it stops first, and [runs again](super::reread) only once a
+//! checkpoint has the change. A crash before then leaves it as it was.
+
+use flotilla_shard::ShardLosses;
+
+use crate::StopReason;
+use crate::replica::Replica;
+use crate::worker::env::Env;
+use crate::worker::outbox::Outbox;
+
+impl Replica {
+    /// It may do no more than stop, so the caller repeats this until the losses [are stored](ShardLosses::are_stored).
+    pub(in crate::replica) fn give_up(
+        &mut self,
+        losses: &ShardLosses,
+        env: &Env,
+        out: &mut Outbox,
+    ) {
+        let is_alone = self.others().next().is_none() && self.log_only().is_none();
+        if !is_alone || losses.replica != self.state.slot_range() {
+            return;
+        }
+        self.stop(StopReason::Damaged, env, out);
+        // A fetch would bring values from before.
+        let stopped =
+            self.stopped.as_mut().filter(|it| it.reason == StopReason::Damaged && !self.fetching);
+        if let Some(stopped) = stopped
+            && self.state.take_losses(losses)
+        {
+            stopped.has_given_up = true;
+            (out.to_save.has_replayed, out.to_save.awaits_checkpoint) = (true, true);
+            self.reread.iter_mut().for_each(|it| it.hurry(env.now));
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! Each block of a small store goes bad in turn, and is given up. What is not named must stay, and nothing that was
+//! removed may come back.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_disk::SimDisk;
+use flotilla_shard::{Engine, Loss};
+use flotilla_types::{Answer, Error, LogRange, Mutation, Query, Write};
+
+use crate::bad_blocks::{REMOVED, Store};
+use crate::replica::*;
+
+const ROOMS: usize = 12;
+const LOGS: [&str; 2] = ["a", "b"];
+
+/// A partition, one of its logs or else its keys, and what a read of that gives.
+type Contents = Vec<(Bytes, Option<&'static str>, BTreeSet<String>)>;
+
+fn room(number: usize) -> Bytes {
+    format!("room/{number}").into()
+}
+
+/// Later runs remove, in every way that there is, some of what the first holds. Returns the writes too.
+fn filled() -> (Store, Vec<Write>) {
+    let (mut store, mut writes) = (Store::open(SimDisk::new(0), 32), Vec::new());
+    let replica = &mut store.replica;
+    let mut write = |replica: &mut Replica<_>, number, mutation| {
+        writes
+            .push(Write { partition: room(number), ..replica.new_write(replica.wall(), mutation) });
+        replica.send(writes.last().unwrap()).unwrap()[0].version
+    };
+    let put = |key: &'static str, value: &[u8]| Mutation::Put {
+        key: key.into(),
+        value: value.to_vec().into(),
+    };
+    let append = |log: &'static str, record: &[u8]| Mutation::Append {
+        log: log.into(),
+        record: record.to_vec().into(),
+    };
+    let mut firsts = Vec::new();
+    for number in 0..ROOMS {
+        write(replica, number, put("kept", b"the value that stays, and is long enough to matter"));
+        write(replica, number, put("old", if number % 6 == 5 { b"stays too" } else { REMOVED }));
+        firsts.push(write(
+            replica,
+            number,
+            append("a", if number % 6 < 4 { REMOVED } else { b"stays" }),
+        ));
+    }
+    for run in 0..2 {
+        replica.checkpoint();
+        for (number, &first) in firsts.iter().enumerate().filter(|it| run == 0 || it.0 % 2 == 0) {
+            let (log, key) = (Bytes::from("a"), Bytes::from("old"));
+            let removals = match number % 6 {
+                _ if run > 0 => vec![],
+                0 => vec![Mutation::Erase { log, position: first }, put("old", b"new")],
+                1 => vec![Mutation::Trim { log, before: first + 1 }, Mutation::Delete { key }],
+                2 => vec![Mutation::DropLog { log }, Mutation::DropKeys { prefix: key }],
+                3 => vec![Mutation::DropPartition],
+                4 => vec![Mutation::Delete { key }],
+                _ => vec![],
+            };
+            let appends = LOGS.map(|log| {
+                append(log, format!("record {run} of room {number}, and some more").as_bytes())
+            });
+            removals.into_iter().chain(appends).for_each(|it| _ = write(replica, number, it));
+        }
+    }
+    replica.checkpoint();
+    (store, writes)
+}
+
+fn contents(store: &Store) -> Contents {
+    let read = |query| match finish(store.replica.shard.read(query, &store.replica.view)).unwrap() {
+        Answer::Scan(page) => page.items.iter().map(|it| format!("{it:?}")).collect(),
+        Answer::Log(page) => page.records.iter().map(|it| format!("{it:?}")).collect(),
+        other => panic!("{other:?}"),
+    };
+    let mut all = Contents::new();
+    for partition in (0..ROOMS).map(room) {
+        let keys =
+            Query::Scan { partition: partition.clone(), start: "".into(), end: None, limit: 0 };
+        all.push((partition.clone(), None, read(keys)));
+        for log in LOGS {
+            let (partition, range) = (partition.clone(), LogRange::From(0));
+            let records = read(Query::Read {
+                partition: partition.clone(),
+                log: log.into(),
+                range,
+                limit: 0,
+            });
+            all.push((partition, Some(log), records));
+        }
+    }
+    all
+}
+
+#[test]
+fn whichever_block_is_given_up_only_what_is_named_is_lost_and_a_purge_then_leaves_nothing() {
+    let (sound, writes) = filled();
+    let (truth, mut kinds, mut narrow) = (contents(&sound), BTreeSet::new(), 0);
+    for (case, (path, bit)) in sound.bits().into_iter().enumerate() {
+        for (is_unreadable, is_purged_first) in [(true, case % 2 == 0), (false, case % 2 == 1)] {
+            let case = format!("bit {bit} of {path}, {is_unreadable}, {is_purged_first}");
+            let mut store = Store::open(sound.disk.image(), 32);
+            match is_unreadable {
+                true => store.disk.spoil_sector(&path, bit / 8),
+                false => store.disk.flip_bit(&path, bit),
+            }
+            if is_purged_first {
+                // Going around each block that cannot be read takes it several tries.
+                store.replica.engine.purge(Duration::ZERO);
+                (0..3).for_each(|_| store.run_jobs());
+            }
+            // One digest meets only the first bad block.
+            let mut named = Vec::new();
+            while store.digest().is_err() {
+                assert!(named.len() < 3, "{case}: it stays damaged");
+                let mut losses = store.replica.engine.find_losses().unwrap();
+                assert!(store.replica.shard.take_losses(&losses.shards[0]), "{case}");
+                assert!(!losses.shards[0].are_stored(&*store.replica.view).unwrap());
+                store.replica.checkpoint();
+                assert!(losses.shards[0].are_stored(&*store.replica.view).unwrap());
+                named.append(&mut losses.shards);
+                store.replica.engine.give_up(losses);
+                store.run_jobs();
+            }
+            if named.is_empty() {
+                continue;
+            }
+            store.purge();
+            let engine = &store.replica.engine;
+            assert!(
+                !engine.is_purging() && !engine.has_kept_unjudged() && engine.damage().is_empty(),
+                "{case}"
+            );
+            store.disk.mend_sectors();
+            assert_eq!(store.find(REMOVED), None, "{case}");
+
+            let mut store = Store::open(store.disk.image(), 32);
+            let found = contents(&store);
+            for ((partition, log, left), (.., all)) in found.iter().zip(&truth) {
+                assert!(left.is_subset(all), "{case}: {left:?} came back to {partition:?}");
+                let covers = |it: &Loss| {
+                    it.everything || log.map_or(it.keys, |log| it.logs.contains(log.as_bytes()))
+                };
+                let losses = || named.iter().filter_map(|it| it.partitions.get(partition));
+                let has_vanished =
+                    log.is_some() && left.is_empty() && losses().any(|it| it.unnamed_logs);
+                assert!(
+                    left == all || losses().any(covers) || has_vanished,
+                    "{case}: {partition:?} {log:?}"
+                );
+            }
+            let losses = named.iter().flat_map(|it| it.partitions.values());
+            kinds.extend(losses.map(|it| (it.everything, it.keys, !it.logs.is_empty())));
+            narrow += usize::from(named.iter().all(|it| (1..=3).contains(&it.partitions.len())));
+
+            let counter = store.replica.shard.snapshot(&store.replica.view).next_chunk(1).unwrap();
+            let counter = flotilla_shard::ChunkHead::of(&counter.unwrap()).unwrap().counter;
+            for write in &writes {
+                let retry = store.replica.send(write);
+                let is_old = retry.as_ref().is_ok_and(|effects| effects[0].version < counter);
+                assert!(is_old || retry == Err(Error::ExpiredRequestId), "{case}: {retry:?}");
+            }
+            let mut increment = store.replica.shard.snapshot(&store.replica.view);
+            assert!(!increment.since(1), "{case}: a backup would keep what was lost");
+        }
+    }
+    assert!(kinds.len() >= 4 && narrow > 100, "{kinds:?}, and {narrow} cases lost little");
+}
