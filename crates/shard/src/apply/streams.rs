@@ -8,7 +8,7 @@
 //! - An append is refused while the stream is closed, unless it is a restore's, or an import's with a guard on the `config`.
 //! - An append after the stream's end begins a plain log, and first drops the stream's keys. A stream with no
 //!   `config` has ended once its log is empty.
-//! - An outage can let a stream's date pass long before `alive` runs out. In format 7 an append is refused meanwhile.
+//! - An outage can let a stream's date pass long before `alive` runs out. In format 7 it counts as closed meanwhile.
 //!   In format 6 it is taken, and the shard forgets the stream, whose records then stay.
 //!
 //! Only a write of format 6 makes a shard's first such note. Until then appends are blind, as in format 5.
@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_types::{Condition, Effects, Error, IMPORT_PREFIX, ShardTime, WallTime, stream_keys};
+use flotilla_types::{Effects, Error, IMPORT_PREFIX, ShardTime, WallTime, stream_keys};
 
 use super::plan::{Steps, forget_items};
 use crate::change::Listener;
@@ -45,7 +45,7 @@ struct Touch {
 pub(super) struct Stream {
     name: Key,
     touch: Touch,
-    /// Its terms hold past its date, since no record in its log can have come after that.
+    /// Its terms hold past its date, for as long as `alive` is there.
     outlasts_its_date: bool,
     log: Key,
     config: Key,
@@ -72,6 +72,14 @@ fn touched<'a>(batch: &Batch<'a>) -> BTreeMap<&'a [u8], Touch> {
 }
 
 impl Stream {
+    /// Whether an earlier format has left it counting down with no note. Its log may then have records that are not its own.
+    fn runs_unnoted(&self, facts: &Facts) -> bool {
+        let can_end = |end: Option<ShardTime>| end.is_some_and(|end| end != ShardTime::NEVER);
+        facts.items[&self.config].is_some()
+            && can_end(facts.items[&self.alive].map(|it| it.expiry))
+            && !can_end(facts.logs[&self.log].stream_end)
+    }
+
     fn is_bare(&self, facts: &Facts) -> bool {
         facts.items[&self.config].is_none() && facts.items[&self.bare].is_some()
     }
@@ -126,21 +134,18 @@ impl Shard {
         touched.retain(|log, touch| {
             touch.changes_keys || facts.logs[&partition.log(log)].stream_end.is_some()
         });
-        let empty = batch.guards.iter().filter(|it| it.1 == Condition::LogEndsAt(0));
-        let guarded_as_empty = BTreeSet::from_iter(empty.map(|it| it.0));
-        let streams = Vec::from_iter(touched.into_iter().map(|(log, touch)| {
+        let mut streams = Vec::from_iter(touched.into_iter().map(|(log, touch)| {
             let [config, alive, bare] =
                 ["config", "alive", "bare"].map(|it| partition.item(&stream_keys::name(log, it)));
-            let (name, key) = (log.into(), partition.log(log));
-            let can_end = facts.logs[&key].stream_end.is_some_and(|end| end != ShardTime::NEVER);
-            let outlasts_its_date = batch.is_of_format_7
-                && !batch.is_of_a_restore()
-                && (can_end || guarded_as_empty.contains(log));
-            Stream { name, touch, outlasts_its_date, log: key, config, alive, bare }
+            let (name, log) = (log.into(), partition.log(log));
+            Stream { name, touch, outlasts_its_date: false, log, config, alive, bare }
         }));
         let keys = streams.iter().flat_map(|it| [&it.config, &it.alive, &it.bare]);
         if !learn(facts, keys.cloned().map(Need::Item).collect())? {
             return Ok(Vec::new());
+        }
+        for stream in streams.iter_mut().filter(|_| batch.is_of_format_7) {
+            stream.outlasts_its_date = !stream.runs_unnoted(facts);
         }
         let bare = streams.iter().filter(|it| it.touch.appends && it.is_bare(facts));
         let ends = bare.map(|it| Need::Record { log: it.log.clone(), at_most: u64::MAX }).collect();
@@ -168,6 +173,13 @@ impl Shard {
         };
         let with_ttls = batch.changes.iter().filter(|it| matches!(it.1, Change::Put(_, Some(_))));
         let (renewed, mut closed) = (BTreeSet::from_iter(with_ttls.map(|it| it.0)), Vec::new());
+        // A copy may have brought the keys before the records.
+        let is_of_an_import =
+            batch.guards.first().is_some_and(|it| it.0.starts_with(IMPORT_PREFIX.as_bytes()));
+        let is_its_own = |stream: &Stream| {
+            let config = stream_keys::name(&stream.name, "config");
+            is_of_an_import && batch.guards.iter().any(|it| it.0 == config)
+        };
         let mut is_too_late = false;
         for (stream, [prefix, used, alive]) in &written {
             let removal = [(&prefix[..], Change::DropKeys), (&used[..], Change::DropLog)];
@@ -187,7 +199,9 @@ impl Shard {
                 continue;
             }
             match self.terms_in_force(stream, facts) {
-                Terms { lifetime: Lifetime::Until(date), .. } if self.has_passed(date) => {
+                Terms { lifetime: Lifetime::Until(date), .. }
+                    if self.has_passed(date) && !is_its_own(stream) =>
+                {
                     // Guards find it gone, as they soon will anyway.
                     forget_items(facts, &partition.item(prefix));
                     is_too_late = true;
@@ -209,13 +223,6 @@ impl Shard {
         if is_too_late {
             return Err(Error::closed_stream());
         }
-        // A copy may have brought the keys before the records.
-        let is_of_an_import =
-            batch.guards.first().is_some_and(|it| it.0.starts_with(IMPORT_PREFIX.as_bytes()));
-        let is_its_own = |stream: &Stream| {
-            let config = stream_keys::name(&stream.name, "config");
-            is_of_an_import && batch.guards.iter().any(|it| it.0 == config)
-        };
         if !batch.is_of_a_restore()
             && closed.iter().any(|it| self.terms_in_force(it, facts).is_closed && !is_its_own(it))
         {

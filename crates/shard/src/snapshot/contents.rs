@@ -1,16 +1,17 @@
 //! What a snapshot's chunks hold of one partition, as its readers would have been shown it.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_types::codec::Malformed;
-use flotilla_types::{Record, RecordKind, ShardTime};
+use flotilla_types::{Record, RecordKind, ShardTime, WallTime, stream_keys};
 
 use super::install::{Chunk, Entry};
 use crate::keys::{self, Key, Kind, Parts};
 use crate::max_ages::Expiry;
+use crate::stream_terms::{Lifetime, Terms};
 use crate::values::{self, Erasure, LogState, StoredItem};
 use crate::{Slot, pack};
 
@@ -54,6 +55,8 @@ pub struct ContentsReader {
     replacements: HashMap<u64, Bytes>,
     logs_dropped_at: u64,
     states: HashMap<Key, LogState>,
+    /// What the shard's clocks said.
+    date: WallTime,
 }
 
 impl ContentsReader {
@@ -67,6 +70,7 @@ impl ContentsReader {
         if let Some(max_ages) = chunk.max_ages.take() {
             self.expiry = Expiry::of(&chunk.header, Some(max_ages.into()));
             self.contents.counter = chunk.header.counter;
+            self.date = chunk.header.ids.wall();
         }
         for entry in chunk.entries(Slot(0))? {
             match entry {
@@ -82,7 +86,29 @@ impl ContentsReader {
 
     pub fn finish(mut self) -> Contents {
         self.contents.logs.values_mut().for_each(|log| log.records.reverse());
+        self.leave_doubtful_streams_ended();
         self.contents
+    }
+
+    /// A stream that had passed its date with no note in its log's state may have later records in its log. A copy
+    /// of its key `alive` would make them its own, and they would expire.
+    fn leave_doubtful_streams_ended(&mut self) {
+        let noted = self
+            .states
+            .iter()
+            .filter(|it| it.1.after_drop(self.logs_dropped_at).stream_end.is_some());
+        let noted =
+            HashSet::<_>::from_iter(noted.filter_map(|it| Some(Parts::of(it.0).ok()?.name)));
+        let alive_if_doubtful = |key: &CopiedKey| {
+            let log = stream_keys::log_of(&key.name).filter(|log| !noted.contains(log))?;
+            let is_config = key.name == stream_keys::name(log, "config");
+            let terms = Terms::parse(&key.value).filter(|_| is_config)?;
+            matches!(terms.lifetime, Lifetime::Until(date) if date < self.date)
+                .then(|| stream_keys::name(log, "alive"))
+        };
+        let left_out =
+            HashSet::<_>::from_iter(self.contents.keys.iter().filter_map(alive_if_doubtful));
+        self.contents.keys.retain(|key| !left_out.contains(&key.name[..]));
     }
 
     fn take_entry(&mut self, key: &Key, stored: &[u8]) -> Result<(), Malformed> {

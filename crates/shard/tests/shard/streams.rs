@@ -148,12 +148,32 @@ fn in_format_7_a_record_that_an_earlier_format_took_after_a_streams_date_stays()
 }
 
 #[test]
-fn in_format_7_the_first_records_of_a_stream_whose_date_passes_as_it_is_made_go_with_it() {
+fn in_format_7_a_stream_that_is_made_or_copied_after_its_date_takes_its_records_with_it() {
+    let config = || config("null", DATE, false);
+    for batches in [
+        vec![vec![config(), alive(), append(1)]],
+        vec![vec![append(1)], vec![alive()], vec![config()]],
+        vec![vec![append(1)], vec![mark("alive"), config()], vec![alive()]],
+    ] {
+        let room = &mut Replica::in_memory();
+        room.clock_error_ms = 200_000;
+        batches.iter().for_each(|batch| _ = send_in(7, room, batch).unwrap());
+        assert_eq!(room.positions().len(), 1);
+        room.wait(TTL * 2);
+        assert!(room.positions().is_empty(), "{batches:?}");
+    }
+}
+
+#[test]
+fn in_format_7_an_import_fills_a_stream_whose_keys_came_first_and_whose_date_has_passed() {
     let room = &mut Replica::in_memory();
     room.clock_error_ms = 200_000;
-    let guards = vec![Guard { key: LOG, condition: Condition::LogEndsAt(0) }];
-    let mutations = vec![config("null", DATE, false), alive(), append(1)].into();
-    let write = Write { guards, mutations, ..room.new_write(room.wall(), append(0)) };
+    send_in(7, room, &[config("null", DATE, false), alive()]).unwrap();
+    let guards = vec![
+        Guard { key: "flotilla/import/log".into(), condition: Condition::Absent },
+        Guard { key: key("config"), condition: Condition::Exists },
+    ];
+    let write = Write { guards, ..room.new_write(room.wall(), append(1)) };
     room.send_in_format(7, &write).unwrap();
     room.wait(TTL * 2);
     assert!(room.positions().is_empty());

@@ -103,3 +103,14 @@ async fn a_restore_stops_at_doubtful_streams_which_go_only_on_somebodys_word() {
     assert_eq!([text(&client, "loaded").await, text(&client, "closed").await], ["history", "a"]);
     assert_eq!(cluster.run("settle-streams").await.text(), "");
 }
+
+#[tokio::test]
+async fn a_doubtful_stream_is_still_doubtful_once_its_room_has_been_restored() {
+    let cluster = new_cluster(1, 1).await;
+    let (gateway, client) = (Gateway::start(&cluster, "").await, cluster.client().await);
+    for (room, records) in DOUBTFUL {
+        cluster.run(&format!("restore {CLUSTER_5}/backup --partition {room}")).await.text();
+        gateway.send(&format!("PUT stream/{room}"), &[TEXT], "new").await.is(409);
+        assert_eq!(text(&client, room).await, records);
+    }
+}

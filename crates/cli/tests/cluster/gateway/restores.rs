@@ -65,3 +65,26 @@ async fn a_reader_goes_on_from_its_offset_in_a_stream_that_was_dropped_and_resto
     let rest = gateway.get(&format!("stream/room/talk?offset={offset}")).await.is(200);
     assert_eq!(rest.body, "unread, new");
 }
+
+#[tokio::test]
+async fn a_stream_whose_date_has_passed_since_the_backup_is_restored_as_ended() {
+    let (cluster, (_parent, directory)) = (new_cluster(1, 1).await, new_directory());
+    let (gateway, client) = (Gateway::start(&cluster, "").await, cluster.client().await);
+    let has_a_key =
+        async |room| client.get(room, "flotilla/stream/6:stream/alive").await != Ok(None);
+    // It must be caught alive, which on a busy machine may take another increment.
+    eventually("the backup has the stream", async || {
+        let date = jiff::Timestamp::now() + std::time::Duration::from_secs(3);
+        gateway.send("PUT stream/room", &[TEXT, &format!("stream-expires-at: {date}")], "a").await;
+        cluster.run(&format!("backup {} --incremental", directory.display())).await.text();
+        has_a_key("room").await
+    })
+    .await;
+    eventually("it has expired", async || !has_a_key("room").await).await;
+    cluster
+        .run(&format!("restore {} --partition room --as copy", directory.display()))
+        .await
+        .text();
+    eventually("the copy has expired", async || !has_a_key("copy").await).await;
+    gateway.get("stream/copy").await.is(404);
+}
