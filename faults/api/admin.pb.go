@@ -269,7 +269,9 @@ type ClusterStatus struct {
 	// For how much longer `Hold` puts moves off. Unset if it does not.
 	HeldForMs *uint64 `protobuf:"varint,150,opt,name=held_for_ms,json=heldForMs,proto3,oneof" json:"held_for_ms,omitempty"`
 	// Of this history. It comes before the `@` in the cluster's address. Empty until format 7 is in force.
-	Name          string `protobuf:"bytes,140,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,140,opt,name=name,proto3" json:"name,omitempty"`
+	// What to give clients: the name, and a few of the nodes.
+	Address       string `protobuf:"bytes,141,opt,name=address,proto3" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -423,6 +425,13 @@ func (x *ClusterStatus) GetName() string {
 	return ""
 }
 
+func (x *ClusterStatus) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -484,6 +493,8 @@ type NodeStatus struct {
 	NewestFormat uint32 `protobuf:"varint,92,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
 	// What a binary must speak to open its data directory.
 	DirectoryFormat uint32 `protobuf:"varint,93,opt,name=directory_format,json=directoryFormat,proto3" json:"directory_format,omitempty"`
+	// Set if it runs on a disk of another history, and so counts as down: that one's name, or empty if it has none.
+	OtherName *string `protobuf:"bytes,160,opt,name=other_name,json=otherName,proto3,oneof" json:"other_name,omitempty"`
 	// Unset if it did not answer, or runs release 0.3.
 	Safeguards    *Safeguards `protobuf:"bytes,150,opt,name=safeguards,proto3" json:"safeguards,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -763,6 +774,13 @@ func (x *NodeStatus) GetDirectoryFormat() uint32 {
 		return x.DirectoryFormat
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetOtherName() string {
+	if x != nil && x.OtherName != nil {
+		return *x.OtherName
+	}
+	return ""
 }
 
 func (x *NodeStatus) GetSafeguards() *Safeguards {
@@ -2301,7 +2319,7 @@ var File_flotilla_v1_admin_proto protoreflect.FileDescriptor
 const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x17flotilla/v1/admin.proto\x12\vflotilla.v1\"\x0f\n" +
-	"\rStatusRequest\"\xe5\x05\n" +
+	"\rStatusRequest\"\x80\x06\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -2323,13 +2341,15 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\x06format\x18Z \x01(\rR\x06format\x12?\n" +
 	"\x06stalls\x18\x82\x01 \x03(\v2&.flotilla.v1.ClusterStatus.StallsEntryR\x06stalls\x12$\n" +
 	"\vheld_for_ms\x18\x96\x01 \x01(\x04H\x02R\theldForMs\x88\x01\x01\x12\x13\n" +
-	"\x04name\x18\x8c\x01 \x01(\tR\x04name\x1a9\n" +
+	"\x04name\x18\x8c\x01 \x01(\tR\x04name\x12\x19\n" +
+	"\aaddress\x18\x8d\x01 \x01(\tR\aaddress\x1a9\n" +
 	"\vStallsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B\x13\n" +
 	"\x11_directory_leaderB\x14\n" +
 	"\x12_purged_through_msB\x0e\n" +
-	"\f_held_for_ms\"\xfd\t\n" +
+	"\f_held_for_ms\"\xb1\n" +
+	"\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -2375,11 +2395,14 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\arelease\x18Z \x01(\tR\arelease\x12\x16\n" +
 	"\x06commit\x18[ \x01(\tR\x06commit\x12#\n" +
 	"\rnewest_format\x18\\ \x01(\rR\fnewestFormat\x12)\n" +
-	"\x10directory_format\x18] \x01(\rR\x0fdirectoryFormat\x128\n" +
+	"\x10directory_format\x18] \x01(\rR\x0fdirectoryFormat\x12#\n" +
+	"\n" +
+	"other_name\x18\xa0\x01 \x01(\tH\x01R\totherName\x88\x01\x01\x128\n" +
 	"\n" +
 	"safeguards\x18\x96\x01 \x01(\v2\x17.flotilla.v1.SafeguardsR\n" +
 	"safeguardsB\x14\n" +
-	"\x12_purged_through_ms\"f\n" +
+	"\x12_purged_through_msB\r\n" +
+	"\v_other_name\"f\n" +
 	"\n" +
 	"Safeguards\x12!\n" +
 	"\fmemory_stamp\x18\x01 \x01(\bR\vmemoryStamp\x12\x1b\n" +

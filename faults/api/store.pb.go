@@ -199,7 +199,8 @@ const (
 	// of another cluster, or one that a recovery gave up on. It refuses the whole call.
 	Error_UNKNOWN_NAME Error_Reason = 17
 	// FAILED_PRECONDITION. `flotilla recover` has rescued the shard, and the caller has no name or
-	// one from before that. Shards that lost nothing still take the caller's requests.
+	// one from before that. Shards that lost nothing still take the caller's requests. After a move to
+	// new addresses, every shard refuses the names from before it.
 	Error_RENAMED Error_Reason = 18
 )
 

@@ -29,6 +29,7 @@ type Client struct {
 	routes  atomic.Pointer[routes]
 	leaders sync.Map // From a shard to a guess at its leader's id.
 	gate    gate
+	name    atomic.Value // A string.
 
 	mu    sync.Mutex
 	nodes map[string]*node
@@ -73,6 +74,21 @@ func (c *Client) Close() {
 	}
 }
 
+// SetName has later calls carry the name from the cluster's address, or none if it is empty.
+func (c *Client) SetName(name string) { c.name.Store(name) }
+
+// nameHeader uses the hook by which gRPC adds headers to every call of a connection.
+type nameHeader struct{ client *Client }
+
+func (h nameHeader) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	if name, _ := h.client.name.Load().(string); name != "" {
+		return map[string]string{"flotilla-name": name}, nil
+	}
+	return nil, nil
+}
+
+func (nameHeader) RequireTransportSecurity() bool { return false }
+
 // Admin returns the administration stubs of one node.
 func (c *Client) Admin(addr string) api.AdminClient { return api.NewAdminClient(c.node(addr).conn) }
 
@@ -85,6 +101,7 @@ func (c *Client) node(addr string) *node {
 		conn, err := grpc.NewClient("passthrough:///"+addr,
 			grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(), grpc.WithDisableRetry(),
 			grpc.WithConnectParams(grpc.ConnectParams{Backoff: eager, MinConnectTimeout: 2 * time.Second}),
+			grpc.WithPerRPCCredentials(nameHeader{c}),
 			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(16<<20)))
 		if err != nil {
 			panic(err) // Only the options above could be at fault.

@@ -2,6 +2,7 @@
 package cluster
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 
 	"flotilla/faults/disk"
@@ -47,7 +49,8 @@ type Cluster struct {
 	options  Options
 	recorder *history.Recorder
 	machines []*Node
-	memory   string // On a tmpfs, with a folder for each machine.
+	name     atomic.Value // A string.
+	memory   string       // On a tmpfs, with a folder for each machine.
 }
 
 // New makes the machines, and starts nothing. The caller must Close it, even after an error.
@@ -138,7 +141,34 @@ func (c *Cluster) PrepareLasting(args ...string) *exec.Cmd {
 }
 
 func (c *Cluster) argv(addrs, args []string) []string {
-	return slices.Concat([]string{c.options.Binary}, args, []string{"--addr", strings.Join(addrs, ",")})
+	address := strings.Join(addrs, ",")
+	if name := c.Name(); name != "" {
+		address = name + "@" + address
+	}
+	return slices.Concat([]string{c.options.Binary}, args, []string{"--addr", address})
+}
+
+// Name is what commands are given before the addresses. It is empty until the first recovery.
+func (c *Cluster) Name() string {
+	name, _ := c.name.Load().(string)
+	return name
+}
+
+// SetName takes effect for commands that start later.
+func (c *Cluster) SetName(name string) { c.name.Store(name) }
+
+// Recover runs `flotilla recover`, and gives later commands the name that it prints.
+func (c *Cluster) Recover(flags ...string) error {
+	said, err := c.Command(append([]string{"recover", "--accept-data-loss", "--json"}, flags...)...)
+	if err != nil {
+		return err
+	}
+	var printed struct{ Name string }
+	if err := json.Unmarshal([]byte(said), &printed); err != nil {
+		return err
+	}
+	c.SetName(printed.Name)
+	return nil
 }
 
 // FoundAnother starts an empty cluster of one node, with so many times the shards. The caller must Close it, even after an error.

@@ -113,6 +113,7 @@ func (t *turn) recoverShards(harm history.Harm, mayWait map[*cluster.Node]bool, 
 			return fmt.Sprintf("not all are up: %v (error: %v)", status, err)
 		}
 		if !ran.IsZero() && status.Leaderless == 0 && status.DirectoryLeader != nil && time.Since(ran) > 2*time.Second {
+			t.useName(status.Name)
 			return ""
 		}
 		if time.Since(ran) > 5*time.Second {

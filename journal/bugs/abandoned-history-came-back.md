@@ -1,5 +1,7 @@
 # Disks and nodes of a history that `recover` had given up were believed
 
+Superseded in part by [A history has a name](../decisions/names-of-histories.md), which keeps two histories apart by one rule.
+
 **Found by** an independent test (O5, O7 and O12).
 
 **How it showed.** After a rollback to Monday's copies, one node was restored from Tuesday's. It convicted the two sound nodes, and `recover` then picked it and lost every write since (O5). A node that had joined after the copies did the same (O7).

@@ -1,5 +1,7 @@
 # Nodes that were dead at the snapshots brought the abandoned history back
 
+Superseded in part by [A history has a name](../decisions/names-of-histories.md), which keeps two histories apart by one rule.
+
 **Found by** an independent test (V7 and V10).
 
 **How it showed.** A node was `dead` at Monday's snapshots, and returned on Tuesday. The others went back to Monday and were recovered. When it started, it convicted all three (V7).

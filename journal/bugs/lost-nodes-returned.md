@@ -1,5 +1,7 @@
 # Lost nodes started again, and acted as the old group
 
+Superseded in part by [A history has a name](../decisions/names-of-histories.md), which keeps two histories apart by one rule.
+
 **Found by** independent tests (O1, and OA5 for the certificates).
 
 **How it showed.** Two killed nodes were declared lost, and restarted behind a cut. They served old values, and 17 of 24 writes that they acknowledged were lost.

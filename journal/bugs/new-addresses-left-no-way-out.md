@@ -1,5 +1,7 @@
 # If every address changed there was no way out, and the message advised emptying the disks
 
+Superseded in part by [A history has a name](../decisions/names-of-histories.md), which keeps two histories apart by one rule.
+
 **How it showed.** Every node exited, and said to advertise the old address or start with an empty directory. The second destroys the data.
 
 **Cause.** A seat is tied to its address, and replacing a node needs a majority. The message was written for a clone.

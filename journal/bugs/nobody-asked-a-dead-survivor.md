@@ -1,5 +1,7 @@
 # Nodes that the survivor never knew did not ask it, since they took it for dead
 
+Superseded in part by [A history has a name](../decisions/names-of-histories.md), which keeps two histories apart by one rule.
+
 **Found by** an independent test (V9).
 
 **How it showed.** Node 1 was down past `dead_after`, while nodes 4 and 5 joined. Nodes 2 and 3 were destroyed, and node 1 was recovered alone. Nodes 4 and 5 then started, with no cut, and never exited.

@@ -1,5 +1,7 @@
 # `recover --lost` gave up nodes that were only frozen, and they answered when they thawed
 
+Superseded in part by [A history has a name](../decisions/names-of-histories.md), which keeps two histories apart by one rule.
+
 **How it showed.** Two nodes got SIGSTOP, were given up, and got SIGCONT. Most reads sent at that moment were stale, although the survivor was in reach.
 
 **Cause.** `recover` took silence for death. A running node asked only every two seconds whether it had been removed.

@@ -1,5 +1,7 @@
 # What `recover` cannot know
 
+Superseded in part by [A history has a name](../decisions/names-of-histories.md), which keeps two histories apart by one rule.
+
 Each of these has a marked test, and an entry in [the known issues](../../docs/known-issues/recovery.md). Four others were first weighed here on paper, and later fixed as far as they can be:
 [lost nodes that return](lost-nodes-returned.md), [a tail's versions](tail-reused-versions.md), [a log-only survivor](log-only-survivor-dropped-its-tail.md) and [snapshots that miss a move](snapshots-missed-a-move.md).
 A review found J9 and J21.

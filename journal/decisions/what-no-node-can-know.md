@@ -1,6 +1,7 @@
 # What no node can know
 
 Superseded in part by [Unproved disks wait](unproved-disks-wait.md): a reboot is no longer trusted, and the tripwires, the stamp outside and the last-moment fetch are gone.
+Lost nodes that return, and emptied seeds, are now kept from clients by [a name](names-of-histories.md).
 
 Four gaps remain under the default settings. For each there are two runs that the nodes in reach cannot tell apart. In one they must
 serve, and in the other they must not answer. The arguments were checked against what a node could look at.

@@ -6,7 +6,7 @@ use clap::Command;
 #[rustfmt::skip]
 const EXAMPLES: &[(&str, &[&str])] = &[
     ("put", &["lobby topic 'Small boats'", "lobby owner ada --if-absent", "lobby topic Ships --if-version 7", "lobby online/ada 1 --ttl 30s"]),
-    ("get", &["lobby topic", "lobby topic --json --addr 10.0.0.1:7400,10.0.0.2:7400"]),
+    ("get", &["lobby topic", "lobby topic --json --addr k3f9-2xq7-m4hd@10.0.0.1:7400,10.0.0.2:7400"]),
     ("delete", &["lobby topic", "lobby owner --if-version 8"]),
     ("scan", &["lobby --prefix member/", "lobby --start a --end n --limit 100", "lobby --prefix pin/ --reverse --limit 5"]),
     ("increment", &["lobby visitors", "lobby credit 25"]),
@@ -24,7 +24,7 @@ const EXAMPLES: &[(&str, &[&str])] = &[
     ("max-age", &["lobby messages 7days", "--prefix room/ messages 30days", "--prefix room/"]),
     ("local", &["--dir /tmp/three", "--dir /tmp/nine --nodes 9 --racks 3 --shards 390"]),
     ("init", &["--shards 64", "--shards 4000 --nodes 30 --addr 10.0.0.1:7400 --timeout 2m"]),
-    ("status", &["--addr 10.0.0.1:7400", "--json"]),
+    ("status", &["--addr k3f9-2xq7-m4hd@10.0.0.1:7400", "--json"]),
     ("top", &["--by deliveries", "--prefix room/ --limit 20 --json"]),
     ("locate", &["lobby"]),
     ("drain", &["7", "10.0.0.4:7400 10.0.0.5:7400"]),
@@ -38,7 +38,7 @@ const EXAMPLES: &[(&str, &[&str])] = &[
     ("vouch", &["1 2 --yes", "10.0.0.4:7400 --yes"]),
     ("recover", &["--lost 4,9 --dry-run", "--lost 4,9 --accept-data-loss", "--snapshots --accept-data-loss"]),
     ("backup", &["/backups/monday --rate 200MiB", "s3://backups/chat --incremental --slice 1/4"]),
-    ("restore", &["/backups/monday --verify-only", "/backups/monday --addr 10.0.1.1:7400", "s3://backups/chat --partition room/42 --as room/42-restored", "/backups/monday --partition room/42 --new-positions moved.jsonl"]),
+    ("restore", &["/backups/monday --verify-only", "/backups/monday --addr 7c2e-x9rb-0qwn@10.0.1.1:7400", "s3://backups/chat --partition room/42 --as room/42-restored", "/backups/monday --partition room/42 --new-positions moved.jsonl"]),
     ("inspect", &["/var/lib/flotilla", "/var/lib/flotilla --records --from 1200"]),
     ("bench", &["--workload chat --rate 20000 --report chat.html", "--workload puts --find-rate"]),
     ("man", &["~/.local/share/man/man1"]),

@@ -4,8 +4,9 @@
 //! refuses that ballot to others, and the orders of every earlier run. Only then does the run look at the
 //! replicas, so nothing that another run does can make its plan stale.
 //!
-//! The ballot is also the version at which a recovered directory goes on. That takes the promise of every
-//! node that is not declared lost, so two runs can miss each other only if each gives up all the other's nodes.
+//! The ballot is also the version at which a recovered directory goes on, and it carries the [name](crate::names)
+//! that the run will give the history. Every node that is not declared lost must promise it, so two runs can miss
+//! each other only if each gives up all the other's nodes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -14,20 +15,21 @@ use std::time::Duration;
 
 use flotilla_disk::{Disk, read_checked, write_atomic};
 use flotilla_placement::{ClusterMap, leap_past};
-use flotilla_proto::metadata::addressed;
 use flotilla_security::Dialer;
-use flotilla_types::{Epoch, MaxAgeRules, NodeId};
+use flotilla_types::{Epoch, HistoryName, MaxAgeRules, NodeId};
 use futures::{StreamExt, stream};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tonic::{Code, Status};
 
 use crate::control::Shared;
 use crate::dial::{FAN_OUT, call};
-use crate::{LocalNode, blocking, wire};
+use crate::{LocalNode, blocking, names, wire};
 
 /// A small file that holds the ballot, as a little-endian u64.
 const FILE: &str = "recovery";
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(crate) const TOO_OLD_TO_RECOVER: &str = "this `recover` is of release 0.3, and gives no name. Run that of the release which this node runs";
 
 /// A node's side. The lock is held while it promises, and while it obeys an order.
 #[derive(Default)]
@@ -35,7 +37,13 @@ pub(crate) struct Promised(Arc<Mutex<()>>);
 
 impl Promised {
     /// Returns the highest ballot that has been promised, which is `ballot` unless that is 0.
-    async fn raise(&self, disk: Arc<dyn Disk>, ballot: u64) -> Result<u64, Status> {
+    /// `also` is what else it promises with the ballot.
+    async fn raise(
+        &self,
+        disk: Arc<dyn Disk>,
+        ballot: u64,
+        also: impl FnOnce() -> io::Result<()> + Send + 'static,
+    ) -> Result<u64, Status> {
         let turn = self.0.clone().lock_owned().await;
         blocking(move || {
             let (_turn, promised) = (turn, load(&*disk)?);
@@ -46,6 +54,7 @@ impl Promised {
                 return Err(outbid());
             }
             write_atomic(&*disk, FILE, &ballot.to_le_bytes())?;
+            also()?;
             Ok(ballot)
         })
         .await
@@ -77,9 +86,14 @@ pub(crate) fn outbid() -> Status {
 /// `None` until the host has recovered.
 pub(crate) async fn promise<L: LocalNode>(
     node: &Shared<L>,
-    ballot: u64,
+    wire::RecoveryBallot { ballot, name }: wire::RecoveryBallot,
 ) -> Result<Option<wire::RecoveryPromise>, Status> {
-    let promised = node.promised.raise(node.seat.disk(), ballot).await?;
+    let (seat, name) = (node.seat.clone(), name.parse().ok());
+    if ballot != 0 && name.is_none() {
+        return Err(Status::failed_precondition(TOO_OLD_TO_RECOVER));
+    }
+    let promise_name = move || seat.promise_names(name.as_slice());
+    let promised = node.promised.raise(node.seat.disk(), ballot, promise_name).await?;
     let Some(report) = node.local.report().await else { return Ok(None) };
     let (list, map) = (node.local.newest_max_ages().await.unwrap_or_default(), node.member().map);
     Ok(Some(wire::RecoveryPromise {
@@ -95,6 +109,8 @@ pub(crate) async fn promise<L: LocalNode>(
 pub(crate) struct Ballot {
     /// 0 if the nodes were only asked.
     pub number: u64,
+    /// `None` likewise.
+    pub name: Option<HistoryName>,
     pub nodes: BTreeSet<NodeId>,
     pub epoch: Epoch,
     pub max_ages: MaxAgeRules,
@@ -108,12 +124,19 @@ impl Ballot {
         map: &ClusterMap,
         nodes: &BTreeSet<NodeId>,
     ) -> Result<Ballot, Status> {
-        Ballot::gather(dialer, map, nodes, 0).await
+        Ballot::gather(dialer, map, nodes, 0, None).await
     }
 
-    /// Has the nodes that answered promise a ballot above all that they knew.
+    /// Has the nodes that answered promise a ballot above all that they knew, and a new name.
     pub async fn outbid(&self, dialer: &Dialer, map: &ClusterMap) -> Result<Ballot, Status> {
-        Ballot::gather(dialer, map, &self.nodes, leap_past(self.highest_version)).await
+        Ballot::gather(
+            dialer,
+            map,
+            &self.nodes,
+            leap_past(self.highest_version),
+            Some(names::draw()),
+        )
+        .await
     }
 
     async fn gather(
@@ -121,17 +144,21 @@ impl Ballot {
         map: &ClusterMap,
         nodes: &BTreeSet<NodeId>,
         number: u64,
+        name: Option<HistoryName>,
     ) -> Result<Ballot, Status> {
         let asks = stream::iter(nodes.iter().filter_map(|&id| map.node(id))).map(|seat| {
-            let request =
-                addressed(wire::RecoveryBallot { ballot: number }, map.cluster(), seat.id);
+            let request = names::to_node(
+                wire::RecoveryBallot { ballot: number, name: HistoryName::to_field(name) },
+                map,
+                seat.id,
+            );
             let ask = call(dialer, &seat.addr, CALL_TIMEOUT, |mut node| async move {
                 node.promise_recovery(request).await
             });
             async move { (seat.id, ask.await) }
         });
         let answers: BTreeMap<_, _> = asks.buffer_unordered(FAN_OUT).collect().await;
-        let mut ballot = Ballot { number, ..Ballot::default() };
+        let mut ballot = Ballot { number, name, ..Ballot::default() };
         for (node, answer) in answers {
             match answer {
                 Ok(promise) => ballot.add(node, promise),
@@ -162,11 +189,11 @@ mod tests {
     #[tokio::test]
     async fn a_ballot_is_promised_once_and_shuts_out_earlier_runs_even_after_a_power_cut() {
         let disk = Arc::new(SimDisk::new(1));
-        assert_eq!(Promised::default().raise(disk.clone(), 7).await.unwrap(), 7);
+        assert_eq!(Promised::default().raise(disk.clone(), 7, || Ok(())).await.unwrap(), 7);
         disk.power_loss();
         let promised = Promised::default();
-        assert_eq!(promised.raise(disk.clone(), 0).await.unwrap(), 7);
-        assert!(promised.raise(disk.clone(), 7).await.is_err());
+        assert_eq!(promised.raise(disk.clone(), 0, || Ok(())).await.unwrap(), 7);
+        assert!(promised.raise(disk.clone(), 7, || Ok(())).await.is_err());
         assert!(promised.admit(disk.clone(), 6).await.is_err());
         assert!(promised.admit(disk.clone(), 7).await.is_ok());
     }

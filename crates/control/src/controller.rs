@@ -11,7 +11,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_placement::{ClusterMap, Delta, Planner};
-use flotilla_proto::metadata::pinned;
 use flotilla_security::Dialer;
 use flotilla_types::{Error, Limit, NodeId, ShardId, WallTime};
 use futures::StreamExt;
@@ -27,7 +26,7 @@ use crate::directory::{self, Head};
 use crate::rule_changes::RuleChanges;
 use crate::survey::Survey;
 use crate::wire::change::Kind;
-use crate::{LocalNode, blocking, capacity, policy, spread, wire};
+use crate::{LocalNode, blocking, capacity, names, policy, spread, wire};
 
 /// Beyond this, changes are turned away; their senders try again.
 const QUEUED_CHANGES: usize = 4096;
@@ -88,7 +87,7 @@ pub(crate) async fn submit_to(
     // All are asked at once: those that do not lead say so at no cost, and a paused one delays nothing.
     let mut answers = FuturesUnordered::new();
     for seat in candidates.into_iter().filter_map(|id| map.node(id)) {
-        let request = pinned(wire::Change { kind: Some(change.clone()) }, map.cluster());
+        let request = names::within(wire::Change { kind: Some(change.clone()) }, map);
         answers.push(async move {
             let mut was_sent = false;
             let submit = |mut peer: Client| {

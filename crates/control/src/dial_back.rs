@@ -5,13 +5,12 @@
 
 use std::time::Duration;
 
-use flotilla_proto::metadata::pinned;
 use rand::seq::IteratorRandom;
 use tonic::{Code, Status};
 
 use crate::control::Shared;
 use crate::dial::call;
-use crate::{LocalNode, Membership, wire};
+use crate::{LocalNode, Membership, names, wire};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 const ASK_TIMEOUT: Duration = Duration::from_secs(3);
@@ -50,7 +49,7 @@ pub(crate) async fn check_self<L: LocalNode>(node: &Shared<L>) -> Reachability {
     let asked = others.sample(&mut rand::rng(), MEMBERS_ASKED);
     let mut found = Reachability::Unknown;
     for seat in asked {
-        let request = pinned(node.describe(), map.cluster());
+        let request = names::within(node.describe(), &map);
         let ask = call(&node.settings.dialer, &seat.addr, ASK_TIMEOUT, |mut peer| async move {
             peer.dial_back(request).await
         });

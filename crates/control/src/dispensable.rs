@@ -35,7 +35,8 @@ pub async fn is_dispensable(
 ) -> bool {
     let stored = stored_map(disk).ok().flatten();
     let known = stored.clone().or_else(|| founding_map(disk).ok().flatten());
-    let Some(cluster) = known.as_ref().map(ClusterMap::cluster).or(last_seat(disk).map(|it| it.0))
+    let Some(cluster) =
+        known.as_ref().map(ClusterMap::cluster).or(last_seat(disk).map(|it| it.cluster))
     else {
         return false;
     };
@@ -43,7 +44,8 @@ pub async fn is_dispensable(
     let others =
         members.chain(seeds).filter(|&it| it != addr).sample(&mut rand::rng(), ASK_AT_ONCE);
     let maps = join_all(others.into_iter().map(|it| spread::whole_map(dialer, it, PATIENCE))).await;
-    let maps = maps.into_iter().flatten().filter(|it| it.cluster() == cluster);
+    let name = stored.as_ref().map_or(last_seat(disk).and_then(|it| it.name), ClusterMap::name);
+    let maps = maps.into_iter().flatten().filter(|it| (it.cluster(), it.name()) == (cluster, name));
     let Some(map) = maps.max_by_key(ClusterMap::version).map(Arc::new) else { return false };
     let Some(node) = map.node_at(addr).map(|it| it.id) else { return false };
     let held = stored.as_ref().unwrap_or(&map);

@@ -14,9 +14,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_placement::{ClusterMap, DEFAULT_NEIGHBOURS, FoundError};
+use flotilla_placement::{ClusterMap, DEFAULT_NEIGHBOURS, FoundError, Naming};
 use flotilla_security::Dialer;
-use flotilla_types::{ClusterId, FormatVersion, NodeId};
+use flotilla_types::{ClusterAddress, ClusterId, FormatVersion, NodeId};
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
 use tonic::Status;
@@ -25,7 +25,7 @@ use crate::dial::{Client, FAN_OUT, call, is_refusal};
 use crate::new_rack::seat_for;
 use crate::upkeep::INVITED_WITHIN;
 use crate::wire::introduction::Allegiance;
-use crate::{blocking, former_cluster, wire};
+use crate::{blocking, former_cluster, names, spread, wire};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// For calls that wait for an fsync, perhaps behind those of a thousand nodes on the same disk.
@@ -63,9 +63,11 @@ impl InitOptions {
     }
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Founded {
     pub cluster: ClusterId,
+    /// It has no name if some nodes run release 0.3.
+    pub address: ClusterAddress,
     pub nodes: usize,
 }
 
@@ -138,7 +140,7 @@ pub async fn init(options: &InitOptions) -> Result<Founded, InitError> {
     })
     .await?;
     found(dialer, nodes.keys().cloned().collect(), ballot).await?;
-    Ok(Founded { cluster: map.cluster(), nodes: nodes.len() })
+    Ok(Founded { cluster: map.cluster(), address: map.address(), nodes: nodes.len() })
 }
 
 /// By advertised address.
@@ -281,7 +283,11 @@ async fn draw_map(nodes: &Nodes, options: &InitOptions) -> Result<ClusterMap, In
     let shards = options.shards;
     let neighbours = options.max_neighbours;
     let map = blocking(move || flotilla_placement::found(cluster, seats, shards, neighbours));
-    Ok(map.await?.with_format(format))
+    let mut map = map.await?.with_format(format);
+    if format >= FormatVersion::V7 {
+        map.rename(&Naming { name: names::draw(), rescued: Vec::new() });
+    }
+    Ok(map)
 }
 
 /// Finishes the init that founded `cluster`, if it was the same as this one and left nodes out.
@@ -304,8 +310,11 @@ async fn finish(
             shards: cluster.shards,
         });
     };
+    let map = spread::whole_map(dialer, member, WRITE_TIMEOUT).await.map_err(|status| {
+        InitError::Interrupted { addr: member.into(), reason: status.message().into() }
+    })?;
     found(dialer, left_out.into_iter().map(|(addr, _)| addr).collect(), ballot).await?;
-    Ok(Founded { cluster: id, nodes: nodes.len() })
+    Ok(Founded { cluster: id, address: map.address(), nodes: nodes.len() })
 }
 
 async fn found(dialer: &Dialer, addrs: Vec<String>, ballot: wire::Ballot) -> Result<(), InitError> {

@@ -5,31 +5,39 @@
 //! and the addresses alone, so whoever makes it makes the same. The others then take their seats in it.
 //! Every seed of those nodes must answer too, and a dead node moves only if it is one.
 //!
-//! Clones of all the disks would pass too, so the map begins an epoch, at a place that the addresses decide. The directory
+//! Clones of all the disks would pass too, and so would old disks that know of no other nodes. So the map begins an epoch,
+//! at a place that the addresses decide, and has a new name, which is made from a random one of each node. Each must
+//! promise that, so no other disk can take its seat later. The directory
 //! may hold a version that no node has stored, so the map leaps as after a recovery.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use flotilla_placement::{ClusterMap, Delta, NodeInfo, NodeState, leap_past};
-use flotilla_types::{EpochStart, NodeId};
+use flotilla_types::{EpochStart, HistoryName, NodeId};
 use futures::{StreamExt, stream};
 use tonic::{Code, Status};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::control::Shared;
 use crate::dial::{Client, FAN_OUT, call};
-use crate::{Membership, wire};
+use crate::{Membership, names, wire};
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What this node tells another that has moved. Its map is left out if the asker has the same.
-pub(crate) fn describe<L>(
+pub(crate) async fn describe<L>(
     node: &Shared<L>,
     asker: &wire::MovedQuestion,
 ) -> Result<wire::MovedNode, Status> {
     let left = node.seat.left_behind.as_ref().filter(|it| it.map.cluster().0 == asker.cluster);
     let Membership { node: me, map } =
         left.ok_or(Status::failed_precondition("it has not moved"))?;
+    if let Ok(name) = asker.name.parse()
+        && node.seat.membership().is_none()
+    {
+        node.change_seat(move |seat| Ok(seat.promise_names(&[name])?)).await?;
+    }
     let is_known = (map.epoch_start().0, map.version()) == (asker.epoch_start, asker.version);
     let map = if is_known { Default::default() } else { map.encode().into() };
     Ok(wire::MovedNode {
@@ -37,6 +45,7 @@ pub(crate) fn describe<L>(
         addr: node.settings.advertise.clone(),
         map,
         join: node.settings.join.clone(),
+        names: names::to_wire(node.seat.names_at_start.clone()),
     })
 }
 
@@ -48,16 +57,17 @@ pub(crate) async fn make_map<L>(node: &Shared<L>, own: &ClusterMap) -> Result<Cl
         cluster: own.cluster().0,
         epoch_start: own.epoch_start().0,
         version: own.version(),
+        name: String::new(),
     };
-    let ask = |addr: String| async move {
+    let ask = |addr: String, question: wire::MovedQuestion| async move {
         let ask = |mut peer: Client| async move { peer.find_moved(question).await };
         (call(&node.settings.dialer, &addr, ASK_TIMEOUT, ask).await, addr)
     };
     let (mut answers, mut silent, mut next) =
         (Vec::new(), BTreeSet::new(), Vec::from_iter(addrs.clone()));
     while !next.is_empty() {
-        let asks = stream::iter(std::mem::take(&mut next)).map(ask).buffer_unordered(FAN_OUT);
-        for (answer, addr) in asks.collect::<Vec<_>>().await {
+        let asks = stream::iter(std::mem::take(&mut next)).map(|addr| ask(addr, question.clone()));
+        for (answer, addr) in asks.buffer_unordered(FAN_OUT).collect::<Vec<_>>().await {
             match answer {
                 Ok(answer) => {
                     next.extend(answer.join.iter().filter(|&it| addrs.insert(it.clone())).cloned());
@@ -70,11 +80,20 @@ pub(crate) async fn make_map<L>(node: &Shared<L>, own: &ClusterMap) -> Result<Cl
         }
     }
     let mut found = BTreeMap::new();
-    for wire::MovedNode { node: id, addr, map, join } in answers {
+    for wire::MovedNode { node: id, addr, map, join, names } in answers {
         let map = (!map.is_empty()).then(|| ClusterMap::decode(&map)).transpose();
         let map = map.map_err(|error| Status::internal(error.to_string()))?;
+        let theirs = names::from_wire(&names);
+        let is_ahead = map.as_ref().is_some_and(|it| it.lineage().includes(&node.seat.names()));
+        if !is_ahead && !own.lineage().includes(&theirs) {
+            let [theirs, ours] = [theirs.held, own.name()].map(names::in_words);
+            return Err(Status::unavailable(format!(
+                "{addr} has {theirs}, and this node has {ours}. Stop whichever holds the history that was given up"
+            )));
+        }
+        let lot = theirs.promised.first().copied();
         if let Some(Moved { addr: other, .. }) = found
-            .insert(NodeId(id), Moved { addr: addr.clone(), map, join })
+            .insert(NodeId(id), Moved { addr: addr.clone(), map, join, lot })
             .filter(|it| it.addr != addr)
         {
             return Err(Status::unavailable(format!(
@@ -82,7 +101,19 @@ pub(crate) async fn make_map<L>(node: &Shared<L>, own: &ClusterMap) -> Result<Cl
             )));
         }
     }
-    readdress(own, &found, &silent).map_err(Status::unavailable)
+    if found.len() < node.settings.moved_nodes {
+        let (found, wanted) = (found.len(), node.settings.moved_nodes);
+        return Err(Status::unavailable(format!("only {found} of {wanted} nodes have been found")));
+    }
+    let map = readdress(own, &found, &silent).map_err(Status::unavailable)?;
+    if let Some(name) = map.name() {
+        let question = wire::MovedQuestion { name: name.to_string(), ..question };
+        let seated = found.into_values().filter(|it| map.node_at(&it.addr).is_some());
+        let asks = stream::iter(Vec::from_iter(seated)).map(|it| ask(it.addr, question.clone()));
+        let answers: Vec<_> = asks.buffer_unordered(FAN_OUT).collect().await;
+        answers.into_iter().try_for_each(|(answer, _)| answer.map(drop))?;
+    }
+    Ok(map)
 }
 
 struct Moved {
@@ -90,6 +121,8 @@ struct Moved {
     /// Unless it is the asker's own.
     map: Option<ClusterMap>,
     join: Vec<String>,
+    /// Its share in drawing the new name.
+    lot: Option<HistoryName>,
 }
 
 fn readdress(
@@ -172,21 +205,24 @@ fn readdress(
     let addrs = Vec::from_iter(nodes.iter().map(|it| it.addr.as_str())).join(" ");
     let random = u64::from(crc32fast::hash(addrs.as_bytes())) << 11;
     let epoch = EpochStart::drawn(newest.epoch().plus(1), random);
+    let lots = String::from_iter(nodes.iter().map(|it| HistoryName::to_field(found[&it.id].lot)));
+    let name = HistoryName::drawn(xxh3_64((lots + &addrs).as_bytes()));
     let mut map = newest.clone();
     map.apply(&Delta { nodes, epoch, ..map.next_delta() })
         .expect("the delta was made for this map");
     map.leap(leap_past(map.version()), Default::default());
+    if map.name().is_some() {
+        map.rename_for_move(name);
+    }
     Ok(map)
 }
 
 #[cfg(test)]
 mod tests {
-    use flotilla_known_issue::known_issue;
-
     use super::*;
 
     fn moved(addr: String, map: Option<&ClusterMap>) -> Moved {
-        Moved { addr, map: map.cloned(), join: Vec::new() }
+        Moved { addr, map: map.cloned(), join: Vec::new(), lot: None }
     }
 
     fn all_with(map: &ClusterMap) -> BTreeMap<NodeId, Moved> {
@@ -197,12 +233,17 @@ mod tests {
         super::readdress(own, found, &BTreeSet::new())
     }
 
-    /// The others have yet to start, so it hears what a real cluster of one would.
     #[test]
-    #[known_issue("old-seed-moves-alone", fails_with = "it moved alone")]
-    fn a_disk_from_when_the_only_seed_was_the_only_node_does_not_move_alone() {
-        let old = crate::fixtures::map(1, 1);
-        assert!(readdress(&old, &all_with(&old)).is_err(), "it moved alone");
+    fn two_moves_from_copies_of_the_same_disks_get_different_names_and_refuse_the_old_one() {
+        let (mut old, name) = (crate::fixtures::map(1, 3), HistoryName::drawn(0));
+        old.rename(&flotilla_placement::Naming { name, rescued: Vec::new() });
+        let [first, again, second] = [1, 1, 2].map(|random| {
+            let mut found = all_with(&old);
+            found.get_mut(&NodeId(2)).unwrap().lot = Some(HistoryName::drawn(random));
+            readdress(&old, &found).unwrap()
+        });
+        assert!(first == again && first.name() != second.name());
+        assert!(first.lineage().check_all_shards(Some(name)).is_err());
     }
 
     #[test]

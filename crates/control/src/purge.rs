@@ -5,13 +5,12 @@ use std::time::Duration;
 
 use flotilla_multiraft::Holdup;
 use flotilla_placement::ClusterMap;
-use flotilla_proto::metadata::pinned;
 use flotilla_proto::v1;
 use flotilla_security::Dialer;
 use futures::{StreamExt, stream};
 
 use crate::dial::{Client, FAN_OUT, call};
-use crate::{survey, wire};
+use crate::{names, survey, wire};
 
 const PATIENCE: Duration = Duration::from_secs(1);
 
@@ -26,7 +25,7 @@ pub(crate) async fn ask_all(
     let mut asks = Vec::new();
     for seat in survey::present(map) {
         let ticket = reply.tickets.get(&seat.id.0).copied().unwrap_or(0);
-        let request = pinned(wire::PurgeTicket { ticket, seal }, map.cluster());
+        let request = names::within(wire::PurgeTicket { ticket, seal }, map);
         let ask = |mut node: Client| async move { node.purge(request).await };
         asks.push(async move {
             let progress = call(dialer, &seat.addr, PATIENCE, ask).await;

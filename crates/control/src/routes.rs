@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use flotilla_placement::{ClusterMap, Delta, NodeState};
 use flotilla_proto::{ROUTE_WIDTH, v1};
-use flotilla_types::ShardId;
+use flotilla_types::{HistoryName, ShardId};
 
 /// A reply with no more routes than this costs little more than any other call.
 const CHEAP_ROUTES: usize = 1000;
@@ -51,7 +51,7 @@ pub(crate) fn reply(map: &ClusterMap, deltas: Option<Vec<Arc<Delta>>>) -> v1::Ro
         equal_shards: map.tokens().equal_shards(),
         first_tokens: splits.iter().map(|token| token.0).collect(),
         epoch: map.epoch().0.into(),
-        name: String::new(),
+        name: HistoryName::to_field(map.name()),
     }
 }
 

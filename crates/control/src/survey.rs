@@ -8,11 +8,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use flotilla_multiraft::{Kept, Report, ShardReport, StopReason};
-use flotilla_placement::{ClusterMap, NodeInfo, NodeState, NodeSurvey};
-use flotilla_proto::metadata::{addressed, pinned};
+use flotilla_placement::{ClusterMap, DiskNames, NodeInfo, NodeState, NodeSurvey};
+use flotilla_proto::metadata::pinned;
 use flotilla_proto::v1;
 use flotilla_security::Dialer;
-use flotilla_types::{Epoch, EpochStart, FormatVersion, NodeId, ShardId, WallTime};
+use flotilla_types::{Epoch, EpochStart, FormatVersion, HistoryName, NodeId, ShardId, WallTime};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -21,7 +21,7 @@ use tonic::Status;
 
 use crate::control::Shared;
 use crate::dial::{Client, FAN_OUT, call};
-use crate::{LocalNode, blocking, hold, overview, spread, wire};
+use crate::{LocalNode, blocking, hold, names, overview, spread, wire};
 
 const PATIENCE: Duration = Duration::from_secs(1);
 /// How much longer a survey waits for a node that it has reached and a neighbour hears, and so is only slow.
@@ -58,16 +58,23 @@ pub(crate) async fn shared<L>(node: &Shared<L>) -> Arc<Snapshot> {
     let (dialer, seat) = (node.settings.dialer.clone(), node.seat.clone());
     let take = async move {
         let mut map = seat.membership().expect("a member stays a member").map;
-        let mut survey = Survey::take(&dialer, &map).await;
+        let (mut survey, mut strangers) = Survey::take_with_strangers(&dialer, &map, None).await;
         // This node may be unable to store maps, and would miss the shards that newer nodes lead.
         if let Some(newer) = survey.newer_map(&dialer, &map).await
             && !present(&newer).map(|it| it.id).eq(present(&map).map(|it| it.id))
         {
-            survey = Survey::take(&dialer, &newer).await;
+            (survey, strangers) = Survey::take_with_strangers(&dialer, &newer, None).await;
             map = Arc::new(newer);
         }
         // With 40,000 shards this takes over 10 ms, and clients' calls share this thread.
-        blocking(move || Snapshot { status: survey.status(&map), map, survey }).await
+        blocking(move || {
+            let mut status = survey.status(&map);
+            for node in &mut status.nodes {
+                node.other_name = strangers.remove(&NodeId(node.id)).map(HistoryName::to_field);
+            }
+            Snapshot { status, map, survey }
+        })
+        .await
     };
     node.surveys.run(interval(&node.member().map), take).await
 }
@@ -84,6 +91,16 @@ pub(crate) struct Survey {
 
 impl Survey {
     pub async fn take(dialer: &Dialer, map: &ClusterMap) -> Survey {
+        Survey::take_with_strangers(dialer, map, None).await.0
+    }
+
+    /// Also returns the nodes that answered from a disk of another history, with its name. A node under the name
+    /// `expected` is not one of those, and nor is one under any name that a node of `map`'s has promised.
+    pub async fn take_with_strangers(
+        dialer: &Dialer,
+        map: &ClusterMap,
+        expected: Option<HistoryName>,
+    ) -> (Survey, BTreeMap<NodeId, Option<HistoryName>>) {
         let patience = patience(map.nodes().len());
         let (mut asks, heard) = (Vec::new(), &Mutex::new(BTreeSet::<u32>::new()));
         for seat in present(map) {
@@ -104,15 +121,23 @@ impl Survey {
                     }
                 };
                 heard.lock().extend(&report.neighbours_up);
-                let disowns = |start| map.disowns(seat.id, EpochStart(start));
-                let epochs = Vec::from_iter(report.epoch_starts.iter().copied().map(EpochStart));
-                let is_apart =
-                    report.epoch_start.is_some_and(disowns) || map.has_parted_from(&epochs);
-                (report.id == seat.id.0 && !is_apart).then_some((seat.id, report))
+                (report.id == seat.id.0).then_some((seat.id, report))
             });
         }
         let answers: Vec<_> = stream::iter(asks).buffer_unordered(FAN_OUT).collect().await;
-        Survey { reports: answers.into_iter().flatten().collect() }
+        let mut reports = BTreeMap::from_iter(answers.into_iter().flatten());
+        let disks = reports.values().map(|report| names::from_wire(&report.names));
+        let ours = disks.filter(|disk| map.lineage().includes(disk));
+        let next = BTreeSet::from_iter(ours.flat_map(|disk| disk.promised).chain(expected));
+        let mut strangers = BTreeMap::new();
+        reports.retain(|&node, report| {
+            let disk = names::from_wire(&report.names);
+            let is_ahead = disk.held.is_some_and(|name| next.contains(&name));
+            let is_kin = is_ahead || is_of(map, node, &disk, report);
+            strangers.extend((!is_kin).then_some((node, disk.held)));
+            is_kin
+        });
+        (Survey { reports }, strangers)
     }
 
     async fn newer_map(&self, dialer: &Dialer, map: &ClusterMap) -> Option<ClusterMap> {
@@ -206,7 +231,8 @@ impl Survey {
         };
         let purged = |seat: &NodeInfo| self.reports.get(&seat.id)?.purged_through_ms;
         v1::ClusterStatus {
-            name: String::new(),
+            name: HistoryName::to_field(map.name()),
+            address: map.address().to_string(),
             cluster: map.cluster().to_string(),
             map_version: map.version(),
             format: map.format().0,
@@ -287,6 +313,14 @@ impl Survey {
     }
 }
 
+/// Whether the disk from which `node` made `report` is of `map`'s history.
+fn is_of(map: &ClusterMap, node: NodeId, disk: &DiskNames, report: &wire::NodeReport) -> bool {
+    let epochs = Vec::from_iter(report.epoch_starts.iter().copied().map(EpochStart));
+    map.lineage().includes(disk)
+        && !report.epoch_start.is_some_and(|start| map.disowns(node, EpochStart(start)))
+        && !map.has_parted_from(&epochs)
+}
+
 pub(crate) fn present(map: &ClusterMap) -> impl Iterator<Item = &NodeInfo> {
     map.nodes().iter().filter(|seat| seat.state != NodeState::Removed)
 }
@@ -337,6 +371,7 @@ pub(crate) async fn own_report<L: LocalNode>(
         handed_over: report.handed_over.iter().map(|(shard, to)| (shard.0, to.0)).collect(),
         epoch: report.epoch.0.into(),
         epoch_start: Some(node.member().map.epoch_start().0),
+        names: names::to_wire(node.seat.names()),
         epoch_starts: node.member().map.epochs().iter().map(|it| it.0).collect(),
         restoring: report.restoring,
         departed_replicas: report.departed,
@@ -432,7 +467,7 @@ pub(crate) async fn ask_about_all(
     ids: Vec<u32>,
 ) -> Result<Vec<wire::ShardReport>, Status> {
     let seat = map.node(node).expect("a map names only its own nodes");
-    let request = addressed(wire::Shards { ids }, map.cluster(), node);
+    let request = names::to_node(wire::Shards { ids }, map, node);
     let ask = |mut node: Client| async move { node.report_shards(request).await };
     Ok(call(dialer, &seat.addr, PATIENCE, ask).await?.reports)
 }

@@ -8,7 +8,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_proto::metadata::addressed;
 use flotilla_proto::v1::top_request::Order;
 use flotilla_proto::v1::{PartitionLoad, TopReply, TopRequest};
 use flotilla_security::Pass;
@@ -16,7 +15,7 @@ use flotilla_types::{common_prefixes, limits};
 use futures::{StreamExt, stream};
 
 use crate::dial::{Client, FAN_OUT, call};
-use crate::{Control, LocalNode, Membership, survey, wire};
+use crate::{Control, LocalNode, Membership, names, survey, wire};
 
 const WINDOW: Duration = Duration::from_secs(1);
 /// A node may first have to finish another caller's window.
@@ -40,7 +39,7 @@ impl<L: LocalNode> Control<L> {
         let wanted = wire::SampleRequest { prefixes, order: top.order, limit: top.limit };
         let mut asks = Vec::new();
         for seat in survey::present(&map) {
-            let request = addressed(wanted.clone(), map.cluster(), seat.id);
+            let request = names::to_node(wanted.clone(), &map, seat.id);
             let ask = |mut node: Client| async move { node.sample(request).await };
             let answer = call(&self.0.settings.dialer, &seat.addr, PATIENCE, ask);
             asks.push(async move { answer.await.map_err(|_| seat.id.0) });

@@ -2,6 +2,7 @@
 //!
 //! 1. Every node must answer, and speak the new format.
 //! 2. Each marks its data directory, so that an earlier binary refuses it. That ends the way back.
+//!    If the history has no name yet, each also promises the one that it will get.
 //! 3. The directory commits the format in the map, if every seat that it then has is marked.
 //! 4. Every node must work by that map, since the operator's next step may count on the new format.
 //!
@@ -11,8 +12,7 @@
 use std::time::Duration;
 
 use flotilla_placement::{ClusterMap, NodeInfo, NodeState};
-use flotilla_proto::metadata::addressed;
-use flotilla_types::FormatVersion;
+use flotilla_types::{FormatVersion, HistoryName};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 use tonic::Status;
@@ -21,7 +21,7 @@ use crate::control::Shared;
 use crate::dial::{Client, FAN_OUT, call};
 use crate::survey::{self, Snapshot, Survey};
 use crate::wire::change::Kind;
-use crate::{LocalNode, controller, wire};
+use crate::{LocalNode, controller, names, wire};
 
 const MARK_TIMEOUT: Duration = Duration::from_secs(10);
 const SPREAD_PATIENCE: Duration = Duration::from_secs(5);
@@ -41,9 +41,10 @@ pub(crate) async fn finalize<L: LocalNode>(node: &Shared<L>) -> Result<FormatVer
     if format <= map.format().0 {
         return await_spread(node, map.format(), map.version()).await;
     }
+    let name = HistoryName::to_field(map.name().is_none().then(names::draw));
     let mut marks = Vec::new();
     for seat in survey::present(map) {
-        let request = addressed(wire::Format { format }, map.cluster(), seat.id);
+        let request = names::to_node(wire::Format { format, name: name.clone() }, map, seat.id);
         let mark = |mut peer: Client| async move { peer.mark_format(request).await };
         marks.push(call(&node.settings.dialer, &seat.addr, MARK_TIMEOUT, mark));
     }
@@ -146,6 +147,7 @@ mod tests {
         let report = |&(newest_format, directory_format)| wire::NodeReport {
             newest_format,
             directory_format,
+            names: Some(wire::DiskNames { held: String::new(), promised: vec!["a".into()] }),
             ..Default::default()
         };
         Survey { reports: (1..).map(NodeId).zip(answers.iter().map(report)).collect() }
@@ -197,8 +199,8 @@ mod tests {
     fn a_recovery_that_has_lost_the_finalizing_map_finalizes_again() {
         let mut map = map(1, 3);
         map.leap(100, MaxAgeRules::default());
-        let lost = [Kind::Lost(wire::Lost { nodes: vec![3] })];
-        assert_eq!(decided(&map, &[(7, 7), (7, 6)], &lost), 7);
-        assert_eq!(decided(&map, &[(7, 6), (7, 6)], &lost), 6, "nobody began to finalize");
+        let lost = [Kind::Lost(wire::Lost { nodes: vec![3], name: "a".into(), rescued: vec![] })];
+        assert_eq!(decided(&map, &[(8, 8), (8, 7)], &lost), 8);
+        assert_eq!(decided(&map, &[(8, 7), (8, 7)], &lost), 7, "nobody began to finalize");
     }
 }

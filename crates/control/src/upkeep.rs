@@ -1,6 +1,6 @@
 //! What each node tells the controller of its own accord, so that the controller need not poll:
 //! moves that have finished, neighbours that seem gone for good, that it cannot be dialled or has
-//! lost its replicas, its own return, the epoch that it has reached, and shards that wait for room.
+//! lost its replicas, its own return, and shards that wait for room.
 //!
 //! It also invites the nodes that it misses, in case they know nobody to ask.
 //!
@@ -11,10 +11,8 @@ use std::time::Duration;
 
 use flotilla_placement::{ClusterMap, NodeInfo, NodeState};
 use flotilla_types::{NodeId, ShardId};
-use futures::StreamExt;
 use futures::future::join_all;
-use futures::stream::FuturesUnordered;
-use rand::seq::{IteratorRandom, SliceRandom};
+use rand::seq::IteratorRandom;
 use tokio::time::{Instant, timeout};
 
 use crate::control::Shared;
@@ -32,19 +30,16 @@ const INVITE_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) const INVITED_WITHIN: Duration = Duration::from_millis(1250);
 /// How often, within `dead_after`, a node has others dial it, and room is sought for shards.
 const CHECKS: u32 = 5;
-const DEAD_ASKED_AT_ONCE: usize = 16;
 
 pub(crate) async fn run<L: LocalNode>(node: &Shared<L>) {
     tokio::join!(
         report_progress(node),
-        report_epoch(node),
         report_silence(node),
         report_reachability(node),
         report_lack_of_room(node),
         report_empty_disk(node),
         invite_the_missing(node),
-        invite_the_removed(node),
-        ask_the_dead(node)
+        invite_the_removed(node)
     );
 }
 
@@ -108,24 +103,6 @@ fn followed_by_majorities<'a>(
         followers.get(&(it.shard, it.term)).is_some_and(|count| 2 * count > voters)
     };
     own.iter().filter(is_followed).map(|it| it.shard).collect()
-}
-
-/// Whether `map` has yet to record that `node` is in its epoch, and so cannot tell its disk from an earlier one.
-pub(crate) fn owes_epoch(map: &ClusterMap, node: NodeId) -> bool {
-    map.reached_by(node) < map.epoch()
-}
-
-async fn report_epoch<L: LocalNode>(node: &Shared<L>) {
-    let mut membership = node.seat.subscribe();
-    let is_due =
-        |it: &Option<Membership>| it.as_ref().is_some_and(|it| owes_epoch(&it.map, it.node));
-    while membership.wait_for(is_due).await.is_ok() {
-        let Membership { node: me, map } = node.member();
-        let reached = wire::Reached { node: me.0, epoch_start: map.epoch_start().0 };
-        // A silent node of the directory would hold the call up for long.
-        timeout(SILENCE_EVERY, tell(node, Kind::Reached(reached))).await.ok();
-        node.rest(INVITE_EVERY).await;
-    }
 }
 
 /// A node that others cannot dial counts as dead, and only one that they can dial has returned.
@@ -263,32 +240,6 @@ async fn invite_the_removed<L: LocalNode>(node: &Shared<L>) {
         if let Some(seat) = seat.filter(|_| map.replicas(ShardId::DIRECTORY)[0] == me) {
             invite(node, seat).await;
         }
-    }
-}
-
-/// A dead node is nobody's neighbour, yet the cluster may have been recovered from it. It cannot invite the
-/// nodes that joined in its absence, so they must ask. A silent one delays the question to no other.
-async fn ask_the_dead<L: LocalNode>(node: &Shared<L>) {
-    let (mut asks, mut asked) = (FuturesUnordered::new(), BTreeSet::new());
-    loop {
-        let Membership { node: me, map } = node.member();
-        let unasked = spread::dead_seats(&map, me).filter(|seat| !asked.contains(&seat.id));
-        let mut unasked = Vec::from_iter(unasked.cloned());
-        unasked.shuffle(&mut rand::rng());
-        for NodeInfo { id, addr, .. } in unasked.into_iter().take(DEAD_ASKED_AT_ONCE - asked.len())
-        {
-            asked.insert(id);
-            asks.push(async move {
-                spread::ask_if_removed(node, &addr).await;
-                id
-            });
-        }
-        let answers = async {
-            while let Some(id) = asks.next().await {
-                asked.remove(&id);
-            }
-        };
-        tokio::join!(timeout(LOOK_EVERY, answers), node.rest(LOOK_EVERY)).0.ok();
     }
 }
 

@@ -7,14 +7,15 @@
 //!          rules                                    maximum ages: `types/src/max_age.rs`
 //!          list(rules)                              those that await confirmation, if any do
 //!          time                                     of the last backup
-//!          list(id number)                          the epoch that each node has reached
+//!          list(name) place list(shard place)       names, that of the last move, that of each shard's last rescue
 //!          list(version time)                       the hold, if there is one. From format 7
 //! delta  = format:u8(5) version epoch
 //!          list(node) list(shard ids) list(shard)   nodes, targets, settled
 //!          list(token) list(rules)                  splits, maximum ages if they change, and then any new proposal
 //!          list(time)                               of a backup
-//!          list(id number)                          epochs that nodes have reached
+//!          list(name list(shard))                   any new name, and the shards that are rescued under it
 //!          list(time)                               when the hold ends, if that changes. From format 7
+//! name   = blob
 //! epoch  = number offset
 //! node   = id addr:blob rack:blob incarnation:u64 state:u8
 //! ids    = list(node id)
@@ -24,6 +25,7 @@
 //! The first byte is the cluster's format in force, less two: 5 stands for 7. So the delta that finalizes
 //! an upgrade is the first of its format. An older map is read as one of the oldest format that this build speaks.
 //!
+//! In place of names, format 4 has `list(id number)`: the epoch that each node has reached.
 //! Format 3 has no epochs of nodes, and no proposal in a delta. Format 2 also has only the number of an epoch, a map only its latest, no rules that await confirmation,
 //! and no time of a backup.
 
@@ -35,7 +37,7 @@ use flotilla_types::{
     ShardId, Token, TokenMap, WallTime,
 };
 
-use crate::{ClusterMap, Delta, Hold, NodeInfo, NodeState, REPLICAS, Replicas};
+use crate::{ClusterMap, Delta, Hold, Lineage, Naming, NodeInfo, NodeState, REPLICAS, Replicas};
 
 const OLDEST_FORMAT: u8 = 2;
 const BELOW_FORMAT_IN_FORCE: u32 = 2;
@@ -64,7 +66,10 @@ impl ClusterMap {
         self.max_ages.encode(&mut out);
         put_rules(&mut out, self.max_ages.version, self.proposed_max_ages.iter());
         out.varint(self.last_backup.0);
-        put_reached(&mut out, &self.reached);
+        match self.format >= FormatVersion::V7 {
+            true => self.lineage.encode(&mut out),
+            false => put_reached(&mut out, &self.reached),
+        }
         if self.format >= FormatVersion::V7 {
             put_list(&mut out, self.hold, |out, hold| {
                 out.varint(hold.since);
@@ -104,6 +109,10 @@ impl ClusterMap {
             proposed_max_ages: if *format == OLDEST_FORMAT { None } else { rules(input)?.next() },
             last_backup: if *format == OLDEST_FORMAT { WallTime(0) } else { time(input)? },
             reached: reached(input, *format)?,
+            lineage: match format_of(bytes) >= FormatVersion::V7 {
+                true => Lineage::decode(input)?,
+                false => Lineage::default(),
+            },
             hold: optional_from_7(input, format_of(bytes), hold)?,
         };
         let named = map.targets.iter().flat_map(|target| target.iter());
@@ -130,7 +139,11 @@ impl Delta {
         assert!(self.max_ages.is_some() || self.proposed_max_ages.is_none());
         put_rules(&mut out, self.version, self.max_ages.iter().chain(&self.proposed_max_ages));
         put_list(&mut out, self.backup, |out, time| out.varint(time.0));
-        put_reached(&mut out, &self.reached);
+        assert!(self.format >= FormatVersion::V7 || self.naming.is_none());
+        match self.format >= FormatVersion::V7 {
+            true => put_list(&mut out, &self.naming, |out, naming| naming.encode(out)),
+            false => put_reached(&mut out, &self.reached),
+        }
         if self.format >= FormatVersion::V7 {
             put_list(&mut out, self.held_until, |out, time| out.varint(time.0));
         }
@@ -159,13 +172,14 @@ impl Delta {
                 list::<_, Vec<_>>(input, time)?.pop()
             },
             reached: reached(input, *format)?,
+            naming: optional_from_7(input, format_of(bytes), Naming::decode)?,
             held_until: optional_from_7(input, format_of(bytes), time)?,
         };
         input.is_empty().then_some(delta).ok_or(Malformed("bytes follow the delta"))
     }
 }
 
-fn put_list<T>(
+pub(crate) fn put_list<T>(
     out: &mut Vec<u8>,
     items: impl IntoIterator<Item = T, IntoIter: ExactSizeIterator>,
     put: impl Fn(&mut Vec<u8>, T),
@@ -236,7 +250,7 @@ fn epoch(input: &mut Decoder, format: u8) -> Result<EpochStart, Malformed> {
     EpochStart::from_parts(epoch, if format == OLDEST_FORMAT { 0 } else { input.varint()? })
 }
 
-fn list<T, C: FromIterator<T>>(
+pub(crate) fn list<T, C: FromIterator<T>>(
     input: &mut Decoder,
     item: impl Fn(&mut Decoder) -> Result<T, Malformed>,
 ) -> Result<C, Malformed> {
@@ -248,7 +262,7 @@ fn rules(input: &mut Decoder) -> Result<impl Iterator<Item = Vec<MaxAgeRule>> + 
 }
 
 fn reached(input: &mut Decoder, format: u8) -> Result<BTreeMap<NodeId, Epoch>, Malformed> {
-    if format < first_byte(FormatVersion::V6) {
+    if format != first_byte(FormatVersion::V6) {
         return Ok(BTreeMap::new());
     }
     list(input, |input| Ok((node_id(input)?, input.varint32()?.try_into()?)))

@@ -69,6 +69,7 @@ pub fn found(
         proposed_max_ages: None,
         last_backup: Default::default(),
         reached: BTreeMap::new(),
+        lineage: Default::default(),
     })
 }
 

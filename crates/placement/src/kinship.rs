@@ -1,52 +1,21 @@
-//! Tells whether a node's disk belongs to the history that a map has been through.
+//! Tells whether a node's disk belongs to the history of a map that has no name, as none has in format 6.
 //!
-//! A recovery gives up whatever its nodes did not know of, but other disks may still hold that: later
-//! snapshots of those nodes, and nodes that joined later. Each disk's map says which epoch it has reached,
-//! and each node has the map record that. So a disk that is short of its record is not the one that went on.
+//! Release 0.3 recorded in the map which epoch each node's disk had reached. A disk that is short of its record is
+//! not the one that went on. Nothing adds to that record now, since a recovery gives a [name](crate::Lineage).
 
-use flotilla_types::{Epoch, EpochStart, NodeId};
+use flotilla_types::{EpochStart, NodeId};
 
 use crate::ClusterMap;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Kinship {
-    /// It may be behind, but nothing sets it apart.
-    Kin,
-    /// It is in a later epoch than this map, so only it can judge.
-    Ahead,
-    /// Another disk of its node has reached a later epoch, or a recovery had no need of this one.
-    Superseded,
-    /// It joined in a history that was given up.
-    Stranger,
-    /// It has been through a recovery that this history has not. Nothing shows which of the two was given up.
-    Forked,
-}
-
 impl ClusterMap {
-    /// The latest epoch that `node` is known to have had on its disk, or that began while it was down
-    /// and had no replica.
-    pub fn reached_by(&self, node: NodeId) -> Epoch {
-        self.reached.get(&node).copied().unwrap_or_default()
-    }
-
-    /// Of a disk of `node`, whose own map's epoch starts at `theirs`.
-    pub fn kinship(&self, node: NodeId, theirs: EpochStart) -> Kinship {
-        if theirs.epoch() > self.epoch() {
-            Kinship::Ahead
-        } else if theirs != self.epoch_start() && self.node(node).is_none() {
-            Kinship::Stranger
-        } else if self.check_history(theirs).is_err() {
-            Kinship::Forked
-        } else if theirs.epoch() < self.reached_by(node) {
-            Kinship::Superseded
-        } else {
-            Kinship::Kin
-        }
-    }
-
-    /// Whether nothing that such a disk says may be believed.
+    /// Whether nothing may be believed of a disk of `node`, whose own map has no name either, and whose epoch starts at
+    /// `theirs`. One in a later epoch is the judge of that itself.
     pub fn disowns(&self, node: NodeId, theirs: EpochStart) -> bool {
-        !matches!(self.kinship(node, theirs), Kinship::Kin | Kinship::Ahead)
+        let is_stranger = theirs != self.epoch_start() && self.node(node).is_none();
+        let is_superseded = self.reached.get(&node).is_some_and(|&epoch| theirs.epoch() < epoch);
+        self.name().is_none()
+            && theirs.epoch() <= self.epoch()
+            && (is_stranger || is_superseded || self.check_history(theirs).is_err())
     }
 
     /// Whether a disk that has been through just these epochs, and is ahead, has missed the last of this map's.

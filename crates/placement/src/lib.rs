@@ -9,6 +9,7 @@ mod found;
 mod kinship;
 mod layout;
 mod leaders;
+mod lineage;
 mod map;
 mod plan;
 mod shares;
@@ -16,7 +17,7 @@ mod survey;
 
 pub use format::format_of;
 pub use found::{DEFAULT_NEIGHBOURS, FoundError, MAX_SHARDS, found};
-pub use kinship::Kinship;
+pub use lineage::{DiskNames, Lineage, Naming};
 pub use map::{
     ClusterMap, Delta, DeltaError, Hold, NodeInfo, NodeState, REPLICAS, Replicas, leap_past,
 };

@@ -8,9 +8,11 @@ use std::fmt;
 use std::ops::Deref;
 
 use flotilla_types::{
-    ClusterId, Epoch, EpochStart, Error, FormatVersion, Incarnation, MaxAgeRule, MaxAgeRules,
-    NodeId, ShardId, Token, TokenMap, TokenRange, WallTime,
+    ClusterAddress, ClusterId, Epoch, EpochStart, Error, FormatVersion, HistoryName, Incarnation,
+    MaxAgeRule, MaxAgeRules, NodeId, ShardId, Token, TokenMap, TokenRange, WallTime,
 };
+
+use crate::{Lineage, Naming};
 
 /// Replicas of each shard. Only a cluster of fewer nodes has fewer.
 pub const REPLICAS: usize = 3;
@@ -128,7 +130,9 @@ pub struct ClusterMap {
     pub(crate) proposed_max_ages: Option<Vec<MaxAgeRule>>,
     pub(crate) last_backup: WallTime,
     pub(crate) hold: Option<Hold>,
+    /// Only in format 6.
     pub(crate) reached: BTreeMap<NodeId, Epoch>,
+    pub(crate) lineage: Lineage,
 }
 
 /// What changes between one version of the map and the next.
@@ -155,8 +159,10 @@ pub struct Delta {
     pub backup: Option<WallTime>,
     /// When the hold is to end, if that changes. 0 lifts it. None before format 7.
     pub held_until: Option<WallTime>,
-    /// Nodes that now have a later epoch on their disks. None before format 6.
+    /// Nodes that now have a later epoch on their disks. Only release 0.3 makes a delta with any.
     pub reached: BTreeMap<NodeId, Epoch>,
+    /// The history gets a new name. None before format 7.
+    pub naming: Option<Naming>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -182,6 +188,36 @@ impl ClusterMap {
 
     pub fn cluster(&self) -> ClusterId {
         self.cluster
+    }
+
+    /// That of the history. There is none before format 7.
+    pub fn name(&self) -> Option<HistoryName> {
+        self.lineage.name()
+    }
+
+    pub fn lineage(&self) -> &Lineage {
+        &self.lineage
+    }
+
+    /// For a map that no delta leads to. It puts format 7 in force.
+    pub fn rename(&mut self, naming: &Naming) {
+        self.raise_format(FormatVersion::V7);
+        self.lineage.rename(naming);
+    }
+
+    /// For a map that has a name, and has given every node a new address.
+    pub fn rename_for_move(&mut self, name: HistoryName) {
+        self.lineage.rename_for_move(name);
+    }
+
+    /// What to give clients: the name, and a few nodes. The directory's come first, since they are in different racks.
+    pub fn address(&self) -> ClusterAddress {
+        let directory = self.replicas(ShardId::DIRECTORY);
+        let mut seats =
+            Vec::from_iter(self.nodes.iter().filter(|it| it.state != NodeState::Removed));
+        seats.sort_by_key(|seat| (!seat.state.holds_replicas(), !directory.contains(&seat.id)));
+        let nodes = seats.iter().take(REPLICAS).map(|seat| seat.addr.clone()).collect();
+        ClusterAddress { name: self.name(), nodes }
     }
 
     /// The founding map is version 1.
@@ -332,10 +368,11 @@ impl ClusterMap {
     pub fn apply(&mut self, delta: &Delta) -> Result<(), DeltaError> {
         self.check(delta)?;
         self.split(&delta.splits)?;
-        self.format = self.format.max(delta.format);
         self.version = delta.version;
         self.last_backup = delta.backup.unwrap_or(self.last_backup);
         self.reached.extend(&delta.reached);
+        self.raise_format(delta.format);
+        delta.naming.iter().for_each(|naming| self.lineage.rename(naming));
         if delta.epoch.epoch() > self.epoch() {
             self.epochs.push(delta.epoch);
             self.hold = None;
@@ -373,11 +410,19 @@ impl ClusterMap {
         Ok(())
     }
 
+    fn raise_format(&mut self, format: FormatVersion) {
+        self.format = self.format.max(format);
+        if self.format >= FormatVersion::V7 {
+            self.reached.clear();
+        }
+    }
+
     fn split(&mut self, splits: &[Token]) -> Result<(), DeltaError> {
         let tokens = self.tokens.split_at(splits).or(Err(DeltaError::EmptyRange))?;
         for (child, &token) in (self.shard_count()..).map(ShardId).zip(splits) {
             let parent = self.tokens.shard_at(token);
             self.targets.insert(child.0 as usize, self.targets[parent.0 as usize]);
+            self.lineage.split(parent, child);
             if let Some(previous) = self.previous.get(&parent) {
                 self.previous.insert(child, previous.clone());
             }

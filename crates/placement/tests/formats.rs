@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use flotilla_placement::{ClusterMap, Delta, Kinship, NodeInfo, NodeState};
+use flotilla_placement::{ClusterMap, Delta, Naming, NodeInfo, NodeState};
 use flotilla_types::{
     ClusterId, Epoch, EpochStart, Error, FormatVersion, Incarnation, MaxAgeRule, MaxAgeRules,
     NodeId, ShardId, Token, WallTime,
@@ -45,6 +45,7 @@ fn deltas_of_formats_2_and_3_are_read() {
     let (addr, rack) = ("d:1".into(), "s".into());
     let delta = Delta {
         held_until: None,
+        naming: None,
         format: FormatVersion::OLDEST,
         version: 3,
         epoch: Epoch(6).into(),
@@ -159,16 +160,16 @@ fn a_map_of_format_6_records_each_nodes_epoch_and_so_tells_disks_of_other_histor
     assert!(map.encode().ends_with(b"\x01\x02\x06"));
 
     let map = ClusterMap::decode(&map.encode()).unwrap();
-    for (node, theirs, kinship) in [
-        (1, before, Kinship::Kin),
-        (2, before, Kinship::Superseded),
-        (2, epoch, Kinship::Kin),
-        (4, before, Kinship::Stranger),
-        (4, epoch, Kinship::Kin),
-        (1, EpochStart::drawn(Epoch(6), 10), Kinship::Forked),
-        (1, EpochStart::drawn(Epoch(7), 9), Kinship::Ahead),
+    for (node, theirs, is_disowned) in [
+        (1, before, false),
+        (2, before, true),
+        (2, epoch, false),
+        (4, before, true),
+        (4, epoch, false),
+        (1, EpochStart::drawn(Epoch(6), 10), true),
+        (1, EpochStart::drawn(Epoch(7), 9), false),
     ] {
-        assert_eq!(map.kinship(NodeId(node), theirs), kinship, "node {node} at {theirs:?}");
+        assert_eq!(map.disowns(NodeId(node), theirs), is_disowned, "node {node} at {theirs:?}");
     }
 }
 
@@ -179,4 +180,17 @@ fn a_hold_is_the_last_field_of_a_map_and_of_a_delta() {
     map.apply(&delta).unwrap();
     assert!(delta.encode().ends_with(&[1, 9]) && map.encode().ends_with(&[1, 3, 9]));
     assert_eq!(ClusterMap::decode(&map.encode()), Ok(map));
+}
+
+#[test]
+fn a_map_of_format_7_records_its_names_and_the_shards_that_were_rescued_under_each() {
+    let mut map = ClusterMap::decode(MAP).unwrap();
+    let naming = Some(Naming { name: "ab".parse().unwrap(), rescued: vec![ShardId(1)] });
+    let delta = Delta { format: FormatVersion::V7, naming, ..map.next_delta() };
+    assert!(delta.encode().ends_with(b"\x01\x02ab\x01\x01\x00"));
+    assert_eq!(Delta::decode(&delta.encode()).unwrap(), delta);
+    map.apply(&delta).unwrap();
+    map.rename_for_move("c".parse().unwrap());
+    assert!(map.encode().ends_with(b"\x02\x02ab\x01c\x01\x01\x01\x00\x00"));
+    assert_eq!(ClusterMap::decode(&map.encode()).unwrap(), map);
 }

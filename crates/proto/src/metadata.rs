@@ -2,6 +2,7 @@
 
 use flotilla_types::{ClusterId, Epoch, Error, HistoryName, NodeId};
 use tonic::Status;
+use tonic::codegen::http::{HeaderMap, HeaderValue};
 use tonic::metadata::MetadataMap;
 
 use crate::status_from_error;
@@ -43,6 +44,13 @@ pub fn named<T>(mut request: tonic::Request<T>, name: Option<HistoryName>) -> to
         request.metadata_mut().insert(NAME, name.as_str().parse().expect("it is a valid header"));
     }
     request
+}
+
+/// The name that a call gives, if any.
+pub fn name_in(headers: &HeaderMap) -> Result<Option<HistoryName>, Error> {
+    let parse = |value: &HeaderValue| value.to_str().unwrap_or_default().parse();
+    let name = headers.get(NAME).map(parse).transpose();
+    name.map_err(|error| Error::Invalid(format!("{NAME}: {error}")))
 }
 
 /// Refuses a call that is pinned to a cluster other than `ours`.

@@ -53,10 +53,10 @@ pub enum Error {
         aside(*name)
     )]
     UnknownName { name: Option<HistoryName> },
-    /// The shard was rescued, and the caller has no name or one from before that. `name` is the node's.
+    /// The shard was rescued or moved, and the caller has no name or one from before that. `name` is the node's.
     #[error(
-        "not applied: the shard has been recovered and may have lost writes, so it takes only the address \
-         that `flotilla recover` printed; if that recovery was meant, put `{name}@` before the nodes' addresses"
+        "not applied: the shard has been recovered or moved, and may have lost writes, so it takes only the \
+         cluster's new address, which `flotilla status` prints; if that was meant, put `{name}@` before the nodes' addresses"
     )]
     Renamed { name: HistoryName },
     #[error("outcome unknown: the write was interrupted; retry with the same request id")]

@@ -13,7 +13,6 @@
 //!
 //! `docs/internals/old-disks.md` tells the whole story, and `tests/rule` and `tests/model` check it.
 
-pub mod abandoned;
 mod boots;
 mod cross_check;
 mod custody;

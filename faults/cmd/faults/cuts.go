@@ -55,10 +55,7 @@ func loseTwoNodes(c *cluster.Cluster) ([]*cluster.Node, error) {
 
 func recoverSurvivor(c *cluster.Cluster) error {
 	// It is refused until the survivor is up and has missed the others.
-	return insist(func() error {
-		_, err := c.Command("recover", "--lost", "2,3", "--accept-data-loss")
-		return err
-	})
+	return insist(func() error { return c.Recover("--lost", "2,3") })
 }
 
 func cuts(ctx context.Context, args []string) error {
@@ -129,7 +126,7 @@ func (p procedure) cutAtEachStep(ctx context.Context, shape cluster.Options, str
 	}
 	fmt.Printf("%s: %d steps, of which %d before the command returned\n", p.name, len(frames), returned)
 
-	survived := 0
+	survived, name := 0, c.Name()
 	for step := returned % stride; step < len(frames) && ctx.Err() == nil; step += stride {
 		for _, node := range nodes {
 			node.Kill()
@@ -138,6 +135,10 @@ func (p procedure) cutAtEachStep(ctx context.Context, shape cluster.Options, str
 			if err := node.RollBack(frames[step][i]); err != nil {
 				return err
 			}
+		}
+		// A name that has been printed must outlast any later cut.
+		if c.SetName(""); step >= returned {
+			c.SetName(name)
 		}
 		if err := p.carryOn(c, nodes, step >= returned); err != nil {
 			fmt.Printf("%s: the cut at step %d was not survived: %v\n", p.name, step, err)

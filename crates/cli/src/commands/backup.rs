@@ -104,7 +104,7 @@ pub async fn backup(Args { incremental, slice, digest, common }: Args) -> anyhow
     let scope = Scope { is_incremental: incremental, slice: slice.unwrap_or(Slice::WHOLE), digest };
     let report = flotilla_backup::back_up(&place, scope, &common.settings(&progress)).await?;
     drop(progress);
-    common.print("backed up", report)
+    common.print("backed up", report, None)
 }
 
 pub async fn restore(args: RestoreArgs) -> anyhow::Result<()> {
@@ -122,7 +122,10 @@ pub async fn restore(args: RestoreArgs) -> anyhow::Result<()> {
             flotilla_backup::restore(&archive, Epoch(epoch), &common.settings(&progress)).await?;
     }
     drop(progress);
-    common.print(if verify_only { "verified" } else { "restored" }, report)?;
+    // The restore has succeeded, whatever becomes of this question.
+    let status = if verify_only { None } else { common.client.admin().status().await.ok() };
+    let address = status.map(|it| it.address);
+    common.print(if verify_only { "verified" } else { "restored" }, report, address)?;
     if !verify_only {
         super::settle_streams::after("the cluster is restored", &common.client).await?;
     }
@@ -205,7 +208,8 @@ impl Common {
         Settings { addrs: &self.client.addr, client, bytes_per_s, progress, warn }
     }
 
-    fn print(&self, done: &str, report: Report) -> anyhow::Result<()> {
+    /// `address` is that of a cluster which has been restored.
+    fn print(&self, done: &str, report: Report, address: Option<String>) -> anyhow::Result<()> {
         let Report { shards, bytes, epoch, increment, is_complete, .. } = report;
         let (cluster, began, size) =
             (report.cluster.to_string(), date(report.began), ByteSize(bytes));
@@ -217,10 +221,13 @@ impl Common {
             None if is_complete => String::new(),
             None => ". It is not complete until the other slices have ended".into(),
         };
+        let address = address.filter(|it| !it.is_empty());
+        let advice = address.as_ref().map(|it| format!("\ngive clients this address: {it}"));
+        let rest = rest + &advice.unwrap_or_default();
         self.client.print_done(
             &json!({
                 "cluster": cluster, "shards": shards, "bytes": bytes, "began": began, "epoch": epoch,
-                "increment": increment, "complete": is_complete, "digest": digest,
+                "increment": increment, "complete": is_complete, "digest": digest, "address": address,
             }),
             format_args!("{done} {shards} shards of cluster {cluster}, as of {began}: {size}, in epoch {epoch}{which}{rest}"),
         )

@@ -42,10 +42,21 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         dialer: client.dialer(),
         abandon,
     };
-    let flotilla_control::Founded { cluster, nodes } = flotilla_control::init(&options).await?;
+    let flotilla_control::Founded { cluster, address, nodes } =
+        flotilla_control::init(&options).await?;
+    let founded = json!({
+        "cluster": cluster.to_string(),
+        "name": address.name.map(|name| name.to_string()),
+        "address": address.to_string(),
+        "shards": shards,
+        "nodes": nodes,
+    });
     client.print_done(
-        &json!({ "cluster": cluster.to_string(), "shards": shards, "nodes": nodes }),
-        format_args!("founded cluster {cluster}: {shards} shards on {nodes} nodes"),
+        &founded,
+        format_args!(
+            "founded cluster {cluster}: {shards} shards on {nodes} nodes\n\
+             give clients this address: {address}"
+        ),
     )
 }
 

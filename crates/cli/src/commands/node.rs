@@ -27,9 +27,12 @@ pub struct Args {
     /// The address at which others reach this node [default: --listen]
     #[arg(long, value_name = "ADDR", value_parser = parse_addr)]
     advertise: Option<String>,
-    /// The address that it advertised before every node's changed. The cluster then begins a new epoch
+    /// The address that it advertised before every node's changed. The cluster then gets a new name
     #[arg(long, value_name = "ADDR", value_parser = parse_addr)]
     moved_from: Option<String>,
+    /// With --moved-from, wait until this many nodes have been found
+    #[arg(long, requires = "moved_from")]
+    nodes: Option<usize>,
     /// Some nodes of the cluster, which may include this one
     #[arg(long, value_name = "ADDR,...", value_delimiter = ',', required = true)]
     #[arg(value_parser = parse_addr)]
@@ -61,6 +64,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         listen,
         advertise,
         moved_from,
+        nodes,
         join,
         rack,
         new_rack,
@@ -80,6 +84,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         listen,
         advertise,
         moved_from,
+        moved_nodes: nodes.unwrap_or(1),
         join,
         rack,
         new_rack,

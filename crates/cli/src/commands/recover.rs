@@ -1,11 +1,10 @@
 //! `flotilla recover`: gives up on lost replicas, so that their shards can serve again.
 
-use std::collections::BTreeSet;
 use std::fmt::Write;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use flotilla_control::{Gap, RecoverError, Recovery, Rescue, UNCONFIRMED};
+use flotilla_control::{Gap, Recovery, Rescue, UNCONFIRMED};
 use flotilla_types::{Epoch, NodeId, ShardId};
 use serde_json::{Value, json};
 
@@ -18,7 +17,7 @@ const LISTED_SHARDS: usize = 20;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Ids of nodes that are gone for good. Not needed for a node that is back with an empty, old or damaged disk
+    /// Ids of nodes that are gone for good. Every other node must answer, though its disk may be empty, old or damaged
     #[arg(long, value_name = "NODE,...", value_delimiter = ',')]
     lost: Vec<u32>,
 
@@ -38,6 +37,10 @@ pub struct Args {
     #[arg(long)]
     snapshots: bool,
 
+    /// The disks have gone back in time, so every shard refuses clients that lack the new name. --snapshots implies it
+    #[arg(long)]
+    went_back: bool,
+
     /// Also rescue a shard whose later entries another node holds, but has failed to hand over within
     /// the timeout. The writes in them are lost
     #[arg(long)]
@@ -46,10 +49,6 @@ pub struct Args {
     /// Where to save writes that a surviving disk holds, but that cannot be applied
     #[arg(long, value_name = "DIR", default_value = ".")]
     save_to: PathBuf,
-
-    /// Go on though the lost nodes' machines are still on. Their data directories must be destroyed first
-    #[arg(long, requires = "lost")]
-    disks_are_gone: bool,
 
     /// Begin this epoch or a later one. If the nodes were restored from copies that are older than an
     /// earlier recovery, one above the epoch that that one printed keeps positions rising
@@ -68,8 +67,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     }
     let lost = args.lost.into_iter().map(NodeId).collect();
     let mut recovery = Recovery::plan(&args.client.dialer(), &args.client.addr, lost).await?;
+    let old_name = recovery.address().name;
     recovery.may_abandon_loans = args.abandon_later_entries;
-    recovery.are_disks_gone = args.disks_are_gone;
     recovery.gaps.named = args.accept_loss_of.into_iter().map(ShardId).collect();
     recovery.gaps.must_be_whole = args.snapshots;
     recovery.find_gaps().await?;
@@ -77,38 +76,44 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Err(refusal) if args.dry_run => say!("the real run will be refused: {refusal}"),
         verdict => verdict?,
     }
+    recovery.has_gone_back = args.went_back || args.snapshots;
+    let finalizes_upgrade = recovery.finalizes_upgrade();
+    if finalizes_upgrade {
+        say!(
+            "a recovery gives the cluster a name, so it also finalizes the upgrade, and release 0.3 can no longer be \
+             used. Run `flotilla upgrade --finalize` afterwards, for its other steps. To keep the way back instead, give \
+             every node release 0.3 and use its `recover`"
+        );
+    }
     let files = Arc::new(Files::new(args.save_to));
     recovery.keeper = Some(files.clone());
-    if args.dry_run && !args.disks_are_gone {
-        for node in &recovery.still_on {
-            say!("the machine of node {node} is still on. Switch it off before the real run");
-        }
-    }
     let epoch = match args.accept_data_loss {
         true => recovery.carry_out(Epoch(args.epoch), args.client.timeout).await.map(Some),
         false => Ok(None),
     };
     // The next run will say nothing of the shards that this one has brought back.
-    let has_begun = !matches!(epoch, Err(RecoverError::SwitchedOn(_)));
-    if epoch.is_err() && has_begun && !recovery.rescues.is_empty() {
+    if epoch.is_err() && recovery.has_begun() && !recovery.rescues.is_empty() {
         eprint!(
             "The run did not finish, but may have done any of this:\n{}",
             describe(&recovery, &files.saved())?
         );
     }
-    let epoch = epoch?;
+    if epoch.is_err() && recovery.address().name != old_name {
+        say!("The cluster already has a new name, which `flotilla status` prints.");
+    }
+    let (epoch, address) = (epoch?, recovery.address());
     let outcome = match epoch {
         Some(epoch) => {
             if recovery.rescues_directory() {
                 say!("{UNCONFIRMED}");
             }
-            let end = if recovery.waiting.is_empty() { "\nDone." } else { "" };
-            format!("new versions and positions are in epoch {epoch}{end}")
+            format!(
+                "new versions and positions are in epoch {epoch}\n\
+                 give every client this address: {address}\nDone."
+            )
         }
         None => "This was a dry run: nothing has changed.".into(),
     };
-    let waiting =
-        recovery.waiting.iter().map(|(shard, nodes)| json!({ "shard": shard, "nodes": nodes }));
     let resumed =
         recovery.excused.iter().map(|(shard, nodes)| json!({ "shard": shard, "nodes": nodes }));
     let gaps = recovery.gaps.found.iter().map(|(shard, gap)| {
@@ -121,29 +126,20 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     });
     let value = json!({
         "cluster": recovery.cluster().to_string(),
+        "name": address.name.map(|name| name.to_string()),
+        "address": address.to_string(),
+        "finalizes_upgrade": finalizes_upgrade,
         "dry_run": args.dry_run,
         "epoch": epoch,
         "removed": recovery.lost,
         "rescued": recovery.rescues.iter().map(to_json).collect::<Vec<_>>(),
         "gaps": gaps.collect::<Vec<_>>(),
         "resumed": resumed.collect::<Vec<_>>(),
-        "waiting": waiting.collect::<Vec<_>>(),
         "unapplied": files.saved(),
         "unreadable": recovery.unreadable,
     });
-    // What was lost must be told even if some shards are left down.
     let print = if args.dry_run { ClientOptions::print } else { ClientOptions::print_done };
-    let printed = print(&args.client, &value, describe(&recovery, &files.saved())? + &outcome);
-    let awaited: BTreeSet<_> =
-        recovery.waiting.iter().flat_map(|it| &it.1).map(|it| it.0).collect();
-    anyhow::ensure!(
-        args.dry_run || awaited.is_empty(),
-        "{} shards were left down, since nodes {:?} did not answer. Bring those back, or switch them \
-         off for good and add them to --lost. Then run this again: the shards may not resume without it",
-        recovery.waiting.len(),
-        Vec::from_iter(awaited)
-    );
-    printed
+    print(&args.client, &value, describe(&recovery, &files.saved())? + &outcome)
 }
 
 fn to_json(&Rescue { shard, node, survivor }: &Rescue) -> Value {
@@ -162,7 +158,10 @@ fn to_json(&Rescue { shard, node, survivor }: &Rescue) -> Value {
 fn describe(recovery: &Recovery, saved: &[Saved]) -> Result<String, std::fmt::Error> {
     let mut text = format!("this is cluster {}\n", recovery.cluster());
     for node in &recovery.lost {
-        writeln!(text, "node {node} is removed from the cluster, and its disk must never return")?;
+        writeln!(
+            text,
+            "node {node} is removed from the cluster, and its disk is of no more use to it"
+        )?;
     }
     let (directory, shards): (Vec<&Rescue>, Vec<_>) =
         recovery.rescues.iter().partition(|rescue| rescue.shard == ShardId::DIRECTORY);
@@ -217,13 +216,11 @@ fn describe(recovery: &Recovery, saved: &[Saved]) -> Result<String, std::fmt::Er
         text,
         "in all, {survived} shards may lose their latest writes, and {emptied} lose everything"
     )?;
-    if let Some((shard, nodes)) = recovery.waiting.first() {
-        let (count, node) = (recovery.waiting.len(), nodes[0]);
-        writeln!(
-            text,
-            "{count} shards are left waiting for nodes that may return, as shard {shard} is for node {node}"
-        )?;
-    }
+    let renamed = recovery.renamed_shards().iter().filter(|&&it| it != ShardId::DIRECTORY).count();
+    writeln!(
+        text,
+        "the cluster gets a new name, and {renamed} shards refuse clients that lack it"
+    )?;
     Ok(text)
 }
 

@@ -76,6 +76,9 @@ fn summary(status: &ClusterStatus) -> String {
          {shards} shards: {leaderless} leaderless, {under_replicated} under-replicated, {moving} moving",
         status.nodes.len(),
     );
+    if !status.name.is_empty() {
+        text += &format!("\nits name is {}, and its address is {}", status.name, status.address);
+    }
     let problems = [
         (status.unplaced, "wait for a node with room for a replica: add nodes or disk"),
         (status.crowded, "have too many replicas in one rack: add nodes to the smaller racks"),
@@ -137,6 +140,10 @@ fn table(Outlook { status, cut_off }: &Outlook) -> Table {
 
 fn notes(node: &NodeStatus, build: Option<String>) -> String {
     let notes = [
+        node.other_name.as_ref().map(|name| {
+            let name = if name.is_empty() { "unnamed" } else { name };
+            format!("runs on a disk of another history ({name}): empty it if that was given up")
+        }),
         node.disk_full.then(|| "disk nearly full".into()),
         node.disk_stalled.then(|| "disk stalled".into()),
         node.disk_damaged.then(|| "disk damaged".into()),

@@ -1,9 +1,7 @@
-//! Disks and nodes from a history that `recover` has given up should do the cluster no harm.
+//! Disks and nodes from a history that `recover` has given up do the cluster no harm. They are idle until emptied.
 
 use flotilla_control::stored_map;
 use flotilla_disk::RealDisk;
-use flotilla_known_issue::known_issue;
-use rustix::process::Signal;
 
 use crate::harness::{Cluster, eventually, run};
 use crate::recover::{map_of, recover_without};
@@ -32,6 +30,27 @@ pub async fn await_nodes(cluster: &Cluster, count: usize) {
     .await;
 }
 
+/// Waits until the node has met one of another name.
+pub async fn await_stranger(cluster: &Cluster, node: usize) {
+    let has_met = async || cluster.log_text(node).contains("is of another history: it has");
+    eventually("the node has met another history", has_met).await;
+}
+
+/// Sees that `node` runs on a disk that does not count, and that it is refilled once that is emptied.
+pub async fn empty_the_idle_disk(cluster: &mut Cluster, node: usize) {
+    let is_idle = async || {
+        let seat = &cluster.status().await.nodes[node];
+        seat.other_name.is_some() && !seat.up
+    };
+    eventually("`status` shows that it is idle", is_idle).await;
+    await_stranger(cluster, node).await;
+    assert_ne!(cluster.name_of(node), cluster.name());
+    cluster.kill([node]);
+    cluster.wipe(node);
+    cluster.restart(node);
+    cluster.await_whole().await;
+}
+
 async fn go_back_to_monday(cluster: &mut Cluster) {
     let (nodes, list) = running(cluster);
     cluster.cut_power(nodes.clone());
@@ -39,6 +58,7 @@ async fn go_back_to_monday(cluster: &mut Cluster) {
         .shell(&format!("for n in {list}; do rm -r node-$n; cp -a monday-$n node-$n; done"))
         .await;
     nodes.into_iter().for_each(|node| cluster.restart(node));
+    cluster.set_name(None);
     // A copy may yet be found to be older than the others.
     eventually("it is recovered", async || {
         cluster.status().await.nodes.iter().all(|node| node.up)
@@ -56,7 +76,7 @@ fn convictions(cluster: &Cluster) -> usize {
 }
 
 #[tokio::test]
-async fn a_disk_from_an_abandoned_history_convicts_nobody_and_is_refilled() {
+async fn a_disk_from_an_abandoned_history_convicts_nobody_and_is_idle_until_it_is_emptied() {
     let mut cluster = Cluster::start().await;
     copy_all(&mut cluster, "monday").await;
     // So that its replicas have ids which the other history has yet to reach.
@@ -73,26 +93,22 @@ async fn a_disk_from_an_abandoned_history_convicts_nobody_and_is_refilled() {
     cluster.cut_power([2]);
     cluster.shell("rm -r node-2; cp -a tuesday-2 node-2").await;
     cluster.restart(2);
-    eventually("it is refilled", async || {
-        assert_eq!(convictions(&cluster), before, "a sound node was convicted");
-        let status = cluster.status().await;
-        status.under_replicated + status.nodes[2].quarantined_replicas == 0
-    })
-    .await;
+    empty_the_idle_disk(&mut cluster, 2).await;
+    assert_eq!(convictions(&cluster), before, "a sound node was convicted");
     assert_eq!(cluster.run("get lobby topic").await.text().trim(), "wednesday");
 }
 
 #[tokio::test]
-async fn a_node_that_joined_after_the_copies_were_taken_convicts_nobody_and_stops() {
-    check_a_later_node_stops(0).await;
+async fn a_node_that_joined_after_the_copies_were_taken_convicts_nobody() {
+    check_a_later_node_is_idle(0).await;
 }
 
 #[tokio::test]
-async fn a_node_that_joined_after_a_recovery_which_was_undone_stops() {
-    check_a_later_node_stops(1).await;
+async fn a_node_that_joined_after_a_recovery_which_was_undone_convicts_nobody() {
+    check_a_later_node_is_idle(1).await;
 }
 
-async fn check_a_later_node_stops(recoveries: usize) {
+async fn check_a_later_node_is_idle(recoveries: usize) {
     let mut cluster = Cluster::stopped(4, "");
     cluster.found(3, 8).await;
     copy_all(&mut cluster, "monday").await;
@@ -106,13 +122,13 @@ async fn check_a_later_node_stops(recoveries: usize) {
 
     let before = convictions(&cluster);
     cluster.restart(3);
-    cluster.await_removal(3).await;
+    await_stranger(&cluster, 3).await;
     assert_eq!(cluster.run("get lobby topic").await.text().trim(), "wednesday");
     assert_eq!(convictions(&cluster), before);
 }
 
 #[tokio::test]
-async fn nodes_that_the_survivor_never_knew_stop_even_if_others_now_have_their_ids() {
+async fn nodes_that_the_survivor_never_knew_stay_out_even_if_others_now_have_their_ids() {
     let mut cluster = Cluster::stopped(7, "");
     cluster.found(3, 8).await;
     cluster.kill([0]);
@@ -124,43 +140,14 @@ async fn nodes_that_the_survivor_never_knew_stop_even_if_others_now_have_their_i
     recover_without(&cluster, &[1, 2]).await;
 
     cluster.restart(3);
-    cluster.await_removal(3).await;
+    await_stranger(&cluster, 3).await;
     (5..7).for_each(|node| cluster.restart(node));
     await_nodes(&cluster, 3).await;
     cluster.restart(4);
-    cluster.await_removal(4).await;
+    await_stranger(&cluster, 4).await;
     cluster.await_whole().await;
-}
-
-/// Node 1 was down while nodes 2 and 3 were replaced, and is recovered while it reaches no other.
-pub async fn recover_a_stale_node() -> Cluster {
-    let mut cluster = Cluster::stopped(6, "dead_after = '2s'");
-    cluster.found(3, 1).await;
-    cluster.run("put lobby topic old").await.text();
-    cluster.kill([0]);
-    (3..6).for_each(|node| cluster.restart(node));
-    eventually("it is dead", async || cluster.status().await.nodes[0].state == "dead").await;
-    await_nodes(&cluster, 6).await;
-    cluster.run("decommission 2 3").await.text();
-    cluster.await_removal(1).await;
-    cluster.await_removal(2).await;
-    cluster.run("put lobby topic new").await.text();
-    cluster.kill(3..6);
-    cluster.restart(0);
-    recover_without(&cluster, &[1, 2]).await;
-    cluster
-}
-
-#[tokio::test]
-async fn the_real_cluster_goes_on_once_a_stale_node_that_was_recovered_by_mistake_is_stopped() {
-    let mut cluster = recover_a_stale_node().await;
-    for node in 3..6 {
-        cluster.restart(node);
-        cluster.await_removal(node).await;
-    }
-    cluster.kill([0]);
-    (3..6).for_each(|node| cluster.restart(node));
-    assert_eq!(cluster.run("get lobby topic").await.text().trim(), "new");
+    let members = Vec::from_iter(cluster.status().await.nodes.into_iter().map(|it| it.addr));
+    assert!((3..5).all(|node| !members.contains(&cluster.addr(node))), "{members:?}");
 }
 
 #[tokio::test]
@@ -177,9 +164,12 @@ async fn a_disk_from_a_later_epoch_that_was_given_up_does_not_pass_for_a_member(
     let own = flotilla_control::Admin::new(vec![cluster.addr(2)], crate::harness::PATIENCE);
     eventually("it is up", async || own.status().await.unwrap().nodes[2].up).await;
     assert!(!sound.status().await.unwrap().nodes[2].up, "it passes for a member");
-    cluster.run("recover --accept-data-loss").await.fails(1, "different recoveries");
-    let recovered = run(&format!("recover --dry-run --addr {}", cluster.addr(0))).await;
-    assert_eq!(recovered.status, Some(0), "{recovered:?}");
+    let with_no_name = format!("recover --accept-data-loss --addr {}", cluster.addrs().join(","));
+    run(&with_no_name).await.fails(1, "different recoveries");
+    cluster.run("recover --accept-data-loss").await.fails(1, "waits for nodes [3]");
+    cluster.run("recover --accept-data-loss --lost 3").await.fails(1, "another history");
+    empty_the_idle_disk(&mut cluster, 2).await;
+    assert_eq!(cluster.run("get lobby topic").await.text().trim(), "wednesday");
 }
 
 #[tokio::test]
@@ -202,14 +192,12 @@ async fn a_node_that_was_dead_in_the_copies_and_returned_later_convicts_nobody()
     (0..3).for_each(|node| cluster.restart(node));
     let is_whole = async || cluster.status().await.under_replicated == 0;
     eventually("the copies are whole", is_whole).await;
-    cluster.run("recover --accept-data-loss").await.text();
+    cluster.run("recover --accept-data-loss").await.fails(1, "waits for nodes [4]");
+    recover_without(&cluster, &[3]).await;
     cluster.restart(3);
-    eventually("it has replicas again", async || {
-        assert_eq!(convictions(&cluster), 0, "a sound node was convicted");
-        let status = cluster.status().await;
-        status.nodes[3].state == "active" && status.moving + status.under_replicated == 0
-    })
-    .await;
+    await_stranger(&cluster, 3).await;
+    cluster.await_whole().await;
+    assert_eq!(convictions(&cluster), 0, "a sound node was convicted");
 }
 
 #[tokio::test]
@@ -236,54 +224,19 @@ async fn two_nodes_that_were_dead_in_the_copies_do_not_carry_the_abandoned_histo
     (0..3).for_each(|node| cluster.restart(node));
     let is_whole = async || cluster.status().await.under_replicated == 0;
     eventually("the copies are whole", is_whole).await;
-    cluster.run("recover --accept-data-loss").await.text();
+    recover_without(&cluster, &[3, 4]).await;
     for room in 0..16 {
         cluster.run(&format!("put room{room} topic wednesday")).await.text();
     }
     (3..5).for_each(|node| cluster.restart(node));
-    eventually("they have replicas again", async || {
-        assert_eq!(convictions(&cluster), 0, "a sound node was convicted");
-        let status = cluster.status().await;
-        status.nodes.iter().all(|it| it.state == "active")
-            && status.moving + status.under_replicated == 0
-    })
-    .await;
+    for node in 3..5 {
+        await_stranger(&cluster, node).await;
+    }
+    cluster.await_whole().await;
+    assert_eq!(convictions(&cluster), 0, "a sound node was convicted");
     for room in 0..16 {
         assert_eq!(cluster.run(&format!("get room{room} topic")).await.text().trim(), "wednesday");
     }
-}
-
-#[tokio::test]
-async fn a_sound_node_that_was_dead_during_a_recovery_is_refilled() {
-    let mut cluster = Cluster::stopped(4, "dead_after = '3s'");
-    cluster.found(4, 8).await;
-    cluster.kill([3]);
-    await_state(&cluster, 3, "dead").await;
-    await_nodes(&cluster, 4).await;
-    cluster.run("recover --accept-data-loss").await.text();
-    cluster.restart(3);
-    await_state(&cluster, 3, "active").await;
-    await_nodes(&cluster, 4).await;
-    cluster.await_whole().await;
-    let is_clear = async || cluster.status().await.nodes[3].quarantined_replicas == 0;
-    eventually("its old replicas are gone", is_clear).await;
-}
-
-#[tokio::test]
-async fn a_dead_node_is_refilled_though_a_recovery_has_left_only_two_others() {
-    let mut cluster = Cluster::stopped(4, "dead_after = '3s'");
-    cluster.found(4, 8).await;
-    cluster.kill([3]);
-    await_state(&cluster, 3, "dead").await;
-    await_nodes(&cluster, 4).await;
-    cluster.kill([2]);
-    recover_without(&cluster, &[2]).await;
-    cluster.restart(3);
-    eventually("it has its share", async || {
-        assert!(!cluster.log_text(3).contains("no majority to refill it"));
-        cluster.status().await.under_replicated == 0
-    })
-    .await;
 }
 
 async fn await_state(cluster: &Cluster, node: usize, state: &str) {
@@ -291,52 +244,7 @@ async fn await_state(cluster: &Cluster, node: usize, state: &str) {
     eventually(&format!("it is {state}"), holds).await;
 }
 
-/// Nodes 4 and 5, which are left stopped, take node 1 for dead, and it is not their seed. It never knew them.
-async fn recover_a_dead_node() -> Cluster {
-    let mut cluster = Cluster::stopped(5, "dead_after = '3s'");
-    cluster.found(3, 8).await;
-    cluster.kill([0]);
-    cluster.set_join(&[cluster.addr(1), cluster.addr(2)]);
-    (3..5).for_each(|node| cluster.restart(node));
-    await_state(&cluster, 0, "dead").await;
-    await_nodes(&cluster, 5).await;
-    // So that the two are a majority of every shard.
-    cluster.run("decommission 2").await.text();
-    cluster.await_removal(1).await;
-    cluster.run("put lobby topic old").await.text();
-    cluster.kill(2..5);
-    cluster.restart(0);
-    recover_without(&cluster, &[1, 2]).await;
-    cluster.run("put lobby topic new").await.text();
-    cluster
-}
-
 #[tokio::test]
-async fn nodes_that_take_the_survivor_for_dead_stop_once_it_answers() {
-    let mut cluster = recover_a_dead_node().await;
-    cluster.signal(0, Signal::STOP);
-    (3..5).for_each(|node| cluster.restart(node));
-    // By then they are past the questions that they ask at their start.
-    run(&format!("get lobby topic --addr {}", cluster.addr(3))).await;
-    cluster.signal(0, Signal::CONT);
-    for node in 3..5 {
-        cluster.await_removal(node).await;
-    }
-    assert_eq!(cluster.run("get lobby topic").await.text().trim(), "new");
-}
-
-#[tokio::test]
-#[known_issue("unknown-nodes-serve", fails_with = "a stale answer", sometimes)]
-async fn nodes_that_the_survivor_never_knew_do_not_serve_while_it_is_silent() {
-    let mut cluster = recover_a_dead_node().await;
-    cluster.signal(0, Signal::STOP);
-    (3..5).for_each(|node| cluster.restart(node));
-    let get = run(&format!("get lobby topic --addr {}", cluster.addr(3))).await;
-    assert_ne!(get.stdout.trim(), "old", "a stale answer");
-}
-
-#[tokio::test]
-#[known_issue("abandoned-disk-unjudged", fails_with = "a sound node was convicted", sometimes)]
 async fn a_node_with_replicas_that_missed_the_rollback_convicts_nobody() {
     let mut cluster = Cluster::stopped(4, "");
     cluster.found(4, 8).await;
@@ -350,17 +258,17 @@ async fn a_node_with_replicas_that_missed_the_rollback_convicts_nobody() {
             cluster.run(&format!("vouch {id} --yes")).await;
         }
         cluster.status().await.leaderless == 0
-            && cluster.run("recover --accept-data-loss").await.status == Some(0)
+            && cluster.run("recover --accept-data-loss --went-back --lost 4").await.status
+                == Some(0)
     })
     .await;
+    cluster.run("put lobby topic wednesday").await.text();
     let before = convictions(&cluster);
     cluster.restart(3);
-    eventually("it has caught up", async || {
-        let is_whole = cluster.status().await.under_replicated == 0;
-        assert_eq!(convictions(&cluster), before, "a sound node was convicted");
-        is_whole
-    })
-    .await;
+    await_stranger(&cluster, 3).await;
+    cluster.await_whole().await;
+    assert_eq!(convictions(&cluster), before, "a sound node was convicted");
+    assert_eq!(cluster.run("get lobby topic").await.text().trim(), "wednesday");
 }
 
 /// It picks a seed at random.
@@ -382,7 +290,7 @@ async fn an_emptied_node_does_not_take_the_map_of_a_seed_from_another_recovery()
         let disk = RealDisk::new(cluster.data_dir(3)).unwrap();
         cluster.restart(3);
         eventually("it has a map", async || matches!(stored_map(&disk), Ok(Some(_)))).await;
-        let [sound, taken] = [0, 3].map(|node| map_of(&cluster, node).epoch_start());
+        let [sound, taken] = [0, 3].map(|node| map_of(&cluster, node).name());
         assert_eq!(taken, sound, "it took the abandoned map");
     }
 }

@@ -182,7 +182,7 @@ async fn a_restore_can_be_run_again_after_the_directory_has_been_recovered() {
     new.kill([a, b]);
     new.run(&format!("recover --lost {lost} --accept-data-loss")).await.text();
 
-    let addr = new.addr(survivor);
+    let addr = new.address_of([survivor]);
     let restore = format!("restore {} --addr {addr} --timeout 3s", directory.display());
     run(&restore).await.fails(1, "max-age --confirm");
     // A shard that is being restored takes no list.
@@ -401,6 +401,19 @@ pub fn obstruct_maps(cluster: &Cluster, node: usize) -> PathBuf {
     obstacle
 }
 
+/// As an earlier restore would. `recover` would insist that every node stores the map.
+async fn raise_epoch(cluster: &Cluster, epoch: u16) {
+    use flotilla_proto::internal::v1::{Change, change::Kind, control_client::ControlClient};
+    let mut nodes = cluster.nodes().cycle();
+    eventually("the directory's leader has raised it", async || {
+        let channel = crate::greedy::endpoint(cluster, nodes.next().unwrap()).connect().await;
+        let change = tonic::Request::new(Change { kind: Some(Kind::Epoch(epoch.into())) });
+        let change = flotilla_proto::metadata::named(change, cluster.name_of(0));
+        ControlClient::new(channel.unwrap()).submit(change).await.is_ok()
+    })
+    .await;
+}
+
 /// The new cluster is in `epoch` beforehand. The first node to answer the restore may have missed that.
 async fn restore_under_a_leader_that_missed_the_rules(epoch: u16, are_routes_stale: bool) {
     let (_parent, directory) = new_directory();
@@ -421,7 +434,7 @@ async fn restore_under_a_leader_that_missed_the_rules(epoch: u16, are_routes_sta
         obstruct_maps(&new, 1);
     }
     if epoch > 0 {
-        new.run(&format!("recover --epoch {epoch} --accept-data-loss")).await.text();
+        raise_epoch(&new, epoch).await;
     }
     new.run("max-age --prefix room/ 1ms").await.text();
     let disk = RealDisk::new(new.data_dir(0)).unwrap();

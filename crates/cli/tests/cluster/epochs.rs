@@ -104,6 +104,7 @@ async fn after_every_node_is_restored_recover_moves_every_shard_past_what_it_han
     for flags in ["", " --epoch 2"] {
         cluster.kill(cluster.nodes());
         cluster.shell("for n in 0 1 2; do rm -r node-$n; cp -a copy-$n node-$n; done").await;
+        cluster.set_name(None);
         cluster.restart_all();
         cluster.await_whole().await;
         cluster.run(&format!("recover --accept-data-loss{flags}")).await.text();
@@ -156,6 +157,7 @@ async fn a_second_recovery_from_the_same_copies_passes_no_guard_or_cursor_of_the
     cluster.shell("for n in 0 1 2; do cp -a node-$n copy-$n; done").await;
     for _ in 0..2 {
         cluster.shell("for n in 0 1 2; do rm -r node-$n; cp -a copy-$n node-$n; done").await;
+        cluster.set_name(None);
         cluster.restart_all();
         eventually("all are up", async || cluster.status().await.nodes.iter().all(|it| it.up))
             .await;
@@ -171,17 +173,17 @@ async fn a_second_recovery_from_the_same_copies_passes_no_guard_or_cursor_of_the
 #[tokio::test]
 async fn lost_nodes_that_return_cannot_serve_a_client_that_has_met_the_survivor() {
     let mut cluster = one_shard_on(3).await;
-    let options = Options { timeout: Duration::from_secs(4), ..Options::default() };
-    let client = Client::connect(&cluster.addrs(), options).await.unwrap();
     cluster.run("put room key old").await.text();
     lose(&mut cluster, &[1, 2]).await;
+    let options = Options { timeout: Duration::from_secs(4), ..Options::default() };
+    let client = Client::connect(&[cluster.address()], options).await.unwrap();
     let put = async || client.put("room", "key", "new").await.is_ok();
     eventually("the survivor takes a write", put).await;
 
     cluster.kill([2]);
-    crate::recover::put_on_other_machines(&cluster, &[0, 1]);
     [0, 1].into_iter().for_each(|node| cluster.restart(node));
-    // They cannot know, and nor can a client that is new.
+    // They cannot know, and nor can a client that has no name.
+    cluster.set_name(None);
     let newcomer = cluster.client().await;
     assert_eq!(newcomer.get("room", "key").await.unwrap().unwrap().value, "old");
 
@@ -198,28 +200,4 @@ async fn lost_nodes_that_return_cannot_serve_a_client_that_has_met_the_survivor(
     get.metadata_mut().insert(metadata::EPOCH, 1.into());
     let mut stub = StoreClient::new(endpoint(&cluster, 0).connect().await.unwrap());
     assert_eq!(error_from_status(&stub.get(get).await.unwrap_err()), Some(Error::NoQuorum));
-}
-
-#[tokio::test]
-async fn lost_nodes_that_return_serve_no_new_client_either() {
-    let mut cluster = one_shard_on(3).await;
-    cluster.run("put room key old").await.text();
-    lose(&mut cluster, &[1, 2]).await;
-    cluster.run("put room key new").await.text();
-    cluster.kill([2]);
-    [0, 1].into_iter().for_each(|node| cluster.restart(node));
-    assert_ne!(cluster.run("get room key --timeout 20s").await.stdout.trim(), "old");
-}
-
-#[tokio::test]
-async fn lost_nodes_that_were_switched_off_serve_no_new_client() {
-    let mut cluster = one_shard_on(3).await;
-    cluster.run("put room key old").await.text();
-    lose(&mut cluster, &[1, 2]).await;
-    cluster.run("put room key new").await.text();
-    cluster.kill([2]);
-    crate::recover::put_on_other_machines(&cluster, &[0, 1]);
-    [0, 1].into_iter().for_each(|node| cluster.empty_tmpfs(node));
-    [0, 1].into_iter().for_each(|node| cluster.restart(node));
-    assert_ne!(cluster.run("get room key --timeout 20s").await.stdout.trim(), "old");
 }

@@ -398,9 +398,14 @@ async fn a_cluster_whose_every_address_has_changed_serves_again_on_its_operators
     assert!(new.run("max-age --prefix room").await.text().starts_with("1day"));
     assert_eq!(new.run("get lobby topic").await.text().trim(), "moved");
 
-    // A node that goes back to before the move is refilled.
+    // A disk from before the move takes no seat, and is idle until it is emptied.
     new.cut_power([2]);
     new.shell(&format!("rm -r node-2; cp -a {} node-2", old.data_dir(2).display())).await;
+    new.restart(2);
+    eventually("it waits", async || new.log_text(2).contains("without this disk")).await;
+    assert_eq!(new.name_of(2), old.name_of(2));
+    new.kill([2]);
+    new.wipe(2);
     new.restart(2);
     new.await_whole().await;
 }

@@ -300,7 +300,7 @@ async fn recover_does_not_give_up_nodes_that_are_only_frozen() {
 
 /// `recover` finds the two nodes' advertised ports closed, as it would those of a suspended machine.
 #[tokio::test]
-async fn frozen_nodes_that_were_given_up_answer_nothing_when_they_thaw() {
+async fn frozen_nodes_that_were_given_up_answer_no_client_of_the_new_name_when_they_thaw() {
     let mut cluster = Cluster::stopped(6, "");
     let mut ports = Vec::new();
     for node in 0..3 {
@@ -322,6 +322,7 @@ async fn frozen_nodes_that_were_given_up_answer_nothing_when_they_thaw() {
     ports[..2].iter().for_each(|port| port.abort());
     let recover = format!("recover --lost 1,2 --accept-data-loss --addr {}", cluster.addr(2));
     eventually("they are given up", async || run(&recover).await.status == Some(0)).await;
+    let name = cluster.name_of(2);
     for node in [0, 1] {
         ports.push(forward_port(&cluster.addr(node + 3), cluster.addr(node)).await);
     }
@@ -330,6 +331,7 @@ async fn frozen_nodes_that_were_given_up_answer_nothing_when_they_thaw() {
         rooms().map(|room| {
             let (mut store, get) =
                 (store.clone(), v1::GetRequest { partition: room.into(), key: "topic".into() });
+            let get = flotilla_proto::metadata::named(tonic::Request::new(get), name);
             tokio::spawn(async move { store.get(get).await.is_ok() })
         })
     });
@@ -337,6 +339,7 @@ async fn frozen_nodes_that_were_given_up_answer_nothing_when_they_thaw() {
     [0, 1].into_iter().for_each(|node| cluster.signal(node, Signal::CONT));
     let answered = join_all(gets).await.into_iter().flatten().filter(|&is_ok| is_ok).count();
     assert_eq!(answered, 0);
-    cluster.await_removal(0).await;
-    cluster.await_removal(1).await;
+    for node in [0, 1] {
+        crate::abandoned::await_stranger(&cluster, node).await;
+    }
 }

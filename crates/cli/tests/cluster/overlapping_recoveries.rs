@@ -6,10 +6,12 @@ use std::time::Duration;
 use flotilla_control::Recovery;
 use flotilla_proto::internal::v1::control_client::ControlClient;
 use flotilla_proto::internal::v1::{RecoveryBallot, RescueOrder};
+use flotilla_proto::metadata::named;
 use flotilla_types::{Epoch, NodeId};
 use futures::future::join_all;
 use rustix::process::Signal;
 use tokio::time::{sleep, timeout};
+use tonic::Request;
 
 use crate::backup::roles;
 use crate::greedy::endpoint;
@@ -44,6 +46,7 @@ async fn await_one_map(cluster: &Cluster, left: [usize; 3], least_epoch: Epoch) 
     .await;
     let epoch = map_of(cluster, left[0]).epoch();
     assert!(epoch >= least_epoch, "the map went back to epoch {epoch}");
+    cluster.set_name(cluster.name_of(left[0]));
     cluster.run("put room key value").await.text();
 }
 
@@ -69,6 +72,7 @@ async fn a_later_recovery_that_read_the_same_map_does_not_put_it_over_a_newer_on
     let (cluster, lost, left) = lose_the_directory().await;
     let (mut first, mut second) = tokio::join!(plan(&cluster, lost), plan(&cluster, lost));
     assert_eq!(first.carry_out(Epoch(20), PATIENCE).await.unwrap(), Epoch(20));
+    cluster.set_name(first.address().name);
     cluster.run("max-age --confirm").await.text();
 
     assert_eq!(second.carry_out(Epoch(0), PATIENCE).await.unwrap(), Epoch(21));
@@ -98,7 +102,8 @@ async fn a_late_order_of_an_earlier_recovery_is_refused() {
     let (mut cluster, lost, left @ [survivor, ..]) = lose_the_directory().await;
     let (ballot, mut map) = (50_000_000, map_of(&cluster, survivor));
     let mut node = ControlClient::new(endpoint(&cluster, left[2]).connect().await.unwrap());
-    node.promise_recovery(RecoveryBallot { ballot }).await.unwrap();
+    let promise = Request::new(RecoveryBallot { ballot, name: "first".into() });
+    node.promise_recovery(named(promise, map.name())).await.unwrap();
     recover_without(&cluster, &lost).await;
     assert!(map_of(&cluster, survivor).version() > ballot, "one node knew of that run");
 
@@ -108,7 +113,7 @@ async fn a_late_order_of_an_earlier_recovery_is_refused() {
     map.leap(ballot, Default::default());
     let order = RescueOrder { map: map.encode().into(), ballot, ..Default::default() };
     let mut node = ControlClient::new(endpoint(&cluster, survivor).connect().await.unwrap());
-    let refusal = node.rescue(order).await.unwrap_err();
+    let refusal = node.rescue(named(Request::new(order), cluster.name())).await.unwrap_err();
     assert!(refusal.message().contains("has taken over"), "{refusal}");
     await_one_map(&cluster, left, Epoch(1)).await;
 }

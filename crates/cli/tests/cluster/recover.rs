@@ -1,27 +1,14 @@
 //! `flotilla recover` brings back shards that have lost their majority for good.
 
-use std::time::Duration;
-
-use flotilla_control::{Residence, stored_map};
+use flotilla_control::stored_map;
 use flotilla_disk::RealDisk;
 use flotilla_placement::ClusterMap;
 use flotilla_types::{Epoch, NodeId, ShardId};
-use tokio::net::TcpStream;
-use tokio::time::timeout;
 
 use crate::harness::{Cluster, Load, Outcome, PATIENCE, append, eventually, read_all};
 
 pub fn map_of(cluster: &Cluster, node: usize) -> ClusterMap {
     stored_map(&RealDisk::new(cluster.data_dir(node)).unwrap()).unwrap().unwrap()
-}
-
-/// As far as `recover` can tell. The nodes must be stopped.
-pub fn put_on_other_machines(cluster: &Cluster, nodes: &[usize]) {
-    for &node in nodes {
-        let map = map_of(cluster, node);
-        let seat = map.node_at(&cluster.addr(node)).unwrap();
-        Residence::of(map.cluster(), seat).unwrap().erase().unwrap();
-    }
 }
 
 /// Waits until the `lost` nodes are missed and the others are up, and then recovers in one run.
@@ -78,8 +65,9 @@ async fn a_lone_survivor_carries_on_and_reuses_no_position() {
         cluster.restart(lost);
     }
     for lost in [0, 1] {
-        cluster.await_removal(lost).await;
+        crate::abandoned::await_stranger(&cluster, lost).await;
     }
+    cluster.kill([0, 1]);
     cluster.restart(3);
     cluster.restart(4);
     eventually("every shard has three replicas", async || {
@@ -138,7 +126,7 @@ async fn shards_with_no_replica_left_begin_again_and_the_others_lose_only_what_t
 
 /// Of the shard's three nodes two are lost, and the third is silent. The directory keeps its majority.
 #[tokio::test]
-async fn recover_fails_if_it_leaves_a_shard_down_for_a_survivor_that_is_silent() {
+async fn recover_changes_nothing_while_a_node_neither_answers_nor_is_declared_lost() {
     let mut cluster = Cluster::stopped(6, "");
     cluster.found(6, 64).await;
     cluster.await_whole().await;
@@ -149,15 +137,14 @@ async fn recover_fails_if_it_leaves_a_shard_down_for_a_survivor_that_is_silent()
     let nodes = map.shards().map(|shard| map.replicas(shard)).find(spares_directory).unwrap();
     let [a, b, silent] = [0, 1, 2].map(|at| nodes[at].0 as usize);
     cluster.kill([a - 1, b - 1, silent - 1]);
-    let recover = format!("recover --lost {a},{b}");
-    let is_possible = async || cluster.run(&format!("{recover} --dry-run")).await.status == Some(0);
-    eventually("the nodes are missed", is_possible).await;
-
-    let recover = format!("{recover} --accept-data-loss");
-    let outcome = cluster.run(&recover).await;
-    assert!(outcome.status == Some(1) && !outcome.stdout.contains("Done"), "{outcome:?}");
-    assert!(outcome.stdout.contains("may lose their latest writes"), "{outcome:?}");
-    assert!(outcome.stderr.contains(&format!("nodes [{silent}] did not answer")), "{outcome:?}");
+    let recover = format!("recover --lost {a},{b} --accept-data-loss");
+    let waits = format!("waits for nodes [{silent}]");
+    eventually("the nodes are missed", async || {
+        cluster.run(&recover).await.stderr.contains(&waits)
+    })
+    .await;
+    let left = cluster.nodes().find(|node| ![a, b, silent].contains(&(node + 1))).unwrap();
+    assert_eq!(map_of(&cluster, left), map);
 
     cluster.restart(silent - 1);
     eventually("it is up", async || cluster.status().await.nodes[silent - 1].up).await;
@@ -196,7 +183,6 @@ async fn recover_offers_no_change_to_a_lost_machine_whose_silence_would_hold_it_
     let mut cluster = Cluster::start().await;
     cluster.kill([0, 1]);
     let mut plan = crate::overlapping_recoveries::plan(&cluster, [0, 1]).await;
-    plan.shut_out_lost().await.unwrap();
     let (calls, mut called) = tokio::sync::mpsc::unbounded_channel();
     let listener = tokio::net::TcpListener::bind(cluster.addr(0)).await.unwrap();
     let nodes_host = listener.local_addr().unwrap().ip();
@@ -235,21 +221,4 @@ async fn recover_refuses_the_addresses_of_two_clusters() {
     tokio::join!(first.found(1, 1), second.found(1, 1));
     let recover = format!("recover --dry-run --addr {},{}", first.addr(0), second.addr(0));
     crate::harness::run(&recover).await.fails(1, "two clusters");
-}
-
-#[tokio::test]
-async fn recover_does_not_give_up_a_node_whose_queue_of_connections_is_full() {
-    let mut cluster = Cluster::start().await;
-    cluster.kill([0, 1]);
-    let mut plan = crate::overlapping_recoveries::plan(&cluster, [0, 1]).await;
-    let socket = tokio::net::TcpSocket::new_v4().unwrap();
-    socket.set_reuseaddr(true).unwrap();
-    socket.bind(cluster.addr(0).parse().unwrap()).unwrap();
-    let (_frozen, mut queue) = (socket.listen(1).unwrap(), Vec::new());
-    let connect = || timeout(Duration::from_secs(1), TcpStream::connect(cluster.addr(0)));
-    while let Ok(connection) = connect().await {
-        queue.push(connection.unwrap());
-    }
-    let refusal = plan.carry_out(Epoch(0), PATIENCE).await.unwrap_err();
-    assert!(refusal.to_string().contains("may only be frozen"), "{refusal}");
 }

@@ -7,9 +7,8 @@ use rand::RngExt;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::abandoned::recover_a_stale_node;
 use crate::harness::{Cluster, eventually, run};
-use crate::recover::{map_of, put_on_other_machines, recover_naming, recover_without};
+use crate::recover::recover_without;
 
 async fn one_shard(config: &str) -> Cluster {
     let mut cluster = Cluster::stopped(3, config);
@@ -24,65 +23,6 @@ async fn recover_in_the_end(cluster: &Cluster, flags: &str) {
         cluster.run(&line).await.status == Some(0) && cluster.status().await.leaderless == 0
     })
     .await;
-}
-
-#[tokio::test]
-async fn lost_nodes_that_return_without_a_reboot_serve_no_new_client() {
-    let mut cluster = one_shard("").await;
-    cluster.kill([0, 1]);
-    recover_without(&cluster, &[0, 1]).await;
-    cluster.run("put room key new").await.text();
-    cluster.kill([2]);
-    for _ in 0..2 {
-        [0, 1].into_iter().for_each(|node| cluster.restart(node));
-        let are_up = async || cluster.status().await.nodes[..2].iter().all(|it| it.up);
-        eventually("both are up", are_up).await;
-        assert_ne!(cluster.run("get room key --timeout 5s").await.stdout.trim(), "old");
-        let both_wait =
-            async || cluster.status().await.nodes[..2].iter().all(|it| it.waits_for == [3]);
-        eventually("both wait for the survivor", both_wait).await;
-        cluster.kill([0, 1]);
-    }
-}
-
-#[tokio::test]
-async fn recover_changes_nothing_while_a_lost_nodes_machine_is_on() {
-    let mut cluster = one_shard("").await;
-    cluster.kill([0, 1]);
-    put_on_other_machines(&cluster, &[1]);
-    let (recover, before) =
-        ("recover --lost 1,2 --accept-data-loss", map_of(&cluster, 2).version());
-    let is_missed = async || cluster.run("recover --lost 1,2 --dry-run").await.status == Some(0);
-    eventually("they are missed", is_missed).await;
-    cluster.run(recover).await.fails(1, "nodes [2] accept or refuse connections");
-    assert_eq!(map_of(&cluster, 2).version(), before);
-    // It takes connections and drops them, as a node does that cannot agree on certificates.
-    let listener = tokio::net::TcpListener::bind(cluster.addr(0)).await.unwrap();
-    tokio::spawn(async move { while listener.accept().await.is_ok() {} });
-    cluster.run(recover).await.fails(1, "nodes [1, 2] accept or refuse connections");
-    [0, 1].into_iter().for_each(|node| cluster.wipe(node));
-    cluster.run(&format!("{recover} --disks-are-gone")).await.text();
-}
-
-/// The flag stands in for the silence of a machine that is on behind a cut.
-#[tokio::test]
-#[known_issue("lost-nodes-return", fails_with = "left: \"old\"")]
-async fn lost_nodes_whose_machines_only_seemed_off_serve_no_new_client() {
-    let mut cluster = one_shard("").await;
-    cluster.kill([0, 1]);
-    put_on_other_machines(&cluster, &[0, 1]);
-    recover_in_the_end(&cluster, " --lost 1,2 --disks-are-gone").await;
-    cluster.run("put room key new").await.text();
-    cluster.kill([2]);
-    [0, 1].into_iter().for_each(|node| cluster.restart(node));
-    assert_ne!(cluster.run("get room key").await.stdout.trim(), "old");
-}
-
-#[tokio::test]
-#[known_issue("stale-node-recovered", fails_with = "a stale answer")]
-async fn a_node_that_outlived_all_that_it_knew_is_not_recovered_beside_the_real_cluster() {
-    let get = recover_a_stale_node().await.run("get lobby topic").await;
-    assert!(get.status == Some(1) || get.stdout.trim() == "new", "a stale answer: {get:?}");
 }
 
 /// Only the survivor has logged `unseen`. Returns the version that the lost nodes gave to `seen`.
@@ -187,42 +127,6 @@ async fn a_survivor_that_was_catching_up_keeps_the_writes_that_it_acknowledged()
     assert_eq!(cluster.run("get room key").await.text().trim(), "new");
 }
 
-/// Returns the lost nodes. None is left running.
-async fn lose_all_of_a_shards_nodes() -> (Cluster, Vec<usize>) {
-    let mut cluster = Cluster::stopped(4, "");
-    cluster.found(4, 1).await;
-    cluster.run("put room key old").await.text();
-    let replicas = cluster.run("locate room --json").await.json()["replicas"].take();
-    let ids: Vec<usize> = serde_json::from_value(replicas).unwrap();
-    let (lost, survivors): (Vec<_>, Vec<_>) = (0..4).partition(|node| ids.contains(&(node + 1)));
-    cluster.cut_power(lost.clone());
-    recover_naming(&cluster, &lost, &[0]).await;
-    cluster.run("put room key new").await.text();
-    cluster.kill(survivors);
-    (cluster, lost)
-}
-
-#[tokio::test]
-async fn all_of_a_shards_nodes_that_were_lost_on_the_commands_machine_stay_down() {
-    let (mut cluster, lost) = lose_all_of_a_shards_nodes().await;
-    for _ in 0..2 {
-        lost.iter().for_each(|&node| cluster.restart(node));
-        for &node in &lost {
-            cluster.await_failure(node).await;
-            assert!(cluster.log_text(node).contains("has declared this node lost, with all"));
-        }
-    }
-}
-
-#[tokio::test]
-#[known_issue("lost-nodes-return", fails_with = "left: \"old\"")]
-async fn all_of_a_shards_nodes_that_were_lost_and_have_rebooted_serve_no_new_client() {
-    let (mut cluster, lost) = lose_all_of_a_shards_nodes().await;
-    put_on_other_machines(&cluster, &lost);
-    lost.into_iter().for_each(|node| cluster.restart(node));
-    assert_ne!(cluster.run("get room key").await.stdout.trim(), "old");
-}
-
 #[tokio::test]
 async fn a_cluster_whose_every_node_went_back_hands_out_no_version_twice() {
     go_back_without_recover("").await;
@@ -249,21 +153,4 @@ async fn go_back_without_recover(config: &str) {
     cluster.restart_all();
     let second = cluster.client().await.put("room", "key", "bob").await.unwrap();
     assert!(second > first, "version {second} was handed out again");
-}
-
-#[tokio::test]
-#[known_issue("new-seeds-found-again", fails_with = "the key is absent")]
-async fn a_wholly_new_machine_at_the_only_seeds_address_founds_no_second_cluster() {
-    let mut cluster = Cluster::with_one_seed(3, "");
-    cluster.found(3, 1).await;
-    cluster.run("put room key old").await.text();
-    cluster.cut_power(0..3);
-    cluster.wipe(0);
-    cluster.forget(0);
-    cluster.restart(0);
-    let at_the_seed = format!("--addr {} --timeout 90s", cluster.addr(0));
-    if run(&format!("init --shards 1 --nodes 1 {at_the_seed}")).await.status == Some(0) {
-        let get = run(&format!("get room key {at_the_seed}")).await;
-        assert_ne!(get.status, Some(3), "the key is absent");
-    }
 }

@@ -78,13 +78,13 @@ async fn shards_with_losses(cluster: &Cluster) -> BTreeSet<u64> {
     shards
 }
 
-/// Of a dry run in which no shard waits for a node.
+/// Of a dry run that every node has answered.
 async fn gaps(cluster: &Cluster, flags: &str) -> Vec<Value> {
     let mut plan = Value::Null;
     eventually("every node answers", async || {
         let dry_run = cluster.run(format!("recover --dry-run --json {flags}").trim()).await;
         plan = if dry_run.status == Some(0) { dry_run.json() } else { Value::Null };
-        plan["waiting"].as_array().is_some_and(Vec::is_empty)
+        !plan.is_null()
     })
     .await;
     plan["gaps"].as_array().unwrap().clone()

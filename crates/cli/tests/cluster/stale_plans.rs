@@ -29,7 +29,7 @@ async fn a_group_that_resumes_after_the_plan_keeps_its_writes() {
     })
     .await;
 
-    let mut plan = plan.unwrap();
+    let (mut plan, old) = (plan.unwrap(), cluster.name_of(0));
     {
         let mut run = pin!(plan.carry_out(Epoch(0), PATIENCE));
         let has_begun = |node| cluster.log_text(node).contains("rescuing 1 shards");
@@ -38,6 +38,9 @@ async fn a_group_that_resumes_after_the_plan_keeps_its_writes() {
             () = eventually("it has begun", async || cluster.nodes().any(has_begun)) => {}
             outcome = &mut run => panic!("it ended with {outcome:?}"),
         }
+        let is_renamed = async || cluster.nodes().all(|node| cluster.name_of(node) != old);
+        eventually("every node has the new name", is_renamed).await;
+        cluster.set_name(cluster.name_of(0));
         cluster.run(&format!("vouch {} {} --yes", two[0] + 1, two[1] + 1)).await.text();
         cluster.run("put lobby topic new").await.text();
         // A call that was under way may have timed out meanwhile.

@@ -4,12 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use flotilla_multiraft::{Kept, LoanReport, Membership, Remains, Remnant};
-use flotilla_placement::ClusterMap;
-use flotilla_proto::metadata::addressed;
+use flotilla_placement::{ClusterMap, DiskNames};
 use flotilla_security::Dialer;
 use flotilla_types::codec::Decoder;
-use flotilla_types::{ClusterId, NodeId, ShardId};
-use futures::future::{join_all, select_ok};
+use flotilla_types::{HistoryName, NodeId, ShardId};
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
 use tonic::Status;
@@ -18,34 +17,53 @@ use super::{CALL_TIMEOUT, RecoverError, addr};
 use crate::dial::{FAN_OUT, call};
 use crate::survey::Survey;
 use crate::upkeep::INVITED_WITHIN;
-use crate::{OneCluster, spread, wire};
+use crate::{names, spread, wire};
 
 const NEWS_WAIT: Duration = INVITED_WITHIN.saturating_mul(2);
 
-/// The address with the newest map, once a node that has just come back has had time to be invited and
+/// The newest map at `addrs`, once a node that has just come back has had time to be invited and
 /// fetch one. By its old map, nodes that were replaced long ago would seem lost.
 ///
 /// Fails if the addresses are of two clusters, or of two histories of one, since only the operator knows which is meant.
-pub(super) async fn best_informed<'a>(
+/// Nodes that have never had `name` are passed over.
+pub(super) async fn best_informed(
     dialer: &Dialer,
-    addrs: &'a [String],
+    name: Option<HistoryName>,
+    addrs: &[String],
     awaits_news: bool,
-) -> Result<Option<&'a String>, RecoverError> {
-    let asks = addrs.iter().map(|addr| spread::whole_map(dialer, addr, NEWS_WAIT));
-    let (maps, ()) = tokio::join!(join_all(asks), sleep(NEWS_WAIT * awaits_news.into()));
-    let maps = Vec::from_iter(addrs.iter().zip(maps).filter_map(|(at, map)| Some((at, map.ok()?))));
-    let mut clusters = maps.iter().map(|(addr, map)| (addr.to_string(), map.cluster()));
+) -> Result<ClusterMap, RecoverError> {
+    let ask = |addr, patience| async move {
+        let (map, disk) = spread::map_and_names(dialer, addr, patience).await?;
+        let known = map.lineage().check_known(name);
+        known.map_err(|error| Status::unavailable(format!("{addr}: {error}")))?;
+        Ok::<_, Status>((addr, map, disk))
+    };
+    let ask_all = |patience| join_all(addrs.iter().map(move |addr| ask(addr, patience)));
+    let (mut answers, ()) = tokio::join!(ask_all(NEWS_WAIT), sleep(NEWS_WAIT * awaits_news.into()));
+    if answers.iter().all(Result::is_err) {
+        answers = ask_all(CALL_TIMEOUT).await;
+    }
+    let failure = answers.iter().find_map(|answer| answer.as_ref().err().cloned());
+    let maps = Vec::from_iter(answers.into_iter().flatten());
+    let mut clusters = maps.iter().map(|(addr, map, _)| (addr.to_string(), map.cluster()));
     if let Some(first) = clusters.next()
         && let Some(other) = clusters.find(|it| it.1 != first.1)
     {
         return Err(RecoverError::TwoClusters(first, other));
     }
-    let Some((best, newest)) = maps.iter().max_by_key(|(addr, map)| (recency(map), *addr)) else {
-        return Ok(None);
+    let Some((best, newest, _)) = maps.iter().max_by_key(|(addr, map, _)| (recency(map), *addr))
+    else {
+        return Err(failure.unwrap_or(Status::invalid_argument("no address was given")).into());
     };
-    match maps.iter().find(|(_, map)| newest.check_history(map.epoch_start()).is_err()) {
-        Some((other, _)) => Err(RecoverError::TwoHistories(best.to_string(), other.to_string())),
-        None => Ok(Some(best)),
+    let is_apart = |(_, map, disk): &&(_, ClusterMap, DiskNames)| {
+        !newest.lineage().includes(disk) || newest.check_history(map.epoch_start()).is_err()
+    };
+    match maps.iter().find(is_apart) {
+        Some((other, map, _)) => Err(RecoverError::TwoHistories(
+            (best.to_string(), newest.name()),
+            (other.to_string(), map.name()),
+        )),
+        None => Ok(newest.clone()),
     }
 }
 
@@ -54,26 +72,21 @@ fn recency(map: &ClusterMap) -> (u32, u64) {
     (map.epoch().0.into(), map.version())
 }
 
-/// The newest map that any node has, and a survey of its nodes.
+/// The newest map that follows on from `map`, perhaps under the name `expected`, and a survey of its nodes.
 pub(super) async fn newest_map(
     dialer: &Dialer,
-    cluster: Option<ClusterId>,
-    addrs: &[String],
+    mut map: ClusterMap,
+    expected: Option<HistoryName>,
 ) -> Result<(ClusterMap, Survey), Status> {
-    if addrs.is_empty() {
-        return Err(Status::invalid_argument("no address was given"));
-    }
-    let one = &cluster.map(OneCluster::from).unwrap_or_default();
-    let fetch = |addr: String| async move {
-        let map = spread::whole_map(dialer, &addr, CALL_TIMEOUT).await?;
-        one.meet(map.cluster()).map(|()| map)
-    };
-    let (mut map, _) = select_ok(addrs.iter().cloned().map(fetch).map(Box::pin)).await?;
     loop {
-        let survey = Survey::take(dialer, &map).await;
+        let (survey, _) = Survey::take_with_strangers(dialer, &map, expected).await;
         match survey.reports.iter().max_by_key(|(_, report)| (report.epoch, report.map_version)) {
             Some((&node, report)) if (report.epoch, report.map_version) > recency(&map) => {
-                map = fetch(addr(&map, node).into()).await?;
+                let newer = spread::whole_map(dialer, addr(&map, node), CALL_TIMEOUT).await?;
+                if newer.cluster() != map.cluster() || !newer.lineage().has_had(map.name()) {
+                    return Err(Status::unavailable(format!("node {node} is of another history")));
+                }
+                map = newer;
             }
             Some(_) => return Ok((map, survey)),
             None => return Err(Status::unavailable("no node answers at its advertised address")),
@@ -90,7 +103,7 @@ pub(super) async fn ask_about_shards(
 ) -> Result<Vec<(NodeId, wire::ShardReports)>, Status> {
     let ids: Vec<_> = shards.iter().map(|shard| shard.0).collect();
     let asks = stream::iter(Vec::from_iter(survey.reports.keys().copied())).map(|node| {
-        let request = addressed(wire::Shards { ids: ids.clone() }, map.cluster(), node);
+        let request = names::to_node(wire::Shards { ids: ids.clone() }, map, node);
         let ask = call(dialer, addr(map, node), CALL_TIMEOUT, |mut n| async move {
             n.report_shards(request).await
         });

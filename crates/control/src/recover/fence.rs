@@ -25,21 +25,20 @@ impl Recovery {
         let mut left: BTreeMap<_, _> = shards.iter().map(|&shard| (shard, Vec::new())).collect();
         while !left.is_empty() {
             let survey;
-            (self.map, survey) = self.map_in(epoch, self.up.iter().copied()).await?;
+            (self.map, survey) = self.map_in(epoch).await?;
             let asked = left.keys().copied().collect();
             let (remains, _) = find_replicas(&self.dialer, &self.map, &survey, asked).await?;
             self.rescues.retain(|it| !left.contains_key(&it.shard));
             self.lenders.retain(|shard, _| !left.contains_key(shard));
             let (blank, mut orders) = (order_with(&self.map), BTreeMap::new());
-            left.retain(|&shard, told| {
-                let unfenced = self.reconsider(shard, remains[&shard].clone(), &survey, told);
+            for (shard, mut told) in std::mem::take(&mut left) {
+                let unfenced = self.reconsider(shard, remains[&shard].clone(), &survey, &told)?;
                 for &node in &unfenced {
                     orders.entry(node).or_insert_with(|| blank.clone()).fenced.push(shard.0);
                     told.extend((!told.contains(&node)).then_some(node));
                 }
-                !unfenced.is_empty()
-            });
-            self.check_directory()?;
+                left.extend((!unfenced.is_empty()).then_some((shard, told)));
+            }
             let Some((node, order)) = orders.first_key_value() else { break };
             if Instant::now() >= deadline {
                 return Err(RecoverError::Interrupted(format!(
@@ -61,20 +60,20 @@ impl Recovery {
         mut remains: Remains,
         survey: &Survey,
         told: &[NodeId],
-    ) -> Vec<NodeId> {
+    ) -> Result<Vec<NodeId>, RecoverError> {
         if told.is_empty() {
-            self.judge(shard, &remains, survey);
+            self.judge(shard, &remains, survey)?;
             let is_rescued = self.rescues.last().is_some_and(|it| it.shard == shard);
-            return if is_rescued { remains.to_fence() } else { Vec::new() };
+            return Ok(if is_rescued { remains.to_fence() } else { Vec::new() });
         }
         // The group may have gained members, and a silent node may have its latest writes.
-        let mut unfenced = self.absent(shard, &remains, survey);
+        let mut unfenced = self.absent_from(shard, &remains, survey);
         unfenced.extend(remains.0.iter().filter(|it| !it.quarantined).map(|it| it.node));
         unfenced.extend(told.iter().filter(|&&node| !survey.is_up(node)));
         if unfenced.is_empty() {
             remains.overlook_fences(told);
             self.choose_survivor(shard, &remains, survey);
         }
-        Vec::from_iter(unfenced)
+        Ok(Vec::from_iter(unfenced))
     }
 }

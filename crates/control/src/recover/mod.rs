@@ -6,6 +6,10 @@
 //! and runs that overlap are kept apart by their [ballots](crate::ballot).
 //!
 //! It also begins a new epoch in every shard, since nothing shows which of them have lost history.
+//!
+//! And it gives the history a new [name](crate::names). Every node must promise that or be declared lost, so a disk
+//! that the run never found stays out. Every node has stored the name before any shard is rescued, so none
+//! serves a rescued shard to a caller with an earlier one.
 
 mod discovery;
 mod fence;
@@ -20,11 +24,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_multiraft::{Kept, Remains, Remnant, Survivor};
-use flotilla_placement::ClusterMap;
-use flotilla_proto::metadata::addressed;
+use flotilla_placement::{ClusterMap, Naming};
 use flotilla_security::Dialer;
-use flotilla_types::{ClusterId, Epoch, NodeId, ShardId};
-use futures::{StreamExt, TryStreamExt, stream};
+use flotilla_types::{ClusterAddress, ClusterId, Epoch, HistoryName, NodeId, ShardId};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 use tonic::Status;
 
@@ -32,34 +35,29 @@ pub(crate) use self::discovery::find_replicas;
 use self::discovery::{best_informed, newest_map};
 pub use self::gaps::{Gap, GapError, Gaps};
 use self::loans::HeldUp;
-use self::lost_nodes::{check_lost, find_machines, still_on};
+use self::lost_nodes::{check_lost, check_silent};
 use self::unapplied::Unsaved;
 pub use self::unapplied::{Keeper, Unapplied};
 use crate::ballot::{Ballot, outbid};
 use crate::dial::{FAN_OUT, call};
-use crate::survey::Survey;
-use crate::upkeep::owes_epoch;
+use crate::survey::{Survey, present};
 use crate::wire::change::Kind;
-use crate::{controller, spread, wire};
+use crate::{controller, names, spread, wire};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const REPEAT_AFTER: Duration = Duration::from_secs(1);
-/// For a new map to reach every node that can store it.
-const SPREAD_TIME: Duration = Duration::from_secs(5);
 const NOT_KEPT: &str = ". Do not wait: that node has not confirmed that it will keep them";
 
 /// What a recovery would do. Making one changes nothing.
 #[derive(Debug)]
 pub struct Recovery {
     dialer: Dialer,
-    addrs: Vec<String>,
     map: ClusterMap,
     /// Those that answered when the plan was made.
     up: BTreeSet<NodeId>,
     /// Once the run has taken one, a node that has not promised it counts as down.
     ballot: Option<Ballot>,
-    has_shut_out_lost: bool,
     /// They will be removed from the cluster.
     pub lost: BTreeSet<NodeId>,
     pub rescues: Vec<Rescue>,
@@ -68,17 +66,13 @@ pub struct Recovery {
     /// Shards that resume by themselves once these nodes stop waiting for lost peers. A rescue would
     /// drop entries that a disk still holds.
     pub excused: Vec<(ShardId, Vec<NodeId>)>,
-    /// Shards that are left alone, because they wait for these nodes, which are not declared lost.
-    pub waiting: Vec<(ShardId, Vec<NodeId>)>,
     /// Nodes that have set aside files that they could not read. No rescue can use those, so the
     /// nodes are told to keep them.
     pub unreadable: BTreeSet<NodeId>,
     /// The operator's choice: a shard is rescued even if one of its loans stands still.
     pub may_abandon_loans: bool,
-    /// Lost nodes whose machines were still switched on when the plan was made.
-    pub still_on: Vec<NodeId>,
-    /// The operator's word that those can never start from their disks again.
-    pub are_disks_gone: bool,
+    /// The operator's word that the disks have gone back in time, so that no shard may take an earlier name.
+    pub has_gone_back: bool,
     /// It is given the entries that a rescue would drop, before that rescue.
     pub keeper: Option<Arc<dyn Keeper>>,
     /// These shards were left down, unless loans may be abandoned.
@@ -106,10 +100,21 @@ pub enum RecoverError {
     )]
     TwoClusters((String, ClusterId), (String, ClusterId)),
     #[error(
-        "{0} and {1} have been through different recoveries, and nothing shows which history was given up. \
-         Stop the nodes of that one and empty them, or leave them out of --addr"
+        "{} has {} and {} has {}: they have been through different recoveries, and nothing shows which history \
+         was given up. Stop the nodes of that one and empty them, or leave them out of --addr",
+        .0.0, names::in_words(.0.1), .1.0, names::in_words(.1.1)
     )]
-    TwoHistories(String, String),
+    TwoHistories((String, Option<HistoryName>), (String, Option<HistoryName>)),
+    #[error(
+        "node {} runs on a disk of another history, which has {}. If that one was given up, stop the node",
+        .0, names::in_words(*.1)
+    )]
+    OtherHistory(NodeId, Option<HistoryName>),
+    #[error(
+        "node {0} runs release 0.3, which cannot take a name. Give it this binary, and the recovery finalizes the \
+         upgrade too. Or give every node release 0.3 again, and use the `recover` of that"
+    )]
+    TooOld(NodeId),
     #[error("node {0} is alive; use `flotilla decommission`, or switch it off for good first")]
     Alive(NodeId),
     #[error(
@@ -118,21 +123,14 @@ pub enum RecoverError {
     )]
     Frozen(NodeId),
     #[error(
-        "the machines of nodes {0:?} accept or refuse connections, so they are still on. Those nodes \
-         may only be frozen, or have certificates that are not trusted here, or could start again and serve \
-         old data. Bring them back, even with empty disks, and leave them out of --lost, or switch the \
-         machines off. If their data directories are destroyed, add --disks-are-gone"
-    )]
-    SwitchedOn(Vec<u32>),
-    #[error(
         "node {0} runs, but has yet to start its replicas, which may be needed. Its log says why"
     )]
     Starting(NodeId),
     #[error(
-        "the directory waits for nodes {0:?}, since any node may know of an earlier recovery; bring \
-         them back, or declare them lost too"
+        "the recovery waits for nodes {0:?}, which do not answer, or run on disks of another history. Every node \
+         must take the cluster's new name, so bring them back, even with empty disks, or add them to --lost"
     )]
-    DirectoryWaits(Vec<u32>),
+    Waits(Vec<u32>),
     #[error(
         "{shards} shards were left down, since their later entries could not be fetched: node {lender} \
          has some of shard {shard}, which node {borrower} has yet to take. See that the two run and \
@@ -168,22 +166,22 @@ impl From<Status> for RecoverError {
 impl Recovery {
     /// Works out which shards cannot go on without the `lost` nodes, or without disks that have
     /// come back empty, old or damaged.
+    ///
+    /// If `dialer` has a name, nodes that have never had it are passed over.
     pub async fn plan(
         dialer: &Dialer,
         addrs: &[String],
         lost: BTreeSet<NodeId>,
     ) -> Result<Recovery, RecoverError> {
-        let informed = best_informed(dialer, addrs, !lost.is_empty()).await?;
-        let (map, survey) =
-            newest_map(dialer, None, informed.map_or(addrs, std::slice::from_ref)).await?;
+        let informed = best_informed(dialer, dialer.name(), addrs, !lost.is_empty()).await?;
+        let (map, survey) = newest_map(dialer, informed, None).await?;
         check_lost(&map, &survey, &lost)?;
-        let still_on = still_on(&find_machines(dialer, &map, &lost).await?);
-        Ok(Recovery { still_on, ..Recovery::look(dialer, addrs, (map, survey), lost, None).await? })
+        check_silent(dialer, &map, &lost).await?;
+        Recovery::look(dialer, (map, survey), lost, None).await
     }
 
     async fn look(
         dialer: &Dialer,
-        addrs: &[String],
         (map, survey): (ClusterMap, Survey),
         lost: BTreeSet<NodeId>,
         ballot: Option<Ballot>,
@@ -193,7 +191,6 @@ impl Recovery {
         let (remains, unreadable) = find_replicas(dialer, &map, &survey, leaderless).await?;
         let mut recovery = Recovery {
             dialer: dialer.clone(),
-            addrs: addrs.to_vec(),
             map,
             up: survey.reports.keys().copied().collect(),
             ballot,
@@ -201,59 +198,62 @@ impl Recovery {
             rescues: Vec::new(),
             lenders: BTreeMap::new(),
             excused: Vec::new(),
-            waiting: Vec::new(),
             unreadable,
             may_abandon_loans: false,
-            still_on: Vec::new(),
-            are_disks_gone: false,
-            has_shut_out_lost: false,
+            has_gone_back: false,
             keeper: None,
             unsaved: Unsaved::new(),
             gaps: Gaps::default(),
         };
-        remains.iter().for_each(|(&shard, remains)| recovery.judge(shard, remains, &survey));
-        recovery.check_directory()?;
+        recovery.check_all_answer(&survey)?;
+        remains.iter().try_for_each(|(&shard, remains)| recovery.judge(shard, remains, &survey))?;
         Ok(recovery)
     }
 
-    fn check_directory(&self) -> Result<(), RecoverError> {
-        match self.waiting.last() {
-            Some((ShardId::DIRECTORY, nodes)) => {
-                Err(RecoverError::DirectoryWaits(nodes.iter().map(|n| n.0).collect()))
-            }
-            _ => Ok(()),
-        }
+    /// Any node may know of an earlier recovery, and each must take the new name.
+    fn check_all_answer(&self, survey: &Survey) -> Result<(), RecoverError> {
+        check_none(self.absent(present(&self.map).map(|seat| seat.id), survey))
     }
 
-    /// The nodes that may have a say in `shard`, and neither answer nor are declared lost.
-    fn absent(&self, shard: ShardId, remains: &Remains, survey: &Survey) -> BTreeSet<NodeId> {
-        let mut absent: BTreeSet<_> =
-            self.map.possible_holders(shard).chain(remains.voters()).collect();
+    /// Those that may have a say in `shard`, and do not answer. One that has joined during this run has none, unless
+    /// it votes.
+    fn absent_from(&self, shard: ShardId, remains: &Remains, survey: &Survey) -> BTreeSet<NodeId> {
         if shard == ShardId::DIRECTORY {
-            absent.extend(self.map.nodes().iter().map(|seat| seat.id));
+            return self.absent(present(&self.map).map(|seat| seat.id), survey);
         }
-        let has_promised = |node| self.ballot.as_ref().is_none_or(|it| it.nodes.contains(&node));
-        let answers = |node| survey.is_up(node) && has_promised(node);
-        absent.retain(|&n| {
-            !answers(n) && !self.lost.contains(&n) && !spread::is_removed(&self.map, n)
-        });
-        absent
+        let holders = self.map.possible_holders(shard).filter(|&node| self.has_promised(node));
+        self.absent(holders.chain(remains.voters()), survey)
     }
 
-    fn judge(&mut self, shard: ShardId, remains: &Remains, survey: &Survey) {
+    /// Those of `nodes` that neither answer nor are declared lost.
+    fn absent(&self, nodes: impl Iterator<Item = NodeId>, survey: &Survey) -> BTreeSet<NodeId> {
+        let is_gone = |node| self.lost.contains(&node) || spread::is_removed(&self.map, node);
+        let answers = |node| survey.is_up(node) && self.has_promised(node);
+        nodes.filter(|&node| !is_gone(node) && !answers(node)).collect()
+    }
+
+    fn has_promised(&self, node: NodeId) -> bool {
+        self.ballot.as_ref().is_none_or(|it| it.nodes.contains(&node))
+    }
+
+    fn judge(
+        &mut self,
+        shard: ShardId,
+        remains: &Remains,
+        survey: &Survey,
+    ) -> Result<(), RecoverError> {
         if !remains.needs_rescue() {
-            return;
+            return Ok(());
         }
-        let absent = self.absent(shard, remains, survey);
-        if !absent.is_empty() {
-            return self.waiting.push((shard, absent.into_iter().collect()));
-        }
+        check_none(self.absent_from(shard, remains, survey))?;
         // The directory goes on from the newest map in any case.
         let excused = remains.to_excuse();
         if shard != ShardId::DIRECTORY && !excused.is_empty() {
-            return self.excused.push((shard, excused));
+            self.excused.push((shard, excused));
+        } else {
+            self.choose_survivor(shard, remains, survey);
         }
-        self.choose_survivor(shard, remains, survey);
+        Ok(())
     }
 
     fn choose_survivor(&mut self, shard: ShardId, remains: &Remains, survey: &Survey) {
@@ -267,31 +267,70 @@ impl Recovery {
         self.rescues.push(Rescue { shard, node, survivor });
     }
 
-    /// Shuts out every earlier run, and then plans again, since one may have acted meanwhile. A run with
-    /// no orders to give needs no ballot. Returns the latest epoch that any node or replica is in.
+    /// Shuts out every earlier run, and then plans again, since one may have acted meanwhile. Returns the
+    /// latest epoch that any node or replica is in.
     async fn take_ballot(&mut self) -> Result<Epoch, RecoverError> {
+        let addrs = Vec::from_iter(self.up.iter().take(3).map(|&it| addr(&self.map, it).into()));
+        let informed = best_informed(&self.dialer, self.map.name(), &addrs, false).await?;
+        self.plan_again(informed, None).await?;
+        self.refuse_gaps().await?;
         let known = Ballot::ask(&self.dialer, &self.map, &self.up).await?;
-        if self.rescues.is_empty() && self.excused.is_empty() {
-            return Ok(known.epoch.max(self.map.epoch()));
-        }
         let ballot = known.outbid(&self.dialer, &self.map).await?;
-        let (epoch, addrs) = (ballot.epoch, self.addrs_of(ballot.nodes.iter().copied()));
-        let (map, survey) = self.newest_map(&addrs).await?;
+        let epoch = ballot.epoch;
+        self.plan_again(self.map.clone(), Some(ballot)).await?;
+        Ok(epoch.max(self.map.epoch()))
+    }
+
+    async fn plan_again(
+        &mut self,
+        map: ClusterMap,
+        ballot: Option<Ballot>,
+    ) -> Result<(), RecoverError> {
+        let (map, survey) = newest_map(&self.dialer, map, None).await?;
         check_lost(&map, &survey, &self.lost)?;
-        let (lost, ballot) = (self.lost.clone(), Some(ballot));
-        let plan = Recovery::look(&self.dialer, &self.addrs, (map, survey), lost, ballot).await?;
+        let plan = Recovery::look(&self.dialer, (map, survey), self.lost.clone(), ballot).await?;
         *self = Recovery {
             may_abandon_loans: self.may_abandon_loans,
-            are_disks_gone: self.are_disks_gone,
-            keeper: self.keeper.take(),
+            has_gone_back: self.has_gone_back,
             gaps: std::mem::take(&mut self.gaps),
+            keeper: self.keeper.take(),
             ..plan
         };
-        Ok(epoch.max(self.map.epoch()))
+        Ok(())
     }
 
     pub fn cluster(&self) -> ClusterId {
         self.map.cluster()
+    }
+
+    /// By the newest map that the run has seen. It has the new name once the run has succeeded.
+    pub fn address(&self) -> ClusterAddress {
+        self.map.address()
+    }
+
+    /// Whether the run puts format 7 in force, which ends the way back to release 0.3.
+    pub fn finalizes_upgrade(&self) -> bool {
+        self.map.name().is_none()
+    }
+
+    /// Whether the run has come far enough for any node to promise it anything.
+    pub fn has_begun(&self) -> bool {
+        self.ballot.is_some()
+    }
+
+    /// The shards that will take no earlier name. One that resumes by itself after it has been named stays among them.
+    pub fn renamed_shards(&self) -> Vec<ShardId> {
+        if self.ballot.as_ref().is_some_and(|ballot| ballot.name == self.map.name()) {
+            return self.map.lineage().last_rescued();
+        }
+        if self.has_gone_back {
+            return self.map.shards().collect();
+        }
+        self.rescues.iter().map(|it| it.shard).chain(self.excused.iter().map(|it| it.0)).collect()
+    }
+
+    fn name(&self) -> HistoryName {
+        self.ballot.as_ref().and_then(|it| it.name).expect("a run that acts has a ballot")
     }
 
     /// Whether it recovers the directory, after which no rule for maximum ages is in force.
@@ -300,7 +339,7 @@ impl Recovery {
     }
 
     /// Returns the new epoch, which is `least_epoch` or later, once every rescued shard has a leader
-    /// and no shard but those that wait can use an older one. Each step is given `patience`.
+    /// and no shard can use an older one. Each step is given `patience`.
     ///
     /// The plan is brought up to date first.
     pub async fn carry_out(
@@ -308,9 +347,8 @@ impl Recovery {
         least_epoch: Epoch,
         patience: Duration,
     ) -> Result<Epoch, RecoverError> {
-        self.refuse_gaps().await?;
-        self.shut_out_lost().await?;
         let epoch = self.take_ballot().await?.plus(1).max(least_epoch);
+        let naming = Naming { name: self.name(), rescued: self.renamed_shards() };
         let (directory, shards): (Vec<_>, Vec<_>) =
             self.rescues.iter().map(|it| it.shard).partition(|&it| it == ShardId::DIRECTORY);
         if !self.rescues.is_empty() {
@@ -318,12 +356,17 @@ impl Recovery {
             self.send(&self.map, keepers.collect()).await?;
         }
         self.keep_logs().await?;
-        self.rescue(directory, self.map.epoch(), patience).await?;
-        let lost = Kind::Lost(wire::Lost { nodes: self.lost.iter().map(|node| node.0).collect() });
+        self.rescue(directory, self.map.epoch(), &naming, patience).await?;
+        let lost = Kind::Lost(wire::Lost {
+            nodes: self.lost.iter().map(|node| node.0).collect(),
+            name: naming.name.to_string(),
+            rescued: naming.rescued.iter().map(|shard| shard.0).collect(),
+        });
         for change in [lost, Kind::Epoch(epoch.0.into())] {
             self.submit(change, patience).await?;
         }
-        let held_up = self.rescue(shards, epoch, patience).await?;
+        self.spread_name(epoch).await?;
+        let held_up = self.rescue(shards, epoch, &naming, patience).await?;
         self.excuse(epoch, patience).await?;
         if let Some((&shard, (node, why))) =
             self.unsaved.first_key_value().filter(|_| !self.may_abandon_loans)
@@ -347,6 +390,20 @@ impl Recovery {
         }
     }
 
+    /// Returns once every node has stored a map with the new name.
+    async fn spread_name(&mut self, epoch: Epoch) -> Result<(), RecoverError> {
+        let survey;
+        (self.map, survey) = self.map_in(epoch).await?;
+        if self.map.name() != Some(self.name()) {
+            return Err(outbid().into());
+        }
+        let order = wire::RescueOrder { is_only_the_map: true, ..order_with(&self.map) };
+        // Any other has joined since the name came into force, and has never had a map without it.
+        let is_known = |node| self.up.contains(&node) || survey.is_up(node);
+        let nodes = present(&self.map).filter(|seat| is_known(seat.id));
+        Ok(self.send(&self.map, nodes.map(|seat| (seat.id, order.clone())).collect()).await?)
+    }
+
     /// Only to nodes that have answered, since a machine that is off would use up all the `patience`.
     async fn submit(&mut self, change: Kind, patience: Duration) -> Result<(), Status> {
         let rescuer =
@@ -357,11 +414,15 @@ impl Recovery {
             let candidates = holders.filter(|node| self.up.contains(node)).collect();
             match controller::submit_to(&self.dialer, &self.map, candidates, change.clone()).await {
                 Err(_) if Instant::now() < deadline => sleep(RETRY_PAUSE).await,
-                outcome => return outcome.map(drop),
+                Err(status) => return Err(status),
+                // The next call must carry any new name.
+                Ok((_, leader)) => {
+                    self.map = spread::whole_map(&self.dialer, &leader, CALL_TIMEOUT).await?;
+                    return Ok(());
+                }
             }
             // The directory may have moved, or one of its nodes may have been slow to answer.
-            let addrs = self.addrs_of(self.up.iter().copied());
-            if let Ok((map, survey)) = self.newest_map(&addrs).await {
+            if let Ok((map, survey)) = self.newest_map().await {
                 self.up.extend(survey.reports.keys().filter(|node| !self.lost.contains(node)));
                 self.map = map;
             }
@@ -373,7 +434,7 @@ impl Recovery {
         if self.excused.is_empty() {
             return Ok(());
         }
-        let (map, _) = self.map_in(epoch, self.excused.iter().map(|(_, nodes)| nodes[0])).await?;
+        let (map, _) = self.map_in(epoch).await?;
         let (blank, mut orders) = (order_with(&map), BTreeMap::new());
         for (shard, nodes) in &self.excused {
             for &node in nodes {
@@ -391,27 +452,15 @@ impl Recovery {
     }
 
     async fn await_epoch(&self, epoch: Epoch, patience: Duration) -> Result<Epoch, RecoverError> {
-        let waiting: BTreeSet<_> = self.waiting.iter().map(|&(shard, _)| shard).collect();
         let deadline = Instant::now() + patience;
-        let spread_by = deadline.min(Instant::now() + SPREAD_TIME);
         loop {
-            let (map, survey) = self.newest_map(&self.addrs).await?;
-            let behind = survey.not_in_epoch(&map, epoch.max(map.epoch()));
-            let left = behind.iter().filter(|shard| !waiting.contains(shard)).count();
-            // One that cannot store the map is passed over in the end, as if it were down.
-            let now = Instant::now();
-            let is_awaited = |(node, report): &(&NodeId, &wire::NodeReport)| {
-                owes_epoch(&map, **node)
-                    && (report.epoch >= map.epoch().0.into() || now < spread_by)
-            };
-            let problem = match survey.reports.iter().find(is_awaited) {
-                _ if left > 0 => format!("{left} shards have yet to begin epoch {epoch}"),
-                Some((node, _)) => {
-                    format!("node {node} has yet to tell the directory of epoch {epoch}")
-                }
-                None => return Ok(epoch.max(map.epoch())),
-            };
-            if now >= deadline {
+            let (map, survey) = self.newest_map().await?;
+            let left = survey.not_in_epoch(&map, epoch.max(map.epoch())).len();
+            if left == 0 {
+                return Ok(epoch.max(map.epoch()));
+            }
+            if Instant::now() >= deadline {
+                let problem = format!("{left} shards have yet to begin epoch {epoch}");
                 return Err(RecoverError::Interrupted(problem));
             }
             sleep(RETRY_PAUSE).await;
@@ -424,6 +473,7 @@ impl Recovery {
         &mut self,
         shards: Vec<ShardId>,
         epoch: Epoch,
+        naming: &Naming,
         patience: Duration,
     ) -> Result<HeldUp, RecoverError> {
         let mut held_up = HeldUp::new();
@@ -434,7 +484,7 @@ impl Recovery {
         self.refuse_gaps().await?;
         self.keep_logs().await?;
         // A directory that had resumed may have changed the map until it was fenced.
-        let (mut map, _) = self.map_in(epoch, rescues.iter().map(|rescue| rescue.node)).await?;
+        let (mut map, _) = self.map_in(epoch).await?;
         let is_directory = rescues[0].shard == ShardId::DIRECTORY;
         let mut rescues = Vec::from_iter(&rescues);
         for turn in 0..rescues.iter().map(|it| self.lenders[&it.shard].len()).max().unwrap_or(0) {
@@ -454,6 +504,7 @@ impl Recovery {
                 return Err(outbid().into());
             }
             map.leap(ballot.number, ballot.max_ages.clone());
+            map.rename(naming);
         }
         let (blank, mut orders) = (order_with(&map), BTreeMap::new());
         for &&Rescue { shard, node, survivor } in &rescues {
@@ -470,6 +521,9 @@ impl Recovery {
             }
         }
         self.send(&map, orders.clone()).await?;
+        if is_directory && !rescues.is_empty() {
+            self.map = map.clone();
+        }
         // A log-only survivor puts its rescue off until a checkpoint has saved its state.
         let is_log_only = |it: &&&Rescue| it.survivor.is_some_and(|s| s.passed_over.is_some());
         let put_off = BTreeSet::from_iter(rescues.iter().filter(is_log_only).map(|it| it.shard.0));
@@ -482,26 +536,17 @@ impl Recovery {
         Ok(held_up)
     }
 
-    /// The newest map, which `nodes` are handed so that they have shut the lost nodes out.
-    async fn map_in(
-        &self,
-        epoch: Epoch,
-        nodes: impl Iterator<Item = NodeId>,
-    ) -> Result<(ClusterMap, Survey), RecoverError> {
-        let (map, survey) = self.newest_map(&self.addrs_of(nodes)).await?;
+    /// The newest map, which nodes are handed so that they have shut the lost nodes out.
+    async fn map_in(&self, epoch: Epoch) -> Result<(ClusterMap, Survey), RecoverError> {
+        let (map, survey) = self.newest_map().await?;
         if map.epoch() < epoch {
             return Err(RecoverError::Interrupted("no node that answers has the new map".into()));
         }
         Ok((map, survey))
     }
 
-    async fn newest_map(&self, addrs: &[String]) -> Result<(ClusterMap, Survey), Status> {
-        newest_map(&self.dialer, Some(self.map.cluster()), addrs).await
-    }
-
-    /// Enough to ask for a map.
-    fn addrs_of(&self, nodes: impl Iterator<Item = NodeId>) -> Vec<String> {
-        nodes.take(3).map(|node| addr(&self.map, node).into()).collect()
+    async fn newest_map(&self) -> Result<(ClusterMap, Survey), Status> {
+        newest_map(&self.dialer, self.map.clone(), Some(self.name())).await
     }
 
     /// The survivors in `to_repeat` are given their orders again, for as long as they do not lead.
@@ -543,13 +588,19 @@ impl Recovery {
     ) -> Result<(), Status> {
         let ballot = self.ballot.as_ref().map_or(0, |it| it.number);
         let sent = stream::iter(orders).map(|(node, order)| {
-            let order = addressed(wire::RescueOrder { ballot, ..order }, map.cluster(), node);
-            call(&self.dialer, addr(map, node), CALL_TIMEOUT, |mut node| async move {
+            let order = names::to_node(wire::RescueOrder { ballot, ..order }, map, node);
+            let sent = call(&self.dialer, addr(map, node), CALL_TIMEOUT, |mut node| async move {
                 node.rescue(order).await
-            })
+            });
+            sent.map_err(move |it| Status::new(it.code(), format!("node {node}: {}", it.message())))
         });
         sent.buffer_unordered(FAN_OUT).try_collect::<Vec<_>>().await.map(drop)
     }
+}
+
+fn check_none(absent: BTreeSet<NodeId>) -> Result<(), RecoverError> {
+    let absent = Vec::from_iter(absent.iter().map(|node| node.0));
+    if absent.is_empty() { Ok(()) } else { Err(RecoverError::Waits(absent)) }
 }
 
 fn order_with(map: &ClusterMap) -> wire::RescueOrder {
@@ -583,13 +634,16 @@ mod tests {
     }
 
     /// Judges shard 0 of three nodes. Each replica is its node, and the last term and index of its log.
-    fn judge(up: &[u32], lost: &[u32], replicas: &[(u32, u64, u64)]) -> Recovery {
+    fn judge(
+        up: &[u32],
+        lost: &[u32],
+        replicas: &[(u32, u64, u64)],
+    ) -> Result<Recovery, RecoverError> {
         let survey =
             Survey { reports: up.iter().map(|&id| (NodeId(id), Default::default())).collect() };
         let lost = lost.iter().copied().map(NodeId).collect();
         let mut recovery = Recovery {
             dialer: Dialer::default(),
-            addrs: vec![],
             map: map(1, 3),
             up: BTreeSet::new(),
             ballot: None,
@@ -597,51 +651,48 @@ mod tests {
             rescues: vec![],
             lenders: BTreeMap::new(),
             excused: vec![],
-            waiting: vec![],
             unreadable: BTreeSet::new(),
             may_abandon_loans: false,
-            still_on: Vec::new(),
-            are_disks_gone: false,
-            has_shut_out_lost: false,
+            has_gone_back: false,
             keeper: None,
             unsaved: Unsaved::new(),
             gaps: Gaps::default(),
         };
-        recovery.judge(ShardId(0), &Remains(replicas.iter().map(replica).collect()), &survey);
-        recovery
+        recovery.judge(ShardId(0), &Remains(replicas.iter().map(replica).collect()), &survey)?;
+        Ok(recovery)
     }
 
     #[test]
     fn a_shard_that_still_has_a_majority_is_left_to_elect() {
-        let recovery = judge(&[1, 2], &[3], &[(1, 2, 9), (2, 2, 9)]);
-        assert!(recovery.rescues.is_empty() && recovery.waiting.is_empty());
+        let recovery = judge(&[1, 2], &[3], &[(1, 2, 9), (2, 2, 9)]).unwrap();
+        assert!(recovery.rescues.is_empty());
     }
 
     #[test]
     fn a_majority_that_could_resume_is_fenced_whole_before_its_survivor_is_chosen() {
-        let mut recovery = judge(&[1, 2, 3], &[], &[]);
+        let mut recovery = judge(&[1, 2, 3], &[], &[]).unwrap();
         let all = [1, 2, 3].map(NodeId);
         let survey = Survey { reports: all.map(|node| (node, Default::default())).into() };
         let waits = |it| Remnant { rejoining: true, ..replica(&it) };
         let mut remains = Remains([(1, 2, 9), (2, 2, 9), (3, 2, 10)].map(waits).into());
-        assert_eq!(recovery.reconsider(ShardId(0), remains.clone(), &survey, &[]), all);
+        assert_eq!(recovery.reconsider(ShardId(0), remains.clone(), &survey, &[]).unwrap(), all);
 
         remains.0[0] = replica(&(1, 3, 30));
         remains.0[1..].iter_mut().for_each(|it| it.quarantined = true);
-        assert_eq!(recovery.reconsider(ShardId(0), remains.clone(), &survey, &all), [NodeId(1)]);
+        assert_eq!(
+            recovery.reconsider(ShardId(0), remains.clone(), &survey, &all).unwrap(),
+            [NodeId(1)]
+        );
         remains.0[0].quarantined = true;
-        assert_eq!(recovery.reconsider(ShardId(0), remains, &survey, &all), []);
+        assert_eq!(recovery.reconsider(ShardId(0), remains, &survey, &all).unwrap(), []);
         let survivor = recovery.rescues.last().unwrap().survivor.unwrap();
         assert_eq!((survivor.node, survivor.quarantined), (NodeId(1), false));
     }
 
     #[test]
     fn a_node_that_may_return_is_waited_for() {
-        let recovery = judge(&[1], &[3], &[(1, 2, 9)]);
-        assert_eq!(
-            (recovery.rescues, recovery.waiting),
-            (vec![], vec![(ShardId(0), vec![NodeId(2)])])
-        );
+        let refusal = judge(&[1], &[3], &[(1, 2, 9)]).unwrap_err();
+        assert!(matches!(refusal, RecoverError::Waits(nodes) if nodes == [2]));
     }
 
     #[test]
@@ -664,8 +715,10 @@ mod tests {
 
     #[test]
     fn an_emptied_disk_counts_as_lost() {
-        let [rescue] = judge(&[1, 2], &[3], &[(2, 2, 9)]).rescues[..] else { panic!("one rescue") };
+        let [rescue] = judge(&[1, 2], &[3], &[(2, 2, 9)]).unwrap().rescues[..] else {
+            panic!("one rescue")
+        };
         assert_eq!((rescue.node, rescue.survivor.unwrap().last_index), (NodeId(2), 9));
-        assert_eq!(judge(&[1, 2], &[3], &[]).rescues[0].survivor, None);
+        assert_eq!(judge(&[1, 2], &[3], &[]).unwrap().rescues[0].survivor, None);
     }
 }

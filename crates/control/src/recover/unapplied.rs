@@ -11,7 +11,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_multiraft::Remnant;
 use flotilla_placement::ClusterMap;
-use flotilla_proto::metadata::addressed;
 use flotilla_types::{NodeId, ShardId};
 use tokio::time::{Instant, sleep};
 use tonic::{Code, Status};
@@ -19,7 +18,7 @@ use tonic::{Code, Status};
 use super::{CALL_TIMEOUT, RETRY_PAUSE, Recovery, Rescue, addr, find_replicas};
 use crate::dial::{Client, call};
 use crate::survey::Survey;
-use crate::wire;
+use crate::{names, wire};
 
 /// Consecutive entries of one replica.
 pub struct Unapplied {
@@ -84,8 +83,7 @@ impl Recovery {
     ) -> Result<(), String> {
         let mut advanced_at = Instant::now();
         loop {
-            let request =
-                addressed(wire::EntriesAfter { shard: shard.0, index }, map.cluster(), node);
+            let request = names::to_node(wire::EntriesAfter { shard: shard.0, index }, map, node);
             let read = |mut node: Client| async move { node.read_entries(request).await };
             match call(&self.dialer, addr(map, node), CALL_TIMEOUT, read).await {
                 Ok(entries) => {

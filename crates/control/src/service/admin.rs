@@ -9,7 +9,6 @@ use prost::Message;
 use tonic::{Request, Response, Status};
 
 use super::Reply;
-use crate::attempts::not_begun;
 use crate::max_ages::HistoryLimit;
 use crate::wire::change::Kind;
 use crate::{Control, LocalNode, controller, hold, max_ages, survey, upgrade};
@@ -67,7 +66,7 @@ impl<L: LocalNode> v1::admin_server::Admin for Control<L> {
         &self,
         request: Request<v1::FinalizeUpgradeRequest>,
     ) -> Reply<v1::FinalizeUpgradeReply> {
-        self.admit(&request).map_err(not_begun)?;
+        self.admit_change(&request)?;
         Ok(Response::new(v1::FinalizeUpgradeReply { format: upgrade::finalize(&self.0).await?.0 }))
     }
 
@@ -75,19 +74,19 @@ impl<L: LocalNode> v1::admin_server::Admin for Control<L> {
         &self,
         request: Request<v1::ChangeNodesRequest>,
     ) -> Reply<v1::ChangeNodesReply> {
-        self.admit(&request).map_err(not_begun)?;
+        self.admit_change(&request)?;
         let map_version = controller::submit(&self.0, Kind::Operator(request.into_inner())).await?;
         Ok(Response::new(v1::ChangeNodesReply { map_version }))
     }
 
     async fn hold(&self, request: Request<v1::HoldRequest>) -> Reply<v1::HoldReply> {
-        self.admit(&request).map_err(not_begun)?;
+        self.admit_change(&request)?;
         controller::submit(&self.0, Kind::Hold(request.into_inner())).await?;
         hold::reply(&self.0.member().map).map(Response::new)
     }
 
     async fn release(&self, request: Request<v1::ReleaseRequest>) -> Reply<v1::ReleaseReply> {
-        self.admit(&request).map_err(not_begun)?;
+        self.admit_change(&request)?;
         controller::submit(&self.0, Kind::Release(request.into_inner())).await?;
         Ok(Response::new(v1::ReleaseReply {}))
     }
@@ -96,7 +95,7 @@ impl<L: LocalNode> v1::admin_server::Admin for Control<L> {
         &self,
         request: Request<v1::SetMaxAgesRequest>,
     ) -> Reply<v1::SetMaxAgesReply> {
-        self.admit(&request).map_err(not_begun)?;
+        self.admit_change(&request)?;
         let pass = request.extensions().get::<Arc<Pass>>();
         if let Some(pass) = pass {
             let mut prefixes = request.get_ref().rules.iter().map(|rule| &rule.prefix);
@@ -123,7 +122,7 @@ impl<L: LocalNode> v1::admin_server::Admin for Control<L> {
         &self,
         request: Request<v1::SetMaxAgesRequest>,
     ) -> Reply<v1::SetMaxAgesReply> {
-        self.admit(&request).map_err(not_begun)?;
+        self.admit_change(&request)?;
         check_size(request.get_ref())?;
         let change = Kind::ConfirmedMaxAges(request.into_inner());
         let map_version = controller::submit(&self.0, change).await?;

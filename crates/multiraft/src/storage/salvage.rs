@@ -17,7 +17,7 @@ use flotilla_shard::{Checkpoint, Engine, EngineError, SlotRange};
 use flotilla_types::codec::{Decoder, Malformed};
 use flotilla_types::{BatchNo, Incarnation, ShardId};
 use flotilla_wal::DIRECTORY as WAL;
-use flotilla_witness::{Testimony, abandoned, set_aside};
+use flotilla_witness::{Testimony, set_aside};
 
 use crate::format::batch::read_section;
 use crate::format::log_only::earlier_segments;
@@ -67,13 +67,6 @@ pub fn salvage(
         next_slot,
         ..salvage.node
     };
-    let is_abandoned = abandoned::is_marked(disk)?;
-    if is_abandoned {
-        salvage.testimony = Testimony::default();
-        // The history that went on may have yet to use the serials that its tombstones keep out.
-        let saved = salvage.replicas.shards.values_mut().map(|(saved, _)| saved);
-        saved.filter(|it| it.image.is_none()).for_each(|it| it.serial = 0);
-    }
     engine.commit(salvage.into_checkpoint(node))?;
     if !is_all_used {
         set_aside::put(disk, WAL)?;
@@ -82,9 +75,6 @@ pub fn salvage(
     }
     disk.sync_dir("")?;
     engine.commit(checkpoint(SavedNode { replay_from: BatchNo(1), ..node }, Vec::new()))?;
-    if is_abandoned {
-        abandoned::unmark(disk)?;
-    }
     Ok(())
 }
 

@@ -18,7 +18,7 @@ use flotilla_placement::ClusterMap;
 use flotilla_proto::v1::store_client::StoreClient;
 use flotilla_proto::{MAX_MESSAGE_BYTES, error_from_status, metadata};
 use flotilla_security::{Channel, Dialer};
-use flotilla_types::{ClusterId, Epoch, Error, Moment, NodeId, ShardId};
+use flotilla_types::{ClusterId, Epoch, Error, HistoryName, Moment, NodeId, ShardId};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use tonic::Status;
@@ -52,7 +52,8 @@ pub struct Sought {
 pub struct Headers {
     cluster: ClusterId,
     node: NodeId,
-    /// A hint may lead to a node that a recovery has given up on.
+    /// This node's own, since a hint may lead to one that a recovery has given up on.
+    name: Option<HistoryName>,
     epoch: Epoch,
     deadline: Moment,
     user: AsciiMetadataValue,
@@ -61,7 +62,8 @@ pub struct Headers {
 
 impl Headers {
     pub fn on<T>(&self, message: T) -> tonic::Request<T> {
-        let mut request = metadata::addressed(message, self.cluster, self.node);
+        let request = metadata::addressed(message, self.cluster, self.node);
+        let mut request = metadata::named(request, self.name);
         if !self.may_forward {
             request.metadata_mut().insert(metadata::NO_FORWARD, MetadataValue::from_static("1"));
         }
@@ -87,6 +89,7 @@ impl Front {
         Here: Future<Output = Result<T, Error>>,
         There: Future<Output = Result<T, Status>>,
     {
+        context.name.check_shard(shard)?;
         if !context.may_forward {
             return here().await;
         }
@@ -169,6 +172,7 @@ impl Front {
             headers: Headers {
                 cluster: map.cluster(),
                 node,
+                name: map.name(),
                 epoch: map.epoch(),
                 deadline,
                 user,
@@ -176,9 +180,13 @@ impl Front {
             },
         };
         let outcome = match timeout(clock::until(deadline), there(hop)).await {
-            Ok(reply) => reply
-                .inspect_err(|it| upstream.note_refusal(it))
-                .map_err(|it| error_from_status(&it).unwrap_or(Error::Interrupted)),
+            Ok(reply) => reply.inspect_err(|it| upstream.note_refusal(it)).map_err(|it| {
+                match error_from_status(&it) {
+                    // That node has yet to hear of this one's name, or is of another history.
+                    Some(Error::UnknownName { .. }) => Error::NoQuorum,
+                    error => error.unwrap_or(Error::Interrupted),
+                }
+            }),
             Err(_) => Err(Error::Interrupted),
         };
         match &outcome {

@@ -3,6 +3,7 @@
 //! Only the host answers a request, and only as a shard's leader. Routes decide no more than who
 //! is asked, so a stale one costs a redirect and never a wrong answer.
 
+mod caller_name;
 pub mod forward;
 pub mod grpc;
 pub mod http;
@@ -19,10 +20,11 @@ use flotilla_placement::NodeState;
 use flotilla_proto::metadata;
 use flotilla_security::{Dialer, Pass};
 use flotilla_types::{Error, Moment};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 use tonic::metadata::{AsciiMetadataValue, MetadataMap};
 
+pub use self::caller_name::CallerName;
 use self::forward::{Forwarder, Sharing};
 pub use self::grpc::services;
 use self::local::Local;
@@ -58,6 +60,8 @@ pub struct Front {
     retiring: AtomicBool,
     /// Once it is cancelled, streams answer what they have taken and end.
     pub closing: CancellationToken,
+    /// Connections that have carried data end at this, since their calls were judged under an earlier name.
+    pub renamed: Notify,
 }
 
 /// What a call's connection and headers say.
@@ -67,6 +71,7 @@ pub struct Context {
     pub buffers: Buffers,
     pub deadline: Moment,
     pub may_forward: bool,
+    pub name: CallerName,
     /// Another node has passed it on.
     pub is_relayed: bool,
     /// Of a forwarded write, as the first node saw it.
@@ -122,6 +127,7 @@ impl Front {
             relays: Relays::default(),
             retiring: AtomicBool::new(false),
             closing: CancellationToken::new(),
+            renamed: Notify::new(),
         }
     }
 
@@ -185,6 +191,7 @@ impl Front {
         Origin { account, buffers, pass, payer }: Origin,
     ) -> Result<(Context, Membership), Error> {
         let membership = self.membership()?;
+        let name = CallerName::of(headers, &membership.map)?;
         metadata::check_pin(headers, membership.map.cluster())?;
         // Giving up a little early leaves time to tell the caller whether its write was applied.
         let timeout = timeout_of(headers).map_or(DEFAULT_TIMEOUT, |timeout| timeout - timeout / 16);
@@ -193,6 +200,7 @@ impl Front {
             buffers,
             deadline: clock::moment() + timeout,
             may_forward: !headers.contains_key(metadata::NO_FORWARD),
+            name,
             is_relayed: headers.contains_key(RELAYED_FOR),
             fingerprint: headers.get(FINGERPRINT).and_then(|it| it.to_str().ok()?.parse().ok()),
             pass,

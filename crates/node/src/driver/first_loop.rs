@@ -19,9 +19,6 @@ use super::{Driver, UPKEEP_INTERVAL};
 use crate::lifecycle::failure;
 use crate::os::clock;
 
-/// No `recover` gives a node up after a shorter silence than this.
-const LONG_PAUSE: Duration = Duration::from_secs(2);
-
 pub struct FirstLoop {
     driver: Arc<Driver>,
     turns: Loop,
@@ -36,23 +33,13 @@ impl FirstLoop {
         Ok(FirstLoop { turns: Loop::new(0, driver.clone()), driver, poll, alarm, upkeep })
     }
 
-    /// `confirm_seat` returns unless another node says that this one has been removed. It takes half a
-    /// second at most, and meanwhile no frame is read.
-    pub fn run(mut self, confirm_seat: impl Fn()) -> ! {
-        let (mut events, mut last_awake) = (Events::with_capacity(256), clock::since_boot());
+    pub fn run(mut self) -> ! {
+        let mut events = Events::with_capacity(256);
         let driver = self.driver.clone();
         driver.send(Instant::now());
         driver.regroup(driver.handle.grouping().loops);
         loop {
             self.wait(&mut events);
-            // Two nodes that were given up while they were frozen would be a majority of their old groups.
-            let awake = clock::since_boot();
-            if awake.saturating_sub(std::mem::replace(&mut last_awake, awake)) >= LONG_PAUSE {
-                confirm_seat();
-                last_awake = clock::since_boot();
-                continue;
-            }
-
             let began = Instant::now();
             self.hear(began, true);
             if self.upkeep.run_if_due(&driver, began) {

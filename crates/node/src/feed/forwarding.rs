@@ -28,6 +28,7 @@ impl Front {
         request: v1::ChangesRequest,
     ) -> Result<impl Stream<Item = Result<(Vec<Change>, v1::ChangesReply), Status>> + use<>, Error>
     {
+        context.name.check_all_shards()?;
         let request_bytes = prost::Message::encoded_len(&request);
         let v1::ChangesRequest { cursor, prefix, slice, slices, awaits_expiry } = request;
         let (cursor, map) = (cursor.unwrap_or_default(), &membership.map);

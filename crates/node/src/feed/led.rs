@@ -46,6 +46,7 @@ impl Front {
         context: Context,
         requests: Messages,
     ) -> Result<Led, Error> {
+        context.name.check_all_shards()?;
         self.host.check_running()?;
         let permit =
             self.connections.acquire(Class::subscription(PAGE_BYTES), context.payer.as_ref());

@@ -109,7 +109,7 @@ impl Failure {
             )
             | Failure::Convicted(_)
             | Failure::DispensableLog(_)
-            | Failure::Control(ControlError::Damaged(_) | ControlError::Abandoned)
+            | Failure::Control(ControlError::Damaged(_))
             | Failure::OpenLog(OpenError::Damaged(_) | OpenError::Foreign)
             | Failure::Job(JobError::Log(ReadError::Damaged(_))) => Some(Doubt::Log),
             _ => None,

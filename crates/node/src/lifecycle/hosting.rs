@@ -3,9 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use flotilla_control::{
-    Control, ControlError, FOUNDING_FILE, MEMBERSHIP_FILE, Membership, Residence,
-};
+use flotilla_control::{Control, ControlError, FOUNDING_FILE, MEMBERSHIP_FILE, Membership};
 use flotilla_multiraft::{Cores, Host, Identity, Input, Recovery};
 use flotilla_placement::ClusterMap;
 use flotilla_shard::Engine;
@@ -80,12 +78,8 @@ impl Node {
         let (node, runtime) = (self.clone(), Handle::current());
         failure::spawn("host", move || {
             let map = first.map.clone();
-            let confirm_seat = || {
-                let confirmed = runtime.block_on(control.confirm_seat());
-                confirmed.unwrap_or_else(|error| failure::stop(error))
-            };
             let error = match node.start_host(first, poll, stamps, runtime.clone()) {
-                Ok(first_loop) => first_loop.run(confirm_seat),
+                Ok(first_loop) => first_loop.run(),
                 Err(error) => error,
             };
             if error.is_of_a_wrong_folder(node.data_dir.stamped) && data_dir::can_refill(&map) {
@@ -140,36 +134,19 @@ impl Node {
         let seat = map.node(node).expect("a member has a seat");
         safeguards::check_rack(&self.rack, seat)?;
         let engine = self.open_engine(&config)?;
-        // Where there can be no such file, `recover` finds none either, and takes this for another machine.
-        let residence = Residence::of(map.cluster(), seat).ok();
-        let declared_lost = residence.filter(|it| it.take_up().unwrap_or_else(|_| it.exists()));
-        if let Some(residence) = &declared_lost {
-            residence.check_witnesses(&map, node)?;
-            tracing::warn!(
-                "`recover` has declared this node lost, so this start counts as a reboot"
-            );
-            self.data_dir.custody.lock().accept_no_proof();
-        }
         self.stamp_places.follow_format(map.format()).map_err(Failure::Stamp)?;
         self.stamp_places.add_own().map_err(Failure::Stamp)?;
         let (mut host, wal) =
             self.recover(&config, Identity { node, incarnation }, &*engine, &mut stamps)?;
         self.data_dir.put_back_strays();
-        if let Some(residence) = declared_lost {
-            // A new incarnation is in no doubt, and nothing would confirm its stamps again.
-            if self.data_dir.custody.lock().suspicion().is_some() {
-                stamps.doubt().map_err(Failure::Stamp)?;
-            }
-            residence.clear().map_err(Failure::Stamp)?;
-        }
         memory_stamp::remove_left_behind(&seat.addr).map_err(Failure::Stamp)?;
         self.rows.get_or_init(|| host.row_cache().clone());
         let (disk, metrics) = (self.data_dir.disk.clone(), self.metrics.clone());
         runtime.spawn(self.purges.clone().run(disk, engine.clone(), wal.purger(), metrics));
         let refilled = seat.incarnation != incarnation;
 
-        let (cluster, epoch) = (map.cluster(), map.epoch_start());
-        let us = Member { cluster, node, incarnation, process: rand::random(), epoch };
+        let (cluster, epoch, name) = (map.cluster(), map.epoch_start(), map.name());
+        let us = Member { cluster, node, incarnation, process: rand::random(), epoch, name };
         let connector = self.connector(us, runtime.clone());
         let links = Links::new(connector, poll.registry().try_clone()?, self.config.links());
         // It holds no vote and no entry. Leaders replace any voter that it has yet to create.

@@ -72,6 +72,8 @@ pub struct Options {
     /// The same as `listen`, unless given.
     pub advertise: Option<String>,
     pub moved_from: Option<String>,
+    /// With `moved_from`: the move waits until this many nodes have been found.
+    pub moved_nodes: usize,
     pub join: Vec<String>,
     pub rack: String,
     pub new_rack: bool,
@@ -135,7 +137,17 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
     let addresses = Addresses::resolve(&options)?;
     let dialer = security.as_deref().map(Security::dialer).unwrap_or_default();
     let dialer = dialer.bound_to(addresses.source());
-    let Options { build, data_dir: path, moved_from, join, rack, new_rack, config, .. } = options;
+    let Options {
+        build,
+        data_dir: path,
+        moved_from,
+        moved_nodes,
+        join,
+        rack,
+        new_rack,
+        config,
+        ..
+    } = options;
     let memory_stamp = MemoryStamp::claim(&addresses.advertise, &path, config.stamp_dir());
     let place = memory_stamp.as_ref().ok().map(|it| it.place.clone());
     let mut safeguards = config.safeguards(&addresses.advertise, place).map_err(Failure::Stamp)?;
@@ -165,6 +177,7 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
         build,
         advertise,
         moved_from,
+        moved_nodes,
         join,
         rack: rack.clone(),
         new_rack,
@@ -255,6 +268,10 @@ impl Node {
         tokio::spawn({
             let front = front.clone();
             async move { front.closing.run_until_cancelled(front.pauses.watch()).await }
+        });
+        tokio::spawn({
+            let front = front.clone();
+            async move { front.watch_name().await }
         });
         let clients = TaskTracker::new();
         let listener = Listener {

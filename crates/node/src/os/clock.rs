@@ -26,11 +26,6 @@ fn steady() -> Moment {
     Moment(micros - micros / CRYSTAL_PARTS)
 }
 
-/// Unlike the other clocks, it counts the time that the machine was suspended, and never steps.
-pub fn since_boot() -> Duration {
-    read(ClockId::Boottime)
-}
-
 fn read(clock: ClockId) -> Duration {
     let time = clock_gettime(clock);
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use flotilla_http2::{Incoming, Limits};
 use flotilla_multiraft::admission::{Account, Admission, Permit};
@@ -36,6 +37,9 @@ const FOLLOW: &str = "/flotilla.v1.Store/Follow";
 const SUBSCRIBE: &str = "/flotilla.v1.Subscriptions/Subscribe";
 const CHANGES: &str = "/flotilla.v1.Feed/Changes";
 const LED_CHANGES: &str = "/flotilla.v1.Feed/LedChanges";
+/// Its calls judge names by rules of their own.
+const CONTROL: &str = "/flotilla.internal.v1.Control/";
+const ADMIN: &str = "/flotilla.v1.Admin/";
 /// Only a node is believed in these. One that is not secured takes anybody's word for it.
 const NODES_HEADERS: [&str; 2] = [RELAYED_FOR, FINGERPRINT];
 
@@ -53,6 +57,7 @@ pub struct Connection {
     pub addresses: TcpConnectInfo,
     /// If the node is secured.
     pub caller: Option<Caller>,
+    pub has_carried_data: AtomicBool,
 }
 
 enum Refusal {
@@ -76,12 +81,23 @@ impl Refusal {
 impl Connection {
     pub async fn serve(self, stream: Stream) -> io::Result<()> {
         let this = Arc::new(self);
+        let mut renamed = Box::pin(this.front.renamed.notified());
+        let renamed = async {
+            loop {
+                renamed.as_mut().await;
+                renamed.set(this.front.renamed.notified());
+                if this.has_carried_data.load(SeqCst) {
+                    return io::Error::other("the cluster has a new name");
+                }
+            }
+        };
         // A task of its own, so that a call wakes none of the futures that may end the connection.
         let serving = AbortOnDropHandle::new(tokio::spawn(this.clone().serve_calls(stream)));
         let lapsed = async { Some(this.caller.as_ref()?.lapsed().await) };
         tokio::select! {
             ended = serving => ended?,
             Some(why) = lapsed => Err(why),
+            why = renamed => Err(why),
         }
     }
 
@@ -109,9 +125,11 @@ impl Connection {
         request.headers_mut().remove("grpc-encoding");
         // Before the credentials, which another cluster would refuse for good.
         let is_for_us = self.front.check_addressee(request.headers()).map_err(Refusal::Misdirected);
+        let is_known = self.check_name(&request);
         // Even what is not gRPC counts against the connection's limits.
         let admitted = self.admit(&mut request, user.as_ref());
         let pass = admitted.as_ref().ok().and_then(|(pass, _)| pass.clone());
+        let is_for_us = is_known.map_err(|it| self.refuse_name(it, pass.is_some())).and(is_for_us);
         let path = request.uri().path();
         let shares = if matches!(path, FOLLOW | SUBSCRIBE | CHANGES | LED_CHANGES) {
             &self.follow_buffers
@@ -156,6 +174,26 @@ impl Connection {
             let response = this.dispatch(request.map(guard), origin).await;
             buffers.send(response.map(|body| Revocable { body, pass }), sheddable, Some(permit))
         }
+    }
+
+    fn check_name(&self, request: &Request<Incoming>) -> Result<(), Error> {
+        let path = request.uri().path();
+        if path.starts_with(CONTROL) {
+            return Ok(());
+        }
+        if !path.starts_with(ADMIN) && !self.has_carried_data.load(SeqCst) {
+            self.has_carried_data.store(true, SeqCst);
+        }
+        self.front.check_name(request.headers())
+    }
+
+    /// A secured node tells its name only to those whom it knows.
+    fn refuse_name(&self, error: Error, has_pass: bool) -> Refusal {
+        let Error::UnknownName { name } = error else { return Refusal::Grpc(error) };
+        let name = name.filter(|_| has_pass || self.caller.is_none());
+        let mut status = status_from_error(Error::UnknownName { name });
+        status.metadata_mut().insert(metadata::MISDIRECTED, 1.into());
+        Refusal::Misdirected(status)
     }
 
     fn dispatch(

@@ -165,6 +165,7 @@ impl Listener {
                     follow_buffers: ConnectionBuffers::new(self.buffers.clone()),
                     addresses,
                     caller,
+                    has_carried_data: false.into(),
                 };
                 self.clients.track_future(client.serve(stream)).await?;
                 Ok(None)

@@ -19,7 +19,7 @@ use super::direct::Direct;
 use super::forwarding::Forwarding;
 use super::ids::Ids;
 use crate::api::grpc::framing::Messages;
-use crate::api::{Context, Front};
+use crate::api::{CallerName, Context, Front};
 use crate::os::clock;
 use crate::server::limits::buffers::grow;
 use crate::server::limits::connections::Class;
@@ -34,6 +34,7 @@ pub struct Subscribing {
     front: Arc<Front>,
     pass: Option<Arc<Pass>>,
     payer: Option<Arc<Pass>>,
+    name: CallerName,
     /// `None` once the client has finished sending.
     requests: Option<Messages>,
     ids: Ids,
@@ -72,6 +73,7 @@ impl Front {
             front: self.clone(),
             pass: context.pass.clone(),
             payer: context.payer.clone(),
+            name: context.name.clone(),
             requests: Some(requests),
             ids: Ids::default(),
             permit: self.connections.empty_permit(context.payer.as_ref()),
@@ -196,6 +198,7 @@ impl Subscribing {
     fn admit(&mut self, wanted: v1::Subscription, map: &ClusterMap) -> Result<Subscription, Error> {
         let mut wanted = Subscription::try_from(wanted)?;
         self.pass.as_ref().map_or(Ok(()), |pass| pass.check(Role::Read, &wanted.partition))?;
+        self.name.check_shard(map.tokens().shard_of(&wanted.partition))?;
         if let Start::After(Cursor { cluster, epoch_start, .. }) = wanted.start {
             if ![ClusterId(0), map.cluster()].contains(&cluster) {
                 return Err(Error::Invalid(format!(

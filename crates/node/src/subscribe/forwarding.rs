@@ -16,7 +16,7 @@ use flotilla_client::{Client, Key, Options, Subscriptions};
 use flotilla_control::Membership;
 use flotilla_multiraft::subscribe::{Audience, Delivery, LONGEST_WAIT, delivery_bytes, weight};
 use flotilla_security::Dialer;
-use flotilla_types::{Error, Event, Subscription, Target};
+use flotilla_types::{Error, Event, HistoryName, Subscription, Target};
 use foldhash::HashMap;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, Interval, MissedTickBehavior, Sleep, interval_at, sleep};
@@ -32,7 +32,8 @@ const HEARTBEAT: Duration = Duration::from_secs(1);
 
 pub struct OwnClient {
     dialer: Dialer,
-    client: Mutex<Weak<Client>>,
+    /// With the name that it calls under.
+    client: Mutex<(Weak<Client>, Option<HistoryName>)>,
 }
 
 impl OwnClient {
@@ -45,15 +46,15 @@ impl OwnClient {
         Membership { node, map, .. }: &Membership,
     ) -> Result<Arc<Client>, Error> {
         let mut shared = self.client.lock().await;
-        if let Some(client) = shared.upgrade() {
+        if let Some(client) = shared.0.upgrade().filter(|_| shared.1 == map.name()) {
             return Ok(client);
         }
-        let (cluster, dialer) = (Some(map.cluster()), self.dialer.clone());
+        let (cluster, dialer) = (Some(map.cluster()), self.dialer.clone().naming(map.name()));
         let options = Options { timeout: LONGEST_SEARCH, cluster, dialer, ..Options::default() };
         let ourselves = &map.node(*node).ok_or(Error::NoQuorum)?.addr;
         let client =
             Arc::new(Client::connect(&[ourselves], options).await.or(Err(Error::NoQuorum))?);
-        *shared = Arc::downgrade(&client);
+        *shared = (Arc::downgrade(&client), map.name());
         Ok(client)
     }
 }

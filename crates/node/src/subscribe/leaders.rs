@@ -110,6 +110,7 @@ impl Leaders {
         // On a detour, each of the two nodes has half the time for which a record may wait.
         let is_detour = context.is_relayed || !requests.metadata().contains_key(NO_FORWARD);
         requests.metadata_mut().insert(RELAYED_FOR, context.user());
+        let requests = flotilla_proto::metadata::named(requests, map.name());
         let ended = CancellationToken::new();
         let requests = requests.map(|it| it.take_until(ended.clone().cancelled_owned()).boxed());
         // HTTP/2 keeps a stream for as long as either half is held.

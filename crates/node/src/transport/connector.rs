@@ -60,7 +60,7 @@ impl Established {
 pub type Dial = AbortOnDropHandle<()>;
 
 pub struct Connector {
-    /// But for its epoch, which may have moved on.
+    /// But for its epoch and name, which may have moved on.
     pub us: Member,
     /// The newest.
     pub map: Box<dyn Fn() -> Option<Arc<ClusterMap>> + Send + Sync>,
@@ -79,8 +79,11 @@ impl Connector {
         Formats { oldest, newest: FormatVersion::newest() }
     }
 
-    fn member(&self) -> Member {
-        Member { epoch: (self.map)().map_or(self.us.epoch, |map| map.epoch_start()), ..self.us }
+    /// Both by one map, since the formats say whether the name is sent.
+    fn introduction(&self) -> (Member, Formats) {
+        let Some(map) = (self.map)() else { return (self.us, self.formats()) };
+        let us = Member { epoch: map.epoch_start(), name: map.name(), ..self.us };
+        (us, Formats { oldest: map.format(), newest: FormatVersion::newest() })
     }
 
     /// A node that our map does not show yet is welcome, unless it is in an earlier epoch: its own map is newer.
@@ -98,8 +101,8 @@ impl Connector {
     pub async fn accept(&self, mut stream: Stream) -> Result<(), HandshakeError> {
         let is_shut_out = |theirs: &Greeting| self.is_shut_out(theirs);
         let began = Instant::now();
-        let answer =
-            handshake::answer(&mut stream, self.member(), self.formats(), PATIENCE, is_shut_out);
+        let (us, formats) = self.introduction();
+        let answer = handshake::answer(&mut stream, us, formats, PATIENCE, is_shut_out);
         let answered = timeout(LONGEST_PATIENCE, answer).await;
         let theirs = answered.map_err(io::Error::from)??;
         (self.deliver)(Established::new(stream, theirs, false, began)?);
@@ -167,7 +170,8 @@ impl Connector {
         let opened = timeout(patience, self.dialer.open_link(socket)).await;
         let mut stream = opened.map_err(io::Error::from)??;
         let began = Instant::now();
-        let ours = Greeting { formats: self.formats(), from: self.member(), ..ours };
+        let (from, formats) = self.introduction();
+        let ours = Greeting { formats, from, ..ours };
         let offer = handshake::offer(&mut stream, ours, |theirs| self.is_shut_out(theirs));
         let offered = timeout(patience, offer).await;
         let theirs = offered.map_err(io::Error::from)??;

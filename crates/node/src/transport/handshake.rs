@@ -7,6 +7,7 @@
 //! ```text
 //! | "FLOTILLA" | oldest: 2 | newest: 2 | channel: 1 | cluster: 8 | from: 4 | incarnation: 8 | process: 8 |
 //! | to: 4 | session: 8 | CRC-32: 4 | where the sender's epoch starts: 8 | CRC-32: 4 |
+//! and then, if `oldest` is 7 or more:    | the name of its history, padded with zeros: 16 | CRC-32: 4 |
 //! ```
 //!
 //! Integers are little-endian. Each side names the formats that it speaks, from the one in force to its
@@ -18,7 +19,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut};
 use flotilla_multiraft::Channel;
-use flotilla_types::{ClusterId, EpochStart, FormatVersion, Incarnation, NodeId};
+use flotilla_types::{ClusterId, EpochStart, FormatVersion, HistoryName, Incarnation, NodeId};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 
@@ -29,6 +30,7 @@ const PREFIX_BYTES: usize = MAGIC.len() + 2;
 const RANGE_BYTES: usize = PREFIX_BYTES + 2;
 const GREETING_BYTES: usize = RANGE_BYTES + 45;
 const EPOCH_BYTES: usize = 12;
+const NAME_BYTES: usize = 16;
 const CONFIRMED: u8 = 1;
 
 /// Who a node says that it is.
@@ -41,6 +43,8 @@ pub struct Member {
     pub process: u64,
     /// That of its map.
     pub epoch: EpochStart,
+    /// Likewise. Nodes link only under one name.
+    pub name: Option<HistoryName>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,6 +102,11 @@ pub enum HandshakeError {
          holds the history that was given up"
     )]
     Forked(NodeId),
+    #[error(
+        "node {0} has another name than this one. Unless one of them is about to hear of a recovery, empty the \
+         data directory of whichever holds the history that was given up"
+    )]
+    OtherName(NodeId),
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -168,6 +177,9 @@ fn check(
     if expected != found {
         return Err(HandshakeError::WrongNode { expected, found });
     }
+    if theirs.from.name != us.name {
+        return Err(HandshakeError::OtherName(theirs.from.node));
+    }
     if theirs.from.epoch.epoch() == us.epoch.epoch() && theirs.from.epoch != us.epoch {
         return Err(HandshakeError::Forked(theirs.from.node));
     }
@@ -184,6 +196,17 @@ fn checked(bytes: &[u8]) -> Result<&[u8], HandshakeError> {
     (checksum.get_u32_le() == crc32fast::hash(body)).then_some(body).ok_or(HandshakeError::Garbage)
 }
 
+async fn read_name(
+    stream: &mut (impl AsyncRead + Unpin),
+) -> Result<Option<HistoryName>, HandshakeError> {
+    let mut bytes = [0; NAME_BYTES + 4];
+    stream.read_exact(&mut bytes).await?;
+    match str::from_utf8(checked(&bytes)?).map(|text| text.trim_end_matches('\0')) {
+        Ok("") => Ok(None),
+        text => text.ok().and_then(|it| it.parse().ok()).map(Some).ok_or(HandshakeError::Garbage),
+    }
+}
+
 impl Greeting {
     fn encode(&self) -> Vec<u8> {
         let mut bytes = range(self.formats);
@@ -198,6 +221,12 @@ impl Greeting {
         let EpochStart(start) = self.from.epoch;
         bytes.put_u64_le(start);
         bytes.put_u32_le(crc32fast::hash(&start.to_le_bytes()));
+        if self.formats.oldest >= FormatVersion::V7 {
+            let mut name = HistoryName::to_field(self.from.name).into_bytes();
+            name.resize(NAME_BYTES, 0);
+            bytes.put_slice(&name);
+            bytes.put_u32_le(crc32fast::hash(&name));
+        }
         bytes
     }
 
@@ -220,6 +249,7 @@ impl Greeting {
         let (mut fields, mut epoch) = (&checked(&bytes)?[RANGE_BYTES..], [0; EPOCH_BYTES]);
         stream.read_exact(&mut epoch).await?;
         let epoch = EpochStart(checked(&epoch)?.get_u64_le());
+        let name = if oldest >= FormatVersion::V7 { read_name(stream).await? } else { None };
         Ok(Greeting {
             formats,
             channel: if fields.get_u8() == 0 { Channel::Live } else { Channel::Bulk },
@@ -229,6 +259,7 @@ impl Greeting {
                 incarnation: Incarnation(fields.get_u64_le()),
                 process: fields.get_u64_le(),
                 epoch,
+                name,
             },
             to: NodeId(fields.get_u32_le()),
             session: fields.get_u64_le(),
@@ -248,6 +279,7 @@ mod tests {
         incarnation: Incarnation(11),
         process: 1,
         epoch: EpochStart(0),
+        name: None,
     };
     const TWO: Member = Member {
         cluster: ClusterId(7),
@@ -255,6 +287,7 @@ mod tests {
         incarnation: Incarnation(22),
         process: 2,
         epoch: EpochStart(0),
+        name: None,
     };
     const SIX: Formats = formats(6, 6);
     const HELLO: Greeting =
@@ -314,6 +347,26 @@ mod tests {
             outcomes,
             (Err(HandshakeError::Forked(_)), Err(HandshakeError::Forked(_)))
         ));
+    }
+
+    #[tokio::test]
+    async fn nodes_link_only_under_one_name() {
+        let [a, b] = [1, 2].map(|random| Some(HistoryName::drawn(random)));
+        for (ours, theirs) in [(a, a), (a, b), (a, None), (None, a)] {
+            let (mut near, mut far) = tokio::io::duplex(256);
+            let speaks = |name: Option<_>| formats(if name.is_some() { 7 } else { 6 }, 7);
+            let (from, two) = (Member { name: ours, ..ONE }, Member { name: theirs, ..TWO });
+            let (dialler, listener) = tokio::join!(
+                offer(&mut near, Greeting { formats: speaks(ours), from, ..HELLO }, |_| false),
+                answer(&mut far, two, speaks(theirs), Duration::MAX, |_| false)
+            );
+            for outcome in [dialler, listener] {
+                match ours == theirs {
+                    true => assert_eq!(outcome.unwrap().from.name, ours),
+                    false => assert!(matches!(outcome, Err(HandshakeError::OtherName(_)))),
+                }
+            }
+        }
     }
 
     #[tokio::test]

@@ -51,6 +51,7 @@ impl Side {
         let (sender, established) = mpsc::channel();
         let connector = Arc::new(Connector {
             us: Member {
+                name: None,
                 cluster: ClusterId(1),
                 node: NodeId(node),
                 incarnation: Incarnation(node.into()),

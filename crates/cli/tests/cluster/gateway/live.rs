@@ -45,18 +45,17 @@ async fn a_long_poll_ends_after_a_recovery_has_lost_the_last_record() {
     let gateway = Gateway::start(&cluster, "--long-poll 1s --timeout 80s").await;
     gateway.send("PUT stream/room", &[TEXT], "kept").await.is(201);
     let mut events = gateway.open(FOLLOW, &[], "").await;
-    let lost = format!("{},{}", cluster.id(0).await.0, cluster.id(1).await.0);
-    // So that the survivor has the stream.
-    cluster.stop(0).await;
-    cluster.run("put room key value").await.text();
-    cluster.restart(0);
-    cluster.await_whole().await;
-    cluster.stop(2).await;
+    cluster.kill(0..3);
+    cluster.shell("for n in 0 1 2; do cp -a node-$n copy-$n; done").await;
+    cluster.restart_all();
     gateway.send("POST stream/room", &[TEXT], "lost").await.is(204);
     events_until(&mut events, "lost").await;
-    cluster.kill([0, 1]);
-    cluster.restart(2);
-    cluster.run(&format!("recover --lost {lost} --accept-data-loss --timeout 60s")).await.text();
+    cluster.cut_power(0..3);
+    cluster.shell("for n in 0 1 2; do rm -r node-$n; mv copy-$n node-$n; done").await;
+    cluster.restart_all();
+    cluster.await_whole().await;
+    // It rescues no shard, so the gateway carries on with all that it has in memory.
+    cluster.run("recover --accept-data-loss").await.text();
 
     let whole = gateway.get("stream/room").await.is(200);
     assert_eq!(whole.body, "kept");

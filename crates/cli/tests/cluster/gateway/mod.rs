@@ -47,8 +47,7 @@ impl Gateway {
     }
 
     fn command(cluster: &Cluster, flags: &str) -> Command {
-        let line =
-            format!("gateway --listen 127.0.0.1:0 --addr {} {flags}", cluster.addrs().join(","));
+        let line = format!("gateway --listen 127.0.0.1:0 --addr {} {flags}", cluster.address());
         flotilla(line.trim_end())
     }
 

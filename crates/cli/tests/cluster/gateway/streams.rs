@@ -84,6 +84,7 @@ async fn a_gateway_refuses_an_offset_from_another_recovery_of_the_same_copies() 
     let mut abandoned = None;
     for text in ["first", "second"] {
         cluster.shell("for n in 0 1 2; do rm -r node-$n; cp -a copy-$n node-$n; done").await;
+        cluster.set_name(None);
         cluster.restart_all();
         cluster.await_whole().await;
         cluster.run("recover --accept-data-loss").await.text();

@@ -5,13 +5,15 @@ use std::fs::{self, OpenOptions};
 use std::net::Ipv4Addr;
 use std::path::PathBuf;
 use std::process::{Child, Command};
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use flotilla_client::{Client, Dialer, Options};
-use flotilla_control::Admin;
+use flotilla_control::{Admin, stored_map};
+use flotilla_disk::RealDisk;
 use flotilla_proto::v1::ClusterStatus;
 use flotilla_proto::v1::change_nodes_request::Action;
-use flotilla_types::{NodeId, WallTime};
+use flotilla_types::{HistoryName, NodeId, WallTime};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -42,6 +44,8 @@ pub struct Cluster {
     secured: bool,
     has_fake_clocks: bool,
     env: Vec<(&'static str, &'static str)>,
+    /// What clients and commands are given. There is none until `recover` has printed one.
+    name: Mutex<Option<HistoryName>>,
 }
 
 fn fresh_host() -> Ipv4Addr {
@@ -98,6 +102,7 @@ impl Cluster {
             secured: false,
             has_fake_clocks: false,
             env: Vec::new(),
+            name: Mutex::default(),
         };
         cluster.configure(config);
         cluster
@@ -122,10 +127,34 @@ impl Cluster {
 
     pub fn dialer(&self) -> Dialer {
         if !self.secured {
-            return Dialer::default();
+            return Dialer::default().naming(self.name());
         }
         let [ca, certificate, key] = self.admin_files();
-        Dialer::with_certificate(&ca, &certificate, &key).unwrap()
+        Dialer::with_certificate(&ca, &certificate, &key).unwrap().naming(self.name())
+    }
+
+    pub fn name(&self) -> Option<HistoryName> {
+        *self.name.lock().unwrap()
+    }
+
+    /// For clients and commands from now on.
+    pub fn set_name(&self, name: Option<HistoryName>) {
+        *self.name.lock().unwrap() = name;
+    }
+
+    /// That of the map on the node's disk.
+    pub fn name_of(&self, node: usize) -> Option<HistoryName> {
+        stored_map(&RealDisk::new(self.data_dir(node)).unwrap()).unwrap().unwrap().name()
+    }
+
+    /// For `--addr`: the name, if clients have been given one, and `nodes`.
+    pub fn address_of(&self, nodes: impl IntoIterator<Item = usize>) -> String {
+        let nodes = nodes.into_iter().map(|node| self.addr(node)).collect();
+        flotilla_types::ClusterAddress { name: self.name(), nodes }.to_string()
+    }
+
+    pub fn address(&self) -> String {
+        self.address_of(self.nodes())
     }
 
     fn admin_files(&self) -> [PathBuf; 3] {
@@ -427,14 +456,15 @@ impl Cluster {
         .unwrap()
     }
 
-    /// Runs a client command, patiently unless it has a timeout of its own.
+    /// Runs a client command, patiently unless it has a timeout of its own. The name that `recover` prints is used
+    /// from then on.
     pub async fn run(&self, line: &str) -> Outcome {
         let timeout = if line.contains("--timeout") {
             String::new()
         } else {
             format!(" --timeout {PATIENCE:?}")
         };
-        let mut command = flotilla(&format!("{line} --addr {}{timeout}", self.addrs().join(",")));
+        let mut command = flotilla(&format!("{line} --addr {}{timeout}", self.address()));
         if line.starts_with("recover") {
             command.current_dir(&self.dir);
         }
@@ -442,7 +472,11 @@ impl Cluster {
             let names = ["FLOTILLA_TLS_CA", "FLOTILLA_TLS_CERT", "FLOTILLA_TLS_KEY"];
             command.envs(names.into_iter().zip(self.admin_files()));
         }
-        super::finish(command).await
+        let outcome = super::finish(command).await;
+        if line.starts_with("recover") && !line.contains("--dry-run") {
+            outcome.printed_name().inspect(|&name| self.set_name(Some(name)));
+        }
+        outcome
     }
 
     /// Runs a client command of the last release, on a cluster that is not secured.

@@ -75,6 +75,11 @@ pub async fn finish(mut command: Command) -> Outcome {
 }
 
 impl Outcome {
+    /// The name in the address that it printed, as text or as JSON.
+    pub fn printed_name(&self) -> Option<flotilla_types::HistoryName> {
+        self.stdout.split_once('@')?.0.rsplit([' ', '"']).next()?.parse().ok()
+    }
+
     #[track_caller]
     pub fn text(self) -> String {
         assert_eq!(self.status, Some(0), "{self:?}");

@@ -75,6 +75,10 @@ impl Front {
             match request {
                 Ok(Request::Read(query)) => {
                     let shard = membership.map.tokens().shard_at(query.token());
+                    if let Err(error) = context.name.check_shard(shard) {
+                        replies[index].result = Some(error.into());
+                        continue;
+                    }
                     let leader = membership.map.possible_holders(shard).next();
                     let group = groups.entry(leader.filter(|_| context.may_forward)).or_default();
                     group.push(Read { index, shard, query });

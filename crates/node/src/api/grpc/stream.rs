@@ -27,7 +27,7 @@ use super::gathering::{Gathering, cost_of};
 use super::paced_refusals::PacedRefusals;
 use super::shedding::{self, Room, Shed};
 use crate::api::grpc::encoded_replies::EncodedReplies;
-use crate::api::{Context, DEFAULT_TIMEOUT, Front};
+use crate::api::{CallerName, Context, DEFAULT_TIMEOUT, Front};
 use crate::driver::{Call, Mailbox};
 use crate::os::clock;
 use crate::server::limits::refusals::{self, refuse};
@@ -44,6 +44,7 @@ pub struct Exchange {
     account: Arc<Account>,
     /// `None` on a node that is not secured.
     pass: Option<Arc<Pass>>,
+    name: CallerName,
     mailbox: Arc<Mailbox>,
     refusals: PacedRefusals,
     requests: Messages,
@@ -62,7 +63,7 @@ pub struct Exchange {
 impl Front {
     pub(in crate::api) fn stream(
         self: &Arc<Self>,
-        Context { account, buffers, pass, .. }: Context,
+        Context { account, buffers, pass, name, .. }: Context,
         requests: Messages,
     ) -> Exchange {
         Exchange {
@@ -71,6 +72,7 @@ impl Front {
             refusals: PacedRefusals::new(buffers.permit()),
             account,
             pass,
+            name,
             requests,
             gathering: None,
             closing: Box::pin(self.closing.child_token().cancelled_owned()),
@@ -187,7 +189,10 @@ impl Exchange {
 
     fn take_calls(&mut self, message: Bytes) -> Result<usize, Status> {
         let tokens = self.tokens();
-        if let Some(mut message) = PlainMessage::check(&message) {
+        // Only a decoded call can be judged by its shard.
+        if !self.name.may_be_refused()
+            && let Some(mut message) = PlainMessage::check(&message)
+        {
             let count = message.call_count();
             match tokens {
                 Ok(tokens) => self.submit_plain(message, tokens),
@@ -246,6 +251,7 @@ impl Exchange {
             self.account.check(Load::one(OVERHEAD_BYTES)).map_err(|limit| (tag, refuse(limit)))?;
             let tokens = tokens.as_ref().map_err(|error| (tag, error.clone()))?;
             let call = Call::check(call, self.pass.as_deref(), tokens)?;
+            self.name.check_shard(call.shard).map_err(|error| (tag, error))?;
             admitted.add(call.operation.cost()).map(|()| call).map_err(|limit| (tag, refuse(limit)))
         };
         let mut calls = Vec::new();

@@ -17,13 +17,14 @@ const ENGINE: &str = super::ENGINE;
 const SET_ASIDE: &str = flotilla_witness::set_aside::DIRECTORY;
 const STRAYS: &str = "strays";
 /// A node replaces or removes these, if it cannot read them.
-const SMALL_FILES: [&str; 7] = [
+const SMALL_FILES: [&str; 8] = [
     "identity",
     "identity.condemned",
     "membership",
     "founding",
     "seat",
     "recovery",
+    flotilla_control::PROMISED_FILE,
     stamp_places::FILE,
 ];
 

@@ -42,6 +42,8 @@ const DATA: [&str; 2] = [flotilla_wal::DIRECTORY, ENGINE];
 
 #[derive(Debug, thiserror::Error)]
 pub enum DataDirError {
+    #[error("it is from a history that a recovery gave up: empty it, and the node is refilled")]
+    Abandoned,
     #[error("it is in use by another process. Give each node a directory of its own")]
     InUse,
     #[error(
@@ -124,8 +126,6 @@ impl DataDir {
         keep_from_other_users(path);
         if path.join(ENGINE_CONDEMNED).try_exists()? {
             condemn(&disk, Doubt::Engine)?;
-        } else if flotilla_witness::abandoned::is_marked(&*disk)? {
-            condemn(&disk, Doubt::Log)?;
         }
         let (custody, stamps) = match Custody::open(disk.clone(), &DATA, safeguards) {
             Err(CustodyError::Nameless) => reincarnate(&disk, safeguards, config)?,
@@ -228,6 +228,10 @@ fn check_format(disk: &RealDisk) -> Result<(), DataDirError> {
     if let Err(ControlError::TooNew(error)) = stored_map(disk) {
         return Err(DataDirError::TooNew(error));
     }
+    // Release 0.3 was stopped while it gave this disk up. Its map no longer shows that it is of another history.
+    if disk.root().join("identity.abandoned").try_exists()? {
+        return Err(DataDirError::Abandoned);
+    }
     let names = match disk.list(ENGINE) {
         Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
         listed => listed?,
@@ -279,8 +283,6 @@ pub fn can_refill(map: &ClusterMap) -> bool {
 pub fn condemn(disk: &RealDisk, doubt: Doubt) -> Result<(), DataDirError> {
     let is_small = |map: Option<ClusterMap>| map.is_some_and(|map| !can_refill(&map));
     match stored_map(disk).map(is_small) {
-        // The cluster has gone on without this disk, so it needs nothing from it.
-        _ if flotilla_witness::abandoned::is_marked(disk)? => {}
         Ok(true) => return Err(DataDirError::Irreplaceable),
         Err(_) if founding_map(disk).is_ok_and(is_small) => return Err(DataDirError::Unplaced),
         _ => {}

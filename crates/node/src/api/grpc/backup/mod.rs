@@ -53,6 +53,7 @@ impl BackupService {
         if shard.0 >= membership.map.shard_count() {
             return Err(Error::Invalid(format!("there is no shard {shard}")));
         }
+        context.name.check_shard(shard)?;
         Ok(context)
     }
 
@@ -127,7 +128,8 @@ impl Backup for BackupService {
         &self,
         request: Request<CompletedRequest>,
     ) -> Result<Response<CompletedReply>, Status> {
-        self.front.context(&request).map_err(status_from_error)?;
+        let (context, _) = self.front.context(&request).map_err(status_from_error)?;
+        context.name.check_all_shards().map_err(status_from_error)?;
         let began = match request.get_ref().began_ms {
             0 => WallTime::now(),
             began => WallTime(began).min(WallTime::now()),

@@ -167,7 +167,8 @@ impl Restore<'_> {
         let upstream = self.front.forwarder.upstream(node, &map, &self.context)?;
         let mut peer = BackupClient::new(upstream.channel(PATIENCE).await?);
         let request = ImportRequest { shard: self.shard.0, backup: self.backup, step, epoch: 0 };
-        let reply = peer.import(metadata::addressed(request, map.cluster(), node)).await;
+        let request = metadata::addressed(request, map.cluster(), node);
+        let reply = peer.import(metadata::named(request, map.name())).await;
         let reply = reply.inspect_err(|it| upstream.note_refusal(it));
         let ImportReply { chunks, finished } = reply.ok()?.into_inner();
         Some(RestoreProgress { chunks, finished })
