@@ -15,7 +15,7 @@ together = $(stage) $(MAKE) --jobs --keep-going --output-sync=target --no-print-
 FLOTILLA_BUILD_DIR ?= target
 deliver = $(if $(filter target,$(FLOTILLA_BUILD_DIR)),,install -D $(FLOTILLA_BUILD_DIR)/release/$1 target/release/$1)
 
-.PHONY: quick quick-tests compile compile-tests lint-rust install-s3 install-browser test-go test-python test-chat
+.PHONY: quick quick-tests compile compile-tests lint-rust install-s3 install-browser test-go test-python test-node build-node node-package test-chat
 .PHONY: drills build release check-release test lint sim planted test-clients test-gateway conformance-scripts test-benchmarks check-peers check-kafka check-floor check-compare stubs fixtures test-faults known-stalls long-checks check-upgrade faults client-faults drivers faults-tool bench bench-operations compare fuzz demo audit tools
 
 # Leaves the binary at target/release/flotilla.
@@ -44,7 +44,7 @@ test: tools
 	$(stage) cargo fmt --all --check
 	$(stage) faults/planted/check.sh
 	$(stage) scripts/known-issues.sh
-	$(together) compile-tests compile lint-rust lint install-s3 faults-tool check-peers check-kafka
+	$(together) compile-tests compile lint-rust lint build-node install-s3 faults-tool check-peers check-kafka
 	$(stage) cargo test $(CARGO_FLAGS) --workspace --no-fail-fast
 	@if command -v promtool >/dev/null; then $(stage) promtool test rules deploy/alerts.test.yml; \
 	 else echo "Not running the alert rules' tests, which need Prometheus's promtool."; fi
@@ -81,7 +81,7 @@ install-s3 install-browser: install-%: tools
 lint: target/venv/installed target/js/installed conformance-scripts
 	target/venv/bin/ruff check --no-cache --quiet .
 	target/venv/bin/mypy
-	NODE_PATH=target/js/node_modules target/js/node_modules/.bin/eslint --config examples/chat/eslint.config.cjs examples/chat crates/gateway/conformance
+	NODE_PATH=target/js/node_modules target/js/node_modules/.bin/eslint --config examples/chat/eslint.config.cjs examples/chat crates/gateway/conformance scripts/release-checks
 	target/js/node_modules/.bin/tsc --project examples/chat
 	target/js/node_modules/.bin/tsc --project target/conformance/scripts
 	target/venv/bin/python -B scripts/check_links.py
@@ -100,10 +100,10 @@ sim: tools
 planted: tools target/venv/installed
 	faults/planted/run.sh
 
-# The Go and Python clients, the examples and the README's commands, against real nodes.
-test-clients: test-go test-python test-chat
+# The Go, Python and Node clients, the examples and the README's commands, against real nodes.
+test-clients: test-go test-python test-node test-chat
 test-go test-python test-chat: install-browser
-test-go test-python test-chat test-gateway: export FLOTILLA_BIN := $(CURDIR)/target/release/flotilla
+test-go test-python test-node test-chat test-gateway: export FLOTILLA_BIN := $(CURDIR)/target/release/flotilla
 
 test-go: build
 	@scripts/install-tools.sh clients
@@ -114,6 +114,20 @@ test-go: build
 test-python: build target/venv/installed
 	cd clients/python && ../../$(stage) ../../target/venv/bin/mypy --cache-dir ../../target/mypy flotilla
 	$(stage) target/venv/bin/python -B -m unittest discover clients/python/tests
+
+test-node: build build-node
+	cargo fmt --manifest-path clients/node/native/Cargo.toml --check
+	cargo clippy $(CARGO_FLAGS) --manifest-path clients/node/native/Cargo.toml --target-dir target/node/cargo -- --deny warnings
+	cd target/node/package && ../node_modules/.bin/eslint .
+	$(stage) node --test target/node/package/test/*.test.mjs
+
+# Compiling the TypeScript checks its types.
+build-node: tools target/node/installed
+	clients/node/build.sh
+
+# Leaves the npm package, with the addon for this machine, in target/node.
+node-package: build-node
+	cd target/node && npm pack --loglevel error ./package
 
 test-chat: build target/venv/installed
 	$(stage) target/venv/bin/python -B -m unittest discover examples/chat
@@ -157,7 +171,8 @@ target/venv/installed: clients/python/pyproject.toml
 
 target/js/installed: examples/chat/package.json examples/chat/package-lock.json
 target/conformance/installed: crates/gateway/conformance/package.json crates/gateway/conformance/package-lock.json
-target/js/installed target/conformance/installed:
+target/node/installed: clients/node/package.json clients/node/package-lock.json
+target/js/installed target/conformance/installed target/node/installed:
 	@scripts/install-tools.sh javascript
 	mkdir -p $(@D) && cp $^ $(@D)
 	cd $(@D) && npm ci --loglevel error --ignore-scripts --no-audit --no-fund
@@ -227,10 +242,11 @@ client-faults: build faults-tool drivers
 
 LIBRARIES := -driver rust=target/release/examples/driver -driver go=target/release/go-driver \
   -driver 'python=target/venv/bin/python -B clients/python/tests/driver.py blocking' \
-  -driver 'asyncio=target/venv/bin/python -B clients/python/tests/driver.py asyncio'
+  -driver 'asyncio=target/venv/bin/python -B clients/python/tests/driver.py asyncio' \
+  -driver 'node=node target/node/package/test/driver.mjs'
 CLIENTS := -command-line command=target/release/flotilla $(LIBRARIES)
 
-drivers: tools target/venv/installed
+drivers: tools target/venv/installed build-node
 	cargo build $(CARGO_FLAGS) --target-dir $(FLOTILLA_BUILD_DIR) --package flotilla --package flotilla-client --example driver
 	@$(call deliver,examples/driver)
 	go -C clients/go build -o ../../target/release/go-driver ./internal/driver

@@ -23,6 +23,10 @@ python3 -m venv venv
 venv/bin/pip install --quiet --disable-pip-version-check ./*.whl
 venv/bin/python -I "$checks/use_wheel.py"
 
+echo "== The npm package"
+mkdir node && cp "$checks/use_package.mjs" node
+(cd node && npm install --prefix . --offline --no-audit --loglevel error ../flotilla-*.tgz && node use_package.mjs)
+
 echo "== The Go client, from a git URL"
 mkdir go && cp "$checks/chat.go" go
 (

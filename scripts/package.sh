@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Packs a binary into target/dist: an archive, a Debian package, the Python client's wheel, and their checksums.
+# Packs a binary into target/dist: an archive, a Debian package, the Python and Node clients, and their checksums.
 # `make release` runs it on the profile-guided build.
 set -euo pipefail
 binary=$(realpath "${1:?usage: scripts/package.sh BINARY}")
@@ -53,6 +53,9 @@ mkdir "$work/python"
 cp -r LICENSE clients/python/{flotilla,pyproject.toml,README.md} "$work/python"
 python3 -m venv "$work/venv"
 "$work/venv/bin/pip" wheel --quiet --disable-pip-version-check --no-deps --wheel-dir "$dist" "$work/python"
+
+make --no-print-directory build-node
+(cd "$dist" && npm pack --loglevel error ../node/package >/dev/null)
 
 (cd "$dist" && sha256sum -- * >"$work/sums" && mv "$work/sums" SHA256SUMS)
 echo "Packed flotilla $release ($commit) into target/dist:"

@@ -25,7 +25,7 @@ type clientRun struct {
 	parallel   int
 	scenarios  []shipped.Scenario
 	knownIssue knownIssue
-	marked     string // If set, the mark is for this client alone.
+	marked     string // If set, the mark is only for these clients, which commas separate.
 	timesOut   bool   // The mark is for a large call that times out, and not for late answers.
 
 	mu      sync.Mutex
@@ -82,7 +82,7 @@ func parseClientRun(args []string) (*clientRun, error) {
 	flags.Func("driver", "NAME=COMMAND: a library's driver; may be repeated", add(false))
 	flags.Func("command-line", "NAME=BINARY: the command line", add(true))
 	r.knownIssue.addFlags(flags)
-	flags.StringVar(&r.marked, "in", "", "the known issue excuses only the client with this name")
+	flags.StringVar(&r.marked, "in", "", "NAME,...: the known issue excuses only the clients with these names")
 	flags.BoolVar(&r.timesOut, "large-times-out", false, "the known issue excuses a large call that times out, in place of late answers")
 	flags.Parse(args)
 
@@ -126,7 +126,7 @@ func (r *clientRun) run(ctx context.Context) error {
 }
 
 func (r *clientRun) mayExcuse(verdict shipped.Verdict) bool {
-	if r.marked != "" && verdict.Client != r.marked {
+	if r.marked != "" && !slices.Contains(strings.Split(r.marked, ","), verdict.Client) {
 		return len(verdict.Violations) == 0
 	}
 	if r.timesOut {

@@ -96,6 +96,8 @@ async fn a_gateway_refuses_an_offset_from_another_recovery_of_the_same_copies() 
         assert_eq!(rest.body, text);
         if let Some(offset) = abandoned.replace(rest.offset()) {
             after(&offset).await.fails(410, "not from this shard's history");
+            let way_on = after(&offset).await.json()["offset"].take();
+            assert!(after(way_on.as_str().unwrap()).await.is(200).body.ends_with(text));
         }
         cluster.kill(cluster.nodes());
     }

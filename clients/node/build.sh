@@ -1,0 +1,14 @@
+#!/usr/bin/env bash
+# Builds the package in target/node/package, with the addon for this machine. `make test-node` runs it.
+# It works on a copy, since Node looks for packages only above a script.
+set -euo pipefail
+cd "$(dirname "$0")/../.."
+package=target/node/package
+
+cargo build --release --locked --manifest-path clients/node/native/Cargo.toml --target-dir target/node/cargo
+mkdir -p "$package/dist"
+rsync --archive --delete --exclude /native --exclude /dist clients/node/ LICENSE "$package"
+target/node/node_modules/.bin/tsc --project "$package"
+[[ $(uname) == Darwin ]] && suffix=dylib || suffix=so
+# A new file, since a running program may have the old one mapped.
+install "target/node/cargo/release/libflotilla_node_binding.$suffix" "$package/dist/$(node -p 'process.platform + "-" + process.arch').node"

@@ -1,0 +1,128 @@
+/** Carries one client's jobs to the addon, a tick's worth at a time, and their outcomes back. */
+
+import { FlotillaError } from "./errors";
+import { Binding, type Ended, type Job, type Outcome, type Work } from "./native";
+import { invalid } from "./values";
+
+interface Waiter {
+  resolve(outcome: Outcome): void;
+  reject(error: FlotillaError): void;
+  signal?: AbortSignal;
+}
+
+export class Channel {
+  /** It is let go once the client is closed and idle, since it holds this in turn. */
+  #binding: Binding | undefined = new Binding((ended) => this.#onEnded(ended));
+  #unsent: Job[] = [];
+  #waiters = new Map<number, Waiter>();
+  #sources = new Set<number>();
+  /** One listener serves all the jobs that share a signal, or Node would warn of a leak. */
+  #signals = new Map<AbortSignal, { ids: Set<number>; listener: () => void }>();
+  #lastId = 0;
+  /** The addon does not keep the event loop alive. This does, while any job is under way. */
+  #alive = setInterval(() => {}, 2 ** 30).unref();
+  #closed?: Promise<void>;
+  #onIdle?: () => void;
+
+  /** The outcome must be of the type `T`, or a failure. */
+  run<T extends Outcome["type"]>(work: Work, signal?: AbortSignal): Promise<Outcome & { type: T }> {
+    return new Promise((resolve, reject) => {
+      this.check(signal);
+      do this.#lastId = (this.#lastId + 1) >>> 0;
+      while (this.#waiters.has(this.#lastId) || this.#sources.has(this.#lastId));
+      const id = this.#lastId;
+      if (signal) this.#listen(signal).add(id);
+      if (this.#waiters.size === 0) this.#alive.ref();
+      this.#waiters.set(id, { resolve: resolve as Waiter["resolve"], reject, signal });
+      if (this.#unsent.push({ id, mayAbort: Boolean(signal), work }) === 1) process.nextTick(() => this.#flush());
+    });
+  }
+
+  /** Throws if nothing more is wanted. */
+  check(signal?: AbortSignal): void {
+    if (this.#closed) throw new FlotillaError({ reason: "CLOSED", message: "the client is closed" });
+    if (signal && !(signal instanceof AbortSignal)) throw invalid("the signal must be an AbortSignal");
+    if (signal?.aborted) throw new FlotillaError({ reason: "ABORTED", message: "the call was aborted", cause: signal.reason });
+  }
+
+  /** Opens a subscription or a feed, and yields its batches until the caller leaves. */
+  async *batches<T extends Outcome["type"]>(work: Work, signal?: AbortSignal): AsyncGenerator<Outcome & { type: T }, never> {
+    const { source } = await this.run<"Opened">(work, signal);
+    this.#sources.add(source);
+    try {
+      for (;;) yield await this.run<T>({ type: "Next", source }, signal);
+    } finally {
+      this.#sources.delete(source);
+      this.#binding?.release(source);
+    }
+  }
+
+  /** Resolves once every job has ended. */
+  close(): Promise<void> {
+    return (this.#closed ??= new Promise((resolve) => {
+      this.#binding?.close();
+      this.#onIdle = () => {
+        clearInterval(this.#alive);
+        this.#binding = undefined;
+        resolve();
+      };
+      this.#onEnded([]);
+    }));
+  }
+
+  #listen(signal: AbortSignal): Set<number> {
+    const known = this.#signals.get(signal);
+    if (known) return known.ids;
+    const ids = new Set<number>();
+    const listener = () => {
+      this.#flush();
+      ids.forEach((id) => this.#binding?.abort(id));
+    };
+    signal.addEventListener("abort", listener);
+    this.#signals.set(signal, { ids, listener });
+    return ids;
+  }
+
+  #unlisten(signal: AbortSignal, id: number): void {
+    const { ids, listener } = this.#signals.get(signal)!;
+    if (ids.delete(id) && ids.size === 0) {
+      signal.removeEventListener("abort", listener);
+      this.#signals.delete(signal);
+    }
+  }
+
+  #flush(): void {
+    const jobs = this.#unsent;
+    this.#unsent = [];
+    try {
+      if (jobs.length > 0) this.#binding?.submit(jobs);
+    } catch {
+      // It has begun none of them. One of a wrong type must not fail the others.
+      jobs.forEach((job) => this.#submitAlone(job));
+    }
+  }
+
+  #submitAlone(job: Job): void {
+    try {
+      this.#binding?.submit([job]);
+    } catch (error) {
+      const failure = { reason: "INVALID", message: `not applied: ${String(error)}` } as const;
+      this.#onEnded([{ id: job.id, outcome: { type: "Failed", failure } }]);
+    }
+  }
+
+  #onEnded(ended: Ended[]): void {
+    for (const { id, outcome } of ended) {
+      const waiter = this.#waiters.get(id)!;
+      this.#waiters.delete(id);
+      if (waiter.signal) this.#unlisten(waiter.signal, id);
+      if (outcome.type !== "Failed") waiter.resolve(outcome);
+      else if (outcome.failure.reason !== "ABORTED") waiter.reject(new FlotillaError(outcome.failure));
+      else waiter.reject(new FlotillaError({ ...outcome.failure, cause: waiter.signal?.reason }));
+    }
+    if (this.#waiters.size === 0) {
+      this.#alive.unref();
+      this.#onIdle?.();
+    }
+  }
+}

@@ -1,0 +1,84 @@
+/** The addon's interface, which ../native/src defines. */
+
+import { createRequire } from "node:module";
+
+import type { Change } from "./changes";
+import type { Failure } from "./errors";
+import type { Effect, Followed, Item, LogPage, Watched } from "./results";
+import type { Sent } from "./values";
+
+export type Check =
+  | { type: "Version"; key: Sent; version: bigint }
+  | { type: "Exists"; key: Sent }
+  | { type: "LogEndsAt"; log: Sent; position: bigint };
+
+export type Mutation =
+  | { type: "Put"; key: Sent; value: Sent; ttlMs?: number }
+  | { type: "Delete"; key: Sent }
+  | { type: "Increment"; key: Sent; delta: bigint }
+  | { type: "Append"; log: Sent; record: Sent; timeMs?: number }
+  | { type: "Trim"; log: Sent; before: bigint }
+  | { type: "SetMaxAge"; log: Sent; maxAgeMs: number }
+  | { type: "Erase"; log: Sent; position: bigint }
+  | { type: "Replace"; log: Sent; position: bigint; record: Sent }
+  | { type: "DropLog"; log: Sent }
+  | { type: "DropKeys"; prefix: Sent }
+  | { type: "DropPartition" };
+
+export type Asked =
+  | { type: "Get"; partition: Sent; key: Sent }
+  | { type: "Scan"; partition: Sent; prefix: Sent; start: Sent; end?: Sent; reverse: boolean; limit: number }
+  | { type: "ReadLog"; partition: Sent; log: Sent; from?: bigint; before?: bigint; sinceMs?: number; limit: number; edits: boolean }
+  | { type: "ListLogs"; partition: Sent; cursor?: Sent }
+  | { type: "ListPartitions"; prefix: Sent; cursor?: Sent };
+
+export type Work =
+  | { type: "Connect"; addrs: string[]; settings: { timeoutMs: number; tlsCa?: string; tlsCert?: string; tlsKey?: string; token?: string } }
+  | { type: "Write"; partition: Sent; guards: Check[]; mutations: Mutation[]; requestId?: string }
+  | { type: "Read"; query: Asked }
+  | { type: "ReadMany"; queries: Asked[] }
+  | { type: "Follow"; partition: Sent; log: Sent; from: bigint; edits: boolean }
+  | { type: "Watch"; partition: Sent; key: Sent; isPrefix: boolean }
+  | { type: "Feed"; cursor?: Sent; prefix: Sent; slice: number; slices: number; awaitsExpiry: boolean }
+  | { type: "Next"; source: number };
+
+export type Outcome =
+  | { type: "Failed"; failure: Failure }
+  | { type: "Opened"; source: number }
+  | { type: "Written"; effects: Effect[] }
+  | { type: "Item"; item?: Item | null }
+  | { type: "Keys"; items: Item[]; next?: Buffer | null }
+  | ({ type: "Log" } & LogPage)
+  | { type: "Names"; names: Buffer[]; next?: Buffer | null }
+  | { type: "Many"; outcomes: Outcome[] }
+  | { type: "Events"; events: (Followed | Watched)[] }
+  | { type: "Changes"; changes: Change[]; moved: { shard: number; cursor: Buffer }[]; shardsBehind: number; firstCursor?: Buffer | null };
+
+export interface Job {
+  id: number;
+  mayAbort: boolean;
+  work: Work;
+}
+
+export interface Ended {
+  id: number;
+  outcome: Outcome;
+}
+
+export interface Binding {
+  submit(jobs: Job[]): void;
+  abort(id: number): void;
+  release(source: number): void;
+  close(): void;
+}
+
+function load(): { Binding: new (listener: (ended: Ended[]) => void) => Binding } {
+  const platform = `${process.platform}-${process.arch}`;
+  try {
+    return createRequire(__filename)(`./${platform}.node`) as ReturnType<typeof load>;
+  } catch (cause) {
+    throw new Error(`this flotilla package has no addon that loads on ${platform}; its README says how to build one`, { cause });
+  }
+}
+
+export const { Binding } = load();

@@ -1,0 +1,155 @@
+// Every operation, against real nodes.
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+
+import { ABSENT, Batch, END, FlotillaError, connect, removes } from "flotilla";
+
+import { collect, startCluster } from "./cluster.mjs";
+
+const cluster = await startCluster();
+after(() => cluster.stop());
+const client = await connect(cluster.address, { timeoutMs: 60_000 });
+const texts = (buffers) => buffers.map(String);
+const values = (page) => texts(page.records.map((it) => it.value));
+
+test("keys are put, guarded, counted and deleted", async () => {
+  const version = await client.put("keys", "topic", "Böats", { ifVersion: ABSENT });
+  assert.deepEqual(await client.get("keys", "topic"), { key: Buffer.from("topic"), value: Buffer.from("Böats"), version });
+  const refusal = { reason: "GUARD_FAILED", outcomeUnknown: false, guard: 0, version };
+  await assert.rejects(client.put("keys", "topic", "Ships", { ifVersion: ABSENT }), refusal);
+  await assert.rejects(client.increment("keys", "topic"), { reason: "NOT_A_COUNTER" });
+  await client.delete("keys", "topic", { ifVersion: version });
+  assert.equal(await client.get("keys", "topic"), undefined);
+
+  assert.equal(await client.increment("keys", "count", -(2n ** 63n)), -(2n ** 63n));
+  assert.equal(await client.increment("keys", "count", 1), 1n - 2n ** 63n);
+  await assert.rejects(client.increment("keys", "count", -2), { reason: "COUNTER_OVERFLOW" });
+});
+
+test("a scan crosses pages in both directions, and stops at its limit", async () => {
+  const keys = Array.from({ length: 2500 }, (_, at) => `in/${String(at).padStart(4, "0")}`);
+  await client.write("scan", ["a", ...keys, "z"].reduce((batch, key) => batch.put(key, ""), new Batch()));
+  const scan = async (range) => texts((await collect(client.scan("scan", range))).map((it) => it.key));
+  assert.deepEqual(await scan({ prefix: "in/" }), keys);
+  assert.deepEqual(await scan({ prefix: "in/", reverse: true, limit: 1200 }), keys.toReversed().slice(0, 1200));
+  assert.deepEqual(await scan({ prefix: "in/", start: "in/0007", end: "in/0009" }), ["in/0007", "in/0008"]);
+  await client.dropKeys("scan", "in/");
+  assert.deepEqual(await scan(), ["a", "z"]);
+});
+
+test("a log is appended to, read, edited, trimmed and dropped", async () => {
+  const first = await client.append("log", "m", "a", { time: new Date(1000) });
+  const [second, third] = (await client.write("log", new Batch().ifLogEndsAt("m", first).append("m", "b").append("m", "c"))).map((it) => it.version);
+  assert.deepEqual(values(await client.read("log", "m", { limit: 2 })), ["b", "c"]);
+  assert.deepEqual(values(await client.read("log", "m", { before: second })), ["a"]);
+  assert.deepEqual(values(await client.read("log", "m", { since: 1001 })), ["b", "c"]);
+
+  await client.replace("log", "m", second, "B");
+  const end = await client.erase("log", "m", third);
+  await assert.rejects(client.erase("log", "m", third), { reason: "NO_SUCH_RECORD" });
+  const edited = await client.read("log", "m", { from: 0n, edits: true });
+  assert.deepEqual(edited.records.map((it) => [it.kind, String(it.value), it.target]), [
+    ["data", "a", undefined], ["data", "B", undefined], ["erased", "", undefined], ["replacement", "", second], ["erasure", "", third],
+  ]);
+  assert.deepEqual([edited.end, edited.records[0].timeMs], [end, 1000]);
+
+  assert.equal(await client.trim("log", "m", second), second);
+  assert.equal((await client.read("log", "m", { from: 0n })).trimmedBefore, second);
+  assert.deepEqual(texts(await collect(client.logs("log"))), ["m"]);
+  await client.dropLog("log", "m");
+  assert.deepEqual(await collect(client.logs("log")), []);
+});
+
+test("keys and records expire, unless their lifetime is endless", async () => {
+  await client.write("ages", new Batch().put("kept", "", { ttlMs: Infinity }).setMaxAge("kept", Infinity).append("kept", "").append("brief", ""));
+  await client.setMaxAge("ages", "brief", 0.5);
+  await client.put("ages", "brief", "", { ttlMs: 0.5 });
+  while ((await client.get("ages", "brief")) || (await client.read("ages", "brief")).records.length > 0);
+  assert.ok((await client.get("ages", "kept")) && (await client.read("ages", "kept")).records.length === 1);
+});
+
+test("partitions are listed and dropped, and each of many reads fails by itself", async () => {
+  await Promise.all(["many/1", "many/2", "many/3"].map((room) => client.write(room, new Batch().put("k", room).append("m", room))));
+  await client.dropPartition("many/3");
+  assert.deepEqual(texts(await collect(client.partitions("many/"))).sort(), ["many/1", "many/2"]);
+  const [item, absent, failed, page, keys] = await client.readMany([
+    { partition: "many/1", key: "k" }, { partition: "many/3", key: "k" }, { partition: "many/1", key: "k".repeat(2000) },
+    { partition: "many/2", log: "m" }, { partition: "many/2", keys: {} },
+  ]);
+  assert.deepEqual([String(item.value), absent, values(page), String(keys.items[0].key)], ["many/1", undefined, ["many/2"], "k"]);
+  assert.ok(failed instanceof FlotillaError && failed.reason === "INVALID");
+});
+
+test("a follow gives what there is, a trim, and then what comes", async () => {
+  const [, kept] = [await client.append("follow", "m", "a"), await client.append("follow", "m", "b")];
+  await client.trim("follow", "m", kept);
+  const records = client.follow("follow", "m");
+  assert.deepEqual((await records.next()).value, { kind: "trimmed", before: kept });
+  assert.equal((await records.next()).value.position, kept);
+  const [next, later] = await Promise.all([records.next(), client.append("follow", "m", "c")]);
+  assert.equal(next.value.position, later);
+  await records.return();
+
+  let [news] = [];
+  collect(client.follow("follow", "m", { from: END }), 1).then((it) => ([news] = it));
+  while (!news) await client.append("follow", "m", "new");
+  assert.equal(String(news.value), "new");
+});
+
+test("a watch gives a prefix's state and then its changes", async () => {
+  await client.put("watch", "online/ann", "yes");
+  const events = client.watch("watch", "online/", { prefix: true });
+  const next = async () => Object.values((await events.next()).value).slice(0, 2).map(String);
+  assert.deepEqual([await next(), await next(), await next()], [["reset"], ["item", "online/ann"], ["caughtUp"]]);
+  await client.delete("watch", "online/ann");
+  assert.deepEqual(await next(), ["absent", "online/ann"]);
+  await events.return();
+});
+
+test("a feed goes on from the cursor of any batch, and tells what was deleted meanwhile", async () => {
+  const catchUp = async (cursor) => {
+    const batches = [];
+    for await (const batch of client.changes({ prefix: "feed/", cursor })) if (batches.push(batch) && batch.shardsBehind === 0) return batches;
+  };
+  const changes = (batches) => batches.flatMap((it) => it.changes);
+  const puts = (batches) => changes(batches).filter((it) => it.kind === "put");
+  const rooms = Array.from({ length: 40 }, (_, at) => `feed/${at}`);
+  await Promise.all(rooms.map((room) => client.put(room, "old", "")));
+  const first = await catchUp();
+  assert.equal(puts(first).length, 40);
+  for (const [at, batch] of first.entries()) {
+    const all = [...puts(first.slice(0, at + 1)), ...puts(await catchUp(batch.cursor()))];
+    assert.deepEqual(texts(all.map((it) => it.partition)).sort(), rooms.toSorted());
+  }
+
+  await client.write("feed/7", new Batch().delete("old").put("new", ""));
+  const joined = Buffer.concat([...new Map(first.flatMap((it) => [...it.moved])).values()]);
+  const later = await catchUp(joined);
+  assert.deepEqual(texts(puts(later).map((it) => it.name)), ["new"]);
+  const isGone = (put) => changes(later).some((it) => it.scope && removes(it.scope, put.token, put.name, put.version));
+  assert.deepEqual(texts(puts([...first, ...later]).filter(isGone).map((it) => it.partition)), ["feed/7"]);
+  await assert.rejects(catchUp(Buffer.from("nonsense")), { reason: "INVALID" });
+});
+
+test("what cannot be sent as it was meant is refused, and fails no other call of its tick", async () => {
+  const refused = [
+    client.put("bad", "k", 7), client.put("bad", undefined, ""), client.put("bad", "k", "", { ttlMs: -1 }), client.put("bad", "k", "", { ttlMs: 0 }),
+    client.put("bad", "k", "", { ifVersion: 2n ** 64n }), client.trim("bad", "m", 2 ** 53 + 2), client.trim("bad", "m", -1n),
+    client.increment("bad", "k", 1.5), client.increment("bad", "k", 2n ** 63n), client.setMaxAge("bad", "m", NaN),
+    client.put("bad", "k", Buffer.alloc(2 << 20)), client.write("bad", new Batch()), client.write("bad", {}),
+    client.put("bad", "k", "", { requestId: "id" }), client.put("bad", "k", "", { requestId: 7 }), client.get("bad", "k", { signal: {} }),
+    client.read("bad", "m", { from: 1n, before: 2n }), client.read("bad", "m", { limit: 0 }), client.read("bad", "m", { limit: -1 }),
+    client.follow("bad", "m", { edits: "yes" }).next(), client.changes({ slice: 1 }).next(),
+  ].map((call) => assert.rejects(call, { name: "FlotillaError", reason: "INVALID", outcomeUnknown: false }));
+  await Promise.all([client.put("good", "k", ""), ...refused]);
+  assert.deepEqual(await collect(client.partitions("bad")), []);
+});
+
+test("a buffer or a batch that is changed after a call is sent as it was", async () => {
+  const [bytes, batch] = [Uint8Array.of(1), new Batch().increment("count")];
+  const calls = [client.put("reuse", "k", bytes), client.write("reuse", batch)];
+  bytes[0] = 2;
+  batch.increment("count");
+  assert.equal((await Promise.all(calls))[1].length, 1);
+  assert.deepEqual([...(await client.get("reuse", "k")).value], [1]);
+});

@@ -1,0 +1,32 @@
+# The Node client binds the Rust client
+
+**The problem.** Most chat backends run on Node or the JVM. From Node, a trial with plain stubs had to write its own request ids, retries and resuming of follows.
+Routing and retrying were already written three times, and many bugs had been a missed copy. So the Node client has none of its own: it is the Rust client, through napi-rs.
+
+## Where the line is
+
+| Part | Does |
+|---|---|
+| The addon, about 900 lines | Converts jobs and outcomes, and runs each job as a task on the Rust `Client` |
+| TypeScript | The interface, checks of the caller's values, promises, signals, and the feed's cursor |
+
+We did not export each method as an `async fn`, which is napi-rs's usual way. Each call would then cross twice by itself, and wake the event loop by itself. Jobs go over once a tick, and outcomes come back in batches through one callback.
+
+## Choices
+
+- **Keeping the process alive.** The callback is weak, and JavaScript holds a timer that is referenced only while a job is under way. So an idle client lets a program end, and an awaited follow does not, with no state shared between threads.
+- **An abort goes through the addon.** Rejecting in JavaScript would be simpler, but the error must carry the write's request id, and the client may have replaced that id if a clock was wrong.
+- **Buffers are copied at the call.** They cross only at the end of the tick, so a caller who reused one would otherwise have written other bytes without knowing.
+- **One job of a wrong type** makes napi-rs refuse its whole batch, before any has begun. Each is then handed over alone, so that only it fails.
+- **Iterators pull.** A batch of events is fetched only when the last has been read, so the Rust client's own pausing of slow readers holds.
+- **A workspace of its own,** as the fuzzers have. In the main one, every build would compile napi-rs.
+- **It is the Rust client's known issues too.** The mark of `last-slow-link` now names both drivers.
+
+## Measured
+
+All of `make client-faults` that `make test` plays passed with the Node driver at its first run, with waits within about half a second of the Rust driver's in most scenarios.
+
+One process with 1,000 appends of 100 bytes in flight made 29,000, 41,000 and 40,000 a second in three runs of 3 s, at 40 to 43 µs of its CPU for each. It shared four cores with the three nodes, on a machine with a load average of 58, and the builds had no LTO.
+The aim was 100,000, so that is a miss until it is measured on cores of its own. We have not profiled it. The Rust client alone takes about 2 µs for a call, so the cost is in the conversions, the task for each job and the promises.
+
+**Not done.** One package holds one platform's addon, and only Linux on x86-64 is tested. There is no client for the JVM.
