@@ -33,7 +33,7 @@ async fn lose(cluster: &mut Cluster, ids: &[usize]) {
     let recover = format!("recover --lost {}", ids.join(","));
     let is_possible = async || cluster.run(&format!("{recover} --dry-run")).await.status == Some(0);
     eventually("the nodes are missed", is_possible).await;
-    cluster.run(&format!("{recover} --accept-data-loss")).await.text();
+    cluster.run(&format!("{recover} --accept-data-loss --accept-loss-of 0")).await.text();
 }
 
 #[tokio::test]
