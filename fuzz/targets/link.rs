@@ -33,6 +33,7 @@ const ONE: Member = Member {
     incarnation: Incarnation(1),
     process: 1,
     epoch: EpochStart(0),
+    name: None,
 };
 const TWO: Member = Member { node: NodeId(2), ..ONE };
 const FORMATS: Formats = Formats { oldest: FormatVersion::V6, newest: FormatVersion::V7 };
