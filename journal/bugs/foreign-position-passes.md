@@ -1,4 +1,6 @@
-# A position of another history could pass for a lost write's (partly open)
+# A position of another history could pass for a lost write's
+
+*Superseded in format 7, by [leaps and skips](../decisions/leaps-and-skips.md).*
 
 **Found by** a review (J22).
 

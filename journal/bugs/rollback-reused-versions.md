@@ -1,5 +1,7 @@
 # A cluster that went back to copies handed out its versions again
 
+*Superseded in format 7, by [leaps and skips](../decisions/leaps-and-skips.md).*
+
 **Found by** a review (J21).
 
 **How it showed.** Every node was restored from copies of one moment, and clients were let in before `recover`. The next put got the version of one that had been lost, so a stale guard passed, and a cursor skipped records.

@@ -41,6 +41,5 @@ A fenced replica takes no snapshot under its own id. No stored or sent format ch
 ## What it does not do
 
 The false vouch still serves old values until A returns, and `recover` keeps only one history: `false-vouch`.
-A's copy still goes unnoticed if the leader no longer knows of the leap: after 32 terms, or if it was itself made from a snapshot or rebased. Remembering it for good would need a field in the shard's state.
-It also goes if its shard has been rebuilt elsewhere, if that one append is lost and the snapshot is not, or if a slow node restarts between its vouch and the election.
-`the_split_of_a_false_vouch_is_noticed_after_many_elections` is expected to fail.
+A's copy went unnoticed if the leader no longer knew of the leap: after 32 terms, or if it was itself made from a snapshot or rebased. From format 7 on [the shard's state keeps the last 16](../decisions/leaps-and-skips.md#the-leap-of-terms).
+It still goes if its shard has been rebuilt elsewhere, if that one append is lost and the snapshot is not, or if a slow node restarts between its vouch and the election.

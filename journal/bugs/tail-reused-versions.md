@@ -1,5 +1,7 @@
 # A write that only the survivor had logged took another's version
 
+*Superseded in format 7, by [leaps and skips](../decisions/leaps-and-skips.md).*
+
 **Found by** an independent test (N1).
 
 **How it showed.** A leader was cut off with Bob's write in its log. The others gave the same version to Ann's, and were lost. `recover` committed Bob's, and Ann's guard overwrote it.

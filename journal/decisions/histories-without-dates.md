@@ -27,6 +27,8 @@ every node one synced small file, and a second survey.
 
 ## Positions
 
+*Superseded in part. Format 7 has no allowance for lost writes: see [leaps and skips](leaps-and-skips.md).*
+
 Each epoch starts at a random offset of 43 bits, which the directory draws and the map keeps. Positions keep their size: under 2^53 until epoch 512.
 
 **Two wrong guesses, both in the design that this began from.**

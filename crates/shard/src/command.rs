@@ -15,7 +15,8 @@
 //! 8 write   the same bytes, from format 7 on: see `Batch::is_of_format_7`
 //! 2 jump    count of versions to skip │ epoch to reach
 //! 6 start   count of versions to skip │ epoch │ its offset       a jump that starts a span
-//! 13 skip   count of versions to skip     from format 6 on. It starts a span too, but undoes nothing
+//! 14 leap   term │ settled │ skips, 0 or 1 │ random │ count │ (term │ index)*     from format 7 on; its stamp is blank
+//! 13 skip   count of versions to skip     format 6. It starts a span too, but undoes nothing
 //! 9         the same, but the span is not noted as a skip's. No longer written
 //! 3 ages    the list of rules for maximum ages
 //! 10 stop   version of a list that is on its way                 from format 6 on
@@ -47,9 +48,11 @@ use crate::checksum::Value;
 use crate::fetch::READ_BYTES;
 use crate::header::{LEAP, LEAST_SKIP};
 use crate::keys::decode_name;
+use crate::numbers::Leap;
 use crate::request_ids::IdExpiry;
 use crate::scoped_id::ScopedId;
 use crate::seal::{self, Contents, Fingerprint, SEAL, SEALED};
+use crate::stream_review::STEP_STREAMS;
 use crate::values::{age_code, decode_age};
 
 const WRITE_OF_FORMAT_3: u8 = 1;
@@ -65,6 +68,7 @@ const STOP_MAX_AGES: u8 = 10;
 const REVIEW_STREAMS: u8 = 11;
 const CONFIRM_DATE: u8 = 12;
 const SKIP: u8 = 13;
+const LEAP_NUMBERS: u8 = 14;
 
 const PUT: u8 = 1;
 const DELETE: u8 = 2;
@@ -91,6 +95,9 @@ const LAST_WALL_TIME: u64 = (1 << WALL_TIME_BITS) - 1;
 /// About what a shard adds to an operation, besides its partition.
 const OPERATION_BYTES: usize = 32;
 
+/// The most versions that a guard or a mutation takes, with those that the rules of streams and restores add.
+pub const NUMBERS_PER_OPERATION: u64 = 4;
+
 /// An encoded write or chore that the leader has yet to stamp.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Command {
@@ -104,6 +111,7 @@ pub struct Command {
     /// What its operations take when each has a whole key.
     growth_bytes: u32,
     most_read_mib: u16,
+    further_numbers: u16,
 }
 
 impl Command {
@@ -133,6 +141,7 @@ impl Command {
             counts_time: true,
             growth_bytes,
             most_read_mib: most_read_mib(write),
+            further_numbers: further_numbers(further + 1),
         }
     }
 
@@ -163,6 +172,7 @@ impl Command {
             counts_time: true,
             growth_bytes: 0,
             most_read_mib: 0,
+            further_numbers: 0,
         }
     }
 
@@ -186,8 +196,17 @@ impl Command {
         Command { counts_time: false, ..Command::chore(START_EPOCH, &body) }
     }
 
-    /// Skips whatever versions a shard may have handed out since copies of all its disks were made. It goes on
-    /// from a place that `random` picks, so that two starts from the same copies differ. It takes format 6.
+    /// It must be stamped with [`Stamp::default`], since it neither counts time nor reads a clock.
+    pub fn leap(leap: &Leap) -> Command {
+        let mut body = Vec::new();
+        let (skips, count) = (leap.skips.into(), leap.term_leaps.len() as u64);
+        let first = [leap.term, leap.settled, skips, leap.random.into(), count];
+        let term_leaps = leap.term_leaps.iter().flat_map(|it| [it.0, it.1]);
+        first.into_iter().chain(term_leaps).for_each(|it| body.varint(it));
+        Command::chore(LEAP_NUMBERS, &body)
+    }
+
+    /// What format 6 has in place of a [`Leap`] that skips.
     pub fn skip(random: u32) -> Command {
         let mut body = Vec::new();
         body.varint(LEAST_SKIP + u64::from(random));
@@ -195,8 +214,42 @@ impl Command {
     }
 
     #[inline]
-    pub fn is_skip(stamped: &[u8]) -> bool {
-        stamped.first() == Some(&(SEALED + SKIP))
+    pub fn is_leap(stamped: &[u8]) -> bool {
+        stamped.first() == Some(&(SEALED + LEAP_NUMBERS))
+    }
+
+    /// For checkers.
+    pub fn leap_in(stamped: &[u8]) -> Option<Leap> {
+        match Command::is_leap(stamped).then(|| decode(stamped, &IdExpiry::default()))? {
+            Ok((_, Body::Leap(leap))) => Some(*leap),
+            _ => None,
+        }
+    }
+
+    /// Whether a leader that must skip has done so by the time that it has proposed this.
+    #[inline]
+    pub fn follows_any_skip(stamped: &[u8]) -> bool {
+        stamped.first().is_some_and(|&first| {
+            is_write(first) || matches!(first.wrapping_sub(SEALED), SKIP | LEAP_NUMBERS)
+        })
+    }
+
+    /// The most versions that it may take, beyond [those of one operation](NUMBERS_PER_OPERATION).
+    #[inline]
+    pub fn further_numbers(&self) -> u32 {
+        self.further_numbers.into()
+    }
+
+    /// The same for one in a log. One that cannot be decoded may yet be mended, and so counts as the largest.
+    pub fn further_numbers_in(stamped: &[u8]) -> u32 {
+        let operations = match decode(stamped, &IdExpiry::default()) {
+            _ if stamped.is_empty() => 0,
+            Ok((_, Body::Write(batch))) => batch.guards.len() + batch.changes.len(),
+            Ok((_, Body::ReviewStreams)) => STEP_STREAMS,
+            Ok(_) => 0,
+            Err(_) => limits::BATCH_OPERATIONS,
+        };
+        further_numbers(operations).into()
     }
 
     /// Whether applying a stamped command may take a shard into an epoch that a recovery or restore began.
@@ -268,7 +321,8 @@ impl Command {
     /// For a shard that [awaits one](crate::Shard::awaits_review) or
     /// [may gain by one](crate::Shard::may_have_lost_idle_streams), as none does before format 6.
     pub fn review_streams() -> Command {
-        Command::chore(REVIEW_STREAMS, &[])
+        let further_numbers = further_numbers(STEP_STREAMS);
+        Command { further_numbers, ..Command::chore(REVIEW_STREAMS, &[]) }
     }
 
     /// Request ids expire by `date` from then on, if the stamp bears it out. Only from format 6 on.
@@ -377,6 +431,10 @@ impl Command {
 #[inline]
 fn is_write(first_byte: u8) -> bool {
     matches!(first_byte.wrapping_sub(SEALED), WRITE | WRITE_OF_FORMAT_6 | WRITE_OF_FORMAT_7)
+}
+
+fn further_numbers(operations: usize) -> u16 {
+    (operations.saturating_sub(1) as u64 * NUMBERS_PER_OPERATION).try_into().unwrap_or(u16::MAX)
 }
 
 /// Any key or record that it names may hold the largest value, and no read is of less than a block.
@@ -544,6 +602,7 @@ pub(crate) enum Body<'a> {
     Jump(u64, Epoch),
     StartEpoch(u64, EpochStart),
     Skip(u64),
+    Leap(Box<Leap>),
     SetMaxAges(MaxAgeRules),
     StopMaxAges(u64),
     ReviewStreams,
@@ -674,6 +733,7 @@ pub(crate) fn decode<'a>(
             Body::StartEpoch(count, EpochStart::from_parts(epoch, decoder.varint()?)?)
         }
         (SKIP, true) => Body::Skip(decoder.varint()?),
+        (LEAP_NUMBERS, true) => Body::Leap(decode_leap(decoder)?.into()),
         (UNNOTED_SKIP, true) => Body::StartEpoch(decoder.varint()?, EpochStart::default()),
         (SET_MAX_AGES, _) => Body::SetMaxAges(MaxAgeRules::decode(decoder)?),
         (STOP_MAX_AGES, true) => Body::StopMaxAges(decoder.varint()?),
@@ -795,6 +855,13 @@ fn scope(
         true => ScopedId::summed(id, partition, token),
         false => ScopedId::hashed(id, partition, token),
     }
+}
+
+fn decode_leap(decoder: &mut Decoder) -> Result<Leap, Malformed> {
+    let (term, settled, skips) = (decoder.varint()?, decoder.varint()?, decoder.byte()? != 0);
+    let (random, count) = (decoder.varint32()?, decode_count(decoder)?);
+    let term_leaps = (0..count).map(|_| Ok((decoder.varint()?, decoder.varint()?)));
+    Ok(Leap { term, settled, skips, random, term_leaps: term_leaps.collect::<Result<_, _>>()? })
 }
 
 fn decode_step<'a>(decoder: &mut Decoder<'a>) -> Result<RestoreStep<'a>, Malformed> {

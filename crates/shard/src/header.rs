@@ -5,7 +5,7 @@
 //! whether it has streams (4), whether the end of its idle streams (16), the time at which its rules stopped (8)
 //! and its dated streams (32) follow those, whether that end is in doubt (64), and whether the spans have skips (128).
 //! From 4 on they are of format 6. A header with parts of format 7 has bit 2 set, and in place of the spans a 0 and
-//! a second byte of that kind. It says whether spans (1) and the last restored position (4) follow.
+//! a second byte of that kind. It says whether spans (1), [numbers](crate::numbers) (2) and the last restored position (4) follow.
 //! In the engine, the number of the freeze follows. So does the count of a backup's chunks that the replica
 //! holds, if a restore is under way and has taken another number.
 
@@ -15,6 +15,7 @@ use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{Epoch, EpochStart, Error, ShardTime, TokenRange, WallTime};
 
 use crate::lifetimes::{Lifetimes, OwnLifetimes, Writes};
+use crate::numbers::{Leap, Numbering, Numbers};
 use crate::pack::Times;
 use crate::request_ids::IdExpiry;
 use crate::restore::Origin;
@@ -25,7 +26,7 @@ use crate::stream_review::{Dated, Progress};
 /// The least that a shard skips when it has lost some history. The epoch normally takes it further,
 /// but this holds even for a shard that has used up an epoch.
 pub(crate) const LEAP: u64 = 1 << 40;
-/// The least that a shard skips when none of its disks is known to be current. An epoch has room for 1,000 of those.
+/// The least that a shard skips when it may have gone back. It adds up to as much again, at random.
 pub const LEAST_SKIP: u64 = 1 << 32;
 /// Jumps stop here, which leaves more versions than any shard will use and a spare bit above them.
 pub(crate) const LONGEST_JUMP: u64 = 1 << 61;
@@ -58,8 +59,8 @@ pub(crate) struct Header {
     pub era: u32,
     /// Most shards have none.
     pub lifetimes: Option<Box<OwnLifetimes>>,
-    /// None until a recovery, a restore or a skip.
-    pub spans: Option<Box<Spans>>,
+    /// None until a leap, a skip, a recovery or a restore.
+    pub numbering: Option<Box<Numbering>>,
     pub origin: Origin,
 }
 
@@ -75,13 +76,65 @@ impl Header {
             last_date: WallTime::UNKNOWN,
             era: 0,
             lifetimes: None,
-            spans: None,
+            numbering: None,
             origin: Origin::NONE,
         }
     }
 
+    /// Those of earlier formats, which judge only the numbers that were given then.
+    fn spans(&self) -> Option<&Spans> {
+        match self.numbering.as_deref()? {
+            Numbering::Old(spans) => Some(spans),
+            Numbering::New(numbers) => numbers.old_spans.as_ref(),
+        }
+    }
+
+    /// `None` until its first leap. From then on they alone move the counter, other than by one.
+    #[inline]
+    pub fn numbers(&self) -> Option<&Numbers> {
+        match self.numbering.as_deref()? {
+            Numbering::Old(_) => None,
+            Numbering::New(numbers) => Some(numbers),
+        }
+    }
+
+    /// With the counter.
+    fn numbers_mut(&mut self) -> Option<(&mut Numbers, &mut u64)> {
+        match self.numbering.as_deref_mut()? {
+            Numbering::Old(_) => None,
+            Numbering::New(numbers) => Some((numbers, &mut self.counter)),
+        }
+    }
+
+    /// As they are, or would be at its first leap.
+    fn to_numbers(&self) -> Numbers {
+        let first = || Numbers::after(self.counter, self.is_unused(), self.spans().cloned());
+        self.numbers().cloned().unwrap_or_else(first)
+    }
+
+    pub fn leap(&mut self, leap: &Leap) {
+        let mut numbers = self.to_numbers();
+        numbers.leap(leap, self.counter);
+        self.numbering = Some(Numbering::New(numbers).into());
+    }
+
+    /// Call before any number is handed out.
+    pub fn pass_owed_numbers(&mut self) {
+        if let Some((numbers, counter)) = self.numbers_mut() {
+            numbers.pass_owed(counter);
+        }
+    }
+
+    /// That of the last recovery or restore.
+    pub fn epoch(&self) -> Epoch {
+        self.numbers().map_or(Epoch::of(self.counter), |it| it.epoch)
+    }
+
     /// Skips `count` versions, and any more that lie before `epoch`.
     pub fn jump(&mut self, count: u64, epoch: Epoch) {
+        if let Some((numbers, counter)) = self.numbers_mut() {
+            return numbers.start_epoch(count, epoch.into(), counter);
+        }
         let start = epoch.base() + u64::from(!self.is_unused());
         let target = self.counter.saturating_add(count).max(start);
         self.counter = self.counter.max(target.min(LONGEST_JUMP));
@@ -90,17 +143,20 @@ impl Header {
     /// How far it is behind `counter`, if that is within this span's reach.
     fn lag_behind(&self, counter: u64) -> Option<u64> {
         let base = Epoch::of(self.counter).base();
-        let start = self.spans.as_ref().map_or(base, |spans| spans.start().max(base));
+        let start = self.spans().map_or(base, |spans| spans.start().max(base));
         (counter <= start + FURTHEST_CATCH_UP).then(|| counter.saturating_sub(self.counter))
     }
 
     /// Goes past a backup's `counter`, unless that is out of this epoch's reach. If this shard has spans, the backup
     /// may be of a history that it lost, which it must not seem to have come from. So it skips, as `random` says.
     pub fn catch_up_with(&mut self, counter: u64, random: Option<u32>) {
+        if let Some((numbers, own)) = self.numbers_mut() {
+            return numbers.catch_up_with(counter, random.unwrap_or(0), own);
+        }
         let lag = self.lag_behind(counter);
         let reach = self.counter + 1..=Epoch::of(self.counter).base() + FURTHEST_SKIP;
         match random.filter(|_| reach.contains(&counter)) {
-            Some(random) if self.spans.is_some() || lag.is_none() => {
+            Some(random) if self.numbering.is_some() || lag.is_none() => {
                 self.skip(counter - self.counter + LEAST_SKIP + u64::from(random))
             }
             _ => self.counter += lag.unwrap_or(0),
@@ -109,56 +165,94 @@ impl Header {
 
     /// Goes on in a new span, `count` versions further.
     pub fn skip(&mut self, count: u64) {
+        if let Some((numbers, counter)) = self.numbers_mut() {
+            return numbers.owe_skip(count, *counter);
+        }
         let before = self.counter;
         self.start_epoch(count, EpochStart::default());
-        if let Some(spans) = self.spans.as_mut().filter(|_| self.counter > before) {
+        if let Some(Numbering::Old(spans)) = self.numbering.as_deref_mut()
+            && self.counter > before
+        {
             spans.note_skip();
         }
     }
 
+    fn has_old_skips(&self) -> bool {
+        self.spans().is_some_and(Spans::has_skips)
+    }
+
+    /// Whether a trim between spans is taken if its log has nothing below it. Format 5 refused it.
     pub fn has_skips(&self) -> bool {
-        self.spans.as_ref().is_some_and(|it| it.has_skips())
+        self.numbers().is_some() || self.has_old_skips()
     }
 
     /// Goes on in a new span from `start`, having skipped at least `count` versions.
     pub fn start_epoch(&mut self, count: u64, start: EpochStart) {
+        if let Some((numbers, counter)) = self.numbers_mut() {
+            return numbers.start_epoch(count, start, counter);
+        }
         let start = self.counter.saturating_add(count).max(start.0).min(LONGEST_JUMP);
         if start > self.counter {
-            self.spans = Some(self.spans_then(start));
+            self.numbering = Some(self.spans_then(start));
             self.counter = start;
         }
     }
 
     /// The spans of a history that goes on from this one at `start`.
-    pub fn spans_then(&self, start: u64) -> Box<Spans> {
-        Box::new(match &self.spans {
+    fn spans_then(&self, start: u64) -> Box<Numbering> {
+        Box::new(Numbering::Old(match self.spans() {
             Some(spans) => spans.then(self.counter, start),
             None if self.is_unused() => Spans::first(self.counter, self.counter, start),
             None => Spans::first(0, self.counter, start),
+        }))
+    }
+
+    /// That of a `blank` shard which this one's backup fills, and which goes on from `start`. Cursors of the history
+    /// that was backed up stay good. A restore of format 4 made no spans.
+    pub fn numbering_restored(&self, blank: &Header, start: u64) -> Option<Box<Numbering>> {
+        if self.numbers().or(blank.numbers()).is_none() {
+            return self.spans().or(blank.spans()).map(|_| self.spans_then(start));
+        }
+        let mut numbers = self.to_numbers();
+        numbers.restore_into(blank.to_numbers(), self.counter, start);
+        Some(Numbering::New(numbers).into())
+    }
+
+    /// Whether the shard came from `counter` to where it is by writes, leaps and skips alone. A recovery or a restore
+    /// may have undone some of what was there. In format 6 each is known by going a [`LEAP`], or into another epoch.
+    pub fn came_from(&self, counter: u64) -> bool {
+        self.counter.checked_sub(counter).is_some_and(|gap| match self.numbers() {
+            Some(numbers) => numbers.came_from(counter),
+            None => {
+                gap < LEAP
+                    && Epoch::of(counter) == Epoch::of(self.counter)
+                    && self.spans().is_none_or(|spans| spans.has_been_at(counter))
+            }
         })
     }
 
-    /// Whether the shard came from `counter` to where it is by writes and skips alone. A recovery or a restore
-    /// may have undone some of what was there, and each goes further than a [`LEAP`] or into another epoch.
-    pub fn came_from(&self, counter: u64) -> bool {
-        self.counter.checked_sub(counter).is_some_and(|gap| gap < LEAP)
-            && Epoch::of(counter) == Epoch::of(self.counter)
-            && self.spans.as_ref().is_none_or(|spans| spans.has_been_at(counter))
+    /// Whether only a recovery can have taken another copy of this shard as far as `counter`.
+    pub fn is_outlived_at(&self, counter: u64) -> bool {
+        Epoch::of(counter) > Epoch::of(self.counter) && counter - self.counter > LEAP / 2
     }
 
     /// Refuses a cursor or a trim that could pass over records which its sender has not seen.
     #[inline]
     pub fn check_cursor(&self, cursor: u64, next_position: u64) -> Result<(), Error> {
-        let is_ours = self.spans.as_ref().is_none_or(|it| it.admit(cursor, next_position));
+        let Some(numbering) = self.numbering.as_deref() else { return Ok(()) };
+        let is_ours = match numbering {
+            Numbering::Old(spans) => spans.admit(cursor, next_position),
+            Numbering::New(numbers) if cursor > next_position => !numbers.have_rivals(),
+            Numbering::New(numbers) => !numbers.have_a_gap_at(cursor),
+        };
         if is_ours || self.means_the_end(cursor) {
-            Ok(())
-        } else {
-            Err(Error::from_another_history())
+            return Ok(());
         }
+        Err(Error::ForeignPosition { resume_from: numbering.resume_from(cursor, self.counter) })
     }
 
     fn means_the_end(&self, cursor: u64) -> bool {
-        let has_only_skipped = self.has_skips() && Epoch::of(self.counter) == Epoch(0);
+        let has_only_skipped = self.has_skips() && self.epoch() == Epoch(0);
         cursor >= if has_only_skipped { LARGEST_SAFE_NUMBER } else { LARGEST_COUNTER }
     }
 
@@ -166,7 +260,12 @@ impl Header {
     /// that began above it, as each does that `restore --partition` has made.
     #[inline]
     pub fn is_between_spans(&self, cursor: u64) -> bool {
-        self.spans.as_ref().is_some_and(|it| it.have_a_gap_at(cursor))
+        self.numbering.as_ref().is_some_and(|it| it.have_a_gap_at(cursor))
+    }
+
+    /// Whether it may lie between spans once the next write has passed over what is owed.
+    pub fn may_be_skipped(&self, cursor: u64) -> bool {
+        cursor > self.counter + 1 && self.numbers().is_some_and(Numbers::owe_a_skip)
     }
 
     /// Format 4 began an epoch at its base, and its first write then skipped 8,000 versions for each second
@@ -174,7 +273,7 @@ impl Header {
     #[inline]
     pub fn enter_epoch(&mut self, date: WallTime) {
         let base = Epoch::of(self.counter).base();
-        if base > 0 && self.counter <= base + 1 {
+        if base > 0 && self.counter <= base + 1 && self.numbers().is_none() {
             let skipped = date.0.saturating_sub(START_OF_2026.0).saturating_mul(8);
             self.counter += skipped.min(Epoch(1).base() / 2);
         }
@@ -182,7 +281,8 @@ impl Header {
 
     /// Whether no version has been handed out. Without spans, only then does a jump end at an epoch's very base.
     pub fn is_unused(&self) -> bool {
-        self.counter == self.spans.as_ref().map_or(Epoch::of(self.counter).base(), |it| it.floor())
+        let floor = self.numbers().map(|it| it.floor).or_else(|| self.spans().map(Spans::floor));
+        self.counter == floor.unwrap_or(Epoch::of(self.counter).base())
     }
 
     /// Whether it has been neither written to nor claimed by a restore.
@@ -346,22 +446,26 @@ impl Header {
         let is_restored = self.last_restored() > 0;
         out.push(
             u8::from(self.lifetimes.is_some())
-                | u8::from(self.spans.is_some() || is_restored) << 1
+                | u8::from(self.numbering.is_some() || is_restored) << 1
                 | u8::from(self.has_streams()) << 2
                 | u8::from(self.rules_stopped_at().is_some()) << 3
                 | u8::from(self.idle_streams_end().is_some()) << 4
                 | u8::from(self.dated_streams().is_some()) << 5
                 | u8::from(self.doubts_idle_streams()) << 6
-                | u8::from(self.has_skips()) << 7,
+                | u8::from(self.has_old_skips()) << 7,
         );
         if let Some(lifetimes) = &self.lifetimes {
             lifetimes.encode(out);
         }
-        if is_restored {
-            out.extend([0, u8::from(self.spans.is_some()) | 4]);
+        let more = u8::from(self.numbers().is_some()) << 1 | u8::from(is_restored) << 2;
+        if more != 0 {
+            out.extend([0, u8::from(self.spans().is_some()) | more]);
         }
-        if let Some(spans) = &self.spans {
+        if let Some(spans) = self.spans() {
             spans.encode(out);
+        }
+        if let Some(numbers) = self.numbers() {
+            numbers.encode(out);
         }
         if is_restored {
             out.varint(self.last_restored());
@@ -389,7 +493,7 @@ impl Header {
             last_date: WallTime(decoder.varint()?),
             era: decoder.varint32()?,
             lifetimes: None,
-            spans: None,
+            numbering: None,
             origin: Origin::NONE,
         };
         let parts = decoder.byte()?;
@@ -403,9 +507,12 @@ impl Header {
         if more == 1 && decoder.0.first() == Some(&0) {
             [_, more] = decoder.array()?;
         }
-        if more & 1 != 0 {
-            header.spans = Some(Spans::decode(decoder, header.counter, parts & 128 != 0)?.into());
-        }
+        let (counter, has_skips) = (header.counter, parts & 128 != 0);
+        let spans = (more & 1 != 0).then(|| Spans::decode(decoder, counter, has_skips));
+        header.numbering = match (spans.transpose()?, more & 2 != 0) {
+            (spans, true) => Some(Numbering::New(Numbers::decode(decoder, counter, spans)?).into()),
+            (spans, false) => spans.map(|it| Numbering::Old(it).into()),
+        };
         if more & 4 != 0 {
             header.note_restored(decoder.varint()?);
         }
@@ -462,7 +569,7 @@ mod tests {
     fn no_client_takes_a_shard_out_of_its_epoch_however_often_it_asks() {
         let mut header = Header::new(TokenRange::ALL);
         header.catch_up_with(50, Some(7));
-        assert_eq!((header.counter, &header.spans), (50, &None));
+        assert_eq!((header.counter, &header.numbering), (50, &None));
         for _ in 0..1000 {
             header.catch_up_with(header.counter + (1 << 37), Some(u32::MAX));
         }

@@ -35,6 +35,7 @@ mod lifetimes;
 mod log;
 mod losses;
 mod max_ages;
+mod numbers;
 mod pack;
 mod pool;
 mod read;
@@ -62,7 +63,7 @@ pub use cache::{Blocks, CacheStats, RowCache, Rows};
 pub use change::{Change, ChangeKind, NewRecord};
 pub use change_list::{ChangeList, ChangeLists};
 pub use checkpoint::{Checkpoint, Frozen, Stored, load};
-pub use command::{Command, Stamp};
+pub use command::{Command, NUMBERS_PER_OPERATION, Stamp};
 pub use engine::memory::MemEngine;
 pub use engine::runs::{RunsEngine, RunsOptions};
 pub use engine::{
@@ -74,6 +75,7 @@ pub use header::{CLOCK_JITTER, LEAST_SKIP};
 pub use keys::{Slot, SlotRange, is_partition_key};
 pub use losses::{Loss, Losses, ShardLosses};
 pub use max_ages::MaxAgeHistory;
+pub use numbers::{Leap, STRIDE};
 pub use read::{Lookup, Read};
 pub use request_ids::FAR_AHEAD;
 pub use restore::{

@@ -143,8 +143,13 @@ impl Origin {
 }
 
 impl Shard {
-    /// The epoch in which it hands out versions and positions.
+    /// That of its last recovery or restore.
     pub fn epoch(&self) -> Epoch {
+        self.header.epoch()
+    }
+
+    /// The one in which it hands out versions and positions. Skips may have taken it beyond its own.
+    pub fn epoch_reached(&self) -> Epoch {
         Epoch::of(self.header.counter)
     }
 
@@ -270,16 +275,14 @@ impl Shard {
             return Err(Malformed("a chunk is from another snapshot"));
         }
         let counter = ours.counter.max(theirs.counter + LEAP);
-        // Cursors of the history that was backed up stay good. A restore of format 4 made no spans.
-        let has_spans = ours.spans.is_some() || theirs.spans.is_some();
-        let spans = match chunk.number {
-            0 => has_spans.then(|| theirs.spans_then(counter)),
-            _ => ours.spans.clone(),
+        let numbering = match chunk.number {
+            0 => theirs.numbering_restored(ours, counter),
+            _ => ours.numbering.clone(),
         };
         let header = Header {
             tokens: ours.tokens,
             counter,
-            spans,
+            numbering,
             time: *time,
             ids: ids.clone(),
             origin,

@@ -1,4 +1,5 @@
-//! The positions that a shard's history has used, by which it tells a cursor of its own from another's.
+//! The positions that a shard's history used before format 7, by which it tells a cursor of its own from another's.
+//! [`crate::numbers`] judges all later ones, with no allowances.
 //!
 //! Each recovery, restore or skip ends one span and starts the next at a random place, so another history's
 //! positions almost never fall within one. A cursor from there could pass over records that its reader has

@@ -34,7 +34,7 @@ const NEAR: Duration = Duration::from_secs(300);
 const BEYOND_ALL_CLOCKS: WallTime = WallTime(1 << 49);
 const REVIEW_FOLLOWS: u64 = 1 << 62;
 /// Writes wait for one step at a time.
-const STEP_STREAMS: usize = 256;
+pub(crate) const STEP_STREAMS: usize = 256;
 /// What one fetch goes through.
 const PAGE_MARKS: usize = 8192;
 const PAGE_STREAMS: usize = 64;

@@ -7,13 +7,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
 use flotilla_multiraft::subscribe::StreamId;
 use flotilla_multiraft::{Operation, Reply, Request, Ticket};
 use flotilla_shard::Command;
 use flotilla_types::{
-    Answer, Effects, Error, Limit, LogRange, Moment, Mutation, NodeId, Query, ShardId, Write,
-    limits,
+    Answer, Effects, Error, Limit, Moment, NodeId, Query, ShardId, Write, limits,
 };
 
 use crate::check::{ReadRecord, Tick, WriteNo, is_decision};
@@ -358,10 +356,8 @@ impl Sim {
                     ended,
                 );
             }
-            (ask, Reply::Failed(error))
-                if *error == Error::from_another_history()
-                    && self.names_a_skipped_position(&ask) =>
-            {
+            (ask, Reply::Failed(error @ Error::ForeignPosition { resume_from })) => {
+                self.note_foreign_position(&ask, attempt.shard, *resume_from);
                 if let Ask::Write(write) = ask {
                     self.history.decided(write, Err(error.clone()), ended);
                 }
@@ -389,34 +385,6 @@ impl Sim {
             }
             Asker::Follower { stream, id } => self.on_subscribers_read(stream, id, reply),
             _ => {}
-        }
-    }
-
-    /// The load draws positions at random, and one that a second skip has passed over may be refused. It lies
-    /// beyond the least skip, and far from every version that the shard is known to have given out.
-    fn names_a_skipped_position(&self, ask: &Ask) -> bool {
-        let is_skipped = |partition: &Bytes, position: u64| {
-            let shard = self.shard_of(partition);
-            let writes =
-                self.history.writes.iter().filter(|it| self.shard_of(&it.write.partition) == shard);
-            let known =
-                writes.filter_map(|it| Some((&it.write, it.outcome.as_ref()?.1.as_ref().ok()?)));
-            let changes = known.flat_map(|(write, effects)| write.mutations.iter().zip(effects));
-            let mut versions =
-                changes.filter(|it| matches!(it.0, Mutation::Put { .. } | Mutation::Append { .. }));
-            position > 1 << 32 && versions.all(|it| it.1.version.abs_diff(position) > 1 << 21)
-        };
-        match ask {
-            Ask::Read(Query::Read {
-                partition,
-                range: LogRange::From(at) | LogRange::Before(at),
-                ..
-            }) => is_skipped(partition, *at),
-            Ask::Read(_) => false,
-            Ask::Write(write) => {
-                let Write { partition, mutations, .. } = &self.history.writes[write.0].write;
-                mutations.iter().any(|it| matches!(*it, Mutation::Trim { before, .. } if is_skipped(partition, before)))
-            }
         }
     }
 

@@ -30,8 +30,8 @@ pub(crate) struct Workload {
     pub rooms: Vec<Bytes>,
     /// A partition in each shard.
     corners: BTreeMap<ShardId, Bytes>,
-    /// The last version or position heard of, by partition and by key or log.
-    seen: BTreeMap<(Bytes, Bytes), u64>,
+    /// The versions or positions heard of, by partition and by key or log.
+    seen: BTreeMap<(Bytes, Bytes), Vec<u64>>,
     read_share: f64,
     /// Whether most calls are [edits](crate::edits) and their reads.
     pub edits: bool,
@@ -67,7 +67,7 @@ impl Workload {
     pub fn learn(&mut self, ask: &Ask, reply: &Reply, history: &History) {
         match (ask, reply) {
             (Ask::Read(query), Reply::Answer(Answer::Item(Some(item)))) => {
-                self.seen.insert((query.partition().clone(), item.key.clone()), item.version);
+                self.note_seen(query.partition(), &item.key, item.version);
             }
             (Ask::Write(write), Reply::Written(written)) => {
                 let write = &history.writes[write.0].write;
@@ -75,7 +75,7 @@ impl Workload {
                     if let Mutation::Put { key: name, .. } | Mutation::Append { log: name, .. } =
                         mutation
                     {
-                        self.seen.insert((write.partition.clone(), name.clone()), effect.version);
+                        self.note_seen(&write.partition, name, effect.version);
                     }
                 }
             }
@@ -83,8 +83,26 @@ impl Workload {
         }
     }
 
+    fn note_seen(&mut self, partition: &Bytes, name: &Bytes, number: u64) {
+        self.seen.entry((partition.clone(), name.clone())).or_default().push(number);
+    }
+
+    fn seen(&self, partition: &Bytes, name: &Bytes) -> &[u64] {
+        self.seen.get(&(partition.clone(), name.clone())).map_or(&[], Vec::as_slice)
+    }
+
     fn last_seen(&self, partition: &Bytes, name: &Bytes) -> u64 {
-        self.seen.get(&(partition.clone(), name.clone())).copied().unwrap_or(0)
+        self.seen(partition, name).last().copied().unwrap_or(0)
+    }
+
+    /// Up to `past` beyond a record of `log`. Most numbers lie in gaps, so only one in four is drawn from them all.
+    fn position(&self, partition: &Bytes, log: &Bytes, past: u64, draw: u64) -> u64 {
+        let (seen, last) = (self.seen(partition, log), self.last_seen(partition, log));
+        let (kind, draw) = (draw % 4, draw / 4);
+        match seen.get(draw as usize % (seen.len() + 1)) {
+            Some(record) if kind > 0 => record + past * (kind % 2),
+            _ => draw % (last + past + 1),
+        }
     }
 }
 
@@ -227,7 +245,7 @@ impl Sim {
             }
             _ => {
                 let log = self.dice.pick(&LOGS).into();
-                let position = self.dice.within(0..=self.workload.last_seen(&partition, &log) + 1);
+                let position = self.workload.position(&partition, &log, 1, self.dice.bits());
                 let ranges = [
                     LogRange::LATEST,
                     LogRange::LATEST,
@@ -281,7 +299,7 @@ impl Sim {
             }
             37..39 => {
                 let log = LOGS[0].into();
-                let before = self.dice.within(0..=self.workload.last_seen(partition, &log));
+                let before = self.workload.position(partition, &log, 0, self.dice.bits());
                 Mutation::Trim { log, before }
             }
             _ => Mutation::SetMaxAge { log: LOGS[2].into(), max_age: Some(MAX_AGE) },

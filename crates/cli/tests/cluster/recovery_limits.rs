@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use flotilla_known_issue::known_issue;
+use flotilla_types::{Error, LogRange};
 use rand::RngExt;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -62,12 +63,20 @@ async fn a_write_that_two_surviving_disks_hold_keeps_its_version() {
 
 /// On a busy machine the leader may miss its followers before it has logged the first write.
 #[tokio::test]
-#[known_issue("tail-reuses-versions", fails_with = "a stale guard passed", sometimes)]
 async fn a_record_that_only_the_survivor_logged_gets_no_position_that_another_was_given() {
     let (cluster, position) = recover_with_a_tail("append log bob", "append log ann").await;
     let guarded =
         cluster.run(&format!("batch room if-ends-at log {position} append log again")).await;
     assert_ne!(guarded.status, Some(0), "a stale guard passed");
+
+    let client = cluster.client().await;
+    let read = async |from| client.read("room", "log", LogRange::From(from), 0).await;
+    let bobs = read(0).await.unwrap().records;
+    let onward = match read(position + 1).await {
+        Err(Error::ForeignPosition { resume_from }) => read(resume_from).await,
+        taken => taken,
+    };
+    assert_eq!(onward.unwrap().records, bobs, "a cursor passed over a record");
 }
 
 /// The third node has acknowledged two writes, with a checkpoint between. On a busy machine it may have caught up.
@@ -133,14 +142,13 @@ async fn a_cluster_whose_every_node_went_back_hands_out_no_version_twice() {
 }
 
 #[tokio::test]
-#[known_issue("rollback-without-recover", fails_with = "was handed out again", sometimes)]
 async fn a_cluster_that_went_back_with_its_stamps_hands_out_no_version_twice() {
     go_back_without_recover("stamp_dir = 'stamps'").await;
 }
 
 async fn go_back_without_recover(config: &str) {
     let mut cluster = one_shard(config).await;
-    // Otherwise the next start would skip too, and as likely as not further.
+    // So that nothing on the disks calls for a skip.
     cluster.await_proved().await;
     cluster.kill(0..3);
     cluster.shell("mkdir -p stamps; cp -a stamps copied-stamps").await;
@@ -151,6 +159,13 @@ async fn go_back_without_recover(config: &str) {
     cluster.shell("rm -r stamps; mv copied-stamps stamps").await;
     cluster.shell("for n in 0 1 2; do rm -r node-$n; mv copy-$n node-$n; done").await;
     cluster.restart_all();
-    let second = cluster.client().await.put("room", "key", "bob").await.unwrap();
-    assert!(second > first, "version {second} was handed out again");
+    let client = cluster.client().await;
+    let bobs = client.append("room", "log", "bob").await.unwrap();
+    let second = client.put("room", "key", "bob").await.unwrap();
+    assert!(![bobs, second].contains(&first), "version {first} was handed out again");
+    // Either history may have skipped further.
+    match client.read("room", "log", LogRange::From(first + 1), 0).await {
+        Err(Error::ForeignPosition { resume_from }) => assert!(resume_from <= bobs),
+        page => assert_eq!(page.unwrap().records.len(), 1, "a cursor passed over a record"),
+    }
 }

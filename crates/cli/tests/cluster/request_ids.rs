@@ -19,7 +19,8 @@ async fn an_id_that_is_used_again_for_another_write_is_refused_and_the_first_sta
     }
     assert_eq!(cluster.run(&append).await.text(), first);
     assert_eq!(cluster.run("get room key").await.text().trim(), "kept");
-    assert_eq!(cluster.run("read room log").await.text(), "2\thello\n");
+    let position = first.trim().strip_prefix("position ").unwrap();
+    assert_eq!(cluster.run("read room log").await.text(), format!("{position}\thello\n"));
 }
 
 /// The command uses the stream, and of the unary calls two nodes forward theirs.
@@ -27,7 +28,7 @@ async fn an_id_that_is_used_again_for_another_write_is_refused_and_the_first_sta
 async fn a_retry_gets_the_first_outcome_by_any_route_and_as_a_batch() {
     let (cluster, id) = (Cluster::start().await, RequestId::generate());
     let put = format!("put room key value --if-absent --request-id {id}");
-    assert_eq!(cluster.run(&put).await.text(), "version 1\n");
+    let first = cluster.run(&format!("{put} --json")).await.json()["version"].as_u64().unwrap();
     let [partition, key, value] = ["room", "key", "value"].map(Bytes::from);
     let request_id = Bytes::copy_from_slice(&id.0);
     let batch = BatchRequest {
@@ -45,7 +46,7 @@ async fn a_retry_gets_the_first_outcome_by_any_route_and_as_a_batch() {
             StoreClient::connect(format!("http://{}", cluster.addr(node))).await.unwrap();
         let replies = [stub.put(put.clone()).await, stub.batch(batch.clone()).await];
         for reply in replies {
-            assert_eq!(reply.unwrap().into_inner().version, 1);
+            assert_eq!(reply.unwrap().into_inner().version, first);
         }
         let refusal = stub.put(PutRequest { if_version: None, ..put.clone() }).await.unwrap_err();
         assert_eq!(refusal.code(), Code::InvalidArgument);

@@ -204,7 +204,7 @@ async fn a_nearly_full_disk_refuses_growth_but_serves_reads_deletes_and_trims() 
     cluster.run("put lobby topic ships").await.fails(1, "disk is nearly full");
     assert_eq!(cluster.run("get lobby topic").await.text(), "boats");
     cluster.run("delete lobby mood").await.text();
-    cluster.run("trim lobby messages 1000").await.text();
+    cluster.run(&format!("trim lobby messages {}", 1u64 << 62)).await.text();
     cluster.run("get lobby mood").await.fails(3, "no such key");
     assert_eq!(cluster.run("read lobby messages").await.text(), "");
 }

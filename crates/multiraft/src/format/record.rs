@@ -11,7 +11,7 @@
 //!   6 refilled   slot, (term, index)           (a log-only replica has a state as of that entry)
 //!   7 fenced     u8                            (1, or 0 once a rescue has chosen it after all)
 //!   8 promoted   index                         (its doubts allow for the entry that made it a voter)
-//!   9 owes skip  term, or 0                    (its group may have gone back, until a later term's skip; format 6)
+//!   9 owes skip  term, or 0                    (release 0.3 wrote it. It is passed over, since every restart owes one)
 //!
 //! entries that begin a term take three records, which are read as one
 //!   1            the term of the entry before them, 1, 0
@@ -78,7 +78,6 @@ pub struct Image {
     pub doubts: Vec<Doubt>,
     pub log_only: Option<LogOnly>,
     pub fenced: bool,
-    pub owes_skip: Option<Term>,
     /// Of the last promotion that the log has a record of. A checkpoint does not save it.
     pub promoted_at: LogIndex,
 }
@@ -94,7 +93,6 @@ pub struct ImageRef<'a> {
     pub doubts: &'a [Doubt],
     pub log_only: Option<LogOnly>,
     pub fenced: bool,
-    pub owes_skip: Option<Term>,
 }
 
 /// A shard's record in a checkpoint.
@@ -141,7 +139,7 @@ pub enum Record<'a> {
     Refilled(Slot, EntryId),
     Fenced(bool),
     Promoted(LogIndex),
-    OwesSkip(Option<Term>),
+    OwesSkip,
 }
 
 /// Appends records about one replica.
@@ -203,10 +201,6 @@ impl<'a> RecordWriter<'a> {
         index.encode(self.begin(8));
     }
 
-    pub fn owes_skip(self, term: Option<Term>) {
-        term.unwrap_or(Term(0)).encode(self.begin(9));
-    }
-
     fn begin(self, tag: u8) -> &'a mut Vec<u8> {
         self.out.varint(self.shard.0.into());
         self.out.varint(self.serial.into());
@@ -261,7 +255,7 @@ impl<'a> Record<'a> {
             6 => Record::Refilled(Slot(input.varint32()?), EntryId::decode(input)?),
             7 => Record::Fenced(input.byte()? != 0),
             8 => Record::Promoted(LogIndex::decode(input)?),
-            9 => Record::OwesSkip(Some(Term::decode(input)?).filter(|it| it.0 > 0)),
+            9 => Term::decode(input).map(|_| Record::OwesSkip)?,
             _ => return Err(Malformed("unknown kind of record")),
         };
         Ok((shard, serial, record))
@@ -311,21 +305,9 @@ impl Image {
             ref doubts,
             log_only,
             fenced,
-            owes_skip,
             promoted_at: _,
         } = *self;
-        ImageRef {
-            slot,
-            tokens,
-            vote,
-            commit,
-            membership,
-            entries,
-            doubts,
-            log_only,
-            fenced,
-            owes_skip,
-        }
+        ImageRef { slot, tokens, vote, commit, membership, entries, doubts, log_only, fenced }
     }
 
     fn decode(input: &mut Decoder) -> Result<Image, Malformed> {
@@ -347,7 +329,6 @@ impl Image {
             doubts: vec![],
             log_only: None,
             fenced: false,
-            owes_skip: None,
             promoted_at: LogIndex::ZERO,
         })
     }
@@ -360,19 +341,12 @@ impl Saved {
         out.varint(as_of.0);
         if let Some(image) = image {
             image.encode(&mut out);
-            let has_more = !image.doubts.is_empty()
-                || image.log_only.is_some()
-                || image.fenced
-                || image.owes_skip.is_some();
+            let has_more = !image.doubts.is_empty() || image.log_only.is_some() || image.fenced;
             if has_more || !image.entries.marks().is_empty() {
                 history::encode(image.entries, &mut out);
             }
             if has_more {
                 encode_doubts(image.doubts, &mut out);
-                if let Some(term) = image.owes_skip {
-                    out.push(OWES_SKIP);
-                    term.encode(&mut out);
-                }
                 image.log_only.inspect(|it| it.encode(&mut out));
                 out.extend(image.fenced.then_some(1));
             }
@@ -391,7 +365,7 @@ impl Saved {
             }
             if let Some(rest) = input.0.strip_prefix(&[OWES_SKIP]) {
                 input.0 = rest;
-                image.owes_skip = Some(Term::decode(input)?);
+                Term::decode(input)?;
             }
             // The one takes several bytes, and the other just one.
             image.log_only = (input.0.len() > 1).then(|| LogOnly::decode(input)).transpose()?;
@@ -478,8 +452,7 @@ pub fn describe_batch(payload: &Bytes) -> Result<Vec<String>, Malformed> {
             Record::Fenced(true) => "is fenced".into(),
             Record::Fenced(false) => "is no longer fenced".into(),
             Record::Promoted(index) => format!("became a voter at entry {index}"),
-            Record::OwesSkip(None) => "awaits no skip".into(),
-            Record::OwesSkip(Some(term)) => format!("awaits a skip of a later term than {term}"),
+            Record::OwesSkip => "may await a skip".into(),
             Record::Removed => "is removed".into(),
             Record::Rebased(base, _) => format!("becomes log-only after entry {}", base.index),
             Record::Refilled(slot, applied) => {
@@ -517,7 +490,6 @@ mod tests {
                 doubts: &[],
                 log_only: None,
                 fenced: false,
-                owes_skip: None,
             };
             RecordWriter { out: &mut out, shard: ShardId(0), serial: 1 }.start(image);
             assert_eq!(Record::decode(&mut Decoder(&out)).is_ok(), commit == LogIndex(5));

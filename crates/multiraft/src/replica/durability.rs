@@ -140,10 +140,11 @@ impl Replica {
             doubts: Vec::new(),
             log_only: None,
             fenced: false,
-            owes_skip: None,
             promoted_at: LogIndex::ZERO,
         };
-        Replica::start(shard, id, image, state, env, out)
+        // A disk that lacks it is a copy only if its node cannot prove it current.
+        let is_continuous = env.suspicion.is_none();
+        Replica { is_continuous, ..Replica::start(shard, id, image, state, env, out) }
     }
 
     /// A replica made from a snapshot whose `state` is already durable. It takes the place of
@@ -168,7 +169,6 @@ impl Replica {
             doubts: Vec::new(),
             log_only: None,
             fenced: false,
-            owes_skip: None,
             promoted_at: LogIndex::ZERO,
         };
         if let Some(earlier) = earlier.filter(|it| it.holds(header.applied)) {
@@ -311,7 +311,6 @@ impl Replica {
             doubts: self.doubts.open(),
             log_only: self.log_only(),
             fenced: self.participation.is_fenced(),
-            owes_skip: self.rollback.owed(),
         }
     }
 
@@ -327,9 +326,6 @@ impl Replica {
         let vote = self.consensus.vote();
         if vote != self.disk.vote.vote {
             self.records(out).vote(vote);
-            if let owed @ Some(_) = self.rollback.owed() {
-                self.records(out).owes_skip(owed);
-            }
             self.disk.vote = LoggedVote { vote, batch };
             self.disk.last_batch = batch;
         }

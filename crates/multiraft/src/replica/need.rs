@@ -49,7 +49,7 @@ const LEADER: Range<usize> =
     offset_of!(Replica, shard)..offset_of!(Replica, consensus) + Consensus::TERM_BYTES;
 const LOG_END: usize = offset_of!(Replica, consensus) + Consensus::LOG_BYTES;
 const STATE: Range<usize> =
-    offset_of!(Replica, uncounted)..offset_of!(Replica, state) + size_of::<Shard>();
+    offset_of!(Replica, is_continuous)..offset_of!(Replica, state) + size_of::<Shard>();
 const _: () = assert!(LEADER.end - LEADER.start <= CACHE_LINE);
 
 impl Replica {
@@ -71,7 +71,7 @@ impl Replica {
                 fetch(0..LOG_END);
                 fetch(STATE);
             }
-            Need::Ask => fetch(offset_of!(Replica, role)..STATE.start),
+            Need::Ask => fetch(offset_of!(Replica, role)..offset_of!(Replica, uncounted)),
             Need::Propose => {
                 fetch(0..offset_of!(Replica, state));
                 self.state.prefetch_for_proposal();

@@ -83,6 +83,7 @@ fn needs(body: &Body) -> OnDisk {
         | Body::Removed
         | Body::Fenced
         | Body::Altered
+        | Body::Continuous
         | Body::Rejoin(RejoinMessage::Rest { .. })
         | Body::Scrub(
             ScrubMessage::Digest { .. } | ScrubMessage::Diverged { .. } | ScrubMessage::Readable,

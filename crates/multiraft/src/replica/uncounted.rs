@@ -11,6 +11,7 @@
 
 use std::time::Duration;
 
+use flotilla_shard::Command;
 use flotilla_types::{Moment, NodeId};
 
 use crate::format::run::{Entry, EntryKind, Run};
@@ -206,7 +207,7 @@ impl Uncounted {
 
 #[inline]
 pub fn is_stamped(entry: Entry) -> bool {
-    entry.kind == EntryKind::Command && !entry.data.is_empty()
+    entry.kind == EntryKind::Command && !entry.data.is_empty() && !Command::is_leap(entry.data)
 }
 
 /// No outage takes longer to notice, even on a distant link. A voter may have been away for longer

@@ -367,7 +367,7 @@ impl ReadFailure {
             | EngineError::Io(_)
             | EngineError::WouldBlock
             | EngineError::Withdrawn
-            | EngineError::ForeignCursor => {
+            | EngineError::ForeignCursor { .. } => {
                 return Err(error);
             }
         };

@@ -210,7 +210,6 @@ impl Recovery {
                 replica.check_incarnation(self.me.incarnation);
                 if self.suspicion.is_some() && !replica.is_quarantined() {
                     replica.rejoin_strictly(0);
-                    replica.suspect_rollback();
                 }
                 replicas.seat(shard, replica, changed);
             }

@@ -162,7 +162,7 @@ impl Replay {
             Record::Start(_) => unreachable!("handled above"),
             Record::Vote(vote) => image.vote = vote,
             Record::Fenced(fenced) => image.fenced = fenced,
-            Record::OwesSkip(term) => image.owes_skip = term,
+            Record::OwesSkip => {}
             Record::Promoted(index) => image.promoted_at = index,
             Record::Removed => saved.image = None,
             Record::Doubts(doubts) => image.doubts = doubts,

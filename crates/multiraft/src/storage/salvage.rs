@@ -180,7 +180,7 @@ impl Salvage {
             | Record::Doubts(_)
             | Record::Promoted(_)
             | Record::Fenced(_)
-            | Record::OwesSkip(_) => true,
+            | Record::OwesSkip => true,
             Record::Entries { first, entries, term_before, .. } => {
                 // A committed entry is never replaced. And two logs with an entry of the same index
                 // and term agree on all before it. A record names that term only if it begins another.

@@ -61,7 +61,11 @@ impl Cluster {
         let mut config = Config { scrub_interval: None, ..Config::default() };
         configure(&mut config);
         let seats = (1..=3).map(seat).collect();
-        let map = Arc::new(flotilla_placement::found(ClusterId(1), seats, shards, 16).unwrap());
+        let map = Arc::new(
+            flotilla_placement::found(ClusterId(1), seats, shards, 16)
+                .unwrap()
+                .with_format(flotilla_types::FormatVersion::newest()),
+        );
         let mut cluster = Cluster {
             config,
             founding_map: map.clone(),

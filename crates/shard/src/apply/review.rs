@@ -100,6 +100,7 @@ impl Shard {
         for (log, state) in &review.changes {
             let Parts { partition, name, .. } = Parts::of(log).expect("it is a log's key");
             if let Some(end) = state.stream_end {
+                self.header.pass_owed_numbers();
                 self.keep_alive_until(partition, name, end, tell);
             }
             self.put_log(partition, name, *state);

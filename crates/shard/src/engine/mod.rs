@@ -239,7 +239,7 @@ pub enum EngineError {
     #[error("the disk has no room for a copy of a shard")]
     Withdrawn,
     /// Only from a [`Lookup`](crate::Lookup). Nothing is wrong with the data: give the reader
-    /// [`Error::from_another_history`](flotilla_types::Error::from_another_history).
+    /// [`Error::ForeignPosition`](flotilla_types::Error::ForeignPosition).
     #[error("the position is from another history")]
-    ForeignCursor,
+    ForeignCursor { resume_from: u64 },
 }

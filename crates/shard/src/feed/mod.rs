@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use flotilla_types::feed::{Change, Kind};
-use flotilla_types::{Epoch, Error, PackedChanges, ShardTime};
+use flotilla_types::{Error, PackedChanges, ShardTime};
 
 use self::changed::Recent;
 use self::position::Part;
@@ -81,7 +81,7 @@ impl Shard {
         self.check_serving()?;
         let position = &mut request.position;
         // This may be one of the nodes that a recovery gave up on.
-        if position.counters().any(|it| Epoch::of(it) > self.epoch()) {
+        if position.counters().any(|it| self.header.is_outlived_at(it)) {
             return Err(Error::NoQuorum);
         }
         let is_ours =

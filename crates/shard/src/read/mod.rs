@@ -294,7 +294,7 @@ impl Plan {
             Plan::Log(read) => read.scan(view, last_drop),
             Plan::Doubted(mut read, doubt) => match read.began_above(&doubt, view, last_drop)? {
                 true => read.scan(view, last_drop),
-                false => Err(EngineError::ForeignCursor),
+                false => Err(EngineError::ForeignCursor { resume_from: doubt.resume_from }),
             },
             Plan::Latest { read, capacity } => read.read_tail(view, last_drop, capacity),
             Plan::List { listing, expiry, room } => {

@@ -26,9 +26,9 @@ use crate::header::Header;
 use crate::keys::{self, Key, Partition};
 use crate::log::{Erasures, Found, Log};
 use crate::max_ages::Expiry;
+use crate::numbers::Numbering;
 use crate::pack::Packed;
 use crate::shard::LONGEST_WALK;
-use crate::spans::Spans;
 use crate::values::{Erasure, LogState};
 use crate::{Damage, Direction, EngineError, Shard, View, stored};
 
@@ -77,7 +77,8 @@ pub(crate) struct Places {
 #[derive(Clone, Debug)]
 pub(super) struct Doubt {
     cursor: u64,
-    spans: Box<Spans>,
+    spans: Box<Numbering>,
+    pub resume_from: u64,
     /// Of the partition, if the buffers know.
     dropped_at: Option<u64>,
     /// The log that [stands for](RESTORE_KEY) those which a restore did not begin, and its state if the buffers know.
@@ -131,13 +132,15 @@ impl Shard {
             read.learn(state);
         }
         if let Some((cursor, spans)) =
-            self.cursor_between_spans(range).zip(self.header.spans.as_ref())
+            self.cursor_between_spans(range).zip(self.header.numbering.as_ref())
         {
             let [erasures, records] =
                 [keys::erasures, keys::records].map(|of| of(&read.log, 1..u64::MAX));
             let (dropped_at, others) = (self.buffered_drop(partition), partition.log(&RESTORE_KEY));
             let state = self.buffered_log_state(partition, &others);
-            let doubt = Doubt { cursor, spans: spans.clone(), dropped_at, others: (others, state) };
+            let (others, resume_from) =
+                ((others, state), spans.resume_from(cursor, self.header.counter));
+            let doubt = Doubt { cursor, spans: spans.clone(), resume_from, dropped_at, others };
             let view = self.overlay(&[erasures, records], view);
             return self.defer(view, Plan::Doubted(read.into(), doubt.into()));
         }
@@ -345,7 +348,7 @@ impl LogRead {
     /// A cursor from before a restore may be of any shard. It means what it meant there, as the positions do.
     pub fn began_above(
         &mut self,
-        &Doubt { cursor, ref spans, dropped_at, ref others }: &Doubt,
+        &Doubt { cursor, ref spans, dropped_at, ref others, .. }: &Doubt,
         view: &dyn View,
         last_drop: u64,
     ) -> Result<bool, EngineError> {

@@ -16,6 +16,7 @@
 //!           7                                      a trim is from another history (format 5)
 //!           8 │ (version │ 0)*                     effects with no new version (format 5)
 //!           9                                      the stream is closed (format 6)
+//!           10 │ where to read again               the same as 7, if that is not 0 (format 7)
 //! ```
 
 use std::num::NonZeroU32;
@@ -146,7 +147,11 @@ impl<'a> Encoded<'a> {
             Err(error) if *error == reads_too_much() => scratch.push(4),
             Err(Error::NoSuchRecord) => scratch.push(5),
             Err(Error::TimeOutOfOrder) => scratch.push(6),
-            Err(error) if *error == Error::from_another_history() => scratch.push(7),
+            Err(Error::ForeignPosition { resume_from: 0 }) => scratch.push(7),
+            Err(&Error::ForeignPosition { resume_from }) => {
+                scratch.push(10);
+                scratch.varint(resume_from);
+            }
             Err(error) if *error == Error::closed_stream() => scratch.push(9),
             Err(other) => unreachable!("running a batch cannot fail with {other:?}"),
         }
@@ -173,6 +178,7 @@ impl<'a> Encoded<'a> {
             6 => Err(Error::TimeOutOfOrder),
             7 => Err(Error::from_another_history()),
             9 => Err(Error::closed_stream()),
+            10 => Err(Error::ForeignPosition { resume_from: decoder.varint()? }),
             _ => return Err(Malformed("unknown kind of outcome")),
         })
     }

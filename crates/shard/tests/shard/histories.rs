@@ -1,7 +1,8 @@
 //! Histories that part at a recovery or a restore know nothing of each other, and no clock orders them.
 //! What a client holds from one must do no harm in another.
+//!
+//! These shards have never leapt, so they have the rules of format 6. Those of format 7 are in `leaps`.
 
-use flotilla_known_issue::known_issue;
 use flotilla_shard::{ChangeLists, Command, EngineError, MemEngine, RestoreStep};
 use flotilla_types::{
     Condition, Epoch, EpochStart, Error, FormatVersion, Guard, LogRange, Mutation, RESTORE_KEY,
@@ -69,7 +70,9 @@ fn takes_cursor(shard: &Shard, range: LogRange) -> bool {
         Err(refusal) => assert_eq!(refusal, Error::from_another_history()),
         read => match finish(read) {
             Ok(_) => return true,
-            Err(refusal) => assert!(matches!(refusal, EngineError::ForeignCursor)),
+            Err(refusal) => {
+                assert!(matches!(refusal, EngineError::ForeignCursor { resume_from: 0 }))
+            }
         },
     }
     false
@@ -299,17 +302,4 @@ fn a_blank_shard_can_still_be_restored_after_any_rescue_and_a_used_one_cannot() 
 fn positions_stay_below_two_to_the_53_until_epoch_512() {
     let mut shard = recover(with_records(1), 511, u64::MAX);
     assert!(append_to(&mut shard) + (1 << 43) <= 1 << 53);
-}
-
-/// The two draws are as close as they are once in 33,000 times.
-#[test]
-#[known_issue("foreign-position-passes", fails_with = "it dropped unseen records")]
-fn a_trim_from_another_history_is_refused_though_it_falls_just_past_an_ended_epoch() {
-    let before = append_to(&mut restore(with_records(3), 1, (1 << 35) + (1 << 27))) + 1;
-    let mut other = restore(with_records(3), 1, 1 << 35);
-    let unseen = append_to(&mut other);
-    let mut other = recover(other, 2, 1 << 35);
-    let trim = write(&mut other, Mutation::Trim { log: LOG, before });
-    assert!(other.positions().contains(&unseen), "it dropped unseen records");
-    assert_eq!(trim, Err(Error::from_another_history()));
 }

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use flotilla_multiraft::ShardReport;
 use flotilla_multiraft::inspect::{Change, Entry, EntryId, Logged, Sent, Serial, Voters};
+use flotilla_shard::{Command, Leap};
 use flotilla_types::{NodeId, ShardId};
 
 use super::Tick;
@@ -207,6 +208,11 @@ impl GroupModel {
         self.memberships.extend(entry.voters.as_deref().cloned());
         self.committed.push(entry.clone());
         self.check_copies(shard);
+    }
+
+    /// Those that are committed.
+    pub fn leaps(&self) -> impl Iterator<Item = Leap> {
+        self.committed.iter().filter_map(|it| Command::leap_in(&it.data))
     }
 
     /// As of the last change that was committed.

@@ -65,6 +65,7 @@ pub(crate) struct History {
     pub writes: Vec<WriteRecord>,
     pub reads: Vec<ReadRecord>,
     pub streams: Vec<Stream>,
+    pub refusals: Vec<super::cursors::Refusal>,
     acknowledgers: BTreeMap<(ShardId, u64), NodeId>,
 }
 

@@ -28,7 +28,7 @@ pub(crate) struct Groups {
 }
 
 impl Groups {
-    fn get(&mut self, shard: ShardId) -> Option<&mut GroupModel> {
+    pub(super) fn get(&mut self, shard: ShardId) -> Option<&mut GroupModel> {
         (!self.excused.contains(&shard)).then(|| self.models.entry(shard).or_default())
     }
 

@@ -1,5 +1,6 @@
 //! The judges. A broken promise is a panic whose message says which.
 
+mod cursors;
 mod deliveries;
 #[cfg(test)]
 mod doctored;

@@ -124,8 +124,8 @@ impl<'a> Partition<'a> {
     fn place_observations(&mut self) {
         let reads = self.reads.iter().map(|read| (read.began, read.ended, Observation::Read(read)));
         let refusals = self.writes.iter().filter_map(|record| match record.outcome {
-            // No state explains it. It was judged when it came, by the versions that the shard had given out.
-            Some((_, Err(ref error))) if *error == Error::from_another_history() => None,
+            // No state explains it. It is judged by the numbers that the whole shard gave out.
+            Some((_, Err(Error::ForeignPosition { .. }))) => None,
             Some((ended, Err(_))) => {
                 Some((record.attempts[0], ended, Observation::Refusal(record)))
             }
@@ -239,7 +239,7 @@ impl<'a> Partition<'a> {
     }
 }
 
-fn reports_version(mutation: &Mutation) -> bool {
+pub(super) fn reports_version(mutation: &Mutation) -> bool {
     !matches!(mutation, Mutation::Trim { .. } | Mutation::SetMaxAge { .. })
 }
 

@@ -50,6 +50,7 @@ impl Sim {
         if rest.is_ok() || self.run_until(ms(100), secs(60), |sim| sim.is_settled()) {
             self.read_every_replica();
             order::check(&self.history, MAX_AGE);
+            self.check_refused_positions();
         }
         rest.unwrap_or_else(|panic| resume_unwind(panic));
     }

@@ -22,6 +22,7 @@ mod loops;
 mod max_ages;
 mod membership;
 mod moved_shards;
+mod numbers;
 mod open_outages;
 mod overload;
 mod pieces;

@@ -156,6 +156,40 @@ fn the_split_of_a_false_vouch_is_noticed_on_a_slow_disk_too() {
     }
 }
 
+/// Honest vouches have taken the first history to the later term, so the node that was away leads when it returns.
+#[test]
+fn a_follower_keeps_the_writes_of_a_false_vouch_if_the_other_history_leads() {
+    for seed in 0..5 {
+        let sim = &mut Sim::new(Seed(seed), Shape::plain(3, 1));
+        let [a, b, c] = cast(sim, ROOM);
+        sim.inject(Fault::Kill(c));
+        sim.run_for(secs(2));
+        sim.back_up(b);
+        let copy_on = |sim: &Sim, node| sim.replicas(ROOM).find(|it| it.0 == node).unwrap().1;
+        while copy_on(sim, a).last_term < 20_000 {
+            bounce(sim, Fault::PowerLoss(b));
+            sim.run_for(secs(2));
+            sim.vouch(b);
+            append_many(sim, ROOM, 100);
+        }
+        sim.inject(Fault::Kill(a));
+        bounce(sim, Fault::Restore(b, Restore::Blocks));
+        sim.heal(&Fault::Kill(c));
+        sim.run_for(secs(2));
+        sim.map().clone().shards().for_each(|shard| sim.allow_divergence(shard));
+        sim.vouch(b);
+        append_many(sim, ROOM, 5);
+        sim.run_for(secs(5));
+
+        let before = copy_on(sim, c);
+        sim.heal(&Fault::Kill(a));
+        sim.run_for(secs(20));
+        let after = copy_on(sim, c);
+        let ends = [before, after].map(|it| (it.last_term, it.last_index));
+        assert_eq!(ends[0], ends[1], "its copy has gone, with seed {seed}");
+    }
+}
+
 fn with_a_short_log() -> Shape {
     let mut shape = Shape::plain(3, 1).with_checkpoints_of(64 << 10);
     shape.log.cap_bytes = 1 << 20;
@@ -174,7 +208,6 @@ fn the_split_of_a_false_vouch_is_noticed_after_the_log_has_moved_on() {
 }
 
 #[test]
-#[known_issue("false-vouch", fails_with = "its copy has gone")]
 fn the_split_of_a_false_vouch_is_noticed_after_many_elections() {
     keeps_what_a_false_vouch_gave_up(0, with_a_short_log(), Duration::ZERO, |sim| {
         for _ in 0..40 {

@@ -204,7 +204,7 @@ fn a_replica_whose_disk_has_just_stalled_stands_if_rebooted_peers_must_match_its
     });
 }
 
-fn next_position(sim: &mut Sim) -> u64 {
+pub fn next_position(sim: &mut Sim) -> u64 {
     let append = Mutation::Append { log: "probe".into(), record: "record".into() };
     let write = sim.new_write(sim.partition_in(ROOM), Vec::new(), vec![append]);
     sim.call(write).unwrap()[0].version
@@ -253,7 +253,6 @@ fn a_shard_skips_though_its_nodes_restart_between_a_power_loss_and_its_first_wri
 
 /// The third is away, and the two restart before they can elect or make a checkpoint.
 #[test]
-#[flotilla_known_issue::known_issue("rollback-without-recover", fails_with = "it did not skip")]
 fn a_shard_skips_though_its_slow_nodes_restart_between_a_vouch_and_their_election() {
     let sim = &mut Sim::new(Seed(0), Shape::plain(3, 1));
     let (nodes, before) = (cast(sim, ROOM), next_position(sim));

@@ -207,7 +207,8 @@ fn no_idle_group_stuck_group_or_dead_follower_pins_the_log() {
 #[test]
 fn a_full_disk_refuses_growth_and_still_reads_frees_space_and_restarts() {
     tell(Shape::plain(3, 2), |sim| {
-        append(sim, ROOM, "old");
+        let old = sim.new_append(ROOM, "old");
+        let old = sim.call(old).unwrap()[0].version;
         sim.nodes().into_iter().for_each(|node| _ = sim.inject(Fault::FullDisk(node)));
         sim.run_for(secs(2));
         let write = sim.new_append(ROOM, "new");
@@ -218,7 +219,7 @@ fn a_full_disk_refuses_growth_and_still_reads_frees_space_and_restarts() {
         assert_eq!(sim.read_log(ROOM), ["old"]);
         let frees = vec![
             Mutation::Delete { key: "a".into() },
-            Mutation::Trim { log: "chat".into(), before: 2 },
+            Mutation::Trim { log: "chat".into(), before: old + 1 },
         ];
         let frees = sim.new_write(sim.partition_in(ROOM), Vec::new(), frees);
         sim.call(frees).expect("deletes and trims are let through");

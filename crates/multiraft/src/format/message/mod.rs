@@ -114,6 +114,8 @@ pub enum Body {
     Synced {
         through: LogIndex,
     },
+    /// The sender's process shows that the group has not gone back as a whole since its last skip. From version 7.
+    Continuous,
     Rejoin(RejoinMessage),
     Scrub(ScrubMessage),
     LogOnly(LogOnlyMessage),
@@ -194,6 +196,7 @@ impl Message {
             }
             Body::Altered => put(out, 50, &[]),
             Body::Synced { through } => put(out, 51, &[through.0]),
+            Body::Continuous => put(out, 55, &[]),
             Body::Rejoin(ref message) => message.encode(out),
             Body::Scrub(ref message) => message.encode(out),
             Body::LogOnly(ref message) => message.encode(out),
@@ -270,6 +273,7 @@ impl Message {
             },
             50 => Body::Altered,
             51 => Body::Synced { through: LogIndex::decode(input)? },
+            55 => Body::Continuous,
             13 | 14 | 52 | 53 | 54 => {
                 Body::Rejoin(RejoinMessage::decode(tag, input, section, term)?)
             }

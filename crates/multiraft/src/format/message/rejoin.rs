@@ -14,7 +14,7 @@ use crate::replica::raft::numbers::{LogIndex, Term};
 pub enum RejoinMessage {
     /// The sender is rejoining strictly, and asks where the receiver stands.
     Enquire { round: u64 },
-    /// The answer. `membership` is as of `commit`. From version 6, it says if the sender's disk may have gone back too.
+    /// The answer. `membership` is as of `commit`. It says if the sender may have gone back too, which only release 0.3 heeds.
     Attest {
         round: u64,
         last: EntryId,

@@ -87,6 +87,11 @@ fn the_messages_of_version_6_round_trip_and_keep_their_bytes() {
     assert_eq!(round_trip(bodies), hex);
 }
 
+#[test]
+fn the_messages_of_version_7_round_trip_and_keep_their_bytes() {
+    assert_eq!(round_trip([Body::Continuous]), "050706070337\n");
+}
+
 /// Returns a line of hex for each.
 fn round_trip(bodies: impl IntoIterator<Item = Body>) -> String {
     let [from, to] = [1, 2].map(|n| ReplicaId { node: NodeId(n), serial: n + 5 });

@@ -22,7 +22,6 @@ use crate::replica::group::{Group, group};
 use crate::replica::raft::entries::EntryId;
 use crate::replica::raft::membership::{Member, Membership, ReplicaId};
 use crate::replica::raft::numbers::{LogIndex, Term};
-use crate::replica::repair::rollback::Rollback;
 use crate::supervisor::health::Health;
 use crate::worker::env::Env;
 use crate::worker::outbox::Outbox;
@@ -107,8 +106,7 @@ impl Replica {
     pub fn inherit_rejoin(&mut self, earlier: Option<Replica>, env: &Env, out: &mut Outbox) {
         match earlier.filter(|earlier| earlier.is_member(self.id)) {
             Some(earlier) => {
-                self.rejoin = earlier.rejoin;
-                self.set_rollback(earlier.rollback, env, out);
+                (self.rejoin, self.is_continuous) = (earlier.rejoin, earlier.is_continuous);
             }
             None if self.group().is_voter() => {
                 self.rejoin_strictly(env.vouches);
@@ -219,11 +217,6 @@ impl Replica {
                 self.leap_after_vouch(env);
             }
             out.notes.dropped_messages |= rejoin.rules.is_asking();
-            match env.config.is_slow_sync(env.last_sync) {
-                // Its next vote records this.
-                true => self.rollback = self.confirmed_rollback(),
-                false => self.set_rollback(self.confirmed_rollback(), env, out),
-            }
             return;
         }
         if rejoin.rules.is_asking() {
@@ -233,7 +226,6 @@ impl Replica {
             let may_conclude = witnesses.others().next().is_some() || excuses_all;
             if may_conclude && let Some(term) = rejoin.rules.conclude(&witnesses) {
                 self.consensus.enter_term_without_vote(Term(term));
-                self.set_rollback(self.confirmed_rollback(), env, out);
                 rejoin.ask_at = Moment::NEVER;
                 out.notes.dropped_messages = true;
             } else if env.review.is_some() || rejoin.ask_at <= env.now {
@@ -331,7 +323,7 @@ impl Replica {
     ) {
         let (last, commit) = (self.consensus.last(), self.consensus.commit());
         let membership = Box::new(self.committed_membership());
-        let is_unproved = self.rejoin.is_some() || self.rollback.is_possible();
+        let is_unproved = self.rejoin.is_some() || self.must_skip();
         let report = RejoinMessage::Attest { round, last, commit, membership, is_unproved };
         self.promise(from, Body::Rejoin(report), env, out);
         out.notes.has_attested = true;
@@ -339,14 +331,12 @@ impl Replica {
 
     pub(in crate::replica) fn on_attest(&mut self, message: Message, env: &Env, out: &mut Outbox) {
         let Some(rejoin) = self.rejoin.as_mut().filter(|it| it.rules.is_asking()) else { return };
-        let Body::Rejoin(RejoinMessage::Attest { round, last, commit, membership, is_unproved }) =
+        let Body::Rejoin(RejoinMessage::Attest { round, last, commit, membership, .. }) =
             message.body
         else {
             return;
         };
         rejoin.rules.on_report(message.from, round, message.term.0, last);
-        let is_proved =
-            !is_unproved && rejoin.membership.get(message.from).is_some_and(Member::votes);
         if commit > rejoin.commit {
             if *membership != rejoin.membership {
                 rejoin.membership = *membership;
@@ -354,9 +344,6 @@ impl Replica {
                 out.notes.membership_changed = true;
             }
             rejoin.commit = commit;
-        }
-        if is_proved {
-            self.set_rollback(Rollback::RuledOut, env, out);
         }
     }
 

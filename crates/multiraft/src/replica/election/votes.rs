@@ -22,6 +22,7 @@ impl Replica {
         if let Some(review) = env.review {
             for member in self.others().filter(|member| review.resync.contains(&member.id.node)) {
                 self.tell(member.id, Body::NotLeading, out);
+                self.tell_if_continuous(member.id, env, out);
                 // Until its vote is synced, the first request has not left.
                 if member.votes()
                     && self.is_all_durable(env)

@@ -152,6 +152,20 @@ impl Consensus {
         });
     }
 
+    /// Puts `command` in the empty entry that opens this leader's term, unless that has been logged and so may have
+    /// been sent. It is then an entry of its own.
+    pub fn propose_in_opening(&mut self, command: &[u8]) {
+        let (term, last) = (self.term(), self.entries.last());
+        let is_new = self.first_new.is_some_and(|first| first <= last);
+        let opening = Entry { term, kind: EntryKind::Command, data: &[] };
+        if is_new && self.entries.from(last).iter().next() == Some(opening) {
+            self.entries.truncate(last);
+            self.entries.push(Entry { data: command, ..opening });
+        } else {
+            self.propose(EntryKind::Command, &[command]);
+        }
+    }
+
     /// Enters `term`, puts `entries` in place of whatever follows index `after`, and commits them
     /// without asking anyone. This is outside Raft, and only for a rescue.
     pub fn decree(&mut self, term: Term, after: LogIndex, entries: &[(EntryKind, Vec<u8>)]) {

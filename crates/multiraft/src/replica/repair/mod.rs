@@ -5,7 +5,6 @@ mod give_up;
 mod quarantine;
 pub mod reread;
 pub mod rescue;
-pub mod rollback;
 pub mod scrub;
 mod split;
 pub mod stopped;

@@ -21,7 +21,6 @@ use crate::replica::group::group;
 use crate::replica::raft::entries::EntryId;
 use crate::replica::raft::membership::{Membership, ReplicaId};
 use crate::replica::raft::numbers::{LogIndex, Term};
-use crate::replica::repair::rollback::Rollback;
 use crate::replica::replication::leadership::Leadership;
 use crate::replica::time::WallBounds;
 use crate::storage::unsafe_recovery::AFRESH_TERMS;
@@ -70,7 +69,6 @@ impl Replica {
         self.go_on_alone(&PAST_A_SURVIVOR, high_water, env);
         // The peers that a strict rejoin waits for will never answer.
         self.rejoin = None;
-        self.set_rollback(Rollback::RuledOut, env, out);
         self.loan = None;
         // Even if it had diverged, its state is the shard's from now on.
         self.scrub = Default::default();
@@ -107,16 +105,18 @@ impl Replica {
         replica
     }
 
-    /// The lost replicas may have given the versions of uncommitted entries to other writes of the same keys.
+    /// Before a shard's first leap, the lost replicas may have given the versions of uncommitted entries to other
+    /// writes of the same keys.
     fn renewals(&self, (term, index): (u64, u64)) -> Vec<Command> {
-        if self.shard == ShardId::DIRECTORY {
+        if self.shard == ShardId::DIRECTORY || self.state.leapt_in().is_some() {
             return Vec::new();
         }
         let shown = EntryId { term: Term(term), index: LogIndex(index) };
         let shown = if self.consensus.holds(shown) { shown.index } else { LogIndex::ZERO };
         let in_doubt =
             self.consensus.entries().from(self.consensus.commit().max(shown).next()).iter();
-        Command::renewals(in_doubt.filter(|it| it.kind == EntryKind::Command).map(|it| it.data))
+        let commands = in_doubt.filter(|it| it.kind == EntryKind::Command).map(|it| it.data);
+        Command::renewals(commands.take_while(|it| !Command::is_leap(it)))
     }
 
     fn go_on_alone(&mut self, leap: &Leap, high_water: HighWater, env: &Env) {
@@ -133,16 +133,16 @@ impl Replica {
         let steps = steps.iter().map(|step| (EntryKind::Membership, step.to_entry()));
         // An old copy may have rules that were since raised, and no time must pass under those.
         let rules = self.max_ages_to_take(env).map(Command::set_max_ages);
-        let commands =
-            [Command::start_epoch_after_loss(env.epoch_start())].into_iter().chain(rules);
+        let term = self.consensus.term().max(Term(high_water.term)) + leap.terms;
+        // It says how much of the log was committed before this decree.
+        let skip = self.leaps_numbers(env).then(|| self.leap_in(term, true, env));
+        let start = Command::start_epoch_after_loss(env.epoch_start());
+        let commands = skip.into_iter().chain([start]).chain(rules);
         let commands = commands
             .chain(self.renewals(high_water.committed))
             .map(|it| (EntryKind::Command, it.stamp(Stamp::default()).into()));
         let entries: Vec<_> = commands.chain(steps).collect();
-        self.consensus.decree(
-            self.consensus.term().max(Term(high_water.term)) + leap.terms,
-            kept,
-            &entries,
-        );
+        self.consensus.decree(term, kept, &entries);
+        self.is_continuous = true;
     }
 }

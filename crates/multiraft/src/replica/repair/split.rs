@@ -4,11 +4,14 @@
 //! Each history may hold acknowledged writes. The replica that finds out fences itself: it keeps its copy,
 //! no leader counts it, and `recover` sees that the two make no majority.
 
+use std::collections::BTreeSet;
+
 use crate::format::message::{Body, Message};
 use crate::format::run::Run;
 use crate::replica::Replica;
 use crate::replica::raft::entries::EntryId;
 use crate::replica::raft::membership::ReplicaId;
+use crate::replica::raft::numbers::{LogIndex, Term};
 use crate::worker::env::Env;
 use crate::worker::outbox::Outbox;
 
@@ -29,10 +32,13 @@ impl Replica {
     }
 
     /// A snapshot or a rebase names only an entry beyond the follower's log, which shows no conflict. So it is first
-    /// asked about those at which a vouch may have begun another history.
+    /// asked about those at which a vouch may have begun another history. That includes those which it seems to have
+    /// matched, since Raft answers an early append with the commit index, and compares nothing up to there.
     pub(in crate::replica) fn show_leaps(&self, to: ReplicaId, env: &Env, out: &mut Outbox) {
-        let unproved = self.consensus.follower(to).matched.next()..=self.consensus.commit();
-        for leap in self.consensus.entries().leaps().filter(|it| unproved.contains(&it.index)) {
+        let id = |&(term, index): &(u64, u64)| EntryId { term: Term(term), index: LogIndex(index) };
+        // The log forgets them, and the state has only those of format 7.
+        let leaps = self.consensus.entries().leaps().chain(self.state.term_leaps().iter().map(id));
+        for leap in BTreeSet::from_iter(leaps.filter(|it| it.index <= self.consensus.commit())) {
             self.group().send_append(to, leap, Run::default(), env, out);
         }
     }

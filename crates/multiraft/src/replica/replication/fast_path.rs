@@ -63,8 +63,10 @@ impl Replica {
     #[inline]
     fn fast_path_voters(&self) -> Option<[ReplicaId; 2]> {
         let is_transferring = self.role.leader()?.transfer.is_some();
-        let is_steady =
-            self.consensus.is_established_leader() && !is_transferring && self.stopped.is_none();
+        let is_steady = self.consensus.is_established_leader()
+            && !is_transferring
+            && self.stopped.is_none()
+            && !self.must_skip();
         self.membership.other_two_voters(self.id).filter(|_| is_steady)
     }
 
@@ -140,6 +142,7 @@ impl Replica {
         self.role.leader().is_some_and(|lead| {
             self.has_room_for_write(lead, env)
                 && self.may_read_for(lead, request)
+                && self.has_numbers_for(lead, request)
                 && !self.must_vet(request, env)
                 && !self.has_outlived_its_window(request, env)
                 && lead.queued_since.is_none()

@@ -15,6 +15,7 @@ use crate::format::message::Body;
 use crate::replica::Replica;
 use crate::replica::election::ask_if_removed;
 use crate::replica::election::transfer::{Succession, Transfer, choose_leader, may_transfer_later};
+use crate::replica::numbers::Numbering;
 use crate::replica::raft::numbers::{LogIndex, Term};
 use crate::replica::serve::proposals::Proposals;
 use crate::replica::serve::read_budget::ReadBudget;
@@ -57,8 +58,7 @@ pub struct Leadership {
     pub newborns: Newborns,
     /// What it proposes from now on is of this epoch, or a later one.
     pub epoch: Epoch,
-    /// It has proposed a skip, if its group may have gone back.
-    pub has_skipped: bool,
+    pub numbering: Numbering,
     /// Where it last proposed maximum ages.
     pub max_ages_index: LogIndex,
     /// When it will propose the map's, if it is waiting to.
@@ -91,7 +91,7 @@ impl Leadership {
             reconfiguration: Reconfiguration::default(),
             newborns: Newborns::default(),
             epoch: Epoch(0),
-            has_skipped: false,
+            numbering: Numbering::default(),
             max_ages_index: LogIndex::ZERO,
             max_ages_at: None,
             reviewed_at: None,
@@ -180,6 +180,7 @@ impl Replica {
         env: &Env,
         out: &mut Outbox,
     ) -> Option<Reason> {
+        self.leap_numbers(lead, env);
         if let Some(review) = env.review {
             self.resync_followers(lead, review, env, out);
             self.count_time_for_returners(lead, review, env);
@@ -211,7 +212,6 @@ impl Replica {
         self.continue_transfer(lead, env, out);
         if lead.transfer.is_none() && self.stopped.is_none() {
             self.follow_epoch(lead, env);
-            self.skip_lost_versions(lead, env);
             self.follow_max_ages(lead, env, out);
             self.propose_waiting(lead, env, out);
             self.reconfigure(lead, env);

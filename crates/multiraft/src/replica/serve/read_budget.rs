@@ -9,9 +9,10 @@ const BUDGET_MIB: u32 = 512;
 /// A command that may read more gets only half of the budget, so that it cannot shut out the rest.
 const LIGHT_MIB: u32 = 2;
 
-/// Counts commands in two batches, and lets go of a batch once all of it is applied.
+/// A sum over a leader's unapplied commands, or somewhat more. It counts them in two batches, and lets go of a batch
+/// once all of it is applied.
 #[derive(Default)]
-pub struct ReadBudget {
+pub struct Unapplied {
     older: Batch,
     newer: Batch,
 }
@@ -19,26 +20,41 @@ pub struct ReadBudget {
 #[derive(Clone, Copy, Default)]
 struct Batch {
     last: LogIndex,
-    mib: u32,
+    sum: u32,
 }
+
+impl Unapplied {
+    #[inline]
+    pub fn total(&self, applied: LogIndex) -> u32 {
+        let owed = |batch: Batch| if batch.last > applied { batch.sum } else { 0 };
+        owed(self.older) + owed(self.newer)
+    }
+
+    #[inline]
+    pub fn add(&mut self, amount: u32, index: LogIndex, applied: LogIndex) {
+        if amount > 0 {
+            if self.older.last <= applied {
+                self.older = std::mem::take(&mut self.newer);
+            }
+            self.newer = Batch { last: index, sum: self.newer.sum + amount };
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct ReadBudget(Unapplied);
 
 impl ReadBudget {
     #[inline]
     pub fn has_room(&self, mib: u32, applied: LogIndex) -> bool {
-        let owed = |batch: Batch| if batch.last > applied { batch.mib } else { 0 };
         let budget = if mib > LIGHT_MIB { BUDGET_MIB / 2 } else { BUDGET_MIB };
-        mib == 0 || owed(self.older) + owed(self.newer) < budget
+        mib == 0 || self.0.total(applied) < budget
     }
 
     #[inline]
     pub fn charge(&mut self, mib: u32, index: LogIndex, applied: LogIndex) {
-        if mib > 0 {
-            if self.older.last <= applied {
-                self.older = std::mem::take(&mut self.newer);
-            }
-            // Half keeps out the next such command, and more would keep out the light ones too.
-            self.newer = Batch { last: index, mib: self.newer.mib + mib.min(BUDGET_MIB / 2) };
-        }
+        // Half keeps out the next such command, and more would keep out the light ones too.
+        self.0.add(mib.min(BUDGET_MIB / 2), index, applied);
     }
 }
 

@@ -20,7 +20,7 @@ impl Replica {
         out: &mut Outbox,
     ) {
         lead.has_ready_reads = false;
-        if lead.reads.is_empty() || !self.consensus.has_committed_in_term() {
+        if lead.reads.is_empty() || !self.consensus.has_committed_in_term() || self.must_skip() {
             return;
         }
         if let Some(round) = lead.reads.begin_round(self.consensus.commit()) {

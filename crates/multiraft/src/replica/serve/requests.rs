@@ -132,6 +132,7 @@ impl Replica {
             && index < last_allowed
             && turns.next().is_some()
             && let Some((next, since)) = self.waiting.front()
+            && self.has_numbers_for(lead, next)
         {
             let is_overdue = *since + READ_PATIENCE <= env.now;
             let verdict = match (self.may_read_for(lead, next), self.must_vet(next, env)) {
@@ -239,6 +240,7 @@ impl Replica {
         }
         let applied = self.consensus.entries().applied();
         lead.read_budget.charge(self.state.most_read_mib(&command), index, applied);
+        lead.numbering.charge(command.further_numbers(), index, applied);
         out.counters.proposed_bytes += command.len() as u64;
         lead.proposals.push(Proposal { index, ticket, proposed_at: env.now, deadline });
         lead.proposed = true;

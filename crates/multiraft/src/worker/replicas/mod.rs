@@ -205,8 +205,12 @@ impl Replicas {
                     self.out.notes.dropped_messages = true;
                     continue;
                 };
-                let is_news = message.body != Body::NotLeading
-                    || self.replica(shard).is_none_or(|it| !it.knows_not_leading(&message));
+                let replica = || self.replica(shard);
+                let is_news = match message.body {
+                    Body::NotLeading => replica().is_none_or(|it| !it.knows_not_leading(&message)),
+                    Body::Continuous => replica().is_some_and(Replica::must_skip),
+                    _ => true,
+                };
                 // A smaller node's section goes to each worker here that shares shards with its writer.
                 if is_news && self.stripes().contains(shard) {
                     self.push(shard, Event::Message(message, Channel::Live));

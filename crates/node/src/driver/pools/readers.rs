@@ -98,8 +98,8 @@ fn answer(host: &HostHandle, finished: Vec<(Reader, Result<Answer, EngineError>)
     let replies = finished.into_iter().map(|(Reader { ticket, shard, .. }, outcome)| {
         let bytes = outcome.as_ref().map_or(0, Lookup::bytes_of);
         let reply = outcome.map(Reply::Answer).unwrap_or_else(|error| {
-            if matches!(error, EngineError::ForeignCursor) {
-                return Reply::Failed(Error::from_another_history());
+            if let EngineError::ForeignCursor { resume_from } = error {
+                return Reply::Failed(Error::ForeignPosition { resume_from });
             }
             host.input(failure::survive_read(shard, error));
             Reply::Failed(Error::NotLeader { leader: None })
