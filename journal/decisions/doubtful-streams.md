@@ -48,7 +48,7 @@ In format 6 the shard gives that verdict only within 5 s of `alive`'s end. So un
 ## Attacks
 
 - *Format 7 notes any stream past its date.* A write to its keys would then make the late records of format 5 or 6 expire. So it makes no note for one that is already counting down with none.
-- *A date passes between the gateway's look and its write.* With no note, the first records would be doubtful at birth. So a stream that has just got its keys is noted, whatever its date. A stream that is over already, or has a TTL of 0, is made with no records.
+- *A date passes between the gateway's look and its write.* With no note, the first records would be doubtful at birth. So a stream that has just got its keys is noted, whatever its date. A stream that is over already, or has a TTL of 0, is not stored at all.
 - *A restore has brought `config` and not yet `alive`.* The gateway looks for a restore, and for `alive` again, before it takes the stream for ended.
 
 `shard/tests/shard/stream_histories.rs` runs a model of the gateway on a real shard, through all 46,656 histories of five steps. No late record goes, and a stream that was made in format 7 is never doubtful.
@@ -59,6 +59,9 @@ Such a stream was never noted, so after a drop of its log a post got 204 and was
 **Wrong guess.** At first a stream past its date got a new note only from a batch that guarded its log as empty. I knew that a room which was restored after its stream's date would then be doubtful, and took that for rare.
 A model of streams that ran against real processes, with restores, met it twice in three rounds: it is what happens to every dated stream in yesterday's backup. Now any copy is noted as its keys arrive, and an import may fill one, as it may a closed stream.
 That would let the late records of an old stream expire in its copy, so the restore of a partition leaves out `alive` if the backup shows the stream past its date with no note. An import or a mirror cannot see that, and writes the lifetime that it is given.
+
+The same model then found a second way to doubt. An ended stream leaves its `config` behind until a gateway is asked for it, and a copy of that key had no note. So another client's next append made the copy doubtful.
+Format 7 now notes such a key, and an append that finds the log empty drops it first. `settle-streams` clears away the old streams that ended with no record, for the same reason.
 
 ## Clocks
 

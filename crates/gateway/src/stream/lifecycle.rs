@@ -97,9 +97,10 @@ impl Stream {
         let value = state.encode();
         let mut mutations = vec![clear, Mutation::Put { key: key.clone(), value: value.clone() }];
         let alive = self.begin_life(lifetime).await?;
-        // With no `alive`, nothing would end the records of a stream that is over as it begins.
-        let records =
-            if alive.is_some() || lifetime == Lifetime::Unlimited { records } else { &[] };
+        if alive.is_none() && lifetime != Lifetime::Unlimited {
+            // It is over as it begins, so nothing of it is stored.
+            return Ok(Some((state, tail_of(&seen.page))));
+        }
         mutations.extend(alive);
         mutations.extend(self.appends(records));
         let Some(written) = self.write(guards, mutations).await? else { return Ok(None) };

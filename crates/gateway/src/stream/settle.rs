@@ -121,7 +121,8 @@ impl Settling<'_> {
             };
             let is_settled = match seen.life {
                 Life::Running => stream.adopt(&seen).await?,
-                Life::Ended => true,
+                // Or the next append by another client would make it doubtful.
+                Life::Ended => stream.clear_away(&seen.state).await?,
                 Life::Overdue if seen.end() == 0 || stream.is_over_by_its_shard().await? => true,
                 Life::Overdue | Life::Doubtful => self.decide(&stream, &seen).await?,
             };

@@ -7,7 +7,7 @@
 //! - An append renews `alive`, if the stream has a TTL.
 //! - An append is refused while the stream is closed, unless it is a restore's, or an import's with a guard on the `config`.
 //! - An append after the stream's end begins a plain log, and first drops the stream's keys. A stream with no
-//!   `config` has ended once its log is empty.
+//!   `config` has ended once its log is empty. In format 7 so has one with a lifetime and no `alive`.
 //! - An outage can let a stream's date pass long before `alive` runs out. In format 7 it counts as closed meanwhile.
 //!   In format 6 it is taken, and the shard forgets the stream, whose records then stay.
 //!
@@ -47,6 +47,7 @@ pub(super) struct Stream {
     touch: Touch,
     /// Its terms hold past its date, for as long as `alive` is there.
     outlasts_its_date: bool,
+    is_in_format_7: bool,
     log: Key,
     config: Key,
     alive: Key,
@@ -78,6 +79,13 @@ impl Stream {
         facts.items[&self.config].is_some()
             && can_end(facts.items[&self.alive].map(|it| it.expiry))
             && !can_end(facts.logs[&self.log].stream_end)
+    }
+
+    /// Whether it has a lifetime and nothing that counts it down, as the copy of one that had ended does.
+    fn has_run_out(&self, facts: &Facts) -> bool {
+        self.is_in_format_7
+            && facts.items[&self.alive].is_none()
+            && facts.items[&self.config].is_some_and(|it| it.terms.lifetime != Lifetime::Unlimited)
     }
 
     fn is_bare(&self, facts: &Facts) -> bool {
@@ -138,7 +146,16 @@ impl Shard {
             let [config, alive, bare] =
                 ["config", "alive", "bare"].map(|it| partition.item(&stream_keys::name(log, it)));
             let (name, log) = (log.into(), partition.log(log));
-            Stream { name, touch, outlasts_its_date: false, log, config, alive, bare }
+            Stream {
+                name,
+                touch,
+                outlasts_its_date: false,
+                is_in_format_7: batch.is_of_format_7,
+                log,
+                config,
+                alive,
+                bare,
+            }
         }));
         let keys = streams.iter().flat_map(|it| [&it.config, &it.alive, &it.bare]);
         if !learn(facts, keys.cloned().map(Need::Item).collect())? {
@@ -147,8 +164,11 @@ impl Shard {
         for stream in streams.iter_mut().filter(|_| batch.is_of_format_7) {
             stream.outlasts_its_date = !stream.runs_unnoted(facts);
         }
-        let bare = streams.iter().filter(|it| it.touch.appends && it.is_bare(facts));
-        let ends = bare.map(|it| Need::Record { log: it.log.clone(), at_most: u64::MAX }).collect();
+        let may_be_over = streams
+            .iter()
+            .filter(|it| it.touch.appends && (it.is_bare(facts) || it.has_run_out(facts)));
+        let ends =
+            may_be_over.map(|it| Need::Record { log: it.log.clone(), at_most: u64::MAX }).collect();
         learn(facts, ends)?;
         Ok(streams)
     }
@@ -251,6 +271,7 @@ impl Shard {
         let last = || self.readable_record(&stream.log, u64::MAX, facts);
         facts.logs[&stream.log].ended_by(self.header.time).is_some()
             || stream.is_bare(facts) && (stream.touch.drops || last().is_none())
+            || stream.has_run_out(facts) && last().is_none()
     }
 
     /// `alive` always outlasts the date by a little. If by more, the clocks may be wrong.
@@ -292,7 +313,9 @@ impl Shard {
     ) {
         let old = facts.logs[&stream.log];
         let terms = self.terms_in_force(stream, facts);
-        let has_rules = terms != Terms::default() || stream.is_bare(facts);
+        let has_rules = terms != Terms::default()
+            || stream.is_bare(facts)
+            || stream.has_run_out(facts) && old.ended_by(self.header.time).is_none();
         let mut new = LogState { stream_end: has_rules.then(|| self.end_of(stream, facts)), ..old };
         if let Some(end) = old.ended_by(self.header.time) {
             if !has_rules

@@ -180,6 +180,19 @@ fn in_format_7_an_import_fills_a_stream_whose_keys_came_first_and_whose_date_has
 }
 
 #[test]
+fn in_format_7_an_append_to_the_copy_of_an_ended_stream_begins_a_plain_log_unless_it_has_records() {
+    for (relocate, has_records) in MOVES.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let room = &mut Replica::in_memory();
+        let mut kept = Vec::from_iter(has_records.then(|| send(room, &[append(1)])));
+        send_in(7, room, &[config("100", "null", true)]).unwrap();
+        relocate(room);
+        kept.push(send_in(7, room, &[append(1)]).unwrap()[0].version);
+        room.wait(TTL * 2);
+        assert_eq!((room.positions(), has(room, "config")), (kept, has_records));
+    }
+}
+
+#[test]
 fn a_log_that_is_in_use_does_not_expire_once_its_streams_keys_are_gone() {
     let drop_all = Mutation::DropKeys { prefix: Bytes::new() };
     let deletes = ["config", "alive"].map(|part| Mutation::Delete { key: key(part) });

@@ -248,6 +248,7 @@ async fn a_stream_that_is_over_as_it_is_made_leaves_nothing() {
     for lifetime in ["stream-ttl: 0", "stream-expires-at: 2020-01-01T00:00:00Z"] {
         gateway.send("PUT stream/room", &[TEXT, lifetime], "a").await.is(201);
         assert_eq!(text(&client, "room").await, "");
+        assert_eq!(client.scan_prefix("room", "").await.unwrap(), []);
         gateway.get("stream/room").await.is(404);
     }
 }

@@ -28,7 +28,6 @@ async fn no_request_takes_a_doubtful_record(gateway: &Gateway, client: &Client) 
         }
     }
     gateway.get("stream/loaded").await.fails(409, "flotilla settle-streams");
-    gateway.get("stream/empty").await.is(404);
 }
 
 fn stops_at_the_doubtful(outcome: Outcome) {
@@ -44,6 +43,8 @@ async fn the_others_hold_every_client_to_their_rules(
     client: &Client,
 ) {
     assert_eq!(client.append("closed", "stream", "b").await, Err(Error::closed_stream()));
+    client.append("empty", "stream", "new").await.unwrap();
+    assert_eq!(gateway.get("stream/empty").await.is(200).body, "new");
     let alive = async || client.get("running", "flotilla/stream/6:stream/alive").await.unwrap();
     let before = alive().await.unwrap().version;
     crate::harness::eventually("another client's append renews it", async || {
