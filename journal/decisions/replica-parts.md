@@ -34,3 +34,23 @@ The simulator now checks a dozen rules of a replica's row after every visit (`re
 
 One rule failed at once, in seed 4000034000006, though in none of 1,000 others: a visit did not record all that it had changed. A leader that proposed a chore and then stepped down in the same visit kept the entry only in memory, until its next visit.
 No promise rested on it, since every path that acknowledges or votes records first. But a held message is safe only because its batch has everything, so the visit now always ends by recording.
+
+## A leader's chores, behind a handle
+
+Seven fields of `Leadership` tracked the commands that a leader proposes by itself, and 20 methods of `Replica` changed them. They are now private to `replica/chores/`, whose `Proposer` can propose a command, measure the shard's time and ask for a tick.
+What only judges, such as whether the map has newer maximum ages, is a function of the `Group`.
+
+The review proposed that the shard should say what is due, and the leader only propose it. That was not built: the wait for a long list of ages depends on the node's other leaders, which a shard cannot see.
+The wait stays a field of its own, `ListWait`, because the fast path reads it, and the rest would have pushed the followers onto another cache line.
+
+Measured: 600 seeds, 120 from each of five families, have the same fingerprints before and after.
+
+| | At 0.3 | Now |
+|---|---|---|
+| Methods of `Replica` | 314 | 292 |
+| Methods of `Election` | 4 | 27 |
+| Fields of `Leadership` | 26 | 21 |
+| Places that lend a role's state | 26 | 17 |
+
+**The aim of under 200 methods was missed.** Elections and chores were only 35 of them, and the new rule for numbers and the giving up of damage added others meanwhile. The largest groups left are the log-only voter (46), repair (about 55), and feeding followers (about 30).
+Moving those to a type that merely wraps the replica would lower the count and prove nothing. Feeding followers needs only four steps of Raft (pause, resume, suspend and send), so it is the next that a handle would suit.

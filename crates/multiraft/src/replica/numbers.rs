@@ -20,7 +20,6 @@ use crate::replica::raft::numbers::{LogIndex, Term};
 use crate::replica::replication::leadership::Leadership;
 use crate::replica::serve::read_budget::Unapplied;
 use crate::replica::serve::requests::MAX_UNAPPLIED;
-use crate::replica::time::WallBounds;
 use crate::worker::env::Env;
 use crate::worker::outbox::Outbox;
 use crate::{Operation, Request};
@@ -76,7 +75,7 @@ impl Replica {
             self.open_with_leap(lead, env);
         } else if self.must_skip() && !std::mem::replace(&mut lead.numbering.has_skipped, true) {
             let skip = Command::skip(self.draw(env));
-            self.propose_commands(lead, [skip], WallBounds::of(self.group(), env), env);
+            self.chores(lead).propose_now(skip, env);
         }
     }
 

@@ -114,7 +114,7 @@ impl Replica {
         }
         let mut lead = Box::new(Leadership::new(term, reason.is_none(), env.now));
         self.open_with_leap(&mut lead, env);
-        self.inherit_time(&mut lead, env);
+        self.chores(&mut lead).inherit_time(env);
         self.role = Role::Leader(lead);
         for request in self.waiting.take_all() {
             self.on_request(request, env, out);

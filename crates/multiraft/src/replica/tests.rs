@@ -331,7 +331,7 @@ fn apply_all(leader: &mut Replica, env: &Env) {
 /// Returns the shard's time after it, in milliseconds.
 fn tick(leader: &mut Replica, env: &Env) -> u64 {
     let wall = WallBounds::of(leader.group(), env);
-    leader.as_leader(|it, lead| it.propose_commands(lead, [Command::tick()], wall, env));
+    leader.as_leader(|it, lead| it.chores(lead).propose([Command::tick()], wall, env));
     apply_all(leader, env);
     leader.state.time().0
 }
@@ -372,7 +372,7 @@ fn a_turn_takes_few_long_lists_of_ages_and_the_wait_of_the_rest_ages_nothing() {
         out.spent.list_bytes = 0;
         for leader in &mut *leaders {
             leader.uncounted.resume(&at(0));
-            leader.as_leader(|it, lead| it.follow_max_ages(lead, &at(seconds), out));
+            leader.as_leader(|it, lead| it.chores(lead).follow_max_ages(&at(seconds), out));
             apply_all(leader, &at(seconds));
         }
         leaders.iter().filter(|it| it.state.max_ages() == map.max_ages()).count()
@@ -407,12 +407,12 @@ fn a_record_under_an_unchanged_rule_is_late_only_until_a_queued_list_of_ages_is_
     let append = Write { id: RequestId::NONE, partition: rule.prefix, guards: vec![], mutations };
     let commands = [Command::set_max_ages(&old), Command::write(&append)];
     let wall = WallBounds::of(leader.group(), &at(0));
-    leader.as_leader(|it, lead| it.propose_commands(lead, commands, wall, &at(0)));
+    leader.as_leader(|it, lead| it.chores(lead).propose(commands, wall, &at(0)));
     apply_all(&mut leader, &at(0));
 
     out.spent.list_bytes = usize::MAX;
     for seconds in [0, 5] {
-        leader.as_leader(|it, lead| it.follow_max_ages(lead, &at(seconds), out));
+        leader.as_leader(|it, lead| it.chores(lead).follow_max_ages(&at(seconds), out));
     }
     tick(&mut leader, &at(100));
     let (partition, range) = (append.partition, LogRange::LATEST);
@@ -428,7 +428,7 @@ fn a_record_under_an_unchanged_rule_is_late_only_until_a_queued_list_of_ages_is_
     assert!(is_there(&mut leader), "the list might have raised its age");
 
     out.spent.list_bytes = 0;
-    leader.as_leader(|it, lead| it.follow_max_ages(lead, &at(100), out));
+    leader.as_leader(|it, lead| it.chores(lead).follow_max_ages(&at(100), out));
     apply_all(&mut leader, &at(100));
     assert!(!is_there(&mut leader), "the record has outlived its age");
 }
@@ -443,11 +443,11 @@ fn a_write_in_the_queue_is_answered_and_an_age_that_is_being_raised_expires_noth
     let mut leader = leader_of(three_voters(), &host.supervisor.env());
     leader.uncounted.resume(&at(0));
     let (wall, set) = (WallBounds::of(leader.group(), &at(0)), Command::set_max_ages(&old));
-    leader.as_leader(|it, lead| it.propose_commands(lead, [set], wall, &at(0)));
+    leader.as_leader(|it, lead| it.chores(lead).propose([set], wall, &at(0)));
     apply_all(&mut leader, &at(0));
     let mut follow = |leader: &mut Replica, seconds, spent| {
         out.spent.list_bytes = spent;
-        leader.as_leader(|it, lead| it.follow_max_ages(lead, &at(seconds), out));
+        leader.as_leader(|it, lead| it.chores(lead).follow_max_ages(&at(seconds), out));
         apply_all(leader, &at(seconds));
     };
     [0, 5].into_iter().for_each(|seconds| follow(&mut leader, seconds, usize::MAX));
@@ -476,14 +476,14 @@ fn a_key_expires_on_time_while_a_list_of_ages_is_queued() {
     let mutations = [Mutation::PutWithTtl { key: "key".into(), value: "".into(), ttl }].into();
     let put = Write { id: RequestId::NONE, partition: "room".into(), guards: vec![], mutations };
     let wall = WallBounds::of(leader.group(), &at(0));
-    leader.as_leader(|it, lead| it.propose_commands(lead, [Command::write(&put)], wall, &at(0)));
+    leader.as_leader(|it, lead| it.chores(lead).propose([Command::write(&put)], wall, &at(0)));
     apply_all(&mut leader, &at(0));
     assert!(leader.state.count_interval().is_some(), "the key was not put");
 
     // Other shards have had each turn's share.
     out.spent.list_bytes = usize::MAX;
     for seconds in [0, 5] {
-        leader.as_leader(|it, lead| it.follow_max_ages(lead, &at(seconds), out));
+        leader.as_leader(|it, lead| it.chores(lead).follow_max_ages(&at(seconds), out));
     }
     tick(&mut leader, &at(60));
     assert!(leader.state.count_interval().is_none(), "the key has outlived its TTL");
@@ -495,7 +495,7 @@ fn a_new_leader_does_not_count_the_time_for_which_a_list_of_ages_may_have_been_q
     let counted = |env: &Env| {
         let mut leader = leader_of(three_voters(), &host.supervisor.env());
         leader.uncounted.resume(&host.supervisor.env());
-        leader.as_leader(|it, lead| it.inherit_time(lead, env));
+        leader.as_leader(|it, lead| it.chores(lead).inherit_time(env));
         tick(&mut leader, env)
     };
     let env = env_at(100, &host, &map);
@@ -509,9 +509,11 @@ fn a_new_leader_does_not_count_its_own_wait_to_propose_a_list_of_ages() {
     let at = |seconds| env_at(seconds, &host, &map);
     let mut leader = leader_of(three_voters(), &host.supervisor.env());
     leader.uncounted.resume(&at(0));
-    leader.as_leader(|it, lead| it.inherit_time(lead, &at(100)));
+    leader.as_leader(|it, lead| it.chores(lead).inherit_time(&at(100)));
     for seconds in [100, 105] {
-        leader.as_leader(|it, lead| it.follow_max_ages(lead, &at(seconds), &mut Outbox::default()));
+        leader.as_leader(|it, lead| {
+            it.chores(lead).follow_max_ages(&at(seconds), &mut Outbox::default())
+        });
     }
     apply_all(&mut leader, &at(105));
     assert_eq!(leader.state.max_ages(), map.max_ages());
@@ -527,7 +529,7 @@ fn a_shard_that_is_being_restored_is_not_said_to_go_by_the_latest_ages() {
         (&env_at(0, &host, &map), leader_of(three_voters(), &host.supervisor.env()));
     let is_behind_after = |command| {
         let (wall, mut report) = (WallBounds::of(leader.group(), env), Report::default());
-        leader.as_leader(|it, lead| it.propose_commands(lead, [command], wall, env));
+        leader.as_leader(|it, lead| it.chores(lead).propose([command], wall, env));
         apply_all(&mut leader, env);
         leader.add_to_report(env, &mut report);
         !report.stale_max_ages.is_empty()
@@ -546,7 +548,7 @@ fn a_rescued_replica_takes_the_rules_of_the_recovery_before_any_time_passes() {
         (leader_of(three_voters(), &host.supervisor.env()), &host.supervisor.env());
     let (list, wall) =
         (Command::set_max_ages(map.max_ages()), WallBounds::of(survivor.group(), env));
-    survivor.as_leader(|it, lead| it.propose_commands(lead, [list], wall, env));
+    survivor.as_leader(|it, lead| it.chores(lead).propose([list], wall, env));
     apply_all(&mut survivor, env);
 
     map.leap(100, Default::default());

@@ -124,7 +124,7 @@ impl Replica {
         let can_wait = lead.succession.failed_successor.is_none()
             && env.trouble.is_none_or(|it| it == Reason::Retiring);
         if let Some(transfer) = lead.transfer.take_if(|_| can_wait) {
-            self.count_time_before_leaving(lead, env);
+            self.chores(lead).count_time_before_leaving(env);
             lead.transfer = Some(transfer);
         }
     }

@@ -17,12 +17,11 @@ use flotilla_types::ShardId;
 use crate::HighWater;
 use crate::format::run::EntryKind;
 use crate::replica::Replica;
+use crate::replica::chores::max_ages::max_ages_to_take;
 use crate::replica::group::group;
 use crate::replica::raft::entries::EntryId;
 use crate::replica::raft::membership::{Membership, ReplicaId};
 use crate::replica::raft::numbers::{LogIndex, Term};
-use crate::replica::replication::leadership::Leadership;
-use crate::replica::time::WallBounds;
 use crate::storage::unsafe_recovery::AFRESH_TERMS;
 use crate::worker::env::Env;
 use crate::worker::outbox::Outbox;
@@ -80,15 +79,6 @@ impl Replica {
         self.consensus.leader().is_some() && self.consensus.term() > term
     }
 
-    /// Even if writes are being refused, since the fast path will not look at the epoch.
-    pub(in crate::replica) fn follow_epoch(&mut self, lead: &mut Leadership, env: &Env) {
-        if lead.epoch.max(self.state.epoch()) < env.epoch() {
-            lead.epoch = env.epoch();
-            let start = Command::start_epoch(env.epoch_start());
-            self.propose_commands(lead, [start], WallBounds::of(self.group(), env), env);
-        }
-    }
-
     /// An empty replica of a shard that has none left. `last_serial` is the last to have lived here.
     pub fn afresh(
         shard: ShardId,
@@ -132,7 +122,7 @@ impl Replica {
         let steps = latest.steps_to_only(self.id, env.me.incarnation, next_serial);
         let steps = steps.iter().map(|step| (EntryKind::Membership, step.to_entry()));
         // An old copy may have rules that were since raised, and no time must pass under those.
-        let rules = self.max_ages_to_take(env).map(Command::set_max_ages);
+        let rules = max_ages_to_take(self.group(), env).map(Command::set_max_ages);
         let term = self.consensus.term().max(Term(high_water.term)) + leap.terms;
         // It says how much of the log was committed before this decree.
         let skip = self.leaps_numbers(env).then(|| self.leap_in(term, true, env));

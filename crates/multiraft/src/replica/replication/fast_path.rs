@@ -16,6 +16,7 @@ use crate::replica::raft::membership::ReplicaId;
 use crate::replica::raft::numbers::{LogIndex, Term};
 use crate::replica::replication::followers::streaming::may_send_entries;
 use crate::replica::serve::conditions::Conditions;
+use crate::replica::time::has_outlived_its_window;
 use crate::replica::{Event, Replica};
 use crate::worker::env::Env;
 use crate::worker::outbox::Outbox;
@@ -144,8 +145,8 @@ impl Replica {
                 && self.may_read_for(lead, request)
                 && self.has_numbers_for(lead, request)
                 && !self.must_vet(request, env)
-                && !self.has_outlived_its_window(request, env)
-                && lead.queued_since.is_none()
+                && !has_outlived_its_window(&self.state, request, env)
+                && !lead.list_wait.is_running()
         })
     }
 

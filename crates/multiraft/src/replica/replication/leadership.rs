@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use flotilla_types::{Epoch, Error, Moment, ShardId};
+use flotilla_types::{Error, Moment, ShardId};
 
 use super::followers::Followers;
 use super::newborn::Newborns;
@@ -13,10 +13,12 @@ use super::reconfigure::Reconfiguration;
 use crate::catch_up::{Kind, Notice};
 use crate::format::message::Body;
 use crate::replica::Replica;
+use crate::replica::chores::ChoresDone;
+use crate::replica::chores::max_ages::{ListWait, newer_max_ages};
 use crate::replica::election::ask_if_removed;
 use crate::replica::election::transfer::{Succession, Transfer, choose_leader, may_transfer_later};
 use crate::replica::numbers::Numbering;
-use crate::replica::raft::numbers::{LogIndex, Term};
+use crate::replica::raft::numbers::Term;
 use crate::replica::serve::proposals::Proposals;
 use crate::replica::serve::read_budget::ReadBudget;
 use crate::replica::serve::read_index::{ClientRead, ReadIndex};
@@ -31,20 +33,26 @@ pub(in crate::replica) const TICK_GRID: Duration = Duration::from_millis(125);
 /// A shard with this many requests since its last tick may be hot enough to move.
 const MANY_REQUESTS: u64 = 256;
 
+pub struct NextTick(Moment);
+
+impl NextTick {
+    #[inline]
+    pub fn by(&mut self, moment: Moment) {
+        self.0 = self.0.min(Moment(moment.0.next_multiple_of(TICK_GRID.as_micros() as u64)));
+    }
+}
+
 /// The fast path uses what comes before `since`, and to ask about a read only the first line.
 #[repr(C, align(64))]
 pub struct Leadership {
     pub transfer: Option<Transfer>,
     pub term: Term,
-    tick_at: Moment,
+    pub next_tick: NextTick,
     /// Since the last tick.
     pub requests: u64,
     pub proposed: bool,
     pub proposals: Proposals,
-    /// While maximum ages are queued or inherited: until when the wait has been taken off the shard's time, on `Env::unpaused`.
-    pub queued_since: Option<Moment>,
-    /// The version of the last list for which it has stopped the shard's rules.
-    pub stopped_rules_for: u64,
+    pub list_wait: ListWait,
     pub reads: ReadIndex,
     pub followers: Followers,
     pub read_budget: ReadBudget,
@@ -56,16 +64,8 @@ pub struct Leadership {
     pub succession: Succession,
     pub reconfiguration: Reconfiguration,
     pub newborns: Newborns,
-    /// What it proposes from now on is of this epoch, or a later one.
-    pub epoch: Epoch,
     pub numbering: Numbering,
-    /// Where it last proposed maximum ages.
-    pub max_ages_index: LogIndex,
-    /// When it will propose the map's, if it is waiting to.
-    pub max_ages_at: Option<Moment>,
-    /// When and where it last proposed a review of the shard's streams.
-    pub reviewed_at: Option<Moment>,
-    pub review_index: LogIndex,
+    pub chores: ChoresDone,
     /// Requests a second, between the last two ticks.
     load: u64,
     ticked_at: Moment,
@@ -90,25 +90,20 @@ impl Leadership {
             succession: Succession::new(now),
             reconfiguration: Reconfiguration::default(),
             newborns: Newborns::default(),
-            epoch: Epoch(0),
             numbering: Numbering::default(),
-            max_ages_index: LogIndex::ZERO,
-            max_ages_at: None,
-            reviewed_at: None,
-            review_index: LogIndex::ZERO,
-            queued_since: None,
-            stopped_rules_for: 0,
+            chores: ChoresDone::default(),
+            list_wait: ListWait::default(),
             requests: 0,
             proposed: false,
             load: 0,
             ticked_at: now,
-            tick_at: Moment::NEVER,
+            next_tick: NextTick(Moment::NEVER),
             ask_if_removed_at: None,
         }
     }
 
     pub fn wake_at(&self) -> Moment {
-        self.tick_at.min(self.transfer.as_ref().map_or(Moment::NEVER, |it| it.abandon_at))
+        self.next_tick.0.min(self.transfer.as_ref().map_or(Moment::NEVER, |it| it.abandon_at))
     }
 
     /// Requests a second. A group that has stopped ticking has none.
@@ -127,15 +122,14 @@ impl Leadership {
     /// After a review thousands of leaders tick, and on the grid they would all be in a few long turns.
     fn tick_spread_by(&mut self, moment: Moment, env: &Env) {
         match env.routine_tick > TICK && env.heartbeat.load > 0 {
-            true => self.tick_at = self.tick_at.min(moment),
+            true => self.next_tick.0 = self.next_tick.0.min(moment),
             false => self.tick_by(moment),
         }
     }
 
     #[inline]
     pub fn tick_by(&mut self, moment: Moment) {
-        let on_grid = moment.0.next_multiple_of(TICK_GRID.as_micros() as u64);
-        self.tick_at = self.tick_at.min(Moment(on_grid));
+        self.next_tick.by(moment);
     }
 }
 
@@ -167,7 +161,7 @@ impl Replica {
     /// A leader that cannot reach a majority stops so that clients look elsewhere.
     pub(in crate::replica) fn keep_quorum(&mut self, env: &Env, out: &mut Outbox) {
         let Some(lead) = self.role.leader() else { return };
-        let is_due = env.review.is_some() || lead.tick_at <= env.now;
+        let is_due = env.review.is_some() || lead.next_tick.0 <= env.now;
         if is_due && (!self.group().reaches_quorum(env) || self.unconfirmed(env).is_some()) {
             self.step_down(Reason::NoQuorum, env, out);
         }
@@ -183,16 +177,16 @@ impl Replica {
         self.leap_numbers(lead, env);
         if let Some(review) = env.review {
             self.resync_followers(lead, review, env, out);
-            self.count_time_for_returners(lead, review, env);
+            self.chores(lead).count_time_for_returners(review, env);
             if env.health.retiring {
-                self.count_time_before_leaving(lead, env);
+                self.chores(lead).count_time_before_leaving(env);
             }
             // Spread out, so that leadership returns to a node in several batches.
             let soon = env.now + self.group().jitter(TICK, env);
             lead.tick_spread_by(soon, env);
             lead.reconfiguration.reconsider();
         }
-        let is_tick = lead.tick_at <= env.now;
+        let is_tick = lead.next_tick.0 <= env.now;
         if is_tick {
             self.tick(lead, env, out);
         } else {
@@ -211,8 +205,8 @@ impl Replica {
         }
         self.continue_transfer(lead, env, out);
         if lead.transfer.is_none() && self.stopped.is_none() {
-            self.follow_epoch(lead, env);
-            self.follow_max_ages(lead, env, out);
+            self.chores(lead).follow_epoch(env);
+            self.chores(lead).follow_max_ages(env, out);
             self.propose_waiting(lead, env, out);
             self.reconfigure(lead, env);
         } else if lead.transfer.is_none() {
@@ -225,7 +219,7 @@ impl Replica {
         let elapsed = env.now - std::mem::replace(&mut lead.ticked_at, env.now);
         lead.load = std::mem::take(&mut lead.requests) * 1000 / (elapsed.as_millis() as u64).max(1);
         let was_busy = std::mem::take(&mut lead.proposed);
-        lead.tick_at = Moment::NEVER;
+        lead.next_tick.0 = Moment::NEVER;
         lead.succession.on_tick(self.group(), env);
 
         ask_if_removed(self.group(), &mut lead.ask_if_removed_at, env, out);
@@ -244,14 +238,11 @@ impl Replica {
             // A learner that is being fed will be heard from.
             lead.reconfiguration.is_pending() && lead.followers.lags().len() == 0,
             self.stopped.is_some(),
-            self.newer_max_ages(env).is_some(),
+            newer_max_ages(self.group(), env).is_some(),
         ];
         if unfinished.contains(&true) {
             lead.tick_spread_by(env.now + TICK, env);
         }
-        self.review_streams_if_due(lead, env);
-        if let Some(wait) = self.tick_if_due(lead, env) {
-            lead.tick_by(env.now + wait);
-        }
+        self.chores(lead).on_tick(env);
     }
 }

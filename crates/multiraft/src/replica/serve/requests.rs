@@ -21,6 +21,7 @@ use crate::replica::replication::leadership::Leadership;
 use crate::replica::serve::conditions::{
     Conditions, has_disk_room, has_spent_half_of_reserve, judged_by_majority,
 };
+use crate::replica::time::{WallBounds, has_outlived_its_window};
 use crate::supervisor::balance::Reason;
 use crate::worker::env::Env;
 use crate::worker::outbox::Outbox;
@@ -109,7 +110,7 @@ impl Replica {
             return;
         }
         // These may take indexes of their own.
-        self.spare_records_the_wait(lead, env);
+        self.chores(lead).spare_records_the_wait(env);
         self.prove_date_to_old_ids(lead, env);
         // In an append of their own, or they would cross the link no sooner than the large ones.
         if let Some(small) =
@@ -118,6 +119,17 @@ impl Replica {
             self.propose_next(small, lead, env, out);
         }
         self.propose_next(usize::MAX, lead, env, out);
+    }
+
+    /// Call before waiting writes are proposed. The shard still refuses them itself, after any earlier attempt.
+    fn prove_date_to_old_ids(&mut self, lead: &mut Leadership, env: &Env) {
+        let proven = env.proven_date.at(env.steady);
+        if self.state.confirmed_date() < proven
+            && self.waiting.iter().any(|it| has_outlived_its_window(&self.state, it, env))
+        {
+            let date = proven.min(WallBounds::of(self.group(), env).slowest);
+            self.chores(lead).propose_now(Command::confirm_date(date), env);
+        }
     }
 
     /// At most `count` of them, all in one append.
@@ -160,7 +172,7 @@ impl Replica {
             }
         }
         if !commands.is_empty() {
-            self.propose_commands(lead, commands, conditions.wall, env);
+            self.chores(lead).propose(commands, conditions.wall, env);
         }
     }
 
