@@ -113,6 +113,43 @@ async fn is_finalized_and_outlasts_a_crash(fixtures: &str) {
     .await;
 }
 
+#[tokio::test]
+async fn a_cluster_of_format_6_takes_no_chunk_of_format_7() {
+    use flotilla_shard::{Applied, Command, Engine, MemEngine, Shard, Slot, Stamp};
+    use flotilla_types::{FormatVersion, Mutation, Restoring, Write};
+    let (mut shard, view) = (Shard::new(Slot(1)), MemEngine::new().view());
+    let begin = Restoring::Begin { trimmed_before: 0, max_age: None };
+    let mutations = [Mutation::restore("log", begin)].into();
+    let write = Command::write(&Write { mutations, ..crate::harness::append("room", "new") });
+    let write = write.in_format(|| FormatVersion::V7).stamp(Stamp::default());
+    while let Applied::Needs(fetch) = shard.apply(&write, &view, None) {
+        shard.supply(fetch.run().unwrap());
+    }
+    let chunk = shard.snapshot(&view).next_chunk(1 << 20).unwrap().unwrap();
+    after_format_5(async |cluster| {
+        let node = v1::backup_client::BackupClient::connect(format!("http://{}", cluster.addr(0)));
+        let step = Some(v1::import_request::Step::Chunk(chunk));
+        let request = v1::ImportRequest { backup: 7, step, ..Default::default() };
+        let refusal = node.await.unwrap().import(request).await.unwrap_err();
+        assert!(refusal.message().contains("--finalize"), "{refusal}");
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_backup_of_format_7_is_refused_by_a_cluster_of_format_6_before_any_shard_is_asked() {
+    let (new, (_parent, directory)) =
+        (crate::backup::new_cluster(1, 1).await, crate::backup::new_directory());
+    new.run(&format!("restore {FIXTURES_6}/backup --partition room")).await.text();
+    new.run(&format!("backup {}", directory.display())).await.text();
+    after_format_5(async |old| {
+        old.run(&format!("restore {}", directory.display()))
+            .await
+            .fails(1, "Nothing was changed: upgrade every node");
+    })
+    .await;
+}
+
 /// Runs `test` on a cluster that has been upgraded from release 0.2, and not finalized.
 pub async fn after_format_5(test: impl AsyncFnOnce(&Cluster)) {
     let _turn = FIXTURE_ADDR_TURN.lock().await;
