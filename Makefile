@@ -119,7 +119,7 @@ test-node: build build-node
 	cargo fmt --manifest-path clients/node/native/Cargo.toml --check
 	cargo clippy $(CARGO_FLAGS) --manifest-path clients/node/native/Cargo.toml --target-dir target/node/cargo -- --deny warnings
 	cd target/node/package && ../node_modules/.bin/eslint .
-	$(stage) node --test target/node/package/test/*.test.mjs
+	$(stage) node --test --test-timeout 300000 target/node/package/test/*.test.mjs
 
 # Compiling the TypeScript checks its types.
 build-node: tools target/node/installed

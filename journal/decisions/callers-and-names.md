@@ -17,7 +17,8 @@ The two look the same, except that in the first case some node still has the cal
 | Final once the client holds renamed routes | The first call after the right nodes return still fails |
 | **Final once a round of asking, begun after the call, has found nobody with the name** | Chosen. It costs a refused call one round, which is up to a second if lost machines are silent |
 
-The rounds are refreshes of the routes, so all calls share them. Subscriptions, the feed and backups need no rule of their own: they take any refusal by name as a lost leader, and the search's read gets the verdict.
+The rounds are refreshes of the routes, so all calls share them. Subscriptions and backups need no rule of their own: they take any refusal by name as a lost leader, and the search's read gets the verdict.
+We thought the same of the feed, wrongly. A node refuses a feed if any shard would, even one outside its slice, so its own shards' reads can all succeed. It now asks for a round itself.
 
 ## The epoch worked against us
 

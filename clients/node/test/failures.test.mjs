@@ -84,3 +84,23 @@ test("a secured cluster takes a certificate or a token, within its rights", asyn
   while (!(reader ??= await connect(secured.address, { ...trust, token }).catch(() => sleep(100))));
   await assert.rejects(reader.put("room", "k", ""), { reason: "DENIED", outcomeUnknown: false });
 });
+
+test("after a recovery the old address is refused, and a follower at the new one is told where lost writes began", async (context) => {
+  const own = await startCluster();
+  context.after(() => own.stop());
+  const { name } = JSON.parse(own.run("status", "--json"));
+  const old = await connect(`${name}@${own.address}`, { timeoutMs: 60_000 });
+  const kept = await old.append("room", "m", "kept");
+  const { address } = JSON.parse(own.run("recover", "--went-back", "--accept-data-loss", "--json", "--timeout", "60s"));
+  await assert.rejects(old.get("room", "k"), { reason: "RENAMED" });
+  await assert.rejects(old.append("room", "m", "refused"), { reason: "RENAMED", outcomeUnknown: false, message: new RegExp(address.split("@")[0]) });
+  await assert.rejects(collect(old.changes()), { reason: "RENAMED" });
+
+  const client = await connect(address, { timeoutMs: 60_000 });
+  const [later, lost] = [await client.append("room", "m", "later"), kept + 2n ** 30n];
+  const followed = client.follow("room", "m", { from: lost });
+  const { kind, resumeFrom } = (await followed.next()).value;
+  assert.ok(kind === "rewound" && resumeFrom < lost);
+  for (const position of [kept, later].filter((it) => it >= resumeFrom)) assert.equal((await followed.next()).value.position, position);
+  await assert.rejects(client.read("room", "m", { from: lost }), { reason: "INVALID", resumeFrom });
+});

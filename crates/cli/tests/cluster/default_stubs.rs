@@ -44,23 +44,6 @@ async fn many_reads_that_overfill_a_reply_are_answered_in_parts() {
 }
 
 #[tokio::test]
-async fn a_hundred_thousand_refusals_on_the_batched_stream_all_arrive() {
-    let (cluster, _) = one_node("memory = '4 GiB'").await;
-    // With an empty call among them, the node refuses them all as it decodes the message.
-    let put = v1::PutRequest { request_id: "x".into(), ..Default::default() };
-    let request = |tag| (tag > 0).then(|| v1::call::Request::Put(put.clone()));
-    let calls = (0..100_000).map(|tag| v1::Call { tag, request: request(tag) }).collect();
-    let mut stub = StoreClient::new(endpoint(&cluster, 0).connect().await.unwrap());
-    let requests = stream::iter([v1::StreamRequest { timeout_ms: 0, calls }]);
-    let (mut replies, mut count) = (stub.stream(requests).await.unwrap().into_inner(), 0);
-    while let Some(message) = replies.message().await.unwrap() {
-        assert!(message.routes_version > 0);
-        count += message.replies.len();
-    }
-    assert_eq!(count, 100_000);
-}
-
-#[tokio::test]
 async fn a_hundred_thousand_subscriptions_that_end_at_once_are_all_told() {
     let (cluster, _) = one_node("memory = '4 GiB'").await;
     let nothing = |id| v1::Subscription { id, ..Default::default() };

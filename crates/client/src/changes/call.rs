@@ -76,9 +76,9 @@ impl Call {
                 self.silence = Duration::ZERO;
                 Reply::decode_apart(reply).or(Err(NO_LEADER))
             }
-            // A feed has no outcome that could be unknown. The search finds out whether a refusal of the name is final.
+            // A feed has no outcome that could be unknown.
             Poll::Ready(Some(Err(status))) => Err(error_from_status(&status)
-                .filter(|it| !it.is_outcome_unknown() && !it.is_about_the_name())
+                .filter(|it| !it.is_outcome_unknown())
                 .unwrap_or(NO_LEADER)),
             Poll::Pending if self.silence < SILENCE => return Poll::Pending,
             Poll::Ready(None) | Poll::Pending => Err(NO_LEADER),

@@ -201,7 +201,7 @@ impl Leaders {
                             self.is_long_ago(since) && self.is_long_unserved(shard);
                         self.lose(shard, feed);
                     }
-                    return Poll::Ready(Err(error));
+                    return Poll::Ready(Err(feed.weigh(led.node, error)));
                 }
             }
         }

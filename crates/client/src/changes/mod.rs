@@ -15,7 +15,7 @@ use bytes::Bytes;
 use flotilla_proto::v1::{ChangesReply, ChangesRequest, FeedCursor};
 use flotilla_types::feed::Change;
 use flotilla_types::{Error, NodeId, ShardId, Slice};
-use tokio::time::{Interval, MissedTickBehavior, interval};
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::metadata::AsciiMetadataValue;
 
@@ -86,6 +86,8 @@ struct Feed {
     /// Stands for each shard that the cursor lacks.
     unknown: Bytes,
     refusal: Result<(), Error>,
+    /// When a node first refused the client's name, since the feed last caught up or reported that.
+    name_refused_at: Option<Instant>,
     /// On a node that forwards: whom the leaders are to charge.
     user: Option<AsciiMetadataValue>,
 }
@@ -107,8 +109,17 @@ impl Changes {
             });
             (cursor.cluster_id, cursor.prefix) = (routes.cluster().0, wanted.prefix.clone());
         }
-        let feed =
-            Feed { client, routes, refresh: None, wanted, cursor, unknown, refusal, user: None };
+        let feed = Feed {
+            client,
+            routes,
+            refresh: None,
+            wanted,
+            cursor,
+            unknown,
+            refusal,
+            name_refused_at: None,
+            user: None,
+        };
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Changes {
@@ -189,6 +200,7 @@ impl Changes {
                         shards_behind,
                     },
                     Err(error) => {
+                        let error = self.feed.weigh(call.node, error);
                         self.source = Source::Leaders(Leaders::new(&self.feed, false).into());
                         return Poll::Ready(Err(error));
                     }
@@ -218,6 +230,7 @@ impl Changes {
         let copies =
             batch.moved.iter().map(|(&shard, bytes)| (shard, Bytes::copy_from_slice(bytes)));
         self.feed.cursor.shards.extend(copies);
+        self.feed.name_refused_at.take_if(|_| batch.shards_behind == 0);
         (self.idle_ticks, self.shards_behind) = (0, batch.shards_behind);
         batch
     }
@@ -284,6 +297,21 @@ impl Feed {
             self.refresh_routes(node);
         }
         Ok(())
+    }
+
+    /// What the end of a call to `node` means. A node refuses a feed by name if any shard would, even one of
+    /// another slice, so the search for our own shards may never meet that refusal.
+    fn weigh(&mut self, node: NodeId, error: Error) -> Error {
+        if !error.is_about_the_name() {
+            return error;
+        }
+        let since = *self.name_refused_at.get_or_insert_with(Instant::now);
+        if self.client.known.believes(&error, since) {
+            self.name_refused_at = None;
+            return error;
+        }
+        self.refresh_routes(node);
+        Error::NoQuorum
     }
 
     fn refresh_routes(&mut self, source: NodeId) {

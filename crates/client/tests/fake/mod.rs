@@ -34,6 +34,8 @@ pub struct State {
     pub name: &'static str,
     /// Nodes that have been recovered, and so have the name [`LATER`], a later epoch and no shard for us.
     pub renamed: Vec<u32>,
+    /// Those nodes still serve calls, since only some other shard was rescued.
+    pub spares_our_shard: bool,
     /// Nodes that refuse to open a stream or give routes, as if they were down.
     pub down: Vec<u32>,
     /// What each call has had for the caller's name.
@@ -185,7 +187,7 @@ impl State {
     }
 
     fn next_step(&mut self, id: u32) -> Option<Step> {
-        if self.renamed.contains(&id) {
+        if self.renamed.contains(&id) && !self.spares_our_shard {
             return Some(Step::Fail(renamed()));
         }
         if id != self.leader {

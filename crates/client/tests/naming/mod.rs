@@ -16,16 +16,17 @@ async fn connect(cluster: &Cluster, name: &str) -> Result<Client, ConnectError> 
     Client::connect(&[address], Options { timeout: PATIENT, ..Options::default() }).await
 }
 
+async fn catch_up(client: &Client) -> Result<(), Error> {
+    let mut feed = client.changes(Default::default());
+    while feed.next().await?.shards_behind > 0 {}
+    Ok(())
+}
+
 /// What becomes of a write, a follow and a feed.
 async fn use_it(client: &Client) -> [Result<(), Error>; 3] {
     let write = append(client).await.map(drop);
     let follow = client.follow("room", "log", 0).next().await;
-    let mut feed = client.changes(Default::default());
-    let catch_up = async {
-        while feed.next().await?.shards_behind > 0 {}
-        Ok(())
-    };
-    [write, follow.map(|it| assert!(matches!(it, Followed::Record(_)))), catch_up.await]
+    [write, follow.map(|it| assert!(matches!(it, Followed::Record(_)))), catch_up(client).await]
 }
 
 #[tokio::test]
@@ -83,4 +84,18 @@ async fn a_node_that_ignores_names_is_not_taken_for_one_that_has_the_clients() {
     let refusal = connect(&cluster, "first@").await.unwrap_err().to_string();
     assert!(refusal.contains("has never had the name"), "{refusal}");
     append(&connect(&cluster, "").await.unwrap()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_feed_that_is_refused_for_the_sake_of_a_shard_outside_its_slice_says_so() {
+    let cluster = named_cluster();
+    cluster.state().renamed = vec![1, 2, 3];
+    cluster.state().spares_our_shard = true;
+    for name in ["first@", ""] {
+        let client = connect(&cluster, name).await.unwrap();
+        assert_eq!(
+            [append(&client).await.map(drop), catch_up(&client).await],
+            [Ok(()), Err(renamed())]
+        );
+    }
 }

@@ -106,6 +106,24 @@ mod tests {
     }
 
     #[test]
+    fn more_refusals_than_a_stub_takes_at_once_come_in_several_messages() {
+        let (error, mut encoded) = (Error::Invalid("x".repeat(100)), EncodedReplies::default());
+        encoded.push_all(0..100_000, error.clone());
+        let (mut rest, mut tags) = (encoded.finish(7, 2), 0..100_000);
+        while !rest.is_empty() {
+            let length =
+                u32::from_be_bytes(rest.split_to(PREFIX_BYTES)[1..].try_into().unwrap()) as usize;
+            assert!(length <= REPLY_BYTES, "{length}");
+            let message = v1::StreamReply::decode(rest.split_to(length)).unwrap();
+            assert_eq!((message.routes_version, message.epoch), (7, 2));
+            for reply in message.replies {
+                assert_eq!(reply, v1::Reply::new(tags.next().unwrap(), error.clone()));
+            }
+        }
+        assert!(tags.is_empty());
+    }
+
+    #[test]
     fn replies_encoded_one_at_a_time_are_what_prost_makes_of_the_whole_message() {
         for count in [0, 1, 300] {
             let error = |tag| Error::Invalid("x".repeat(tag as usize));
