@@ -64,7 +64,7 @@ quick-tests: export CARGO_PROFILE_RELEASE_LTO := off
 quick-tests: export CARGO_PROFILE_RELEASE_DEBUG := false
 quick-tests: export CARGO_PROFILE_RELEASE_INCREMENTAL := true
 quick-tests:
-	cargo test $(CARGO_FLAGS) --target-dir target/quick --workspace --lib --test transcripts
+	cargo test $(CARGO_FLAGS) --target-dir target/quick --workspace --lib --bins --test transcripts
 	cargo test $(CARGO_FLAGS) --target-dir target/quick --workspace --test stories -- a_few_seeds_of_each_family
 
 compile-tests: tools

@@ -30,8 +30,8 @@ Routes, in which a / within a name is written %2F:
 
 Examples:
   flotilla gateway --listen 127.0.0.1:4437 --allow-origin http://localhost:3000
-  flotilla gateway --listen 0.0.0.0:443 --addr NAME@10.0.0.1:7400 --tls-ca certs/ca.crt \\
-    --https-cert site.crt --https-key site.key")]
+  flotilla gateway --listen 0.0.0.0:443 --addr k3f9-2xq7-m4hd@10.0.0.1:7400 \\
+    --tls-ca certs/ca.crt --https-cert site.crt --https-key site.key")]
 pub struct Args {
     /// Where to serve HTTP
     #[arg(long, default_value = "127.0.0.1:4437", value_name = "ADDR", value_parser = parse_addr)]
