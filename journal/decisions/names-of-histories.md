@@ -47,12 +47,15 @@ If neither is passed, those shards keep the old name, and their epoch still prot
 and `recover` rescues nothing until every node has stored that map. A caller with the present name, or with none in a cluster that was never recovered, pays one header and one comparison for each call, and nothing for each request on a stream. Other callers' streams take the decoded path. We did not measure that.
 
 **Forwarding.** The first node judges the caller, and then calls under its own name. Passing the caller's name on would not do: a nameless call that was forwarded on a stale hint could reach a lost node.
+We missed one path at first. Forwarded subscriptions use a channel of their own, and sent no name, so rescued shards refused them. The fault `restore-all` found that.
 
 **Links.** The handshake needs equal names, and links that already exist are left alone. So a recovery cuts no link in the shards that it does not touch. A node that restarts between its promise and the map has no links until it is invited, within about a second.
 Sending the promises in the handshake would close that gap, at the price of a second place that judges kinship.
 
 **A move** has no command, and any seed may make the new map, so all must arrive at one name. A hash of the old map and the new addresses would do that, but a rehearsal on copies would then get the real move's name.
-So each node stores a random lot, and the name is a hash of all the lots. Our first version then let any disk with an ancestor's name take its seat, which is the model's first row once more. The maker now has every node promise the name.
+So each node draws a random lot, and the name is made of all the lots. Our first version then let any disk with an ancestor's name take its seat, which is the model's first row once more. The maker now has every node promise the name.
+Our second stored the lot, so that a restart could not change the name. An independent test showed the cost: a move that was tried and called off left the lots on the disks, a later move of copies got the real move's name, and a client read 24 of 24 stale values.
+The lot now lives only in the process. Each process promises one name, and a maker takes up any name that is already promised, so a restart still cannot give two.
 
 **Format 6.** Keeping the old guards for a cluster that has not finalized would have deleted nothing. So `recover` always gives a name, and thereby finalizes. An operator who wants the way back uses release 0.3 on every survivor.
 What stays of the old rule is a reader of 0.3's records, `ClusterMap::disowns`, which keeps the disks that 0.3 gave up idle until there is a name.

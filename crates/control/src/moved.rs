@@ -6,8 +6,9 @@
 //! Every seed of those nodes must answer too, and a dead node moves only if it is one.
 //!
 //! Clones of all the disks would pass too, and so would old disks that know of no other nodes. So the map begins an epoch,
-//! at a place that the addresses decide, and has a new name, which is made from a random one of each node. Each must
-//! promise that, so no other disk can take its seat later. The directory
+//! at a place that the addresses decide, and has a new name, which is made from a random lot of each process. Each node
+//! must promise that, so no other disk can take its seat later. A process promises only one name, and a node that has
+//! restarted in its new seat counts as missing, so two names cannot both come into force. The directory
 //! may hold a version that no node has stored, so the map leaps as after a recovery.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,13 +18,13 @@ use flotilla_placement::{ClusterMap, Delta, NodeInfo, NodeState, leap_past};
 use flotilla_types::{EpochStart, HistoryName, NodeId};
 use futures::{StreamExt, stream};
 use tonic::{Code, Status};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::control::Shared;
 use crate::dial::{Client, FAN_OUT, call};
 use crate::{Membership, names, wire};
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(5);
+const TWO_NAMES: &str = "two nodes have drawn different names for the move. If this lasts, stop every node, and start them all again";
 
 /// What this node tells another that has moved. Its map is left out if the asker has the same.
 pub(crate) async fn describe<L>(
@@ -33,10 +34,18 @@ pub(crate) async fn describe<L>(
     let left = node.seat.left_behind.as_ref().filter(|it| it.map.cluster().0 == asker.cluster);
     let Membership { node: me, map } =
         left.ok_or(Status::failed_precondition("it has not moved"))?;
-    if let Ok(name) = asker.name.parse()
-        && node.seat.membership().is_none()
-    {
-        node.change_seat(move |seat| Ok(seat.promise_names(&[name])?)).await?;
+    let agreed = &node.seat.name_of_move;
+    // It may have promised before a restart, and taken its seat since.
+    if let Some(name) = node.seat.membership().and_then(|seat| seat.map.name()) {
+        agreed.get_or_init(|| name);
+    }
+    if let Ok(name) = asker.name.parse() {
+        if *agreed.get_or_init(|| name) != name {
+            return Err(Status::unavailable(TWO_NAMES));
+        }
+        if node.seat.membership().is_none() {
+            node.change_seat(move |seat| Ok(seat.promise_names(&[name])?)).await?;
+        }
     }
     let is_known = (map.epoch_start().0, map.version()) == (asker.epoch_start, asker.version);
     let map = if is_known { Default::default() } else { map.encode().into() };
@@ -46,6 +55,8 @@ pub(crate) async fn describe<L>(
         map,
         join: node.settings.join.clone(),
         names: names::to_wire(node.seat.names_at_start.clone()),
+        lot: node.seat.lot,
+        new_name: HistoryName::to_field(agreed.get().copied()),
     })
 }
 
@@ -80,7 +91,7 @@ pub(crate) async fn make_map<L>(node: &Shared<L>, own: &ClusterMap) -> Result<Cl
         }
     }
     let mut found = BTreeMap::new();
-    for wire::MovedNode { node: id, addr, map, join, names } in answers {
+    for wire::MovedNode { node: id, addr, map, join, names, lot, new_name } in answers {
         let map = (!map.is_empty()).then(|| ClusterMap::decode(&map)).transpose();
         let map = map.map_err(|error| Status::internal(error.to_string()))?;
         let theirs = names::from_wire(&names);
@@ -91,9 +102,9 @@ pub(crate) async fn make_map<L>(node: &Shared<L>, own: &ClusterMap) -> Result<Cl
                 "{addr} has {theirs}, and this node has {ours}. Stop whichever holds the history that was given up"
             )));
         }
-        let lot = theirs.promised.first().copied();
+        let new_name = new_name.parse().ok();
         if let Some(Moved { addr: other, .. }) = found
-            .insert(NodeId(id), Moved { addr: addr.clone(), map, join, lot })
+            .insert(NodeId(id), Moved { addr: addr.clone(), map, join, lot, new_name })
             .filter(|it| it.addr != addr)
         {
             return Err(Status::unavailable(format!(
@@ -122,7 +133,9 @@ struct Moved {
     map: Option<ClusterMap>,
     join: Vec<String>,
     /// Its share in drawing the new name.
-    lot: Option<HistoryName>,
+    lot: u64,
+    /// That name, if it has promised one.
+    new_name: Option<HistoryName>,
 }
 
 fn readdress(
@@ -205,8 +218,10 @@ fn readdress(
     let addrs = Vec::from_iter(nodes.iter().map(|it| it.addr.as_str())).join(" ");
     let random = u64::from(crc32fast::hash(addrs.as_bytes())) << 11;
     let epoch = EpochStart::drawn(newest.epoch().plus(1), random);
-    let lots = String::from_iter(nodes.iter().map(|it| HistoryName::to_field(found[&it.id].lot)));
-    let name = HistoryName::drawn(xxh3_64((lots + &addrs).as_bytes()));
+    // A node may have restarted, and drawn another lot, since the others promised.
+    let promised = nodes.iter().find_map(|it| found[&it.id].new_name);
+    let lots = nodes.iter().fold(0, |lots, it| lots ^ found[&it.id].lot);
+    let name = promised.unwrap_or(HistoryName::drawn(lots));
     let mut map = newest.clone();
     map.apply(&Delta { nodes, epoch, ..map.next_delta() })
         .expect("the delta was made for this map");
@@ -222,7 +237,7 @@ mod tests {
     use super::*;
 
     fn moved(addr: String, map: Option<&ClusterMap>) -> Moved {
-        Moved { addr, map: map.cloned(), join: Vec::new(), lot: None }
+        Moved { addr, map: map.cloned(), join: Vec::new(), lot: 0, new_name: None }
     }
 
     fn all_with(map: &ClusterMap) -> BTreeMap<NodeId, Moved> {
@@ -239,11 +254,15 @@ mod tests {
         old.rename(&flotilla_placement::Naming { name, rescued: Vec::new() });
         let [first, again, second] = [1, 1, 2].map(|random| {
             let mut found = all_with(&old);
-            found.get_mut(&NodeId(2)).unwrap().lot = Some(HistoryName::drawn(random));
+            found.get_mut(&NodeId(2)).unwrap().lot = random;
             readdress(&old, &found).unwrap()
         });
         assert!(first == again && first.name() != second.name());
         assert!(first.lineage().check_all_shards(Some(name)).is_err());
+
+        let mut after_a_restart = all_with(&old);
+        after_a_restart.get_mut(&NodeId(3)).unwrap().new_name = first.name();
+        assert_eq!(readdress(&old, &after_a_restart).unwrap(), first);
     }
 
     #[test]

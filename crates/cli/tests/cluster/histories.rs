@@ -273,6 +273,34 @@ async fn a_seed_that_moves_alone_from_an_old_disk_stops_no_node_and_serves_no_cl
     assert_eq!(new.run("get room key").await.text().trim(), "new");
 }
 
+#[tokio::test]
+async fn copies_of_disks_on_which_a_move_was_once_tried_do_not_get_the_real_moves_name() {
+    let (mut old, mut new) = (Cluster::stopped(2, ""), Cluster::stopped(2, ""));
+    found_named(&mut old, 2, 1).await;
+    old.kill(0..2);
+    for node in 0..2 {
+        new.shell(&format!("cp -a {} node-{node}", old.data_dir(node).display())).await;
+        new.set_flags(node, &format!("--moved-from {} --nodes 3", old.addr(node)));
+        new.restart(node);
+    }
+    eventually("both wait", async || new.log_text(0).contains("only 2 of 3 nodes")).await;
+    new.kill(0..2);
+    new.shell("for n in 0 1; do mv node-$n copy-$n; done").await;
+    (0..2).for_each(|node| new.set_flags(node, &format!("--moved-from {}", old.addr(node))));
+
+    let mut names = Vec::new();
+    for _ in 0..2 {
+        new.shell("for n in 0 1; do rm -rf node-$n; cp -a copy-$n node-$n; done").await;
+        new.restart_all();
+        let have_moved = async || (0..2).all(|node| new.name_of(node) != old.name());
+        eventually("both have moved", have_moved).await;
+        assert_eq!(new.name_of(0), new.name_of(1));
+        names.push(new.name_of(0));
+        new.cut_power(0..2);
+    }
+    assert_ne!(names[0], names[1]);
+}
+
 /// Two of six nodes are lost. Returns a room whose shard has lost its majority, one whose shard has not, and those nodes.
 async fn lose_two_of_six() -> (Cluster, [String; 2], [usize; 2]) {
     let mut cluster = Cluster::stopped(6, "");
