@@ -156,22 +156,23 @@ fn the_split_of_a_false_vouch_is_noticed_on_a_slow_disk_too() {
     }
 }
 
-/// Honest vouches have taken the first history to the later term, so the node that was away leads when it returns.
+/// In about half the seeds an honest vouch draws the later term, so the node that was away leads when it returns.
 #[test]
 fn a_follower_keeps_the_writes_of_a_false_vouch_if_the_other_history_leads() {
-    for seed in 0..5 {
+    let mut told = 0;
+    for seed in 0..20 {
         let sim = &mut Sim::new(Seed(seed), Shape::plain(3, 1));
         let [a, b, c] = cast(sim, ROOM);
         sim.inject(Fault::Kill(c));
         sim.run_for(secs(2));
         sim.back_up(b);
         let copy_on = |sim: &Sim, node| sim.replicas(ROOM).find(|it| it.0 == node).unwrap().1;
-        while copy_on(sim, a).last_term < 20_000 {
-            bounce(sim, Fault::PowerLoss(b));
-            sim.run_for(secs(2));
-            sim.vouch(b);
-            append_many(sim, ROOM, 100);
-        }
+        bounce(sim, Fault::PowerLoss(b));
+        sim.run_for(secs(2));
+        sim.vouch(b);
+        append_many(sim, ROOM, 100);
+        sim.run_for(secs(2));
+        let first_history = copy_on(sim, a).last_term;
         sim.inject(Fault::Kill(a));
         bounce(sim, Fault::Restore(b, Restore::Blocks));
         sim.heal(&Fault::Kill(c));
@@ -182,12 +183,17 @@ fn a_follower_keeps_the_writes_of_a_false_vouch_if_the_other_history_leads() {
         sim.run_for(secs(5));
 
         let before = copy_on(sim, c);
+        if before.last_term >= first_history {
+            continue;
+        }
+        told += 1;
         sim.heal(&Fault::Kill(a));
         sim.run_for(secs(20));
         let after = copy_on(sim, c);
         let ends = [before, after].map(|it| (it.last_term, it.last_index));
         assert_eq!(ends[0], ends[1], "its copy has gone, with seed {seed}");
     }
+    assert!(told > 2);
 }
 
 fn with_a_short_log() -> Shape {
