@@ -23,6 +23,7 @@ use crate::schedule::Schedule;
 use crate::stats::{Kind, Stats};
 use crate::traffic::{Change, Purpose, Traffic};
 use crate::value::{Place, Slot, Stamp};
+use crate::workload::ClientKind;
 
 /// The least time between two rounds of sending, so that a high rate is not one wake-up a request.
 /// It grows from the first to the second with a thread's rate, and such a thread also reads its replies only
@@ -161,6 +162,8 @@ impl<'a> Worker<'a> {
     pub async fn run(mut self, start: Instant, progress: &Progress) -> anyhow::Result<Outcome> {
         let pacer = Pacer::new()?;
         pacer.set(Duration::ZERO)?;
+        // Each of their replies is a packet, and to be woken for each would cost more than to read it.
+        let is_lean = self.plan.workload.callers.client == ClientKind::Lean;
         let (mut completions, mut deliveries) = (Vec::new(), Vec::new());
         loop {
             tokio::select! {
@@ -178,7 +181,7 @@ impl<'a> Worker<'a> {
                     let now = start.elapsed();
                     let Some(next_round) = self.round(now) else { break };
                     pacer.set(next_round.saturating_sub(start.elapsed()))?;
-                    if self.round_pause > ROUND_PAUSES[0] {
+                    if is_lean || self.round_pause > ROUND_PAUSES[0] {
                         pacer::stay_deaf(start + now + self.round_pause);
                     }
                 }
