@@ -1,0 +1,3 @@
+# The baseline of the shapes
+
+## The generator
