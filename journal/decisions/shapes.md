@@ -29,7 +29,7 @@ Each of the 1,000 clients was a whole pipeline, with tonic, hyper and h2 beneath
 | **Clients of the generator's own** | Chosen for `crowd`. One loop writes each call to its socket, with the server's own frames and HPACK. They keep to the node's windows and its limit on calls |
 
 `fleet` keeps the real client, because it must judge changes to that client, such as gathering calls, and must survive a failover. `--client` switches either.
-Lean clients send no pings and never retry, so they flatter a node a little. [The baseline](../runs/baseline-of-the-shapes.md#the-generator) has both kinds side by side.
+Lean clients send no pings and never retry. [The baseline](../runs/baseline-of-the-shapes.md#the-generator) has both kinds side by side.
 
 tonic's stubs stay behind `--unary` in the other workloads. The tests of storms use them, and an independent implementation of HTTP/2 is worth having there.
 
@@ -47,4 +47,6 @@ The rates rise by a quarter, so a figure may be up to a fifth below what a build
 
 - **The first lean clients took 27 s to connect, and we blamed the nodes,** which do ration handshakes. It was partly ours: a set of dials that was empty when it was polled woke nobody when its first dial ended,
   so nothing happened until a call timed out. A test that should take 4 s and took 281 gave it away. It passed all the same, since it does not judge time.
+- **The first lean clients were hardly cheaper:** 3.7 cores at 15,000 writes/s, against 4.0 to 4.7. We had guessed that the cost was in the tasks and queues. Much of it was sleeping and waking, on a thread for each core, for every reply.
+  With a thread for each 25,000 calls a second, which reads its sockets only once in a round, 19,500 writes/s take 1.7 cores. The profile is then flat, and over two fifths of it is the kernel.
 - **An admin cannot be limited to a prefix.** `fleet`'s rule needs an admin, and its load should come from a user whom the access rules confine. So the run that preloads sets the rule, and later ones leave it alone.
