@@ -34,6 +34,26 @@ async fn a_named_folder_that_cannot_do_its_job_stops_the_node() {
 }
 
 #[tokio::test]
+async fn a_node_whose_cache_directory_breaks_while_it_runs_says_so_and_serves() {
+    let mut cluster = Cluster::stopped(1, "");
+    cluster.found(1, 1).await;
+    let folder = cluster.data_dir(0).with_extension("cache");
+    let has_record = async || {
+        let mut files =
+            fs::read_dir(&folder).unwrap().flat_map(|it| fs::read_dir(it.unwrap().path()));
+        files.any(|mut it| {
+            it.any(|it| it.unwrap().path().extension().is_some_and(|it| it == "cluster"))
+        })
+    };
+    eventually("it has recorded its cluster", has_record).await;
+    fs::rename(&folder, folder.with_extension("gone")).unwrap();
+    fs::write(&folder, "a file").unwrap();
+    eventually("it says so", async || cluster.log_text(0).contains("cannot record the cluster's"))
+        .await;
+    cluster.run("put lobby topic news").await.text();
+}
+
+#[tokio::test]
 async fn a_rack_that_would_not_be_used_stops_the_node_and_harms_nothing() {
     let mut cluster = Cluster::stopped(1, "");
     cluster.set_flags(0, "--rack a");

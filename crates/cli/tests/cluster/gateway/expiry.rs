@@ -237,6 +237,8 @@ async fn a_gateway_whose_clock_is_a_little_off_makes_a_stream_that_ends_and_not_
         gateway.send(&format!("PUT stream/{room}"), &[TEXT, &date], "a").await.is(201);
         eventually("it has expired", async || text(&client, room).await.is_empty()).await;
         assert!(began.elapsed() >= Duration::from_secs(4), "{room} ended before its date");
+        // Its date, the 5 s by which a gateway's clock may differ, and 3 s for the shard to notice.
+        assert!(began.elapsed() < Duration::from_secs(4 + 5 + 3), "{room} outlived its date");
     };
     tokio::join!(story("behind", &clocks[0], -2), story("ahead", &clocks[1], 2));
 }
