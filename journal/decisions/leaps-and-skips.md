@@ -56,6 +56,7 @@ Two logs that each begin the same epoch would have landed on the same number, wh
 
 - **The bit alone skipped too often.** A leader that is killed and restarts at once may win again before it has heard from any leader. The story that expects no skip after a power loss on one or two nodes failed. A continuous follower now says so when a link opens.
 - **A leap in an entry of its own** shifted the timing of every simulated election, and at least nine stories that depend on their draws failed. Moving it into the opening entry was cheaper anyway. One of those failures was a real bug, which is below.
+- **A restored room skipped only if its new shard was behind the backup.** An independent test restored a room into a cluster that was a few writes past that, and 34 of 50 new messages got the positions of lost ones. The shard now skips unless it is a whole skip past the backup's counter. Skipping for every room would have pushed real skips out of the list of gaps.
 
 ## The leap of terms
 

@@ -181,9 +181,12 @@ impl Numbers {
         }
     }
 
-    /// Skips past a backup's counter, unless it is there already or that is out of reach.
+    /// Skips past a backup's counter and whatever its history went on to hand out, unless it is a skip past that
+    /// already, or that is out of reach.
     pub fn catch_up_with(&mut self, theirs: u64, random: u32, counter: &mut u64) {
-        if theirs > *counter && Epoch::of(theirs) <= self.epoch.plus(EPOCHS_IN_REACH) {
+        if theirs.saturating_add(LEAST_SKIP) > *counter
+            && Epoch::of(theirs) <= self.epoch.plus(EPOCHS_IN_REACH)
+        {
             let count = LEAST_SKIP + u64::from(random);
             self.go_to(self.landing(*counter, count, theirs + count), Cause::Skip, counter);
         }

@@ -4,7 +4,7 @@ use flotilla_shard::feed::{PageRequest, Position};
 use flotilla_shard::{CheckedChunk, Command, EngineError, Leap, MemEngine, Read, STRIDE};
 use flotilla_types::feed::Kind;
 use flotilla_types::{
-    Epoch, EpochStart, Error, FormatVersion, LogRange, Mutation, RequestId, Write,
+    Epoch, EpochStart, Error, FormatVersion, LogRange, Mutation, RequestId, Restoring, Write,
 };
 
 use crate::replica::*;
@@ -134,6 +134,19 @@ fn a_reader_goes_on_from_what_was_settled_at_the_first_election_since_the_last_w
     shard.propose(Command::leap(&Leap { term: 4, settled: 1, ..Leap::default() })).unwrap();
     elect(&mut shard, Some(0));
     assert_eq!(refusal_of(&shard, STRIDE + 3), Some(2));
+}
+
+/// The backup ends at 10, and its history went on. A second room of it needs no second skip.
+#[test]
+fn a_shard_that_is_just_past_a_restored_rooms_backup_still_skips_what_that_history_lost() {
+    let mut shard = with_records(20);
+    let [first, second] = [(); 2].map(|_| {
+        let pass = Mutation::restore("", Restoring::PassCounter { counter: 10, random: 7 });
+        let pass = Command::write(&shard.new_write(shard.now, pass));
+        shard.propose(pass.in_format(|| FormatVersion::V7)).unwrap();
+        append_to(&mut shard)
+    });
+    assert!(first > 1 << 32 && second < first + 9, "it gave out {first} and {second}");
 }
 
 /// The two draws are as close as they are once in 33,000 times.
