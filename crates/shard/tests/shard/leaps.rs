@@ -325,3 +325,14 @@ fn a_leap_and_the_header_that_it_leads_to_keep_their_bytes() {
     expect_test::expect_file!["../fixtures/v7/leap.hex"]
         .assert_eq(&format!("{leap:x}\n{chunk:x}\n"));
 }
+
+/// A trim takes no number, so the feed's counter is in both histories.
+#[test]
+#[flotilla_known_issue::known_issue("lost-trim-stays-in-a-feed", fails_with = "it lacks records")]
+fn a_feed_that_was_told_of_a_trim_which_a_return_to_copies_undid_gets_a_reset() {
+    let [mut lost, mut shard] = [(); 2].map(|_| with_records(3));
+    write(&mut lost, Mutation::Trim { log: LOG, before: 3 }).unwrap();
+    elect(&mut shard, Some(0));
+    append_to(&mut shard);
+    assert!(resets(&shard, &mut feed_of(&lost)), "it lacks records that the shard has");
+}
