@@ -388,16 +388,18 @@ async fn only_rescued_shards_refuse_a_caller_with_the_old_name_or_none_whatever_
         let add = vec![v1::Subscription {
             id: 1,
             partition: rescued.clone().into(),
-            target: Some(v1::subscription::Target::Log("log".into())),
+            target: Some(v1::subscription::Target::Key("key".into())),
             ..Default::default()
         }];
         let wishes = stream::iter([v1::SubscribeRequest { add, ..Default::default() }]);
         let wishes = metadata::named(tonic::Request::new(wishes.chain(stream::pending())), name);
         let replies = SubscriptionsClient::new(channel.clone()).subscribe(wishes).await;
-        let mut events =
-            replies.unwrap().into_inner().flat_map(|it| stream::iter(it.unwrap().events));
+        let events = replies.unwrap().into_inner().flat_map(|it| stream::iter(it.unwrap().events));
+        let mut events = events.skip_while(|it| {
+            std::future::ready(matches!(it.kind, Some(v1::event::Kind::Reset(_))))
+        });
         match events.next().await.unwrap().kind.unwrap() {
-            v1::event::Kind::Record(record) => assert!(name == new && record.value == "old"),
+            v1::event::Kind::Item(item) => assert!(name == new && item.value == "old"),
             v1::event::Kind::Ended(error) => assert!(name != new && Some(error.into()) == renamed),
             other => panic!("{other:?}"),
         }
