@@ -67,7 +67,7 @@ and an existing test failed: with one disk idle and another empty, the sound dir
 
 ## What it deleted, and what it costs
 
-Gone are the files by which `recover` marked lost nodes on its own machine, the probing of lost machines and `--disks-are-gone`, each node's report of its epoch, the marker and the salvage of abandoned disks, the questions to dead seats, the check after a long pause, and the exit of a stranger.
+Gone are the files by which `recover` marked lost nodes on its own machine, the demand that lost machines be off and with it `--disks-are-gone`, each node's report of its epoch, the marker and the salvage of abandoned disks, the questions to dead seats, the check after a long pause, and the exit of a stranger.
 We expected to delete more than we added, and did not: about 970 lines of source went, and about 1,530 came, unit tests included. The guards that keep an emptied node from founding or joining the wrong cluster stay, since callers may have no name.
 
 Three things got worse, and all follow from taking no other name's word:
@@ -76,6 +76,11 @@ Three things got worse, and all follow from taking no other name's word:
   We considered having a node stop serving while a descendant says that it was declared lost. A mistaken recovery could then stop sound nodes, which is the bug that we set out to fix.
 - A disk from before a recovery, a move or the finalizing used to be refilled by itself. It is now idle until an operator empties it.
 - Every client of a rescued shard needs the new address.
+
+A running client with no name still goes by the highest epoch that it has seen, even from a node that refused it. An independent test showed that such a client then refuses the real cluster after a mistaken recovery, until it is restarted.
+We left that. The client sees the same in two runs: a node in a later epoch refuses it, and then nodes in the earlier one answer. In one those are the real cluster, and in the other they are lost nodes, whose acknowledgements are void. Only a name tells them apart, and an outage is the lesser harm.
+
+We also deleted the knock that tells a frozen node with a full queue of connections from a machine that is off, and a reviewer caught that. It keeps an operator from giving up writes needlessly, which no name does, so it is back.
 
 ## What we saw afterwards
 

@@ -174,8 +174,12 @@ async fn a_second_recovery_from_the_same_copies_passes_no_guard_or_cursor_of_the
 async fn lost_nodes_that_return_cannot_serve_a_client_that_has_met_the_survivor() {
     let mut cluster = one_shard_on(3).await;
     cluster.run("put room key old").await.text();
-    lose(&mut cluster, &[1, 2]).await;
     let options = Options { timeout: Duration::from_secs(4), ..Options::default() };
+    let nameless = Client::connect(&cluster.addrs(), options.clone()).await.unwrap();
+    lose(&mut cluster, &[1, 2]).await;
+    let is_refused =
+        async || matches!(nameless.get("room", "key").await, Err(Error::Renamed { .. }));
+    eventually("the client with no name has met the survivor", is_refused).await;
     let client = Client::connect(&[cluster.address()], options).await.unwrap();
     let put = async || client.put("room", "key", "new").await.is_ok();
     eventually("the survivor takes a write", put).await;
@@ -187,12 +191,17 @@ async fn lost_nodes_that_return_cannot_serve_a_client_that_has_met_the_survivor(
     let newcomer = cluster.client().await;
     assert_eq!(newcomer.get("room", "key").await.unwrap().unwrap().value, "old");
 
-    let (read, small, large) = tokio::join!(
-        client.get("room", "key"),
-        client.put("room", "key", "forked"),
-        client.put("room", "key", vec![0; 200_000]),
-    );
-    assert!(read.is_err() && small.is_err() && large.is_err(), "{read:?}, {small:?}, {large:?}");
+    for client in [client, nameless] {
+        let (read, small, large) = tokio::join!(
+            client.get("room", "key"),
+            client.put("room", "key", "forked"),
+            client.put("room", "key", vec![0; 200_000]),
+        );
+        assert!(
+            read.is_err() && small.is_err() && large.is_err(),
+            "{read:?}, {small:?}, {large:?}"
+        );
+    }
     assert_eq!(newcomer.get("room", "key").await.unwrap().unwrap().value, "old");
 
     let mut get =

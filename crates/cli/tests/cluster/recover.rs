@@ -1,9 +1,13 @@
 //! `flotilla recover` brings back shards that have lost their majority for good.
 
+use std::time::Duration;
+
 use flotilla_control::stored_map;
 use flotilla_disk::RealDisk;
 use flotilla_placement::ClusterMap;
 use flotilla_types::{Epoch, NodeId, ShardId};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 use crate::harness::{Cluster, Load, Outcome, PATIENCE, append, eventually, read_all};
 
@@ -183,6 +187,7 @@ async fn recover_offers_no_change_to_a_lost_machine_whose_silence_would_hold_it_
     let mut cluster = Cluster::start().await;
     cluster.kill([0, 1]);
     let mut plan = crate::overlapping_recoveries::plan(&cluster, [0, 1]).await;
+    plan.confirm_silence().await.unwrap();
     let (calls, mut called) = tokio::sync::mpsc::unbounded_channel();
     let listener = tokio::net::TcpListener::bind(cluster.addr(0)).await.unwrap();
     let nodes_host = listener.local_addr().unwrap().ip();
@@ -221,4 +226,21 @@ async fn recover_refuses_the_addresses_of_two_clusters() {
     tokio::join!(first.found(1, 1), second.found(1, 1));
     let recover = format!("recover --dry-run --addr {},{}", first.addr(0), second.addr(0));
     crate::harness::run(&recover).await.fails(1, "two clusters");
+}
+
+#[tokio::test]
+async fn recover_does_not_give_up_a_node_whose_queue_of_connections_is_full() {
+    let mut cluster = Cluster::start().await;
+    cluster.kill([0, 1]);
+    let mut plan = crate::overlapping_recoveries::plan(&cluster, [0, 1]).await;
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.set_reuseaddr(true).unwrap();
+    socket.bind(cluster.addr(0).parse().unwrap()).unwrap();
+    let (_frozen, mut queue) = (socket.listen(1).unwrap(), Vec::new());
+    let connect = || timeout(Duration::from_secs(1), TcpStream::connect(cluster.addr(0)));
+    while let Ok(connection) = connect().await {
+        queue.push(connection.unwrap());
+    }
+    let refusal = plan.carry_out(Epoch(0), PATIENCE).await.unwrap_err();
+    assert!(refusal.to_string().contains("may only be frozen"), "{refusal}");
 }

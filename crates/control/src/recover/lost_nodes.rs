@@ -4,11 +4,14 @@
 //! still starting, may hold writes that nothing else does.
 
 use std::collections::BTreeSet;
+use std::io::ErrorKind;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use flotilla_placement::{ClusterMap, NodeInfo};
 use flotilla_security::{Dialer, names};
 use flotilla_types::{FormatVersion, NodeId};
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
 
@@ -18,6 +21,8 @@ use crate::spread;
 use crate::survey::{Survey, present};
 
 const SIGN_OF_LIFE_WAIT: Duration = Duration::from_secs(2);
+/// No program can listen on it, so only the kernel sees the attempt.
+const OTHER_PORT: u16 = 0;
 
 pub(super) fn check_lost(
     map: &ClusterMap,
@@ -51,7 +56,7 @@ pub(super) async fn check_silent(
 
 async fn check_one(dialer: &Dialer, map: &ClusterMap, seat: &NodeInfo) -> Result<(), RecoverError> {
     // A slow name server must not use up the wait, and so make a frozen node seem switched off.
-    names::resolve(&seat.addr).await.ok();
+    let addrs = names::resolve(&seat.addr).await.unwrap_or_default();
     let (answer, connection) = tokio::join!(
         timeout(SIGN_OF_LIFE_WAIT, spread::map_and_names(dialer, &seat.addr, CALL_TIMEOUT)),
         timeout(SIGN_OF_LIFE_WAIT, dialer.connect_by_name(&seat.addr)),
@@ -64,6 +69,20 @@ async fn check_one(dialer: &Dialer, map: &ClusterMap, seat: &NodeInfo) -> Result
             })
         }
         (Err(_), Ok(Ok(_))) => Err(RecoverError::Frozen(seat.id)),
+        // A frozen node's port falls silent once its queue of connections is full.
+        (Err(_), Err(_)) if answers_elsewhere(dialer, &addrs).await => {
+            Err(RecoverError::Frozen(seat.id))
+        }
         _ => Ok(()),
     }
+}
+
+/// Whether the machine at any of `addrs` refuses a connection to [`OTHER_PORT`].
+async fn answers_elsewhere(dialer: &Dialer, addrs: &[SocketAddr]) -> bool {
+    let knock = |addr: &SocketAddr| {
+        timeout(SIGN_OF_LIFE_WAIT, dialer.connect_tcp((addr.ip(), OTHER_PORT).into()))
+    };
+    let answers = join_all(Vec::from_iter(addrs.iter().map(knock))).await;
+    let is_refusal = |error: std::io::Error| error.kind() == ErrorKind::ConnectionRefused;
+    answers.into_iter().flatten().any(|answer| answer.is_err_and(is_refusal))
 }

@@ -58,6 +58,7 @@ pub struct Recovery {
     up: BTreeSet<NodeId>,
     /// Once the run has taken one, a node that has not promised it counts as down.
     ballot: Option<Ballot>,
+    has_confirmed_silence: bool,
     /// They will be removed from the cluster.
     pub lost: BTreeSet<NodeId>,
     pub rescues: Vec<Rescue>,
@@ -118,7 +119,7 @@ pub enum RecoverError {
     #[error("node {0} is alive; use `flotilla decommission`, or switch it off for good first")]
     Alive(NodeId),
     #[error(
-        "node {0} accepts connections and does not answer, so it may only be frozen. Bring it back, \
+        "the machine of node {0} is on and its port is silent, so it may only be frozen. Bring it back, \
          which loses nothing, or switch it off for good first"
     )]
     Frozen(NodeId),
@@ -201,6 +202,7 @@ impl Recovery {
             unreadable,
             may_abandon_loans: false,
             has_gone_back: false,
+            has_confirmed_silence: false,
             keeper: None,
             unsaved: Unsaved::new(),
             gaps: Gaps::default(),
@@ -265,6 +267,16 @@ impl Recovery {
         let lenders = remains.lenders().into_iter().filter(|_| shard != ShardId::DIRECTORY);
         self.lenders.insert(shard, lenders.cloned().collect());
         self.rescues.push(Rescue { shard, node, survivor });
+    }
+
+    /// Looks once more for a sign of life from the lost nodes. It is the first step of [`Recovery::carry_out`], and is
+    /// taken once.
+    pub async fn confirm_silence(&mut self) -> Result<(), RecoverError> {
+        if !self.has_confirmed_silence {
+            check_silent(&self.dialer, &self.map, &self.lost).await?;
+        }
+        self.has_confirmed_silence = true;
+        Ok(())
     }
 
     /// Shuts out every earlier run, and then plans again, since one may have acted meanwhile. Returns the
@@ -347,6 +359,7 @@ impl Recovery {
         least_epoch: Epoch,
         patience: Duration,
     ) -> Result<Epoch, RecoverError> {
+        self.confirm_silence().await?;
         let epoch = self.take_ballot().await?.plus(1).max(least_epoch);
         let naming = Naming { name: self.name(), rescued: self.renamed_shards() };
         let (directory, shards): (Vec<_>, Vec<_>) =
@@ -654,6 +667,7 @@ mod tests {
             unreadable: BTreeSet::new(),
             may_abandon_loans: false,
             has_gone_back: false,
+            has_confirmed_silence: false,
             keeper: None,
             unsaved: Unsaved::new(),
             gaps: Gaps::default(),

@@ -200,3 +200,52 @@ impl Connector {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use flotilla_placement::Delta;
+    use flotilla_types::{ClusterId, Epoch, EpochStart, Incarnation};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_node_gets_no_link_if_it_was_removed_or_release_0_3_gave_its_disk_up() {
+        let (cluster, incarnation) = (ClusterId(1), Incarnation(1));
+        let seat = |id, state| NodeInfo {
+            id: NodeId(id),
+            addr: format!("node-{id}"),
+            rack: String::new(),
+            incarnation,
+            state,
+        };
+        let shut_out = |map: &ClusterMap| {
+            let (map, seats, epoch) = (Arc::new(map.clone()), map.clone(), EpochStart::default());
+            let us =
+                Member { cluster, node: NodeId(1), incarnation, process: 0, epoch, name: None };
+            let connector = Connector {
+                us,
+                map: Box::new(move || Some(map.clone())),
+                dialer: Dialer::default(),
+                runtime: Handle::current(),
+                seat_of: Box::new(move |node| seats.node(node).cloned()),
+                handshakes: Arc::default(),
+                deliver: Box::new(drop),
+            };
+            let mut theirs = connector.greeting(us.node, Channel::Live, 0);
+            [2, 3, 4, 5].map(|id| {
+                theirs.from.node = NodeId(id);
+                connector.is_shut_out(&theirs)
+            })
+        };
+        let seats = (1..=4).map(|id| seat(id, NodeState::Active)).collect();
+        let map = flotilla_placement::found(cluster, seats, 1, 16).unwrap();
+        let mut map = map.with_format(FormatVersion::V6);
+        assert_eq!(shut_out(&map), [false; 4]);
+
+        // Node 2 has since been in a later epoch, node 4 is removed, and the recovery never knew of node 5.
+        let (epoch, reached) = (EpochStart::drawn(Epoch(1), 9), [(NodeId(2), Epoch(1))].into());
+        let nodes = vec![seat(4, NodeState::Removed)];
+        map.apply(&Delta { epoch, reached, nodes, ..map.next_delta() }).unwrap();
+        assert_eq!(shut_out(&map), [true, false, true, true]);
+    }
+}
