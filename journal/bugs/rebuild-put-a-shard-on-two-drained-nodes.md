@@ -16,5 +16,8 @@ which would hold up a decommission with a false complaint about room.
 
 **Fixed for a decommission.** The controller now plans it first, and refuses it if any shard would then need a drained node (`a_decommission_is_refused_if_only_a_drained_node_could_take_a_replica_from_beside_another`).
 
+That check needed two drained nodes and took every other node to be up. An independent test drained one node while another was down, and a decommission then put a shard on both.
+It now counts nodes that are down, beside any drained one (`a_decommission_puts_no_shard_on_both_a_drained_node_and_one_that_is_down`).
+
 **What remains has no fix.** After a death no plan can help: a shard on a dead node and a drained one needs the drained one, wherever it is rebuilt.
 It does so from the instant of the death, and the operator may stop the node in that same instant. The marked test now has a death.
