@@ -293,6 +293,7 @@
 - [Small calls waited on a client's last, slow link (open)](small-calls-waited-on-a-last-slow-link.md)
 - [Floods take a small node past its `memory`](small-node-passed-its-memory.md)
 - [A set of snapshots held no replica of a shard that was moving](snapshots-missed-a-move.md)
+- [A damaged snapshot proved a shard whole, and a copy from before a move passed for a survivor](damaged-snapshot-proved-a-shard-whole.md)
 - [Snapshots read the disk many times over, so a catch-up lasted as long as the load](snapshots-read-the-disk-many-times-over.md)
 - [A spare node exited at each start after a recovery had left two nodes](spare-node-could-not-return.md)
 - [A split shard had a leader, took no writes, and passed for healthy](split-shard-stayed-down.md)

@@ -26,6 +26,8 @@ A copy is whole if a majority of the voters that it knows have no later log. Tha
 The one new thought is who may vote. A disk that was copied before it got its replica has acknowledged nothing, so it is an honest voter with an empty log. A disk that deleted the replica, or was emptied, looks just as bare and has forgotten.
 The tombstone tells the first from the second, and the incarnation from the third. But a restored disk is soon convicted and takes a new incarnation, so `identity` now keeps the one before, unless files were given up with it. Release 0.3 ignores those bytes.
 
+**That rule was first applied only to disks with no copy,** and [a damaged snapshot then proved a shard whole](../bugs/damaged-snapshot-proved-a-shard-whole.md). Now every vote needs it, and "no files were given up" has become "salvage reached the stamp".
+
 That is what lets both of these hold with no flag, though the copies are the same in both:
 
 - The new nodes' snapshots are from before the move, and the old nodes still keep their copies. `recover` goes on, as the old manual says.
@@ -59,7 +61,7 @@ The fault `held-snapshots` takes such a set under load while a node waits to joi
 
 ## What remains
 
-- A snapshot whose WAL is damaged votes with the log that can still be read. The proof is of sound disks.
+- A disk that had gone back before its snapshot was taken, or whose WAL and stamp are both older than the rest, is a snapshot of that earlier time. Nothing on it says otherwise.
 - Without `--snapshots`, a set that lacks two of a shard's disks is recovered as any lost majority is.
-- Two replaced disks of one shard during a hold do not void it. `--snapshots` refuses that set.
+- Two replaced disks of one shard during a hold do not void it. `--snapshots` refuses that set (`release-misses-replaced-disks`). The map does not learn of a new incarnation, so the hold would have to record every node's, and `release` ask them all.
 - The hour is still there, with its cases in `recover`, purges and capacity. It can go once operators have had a release in which to adopt `hold`.

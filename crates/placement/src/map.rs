@@ -328,6 +328,12 @@ impl ClusterMap {
         self.previous.get(&shard).map_or(&[], Vec::as_slice)
     }
 
+    /// Its target when it last settled. If that was a short one, some of the next follow.
+    pub fn settled_replicas(&self, shard: ShardId) -> &[NodeId] {
+        let target = self.replicas(shard);
+        self.previous.get(&shard).map_or(target, |had| &had[..had.len().min(target.len())])
+    }
+
     /// Every node that may hold the shard: its target, and then its previous ones. Some repeat.
     pub fn possible_holders(&self, shard: ShardId) -> impl Iterator<Item = NodeId> {
         self.replicas(shard).iter().chain(self.previous_replicas(shard)).copied()

@@ -203,14 +203,14 @@ impl DataDirectory {
     ) -> Result<(Custody, StampFiles), Box<dyn Error>> {
         let salvage = |incarnation| loop {
             let engine = self.engine.open(shape).map_err(SalvageError::Engine);
-            match engine.and_then(|engine| salvage(&*self.disk, &engine, incarnation)) {
+            match engine.and_then(|engine| salvage(&*self.disk, &engine, None, incarnation)) {
                 Err(SalvageError::Engine(EngineError::Damaged(_))) if self.engine.is_damaged => {
                     self.engine.clear();
                 }
                 Err(SalvageError::Engine(error)) if !matches!(error, EngineError::Io(_)) => {
                     panic!("an undamaged checkpoint loads: {error}")
                 }
-                salvaged => break salvaged.map_err(Box::<dyn Error>::from),
+                salvaged => break salvaged.map(drop).map_err(Box::<dyn Error>::from),
             }
         };
         let (custody, stamps) = Custody::reincarnate(self.papers.clone(), safeguards, salvage)?;

@@ -25,9 +25,7 @@ mod stamp_file;
 mod testimony;
 
 pub use boots::{BootId, Boots, Stamp};
-pub use custody::{
-    Custody, CustodyError, Safeguards, Suspicion, check_format, condemn, condemned_incarnation,
-};
+pub use custody::{Condemned, Custody, CustodyError, Safeguards, Suspicion, check_format, condemn};
 pub use gate::Gate;
 pub use message::{LiveFrame, Message};
 pub use rejoin::{StrictRejoin, Voters};

@@ -231,7 +231,7 @@ fn describe_doubts(recovery: &Recovery, text: &mut String) -> std::fmt::Result {
         match recovery.gaps.found.get(shard) {
             Some(Gap::BeforeMove) => writeln!(
                 text,
-                "shard {shard} has only a copy from before it moved: every write since that move is lost"
+                "shard {shard} has only a copy from before it moved, as far as the disks and the map show: every write since that move is lost"
             )?,
             Some(Gap::Unproved) => writeln!(
                 text,

@@ -22,7 +22,7 @@ async fn await_leaderless(cluster: &Cluster, shards: u32) {
     .await;
 }
 
-async fn await_new_incarnation(cluster: &Cluster, node: usize) {
+pub async fn await_new_incarnation(cluster: &Cluster, node: usize) {
     eventually("the node has a new incarnation", async || {
         let log = cluster.log_text(node);
         log.rsplit_once("cannot be trusted").is_some_and(|(_, since)| since.contains("recovered"))
@@ -78,7 +78,7 @@ async fn nine_nodes_restored_from_snapshots_of_different_moments_keep_what_they_
 }
 
 /// Damages `text` wherever a file in `folder` holds it.
-fn overwrite(folder: &Path, text: &[u8]) {
+pub fn overwrite(folder: &Path, text: &[u8]) {
     for entry in fs::read_dir(folder).unwrap() {
         let path = entry.unwrap().path();
         let file = fs::File::options().write(true).open(&path).unwrap();

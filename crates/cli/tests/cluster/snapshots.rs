@@ -2,10 +2,12 @@
 
 use std::collections::BTreeSet;
 
+use flotilla_known_issue::known_issue;
 use serde_json::Value;
 
 use crate::abandoned::await_nodes;
 use crate::harness::{Cluster, eventually};
+use crate::last_copy::{await_new_incarnation, overwrite};
 use crate::recover::{map_of, recover_naming};
 
 fn rooms() -> impl Iterator<Item = String> {
@@ -218,4 +220,97 @@ async fn a_set_of_snapshots_that_lacks_two_of_a_shards_disks_is_refused() {
     assert_eq!(gaps(&cluster, "").await, Vec::<Value>::new());
     cluster.run("recover --snapshots --accept-data-loss").await.fails(1, "--accept-loss-of 0,1");
     cluster.run("recover --accept-loss-of 2 --dry-run").await.fails(1, "there is no shard 2");
+}
+
+/// Returns a stopped set of one shard, in which node 1 alone has the last writes: node 0 is empty, and node 2 missed
+/// them. `early` is node 1 from before those writes.
+async fn set_that_rests_on_one_disk() -> Cluster {
+    let mut cluster = found_and_write(3, 1).await;
+    cluster.stop(1).await;
+    cluster.shell("cp -a node-1 early").await;
+    cluster.restart(1);
+    cluster.await_whole().await;
+    cluster.stop(2).await;
+    let client = cluster.client().await;
+    for room in rooms().take(30) {
+        client.put(room.clone(), "late", format!("late in {room}.")).await.unwrap();
+    }
+    cluster.cut_power(0..2);
+    cluster.empty_tmpfs(2);
+    cluster.wipe(0);
+    cluster
+}
+
+async fn assert_is_refused(cluster: &Cluster) {
+    let gaps = gaps(cluster, "--snapshots").await;
+    assert_eq!(gaps, [serde_json::json!({ "shard": 0, "why": "unproved" })]);
+    cluster.run("recover --snapshots --accept-data-loss").await.fails(1, "--accept-loss-of 0");
+}
+
+/// As a node does when it finds damage, or that it is old.
+const CONDEMN: &str = "mv node-1/identity node-1/identity.condemned";
+const CUT_THE_LOG_SHORT: &str = "rm -r node-1/wal; cp -a early/wal node-1/wal";
+
+#[tokio::test]
+async fn a_snapshot_whose_wal_is_damaged_proves_nothing() {
+    let mut cluster = set_that_rests_on_one_disk().await;
+    overwrite(&cluster.data_dir(1).join("wal"), b"late in room-10.");
+    cluster.restart_all();
+    await_new_incarnation(&cluster, 1).await;
+    assert_is_refused(&cluster).await;
+}
+
+/// Salvage meets no damage in these, and sets nothing aside.
+#[tokio::test]
+async fn a_snapshot_that_lacks_its_wal_or_the_end_of_it_proves_nothing() {
+    for harm in [CUT_THE_LOG_SHORT, "rm -r node-1/wal"] {
+        let mut cluster = set_that_rests_on_one_disk().await;
+        cluster.shell(&format!("{harm}; {CONDEMN}")).await;
+        cluster.restart_all();
+        await_new_incarnation(&cluster, 1).await;
+        assert_is_refused(&cluster).await;
+    }
+}
+
+#[tokio::test]
+async fn a_snapshot_that_is_restored_without_its_stamp_proves_nothing_even_after_a_restart() {
+    let mut cluster = set_that_rests_on_one_disk().await;
+    cluster.shell(&format!("{CUT_THE_LOG_SHORT}; rm -r node-1/stamp node-1/state")).await;
+    cluster.shell("cp -a early/state node-1/state").await;
+    cluster.restart_all();
+    assert_is_refused(&cluster).await;
+    cluster.kill([1]);
+    cluster.restart(1);
+    assert_is_refused(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_snapshot_that_is_salvaged_whole_counts_whatever_was_set_aside_long_ago() {
+    let mut cluster = set_that_rests_on_one_disk().await;
+    cluster.shell(&format!("mkdir node-1/set-aside; touch node-1/set-aside/keep; {CONDEMN}")).await;
+    cluster.restart_all();
+    await_new_incarnation(&cluster, 1).await;
+    recover_in_the_end(&cluster, "--snapshots").await;
+    assert_eq!(cluster.run("get room-29 late").await.text().trim(), "late in room-29.");
+}
+
+#[tokio::test]
+#[known_issue("release-misses-replaced-disks", fails_with = "was approved and then refused")]
+async fn a_set_that_release_approves_is_whole_though_disks_were_replaced_while_it_was_taken() {
+    let mut cluster = found_and_write(3, 1).await;
+    let ticket = cluster.run("hold").await.text();
+    // The last snapshot then knows only the successors of the other two disks.
+    for node in 0..3 {
+        cluster.stop(node).await;
+        cluster.shell(&format!("cp -a node-{node} copy-{node}")).await;
+        if node < 2 {
+            cluster.wipe(node);
+        }
+        cluster.restart(node);
+        cluster.await_whole().await;
+    }
+    let is_approved = cluster.run(&format!("release {}", ticket.trim())).await.status == Some(0);
+    restore_the_copies(&mut cluster).await;
+    let is_whole = gaps(&cluster, "--snapshots").await.is_empty();
+    assert!(is_whole || !is_approved, "the set was approved and then refused");
 }

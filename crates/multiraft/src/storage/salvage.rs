@@ -42,11 +42,15 @@ pub enum SalvageError {
 }
 
 /// The old WAL is deleted if all of it could be used, and otherwise set aside.
+///
+/// Returns the batch up to which the copies have all that incarnation `last` wrote, unless any of that was passed over.
+/// A log that has lost its end looks complete here, so only a stamp shows whether that was its last batch.
 pub fn salvage(
     disk: &dyn Disk,
     engine: &dyn Engine,
+    last: Option<Incarnation>,
     incarnation: Incarnation,
-) -> Result<(), SalvageError> {
+) -> Result<Option<BatchNo>, SalvageError> {
     let mut salvage = Salvage::load(engine, incarnation)?;
     let (from, mut is_malformed) = (salvage.node.replay_from, false);
     // Another's batches do not follow on from this checkpoint, whatever their numbers.
@@ -58,6 +62,13 @@ pub fn salvage(
         is_malformed = is_malformed || salvage.replay(number, &batch).is_err();
     })?;
     let is_all_used = is_readable && !is_malformed && salvage.stopped.is_empty() && from != NOWHERE;
+    let reach = BatchNo(salvage.expected.0.saturating_sub(1));
+    // An engine that has had no checkpoint has no owner.
+    let is_own_engine = Some(owner) == last || owner == incarnation;
+    let is_unbroken = is_all_used
+        && is_own_engine
+        && !salvage.is_engine_behind
+        && reach >= salvage.node.must_reach;
 
     let next_slot = salvage.node.next_slot.max(salvage.replicas.next_slot());
     let node = SavedNode {
@@ -75,7 +86,7 @@ pub fn salvage(
     }
     disk.sync_dir("")?;
     engine.commit(checkpoint(SavedNode { replay_from: BatchNo(1), ..node }, Vec::new()))?;
-    Ok(())
+    Ok(is_unbroken.then_some(reach))
 }
 
 fn checkpoint(node: SavedNode, mut records: Vec<(u64, Option<Vec<u8>>)>) -> Checkpoint {

@@ -5,8 +5,9 @@
 //!
 //! A copy is *whole* if it would win an election among the disks as they are: a majority of the voters that it knows
 //! have no later log. By Raft's own argument it then has every write that was acknowledged before the oldest of those
-//! disks was copied. A disk from before it was given its replica votes as one with an empty log. An emptied disk has no
-//! vote, and nor has one that has deleted the replica, since both have forgotten what they acknowledged.
+//! disks was copied. A disk from before it was given its replica votes as one with an empty log. A disk that may have
+//! forgotten what it acknowledged has no vote: one that was emptied, salvaged short or restored in part, or that has
+//! deleted the replica.
 //!
 //! A copy that is not whole is the usual survivor of a lost majority. It needs naming only if a move has overtaken it.
 
@@ -33,7 +34,7 @@ pub enum Gap {
     Empty,
     /// The best copy is from before the shard moved.
     BeforeMove,
-    /// In a set of snapshots, too few of its voters' disks show that the best copy is whole.
+    /// In a set of snapshots, too few of its voters' disks show that the best copy is whole, or it is unsound itself.
     Unproved,
 }
 
@@ -130,7 +131,7 @@ type Disks = BTreeMap<NodeId, Disk>;
 /// What one node that answers holds. Both lists are by shard.
 #[derive(Clone, Debug, Default)]
 struct Disk {
-    /// Its own, and the one that it is an old copy of, if any.
+    /// Those of which it has forgotten nothing, up to the moment at which it was copied.
     incarnations: Vec<Incarnation>,
     /// In use, in quarantine, or kept after a move.
     copies: BTreeMap<u32, Remnant>,
@@ -148,16 +149,18 @@ impl Evidence<'_> {
     fn gap(&self, best: Option<&Remnant>) -> Option<Gap> {
         let Some(best) = best else { return Some(Gap::Empty) };
         if best.membership.has_quorum(|voter| self.would_vote(voter, best)) {
-            return None;
+            // An election proves only the log.
+            return (best.damaged || best.diverged).then_some(Gap::Unproved);
         }
         Some(if self.is_overtaken(best) { Gap::BeforeMove } else { Gap::Unproved })
     }
 
     fn would_vote(&self, voter: &Member, best: &Remnant) -> bool {
-        let Some(disk) = self.disks.get(&voter.id.node) else { return false };
+        let remembers = |disk: &&Disk| disk.incarnations.contains(&voter.incarnation);
+        let Some(disk) = self.disks.get(&voter.id.node).filter(remembers) else { return false };
         match disk.copies.get(&self.shard.0).filter(|copy| copy.serial >= voter.id.serial) {
             Some(copy) => copy.serial == voter.id.serial && copy.last() <= best.last_usable(),
-            None => disk.incarnations.contains(&voter.incarnation) && !self.is_removed(voter),
+            None => !self.is_removed(voter),
         }
     }
 
@@ -171,9 +174,11 @@ impl Evidence<'_> {
         let Evidence { map, shard, .. } = *self;
         // The group may have acted on a map that no disk has kept.
         let is_map_as_new = best.membership.map_version <= map.version();
+        // A node that has only become a target since may be getting back a shard that it once had. That looks
+        // just like a move which is all but confirmed, so both count.
+        let settled = map.settled_replicas(shard);
         let has_left = |voter: &Member| {
-            self.is_removed(voter)
-                || is_map_as_new && map.possible_holders(shard).all(|node| node != voter.id.node)
+            self.is_removed(voter) || is_map_as_new && !settled.contains(&voter.id.node)
         };
         let votes = best.membership.voters().any(|voter| voter.id.node == best.node);
         let is_on_its_way_out = !votes && !map.replicas(shard).contains(&best.node);

@@ -228,3 +228,38 @@ fn the_last_replica_of_a_shard_that_has_moved_is_an_ordinary_survivor() {
     model.disks.retain(|node, _| !holders[1..].contains(node));
     assert_eq!(verdict(&model), Some(Gap::Unproved));
 }
+
+#[test]
+fn a_copy_on_a_disk_that_has_forgotten_has_no_vote_and_can_still_be_proved_by_the_others() {
+    let mut model = Model::new(0, false);
+    let founders = model.maps[0].replicas(SHARD).to_vec();
+    for (node, gap) in founders.iter().zip([None, Some(Gap::Unproved)]) {
+        model.disks.get_mut(node).unwrap().incarnations = vec![Incarnation(99)];
+        assert_eq!(verdict(&model), gap);
+    }
+}
+
+#[test]
+fn a_copy_whose_state_is_damaged_or_wrong_is_not_whole_however_long_its_log() {
+    for (damaged, diverged) in [(true, false), (false, true)] {
+        let mut model = Model::new(0, false);
+        for copy in model.disks.values_mut().flat_map(|it| it.copies.values_mut()) {
+            (copy.damaged, copy.diverged) = (damaged, diverged);
+        }
+        assert_eq!(verdict(&model), Some(Gap::Unproved));
+    }
+}
+
+#[test]
+fn a_copy_from_before_a_move_needs_naming_though_the_shard_is_on_its_way_back_to_it() {
+    let (mut model, _) = moved_away();
+    let founders = model.maps[0].replicas(SHARD).to_vec();
+    let mut stale = Model::new(0, false).disks;
+    stale.retain(|node, _| *node == founders[0]);
+    model.disks = stale;
+    // The second target makes the first one a previous one.
+    for target in [founders, model.maps.last().unwrap().replicas(SHARD).to_vec()] {
+        model.change_map(|delta| delta.targets = vec![(SHARD, target.iter().copied().collect())]);
+        assert_eq!(verdict(&model), Some(Gap::BeforeMove));
+    }
+}

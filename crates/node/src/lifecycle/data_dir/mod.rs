@@ -28,7 +28,9 @@ use flotilla_placement::{ClusterMap, NodeState};
 use flotilla_shard::EngineError;
 use flotilla_types::{BatchNo, Incarnation, ShardId, TooNew};
 use flotilla_witness::set_aside::{self, Cleared};
-use flotilla_witness::{Custody, CustodyError, LogEnd, Safeguards, StampFiles, Suspicion};
+use flotilla_witness::{
+    Condemned, Custody, CustodyError, LogEnd, Safeguards, StampFiles, Suspicion,
+};
 use parking_lot::Mutex;
 
 use self::foreign_files::in_the_way;
@@ -257,14 +259,18 @@ fn keep_from_other_users(root: &Path) {
     }
 }
 
-/// An incarnation makes its engine first and then its log, which never exists without a segment.
-fn absent_folder(disk: &RealDisk, custody: &Custody) -> io::Result<Option<&'static str>> {
-    let has_files = |folder| match disk.list(folder) {
+/// `None` if there is no such folder.
+fn has_files(disk: &RealDisk, folder: &str) -> io::Result<Option<bool>> {
+    match disk.list(folder) {
         Ok(names) => Ok(Some(names.iter().any(|name| name != "lost+found"))),
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         Err(error) => Err(error),
-    };
-    let (log, engine) = (has_files(flotilla_wal::DIRECTORY)?, has_files(ENGINE)?);
+    }
+}
+
+/// An incarnation makes its engine first and then its log, which never exists without a segment.
+fn absent_folder(disk: &RealDisk, custody: &Custody) -> io::Result<Option<&'static str>> {
+    let (log, engine) = (has_files(disk, flotilla_wal::DIRECTORY)?, has_files(disk, ENGINE)?);
     // The stamp may have gone with the log, or before it.
     let is_disturbed = custody.suspicion() == Some(Suspicion::Restored);
     let has_run = log.is_some() || custody.has_log() || (is_disturbed && engine == Some(true));
@@ -316,38 +322,36 @@ fn reincarnate(
         Err(error) if error.kind() == ErrorKind::NotFound => {}
         removed => removed?,
     }
-    let last = flotilla_witness::condemned_incarnation(&**disk);
+    let finds_log = has_files(disk, flotilla_wal::DIRECTORY)? == Some(true);
+    let (last, mut reach) = (Condemned::read(disk.clone(), finds_log), None);
     let (mut custody, stamps) = Custody::reincarnate(disk.clone(), safeguards, |incarnation| {
-        match salvage(disk, config, incarnation) {
+        let salvage = || {
+            let engine = engine::open(disk, config, Arc::default())?;
+            let last = last.map(|it| it.incarnation);
+            flotilla_multiraft::salvage(&**disk, &*engine, last, incarnation)
+        };
+        reach = match salvage() {
             Err(SalvageError::Engine(damage @ EngineError::Damaged(_))) => {
                 tracing::warn!("{damage}");
                 set_aside::put(&**disk, ENGINE)?;
-                Ok(salvage(disk, config, incarnation)?)
+                salvage()?
             }
-            salvaged => salvaged.map_err(DataDirError::from),
-        }
+            salvaged => salvaged?,
+        };
+        Ok::<_, DataDirError>(())
     })?;
     if let Err(ControlError::Damaged(_)) = map {
         set_aside::put(&**disk, MEMBERSHIP_FILE)?;
     }
     let has_set_aside = set_aside::exists(&**disk)?;
-    if let Some(last) = last.filter(|_| !has_set_aside) {
-        custody.note_old_copy_of(last)?;
+    if let Some(last) = last.filter(|it| reach.is_some_and(|reach| it.is_all_kept(reach))) {
+        custody.note_old_copy_of(last.incarnation)?;
     }
     tracing::warn!(
         set_aside = has_set_aside,
         "the old files cannot be trusted, so their replicas are quarantined until peers refill this node"
     );
     Ok((custody, stamps))
-}
-
-fn salvage(
-    disk: &Arc<RealDisk>,
-    config: &Config,
-    incarnation: Incarnation,
-) -> Result<(), SalvageError> {
-    let engine = engine::open(disk, config, Arc::default())?;
-    flotilla_multiraft::salvage(&**disk, &*engine, incarnation)
 }
 
 #[cfg(test)]
