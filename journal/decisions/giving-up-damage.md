@@ -19,7 +19,7 @@ Reading the code showed a larger fault behind it. A lone replica stops at the fi
 | **Stop the shard, drop what the block may have held, save that, and only then forget the block** | Chosen. [The steps](../../docs/internals/purging.md) |
 
 The run's Bloom filter says which partitions a block may have held. Records are never overwritten, so a block of records costs only itself. A block of keys costs those partitions' keys, and a block of marks those partitions.
-The shard's numbers jump as after a recovery. That makes feeds and backups begin again, which also covers partitions whose names were only in the block, and keeps a replayed write from taking a number that another once had.
+The shard's numbers jump as after a recovery. That makes feeds and backups begin again, which also covers partitions whose names were only in the block.
 
 The change is in no log, so it is refused in a cluster of more than one node, and again by any replica that has another member. There the refill repairs it with no loss. No format changes: what is stored is only drops and a jump.
 
@@ -30,6 +30,8 @@ The operator's word is a code for one list. A plain switch would also accept dam
 - A purge never ended after the first version, since the list of holes held their runs' filters, and so their space. It is now consumed.
 - The first list named only logs that still had a readable key. Small rooms lie wholly in one block, so most of a block of records went unnamed. Every partition in the block's range is now listed as one that may have lost a log.
 - The first code covered every line of the list, and live writes to a running shard kept adding logs to it. It now covers only what would be dropped.
+- **I let a shard give up damage while it was stuck in a replay,** the very fault for which I had rejected a tool for stopped nodes. An independent tester showed the cost: the replayed writes got new positions, so the erasure, edit, trim and guarded put that followed them all missed, in a room that was not listed. An erased record came back. A replica now refuses until it has applied all that it had at its start. Numbering the tail first was not enough, since a guard on lost data changes how many numbers a write takes.
+- Dropping a partition's keys left its streams' ends in their logs, with no key to renew them, so a log that was said to stay lost its records at the old deadline. The same tester found that. The shard now reviews its streams before its time goes on.
 
 ## What it was checked by
 

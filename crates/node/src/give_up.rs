@@ -48,6 +48,16 @@ pub async fn run(
             "that is not the code of what would be lost now. Nothing was given up: list it again",
         ));
     }
+    let replays = |(id, it): &&(ShardId, ShardReport)| {
+        it.has_yet_to_replay && shards.iter().any(|(shard, _)| shard == id)
+    };
+    if let Some((shard, _)) = replicas.iter().find(replays) {
+        return Err(Status::failed_precondition(format!(
+            "shard {shard} has not replayed the writes from before the node started, which may have been \
+             acknowledged. Without the damaged data they could have other outcomes, in any partition. Nothing \
+             was given up. If the shard stays stopped, mend the disk or restore a backup"
+        )));
+    }
     for place in &reply.places {
         tracing::warn!("on an operator's word, this is being given up: {place}");
     }

@@ -188,7 +188,8 @@ impl ShardLosses {
 
 impl Shard {
     /// Returns false if it has taken them before. No log has this change, so the shard must have no other replica,
-    /// and must apply nothing more until it [is stored](Shard::is_stored). No fetch may be under way.
+    /// and must apply nothing more until it [is stored](Shard::is_stored). No fetch may be under way, and
+    /// no command that may have been acknowledged may be left to apply.
     pub fn take_losses(&mut self, losses: &ShardLosses) -> bool {
         assert_eq!(losses.replica, self.slot_range(), "they are another replica's");
         if losses.taken_at.get().is_some() {
@@ -197,16 +198,17 @@ impl Shard {
         // As after a snapshot, no cached row or list of changes can be brought up to date.
         let memory = self.change();
         (memory.active.installed, memory.foreseen, self.fetched) = (true, None, None);
-        // As after a recovery, feeds and backups begin again. And a command that waits for a replay may now have
-        // another outcome, so no later one may take the numbers that were once given.
+        // As after a recovery, feeds and backups begin again.
         self.header.start_epoch(LEAP, EpochStart::default());
         for (name, loss) in losses.partitions.iter().filter(|(_, it)| it.everything || it.keys) {
             let partition = Partition::new(self.slot, name);
             self.header.counter += 1;
             if loss.everything {
-                self.drop_partition(partition)
+                self.drop_partition(partition);
             } else {
-                self.drop_keys(partition, &[])
+                self.drop_keys(partition, &[]);
+                // Its streams are plain logs now, and must not end when their lifetimes would have.
+                self.header.stop_until_reviewed();
             }
         }
         if losses.request_ids {

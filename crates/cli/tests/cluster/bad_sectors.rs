@@ -3,10 +3,12 @@
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_types::{Condition, Guard, LogRange, Mutation, RequestId, Write};
 
+use crate::gateway::Gateway;
 use crate::harness::{Cluster, eventually};
 use crate::io_errors::with_failing_disks;
 use crate::purge::{holders, secret};
@@ -139,6 +141,54 @@ async fn a_shard_that_a_write_to_a_bad_block_has_stopped_goes_on_once_that_is_gi
     assert_only_named_are_lost(&cluster, &values, &named).await;
     cluster.run("get room/7 other").await.fails(3, "no such key");
     cluster.run("put room/7 key again").await.text();
+}
+
+#[tokio::test]
+async fn nothing_is_given_up_while_acknowledged_writes_wait_to_be_replayed() {
+    let (mut cluster, _) = with_failing_disks(1, CONFIG).await;
+    let (values, client) = (fill(&cluster).await, cluster.client().await);
+    let guards = vec![Guard { key: "key".into(), condition: Condition::Exists }];
+    let mutations = vec![Mutation::Put { key: "other".into(), value: "1".into() }].into();
+    let (id, partition) = (RequestId::generate(), room(7).into());
+    client.write(Write { id, partition, guards, mutations }).await.unwrap();
+    cluster.kill([0]);
+    let place = find(&cluster, &values[7][0]);
+    flip_at(place.clone());
+    cluster.restart(0);
+    eventually("it stops", async || cluster.status().await.nodes[0].stopped_replicas > 0).await;
+
+    let (_, code) = list(&cluster).await;
+    cluster.run(&format!("purge --give-up-damage {code}")).await.fails(1, "has not replayed");
+    cluster.kill([0]);
+    flip_at(place);
+    cluster.restart(0);
+    assert_eq!(cluster.run("get room/7 other").await.text().trim(), "1");
+    assert_only_named_are_lost(&cluster, &values, &[]).await;
+}
+
+#[tokio::test]
+async fn a_stream_whose_keys_are_given_up_keeps_its_records() {
+    let (cluster, _) = with_failing_disks(1, CONFIG).await;
+    let (client, gateway) = (cluster.client().await, Gateway::start(&cluster, "").await);
+    // So many that the block has only keys, and none of the partition's marks.
+    let values = Vec::from_iter((0..1000).map(|_| secret()));
+    let puts = values.iter().enumerate().map(async |(number, value)| {
+        client.put(room(7), format!("member/{number:04}"), value.clone()).await.unwrap();
+    });
+    futures::future::join_all(puts).await;
+    let (headers, ttl) = (["content-type: text/plain", "stream-ttl: 15"], Duration::from_secs(15));
+    gateway.send("PUT stream/room%2F7/web", &headers, "hello").await.is(201);
+    cluster.run("purge --wait").await.text();
+    flip_at(find(&cluster, &values[700]));
+    cluster.run("purge --wait --timeout 3s").await;
+    assert!(give_up(&cluster).await.contains(&room(7)));
+
+    // A key that outlives the stream's old end, in the same shard.
+    cluster.run(&format!("batch room/7 put-ttl later x {ttl:?}")).await.text();
+    eventually("that end has passed", async || client.get(room(7), "later").await == Ok(None))
+        .await;
+    let page = client.read(room(7), "web", LogRange::From(0), 0).await.unwrap();
+    assert!(page.records.iter().map(|it| &it.value).eq(["hello"]), "{page:?}");
 }
 
 #[tokio::test]

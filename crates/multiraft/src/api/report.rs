@@ -254,6 +254,8 @@ pub struct ShardReport {
     pub epoch: Epoch,
     /// Its log is known to begin no later one.
     pub ends_in_epoch: bool,
+    /// It has not applied all the entries that it had when its node started.
+    pub has_yet_to_replay: bool,
     /// Its state machine holds no buffers and no request ids in memory.
     pub is_idle: bool,
 }

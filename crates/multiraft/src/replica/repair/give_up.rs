@@ -11,6 +11,12 @@ use crate::worker::env::Env;
 use crate::worker::outbox::Outbox;
 
 impl Replica {
+    /// Whether it has yet to apply entries that an earlier process may have acknowledged. On a changed state they
+    /// could have other outcomes and other positions, and the erasures and guards that name those would miss.
+    pub(in crate::replica) fn has_yet_to_replay(&self) -> bool {
+        self.consensus.entries().applied() < self.inherited_through
+    }
+
     /// It may do no more than stop, so the caller repeats this until the losses [are stored](ShardLosses::are_stored).
     pub(in crate::replica) fn give_up(
         &mut self,
@@ -19,7 +25,7 @@ impl Replica {
         out: &mut Outbox,
     ) {
         let is_alone = self.others().next().is_none() && self.log_only().is_none();
-        if !is_alone || losses.replica != self.state.slot_range() {
+        if !is_alone || self.has_yet_to_replay() || losses.replica != self.state.slot_range() {
             return;
         }
         self.stop(StopReason::Damaged, env, out);
