@@ -29,6 +29,24 @@ func sorted(t *testing.T, names iter.Seq2[string, error]) (all []string) {
 	return all
 }
 
+func TestAGuardOnANumberMakesARepeatDoNothing(t *testing.T) {
+	client, ctx := startCluster(t).connect(flotilla.Options{}), t.Context()
+	deliver := func(number int64) error {
+		_, err := client.Write(ctx, "ann", flotilla.Batch{
+			Guards:    []flotilla.Guard{flotilla.Below("at", number)},
+			Mutations: []flotilla.Mutation{flotilla.Put("at", fmt.Append(nil, number)), flotilla.Increment("unread", 1)},
+		})
+		return err
+	}
+	for _, number := range []int64{-1, 0, 1<<62 - 1, 1 << 62} {
+		check(t, deliver(number))
+		refused(t, deliver(number), flotilla.ErrGuardFailed)
+	}
+	must(client.Put(ctx, "ann", "at", []byte("soon")))
+	refused(t, deliver(5), flotilla.ErrNotACounter)
+	equal(t, must(client.Increment(ctx, "ann", "unread", 0)), int64(4))
+}
+
 func TestRecordsAreDatedEditedAndGuardedByTheirLogsEnd(t *testing.T) {
 	client, ctx := startCluster(t).connect(flotilla.Options{}), t.Context()
 	monday := time.Date(2024, 1, 1, 9, 0, 0, 0, time.UTC)

@@ -31,11 +31,12 @@ type Batch struct {
 	Mutations []Mutation
 }
 
-// A Guard holds if the key is at the version, which may be [Absent]. [Exists] and [LogEndsAt] make other kinds.
+// A Guard holds if the key is at the version, which may be [Absent]. [Exists], [Below] and [LogEndsAt] make other kinds.
 type Guard struct {
 	Key     string
 	Version uint64
 	kind    guardKind
+	bound   int64
 }
 
 type guardKind int
@@ -44,13 +45,18 @@ const (
 	atVersion guardKind = iota
 	exists
 	logEndsAt
+	below
 )
 
 // Exists holds if the key does, at any version.
 func Exists(key string) Guard { return Guard{Key: key, kind: exists} }
 
 // LogEndsAt holds if the log's [Page.End] is still end. 0 is a log with no record.
-func LogEndsAt(log string, end uint64) Guard { return Guard{log, end, logEndsAt} }
+func LogEndsAt(log string, end uint64) Guard { return Guard{Key: log, Version: end, kind: logEndsAt} }
+
+// Below holds if the key is absent, or holds a number below bound. Numbers are decimal text, as [Increment]
+// stores them, and any other value fails with [ErrNotACounter]. Every position and version fits in an int64.
+func Below(key string, bound int64) Guard { return Guard{Key: key, kind: below, bound: bound} }
 
 func (g Guard) condition() *pb.Condition {
 	condition := &pb.Condition{Name: []byte(g.Key), Kind: &pb.Condition_Version{Version: g.Version}}
@@ -59,6 +65,8 @@ func (g Guard) condition() *pb.Condition {
 		condition.Kind = &pb.Condition_Exists{Exists: true}
 	case logEndsAt:
 		condition.Kind = &pb.Condition_LogEndsAt{LogEndsAt: g.Version}
+	case below:
+		condition.Kind = &pb.Condition_Below{Below: g.bound}
 	}
 	return condition
 }

@@ -30,6 +30,11 @@ export class Batch {
     return this.#check({ type: "Exists", key: data("key", key) });
   }
 
+  /** The key must be absent, or hold a number below `bound`, in decimal as `increment` stores it. Any other value fails as `NOT_A_COUNTER`. */
+  ifBelow(key: Data, bound: bigint | number): this {
+    return this.#check({ type: "Below", key: data("key", key), bound: signed("bound", bound) });
+  }
+
   /** The log's `end` must be `position`. With 0n it must have no record. */
   ifLogEndsAt(log: Data, position: bigint): this {
     return this.#check({ type: "LogEndsAt", log: data("log", log), position: unsigned("position", position) });

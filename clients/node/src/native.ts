@@ -10,6 +10,7 @@ import type { Sent } from "./values";
 export type Check =
   | { type: "Version"; key: Sent; version: bigint }
   | { type: "Exists"; key: Sent }
+  | { type: "Below"; key: Sent; bound: bigint }
   | { type: "LogEndsAt"; log: Sent; position: bigint };
 
 export type Mutation =

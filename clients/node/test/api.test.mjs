@@ -12,6 +12,18 @@ const client = await connect(cluster.address, { timeoutMs: 60_000 });
 const texts = (buffers) => buffers.map(String);
 const values = (page) => texts(page.records.map((it) => it.value));
 
+test("a guard on a number makes a repeat do nothing", async () => {
+  const deliver = async (number) => client.write("ann", new Batch().ifBelow("at", number).put("at", String(number)).increment("unread"));
+  for (const number of [-1, 0n, 2n ** 62n - 1n, 2n ** 62n]) {
+    await deliver(number);
+    await assert.rejects(deliver(number), { reason: "GUARD_FAILED", guard: 0 });
+  }
+  for (const number of [2n ** 63n, 2 ** 62, 0.5]) await assert.rejects(deliver(number), { reason: "INVALID" });
+  await client.put("ann", "at", "soon");
+  await assert.rejects(deliver(5), { reason: "NOT_A_COUNTER" });
+  assert.equal(await client.increment("ann", "unread", 0), 4n);
+});
+
 test("keys are put, guarded, counted and deleted", async () => {
   const version = await client.put("keys", "topic", "Böats", { ifVersion: ABSENT });
   assert.deepEqual(await client.get("keys", "topic"), { key: Buffer.from("topic"), value: Buffer.from("Böats"), version });

@@ -64,6 +64,16 @@ class Batch:
         self.guards.append(pb.Condition(name=to_bytes(key), exists=True))
         return self._checked()
 
+    def if_below(self, key: Data, bound: int) -> "Batch":
+        """Requires the key to be absent, or to hold a number below `bound`.
+
+        Numbers are decimal text, as `increment` stores them. Any other value is NOT_A_COUNTER.
+        """
+        if not -(1 << 63) <= bound < 1 << 63:
+            raise Error("INVALID", "a bound must fit in a signed 64-bit integer")
+        self.guards.append(pb.Condition(name=to_bytes(key), below=bound))
+        return self._checked()
+
     def if_log_ends_at(self, log: Data, end: int | None) -> "Batch":
         """Requires the log's `Page.end` still to be this. 0 is a log with no record."""
         if end is None:

@@ -22,6 +22,19 @@ class OperationsTest(unittest.TestCase):
         self.assertNotIsInstance(caught.exception, flotilla.OutcomeUnknown)
         return caught.exception.reason
 
+    def test_a_guard_on_a_number_makes_a_repeat_do_nothing(self):
+        def deliver(number):
+            batch = Batch().if_below("at", number).put("at", str(number)).increment("unread")
+            self.client.write("ann", batch)
+
+        for number in -1, 0, 2**62 - 1, 2**62:
+            deliver(number)
+            self.assertEqual(self.refusal(deliver, number), "GUARD_FAILED")
+        self.assertEqual(self.refusal(deliver, 2**63), "INVALID")
+        self.client.put("ann", "at", "soon")
+        self.assertEqual(self.refusal(deliver, 5), "NOT_A_COUNTER")
+        self.assertEqual(self.client.increment("ann", "unread", 0), 4)
+
     def test_records_are_dated_edited_and_guarded_by_their_logs_end(self):
         client, monday = self.client, datetime(2024, 1, 1, 9, tzinfo=timezone(timedelta(hours=2)))
         first = client.append("room", "log", "helo", time=monday)

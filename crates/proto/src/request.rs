@@ -397,7 +397,7 @@ impl From<Guard> for v1::Guard {
             // No key is ever at version 0, nor at this one, so the guard fails as it should.
             Condition::Version(0) => u64::MAX,
             Condition::Version(version) => version,
-            Condition::Exists | Condition::LogEndsAt(_) => u64::MAX,
+            Condition::Exists | Condition::LogEndsAt(_) | Condition::Below(_) => u64::MAX,
         };
         v1::Guard { key: guard.key, version }
     }
@@ -412,6 +412,7 @@ impl TryFrom<v1::Condition> for Guard {
             condition::Kind::Exists(true) => Condition::Exists,
             condition::Kind::Exists(false) => Condition::Absent,
             condition::Kind::LogEndsAt(end) => Condition::LogEndsAt(end),
+            condition::Kind::Below(bound) => Condition::Below(bound),
         };
         Ok(Guard { key, condition })
     }
@@ -426,6 +427,7 @@ impl From<Guard> for v1::Condition {
             }
             Condition::Exists => condition::Kind::Exists(true),
             Condition::LogEndsAt(end) => condition::Kind::LogEndsAt(end),
+            Condition::Below(bound) => condition::Kind::Below(bound),
         };
         v1::Condition { name, kind: Some(kind) }
     }
@@ -586,6 +588,9 @@ mod tests {
                 .map(|condition| Guard { key: name.clone(), condition });
         round_trip(write(guards[..2].into(), &mutations));
         round_trip(write(guards.into(), &mutations));
+        for condition in [i64::MIN, 0, i64::MAX].map(Condition::Below) {
+            round_trip(write(vec![Guard { key: name.clone(), condition }], &mutations[..1]));
+        }
     }
 
     #[test]

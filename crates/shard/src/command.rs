@@ -6,6 +6,7 @@
 //! stamp     elapsed ms u32 │ wall time u48 │ its lag in ms u16, or all ones │ id window ms u32
 //! 5 write   request id, or zeros │ partition │ count │ guards │ count │ mutations
 //!             guard      key or log │ 0 (absent), 1 │ version, 2 (exists), or 3 │ the log's end
+//!                        or, from format 7 on, 4 │ the number that it must be below, in two's complement
 //!             mutation   kind u8 │ key, prefix or log │ [number]     it may take the next value
 //!                        kind 20, from format 6 on, renews a key: see `Command::renewals`
 //!                        kinds 14 to 16, from format 7 on, restore a log, and have more numbers:
@@ -107,6 +108,7 @@ pub struct Command {
     sets_max_age: bool,
     cuts_logs: bool,
     restores: bool,
+    compares_numbers: bool,
     counts_time: bool,
     /// What its operations take when each has a whole key.
     growth_bytes: u32,
@@ -138,6 +140,10 @@ impl Command {
             sets_max_age,
             cuts_logs: write.mutations.iter().any(cuts),
             restores: write.restores(),
+            compares_numbers: write
+                .guards
+                .iter()
+                .any(|it| matches!(it.condition, Condition::Below(_))),
             counts_time: true,
             growth_bytes,
             most_read_mib: most_read_mib(write),
@@ -169,6 +175,7 @@ impl Command {
             sets_max_age: false,
             cuts_logs: false,
             restores: false,
+            compares_numbers: false,
             counts_time: true,
             growth_bytes: 0,
             most_read_mib: 0,
@@ -413,6 +420,12 @@ impl Command {
         self.restores
     }
 
+    /// Whether it has a [`Condition::Below`], which must not be proposed before format 7 either.
+    #[inline]
+    pub fn compares_numbers(&self) -> bool {
+        self.compares_numbers
+    }
+
     /// A step of a restore counts no time, since the shard then has the backup's maximum ages, which
     /// may be shorter than the cluster's. Nor does a new epoch, which may come between two steps.
     #[inline]
@@ -482,6 +495,7 @@ fn encode_batch<'a>(write: &'a Write, out: &mut impl Encode, mut set_apart: impl
             Condition::Version(version) => [1, version].into_iter().for_each(|n| out.varint(n)),
             Condition::Exists => out.varint(2),
             Condition::LogEndsAt(end) => [3, end].into_iter().for_each(|n| out.varint(n)),
+            Condition::Below(bound) => [4, bound as u64].into_iter().for_each(|n| out.varint(n)),
         }
     }
     out.varint(write.mutations.len() as u64);
@@ -786,6 +800,7 @@ fn decode_batch<'a>(
             1 => Condition::Version(decoder.varint()?),
             2 => Condition::Exists,
             3 => Condition::LogEndsAt(decoder.varint()?),
+            4 => Condition::Below(decoder.varint()? as i64),
             _ => return Err(Malformed("unknown kind of guard")),
         };
         batch.guards.push((key, condition));

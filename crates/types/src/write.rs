@@ -38,6 +38,9 @@ pub enum Condition {
     Exists,
     /// The last record that can be read is at this position. 0 is a log with none.
     LogEndsAt(u64),
+    /// The key is absent, or holds a number below this. Numbers are stored as by [`Mutation::Increment`], and any
+    /// other value fails the batch as [`Error::NotACounter`]. Every position and version fits. It needs format 7.
+    Below(i64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -1808,6 +1808,7 @@ type Condition struct {
 	//	*Condition_Version
 	//	*Condition_Exists
 	//	*Condition_LogEndsAt
+	//	*Condition_Below
 	Kind          isCondition_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1884,6 +1885,15 @@ func (x *Condition) GetLogEndsAt() uint64 {
 	return 0
 }
 
+func (x *Condition) GetBelow() int64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Condition_Below); ok {
+			return x.Below
+		}
+	}
+	return 0
+}
+
 type isCondition_Kind interface {
 	isCondition_Kind()
 }
@@ -1903,11 +1913,20 @@ type Condition_LogEndsAt struct {
 	LogEndsAt uint64 `protobuf:"varint,4,opt,name=log_ends_at,json=logEndsAt,proto3,oneof"`
 }
 
+type Condition_Below struct {
+	// The key must be absent, or hold a number below this one. Numbers are decimal text, as `Increment`
+	// stores them, and any other value is NOT_A_COUNTER. Every position and version fits.
+	// It is INVALID until the upgrade to format 7 is finalized.
+	Below int64 `protobuf:"zigzag64,5,opt,name=below,proto3,oneof"`
+}
+
 func (*Condition_Version) isCondition_Kind() {}
 
 func (*Condition_Exists) isCondition_Kind() {}
 
 func (*Condition_LogEndsAt) isCondition_Kind() {}
+
+func (*Condition_Below) isCondition_Kind() {}
 
 // Those that have a call of the same name mean the same as that call. Each but `trim_before` takes
 // one new version or position. One of a kind that the node does not know is INVALID.
@@ -4164,12 +4183,13 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"conditions\x18\x03 \x03(\v2\x16.flotilla.v1.ConditionR\n" +
 	"conditions\x123\n" +
-	"\tmutations\x18\x04 \x03(\v2\x15.flotilla.v1.MutationR\tmutations\"\x7f\n" +
+	"\tmutations\x18\x04 \x03(\v2\x15.flotilla.v1.MutationR\tmutations\"\x97\x01\n" +
 	"\tCondition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1a\n" +
 	"\aversion\x18\x02 \x01(\x04H\x00R\aversion\x12\x18\n" +
 	"\x06exists\x18\x03 \x01(\bH\x00R\x06exists\x12 \n" +
-	"\vlog_ends_at\x18\x04 \x01(\x04H\x00R\tlogEndsAtB\x06\n" +
+	"\vlog_ends_at\x18\x04 \x01(\x04H\x00R\tlogEndsAt\x12\x16\n" +
+	"\x05below\x18\x05 \x01(\x12H\x00R\x05belowB\x06\n" +
 	"\x04kind\"\xa7\x04\n" +
 	"\bMutation\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
@@ -4564,6 +4584,7 @@ func file_flotilla_v1_store_proto_init() {
 		(*Condition_Version)(nil),
 		(*Condition_Exists)(nil),
 		(*Condition_LogEndsAt)(nil),
+		(*Condition_Below)(nil),
 	}
 	file_flotilla_v1_store_proto_msgTypes[21].OneofWrappers = []any{
 		(*Mutation_Put)(nil),

@@ -74,6 +74,10 @@ pub enum Check {
     Exists {
         key: Data,
     },
+    Below {
+        key: Data,
+        bound: BigInt,
+    },
     LogEndsAt {
         log: Data,
         position: BigInt,
@@ -194,6 +198,7 @@ impl From<Check> for Guard {
                 version => (key, Condition::Version(version)),
             },
             Check::Exists { key } => (key, Condition::Exists),
+            Check::Below { key, bound } => (key, Condition::Below(bound.get_i64().0)),
             Check::LogEndsAt { log, position } => (log, Condition::LogEndsAt(number(position))),
         };
         Guard { key: bytes(key), condition }

@@ -87,16 +87,18 @@ class Call(_message.Message):
     def __init__(self, tag: _Optional[int] = ..., get: _Optional[_Union[GetRequest, _Mapping]] = ..., scan: _Optional[_Union[ScanRequest, _Mapping]] = ..., put: _Optional[_Union[PutRequest, _Mapping]] = ..., delete: _Optional[_Union[DeleteRequest, _Mapping]] = ..., increment: _Optional[_Union[IncrementRequest, _Mapping]] = ..., append: _Optional[_Union[AppendRequest, _Mapping]] = ..., read: _Optional[_Union[ReadRequest, _Mapping]] = ..., trim: _Optional[_Union[TrimRequest, _Mapping]] = ..., set_max_age: _Optional[_Union[SetMaxAgeRequest, _Mapping]] = ..., batch: _Optional[_Union[BatchRequest, _Mapping]] = ..., reverse_scan: _Optional[_Union[ScanRequest, _Mapping]] = ..., read_log: _Optional[_Union[ReadLogRequest, _Mapping]] = ..., list_logs: _Optional[_Union[ListLogsRequest, _Mapping]] = ..., list_partitions: _Optional[_Union[ListPartitionsRequest, _Mapping]] = ..., batch_if: _Optional[_Union[BatchIfRequest, _Mapping]] = ...) -> None: ...
 
 class Condition(_message.Message):
-    __slots__ = ["exists", "log_ends_at", "name", "version"]
+    __slots__ = ["below", "exists", "log_ends_at", "name", "version"]
+    BELOW_FIELD_NUMBER: _ClassVar[int]
     EXISTS_FIELD_NUMBER: _ClassVar[int]
     LOG_ENDS_AT_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
+    below: int
     exists: bool
     log_ends_at: int
     name: bytes
     version: int
-    def __init__(self, name: _Optional[bytes] = ..., version: _Optional[int] = ..., exists: bool = ..., log_ends_at: _Optional[int] = ...) -> None: ...
+    def __init__(self, name: _Optional[bytes] = ..., version: _Optional[int] = ..., exists: bool = ..., log_ends_at: _Optional[int] = ..., below: _Optional[int] = ...) -> None: ...
 
 class DeleteRequest(_message.Message):
     __slots__ = ["if_version", "key", "partition", "request_id"]

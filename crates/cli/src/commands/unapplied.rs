@@ -94,6 +94,7 @@ fn guard_json(Guard { key, condition }: &Guard) -> Value {
         Condition::Absent => json!({ "step": "if-absent" }),
         Condition::Exists => json!({ "step": "if-exists" }),
         Condition::Version(version) => json!({ "step": "if-version", "version": version }),
+        Condition::Below(number) => json!({ "step": "if-below", "number": number }),
         Condition::LogEndsAt(position) => json!({ "step": "if-ends-at", "position": position }),
     };
     set_bytes(&mut guard, "name", key);

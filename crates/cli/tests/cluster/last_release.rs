@@ -4,7 +4,10 @@
 
 use std::path::Path;
 
+use flotilla_client::{Condition, Error};
+
 use crate::backup::{new_cluster, new_directory};
+use crate::fan_out::deliver_through;
 use crate::gateway::Gateway;
 use crate::harness::{Cluster, eventually};
 use crate::rolling_upgrade::roll_forward_back_and_forward;
@@ -44,6 +47,43 @@ async fn use_streams(cluster: &Cluster, step: usize, offset: &mut String) {
     writer.send("PUT stream/brief", &[TEXT, "stream-ttl: 1"], "a").await.is(201);
     let has_expired = async || reader.send("HEAD stream/brief", &[], "").await.status == 404;
     eventually("the brief stream has expired", has_expired).await;
+}
+
+/// Whichever release takes the call, and whichever leads, the guard is refused and never ignored.
+#[tokio::test]
+#[ignore = "`make check-upgrade` runs it"]
+async fn no_node_ignores_a_guard_on_a_number_while_releases_are_mixed() {
+    let mut cluster = Cluster::stopped(3, "");
+    cluster.nodes().for_each(|node| cluster.set_predecessor(node, true));
+    cluster.restart_all();
+    cluster.run_predecessor("init --shards 8 --nodes 3").await.text();
+    cluster.await_whole().await;
+    let members = Vec::from_iter((0..16).map(|it| format!("user/{it}")));
+    for replaced in cluster.nodes() {
+        cluster.stop(replaced).await;
+        cluster.set_predecessor(replaced, false);
+        cluster.restart(replaced);
+        cluster.await_whole().await;
+        let client = cluster.client().await;
+        for member in &members {
+            for node in cluster.nodes() {
+                let is_refused = async || {
+                    let error = deliver_through(&cluster, node, member, 5).await.unwrap_err();
+                    ["finalized upgrade", "has no kind"]
+                        .iter()
+                        .any(|it| error.message().contains(it))
+                };
+                eventually("the guard is refused", is_refused).await;
+            }
+            let put = client.put_if(member.clone(), "at/room", "5", Condition::Below(5)).await;
+            assert!(matches!(put, Err(Error::Invalid(_))), "{put:?}");
+            assert_eq!(client.get(member.clone(), "at/room").await, Ok(None));
+        }
+    }
+    cluster.run("upgrade --finalize").await.text();
+    for node in cluster.nodes() {
+        deliver_through(&cluster, node, &members[node], 5).await.unwrap();
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

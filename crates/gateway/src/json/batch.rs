@@ -56,6 +56,7 @@ fn step(text: &RawValue) -> Result<Step, String> {
         "if-absent" => Guard(it.bytes("key")?, Condition::Absent),
         "if-exists" => Guard(it.bytes("key")?, Condition::Exists),
         "if-version" => Guard(it.bytes("key")?, Condition::Version(it.take("version")?)),
+        "if-below" => Guard(it.bytes("key")?, Condition::Below(it.take("number")?)),
         "if-ends-at" => Guard(it.bytes("log")?, Condition::LogEndsAt(it.take("position")?)),
         "put" => Write(Put { key: it.bytes("key")?, value: it.bytes("value")? }),
         "put-ttl" => {

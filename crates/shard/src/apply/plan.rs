@@ -267,6 +267,10 @@ impl Shard {
                 Condition::Exists => version.is_some(),
                 Condition::Version(wanted) => version == Some(wanted),
                 Condition::LogEndsAt(wanted) => version.unwrap_or(0) == wanted,
+                Condition::Below(bound) => match facts.items[&partition.item(name)] {
+                    Some(item) => item.counter.ok_or(Error::NotACounter)? < bound,
+                    None => true,
+                },
             };
             if !holds {
                 return Err(Error::GuardFailed { guard, version });

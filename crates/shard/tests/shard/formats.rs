@@ -50,6 +50,19 @@ fn commands_of_formats_3_and_4_replay_to_exactly_their_old_chunks() {
 }
 
 #[test]
+fn a_guard_on_a_number_keeps_its_bytes() {
+    let mut replica = Replica::in_memory();
+    let minus_two = b"\xfe\xff\xff\xff\xff\xff\xff\xff\xff\x01";
+    for (bound, number) in [(300, &b"\xac\x02"[..]), (-2, minus_two)] {
+        let mut write = replica.new_write(START, append(1));
+        write.guards.push(Guard { key: "at".into(), condition: Condition::Below(bound) });
+        let guards = [b"\x01\x02at\x04", number].concat();
+        let command = replica.stamp(Command::write(&write));
+        assert!(command.windows(guards.len()).any(|it| it == guards), "{command:?}");
+    }
+}
+
+#[test]
 fn commands_and_chunks_keep_their_bytes() {
     let mut replica = Replica::in_memory();
     let mut write = replica.new_write(START, append(2));

@@ -120,6 +120,7 @@ fn extreme_writes() -> impl Strategy<Value = Write> {
     let condition = prop_oneof![
         Just(Condition::Absent),
         Just(Condition::Exists),
+        number().prop_map(|it| Condition::Below(it as i64)),
         number().prop_map(Condition::Version),
         number().prop_map(Condition::LogEndsAt)
     ];

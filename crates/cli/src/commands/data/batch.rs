@@ -15,12 +15,14 @@ use crate::exit::Failure;
 #[derive(clap::Args)]
 #[command(after_help = "\
 Steps:
-  if-absent KEY    if-exists KEY    if-version KEY V    if-ends-at LOG POSITION
+  if-absent KEY    if-exists KEY    if-version KEY V    if-below KEY N
+  if-ends-at LOG POSITION
   put KEY VALUE    put-ttl KEY VALUE TTL    delete KEY    increment KEY DELTA
   append LOG RECORD    erase LOG POSITION    replace LOG POSITION RECORD
   trim LOG POSITION    max-age LOG AGE
   drop-log LOG    drop-prefix PREFIX    drop-partition
 
+`if-below` holds if the key is absent, or its value is a number below N.
 One VALUE or RECORD may be `-`, which reads it from stdin.
 
 Example:
@@ -78,6 +80,9 @@ fn parse(words: Vec<Bytes>) -> Result<(Vec<Guard>, Vec<Mutation>), String> {
                     .push(Guard { key: next()?, condition: Condition::Version(number(next()?)?) });
             }
             "if-exists" => guards.push(Guard { key: next()?, condition: Condition::Exists }),
+            "if-below" => {
+                guards.push(Guard { key: next()?, condition: Condition::Below(number(next()?)?) })
+            }
             "if-ends-at" => guards
                 .push(Guard { key: next()?, condition: Condition::LogEndsAt(number(next()?)?) }),
             "put-ttl" => {

@@ -51,6 +51,10 @@ pub struct Put {
     /// Have the key vanish after this long, such as 30s
     #[arg(long, value_name = "DURATION", value_parser = parse_ttl)]
     ttl: Option<Duration>,
+    /// Only if the key does not exist, or its value is a number below this
+    #[arg(long, value_name = "N", allow_negative_numbers = true)]
+    #[arg(conflicts_with_all = ["if_absent", "if_exists", "if_version"])]
+    if_below: Option<i64>,
     #[command(flatten)]
     only_if: OnlyIf,
     #[command(flatten)]
@@ -151,6 +155,7 @@ pub async fn send(client: &Client, target: &Target, mut write: Write) -> anyhow:
             let name = escaped(&guard.key);
             Err(error).context(match (guard.condition, version) {
                 (Condition::LogEndsAt(_), end) => format!("{name} ends at {}", end.unwrap_or(0)),
+                (Condition::Below(bound), _) => format!("{name} is not below {bound}"),
                 (_, Some(version)) => format!("{name} exists, at version {version}"),
                 (_, None) => format!("{name} does not exist"),
             })
@@ -176,7 +181,12 @@ impl OnlyIf {
 
 impl Put {
     pub async fn run(self) -> anyhow::Result<()> {
-        let guards = self.only_if.guards(&self.key);
+        let guards = match self.if_below {
+            Some(bound) => {
+                vec![Guard { key: self.key.clone(), condition: Condition::Below(bound) }]
+            }
+            None => self.only_if.guards(&self.key),
+        };
         let (key, value) = (self.key, or_stdin(self.value)?);
         let put = match self.ttl {
             None => Mutation::Put { key, value },

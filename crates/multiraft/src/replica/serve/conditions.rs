@@ -47,6 +47,8 @@ impl Conditions {
         let usable = || state.usable_id_date(Some(wall.latest));
         if command.restores() && !env.is_in_force(FormatVersion::V7) {
             Err(Error::Invalid("a restore's steps need a finalized upgrade to format 7".into()))
+        } else if command.compares_numbers() && !env.is_in_force(FormatVersion::V7) {
+            Err(Error::Invalid("a guard on a number needs a finalized upgrade to format 7".into()))
         } else if !has_log_room(group, command, batched_bytes, env, out) {
             Err(Error::Overloaded(Limit::Storage))
         } else if needs_room && is_short {

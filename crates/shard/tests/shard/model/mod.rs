@@ -225,7 +225,15 @@ impl<'a> World<'a> {
             if let Condition::LogEndsAt(end) = condition {
                 *end = data.records(partition, key).last().map_or(0, |last| last.position);
             } else if let Answer::Item(Some(item)) = data.read(&get) {
-                *condition = Condition::Version(item.version);
+                let number = String::from_utf8_lossy(&item.value).parse::<i64>();
+                *condition = match (*condition, number) {
+                    // The two bounds between which the outcome changes.
+                    (Condition::Below(bound), Ok(number)) => {
+                        Condition::Below(number.saturating_add(bound & 1))
+                    }
+                    (unchanged @ Condition::Below(_), Err(_)) => unchanged,
+                    _ => Condition::Version(item.version),
+                };
             }
         }
         for mutation in mutations {
@@ -241,10 +249,11 @@ impl<'a> World<'a> {
 
     fn write(&mut self, write: &Write) {
         // A retry may come in another format than its first attempt.
-        let format =
-            FormatVersion(if write.restores() { 7 } else { 5 + self.sent.len() as u32 % 3 });
+        let command = Command::write(write);
+        let is_new = command.restores() || command.compares_numbers();
+        let format = FormatVersion(if is_new { 7 } else { 5 + self.sent.len() as u32 % 3 });
         self.reference.data.is_of_format_6 = format >= FormatVersion::V6;
-        let command = Command::write(write).in_format(|| format);
+        let command = command.in_format(|| format);
         assert_eq!(command.id(), Some(write.id));
         let (outcome, appends) = self.propose(command);
         if write.partition == ELSEWHERE {

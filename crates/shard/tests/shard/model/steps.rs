@@ -209,7 +209,8 @@ fn batch() -> impl Strategy<Value = Batch> {
     let of_a_key = prop_oneof![
         Just(Condition::Absent),
         Just(Condition::Exists),
-        position().prop_map(Condition::Version)
+        position().prop_map(Condition::Version),
+        select(&[i64::MIN, -12, -11, 0, 1, 5, 6, i64::MAX][..]).prop_map(Condition::Below)
     ];
     let guard = prop_oneof![(name(), of_a_key), (log(), position().prop_map(Condition::LogEndsAt))];
     let guard = guard.prop_map(|(key, condition)| Guard { key, condition });

@@ -135,8 +135,17 @@ impl Data {
                 }
                 _ => self.item(&write.partition, key).map(|item| item.version),
             };
+            if let (Condition::Below(bound), Some(item)) =
+                (condition, self.item(&write.partition, key))
+            {
+                let number: i64 =
+                    String::from_utf8_lossy(&item.value).parse().map_err(|_| Error::NotACounter)?;
+                if number < *bound {
+                    continue;
+                }
+            }
             match (*condition, version) {
-                (Condition::Absent | Condition::LogEndsAt(0), None)
+                (Condition::Absent | Condition::LogEndsAt(0) | Condition::Below(_), None)
                 | (Condition::Exists, Some(_)) => {}
                 (Condition::Version(wanted) | Condition::LogEndsAt(wanted), Some(found))
                     if wanted == found => {}
