@@ -41,6 +41,17 @@ Joined files are no longer taken once a further part is in. Finishing February f
 These were found by reasoning, before the code was written. The model is the command's own code over a store in memory, in `import/tests/`. In 1,200 histories five parts go in in order, while they are cut short, joined, edited, killed and raced.
 In 3,000 more they come in any order. Each log and each partition's keys must hold the parts in order, and of each part its start, and a run that succeeds must have all its lines in. Both held at the first run, and the second catches the planted `import-lets-a-part-in-late`.
 
+## Wrong guesses that a later test found
+
+I had guessed that following the last part meant following them all, and that times or any `--after` could stand in for what releases 0.2 and 0.3 never noted. The model missed both, since each history names its parts in one way and has no old ledger. On real processes, with exit status 0:
+
+- Part 2 went over part 3's key when a named part had come between them. Each part now carries the highest number and the latest time of all before it.
+- It did the same by its later times when release 0.3 had imported part 3, whose name is only a hash, and by `--after 1` when release 0.2 had imported all three.
+- Part 2 went in behind a part 1 that release 0.3 had left unfinished, which then could never end.
+
+The old ledgers cannot tell those cases from good ones, so a new part is refused there until the user says `--after earlier-releases`. That is the switch that the table rejects, but it speaks only of imports that are past. Hashing nearby numbers to recognise the old names was considered and not built: it misses dates used as numbers, and shows nothing of whether a part ended.
+The cost is that a script which adds parts across the upgrade stops until it has the option.
+
 ## What it costs
 
 | | Before | After |

@@ -41,9 +41,19 @@ pub struct Part {
     /// The hash of the whole file, and the time of its latest record.
     pub file: u64,
     pub latest_ms: Option<u64>,
+    #[serde(default)]
+    pub earlier: Earlier,
     /// Whether the target has the key `old`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_old: bool,
+}
+
+/// Sums up the parts that came before one. A new part must follow them all, and not only the last.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Earlier {
+    pub highest: Option<u64>,
+    /// Of their records. It is `u64::MAX` if a part had none, since no time then shows that a file is later.
+    pub latest_ms: u64,
 }
 
 /// As much of a target's ledger as concerns one file.
@@ -123,6 +133,12 @@ impl Ledger {
         let last = batch.last().map(|it| (it.time_ms(), it.hash()));
         let (last_ms, last) =
             last.or(self.last_of(file).map(|it| (it.last_ms, it.last))).expect("it has begun");
+        let earlier = match (&self.last, &self.old) {
+            (Some(last), _) if last.name == file.part => last.earlier,
+            (Some(last), _) => last.with_earlier(),
+            (None, Some(old)) => Earlier { highest: None, latest_ms: old.latest_ms() },
+            (None, None) => Earlier::default(),
+        };
         let part = Part {
             name: file.part.clone(),
             taken,
@@ -131,6 +147,7 @@ impl Ledger {
             last,
             file: file.hash,
             latest_ms: file.span_ms.map(|(_, latest)| latest),
+            earlier,
             has_old: self.last.as_ref().map_or(self.stored.is_some(), |it| it.has_old),
         };
         puts.push(put(key.into(), part.encode()));
@@ -145,6 +162,15 @@ impl Ledger {
 }
 
 impl Part {
+    pub fn with_earlier(&self) -> Earlier {
+        // The first file comes before any other, with or without times.
+        let undated = if self.name.is_some() { u64::MAX } else { 0 };
+        Earlier {
+            highest: self.earlier.highest.max(number(&self.name)),
+            latest_ms: self.earlier.latest_ms.max(self.latest_ms.unwrap_or(undated)),
+        }
+    }
+
     fn encode(&self) -> Bytes {
         serde_json::to_vec(self).expect("it has only numbers and text").into()
     }
@@ -155,6 +181,10 @@ pub fn config_mark(put: &Mutation) -> Option<Bytes> {
     let Mutation::Put { key, value } = put else { return None };
     let is_config = *key == stream_keys::name(stream_keys::log_of(key)?, "config");
     is_config.then(|| format!("{LEDGER_PREFIX}config/{:016x}", hash(0, &[key, value])).into())
+}
+
+pub fn number(name: &Option<String>) -> Option<u64> {
+    name.as_ref()?.parse().ok()
 }
 
 /// Releases 0.2 and 0.3 stored only this of a name.

@@ -54,7 +54,8 @@ pub struct Import {
     /// A file without one is the first
     #[arg(long, value_name = "NUMBER|NAME")]
     part: Option<String>,
-    /// Says that the file comes after this part, where neither their numbers nor their times show it
+    /// Says that the file comes after this part, where neither their numbers nor their times show it.
+    /// `earlier-releases` says that every import by release 0.2 or 0.3 has ended, and comes before this file
     #[arg(long, value_name = "PART", requires = "part")]
     after: Vec<String>,
     #[command(flatten)]

@@ -14,7 +14,7 @@
 
 use anyhow::Context;
 
-use super::ledger::{Digest, meddled_with, name_hash};
+use super::ledger::{Digest, meddled_with, name_hash, number};
 use super::placing::End;
 use super::store::Store;
 use super::survey::{File, Share};
@@ -57,8 +57,8 @@ impl OldLedger {
         text: &[u8],
     ) -> anyhow::Result<OldLedger> {
         let mut whole = Vec::new();
-        for number in 0..OldLedger::decode(text).with_context(|| meddled_with(key))?.pages {
-            let key = format!("{key}/page-{number}");
+        for page in 0..OldLedger::decode(text).with_context(|| meddled_with(key))?.pages {
+            let key = format!("{key}/page-{page}");
             let page = store.get(&share.partition, &key.clone().into()).await?;
             whole.extend(page.with_context(|| meddled_with(&key))?.value);
         }
@@ -98,23 +98,22 @@ impl OldLedger {
         self.runs.len()
     }
 
+    pub fn latest_ms(&self) -> u64 {
+        self.runs.iter().map(|it| it.latest_ms).max().unwrap_or(0)
+    }
+
     /// Whether the file is known to come after the first `count` runs.
     pub fn is_followed_by(&self, file: &File, share: &Share, count: usize) -> bool {
         let claims = |run| self.claims.iter().filter(move |it| it.run == run);
-        let is_told = |run| {
-            let is_named =
-                |it: &Claim| file.after.iter().any(|name| it.name == Some(name_hash(name)));
-            claims(run).any(is_named)
-                || claims(run).all(|it| it.name.is_none()) && !file.after.is_empty()
-        };
         let is_the_first_file = |run| {
             let is_another = |it: &Claim| !it.is_nameless(share) && it.file != file.hash;
             run == 0 && claims(run).all(|it| it.name.is_none() && is_another(it))
         };
+        // Times do not settle it for a number, since a name's hash may hide a higher one.
+        let is_dated_later =
+            |run: usize| number(&file.part).is_none() && file.is_after(self.runs[run].latest_ms);
         // Release 0.3 let parts in late, so the last run need not be the latest.
-        let is_earlier =
-            |run: usize| file.is_after(self.runs[run].latest_ms) || is_the_first_file(run);
-        count.checked_sub(1).is_some_and(is_told) || (0..count).all(is_earlier)
+        file.is_after_old() || (0..count).all(|run| is_dated_later(run) || is_the_first_file(run))
     }
 
     /// Whether a log's first record in the file is the first of some run.

@@ -4,13 +4,17 @@
 //!
 //! - A part that has begun must begin with the lines that it gave. It may go on while it is the last.
 //! - A new part goes after the last, which must have ended. Where their order could change the result, the
-//!   new one must be [known to follow](File::follows).
+//!   new one must be [known to follow](File::follows) all that are in.
+//! - Releases 0.2 and 0.3 noted neither the order of parts nor their ends, so only the user can [vouch](AFTER_OLD) for those.
 
 use std::cmp::Ordering;
 
-use super::ledger::{Digest, Ledger, Part};
+use super::ledger::{Digest, Ledger, Part, number};
 use super::survey::{File, Share};
 use crate::terminal::escaped;
+
+/// As a value of `--after`, it says that every import by release 0.2 or 0.3 has ended, and that the file follows them all.
+const AFTER_OLD: &str = "earlier-releases";
 
 #[derive(Debug, thiserror::Error)]
 pub enum Refusal {
@@ -55,9 +59,9 @@ pub enum Refusal {
     )]
     Unordered(String),
     #[error(
-        "release 0.2 or 0.3 imported lines there, and what it noted does not show that this file comes after \
-         them. If it does, give it a new --part, and add --after and the name of the last part. If it is \
-         one of those files, finish it with that release, or take these lines out"
+        "release 0.2 or 0.3 imported lines there, and did not note whether it finished, or which parts come \
+         before this file. If all its imports ended and this file comes after every one, give it a --part and \
+         add --after {AFTER_OLD}. If it is one of those files, finish it with that release, or take these lines out"
     )]
     Old,
 }
@@ -76,9 +80,17 @@ impl File {
         self.span_ms.is_some_and(|(first, last)| latest_ms <= first && latest_ms < last)
     }
 
+    pub fn is_after_old(&self) -> bool {
+        self.after.iter().any(|it| it == AFTER_OLD)
+    }
+
     /// Two numbers settle it. Otherwise the user's word does, or the records' times.
     fn follows(&self, last: &Part) -> Result<(), Refusal> {
-        let number = |name: &Option<String>| name.as_ref()?.parse::<u64>().ok();
+        if let Some((own, highest)) = number(&self.part).zip(last.earlier.highest)
+            && own <= highest
+        {
+            return Err(Refusal::Late(format!("part {highest}")));
+        }
         if let Some((own, other)) = number(&self.part).zip(number(&last.name)) {
             return (own > other).then_some(()).ok_or_else(|| Refusal::Late(in_words(last)));
         }
@@ -87,7 +99,8 @@ impl File {
             // The first file comes before any other, but this may be that file under a name.
             None => self.hash != last.file || !self.after.is_empty(),
         };
-        let follows = is_told || last.latest_ms.is_some_and(|it| self.is_after(it));
+        let follows = is_told
+            || last.latest_ms.is_some_and(|it| self.is_after(it.max(last.earlier.latest_ms)));
         follows.then_some(()).ok_or_else(|| Refusal::Unordered(in_words(last)))
     }
 }
@@ -115,10 +128,8 @@ pub fn place(file: &File, share: &Share, ledger: &Ledger) -> Result<Digest, Refu
 }
 
 fn check_new(file: &File, share: &Share, ledger: &Ledger) -> Result<(), Refusal> {
-    let follows_old = || match &ledger.old {
-        Some(old) if !old.is_followed_by(file, share, old.runs()) => Err(Refusal::Old),
-        _ => Ok(()),
-    };
+    let follows_old =
+        (ledger.old.is_none() || file.is_after_old()).then_some(()).ok_or(Refusal::Old);
     let (end, follows) = match (&ledger.last, &ledger.old) {
         (None, None) => return Ok(()),
         (None, _) if file.part.is_none() && share.log.is_none() => return Err(Refusal::Old),
@@ -127,14 +138,17 @@ fn check_new(file: &File, share: &Share, ledger: &Ledger) -> Result<(), Refusal>
             return Err(Refusal::Unfinished(in_words(last)));
         }
         (Some(last), _) => {
-            // A part with no name says nothing of its place among those of release 0.2.
-            let follows = last.name.as_ref().map_or_else(follows_old, |_| Ok(()));
+            // A part with no name says nothing of its place among the old ones, and only a number
+            // shows that none of them had a higher one.
+            let is_vouched_for = last.name.is_some()
+                && (number(&file.part).is_none() || last.with_earlier().highest.is_some());
+            let follows = if is_vouched_for { Ok(()) } else { follows_old };
             (
                 Some(End { time_ms: last.last_ms, hash: Some(last.last) }),
                 follows.and(file.follows(last)),
             )
         }
-        (None, Some(old)) => (old.end, follows_old()),
+        (None, Some(old)) => (old.end, follows_old),
     };
     if share.log.is_none() {
         return follows;
@@ -143,6 +157,8 @@ fn check_new(file: &File, share: &Share, ledger: &Ledger) -> Result<(), Refusal>
     }
     // Times put records in order, and tell old ones from new, unless they are equal.
     match end.map(|end| (share.first_ms.cmp(&end.time_ms), end.hash)) {
+        // No later record may go in behind an old import that has not ended.
+        None | Some((Ordering::Greater, _)) if ledger.last.is_none() => follows,
         None | Some((Ordering::Greater, _)) => Ok(()),
         Some((Ordering::Less, _)) => Err(Refusal::TooEarly),
         Some((Ordering::Equal, Some(last))) if !share.head.contains(&last) => follows,

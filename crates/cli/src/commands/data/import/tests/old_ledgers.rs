@@ -65,7 +65,7 @@ async fn parts_that_release_0_3_imported_are_passed_over_finished_and_followed()
         };
         rerun(FEBRUARY).await;
         model.refuses("topic=trains b@2 x@2", "february", "edited copy").await;
-        model.refuses(FEBRUARY, "2 february", "may repeat").await;
+        model.refuses(FEBRUARY, "2 earlier-releases", "may repeat").await;
         model.refuses("c@2 d@3", "3", "may repeat").await;
         model.refuses("topic=ships", "3", "add --after").await;
         model.refuses("topic=boats a@1 b@2 c@2 d@3", "january", "a further part").await;
@@ -76,8 +76,39 @@ async fn parts_that_release_0_3_imported_are_passed_over_finished_and_followed()
         rerun(longer).await;
         assert_eq!(model.value("topic"), "ships");
     }
-    assert_eq!(of_0_3(false).takes("topic=ships x@2 d@3", "3").await, 3);
-    assert_eq!(of_0_3(false).takes("topic=ships", "3 february").await, 1);
+    assert_eq!(of_0_3(false).takes("topic=ships x@2 d@3", "3 earlier-releases").await, 3);
+    assert_eq!(of_0_3(false).takes("topic=ships", "3 earlier-releases").await, 1);
+}
+
+/// `role=member a@3` as part 3.
+const KEYS_OF_PART_3: &str = "run 1 b2091e186b7802fe 1 b2091e186b7802fe 856a53e5178f7c2 174876e8bb8\n\
+    claim 7324dc1e7e9474f0 856a53e5178f7c2 0\n";
+
+#[tokio::test]
+async fn later_times_do_not_let_a_lower_number_go_over_the_keys_of_release_0_3() {
+    let model = with(&[(KEYS, KEYS_OF_PART_3)], "a@3");
+    model.refuses("role=admin b@5", "2", "--after earlier-releases").await;
+    model.takes("ann=1 joins:a@4", "members earlier-releases").await;
+    model.refuses("role=admin b@5", "2", "--after earlier-releases").await;
+    assert_eq!(model.takes("role=admin b@5", "4 earlier-releases").await, 2);
+    assert_eq!(model.takes("role=owner", "5").await, 1);
+}
+
+#[tokio::test]
+async fn naming_one_part_does_not_vouch_for_keys_whose_part_release_0_2_forgot() {
+    let model = with(&[(KEYS, &run_of_0_2("", "topic=three", "topic=three"))], "a@1");
+    model.refuses("topic=two", "2 1", "--after earlier-releases").await;
+    assert_eq!(model.takes("topic=four", "4 earlier-releases").await, 1);
+}
+
+#[tokio::test]
+async fn no_part_goes_in_behind_one_that_an_earlier_release_may_have_left_unfinished() {
+    let model = of_0_3(false);
+    for flags in ["3", "march", "march february"] {
+        model.refuses("e@9", flags, "whether it finished").await;
+    }
+    assert_eq!(model.takes("b@2 c@2 d@3", "february").await, 1);
+    assert_eq!(model.takes("e@9", "march").await, 1);
 }
 
 #[tokio::test]
@@ -101,7 +132,7 @@ async fn a_later_part_is_not_passed_over_though_its_keys_are_just_those_that_rel
     assert_eq!(model.takes(JANUARY, "1").await, 0);
     assert_eq!(model.value("topic"), "live");
     model.refuses("topic=boats b@2", "2", "add --after").await;
-    assert_eq!(model.takes("topic=boats b@2", "2 1").await, 2);
+    assert_eq!(model.takes("topic=boats b@2", "2 earlier-releases").await, 2);
     assert_eq!(model.value("topic"), "boats");
 
     model.put("room", "topic", "live");

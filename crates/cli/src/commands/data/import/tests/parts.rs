@@ -37,6 +37,22 @@ async fn a_part_puts_its_keys_if_its_number_its_times_or_the_user_shows_that_it_
 }
 
 #[tokio::test]
+async fn a_named_part_does_not_hide_those_before_it_from_a_part_that_comes_late() {
+    for (first, later, late, cause) in [
+        ("topic=three", "3", "2", "part 3 came first"),
+        ("topic=three", "3", "2 members", "part 3 came first"),
+        ("topic=three", "march", "february", "--after"),
+        ("topic=three other:c@9", "march", "february", "--after"),
+    ] {
+        let model = Model::default();
+        model.takes(first, later).await;
+        model.takes("ann=1 bob=1 cy=1 joins:a@1", &format!("members {later}")).await;
+        model.refuses("topic=two b@5", late, cause).await;
+        assert_eq!(model.takes("topic=four", "4 members").await, 1);
+    }
+}
+
+#[tokio::test]
 async fn the_first_file_is_not_put_again_when_it_is_given_a_name() {
     let model = Model::default();
     model.takes("topic=boats", "").await;
