@@ -95,26 +95,34 @@ pub(super) fn cursor_after(last: Option<u64>) -> u64 {
     last.filter(|&last| last >= now).map_or(now, |last| last.saturating_add(jump()))
 }
 
-/// A refusal that names the position to go on from also gets the offset for that.
-fn with_offset(failure: Failure, start: Start) -> Failure {
-    match (start, failure.field("resume_from").and_then(|it| it.as_u64())) {
-        (Start::After(offset), Some(from @ 1..)) => {
-            failure.with_field("offset", Offset { through: from - 1, ..offset }.to_string())
-        }
-        (_, Some(_)) => failure.with_field("offset", "-1"),
-        (_, None) => failure,
-    }
-}
-
 impl Stream {
     /// A linearizable read, which also renews the stream's TTL if the caller may write.
     pub(super) async fn read(&self, start: Start) -> Result<Page, Failure> {
         for _ in 0..ATTEMPTS {
-            if let Some(page) = self.try_read(start).await.map_err(|it| with_offset(it, start))? {
-                return Ok(page);
+            match self.try_read(start).await {
+                Ok(Some(page)) => return Ok(page),
+                Ok(None) => {}
+                Err(failure) => return Err(self.with_offset(failure, start).await?),
             }
         }
         Err(contended())
+    }
+
+    /// A refusal that names the position to go on from also gets an offset for that.
+    ///
+    /// The position is the shard's, and may lie beyond this log's end. So the offset is that of the record before it.
+    async fn with_offset(&self, failure: Failure, start: Start) -> Result<Failure, Error> {
+        let offset = match (start, failure.field("resume_from").and_then(|it| it.as_u64())) {
+            (Start::After(offset), Some(from @ 1..)) => {
+                let (partition, log) = (self.partition.clone(), self.log.clone());
+                let range = LogRange::Before(from);
+                let kept = self.session.client.read_log(partition, log, range, 1, true).await?;
+                kept.records.last().map(|it| Offset { through: it.position, ..offset }.to_string())
+            }
+            (_, Some(_)) => None,
+            (_, None) => return Ok(failure),
+        };
+        Ok(failure.with_field("offset", offset.unwrap_or_else(|| "-1".into())))
     }
 
     /// Whether the log never ended at `through`, where `page` goes on from there in a later epoch.

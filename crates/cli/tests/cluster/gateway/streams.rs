@@ -104,6 +104,32 @@ async fn a_gateway_refuses_an_offset_from_another_recovery_of_the_same_copies() 
 }
 
 #[tokio::test]
+async fn a_gateway_takes_the_offset_that_it_offers_though_another_room_wrote_last() {
+    let mut cluster = crate::backup::new_cluster(3, 1).await;
+    cluster.run("append room log kept").await.text();
+    for _ in 0..10 {
+        cluster.run("append other log busy").await.text();
+    }
+    // A restart here would skip, and the shard could then not tell where the lost writes began.
+    cluster.nodes().for_each(|node| cluster.signal(node, Signal::STOP));
+    cluster.shell("for n in 0 1 2; do cp -a node-$n copy-$n; done").await;
+    cluster.nodes().for_each(|node| cluster.signal(node, Signal::CONT));
+    let gateway = Gateway::start(&cluster, "").await;
+    let kept = gateway.get("stream/room/log").await.is(200).offset();
+    cluster.run("append room log lost").await.text();
+    let lost = gateway.get("stream/room/log").await.is(200).offset();
+    cluster.cut_power(cluster.nodes());
+    cluster.shell("for n in 0 1 2; do rm -r node-$n; mv copy-$n node-$n; done").await;
+    cluster.restart_all();
+    cluster.await_whole().await;
+
+    let after = async |offset: &str| gateway.get(&format!("stream/room/log?offset={offset}")).await;
+    let way_on = after(&lost).await.is(410).json()["offset"].as_str().unwrap().to_owned();
+    // It is the start if the new leader did not yet know that the first record was committed.
+    assert_eq!(after(&way_on).await.is(200).body, if way_on == kept { "" } else { "kept" });
+}
+
+#[tokio::test]
 async fn a_gateway_serves_and_follows_a_log_that_other_clients_write_and_edit() {
     let cluster = Cluster::start().await;
     let (gateway, client) = (Gateway::start(&cluster, "").await, cluster.client().await);
