@@ -4,10 +4,12 @@ use flotilla_shard::feed::{PageRequest, Position};
 use flotilla_shard::{CheckedChunk, Command, EngineError, Leap, MemEngine, Read, STRIDE};
 use flotilla_types::feed::Kind;
 use flotilla_types::{
-    Epoch, EpochStart, Error, FormatVersion, LogRange, Mutation, RequestId, Restoring, Write,
+    Epoch, EpochStart, Error, FormatVersion, LogRange, Mutation, RecordKind, RequestId, Restoring,
+    Write,
 };
 
 use crate::replica::*;
+use crate::restored_logs::{self, begin, pass, record};
 
 pub type Shard = Replica<MemEngine>;
 
@@ -335,4 +337,39 @@ fn a_feed_that_was_told_of_a_trim_which_a_return_to_copies_undid_gets_a_reset() 
     elect(&mut shard, Some(0));
     append_to(&mut shard);
     assert!(resets(&shard, &mut feed_of(&lost)), "it lacks records that the shard has");
+}
+
+/// A restore does not bring the backup's gaps, so the cursor may as well be one that another shard gave.
+#[test]
+#[flotilla_known_issue::known_issue("restored-log-takes-a-lost-cursor", fails_with = "it skips")]
+fn a_lost_cursor_is_still_refused_after_its_room_has_been_dropped_and_restored() {
+    let [mut lost, mut shard] = [(); 2].map(|_| with_records(1));
+    let mut cursor = 0;
+    for _ in 0..2 {
+        elect(&mut lost, Some(0));
+        cursor = append_to(&mut lost) + 1;
+        elect(&mut shard, Some(1 << 30));
+        append_to(&mut shard);
+    }
+    assert!(refusal_of(&shard, cursor).is_some());
+
+    let (positions, counter) = (shard.positions(), shard.shard.counter());
+    write(&mut shard, Mutation::DropLog { log: LOG }).unwrap();
+    let steps = [pass(counter), begin(0)].into_iter();
+    for step in steps.chain(positions.iter().map(|&it| record(it, RecordKind::Data))) {
+        restored_logs::write(&mut shard, step).unwrap();
+    }
+    assert_eq!(shard.positions(), positions);
+    assert!(refusal_of(&shard, cursor).is_some(), "it skips a record that its reader never saw");
+}
+
+#[test]
+#[flotilla_known_issue::known_issue("feed-waits-for-a-lost-epoch", fails_with = "NoQuorum")]
+fn a_feed_gets_a_reset_if_a_return_to_copies_undid_a_rooms_restore_from_a_later_epoch() {
+    let [mut lost, mut shard] = [(); 2].map(|_| with_records(3));
+    restored_logs::write(&mut lost, pass(Epoch(3).base() + 5)).unwrap();
+    let mut position = feed_of(&lost);
+    elect(&mut shard, Some(0));
+    append_to(&mut shard);
+    assert!(resets(&shard, &mut position));
 }

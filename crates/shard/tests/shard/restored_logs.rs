@@ -12,16 +12,16 @@ fn command(shard: &mut Replica<MemEngine>, mutation: Mutation) -> Command {
     Command::write(&shard.new_write(START, mutation)).in_format(|| FormatVersion::V7)
 }
 
-fn write(shard: &mut Replica<MemEngine>, mutation: Mutation) -> Outcome {
+pub fn write(shard: &mut Replica<MemEngine>, mutation: Mutation) -> Outcome {
     let command = command(shard, mutation);
     shard.propose(command)
 }
 
-fn begin(trimmed_before: u64) -> Mutation {
+pub fn begin(trimmed_before: u64) -> Mutation {
     Mutation::restore(LOG, Restoring::Begin { trimmed_before, max_age: None })
 }
 
-fn record(position: u64, kind: RecordKind) -> Mutation {
+pub fn record(position: u64, kind: RecordKind) -> Mutation {
     let value = if kind == RecordKind::Data { "old".into() } else { Bytes::new() };
     Mutation::restore(
         LOG,
@@ -29,7 +29,7 @@ fn record(position: u64, kind: RecordKind) -> Mutation {
     )
 }
 
-fn pass(counter: u64) -> Mutation {
+pub fn pass(counter: u64) -> Mutation {
     Mutation::restore("", Restoring::PassCounter { counter, random: 7 })
 }
 

@@ -1,5 +1,7 @@
 //! Streams whose partition is being restored.
 
+use flotilla_known_issue::known_issue;
+
 use super::{Gateway, TEXT};
 use crate::backup::{begin, new_cluster, new_directory};
 use crate::harness::eventually;
@@ -87,4 +89,20 @@ async fn a_stream_whose_date_has_passed_since_the_backup_is_restored_as_ended() 
         .text();
     eventually("the copy has expired", async || !has_a_key("copy").await).await;
     gateway.get("stream/copy").await.is(404);
+}
+
+#[tokio::test]
+#[known_issue("restored-empty-stream-refuses-its-offset", fails_with = "trimmed beyond the offset")]
+async fn a_reader_goes_on_from_its_offset_in_a_restored_stream_that_had_no_record() {
+    let (cluster, (_parent, directory)) = (new_cluster(1, 1).await, new_directory());
+    let (gateway, place) = (Gateway::start(&cluster, "").await, directory.display());
+    gateway.send("PUT stream/room/talk", &[TEXT], "hello").await.is(201);
+    let offset = gateway.send("PUT stream/room/thread", &[TEXT], "").await.is(201).offset();
+    for line in
+        [&format!("backup {place}"), "drop room", &format!("restore {place} --partition room")]
+    {
+        cluster.run(line).await.text();
+    }
+    gateway.send("POST stream/room/thread", &[TEXT], "new").await.is(204);
+    assert_eq!(gateway.get(&format!("stream/room/thread?offset={offset}")).await.body, "new");
 }
