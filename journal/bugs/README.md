@@ -116,6 +116,7 @@
 - [A full disk beside a dead node stopped writes](full-disk-beside-a-dead-node.md)
 - [The gateway dropped streams that were in use, and records that were not theirs](gateway-dropped-streams-in-use.md)
 - [The gateway let go of posts too soon](gateway-let-go-of-posts-too-soon.md)
+- [The gateway refused the offset that it offered](gateway-refused-its-own-offset.md)
 - [One gateway served two clusters, and shut valid tokens out](gateway-served-two-clusters.md)
 - [`get` added a newline in a pipe](get-added-a-newline-in-a-pipe.md)
 - [The Go client panicked on a guarded write](go-client-panicked-on-a-guarded-write.md)
@@ -255,6 +256,7 @@
 - [A leader that had missed the rules of a restore expired its records](restore-ended-under-old-rules.md)
 - [A restore is overdue on a narrow link](restore-is-overdue-on-a-narrow-link.md)
 - [A restore set its rules in another cluster](restore-set-rules-in-another-cluster.md)
+- [A restored log takes a lost cursor](restored-log-takes-a-lost-cursor.md)
 - [A room that is restored over old logs turns cursors away](restored-over-old-logs.md)
 - [A restored room's positions fall below its stored cursors](restored-room-reuses-positions.md)
 - [`resume` succeeded, and the node was removed all the same](resume-passed-a-decommission.md)
