@@ -170,6 +170,26 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [The customer's own shape, on 300 machines](runs/300-machines.md) | None: measured | |
 | [What TLS costs](runs/cost-of-tls.md) | None: measured | |
 | [What came of the recorded suspicions](runs/recorded-suspicions.md) | None: sorted | |
+| [A history has a name](decisions/names-of-histories.md) | No node acts on another name's word, and the operator chooses by the address | Guessing which of two pasts is meant `8d480792` |
+| [Callers and names](decisions/callers-and-names.md) | A caller never changes its name on a node's word | |
+| [Leaps and skips](decisions/leaps-and-skips.md) | Numbers leap in each term, and skip when no process outlived the last leader | Allowances for cursors `8d480792`; weaker rules that a model refuted |
+| [Whole snapshots](decisions/whole-snapshots.md) | `recover` proves each shard whole from the disks, or refuses | |
+| [Witnesses](decisions/witnesses.md) | Not built | |
+| [Restored positions](decisions/restored-positions.md) | A restored record is stored at a new position, and shown at its old one | |
+| [A backup's digest](decisions/backup-digest.md) | One manifest vouches for every byte that a restore reads | |
+| [Parts of an import](decisions/import-parts.md) | The user says which part a file is | Working it out from the lines `8d480792` |
+| [Doubtful streams](decisions/doubtful-streams.md) | A gateway never judges which records were a stream's | Judging by dates `8d480792` |
+| [Giving up damage](decisions/giving-up-damage.md) | A lone node gives up a bad block on the operator's word | |
+| [Limits that lose nothing](decisions/limits-that-lose-nothing.md) | Five known issues are limits, and their tests require the bounds | |
+| [Retiring format 5](decisions/retiring-format-5.md) | It is read, and no longer spoken | Its gates `8d480792` |
+| [Routing by kind](decisions/routing-by-kind.md) | One table says what each message needs on disk | Six functions that each decided `8d480792` |
+| [One search for a leader](decisions/one-search-for-a-leader.md) | The Rust client's calls, feed and backups share it | One for each `8d480792` |
+| [The Node client](decisions/node-client.md) | It binds the Rust client | |
+| [A guard on a number](decisions/guard-on-a-number.md) | A key is absent, or holds a number below N | |
+| [The shapes of the main job](decisions/shapes.md) | `chat`, `fleet` and `crowd`, the last with lean clients of the generator's own | |
+| [Peers in the shapes](decisions/peers-in-the-shapes.md) | One generator drives Cassandra and JetStream from our workload files | |
+| [Release 0.3 in each shape](runs/baseline-of-the-shapes.md) | None: the baseline, the rooflines and where the time goes | |
+| [First attacks on format 7](runs/first-attacks-on-format-7.md) | None: what independent tests found, and what came of each find | |
 
 [bugs/](bugs/README.md) lists the bugs that lost data, gave a wrong answer or hung, with how each was found and the test that guards it.
 [runs/](runs) has long runs and independent checks. [suspicions.md](bugs/suspicions.md) lists what reviews suspected, and what came of each.
