@@ -17,7 +17,8 @@ const NO_DAMAGE: &str = "the node knows of no damage to give up";
 pub async fn list(admin: &Admin, client: &ClientOptions) -> anyhow::Result<()> {
     let mut all = admin.give_up_damage(&GiveUpDamageRequest::default()).await?;
     if all.places.is_empty() {
-        let text = format!("{NO_DAMAGE}. A purge reads all its data, and finds any");
+        let text =
+            format!("{NO_DAMAGE}. A scrub finds any, and so does a purge that follows a write");
         return client.print(&json!({ "damage": [], "losses": [], "code": null }), text);
     }
     while let skip = all.losses.len() as u64
