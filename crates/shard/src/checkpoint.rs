@@ -5,9 +5,9 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use flotilla_types::WallTime;
 use flotilla_types::codec::{Decoder, Encode};
 use flotilla_types::prefetch::{Reach, prefetch};
+use flotilla_types::{FormatVersion, WallTime};
 
 use crate::buffer::{Buffer, Entry};
 use crate::header::Header;
@@ -62,6 +62,8 @@ pub struct Checkpoint {
     pub dropped_tails: Vec<SlotRange>,
     /// Nothing waits for it, so it may take much of the time until the next is due.
     pub is_unhurried: bool,
+    /// The one in force. From now until it is closed, the engine may write what that adds.
+    pub format: FormatVersion,
     /// Set while it is written, since that has each key in the processor's cache anyway.
     pub list: Arc<OnceLock<Arc<ChangeList>>>,
 }
@@ -109,9 +111,10 @@ impl Checkpoint {
     pub fn join(parts: Vec<Checkpoint>) -> Checkpoint {
         let mut whole = Checkpoint::default();
         whole.shards.reserve(parts.iter().map(|part| part.shards.len()).sum());
-        for Checkpoint { shards, records, tails, dropped, dropped_tails, is_unhurried, .. } in parts
-        {
-            whole.is_unhurried |= is_unhurried;
+        for part in parts {
+            whole.is_unhurried |= part.is_unhurried;
+            whole.format = whole.format.max(part.format);
+            let Checkpoint { shards, records, tails, dropped, dropped_tails, .. } = part;
             whole.shards.extend(shards);
             whole.records.extend(records);
             whole.tails.extend(tails);

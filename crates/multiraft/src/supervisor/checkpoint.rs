@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use flotilla_shard::{Checkpoint, RowCache, Slot};
 use flotilla_types::codec::Encode;
-use flotilla_types::{BatchNo, Moment};
+use flotilla_types::{BatchNo, FormatVersion, Moment};
 use flotilla_witness::Testimony;
 
 use super::desk::Desks;
@@ -61,6 +61,8 @@ pub struct Checkpointer {
     stage: Stage,
     /// Every commit goes through it.
     pub rows: RowCache,
+    /// The one in force.
+    pub format: FormatVersion,
     /// As the latest commit has it, which may still be under way.
     node: SavedNode,
     is_writing_snapshots: bool,
@@ -103,6 +105,7 @@ impl Checkpointer {
         Checkpointer {
             stage: Stage::Idle,
             rows,
+            format: FormatVersion::OLDEST,
             node: saved,
             is_writing_snapshots: false,
             written: saved.number,
@@ -304,6 +307,7 @@ impl Checkpointer {
     fn commit(&mut self, mut parts: Vec<Checkpoint>, out: &mut Output) {
         (self.node.number, self.node.next_slot) = (self.written + 1, self.next_slot);
         parts[0].records.push((SavedNode::KEY, Some(self.node.encode())));
+        parts[0].format = self.format;
         out.jobs.push(Job::checkpoint(parts, self.rows.clone()));
     }
 

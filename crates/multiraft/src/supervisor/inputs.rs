@@ -168,6 +168,7 @@ impl Supervisor {
             self.is_founder = true;
             self.desks.iter_mut().for_each(|desk| desk.errands.push(Errand::Found(map.clone())));
         }
+        self.checkpointer.format = map.format();
         self.map = Some(map);
         self.needs_review = true;
         self.neighbour_search.is_due = true;

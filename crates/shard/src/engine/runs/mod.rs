@@ -67,6 +67,7 @@ impl RunsEngine {
     }
 
     fn try_commit(&self, checkpoint: &mut Checkpoint) -> Result<Arc<dyn View>, Error> {
+        self.store.allow_format(checkpoint.format);
         let mut batch = self.store.batch();
         checkpoint.sort();
         checkpoint.dropped_ranges().for_each(|range| batch.drop_range(&range.start..&range.end));
