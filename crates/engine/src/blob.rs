@@ -39,6 +39,12 @@ fn checksum(id: u64, offset: usize, contents: &[u8]) -> [u8; CHECKSUM_BYTES] {
     hasher.finalize().to_le_bytes()
 }
 
+impl Drop for Blob {
+    fn drop(&mut self) {
+        self.copies[0].heap.freed_blobs.lock().push(self.id);
+    }
+}
+
 impl Blob {
     pub fn disk_bytes(&self) -> u64 {
         (self.len.next_multiple_of(PAGE_BYTES) * self.copies.len()) as u64

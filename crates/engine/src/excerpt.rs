@@ -132,8 +132,15 @@ impl Holders {
     /// Withdraws excerpts, the oldest by preference, so that the rest keep no more than `most_bytes`
     /// beyond `newest`. Returns what they, and snapshots of long-past checkpoints, then keep.
     ///
-    /// Takes time in proportion to the store's segments.
+    /// If there are any, it takes time in proportion to the store's segments.
     pub fn limit(&self, newest: &Version, most_bytes: u64) -> u64 {
+        // Readers of the last checkpoint but one are about to let go.
+        let is_old = |it: &&Arc<Snapshot>| it.checkpoint() + 1 < newest.checkpoint;
+        if living(&self.excerpts).is_empty()
+            && !living(&self.snapshots).iter().any(|it| is_old(&it))
+        {
+            return 0;
+        }
         let mut counted: HashSet<u64> = blobs(newest).map(|(id, _)| id).collect();
         let mut held_bytes = 0;
         for excerpt in living(&self.excerpts).iter().rev() {
@@ -149,8 +156,6 @@ impl Holders {
                 own.iter().for_each(|(id, _)| _ = counted.remove(id));
             }
         }
-        // Readers of the last checkpoint but one are about to let go.
-        let is_old = |it: &&Arc<Snapshot>| it.checkpoint() + 1 < newest.checkpoint;
         for snapshot in living(&self.snapshots).iter().filter(is_old) {
             let own = blobs(&snapshot.version).filter(|(id, _)| counted.insert(*id));
             held_bytes += own.map(|(_, bytes)| bytes).sum::<u64>();

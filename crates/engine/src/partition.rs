@@ -3,12 +3,14 @@
 //! Partitions keep compactions small. They are split and joined without reading or writing a run.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use flotilla_types::prefetch::prefetch;
 use rangemap::{RangeMap, RangeSet};
 use smallvec::{SmallVec, smallvec};
 
+use crate::jobs::Due;
 use crate::key::{borrowed, intersection, overlap, owned};
 use crate::run::{Cursor, Probe, ReadAhead, Resident, Run, Spans};
 use crate::storage::Reader;
@@ -31,6 +33,24 @@ pub(crate) struct Partition {
     pub lifetime: Option<Lifetime>,
     /// For each run. They are kept side by side, so that a lookup need not visit the runs.
     filters: Vec<Option<Resident>>,
+    pub memo: Memo,
+}
+
+/// What is worked out once from the runs of a sealed partition, so that planning need not visit them again.
+#[derive(Debug, Default)]
+pub(crate) struct Memo {
+    /// Of its segments, of its filters, and of those on the disk.
+    sizes: OnceLock<[u64; 3]>,
+    pub due: OnceLock<Option<Due>>,
+    /// It has been found to hold nothing from before this epoch.
+    clean_from: AtomicU32,
+}
+
+/// A copy is made to be changed.
+impl Clone for Memo {
+    fn clone(&self) -> Memo {
+        Memo::default()
+    }
 }
 
 /// The age, in checkpoints, at which runs were last found to be mostly garbage.
@@ -48,11 +68,48 @@ impl Partition {
     /// Ends a change.
     pub fn seal(mut self) -> Arc<Partition> {
         self.filters = self.runs.iter().map(|run| run.filter.as_ref()?.resident()).collect();
+        self.memo = Memo::default();
         Arc::new(self)
     }
 
+    /// Whether a filter has been loaded or evicted since it was sealed.
+    pub fn has_stale_filters(&self) -> bool {
+        let is_resident = |run: &Run| run.filter.as_ref().is_some_and(|it| it.resident().is_some());
+        self.runs.iter().zip(&self.filters).any(|(run, seen)| is_resident(run) != seen.is_some())
+    }
+
     pub fn bytes(&self) -> u64 {
-        self.runs.iter().map(|run| run.bytes).sum()
+        self.sizes()[0]
+    }
+
+    pub fn filter_bytes(&self) -> u64 {
+        self.sizes()[1]
+    }
+
+    /// With their padding.
+    pub fn filter_disk_bytes(&self) -> u64 {
+        self.sizes()[2]
+    }
+
+    fn sizes(&self) -> &[u64; 3] {
+        let filters = || self.runs.iter().flat_map(|run| &run.filter).map(|it| &it.blob);
+        self.memo.sizes.get_or_init(|| {
+            [
+                self.runs.iter().map(|run| run.bytes).sum(),
+                filters().map(|it| it.len as u64).sum(),
+                filters().map(|it| it.disk_bytes()).sum(),
+            ]
+        })
+    }
+
+    /// Whether any of its bytes date from before `epoch`. Once none does, none will again.
+    pub fn is_before(&self, epoch: u32) -> bool {
+        let is_before = self.memo.clean_from.load(Relaxed) < epoch
+            && self.runs.iter().flat_map(|run| run.blobs()).any(|it| it.epoch() < epoch);
+        if !is_before {
+            self.memo.clean_from.fetch_max(epoch, Relaxed);
+        }
+        is_before
     }
 
     /// Hides what the runs now hold in `range`. Runs keep their places, even if they become empty.

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use flotilla_disk::{AlignedBuf, PAGE_BYTES, ReadBatch};
+use foldhash::HashSet;
 use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use quick_cache::sync::DefaultLifecycle;
@@ -98,9 +99,13 @@ impl Storage {
         self.caches[Cached::ReadAhead as usize].capacity() as usize / SCANS_IN_CACHE
     }
 
-    /// Frees the memory of other blobs.
-    pub fn cache_only(&self, is_live: impl Fn(u64) -> bool) {
-        self.caches.iter().for_each(|cache| cache.retain(|(id, _), _| is_live(*id)));
+    /// Frees the memory of the blobs that have been freed since the last call.
+    pub fn forget_freed(&self) {
+        let freed = std::mem::take(&mut *self.heap.freed_blobs.lock());
+        if !freed.is_empty() {
+            let freed = HashSet::from_iter(freed);
+            self.caches.iter().for_each(|cache| cache.retain(|(id, _), _| !freed.contains(id)));
+        }
     }
 
     /// At least `len` bytes, of no particular value.

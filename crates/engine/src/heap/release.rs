@@ -44,17 +44,14 @@ impl Heap {
             let surplus =
                 space.spare_bytes.saturating_sub(self.reserve(space) * self.segment_bytes);
             let len = most_bytes.min(surplus).min(self.piece_bytes()) / PAGE * PAGE;
-            let highest = || space.last(len, |vacancy| vacancy != Vacancy::Hole);
+            let highest = || space.last_spare(len);
             space.first_fragment(self.segment_bytes).or_else(highest).filter(|_| len > 0)
         })
     }
 
     /// The same for spare space that holds bytes from before `epoch`.
     pub fn release_before(&self, epoch: u32) -> Result<u64> {
-        self.release(|space| {
-            let is_stale = |it| matches!(it, Vacancy::Freed(of) if of < epoch);
-            space.last(self.piece_bytes(), is_stale)
-        })
+        self.release(|space| space.last_freed_before(epoch, self.piece_bytes()))
     }
 
     pub(super) fn release_extent(&self, extent: Extent) -> Result<u64> {
@@ -136,6 +133,7 @@ mod tests {
 
         let heap = open();
         let _extent = heap.claim(beyond, PAGE).unwrap();
+        heap.settle().unwrap();
         assert_eq!(heap.release_before(heap.advance_epoch()), Ok(PAGE));
         assert!(heap.has_files() && disk.open(&path).is_ok());
     }
@@ -147,6 +145,7 @@ mod tests {
         disk.create_dir("state").unwrap();
         let heap = Heap::open(disk.clone(), "state", &options).unwrap();
         let [kept, freed] = [1000, 1001].map(|page| heap.claim(page * PAGE, PAGE).unwrap());
+        heap.settle().unwrap();
         let len = kept.file.metadata().unwrap().len;
         assert_eq!(heap.release_extent(freed), Ok(PAGE));
         assert_eq!(kept.file.metadata().unwrap().len, len);

@@ -23,14 +23,13 @@ fn release_0_3_claims(addresses: &Range<u64>) -> bool {
 fn a_heap_that_would_fill_65536_of_its_first_files_is_claimed_whole_after_a_restart() {
     let disk = Arc::new(SimDisk::new(1));
     let heap = open(&disk, PAGE);
+    heap.settle().unwrap();
     let extents = Vec::from_iter((0..17 << 12).map(|_| write_a_page(&heap).unwrap()));
     let reopened = open(&disk, PAGE);
     let claim = |it: &Extent| reopened.claim(it.addresses.start, PAGE).unwrap();
-    assert!(
-        Vec::from_iter(extents.iter().map(claim))
-            .iter()
-            .all(|it| release_0_3_claims(&it.addresses))
-    );
+    let claimed = Vec::from_iter(extents.iter().map(claim));
+    reopened.settle().unwrap();
+    assert!(claimed.iter().all(|it| release_0_3_claims(&it.addresses)));
     assert!(disk.list("state").unwrap().len() < 3100);
 }
 
@@ -39,6 +38,7 @@ fn a_heap_that_has_used_every_number_is_full() {
     let disk = Arc::new(SimDisk::new(1));
     let heap = open(&disk, PAGE);
     let full = heap.claim(0, PAGE).unwrap();
+    heap.settle().unwrap();
     heap.files.lock().extend((1..=LAST_NEW_FILE).map(|number| (number, full.file.clone())));
     assert_eq!(write_a_page(&heap).map(drop), Err(Error::Full));
     assert_eq!(disk.list("state").unwrap().len(), 1);
@@ -64,4 +64,11 @@ fn the_files_that_release_0_3_wrote_past_16_tib_are_read() {
     let mut page = AlignedBuf::zeroed(PAGE_BYTES);
     extent.file.read_at(extent.offset(), &mut page).unwrap();
     assert_eq!(page[..], [7; PAGE_BYTES]);
+}
+
+#[test]
+fn extents_that_overlap_are_refused() {
+    let heap = open(&Arc::new(SimDisk::new(1)), 8 * PAGE);
+    let _extents = [heap.claim(PAGE, PAGE).unwrap(), heap.claim(0, PAGE + 1).unwrap()];
+    assert_eq!(heap.settle(), Err(Malformed("two extents overlap").into()));
 }

@@ -8,14 +8,15 @@ use crate::run::Filter;
 use crate::store::Shared;
 use crate::version::Version;
 
-/// How many one job loads.
-const MOST_LOADED: usize = 256;
+/// One job loads this many, or an eighth of all if that is more, since choosing them visits all.
+pub(super) const LOADED_TOGETHER: usize = 256;
 
 /// Evicts filters until the rest fit. Returns their size, and some that should be loaded.
 pub(super) fn fit(shared: &Shared, version: &Version) -> (u64, Vec<Arc<Filter>>) {
     let mut filters: Vec<_> = version.runs().filter_map(|run| run.filter.as_ref()).collect();
     filters.sort_unstable_by_key(|filter| (filter.blob.len, filter.blob.id));
     filters.dedup_by_key(|filter| filter.blob.id);
+    let most_loaded = LOADED_TOGETHER.max(filters.len() / 8);
     let budget = shared.context.options.filter_bytes;
     let (mut total, mut resident_bytes, mut wanted, mut has_evicted) = (0, 0, Vec::new(), false);
     for filter in filters {
@@ -27,7 +28,7 @@ pub(super) fn fit(shared: &Shared, version: &Version) -> (u64, Vec<Arc<Filter>>)
             }
             Some(_) => resident_bytes += filter.blob.len as u64,
             // With a margin, so that a filter does not come and go.
-            None if total <= budget / 8 * 7 && wanted.len() < MOST_LOADED => {
+            None if total <= budget / 8 * 7 && wanted.len() < most_loaded => {
                 wanted.push(filter.clone())
             }
             None => {}
@@ -43,6 +44,7 @@ pub(super) fn fit(shared: &Shared, version: &Version) -> (u64, Vec<Arc<Filter>>)
 /// Shows lookups which filters are resident now.
 pub(super) fn refresh(shared: &Shared) {
     shared.rearrange(|_, partitions| {
-        partitions.iter_mut().for_each(|it| *it = Partition::clone(it).seal());
+        let stale = partitions.iter_mut().filter(|it| it.has_stale_filters());
+        stale.for_each(|it| *it = Partition::clone(it).seal());
     });
 }

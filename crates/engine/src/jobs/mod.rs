@@ -18,10 +18,12 @@ use std::sync::Arc;
 use self::compaction::Compaction;
 pub(crate) use self::planner::Planner;
 use self::planner::{Claim, Outcome};
+pub(crate) use self::policy::Due;
 use self::recheck::Recheck;
 use self::sift::{Sift, Sifted};
 pub(crate) use self::signals::Signals;
 use self::survey::Survey;
+use crate::manifest::Base;
 use crate::run::Filter;
 use crate::storage::Reader;
 use crate::store::Shared;
@@ -57,6 +59,8 @@ enum Task {
     Recheck(Box<Recheck>),
     /// Makes the results of compactions durable, when no commit comes to do so.
     Save,
+    /// Writes a large manifest afresh.
+    Rebase(Box<Base>),
     LoadFilters(Vec<Arc<Filter>>),
     /// Gives back this much spare space.
     Shrink(u64),
@@ -132,6 +136,12 @@ impl Job {
                 let mut manifest = shared.manifest.lock();
                 manifest.save(&shared.version())?;
                 None
+            }
+            Task::Rebase(mut base) => {
+                let before = base.written_bytes();
+                let is_done = base.step(shared)?;
+                step.written_bytes = base.written_bytes() - before;
+                (!is_done).then_some(Task::Rebase(base))
             }
             Task::LoadFilters(mut wanted) => {
                 wanted.pop().map_or(Ok(()), |filter| filter.load(reader))?;

@@ -22,7 +22,7 @@ const MOST_RUNS: usize = 4;
 
 /// Adjacent runs that should be compacted.
 #[derive(Clone, Debug, PartialEq)]
-pub(super) struct Due {
+pub(crate) struct Due {
     pub runs: Range<usize>,
     /// 1 when they have just come due.
     pub urgency: f64,
@@ -31,6 +31,10 @@ pub(super) struct Due {
 /// Runs are due when together they are `fan_in` times the largest of them. So a byte is rewritten
 /// only to enter a run that much larger, whatever the sizes of checkpoints.
 pub(super) fn due(partition: &Partition, family: &Family, options: &Options) -> Option<Due> {
+    partition.memo.due.get_or_init(|| find_due(partition, family, options)).clone()
+}
+
+fn find_due(partition: &Partition, family: &Family, options: &Options) -> Option<Due> {
     let all = 0..partition.runs.len();
     let is_empty = |run: usize| partition.runs[run].segments.is_empty();
     if let Some(run) = all.clone().find(|&run| is_empty(run)) {
@@ -174,8 +178,8 @@ pub(super) fn split(partition: &Partition) -> Option<[Partition; 2]> {
 
 /// Whether the two together have so many keys that a compaction might soon split them again.
 pub(super) fn have_many_keys(partitions: &[Arc<Partition>], options: &Options) -> bool {
-    let filters = partitions.iter().flat_map(|it| &it.runs).filter_map(|run| run.filter.as_ref());
-    filters.map(|it| it.blob.len).sum::<usize>() > Filter::bytes_for(options.most_hashes()) / 2
+    let bytes: u64 = partitions.iter().map(|it| it.filter_bytes()).sum();
+    bytes > Filter::bytes_for(options.most_hashes()) as u64 / 2
 }
 
 /// Whether one group may have keys in each of the first two. If so they must not be joined. That

@@ -66,6 +66,7 @@ impl Signals {
         let Totals { stats, data_bytes, needed_bytes } = &mut totals;
         for partition in &version.partitions {
             *data_bytes += partition.bytes();
+            *needed_bytes += partition.bytes() + partition.filter_disk_bytes();
             stats.partitions += 1;
             stats.runs += partition.runs.len();
             stats.most_runs = stats.most_runs.max(partition.runs.len());
@@ -74,13 +75,15 @@ impl Signals {
                 stats.due_bytes += partition.runs[due.runs].iter().map(|it| it.bytes).sum::<u64>();
             }
         }
-        let filters = version.runs().filter_map(|run| run.filter.as_ref());
-        *needed_bytes = *data_bytes + filters.map(|it| it.blob.disk_bytes()).sum::<u64>();
         *self.totals.lock() = totals;
     }
 
     pub(super) fn data_bytes(&self) -> u64 {
         self.totals.lock().data_bytes
+    }
+
+    pub(super) fn runs(&self) -> usize {
+        self.totals.lock().stats.runs
     }
 
     pub(super) fn borrowed_of(&self, used_bytes: u64) -> u64 {

@@ -9,17 +9,19 @@
 //! keys        start, blob │ end, blob
 //! ```
 //!
-//! `[x]` is a count and that many of `x`. Runs are numbered from 0 through the whole chain.
+//! `[x]` is a count and that many of `x`. Runs are numbered from 0 through the whole chain. Only the
+//! last record's partitions count, so any other may end after its runs.
 
 use std::collections::hash_map::Entry;
 use std::ops::Range;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 use foldhash::HashMap;
 
-use crate::blob::{CHECKSUM_BYTES, Handle};
+use super::chain::Chain;
+use crate::blob::{Blob, CHECKSUM_BYTES, Handle};
 use crate::heap::Heap;
 use crate::partition::Partition;
 use crate::run::{Filter, Run, Segment};
@@ -31,35 +33,39 @@ const DATED: u8 = 2;
 /// No store gets this far, and sums of such numbers do not overflow.
 const LAST_CHECKPOINT: u64 = 1 << 62;
 
-/// The number of each run, by its address. The weak pointer keeps that from being reused.
-pub(super) type Definitions = HashMap<usize, (u64, Weak<Run>)>;
-
-pub(super) fn encode(version: &Version, defined: &mut Definitions) -> Vec<u8> {
-    let mut new = Vec::new();
-    for run in version.runs() {
-        let number = defined.len() as u64;
-        if let Entry::Vacant(entry) = defined.entry(Arc::as_ptr(run).addr()) {
-            entry.insert((number, Arc::downgrade(run)));
-            new.push(run);
-        }
-    }
+/// The start of the next record of `chain`, and how many runs it defines: those that `chain` lacks.
+pub(super) fn encode_definitions(
+    partitions: &[Arc<Partition>],
+    chain: &mut Chain,
+) -> (Vec<u8>, usize) {
+    let runs = partitions.iter().flat_map(|it| &it.runs);
+    let new = Vec::from_iter(runs.filter(|run| chain.number_of(run).is_none()));
     let (mut out, mut definition) = (Vec::new(), Vec::new());
-    list(&mut out, new, |out, run| {
+    list(&mut out, new.iter().enumerate(), |out, (at, run)| {
         definition.clear();
         encode_run(&mut definition, run);
         out.blob(&definition);
+        chain.define(run, chain.count() + at as u64, definition.len());
     });
+    (out, new.len())
+}
+
+/// The same for a whole record.
+pub(super) fn encode(version: &Version, chain: &mut Chain) -> (Vec<u8>, usize) {
+    let (mut out, runs) = encode_definitions(&version.partitions, chain);
     out.varint(version.checkpoint);
     list(&mut out, &version.partitions, |out, partition| {
         encode_keys(out, &partition.keys);
-        list(out, &partition.runs, |out, run| out.varint(defined[&Arc::as_ptr(run).addr()].0));
+        list(out, &partition.runs, |out, run| {
+            out.varint(chain.number_of(run).expect("it is defined"))
+        });
         list(out, Vec::from_iter(partition.dropped.iter()), |out, (keys, checkpoint)| {
             encode_keys(out, keys);
             out.varint(*checkpoint);
         });
         list(out, Vec::from_iter(partition.lost.iter()), encode_keys);
     });
-    out
+    (out, runs)
 }
 
 fn encode_run(out: &mut Vec<u8>, run: &Run) {
@@ -94,15 +100,20 @@ fn list<T>(
 }
 
 /// The version that a chain of records ends with. Claims the extents of its runs.
-pub(super) fn decode(records: &[Bytes], heap: &Arc<Heap>) -> Result<Arc<Version>> {
-    let (definitions, segments, filters) = Default::default();
-    let mut loader = Loader { heap, definitions, segments, filters };
+pub(super) fn decode(
+    records: &[Arc<Blob>],
+    contents: &[Bytes],
+    heap: &Arc<Heap>,
+) -> Result<(Arc<Version>, Chain)> {
+    let (definitions, chain, segments, filters) = Default::default();
+    let mut loader = Loader { heap, definitions, chain, segments, filters };
     let mut last = None;
-    for record in records {
-        let decoder = last.insert(Decoder(record));
-        loader.definitions.extend(unlist(decoder, |decoder| Ok(decoder.blob()?))?);
+    for (record, contents) in records.iter().zip(contents) {
+        let definitions = unlist(last.insert(Decoder(contents)), |decoder| Ok(decoder.blob()?))?;
+        loader.chain.push(record.clone(), definitions.len());
+        loader.definitions.extend(definitions);
     }
-    let Some(decoder) = &mut last else { return Ok(Arc::default()) };
+    let Some(decoder) = &mut last else { return Ok(Default::default()) };
     let checkpoint = decoder.varint()?;
     let partitions = unlist(decoder, |decoder| loader.partition(decoder))?;
     check_order(partitions.iter().map(|partition| &partition.keys))?;
@@ -110,12 +121,13 @@ pub(super) fn decode(records: &[Bytes], heap: &Arc<Heap>) -> Result<Arc<Version>
     if checkpoint > LAST_CHECKPOINT || version.runs().any(|run| run.checkpoint > checkpoint) {
         return Err(Malformed("a checkpoint's number is too high").into());
     }
-    Ok(version)
+    Ok((version, loader.chain))
 }
 
 struct Loader<'a> {
     heap: &'a Arc<Heap>,
     definitions: Vec<&'a [u8]>,
+    chain: Chain,
     /// By the id of the blob, since runs may share them.
     segments: HashMap<u64, Arc<Segment>>,
     filters: HashMap<u64, Arc<Filter>>,
@@ -125,8 +137,12 @@ impl Loader<'_> {
     fn partition(&mut self, decoder: &mut Decoder) -> Result<Arc<Partition>> {
         let mut partition = Partition::new(decode_keys(decoder)?);
         partition.runs = unlist(decoder, |decoder| {
-            let definition = self.definitions.get(decoder.varint()? as usize);
-            self.run(&mut Decoder(definition.ok_or(Malformed("a run is not defined"))?))
+            let number = decoder.varint()?;
+            let definition = self.definitions.get(number as usize);
+            let definition = *definition.ok_or(Malformed("a run is not defined"))?;
+            let run = self.run(&mut Decoder(definition))?;
+            self.chain.define(&run, number, definition.len());
+            Ok(run)
         })?;
         partition.dropped.extend(unlist(decoder, |it| Ok((decode_keys(it)?, it.varint()?)))?);
         partition.lost.extend(unlist(decoder, decode_keys)?);
@@ -139,7 +155,7 @@ impl Loader<'_> {
         let date = (flags & DATED != 0).then(|| decoder.varint()).transpose()?;
         let keys = decode_keys(decoder)?;
         let filter = unlist(decoder, |decoder| self.filter(decoder))?.pop();
-        let segments = unlist(decoder, |decoder| self.segment(decoder))?;
+        let segments = unlist(decoder, |decoder| self.segment(decoder, &keys))?;
         check_order(segments.iter().map(|segment| &segment.keys))?;
         Ok(Arc::new(Run { prepends, date, ..Run::new(checkpoint, keys, segments, filter) }))
     }
@@ -154,19 +170,21 @@ impl Loader<'_> {
         })
     }
 
-    fn segment(&mut self, decoder: &mut Decoder) -> Result<Arc<Segment>> {
+    fn segment(&mut self, decoder: &mut Decoder, run: &Range<Key>) -> Result<Arc<Segment>> {
         let (keys, index_offset) = (decode_keys(decoder)?, decoder.varint32()? as usize);
         let handle = Handle::decode(decoder)?;
-        match self.segments.entry(handle.id) {
-            Entry::Occupied(known) => Ok(known.get().clone()),
-            Entry::Vacant(new) => {
-                let blob = handle.claim(self.heap)?;
-                if index_offset + CHECKSUM_BYTES > blob.len {
-                    return Err(Malformed("an index is outside its segment").into());
-                }
-                Ok(new.insert(Arc::new(Segment { keys, blob, index_offset })).clone())
-            }
+        // Runs that share a segment have no key in common. So few need be looked up.
+        let may_be_shared = keys.start < run.start || run.end < keys.end;
+        if may_be_shared && let Some(known) = self.segments.get(&handle.id) {
+            return Ok(known.clone());
         }
+        let blob = handle.claim(self.heap)?;
+        if index_offset + CHECKSUM_BYTES > blob.len {
+            return Err(Malformed("an index is outside its segment").into());
+        }
+        let segment = Arc::new(Segment { keys, blob, index_offset });
+        self.segments.extend(may_be_shared.then(|| (segment.blob.id, segment.clone())));
+        Ok(segment)
     }
 }
 

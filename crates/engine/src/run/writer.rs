@@ -222,6 +222,7 @@ mod tests {
         let disk = Arc::new(SimDisk::new(1));
         disk.create_dir("state").unwrap();
         let heap = Heap::open(disk, "state", &Options::default()).unwrap();
+        heap.settle().unwrap();
         let family = Family { group: Some(|key| key), ..Family::new(b'r') };
         let storage = Arc::new(Storage::new(heap, 1 << 20, 1));
         let mut writer = RunWriter::new(storage, family, 1 << 20, Purpose::Compaction);

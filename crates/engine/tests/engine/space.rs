@@ -319,3 +319,33 @@ fn a_purge_that_has_no_deadline_waits_for_a_reader() {
     rig.idle(600);
     assert!(rig.store.is_purging() && excerpt.snapshot().is_some());
 }
+
+/// Its keys are long, so its manifest is many segments' worth.
+#[test]
+fn no_commit_writes_a_large_manifest_again_even_after_a_restart_or_for_a_purge() {
+    let long = |number| [key(PLAIN, number), vec![0; 1000]].concat();
+    let mut rig = Rig::new(1);
+    for first in (0..6000).step_by(100) {
+        let changes = (first..first + 100).map(|number| (long(number), Some(vec![7; 100])));
+        rig.commit(&[], &changes.collect()).unwrap();
+        rig.idle(1);
+    }
+    let mut rig = Rig::open(rig.disk).unwrap();
+    let growth_of_a_commit = |rig: &Rig| {
+        let before = rig.store.stats().used_bytes;
+        rig.commit(&[], &puts(MIRRORED, 0..1, b"vote")).unwrap();
+        rig.store.stats().used_bytes - before
+    };
+    // A record that had been replaced would have been freed.
+    assert!(growth_of_a_commit(&rig) > 0);
+    rig.idle(1);
+    let manifest_bytes = std::mem::take(&mut rig.written_bytes);
+    assert!(manifest_bytes > 8 * options().segment_bytes as u64, "a job wrote {manifest_bytes}");
+
+    rig.store.purge(Duration::ZERO);
+    assert!(growth_of_a_commit(&rig) > 0);
+    rig.idle(10);
+    assert!(!rig.store.is_purging());
+    let found = contents(&Rig::open(rig.disk).unwrap().store.snapshot(), EVERYTHING).unwrap();
+    assert!((0..6000).all(|number| found.contains_key(&long(number))));
+}
