@@ -28,7 +28,6 @@ use flotilla_security::{Dialer, Security};
 use flotilla_shard::{Engine, RowCache};
 use flotilla_types::Build;
 use mio::Poll;
-use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -117,17 +116,14 @@ pub fn run(options: Options) -> ! {
     allocator::tidy_seldom();
     let logging = process::log_to_stderr();
     let pause = Arc::new(Pause::default());
-    let runtimes = runtime::start(&pause).unwrap_or_else(|error| failure::stop(error));
-    let threads = runtimes.iter().map(|runtime| runtime.handle().clone()).collect();
-    runtimes[0]
-        .block_on(serve(options, threads, pause))
-        .unwrap_or_else(|error| failure::stop(error));
+    let runtime = runtime::start(pause.clone()).unwrap_or_else(|error| failure::stop(error));
+    runtime.block_on(serve(options, pause)).unwrap_or_else(|error| failure::stop(error));
     drop(logging);
     process::exit(0)
 }
 
 /// Returns once the node has been asked to stop, and has retired.
-async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Result<(), Failure> {
+async fn serve(options: Options, pause: Arc<Pause>) -> Result<(), Failure> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     // A secured node reloads its files at this signal. Any other has none, and must not die of it.
@@ -171,7 +167,7 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
 
     let poll = Poll::new()?;
     let (workers, loops) = (config.host().workers, config.loops.unwrap_or(1));
-    let host = Arc::new(HostHandle::new(poll.registry(), pause, workers, loops)?);
+    let host = Arc::new(HostHandle::new(poll.registry(), pause.clone(), workers, loops)?);
     let advertise = addresses.advertise.clone();
     let settings = Settings {
         build,
@@ -233,7 +229,7 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
 
     node.config.report();
     allocator::keep_within(node.config.memory.as_u64(), node.rows.clone());
-    let (front, clients) = node.open(doors, threads, &control, security);
+    let (front, clients) = node.open(doors, pause, &control, security);
     control.confirm_seat().await?;
     tokio::spawn(node.clone().host_when_member(control.clone(), poll, stamps));
     tokio::spawn(async move { failure::stop(control.run().await) });
@@ -254,7 +250,7 @@ impl Node {
     fn open(
         &self,
         doors: Doors,
-        threads: Vec<Handle>,
+        pause: Arc<Pause>,
         control: &Control<Local>,
         security: Option<Arc<Security>>,
     ) -> (Arc<Front>, TaskTracker) {
@@ -275,7 +271,6 @@ impl Node {
         });
         let clients = TaskTracker::new();
         let listener = Listener {
-            threads,
             front: front.clone(),
             routes: control.add_services(api::services(front.clone())).prepare(),
             admission: self.admission.clone(),
@@ -288,7 +283,7 @@ impl Node {
             clients: clients.clone(),
             security: security.clone(),
         };
-        tokio::spawn(listener.run(doors.main));
+        tokio::spawn(listener.run(doors.main, pause));
         if let Some(door) = doors.http {
             let mut registry = self.exporter().into_registry();
             registry.register_collector(Box::new(Standing {

@@ -16,8 +16,6 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::os::process;
-
 /// Unless the host renews it, pausing stops after this many pauses, so that an idle node sleeps.
 const PAUSES_PER_RENEWAL: u32 = 8;
 /// A thread that has read its sockets this recently is not woken to read them again for the host.
@@ -27,13 +25,8 @@ const LEADS_PER_PERIOD: u32 = 10;
 /// With several loops delivering, a thread still pauses for at least this part of the period.
 const ROUNDS_PER_PERIOD: u32 = 4;
 
-/// At least one. The first also runs whatever belongs to no connection.
-pub fn start(pause: &Arc<Pause>) -> io::Result<Vec<Runtime>> {
-    let threads = (process::cores() + 2).div_ceil(4).min(4);
-    (0..threads).map(|_| start_one(pause.clone())).collect()
-}
-
-fn start_one(pause: Arc<Pause>) -> io::Result<Runtime> {
+/// Starts one more thread.
+pub fn start(pause: Arc<Pause>) -> io::Result<Runtime> {
     let deliveries_seen = AtomicU64::new(0);
     let meter = Arc::new(Mutex::new(Meter::default()));
     pause.meters.lock().push(meter.clone());
@@ -149,7 +142,7 @@ mod tests {
     fn sockets_are_read_in_each_round_however_long_a_pause_is_allowed() {
         let pause = Arc::new(Pause::default());
         pause.allow(Duration::from_secs(3600), Duration::ZERO, 1);
-        let runtime = start_one(pause.clone()).unwrap();
+        let runtime = start(pause.clone()).unwrap();
         let (mut client, server) = std::os::unix::net::UnixStream::pair().unwrap();
         server.set_nonblocking(true).unwrap();
         let (echo, echoed) = mpsc::channel();

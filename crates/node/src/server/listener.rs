@@ -11,9 +11,7 @@ use std::time::{Duration, Instant};
 use flotilla_multiraft::admission::Admission;
 use flotilla_security::{Peer, Port, Security, Stream, is_link};
 use hyper_util::service::TowerToHyperService;
-use rand::seq::IndexedRandom;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::runtime::Handle;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -22,12 +20,14 @@ use tonic::transport::server::Connected;
 
 use crate::api::Front;
 use crate::os::process;
+use crate::os::runtime::Pause;
 use crate::server::auth::{self, Caller};
 use crate::server::connection::Connection;
 use crate::server::limits::buffers::{BufferBudget, ConnectionBuffers};
 use crate::server::limits::connections::ConnectionBudget;
 use crate::server::limits::handshakes::{Handshake, Handshakes};
 use crate::server::limits::slot::ConnectionSlot;
+use crate::server::threads::Threads;
 use crate::telemetry::metrics::Metrics;
 use crate::transport::{self, Connector, HandshakeError};
 
@@ -83,8 +83,6 @@ pub fn bind(address: SocketAddr) -> io::Result<Door> {
 }
 
 pub struct Listener {
-    /// Each connection is served by one of them.
-    pub threads: Vec<Handle>,
     pub front: Arc<Front>,
     pub routes: Routes,
     pub admission: Arc<Admission>,
@@ -107,13 +105,13 @@ enum Arrival {
 }
 
 impl Listener {
-    pub async fn run(self, mut door: Door) {
+    pub async fn run(self, mut door: Door, pause: Arc<Pause>) {
+        let mut threads = Threads::new(pause);
         let listener = Arc::new(self);
         while let Some((stream, from)) =
             listener.closing.run_until_cancelled(door.accept(&listener.connections)).await
         {
-            // Not in turn, as clients that each open two connections would then load one thread.
-            let thread = listener.threads.choose(&mut rand::rng()).expect("there is a thread");
+            let thread = threads.choose();
             // Here, or earlier connections whose thread is late would push this one out.
             let slot = Arc::new(ConnectionSlot::new(
                 listener.connections.clone(),
@@ -122,7 +120,8 @@ impl Listener {
                 &listener.closing,
             ));
             let (listener, stream) = (listener.clone(), stream.into_std());
-            thread.spawn(async move {
+            thread.runtime.clone().spawn(async move {
+                let _thread = thread;
                 let serve = async { listener.serve(TcpStream::from_std(stream?)?, slot).await };
                 if let Err(error) = serve.await {
                     tracing::debug!(%from, %error, "connection ended");

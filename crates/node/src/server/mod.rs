@@ -5,3 +5,4 @@ mod connection;
 pub mod grpc_rules;
 pub mod limits;
 pub mod listener;
+pub mod threads;

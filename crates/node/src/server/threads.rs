@@ -1,0 +1,70 @@
+//! Which of the front end's threads serves a new connection.
+//!
+//! A few busy connections cost little for each call, and a further thread would only add its wake-ups. Many quiet
+//! ones put most of a node's work here, in the sockets. So threads are started as connections grow in number.
+//! See journal/decisions/calls-as-rows.md.
+
+use std::sync::Arc;
+
+use rand::seq::IndexedRandom;
+use tokio::runtime::{Handle, Runtime};
+
+use crate::os::process;
+use crate::os::runtime::{self, Pause};
+
+const CONNECTIONS_PER_THREAD: usize = 64;
+
+pub struct Threads {
+    pause: Arc<Pause>,
+    /// Each open connection holds its thread.
+    started: Vec<Arc<Thread>>,
+}
+
+pub struct Thread {
+    pub runtime: Handle,
+}
+
+impl Threads {
+    /// The first is the calling one, which also runs whatever belongs to no connection.
+    pub fn new(pause: Arc<Pause>) -> Threads {
+        Threads { pause, started: vec![Arc::new(Thread { runtime: Handle::current() })] }
+    }
+
+    /// One of those with the fewest connections.
+    pub fn choose(&mut self) -> Arc<Thread> {
+        let connections = |thread: &Arc<Thread>| Arc::strong_count(thread) - 1;
+        let wanted = wanted(self.started.iter().map(connections).sum(), process::cores());
+        if self.started.len() < wanted {
+            match runtime::start(self.pause.clone()) {
+                Ok(runtime) => {
+                    let runtime: &Runtime = Box::leak(Box::new(runtime));
+                    self.started.push(Arc::new(Thread { runtime: runtime.handle().clone() }));
+                }
+                Err(error) => tracing::warn!(%error, "cannot start another thread for clients"),
+            }
+        }
+        let mut loads = Vec::from_iter(self.started.iter().map(|it| (connections(it), it)));
+        loads.truncate(wanted);
+        let fewest = loads.iter().map(|&(count, _)| count).min();
+        loads.retain(|&(count, _)| Some(count) == fewest);
+        // Not in turn, as clients that each open two connections would then load one thread.
+        loads.choose(&mut rand::rng()).expect("there is a thread").1.clone()
+    }
+}
+
+/// However small the calls are, the loops and the engine need a quarter of the cores.
+fn wanted(connections: usize, cores: usize) -> usize {
+    let least = (cores + 2).div_ceil(4).min(4);
+    (1 + connections / CONNECTIONS_PER_THREAD).clamp(least, (3 * cores).div_ceil(4))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_crowd_gets_more_threads_than_a_few_clients() {
+        let on = |cores| [4, 100, 5000].map(|connections| wanted(connections, cores));
+        assert_eq!([1, 2, 8, 32].map(on), [[1, 1, 1], [1, 2, 2], [3, 3, 6], [4, 4, 24]]);
+    }
+}
