@@ -1,12 +1,13 @@
 //! A base and its increments, read as one whole copy of each shard.
 
+use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 
 use bytes::Bytes;
 use flotilla_shard::{ChunkHead, Merge, Merged, Removals, check_chunk};
 use flotilla_types::codec::Malformed;
-use flotilla_types::{Epoch, FormatVersion, ShardId};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use flotilla_types::{Build, Epoch, FormatVersion, ShardId, Slice};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::manifest::{MANIFEST, Manifest, ShardCopy};
 use crate::pace::Meter;
@@ -22,14 +23,14 @@ pub struct Chain {
     links: Vec<(Folder, Manifest)>,
 }
 
-/// A chain that has been read from end to end, and found whole.
+/// A chain of which one slice has been read from end to end, and found whole.
 pub struct Archive {
     pub(crate) chain: Chain,
     /// What the shards know it by while they are restored. Only the same chunks have the same id, since
     /// a restore that is run again carries on from a chunk's number. Its upper half is the base's.
     pub(crate) id: u64,
-    /// For each shard, a [tag](tag) of each of its chunks.
-    tags: Vec<Vec<u32>>,
+    /// For each shard in the slice, a [tag](tag) of each of its chunks.
+    tags: BTreeMap<ShardId, Vec<u32>>,
     key: RandomState,
     /// What a cluster must have in force to take them.
     pub(crate) format: FormatVersion,
@@ -166,10 +167,17 @@ impl Chain {
         Ok(ShardReader { shard, layers: files, copies, noted, merge, chunks_merged: 0 })
     }
 
-    pub async fn verify(mut self, progress: &dyn Fn(Progress)) -> Result<Archive, Error> {
-        let meter = Meter::new("verifying", self.newest().copies.len() as u32, u64::MAX, progress);
-        let key = RandomState::new();
-        let found = for_each_shard(self.shards(), SHARDS_AT_ONCE, async |shard| {
+    /// `build` is this program's.
+    pub async fn verify(
+        mut self,
+        slice: Slice,
+        build: Build,
+        progress: &dyn Fn(Progress),
+    ) -> Result<Archive, Error> {
+        let shards = Vec::from_iter(slice.of(self.shards()));
+        let meter = Meter::new("verifying", shards.len() as u32, u64::MAX, progress);
+        let (key, is_merged) = (RandomState::new(), self.links.len() > 1);
+        let found = for_each_shard(shards.clone(), SHARDS_AT_ONCE, async |shard| {
             let (mut reader, mut tags, mut hash, mut counter) =
                 (self.read(shard).await?, Vec::new(), 0, 0);
             while let Some(chunk) = reader.next_chunk().await? {
@@ -189,13 +197,18 @@ impl Chain {
         let (found, newest) = (found.await?, &mut self.links[0].1);
         // Before format 5, a recovery could leave the map in an earlier epoch than the shards.
         newest.epoch = found.iter().map(|it| it.2).fold(newest.epoch, Epoch::max);
-        let id = found.iter().fold(newest.id, |id, it| id ^ u64::from(it.1));
+        // Slices must agree on the id without reading each other's shards. One build merges the same files alike.
+        let merging = match slice != Slice::WHOLE && is_merged {
+            true => xxh3_64(format!("{} {}", build.release, build.commit).as_bytes()) as u32,
+            false => found.iter().fold(0, |all, it| all ^ it.1),
+        };
+        let id = newest.id ^ u64::from(merging);
         let format = found.iter().filter_map(|it| it.3).fold(FormatVersion::OLDEST, Ord::max);
         Ok(Archive {
             chain: self,
             id,
             format,
-            tags: found.into_iter().map(|it| it.0).collect(),
+            tags: shards.into_iter().zip(found.into_iter().map(|it| it.0)).collect(),
             key,
         })
     }
@@ -206,8 +219,12 @@ impl Archive {
         self.chain.report()
     }
 
+    pub(crate) fn has(&self, shard: ShardId) -> bool {
+        self.tags.contains_key(&shard)
+    }
+
     pub(crate) fn chunks(&self, shard: ShardId) -> u32 {
-        self.tags[shard.0 as usize].len() as u32
+        self.tags[&shard].len() as u32
     }
 
     /// A restore reads each file again, and sends its chunks long before its digest is known. So it asks this of each.
@@ -217,7 +234,7 @@ impl Archive {
         number: u32,
         chunk: &Bytes,
     ) -> Result<(), Error> {
-        let verified = self.tags[shard.0 as usize].get(number as usize);
+        let verified = self.tags[&shard].get(number as usize);
         (verified == Some(&tag(&self.key, chunk).await)).then_some(()).ok_or_else(|| altered(shard))
     }
 }

@@ -2,6 +2,9 @@
 //!
 //! The shards keep track of how far they have come, so a restore that is run again carries on. Until a
 //! shard is finished a failure can take it back, and it is then sent those chunks again.
+//!
+//! A slice loads and finishes only the shards that it has verified. But it asks and claims them all, so that a shard
+//! whose own slice never runs refuses calls, and does not pass for an empty one.
 
 use std::collections::BTreeMap;
 
@@ -17,7 +20,7 @@ use crate::leaders::{Leaders, Setback};
 use crate::manifest::Manifest;
 use crate::pace::Meter;
 use crate::window::Window;
-use crate::{Archive, Error, Settings, Warning, for_each_shard};
+use crate::{Archive, Error, Report, Settings, Warning, for_each_shard};
 
 /// Each has one chunk in flight.
 const LOADS_AT_ONCE: usize = 32;
@@ -37,13 +40,13 @@ struct Restore<'a> {
     window: Window,
 }
 
-/// Changes nothing unless every shard is blank, or holds part of this very backup. Returns the epoch
-/// in which the shards begin, which is `least_epoch` or later.
+/// Changes nothing unless every shard is blank, or holds part of this very backup. The report has the epoch
+/// in which the shards begin, which is `least_epoch` or later, and says whether other slices have yet to end.
 pub async fn restore(
     archive: &Archive,
     least_epoch: Epoch,
     settings: &Settings<'_>,
-) -> Result<Epoch, Error> {
+) -> Result<Report, Error> {
     let epoch = archive.chain.newest().epoch.plus(EPOCHS_SKIPPED).max(least_epoch);
     let leaders = Leaders::connect(settings).await?;
     let sources = sources(archive.chain.newest(), &leaders.tokens())?;
@@ -58,18 +61,22 @@ pub async fn restore(
     restore.leaders.learn_routes(settings.addrs, with_rules).await?;
     restore.epoch = epoch.max(restore.leaders.epoch().plus(1));
     let claimed = restore.pass("claiming", Some(Step::Claim(true))).await?;
-    let meter = restore.meter("loading");
+    let own =
+        Vec::from_iter(restore.shards().filter(|it| archive.has(restore.sources[it.0 as usize])));
+    let meter = restore.meter("loading", own.len());
     let load = async |shard: ShardId| {
         restore
             .load(shard, claimed[shard.0 as usize].chunks, &meter)
             .await
             .map(|()| meter.finish_shard())
     };
-    for_each_shard(restore.shards(), LOADS_AT_ONCE, load).await?;
-    let (meter, loads) = (restore.meter("opening"), Semaphore::new(LOADS_AT_ONCE));
+    for_each_shard(own.clone(), LOADS_AT_ONCE, load).await?;
+    let (meter, loads) = (restore.meter("opening", own.len()), Semaphore::new(LOADS_AT_ONCE));
     let finish = async |shard| restore.finish(shard, &loads, &meter).await;
-    for_each_shard(restore.shards(), SMALL_STEPS_AT_ONCE, finish).await?;
-    Ok(restore.epoch)
+    for_each_shard(own.clone(), SMALL_STEPS_AT_ONCE, finish).await?;
+    let is_complete = own.len() == restore.sources.len()
+        || restore.pass("checking", None).await?.iter().all(|shard| shard.finished);
+    Ok(Report { epoch: restore.epoch, is_complete, ..archive.report() })
 }
 
 /// A shard is sent the whole of its source, and keeps what is in its range. It cannot take two, since
@@ -91,12 +98,8 @@ fn sources(manifest: &Manifest, tokens: &TokenMap) -> Result<Vec<ShardId>, Error
 }
 
 impl Restore<'_> {
-    fn shard_count(&self) -> u32 {
-        self.sources.len() as u32
-    }
-
     fn shards(&self) -> impl Iterator<Item = ShardId> {
-        (0..self.shard_count()).map(ShardId)
+        (0..self.sources.len() as u32).map(ShardId)
     }
 
     /// A node would refuse the chunks too, but by then no shard would serve.
@@ -136,7 +139,7 @@ impl Restore<'_> {
         stage: &'static str,
         step: Option<Step>,
     ) -> Result<Vec<ImportReply>, Error> {
-        let meter = self.meter(stage);
+        let meter = self.meter(stage, self.sources.len());
         for_each_shard(self.shards(), SMALL_STEPS_AT_ONCE, async |shard| {
             let progress = self.step(shard, step.clone()).await?;
             meter.finish_shard();
@@ -215,8 +218,8 @@ impl Restore<'_> {
         attempt.await
     }
 
-    fn meter(&self, stage: &'static str) -> Meter<'_> {
+    fn meter(&self, stage: &'static str, shards: usize) -> Meter<'_> {
         let Settings { bytes_per_s, progress, .. } = *self.settings;
-        Meter::new(stage, self.shard_count(), bytes_per_s, progress)
+        Meter::new(stage, shards as u32, bytes_per_s, progress)
     }
 }

@@ -13,7 +13,7 @@ const EXAMPLES: &[(&str, &[&str])] = &[
     ("append", &["lobby messages 'ada: hello'"]),
     ("read", &["lobby messages --latest 10", "lobby messages --from 120 --limit 50", "lobby messages --since 2027-01-08", "--many rooms.tsv --latest 1"]),
     ("follow", &["lobby messages --latest 10", "lobby messages --from 120 --json"]),
-    ("changes", &["--cursor feed.cursor --json", "--prefix chat/ --slice 0/4 --once"]),
+    ("changes", &["--cursor feed.cursor --json", "--prefix chat/ --slice 1/4 --once"]),
     ("watch", &["lobby topic", "lobby --prefix online/ --json"]),
     ("trim", &["lobby messages --before 120"]),
     ("erase", &["lobby messages 120"]),

@@ -1,5 +1,6 @@
 //! One process's share of a job that several do side by side.
 
+use std::fmt;
 use std::str::FromStr;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,6 +33,13 @@ impl Slice {
     /// The slices of one count take turns, so that each item is in exactly one.
     pub fn of<T>(self, items: impl IntoIterator<Item = T>) -> impl Iterator<Item = T> {
         items.into_iter().skip(self.index).step_by(self.count)
+    }
+}
+
+/// As the commands count, from `1/N` to `N/N`.
+impl fmt::Display for Slice {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "{}/{}", if self.index == 0 { self.count } else { self.index }, self.count)
     }
 }
 

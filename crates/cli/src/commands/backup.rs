@@ -49,7 +49,7 @@ pub struct Args {
     #[arg(long)]
     incremental: bool,
 
-    /// Copy only this share of the shards, while other machines copy the rest to the same place
+    /// Copy only this share of the shards, from 1/N to N/N, while other machines copy the rest to the same place
     #[arg(long, value_name = "I/N")]
     slice: Option<Slice>,
 
@@ -74,6 +74,10 @@ pub struct RestoreArgs {
     /// Refuse the backup unless it has this digest, which `flotilla backup` printed
     #[arg(long, value_name = "SHA256")]
     digest: Option<Digest>,
+
+    /// Read only this share of the shards, from 1/N to N/N, while other machines read the rest
+    #[arg(long, value_name = "I/N", conflicts_with = "partition")]
+    slice: Option<Slice>,
 
     /// Restore only this partition. The cluster may be in use, if the partition is empty there
     #[arg(long, value_name = "P", conflicts_with = "epoch")]
@@ -115,18 +119,22 @@ pub async fn restore(args: RestoreArgs) -> anyhow::Result<()> {
         return restore_partition(&chain, name.as_bytes(), &args).await;
     }
     let progress = show_progress();
-    let archive = chain.verify(&progress).await?;
-    let mut report = archive.report();
-    if !verify_only {
-        report.epoch =
-            flotilla_backup::restore(&archive, Epoch(epoch), &common.settings(&progress)).await?;
-    }
+    let slice = args.slice.unwrap_or(Slice::WHOLE);
+    let archive = chain.verify(slice, crate::BUILD, &progress).await?;
+    let report = match verify_only {
+        true => Report { is_complete: slice == Slice::WHOLE, ..archive.report() },
+        false => {
+            flotilla_backup::restore(&archive, Epoch(epoch), &common.settings(&progress)).await?
+        }
+    };
     drop(progress);
+    let is_restored = !verify_only && report.is_complete;
     // The restore has succeeded, whatever becomes of this question.
-    let status = if verify_only { None } else { common.client.admin().status().await.ok() };
-    let address = status.map(|it| it.address);
-    common.print(if verify_only { "verified" } else { "restored" }, report, address)?;
-    if !verify_only {
+    let status = if is_restored { common.client.admin().status().await.ok() } else { None };
+    let done = if verify_only { "verified" } else { "restored" };
+    let done = if report.is_complete { done.into() } else { format!("{done} slice {slice} of") };
+    common.print(&done, report, status.map(|it| it.address))?;
+    if is_restored {
         super::settle_streams::after("the cluster is restored", &common.client).await?;
     }
     Ok(())
@@ -216,11 +224,10 @@ impl Common {
         let which =
             if increment > 0 { format!(", at increment {increment}") } else { String::new() };
         let digest = report.digest.map(|it| it.to_string());
-        let rest = match &digest {
-            Some(digest) => format!(", with digest {digest}"),
-            None if is_complete => String::new(),
-            None => ". It is not complete until the other slices have ended".into(),
-        };
+        let mut rest = digest.as_ref().map(|it| format!(", with digest {it}")).unwrap_or_default();
+        if !is_complete {
+            rest += ". It is not complete until the other slices have ended";
+        }
         let address = address.filter(|it| !it.is_empty());
         let advice = address.as_ref().map(|it| format!("\ngive clients this address: {it}"));
         let rest = rest + &advice.unwrap_or_default();

@@ -48,7 +48,7 @@ pub struct Args {
     /// Load that comes first and is not measured [default: the workload's, or 0s]
     #[arg(long, value_parser = parse_wait)]
     warmup: Option<Duration>,
-    /// Load only the rooms that the I-th of N shares of the nodes lead
+    /// Load only the rooms that this share of the nodes lead, from 1/N to N/N
     #[arg(long, value_name = "I/N")]
     slice: Option<Slice>,
     /// Load only the shards that have no replica on this node

@@ -105,7 +105,7 @@ async fn nothing_of_a_file_that_is_swapped_once_it_has_been_verified_reaches_the
         back_up(&old, place, "").await;
     }
     let chain = Chain::open(&Place::new(&directory).unwrap(), None).await.unwrap();
-    let archive = chain.verify(&drop).await.unwrap();
+    let archive = chain.verify(flotilla_types::Slice::WHOLE, flotilla::BUILD, &drop).await.unwrap();
 
     let [file, forged] = [&directory, &forgery].map(|it| files_named(it, "shard").remove(0));
     let (real, mut forged) = (fs::read(&file).unwrap(), fs::read(forged).unwrap());

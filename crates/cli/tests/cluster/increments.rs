@@ -327,6 +327,41 @@ async fn slices_make_one_compressed_backup_and_its_increments_in_a_directory_and
 }
 
 #[tokio::test]
+async fn four_slices_restore_what_one_does_and_no_shard_serves_before_its_own_slice_has_run() {
+    let (_parent, directory) = new_directory();
+    let (old, whole, sliced) =
+        tokio::join!(new_cluster(1, 6), new_cluster(1, 12), new_cluster(3, 12));
+    let (client, place) = (old.client().await, directory.display());
+    let (mut model, mut rng) =
+        (Model::default(), SmallRng::seed_from_u64(seeds(1).next().unwrap()));
+    old.run("max-age --prefix room/ 30days").await.text();
+    for _ in 0..3 {
+        for _ in 0..150 {
+            model.write_at_random(&client, &mut rng).await;
+        }
+        old.run(&format!("backup {place} --incremental")).await.text();
+    }
+    whole.run(&format!("restore {place}")).await.text();
+
+    let slice =
+        async |number| sliced.run(&format!("restore {place} --slice {number}/4 --json")).await;
+    for _ in 0..2 {
+        assert_eq!(slice(1).await.json()["complete"], false);
+    }
+    // The backup's shards 1 and 5 have each become two.
+    eventually("the others wait", async || sliced.status().await.restoring == 8).await;
+    let reports = futures::future::join_all([2, 3, 4].map(slice)).await;
+    let reports = Vec::from_iter(reports.into_iter().map(|it| it.json()));
+    assert!(reports.iter().any(|it| it["complete"] == true && it["address"].is_string()));
+
+    let restored = contents(&sliced).await;
+    assert_eq!(restored.0, model);
+    assert_eq!(restored, contents(&whole).await);
+    assert!(sliced.run("max-age --prefix room/").await.text().starts_with("30days"));
+    slice(2).await.fails(1, "already");
+}
+
+#[tokio::test]
 async fn without_keys_for_s3_nobody_is_asked_for_any() {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     listener.set_nonblocking(true).unwrap();

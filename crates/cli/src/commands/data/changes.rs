@@ -28,7 +28,7 @@ pub struct Args {
     /// Only the partitions whose names start with this
     #[arg(long, value_name = "P", value_parser = raw())]
     prefix: Option<Bytes>,
-    /// Only every Nth shard, so that N commands can share the work
+    /// Only this share of the shards, from 1/N to N/N, so that N commands can share the work
     #[arg(long, value_name = "I/N")]
     slice: Option<Slice>,
     /// Exit once all that was changed, or had expired, before the start has been printed
