@@ -80,6 +80,7 @@ impl<'a> Plans<'a> {
         let is_given_up = !state.holds_replicas() && !self.map.replicas(shard).contains(&other);
         match self.survey.reports.get(&other) {
             _ if state == NodeState::Drained => Some(Shortfall::Retiring),
+            Some(it) if it.about_to_stop => Some(Shortfall::Retiring),
             _ if is_newcomer || is_given_up => None,
             None => Some(Shortfall::Silent),
             Some(it) if it.disk_full || it.disk_stalled || it.disk_damaged => Some(Shortfall::Disk),

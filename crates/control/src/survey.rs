@@ -284,6 +284,7 @@ impl Survey {
             newest_format: report.newest_format,
             directory_format: report.directory_format,
             safeguards: report.safeguards,
+            about_to_stop: report.about_to_stop,
             replicas: report.replicas,
             leaders: report.led.iter().filter(|&&shard| shard != ShardId::DIRECTORY.0).count()
                 as u32,
@@ -364,7 +365,8 @@ pub(crate) async fn own_report<L: LocalNode>(
         commit: node.settings.build.commit.into(),
         newest_format: FormatVersion::newest().0,
         directory_format: node.seat.mark.get().0,
-        safeguards: Some(node.settings.safeguards),
+        safeguards: Some(local.safeguards()),
+        about_to_stop: condition.about_to_stop,
         map_version: report.map_version,
         replicas: (counters.replicas as u32).saturating_sub(directory.len() as u32),
         led: report.led.iter().map(|shard| shard.0).collect(),

@@ -7,6 +7,10 @@ use serde_json::json;
 
 use crate::ClientOptions;
 
+const REBOOTS: &str = "note: if a machine reboots while another is away, their shards wait for that one or for \
+    `flotilla vouch`. The settings `stamp_dir` and `disk_never_restored` each end that wait, at a price that \
+    docs/operating/disks.md explains. `flotilla status` says which nodes would wait";
+
 #[derive(clap::Args)]
 pub struct Args {
     /// How many shards the cluster has, for ever
@@ -51,6 +55,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         "shards": shards,
         "nodes": nodes,
     });
+    if !client.json {
+        say!("{REBOOTS}");
+    }
     client.print_done(
         &founded,
         format_args!(

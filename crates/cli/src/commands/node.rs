@@ -12,7 +12,8 @@ Example, once for each of three nodes, and then `flotilla init --shards 64`:
   flotilla node --data-dir n1 --listen 127.0.0.1:7400 --http 127.0.0.1:7401 \\
                 --join 127.0.0.1:7400,127.0.0.1:7402,127.0.0.1:7404
 
-SIGTERM or SIGINT makes the node hand its leadership over and exit.
+SIGTERM or SIGINT makes the node hand its leadership over and exit. A SIGTERM that follows a yes
+from /stoppable first waits until the node can still be spared.
 FLOTILLA_LOG=debug logs more, and FLOTILLA_LOG_FORMAT=json logs JSON.";
 
 #[derive(clap::Args)]

@@ -19,10 +19,14 @@ pub fn summary(status: &ClusterStatus) -> String {
         }
     };
     format!(
-        "\nsafeguards of {} nodes: a stamp in memory on {}; stamp_dir on {}; VMClock on {}",
+        "\nsafeguards of {} nodes: a stamp in memory on {}; stamp_dir on {}; VMClock on {}\n\
+         after a reboot beside an absent peer, nodes that would wait for it or for `flotilla vouch`: {}; \
+         nodes that would go by disk_never_restored: {}",
         nodes.len(),
         which(|it| it.memory_stamp),
         which(|it| it.stamp_dir),
-        which(|it| it.vmclock)
+        which(|it| it.vmclock),
+        which(|it| it.waits_after_reboot),
+        which(|it| it.disk_never_restored)
     )
 }

@@ -144,6 +144,7 @@ fn notes(node: &NodeStatus, build: Option<String>) -> String {
             let name = if name.is_empty() { "unnamed" } else { name };
             format!("runs on a disk of another history ({name}): empty it if that was given up")
         }),
+        node.about_to_stop.then(|| "about to stop".into()),
         node.disk_full.then(|| "disk nearly full".into()),
         node.disk_stalled.then(|| "disk stalled".into()),
         node.disk_damaged.then(|| "disk damaged".into()),

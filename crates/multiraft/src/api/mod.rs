@@ -87,6 +87,10 @@ pub enum Input {
     Storage(Storage),
     /// Hand all leadership over and take no more, for the node is about to stop.
     Retire,
+    /// The same, but only until then, and in place of any earlier reservation.
+    ReserveStop {
+        until: Moment,
+    },
     /// A lookup or a backup could not read a shard's state, so its replica here must stop.
     ReadFailed(ReadFailure),
     Order(ShardId, Order),

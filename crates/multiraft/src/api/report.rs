@@ -178,6 +178,8 @@ pub struct Condition {
     /// The engine is damaged, and the node waits until it is stoppable to be refilled.
     pub damaged: bool,
     pub stoppable: StoppableVerdict,
+    /// It has been told to stop, has reserved its stop, or is giving up a damaged disk.
+    pub about_to_stop: bool,
     pub purge: crate::PurgeReport,
     /// Its leader capacity, and why that is not full.
     pub capacity: Capacity,

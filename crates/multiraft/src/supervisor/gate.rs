@@ -92,6 +92,16 @@ impl Supervisor {
         }
     }
 
+    /// Whether only a vouch or an absent peer can end a wait, now that every neighbour has had its time to convict the disk.
+    pub fn awaits_vouch(&self) -> bool {
+        let check = &self.gate.check;
+        self.suspicion == Some(Suspicion::Unproved)
+            && check.is_open()
+            && check.conviction().is_none()
+            && check.duplicates().next().is_none()
+            && self.awaited.iter().any(|peers| !peers.is_empty())
+    }
+
     /// An operator says that the disk was not rolled back. It is no use if the node knows better.
     pub(super) fn on_vouch(&mut self) {
         if self.suspicion.take_if(|it| *it == Suspicion::Unproved).is_some() {

@@ -65,6 +65,7 @@ impl Supervisor {
                 }
             }
             Input::Retire => self.vitals.told_to_retire = true,
+            Input::ReserveStop { until } => self.vitals.stop_reserved_until = until,
         }
     }
 

@@ -52,6 +52,7 @@ impl Supervisor {
             lost_peers: self.neighbours.iter().filter(|it| working(it).is_none()).count(),
             damaged: self.refill != Refill::NotNeeded,
             stoppable: self.stoppable.verdict,
+            about_to_stop: self.is_about_to_stop(),
             purge: self.purge_report(),
             capacity: meter.capacity(),
             limited_by: meter.trouble.or(is_cut.then_some(meter.controller.reason)),

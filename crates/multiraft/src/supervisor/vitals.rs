@@ -56,6 +56,7 @@ pub struct Vitals {
     /// What a majority is under, at the last heartbeat.
     pub majority_pressure: f64,
     pub told_to_retire: bool,
+    pub stop_reserved_until: Moment,
 }
 
 impl Vitals {
@@ -103,6 +104,7 @@ impl Vitals {
             pressure: Pressure::default(),
             majority_pressure: 0.0,
             told_to_retire: false,
+            stop_reserved_until: Moment(0),
         }
     }
 
@@ -172,6 +174,12 @@ impl Supervisor {
         }
     }
 
+    pub(super) fn is_about_to_stop(&self) -> bool {
+        self.vitals.told_to_retire
+            || self.vitals.now.moment < self.vitals.stop_reserved_until
+            || self.refill.is_retiring()
+    }
+
     fn assess_health(&self, awake: Moment) -> Health {
         let (config, was) = (&self.config, self.vitals.health);
         let state = self.map.as_ref().and_then(|map| map.node(self.me.node)).map(|node| node.state);
@@ -182,8 +190,7 @@ impl Supervisor {
         let (storage, reserve_bytes) = (self.vitals.storage, config.disk_reserve_bytes);
         let pressure = self.vitals.pressure;
         Health {
-            retiring: self.vitals.told_to_retire
-                || self.refill.is_retiring()
+            retiring: self.is_about_to_stop()
                 || matches!(
                     state,
                     Some(NodeState::Drained | NodeState::Leaving | NodeState::Removed)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::extract::Request;
+use axum::extract::{Request, State};
 use axum::http::uri::Authority;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::{Next, from_fn};
@@ -21,6 +21,7 @@ use prometheus_client::registry::Registry;
 
 use crate::api::Front;
 use crate::api::local::Local;
+use crate::lifecycle::stops::{RESERVATION_LASTS, Stops};
 use crate::server::auth;
 use crate::server::limits::connections::ConnectionBudget;
 use crate::server::limits::handshakes::Handshakes;
@@ -31,10 +32,14 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 /// Each page has the loops walk every replica, and takes one of the few blocking threads.
 const METRICS_INTERVAL: Duration = Duration::from_millis(25);
 
-pub fn router(registry: Registry, front: Arc<Front>, control: Control<Local>) -> Router {
+pub fn router(
+    registry: Registry,
+    front: Arc<Front>,
+    control: Control<Local>,
+    stops: Arc<Stops>,
+) -> Router {
     let (registry, pages) = (Arc::new(registry), Arc::default());
     let lookups = flotilla_console::lookups(control.clone());
-    let judge = control.clone();
     let survey = move || {
         let control = control.clone();
         async move { control.overview().await }
@@ -44,7 +49,10 @@ pub fn router(registry: Registry, front: Arc<Front>, control: Control<Local>) ->
         .route("/metrics", get(move || metrics(registry, pages)))
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(move || readiness(front)))
-        .route("/stoppable", get(move || stoppable(judge)))
+        .route(
+            "/stoppable",
+            get(stoppable).put(reserve_stop).delete(release_stop).with_state(stops),
+        )
 }
 
 /// For a node that trusts whoever can reach its loopback address. A web page can, under a name of its own
@@ -118,15 +126,25 @@ async fn metrics(
 }
 
 async fn readiness(front: Arc<Front>) -> impl IntoResponse {
-    match front.readiness() {
-        Ok(()) => (StatusCode::OK, "ready\n".to_owned()),
-        Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n")),
-    }
+    verdict(front.readiness().map_err(|reason| reason.to_string()), "ready")
 }
 
-async fn stoppable(control: Control<Local>) -> impl IntoResponse {
-    match control.stoppable().await {
-        Ok(()) => (StatusCode::OK, "stoppable\n".to_owned()),
+async fn stoppable(State(stops): State<Arc<Stops>>) -> impl IntoResponse {
+    verdict(stops.ask().await, "stoppable")
+}
+
+async fn reserve_stop(State(stops): State<Arc<Stops>>) -> impl IntoResponse {
+    verdict(stops.reserve().await, &format!("reserved for {} s", RESERVATION_LASTS.as_secs()))
+}
+
+async fn release_stop(State(stops): State<Arc<Stops>>) -> impl IntoResponse {
+    stops.release().await;
+    "released\n"
+}
+
+fn verdict(answer: Result<(), String>, yes: &str) -> (StatusCode, String) {
+    match answer {
+        Ok(()) => (StatusCode::OK, format!("{yes}\n")),
         Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n")),
     }
 }

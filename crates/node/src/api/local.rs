@@ -19,13 +19,16 @@ use flotilla_types::{Answer, Error, MaxAgeRules, NodeId, Query, ShardId, Write, 
 use tonic::Status;
 
 use crate::driver::{Call, HostHandle, Mailbox};
+use crate::lifecycle::never_restored::Declaration;
 use crate::lifecycle::stamp_places::StampPlaces;
 use crate::os::{clock, process};
 use crate::purge::Purges;
 use crate::server::limits::refusals::Refusals;
 
+#[derive(Clone)]
 pub struct Local(pub Arc<HostHandle>, pub Storage);
 
+#[derive(Clone)]
 pub struct Storage {
     pub disk: Arc<dyn Disk>,
     /// Empty until the node is a member.
@@ -33,6 +36,9 @@ pub struct Storage {
     pub reserve_bytes: u64,
     pub purges: Arc<Purges>,
     pub stamp_places: Arc<StampPlaces>,
+    /// As the node has started, but for its declaration.
+    pub safeguards: v1::Safeguards,
+    pub declaration: Arc<Declaration>,
 }
 
 impl Local {
@@ -146,6 +152,12 @@ impl LocalNode for Local {
 
     fn excuse(&self, shard: ShardId) {
         self.0.input(Input::Order(shard, Order::Replica(ReplicaOrder::Excuse)));
+    }
+
+    fn safeguards(&self) -> v1::Safeguards {
+        let disk_never_restored = self.1.declaration.is_in_force();
+        let waits_after_reboot = self.1.safeguards.waits_after_reboot && !disk_never_restored;
+        v1::Safeguards { disk_never_restored, waits_after_reboot, ..self.1.safeguards }
     }
 
     async fn vouch(&self) -> Option<Result<Condition, String>> {

@@ -58,6 +58,8 @@ pub enum Failure {
     RefillDue,
     #[error(transparent)]
     Safeguard(#[from] SafeguardError),
+    #[error("cannot delete a void record of `disk_never_restored`: {0}")]
+    Declaration(io::Error),
     #[error("cannot write a stamp file: {0}")]
     Stamp(io::Error),
     #[error(

@@ -13,6 +13,8 @@ use mio::Poll;
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
 
+use super::machine_name::ThisMachine;
+use super::never_restored::Subject;
 use super::{Node, bad_sectors, memory_stamp, safeguards};
 use crate::api::local::Local;
 use crate::config::Config;
@@ -136,8 +138,14 @@ impl Node {
         let engine = self.open_engine(&config)?;
         self.stamp_places.follow_format(map.format()).map_err(Failure::Stamp)?;
         self.stamp_places.add_own().map_err(Failure::Stamp)?;
-        let (mut host, wal) =
-            self.recover(&config, Identity { node, incarnation }, &*engine, &mut stamps)?;
+        let me = Identity { node, incarnation };
+        let (mut host, wal) = self.recover(&config, me, &*engine, &mut stamps)?;
+        let subject =
+            Subject::new(map.cluster(), me, &ThisMachine::read(), self.data_dir.disk.root());
+        let (subject, declaration) =
+            (subject.map_err(Failure::Declaration)?, &self.local.1.declaration);
+        declaration.review(&subject).map_err(Failure::Declaration)?;
+        runtime.spawn(declaration.clone().keep(subject, self.local.clone()));
         self.data_dir.put_back_strays();
         memory_stamp::remove_left_behind(&seat.addr).map_err(Failure::Stamp)?;
         self.rows.get_or_init(|| host.row_cache().clone());

@@ -11,10 +11,12 @@ pub mod failure;
 mod hosting;
 mod machine_name;
 mod memory_stamp;
+pub mod never_restored;
 mod proven_date;
 mod rebirth;
 mod safeguards;
 pub mod stamp_places;
+pub mod stops;
 
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
@@ -38,7 +40,9 @@ use self::data_dir::DataDir;
 use self::failure::Failure;
 use self::machine_name::ThisMachine;
 use self::memory_stamp::MemoryStamp;
+use self::never_restored::Declaration;
 use self::stamp_places::StampPlaces;
+use self::stops::Stops;
 use crate::Config;
 use crate::api::http;
 use crate::api::local::{Local, Storage};
@@ -96,6 +100,8 @@ struct Node {
     dialer: Dialer,
     membership: watch::Receiver<Option<Membership>>,
     host: Arc<HostHandle>,
+    local: Local,
+    stops: Arc<Stops>,
     purges: Arc<Purges>,
     admission: Arc<Admission>,
     connections: Arc<ConnectionBudget>,
@@ -147,7 +153,10 @@ async fn serve(options: Options, pause: Arc<Pause>) -> Result<(), Failure> {
     let memory_stamp = MemoryStamp::claim(&addresses.advertise, &path, config.stamp_dir());
     let place = memory_stamp.as_ref().ok().map(|it| it.place.clone());
     let mut safeguards = config.safeguards(&addresses.advertise, place).map_err(Failure::Stamp)?;
-    safeguards.strict_rejoin |= memory_stamp.as_ref().is_ok_and(|it| it.has_moved);
+    let has_moved = memory_stamp.as_ref().is_ok_and(|it| it.has_moved);
+    safeguards.strict_rejoin |= has_moved;
+    let (folder, is_set) = (never_restored::folder(), config.disk_never_restored);
+    let declaration = Arc::new(Declaration::new(folder, &addresses.advertise, is_set, has_moved));
     bad_sectors::give_up_small_files(&path, &dialer, &addresses.advertise, &join)
         .await
         .map_err(|error| Failure::DataDir(path.clone(), error))?;
@@ -160,8 +169,7 @@ async fn serve(options: Options, pause: Arc<Pause>) -> Result<(), Failure> {
     let stamp_places =
         StampPlaces::new(data_dir.disk.clone(), ThisMachine::read(), format, in_memory, on_disk);
     let stamp_places = Arc::new(stamp_places.map_err(Failure::Stamp)?);
-    let safeguards =
-        safeguards::check(data_dir.disk.root(), config.stamp_dir(), memory_stamp.as_ref())?;
+    let safeguards = safeguards::check(data_dir.disk.root(), &config, memory_stamp.as_ref())?;
     rebirth::prepare(data_dir.disk.clone());
     let doors = addresses.bind()?;
 
@@ -177,7 +185,6 @@ async fn serve(options: Options, pause: Arc<Pause>) -> Result<(), Failure> {
         join,
         rack: rack.clone(),
         new_rack,
-        safeguards,
         dead_after: config.dead_after,
         refill_bytes_per_s: config.refill_bytes_per_s(),
         max_age_history_bytes: config.max_age_history.as_u64() as usize,
@@ -196,9 +203,11 @@ async fn serve(options: Options, pause: Arc<Pause>) -> Result<(), Failure> {
         reserve_bytes,
         purges: purges.clone(),
         stamp_places: stamp_places.clone(),
+        safeguards,
+        declaration,
     };
-    let control =
-        Control::open(settings, data_dir.custody.clone(), disk, Local(host.clone(), storage))?;
+    let local = Local(host.clone(), storage);
+    let control = Control::open(settings, data_dir.custody.clone(), disk, local.clone())?;
     let node = Arc::new(Node {
         admission: Arc::new(Admission::new(Load {
             requests: LEAST_REQUEST_LIMIT,
@@ -223,7 +232,9 @@ async fn serve(options: Options, pause: Arc<Pause>) -> Result<(), Failure> {
         stamp_places,
         proven_date,
         dialer: addresses.shortcut(dialer),
+        stops: Arc::new(Stops::new(control.clone(), host.clone())),
         host,
+        local,
         purges,
     });
 
@@ -236,8 +247,12 @@ async fn serve(options: Options, pause: Arc<Pause>) -> Result<(), Failure> {
     let (Build { release, commit }, incarnation) = (build, node.data_dir.incarnation);
     tracing::info!(address = %addresses.listen, %incarnation, release, commit, "listening");
 
+    let terminated = async {
+        terminate.recv().await;
+        node.stops.await_turn().await;
+    };
     tokio::select! {
-        _ = terminate.recv() => {}
+        () = terminated => {}
         _ = interrupt.recv() => {}
         () = rebirth::when_due() => {}
     }
@@ -291,7 +306,7 @@ impl Node {
                 membership: self.membership.clone(),
                 security: security.clone(),
             }));
-            let router = http::router(registry, front.clone(), control.clone());
+            let router = http::router(registry, front.clone(), control.clone(), self.stops.clone());
             let router =
                 if doors.may_expose { router } else { http::for_loopback_names_only(router) };
             let (handshakes, connections) = (self.handshakes.clone(), self.connections.clone());

@@ -13,6 +13,8 @@ use flotilla_proto::v1::Safeguards;
 use rustix::fs::Access;
 
 use super::memory_stamp::{self, MemoryStamp, Nowhere, is_on_tmpfs};
+use super::never_restored;
+use crate::Config;
 use crate::os::vm_generation::{self, NoCounter};
 
 #[derive(Debug, thiserror::Error)]
@@ -45,9 +47,10 @@ pub enum SafeguardError {
 /// Call once the data directory and `stamp_dir` exist. Returns the safeguards that the node has.
 pub fn check(
     data_dir: &Path,
-    stamp_dir: Option<&Path>,
+    config: &Config,
     memory_stamp: Result<&MemoryStamp, &Nowhere>,
 ) -> Result<Safeguards, SafeguardError> {
+    let stamp_dir = config.stamp_dir();
     match vm_generation::check() {
         Err(trouble) if trouble.is_named => return Err(SafeguardError::VmClock(trouble)),
         Err(trouble) if !trouble.is_usual() => tracing::warn!(
@@ -67,18 +70,40 @@ pub fn check(
         Ok(_) => {}
     }
     if let Some(root) = named_folder("CACHE_DIRECTORY") {
-        let folder = users_folder(&root);
-        let is_writable = || Ok(rustix::fs::access(&folder, Access::WRITE_OK)?);
-        let claimed = claim_folder(&folder).and_then(|()| is_writable());
-        claimed.map_err(|error| SafeguardError::Record(folder, error))?;
-        check_outside("CACHE_DIRECTORY", &root, data_dir)?;
+        check_record_folder(&users_folder(&root), data_dir)?;
+    }
+    if config.disk_never_restored {
+        let folder = never_restored::folder();
+        check_record_folder(&folder, data_dir)?;
+        check_outlasts_a_reboot("the folder for disk_never_restored", &folder, data_dir)?;
     }
     stamp_dir.map_or(Ok(()), |it| check_stamp_dir(it, data_dir))?;
     Ok(Safeguards {
         memory_stamp: memory_stamp.is_ok(),
         stamp_dir: stamp_dir.is_some(),
         vmclock: vm_generation::check().is_ok(),
+        disk_never_restored: false,
+        waits_after_reboot: stamp_dir.is_none() || config.strict_rejoin,
     })
+}
+
+fn check_record_folder(folder: &Path, data_dir: &Path) -> Result<(), SafeguardError> {
+    let is_writable = || Ok(rustix::fs::access(folder, Access::WRITE_OK)?);
+    let claimed = claim_folder(folder).and_then(|()| is_writable());
+    claimed.map_err(|error| SafeguardError::Record(folder.into(), error))?;
+    check_outside("CACHE_DIRECTORY", folder.parent().unwrap_or(folder), data_dir)
+}
+
+fn check_outlasts_a_reboot(
+    name: &'static str,
+    path: &Path,
+    data_dir: &Path,
+) -> Result<(), SafeguardError> {
+    if is_on_tmpfs(path)? && !is_on_tmpfs(data_dir)? {
+        let trouble = "is on a tmpfs, and would prove nothing after a reboot";
+        return Err(SafeguardError::Misplaced { name, path: path.into(), trouble });
+    }
+    Ok(())
 }
 
 fn check_outside(name: &'static str, path: &Path, data_dir: &Path) -> Result<(), SafeguardError> {
@@ -94,10 +119,7 @@ fn check_outside(name: &'static str, path: &Path, data_dir: &Path) -> Result<(),
 fn check_stamp_dir(path: &Path, data_dir: &Path) -> Result<(), SafeguardError> {
     let name = "stamp_dir";
     check_outside(name, path, data_dir)?;
-    if is_on_tmpfs(path)? && !is_on_tmpfs(data_dir)? {
-        let trouble = "is on a tmpfs, and would prove nothing after a reboot";
-        return Err(SafeguardError::Misplaced { name, path: path.into(), trouble });
-    }
+    check_outlasts_a_reboot(name, path, data_dir)?;
     // It still works where only files are ever restored, and no node can know whether that is so.
     if is_one_file_system(path, data_dir)? {
         tracing::warn!(

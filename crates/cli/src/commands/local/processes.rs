@@ -61,7 +61,8 @@ impl Processes {
 
 impl Drop for Processes {
     fn drop(&mut self) {
-        self.signal(Signal::TERM);
+        // At SIGTERM, nodes that have just been asked whether they are stoppable would wait for each other.
+        self.signal(Signal::INT);
         self.signal(Signal::CONT);
         let deadline = Instant::now() + GRACE;
         while !self.running.is_empty() && Instant::now() < deadline {

@@ -380,9 +380,16 @@ impl Cluster {
     /// SIGTERM, after which the node must exit cleanly.
     pub async fn stop(&mut self, node: usize) {
         self.signal(node, Signal::TERM);
-        let process = self.processes[node].as_mut().unwrap();
-        eventually("the node exits", async || process.try_wait().unwrap().is_some()).await;
-        assert!(self.processes[node].take().unwrap().wait().unwrap().success());
+        eventually("the node exits", async || self.has_stopped(node)).await;
+    }
+
+    /// Whether a node that was told to stop has done so. It must exit cleanly.
+    pub fn has_stopped(&mut self, node: usize) -> bool {
+        if let Some(status) = self.processes[node].as_mut().and_then(|it| it.try_wait().unwrap()) {
+            self.processes[node] = None;
+            assert!(status.success());
+        }
+        self.processes[node].is_none()
     }
 
     /// Waits until the node has stopped by itself, with a failure.
@@ -527,9 +534,13 @@ impl Cluster {
 
     /// The whole response, status line included. Empty if the node does not answer.
     pub async fn http_get(&self, node: usize, path: &str) -> String {
+        self.http_call(node, "GET", path).await
+    }
+
+    pub async fn http_call(&self, node: usize, method: &str, path: &str) -> String {
         let mut response = String::new();
         if let Ok(mut stream) = TcpStream::connect(self.http(node)).await {
-            _ = stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await;
+            _ = stream.write_all(format!("{method} {path} HTTP/1.0\r\n\r\n").as_bytes()).await;
             _ = stream.read_to_string(&mut response).await;
         }
         response

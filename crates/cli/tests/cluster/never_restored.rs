@@ -1,0 +1,101 @@
+//! With `disk_never_restored`, a rebooted node vouches for itself, wherever an operator's vouch would be taken.
+
+use flotilla_proto::v1::NodeStatus;
+
+use crate::harness::{Cluster, eventually};
+use crate::reboots::assert_resumes_in_time;
+
+const SETTING: &str = "disk_never_restored = true";
+const VOUCHES: &str = "counts on the word of `disk_never_restored`";
+
+async fn await_declared(cluster: &Cluster) {
+    let is_declared = |it: &NodeStatus| it.safeguards.is_some_and(|it| it.disk_never_restored);
+    eventually("it is in force", async || cluster.status().await.nodes.iter().all(is_declared))
+        .await;
+}
+
+async fn declared() -> Cluster {
+    let cluster = Cluster::with_config(SETTING).await;
+    cluster.run("put lobby topic news").await.text();
+    await_declared(&cluster).await;
+    cluster
+}
+
+async fn assert_waits(cluster: &Cluster, node: usize, reason: &str) {
+    eventually("it says why it waits", async || cluster.log_text(node).contains(reason)).await;
+    cluster.run("get lobby topic --timeout 2s").await.fails(1, "flotilla vouch");
+}
+
+#[tokio::test]
+async fn two_declared_nodes_resume_after_a_power_loss_on_all_and_their_numbers_skip() {
+    let mut cluster = declared().await;
+    assert!(cluster.run("status").await.text().contains("or for `flotilla vouch`: none;"));
+    let before = cluster.client().await.append("lobby", "messages", "before").await.unwrap();
+    for running in [0..3, 0..2] {
+        cluster.cut_power(running);
+        (0..2).for_each(|node| cluster.restart(node));
+        assert_resumes_in_time(&cluster).await;
+    }
+    let after = cluster.client().await.append("lobby", "messages", "after").await.unwrap();
+    assert!(after > before + 1_000_000, "{before} and {after}");
+}
+
+#[tokio::test]
+async fn a_declared_node_whose_peers_are_up_is_confirmed_by_them() {
+    let mut cluster = declared().await;
+    cluster.cut_power([0]);
+    cluster.restart(0);
+    cluster.await_whole().await;
+    cluster.await_proved().await;
+    assert!(!cluster.log_text(0).contains(VOUCHES));
+}
+
+#[tokio::test]
+async fn a_setting_that_is_first_seen_after_the_reboot_counts_for_nothing() {
+    let mut cluster = Cluster::start().await;
+    assert!(cluster.run("status").await.text().contains("or for `flotilla vouch`: all;"));
+    cluster.cut_power(0..3);
+    cluster.configure(SETTING);
+    (0..2).for_each(|node| cluster.restart(node));
+    assert_waits(&cluster, 0, "has not been recorded").await;
+    cluster.restart(2);
+    await_declared(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_declaration_is_void_for_a_disk_at_another_path() {
+    let mut cluster = declared().await;
+    cluster.cut_power(0..3);
+    cluster.shell("cp -a node-0 node-7").await;
+    cluster.restart_on(0, 7);
+    cluster.restart(1);
+    assert_waits(&cluster, 0, "has not been recorded").await;
+}
+
+#[tokio::test]
+async fn a_declared_node_that_may_have_left_a_stamp_behind_waits() {
+    let mut cluster = declared().await;
+    cluster.cut_power(0..3);
+    cluster.shell("echo garbled > node-0/stamp-places").await;
+    (0..2).for_each(|node| cluster.restart(node));
+    assert_waits(&cluster, 0, "it may have left a stamp").await;
+}
+
+#[tokio::test]
+async fn a_declared_node_that_knows_its_disk_to_be_old_loses_no_write() {
+    let mut cluster = declared().await;
+    cluster.kill([1, 2]);
+    cluster.shell("cp -a node-1 copy").await;
+    cluster.restart(1);
+    cluster.run("put lobby topic later").await.text();
+    cluster.kill([0, 1]);
+    cluster.shell("rm -r node-1; mv copy node-1").await;
+    (1..3).for_each(|node| cluster.restart(node));
+
+    let is_restored = |it: &NodeStatus| it.restored && it.waits_for == [1];
+    eventually("it waits", async || cluster.status().await.nodes.iter().any(is_restored)).await;
+    assert_eq!(cluster.run("get lobby topic --timeout 4s").await.status, Some(1));
+    assert!(!cluster.log_text(1).contains(VOUCHES));
+    cluster.restart(0);
+    assert_eq!(cluster.run("get lobby topic").await.text().trim(), "later");
+}

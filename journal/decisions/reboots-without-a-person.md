@@ -1,0 +1,26 @@
+# Reboots without a person
+
+**The problem.** After a power loss, [a rebooted node waits for both peers](unproved-disks-wait.md) of each shard. So one machine that stays off stops all of its shards until somebody vouches, which is 1% of them on 300 nodes.
+`stamp_dir` avoids that, but needs a second disk and doubles a write's median. Many operators simply never restore a disk in place, and had no way to say so.
+
+## Where the operator's word is kept
+
+| Option | Verdict |
+|---|---|
+| The setting alone | A configuration is copied to every machine, and so would cover a clone or a volume that was mounted elsewhere. It would also cover a disk that was rolled back before it was set |
+| A token in the setting, made from the node, its machine and its path | It binds well, but every node needs a configuration of its own, which a StatefulSet cannot give |
+| A mark in the data directory | It travels with every copy, which is the one case that matters |
+| **The setting, and a record beside the machine's record of its cluster** | Built. The node writes it only while its disk is known to be current, and deletes it at any start that differs |
+
+A void record is made again once peers have confirmed the disk. Asking for a person there would bring back the wait that the setting is meant to end, and confirmation by both peers is as good evidence as the first record had.
+
+## When the node vouches
+
+At once would be simplest. But a vouch makes terms leap and numbers skip, and peers that confirm a disk are better evidence. So the node waits until every neighbour has had its time to convict the disk,
+and vouches only if some replica then waits for a peer that cannot answer. A rolling reboot of a healthy cluster never uses the setting. The vouch is the very call that `flotilla vouch` makes, so it refuses in the same cases.
+
+## A cheaper `stamp_dir`: not built
+
+The stamp is synced after the log, so a write waits for two syncs in a row. Syncing both at once was worked through on paper, and fails.
+A power loss can then leave the stamp one batch ahead of the log. That is also exactly what a rollback to just before an acknowledged batch leaves, so the node could prove nothing, and under load that would be a common result of a power loss.
+It would work if the stamp held the last batch itself, so that the log could be completed from it. That writes every byte twice, and changes the log's recovery, so it is left for when somebody measures that it pays.
