@@ -15,7 +15,7 @@ together = $(stage) $(MAKE) --jobs --keep-going --output-sync=target --no-print-
 FLOTILLA_BUILD_DIR ?= target
 deliver = $(if $(filter target,$(FLOTILLA_BUILD_DIR)),,install -D $(FLOTILLA_BUILD_DIR)/release/$1 target/release/$1)
 
-.PHONY: quick quick-tests compile compile-tests lint-rust install-s3 install-browser test-go test-python test-node build-node node-package test-chat
+.PHONY: check-chart quick quick-tests compile compile-tests lint-rust install-s3 install-browser test-go test-python test-node build-node node-package test-chat
 .PHONY: drills build release check-release test lint sim planted test-clients test-gateway conformance-scripts test-benchmarks check-peers check-kafka check-floor check-compare stubs fixtures test-faults known-stalls long-checks check-upgrade faults client-faults drivers faults-tool bench bench-operations compare fuzz demo audit tools
 
 # Leaves the binary at target/release/flotilla.
@@ -40,11 +40,11 @@ check-release:
 # Nothing runs beside the Rust tests or the fault runs, which time what they see. Only one apt-get can run at once.
 test: export FLOTILLA_BUILD_DIR := target/binary
 test: tools
-	@for purpose in browser clients javascript rivals faults; do $(stage) scripts/install-tools.sh $$purpose || exit; done
+	@for purpose in browser clients javascript rivals faults helm; do $(stage) scripts/install-tools.sh $$purpose || exit; done
 	$(stage) cargo fmt --all --check
 	$(stage) faults/planted/check.sh
 	$(stage) scripts/known-issues.sh
-	$(together) compile-tests compile lint-rust lint build-node install-s3 faults-tool check-peers check-kafka
+	$(together) compile-tests compile lint-rust lint build-node install-s3 faults-tool check-peers check-kafka check-chart
 	$(stage) cargo test $(CARGO_FLAGS) --workspace --no-fail-fast
 	@if command -v promtool >/dev/null; then $(stage) promtool test rules deploy/alerts.test.yml; \
 	 else echo "Not running the alert rules' tests, which need Prometheus's promtool."; fi
@@ -146,6 +146,10 @@ conformance-scripts: target/conformance/installed
 test-benchmarks:
 	@scripts/install-tools.sh rivals
 	$(stage) $(MAKE) --jobs 4 check-peers check-kafka check-floor check-compare
+
+check-chart:
+	@scripts/install-tools.sh helm
+	scripts/check-chart.sh
 
 check-peers:
 	! gofmt -l benchmarks | grep .

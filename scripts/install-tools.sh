@@ -3,7 +3,7 @@
 # With the argument `faults`, it sees to what the fault runs need as well, with `browser` to what
 # the tests of the console and of clocks need, with `clients` to Go and Python, with `javascript` to npm,
 # with `rivals` to what the comparison needs,
-# with `s3` to the server that backups are tested against, with `release` to what a profile-guided build and its
+# with `s3` to the server that backups are tested against, with `helm` to Helm, with `release` to what a profile-guided build and its
 # packages need, and with `containers` to what their check needs.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -97,12 +97,18 @@ fi
 
 ! needs_go || have_go || fail "Install Go 1.21 or later: see https://go.dev/dl"
 
-if [[ $purpose == s3 && ! -x target/s3/bin/minio ]] && ! have minio; then
+# Takes a program, and the package that has it. Debian has neither of these.
+from_conda_forge() {
+  local conda
+  [[ ! -x target/$purpose/bin/$1 ]] && ! have "$1" || return 0
   conda=$(command -v micromamba || command -v mamba || command -v conda) ||
-    fail "Put MinIO's server, minio, on the PATH. Or install micromamba or conda, and it will be fetched from conda-forge."
-  echo "Installing MinIO into target/s3" >&2
-  "$conda" create --quiet --yes --prefix "$PWD/target/s3" --override-channels --channel conda-forge minio-server
-fi
+    fail "Put $1 on the PATH. Or install micromamba or conda, and $2 will be fetched from conda-forge."
+  echo "Installing $2 into target/$purpose" >&2
+  "$conda" create --quiet --yes --prefix "$PWD/target/$purpose" --override-channels --channel conda-forge "$2"
+}
+
+[[ $purpose != s3 ]] || from_conda_forge minio minio-server
+[[ $purpose != helm ]] || from_conda_forge helm kubernetes-helm
 
 if [[ $purpose == release && ! -x ${LLVM_PROFDATA:-$(rustc --print target-libdir)/../bin/llvm-profdata} ]]; then
   rustup component add llvm-tools ||

@@ -1,55 +1,27 @@
-# Three secured nodes. deploy/README.md says how to make the Secret and found the cluster.
-apiVersion: v1
-kind: Service
-metadata:
-  name: flotilla
-spec:
-  clusterIP: None
-  # Nodes become ready only by talking to each other, so they need their names before that.
-  publishNotReadyAddresses: true
-  selector: { app: flotilla }
-  ports:
-    - { name: grpc, port: 7400 }
-    - { name: http, port: 7401 }
----
-apiVersion: v1
-kind: ConfigMap
-metadata:
-  name: flotilla
-data:
-  flotilla.toml: |
-    memory = "4 GiB"
-    disk_reserve = "5 GiB"
-    dead_after = "15m"
----
-apiVersion: policy/v1
-kind: PodDisruptionBudget
-metadata:
-  name: flotilla
-spec:
-  maxUnavailable: 1
-  selector:
-    matchLabels: { app: flotilla }
+{{- range .Values.zones }}
+{{- $labels := dict "app" $.Release.Name }}
+{{- with .name }}{{ $_ := set $labels "flotilla/zone" . }}{{ end }}
 ---
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
-  name: flotilla
+  name: {{ include "flotilla.set" (list $.Release .) }}
 spec:
-  serviceName: flotilla
-  replicas: 3
+  serviceName: {{ $.Release.Name }}
+  replicas: {{ .replicas }}
   # The first pod cannot become ready alone.
   podManagementPolicy: Parallel
   selector:
-    matchLabels: { app: flotilla }
+    matchLabels: {{ toJson $labels }}
   template:
     metadata:
-      labels: { app: flotilla }
+      labels: {{ toJson $labels }}
+      # A node reads its configuration only when it starts.
+      annotations: { flotilla/config: {{ include "flotilla.config" $ | sha256sum | quote }} }
     spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
-      # The longest that the preStop hook can wait. After that the pod is killed regardless.
-      terminationGracePeriodSeconds: 3600
+      terminationGracePeriodSeconds: {{ $.Values.terminationGracePeriodSeconds | int64 }}
       securityContext:
         runAsNonRoot: true
         runAsUser: 7400
@@ -58,23 +30,32 @@ spec:
         # By default every mount visits every file.
         fsGroupChangePolicy: OnRootMismatch
         seccompProfile: { type: RuntimeDefault }
+      {{- with .zone }}
+      nodeSelector: {{ dict $.Values.zoneLabel . | toJson }}
+      {{- end }}
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
-                matchLabels: { app: flotilla }
+                matchLabels: { app: {{ $.Release.Name | quote }} }
       containers:
         - name: flotilla
-          image: flotilla:latest
+          image: {{ $.Values.image | quote }}
           args:
             - node
             - --data-dir=/data/node
             - --listen=0.0.0.0:7400
             - --http=0.0.0.0:7401
             # This is the node's identity: the pod's name, which lasts, and never its IP address.
-            - --advertise=$(POD).flotilla.$(NAMESPACE).svc:7400
-            - --join=flotilla-0.flotilla.$(NAMESPACE).svc:7400,flotilla-1.flotilla.$(NAMESPACE).svc:7400,flotilla-2.flotilla.$(NAMESPACE).svc:7400
+            - --advertise=$(POD).{{ $.Release.Name }}.$(NAMESPACE).svc:7400
+            - --join={{ include "flotilla.seeds" $ }}
+            {{- with .name }}
+            - --rack={{ . }}
+            {{- end }}
+            {{- if .newRack }}
+            - --new-rack
+            {{- end }}
             - --config=/etc/flotilla/flotilla.toml
             - --certs=/certs
           env:
@@ -94,6 +75,7 @@ spec:
             periodSeconds: 2
           lifecycle:
             # A node is ready before it has caught up, so the next pod waits here until it may stop.
+            # Pods of several zones may all hear yes. At the SIGTERM that follows, they take turns.
             preStop:
               exec:
                 command:
@@ -105,10 +87,7 @@ spec:
                         read -r _ code _ <&3 && [ "$code" = 200 ]
                     )
                     until stoppable; do sleep 2; done
-          resources:
-            # No limit on CPU: a throttled node stalls all of its shards at once.
-            requests: { cpu: "4", memory: 8Gi }
-            limits: { memory: 8Gi }
+          resources: {{ toJson $.Values.resources }}
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
@@ -122,19 +101,26 @@ spec:
       volumes:
         # A tmpfs that outlives the container, so that a crash is not taken for a reboot.
         - { name: stamp, emptyDir: { medium: Memory, sizeLimit: 16Mi } }
-        - { name: config, configMap: { name: flotilla } }
-        - { name: certs, secret: { secretName: flotilla-certs, defaultMode: 0440 } }
+        - { name: config, configMap: { name: {{ $.Release.Name | quote }} } }
+        - { name: certs, secret: { secretName: {{ $.Values.certsSecret | quote }}, defaultMode: 0440 } }
   volumeClaimTemplates:
     - metadata:
         name: data
       spec:
         accessModes: [ReadWriteOnce]
+        {{- with $.Values.storage.className }}
+        storageClassName: {{ quote . }}
+        {{- end }}
         resources:
-          requests: { storage: 100Gi }
+          requests: { storage: {{ $.Values.storage.size | quote }} }
     # Records which cluster the pod is in. It must outlast both the pod and a lost data volume.
     - metadata:
         name: cache
       spec:
         accessModes: [ReadWriteOnce]
+        {{- with $.Values.storage.className }}
+        storageClassName: {{ quote . }}
+        {{- end }}
         resources:
           requests: { storage: 1Gi }
+{{- end }}
