@@ -20,7 +20,7 @@ pub fn summary(status: &ClusterStatus) -> String {
     };
     format!(
         "\nsafeguards of {} nodes: a stamp in memory on {}; stamp_dir on {}; VMClock on {}\n\
-         after a reboot beside an absent peer, nodes that would wait for it or for `flotilla vouch`: {}; \
+         after a reboot beside an absent peer, nodes that would wait for it or for a person: {}; \
          nodes that would go by disk_never_restored: {}",
         nodes.len(),
         which(|it| it.memory_stamp),

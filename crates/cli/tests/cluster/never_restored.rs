@@ -29,7 +29,7 @@ async fn assert_waits(cluster: &Cluster, node: usize, reason: &str) {
 #[tokio::test]
 async fn two_declared_nodes_resume_after_a_power_loss_on_all_and_their_numbers_skip() {
     let mut cluster = declared().await;
-    assert!(cluster.run("status").await.text().contains("or for `flotilla vouch`: none;"));
+    assert!(cluster.run("status").await.text().contains("or for a person: none;"));
     let before = cluster.client().await.append("lobby", "messages", "before").await.unwrap();
     for running in [0..3, 0..2] {
         cluster.cut_power(running);
@@ -53,7 +53,7 @@ async fn a_declared_node_whose_peers_are_up_is_confirmed_by_them() {
 #[tokio::test]
 async fn a_setting_that_is_first_seen_after_the_reboot_counts_for_nothing() {
     let mut cluster = Cluster::start().await;
-    assert!(cluster.run("status").await.text().contains("or for `flotilla vouch`: all;"));
+    assert!(cluster.run("status").await.text().contains("or for a person: all;"));
     cluster.cut_power(0..3);
     cluster.configure(SETTING);
     (0..2).for_each(|node| cluster.restart(node));
