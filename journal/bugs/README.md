@@ -294,6 +294,8 @@
 - [Backups and restores were given up while they made progress](slow-transfers-timed-out.md)
 - [Small calls waited on a client's last, slow link (open)](small-calls-waited-on-a-last-slow-link.md)
 - [Floods take a small node past its `memory`](small-node-passed-its-memory.md)
+- [`release` approved a set of snapshots that `recover` then refused](release-missed-replaced-disks.md)
+- [A leaving node was removed while it had the only copy of a rescued shard](rescued-onto-a-leaving-node.md)
 - [A set of snapshots held no replica of a shard that was moving](snapshots-missed-a-move.md)
 - [A damaged snapshot proved a shard whole, and a copy from before a move passed for a survivor](damaged-snapshot-proved-a-shard-whole.md)
 - [Snapshots read the disk many times over, so a catch-up lasted as long as the load](snapshots-read-the-disk-many-times-over.md)

@@ -55,6 +55,7 @@ With the disks copied in random order only 5 sets in 20,000 lost a write, which 
 
 - **Applying any move, epoch or recovery of the directory drops the field.** So no list of the changes that void a hold has to be complete, and a wrong clock can only change how long joins wait.
 - **A repair is never put off.** A dead node's replicas are rebuilt, and a join goes ahead while any replica has nowhere to go. A set can be taken again, and a second disk may die meanwhile.
+- **It records each node's incarnation.** At first it did not, and [`release` approved sets that `recover` refused](../bugs/release-missed-replaced-disks.md).
 - **The directory gives the verdict.** Our first sketch had the command compare versions after the release, where a join that had been waiting would have voided a good set.
 
 The fault `held-snapshots` takes such a set under load while a node waits to join and others crash, then grows, purges, restores and checks every earlier write.
@@ -63,5 +64,4 @@ The fault `held-snapshots` takes such a set under load while a node waits to joi
 
 - A disk that had gone back before its snapshot was taken, or whose WAL and stamp are both older than the rest, is a snapshot of that earlier time. Nothing on it says otherwise.
 - Without `--snapshots`, a set that lacks two of a shard's disks is recovered as any lost majority is.
-- Two replaced disks of one shard during a hold do not void it. `--snapshots` refuses that set (`release-misses-replaced-disks`). The map does not learn of a new incarnation, so the hold would have to record every node's, and `release` ask them all.
 - The hour is still there, with its cases in `recover`, purges and capacity. It can go once operators have had a release in which to adopt `hold`.

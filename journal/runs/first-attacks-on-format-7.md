@@ -24,7 +24,7 @@ The rules had been modelled, and their authors' own tests and 3,000 seeds each h
 | | A part was taken after one that 0.3 had left unfinished | Stuck import | Fixed |
 
 The testers did not see the fixes. Their scripts were run on them by those who made them.
-One fresh simulator seed also found [an older loss](../bugs/rescued-onto-a-leaving-node.md), which real processes then showed. It is open.
+One fresh simulator seed also found [an older loss](../bugs/rescued-onto-a-leaving-node.md), which real processes then showed. It has since been fixed.
 
 ## What held
 

@@ -1,16 +1,19 @@
 //! A hold keeps every replica where it is while an operator takes snapshots of the disks.
 //!
 //! It only puts off the changes that can wait. A repair goes ahead, and the map then drops the hold, as it does at any
-//! move or recovery. So the verdict of a release rests on the map alone: a clock decides only how long changes wait.
+//! move or recovery. The map does not learn that a disk was replaced, so the hold records each node's, and a release
+//! compares them. A clock decides only how long changes wait.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flotilla_placement::ClusterMap;
 use flotilla_proto::v1::change_nodes_request::Action;
 use flotilla_proto::v1::{HoldReply, HoldRequest, ReleaseRequest};
-use flotilla_types::{FormatVersion, NodeId, WallTime};
+use flotilla_types::{FormatVersion, Incarnation, NodeId, WallTime};
 use tonic::Status;
 
+use crate::survey::Survey;
 use crate::wire::change::Kind;
 
 pub const LONGEST_HOLD: Duration = Duration::from_secs(86_400);
@@ -67,6 +70,33 @@ pub(crate) fn place(
     Ok(WallTime(now.0 + wanted.max(time_left(map, now).unwrap_or_default()).as_millis() as u64))
 }
 
+fn disks(survey: &Survey) -> BTreeMap<NodeId, Incarnation> {
+    let reports = survey.reports.iter();
+    reports.filter_map(|(&node, it)| Some((node, Incarnation(it.incarnation?)))).collect()
+}
+
+/// A node that does not answer keeps the disk that the hold has for it, if there is a hold.
+pub(crate) fn disks_to_hold(
+    map: &ClusterMap,
+    survey: &Survey,
+) -> Result<BTreeMap<NodeId, Incarnation>, Status> {
+    let mut held = map.hold().map(|hold| hold.disks.clone()).unwrap_or_default();
+    held.extend(disks(survey));
+    two_of_a_shard(map, |node| !held.contains_key(&node)).map_or(Ok(held), |it| Err(silent(it)))
+}
+
+/// Two nodes that pass `test`, and have the same shard. The directory needs no whole snapshot.
+fn two_of_a_shard(map: &ClusterMap, test: impl Fn(NodeId) -> bool) -> Option<[NodeId; 2]> {
+    map.shards().take(map.shard_count() as usize).find_map(|shard| {
+        let mut nodes = map.replicas(shard).iter().copied().filter(|&node| test(node));
+        Some([nodes.next()?, nodes.next()?])
+    })
+}
+
+fn silent([a, b]: [NodeId; 2]) -> Status {
+    Status::aborted(format!("nodes {a} and {b} share a shard, and one of them must answer"))
+}
+
 /// From a map that has had the hold placed.
 pub(crate) fn reply(map: &ClusterMap) -> Result<HoldReply, Status> {
     map.hold()
@@ -75,17 +105,41 @@ pub(crate) fn reply(map: &ClusterMap) -> Result<HoldReply, Status> {
     Ok(HoldReply { ticket, moving: map.moving().len() as u32 })
 }
 
-/// Succeeds if the hold may end: either it is abandoned, or nothing has moved since the ticket was given.
-pub(crate) fn check_release(map: &ClusterMap, request: ReleaseRequest) -> Result<(), Status> {
-    let is_unbroken =
-        map.hold().is_some_and(|it| (it.since..=map.version()).contains(&request.ticket));
-    match request.abandon || is_unbroken {
-        true => Ok(()),
-        false => Err(Status::failed_precondition(
-            "no hold with that ticket is in force: replicas have moved, the cluster was recovered, or it was \
-             released already. Snapshots that were taken under it may not be a whole set, so take them again",
-        )),
+/// Succeeds if the hold may end: either it is abandoned, or nothing has moved since the ticket was given, and a
+/// majority of each shard's nodes still have the disks that they had. A snapshot of an earlier disk has no vote in
+/// [the proof](crate::recover::Gaps) that a set is whole.
+pub(crate) fn check_release(
+    map: &ClusterMap,
+    survey: &Survey,
+    request: ReleaseRequest,
+) -> Result<(), Status> {
+    if request.abandon {
+        return Ok(());
     }
+    let void = |why: &str| {
+        Status::failed_precondition(format!(
+            "{why}. Snapshots that were taken under it may not be a whole set, so take them again"
+        ))
+    };
+    let hold = map.hold().filter(|it| (it.since..=map.version()).contains(&request.ticket));
+    let hold = hold.ok_or_else(|| {
+        void(
+            "no hold with that ticket is in force: replicas have moved, a disk was replaced, the cluster was \
+             recovered, or it was released already",
+        )
+    })?;
+    let now = disks(survey);
+    let is_other = |node| {
+        hold.disks.get(&node).is_none_or(|held| now.get(&node).is_some_and(|disk| disk != held))
+    };
+    if let Some([a, b]) = two_of_a_shard(map, is_other) {
+        return Err(void(&format!(
+            "nodes {a} and {b} share a shard, and each has had its disk replaced during the hold, or was down \
+             when it began"
+        )));
+    }
+    two_of_a_shard(map, |node| is_other(node) || !now.contains_key(&node))
+        .map_or(Ok(()), |it| Err(silent(it)))
 }
 
 #[cfg(test)]
@@ -95,7 +149,6 @@ mod tests {
     use tonic::Code;
 
     use super::*;
-    use crate::survey::Survey;
     use crate::{policy, wire};
 
     const MINUTE: u64 = 60_000;
@@ -103,8 +156,21 @@ mod tests {
 
     /// Decides one change at `now`, with all nodes up but the fourth, and applies the outcome as another node would.
     fn change(map: &mut ClusterMap, now: u64, change: Kind) -> Result<(), Code> {
-        let up = map.nodes().iter().filter(|node| node.id != NodeId(4));
-        let survey = Survey { reports: up.map(|node| (node.id, Default::default())).collect() };
+        let up = Vec::from_iter(map.nodes().iter().map(|it| (it.id.0, 0)).filter(|it| it.0 != 4));
+        change_with(map, now, &up, change)
+    }
+
+    /// `disks` has the nodes that are up, each with its incarnation.
+    fn change_with(
+        map: &mut ClusterMap,
+        now: u64,
+        disks: &[(u32, u64)],
+        change: Kind,
+    ) -> Result<(), Code> {
+        let report = |&(node, disk)| {
+            (NodeId(node), wire::NodeReport { incarnation: Some(disk), ..Default::default() })
+        };
+        let survey = Survey { reports: disks.iter().map(report).collect() };
         let (planner, rules) = (&mut Planner::new(Default::default()), &mut Default::default());
         let mut decision =
             policy::decide(map, &survey, planner, rules, &[change], WallTime(now), 0);
@@ -180,6 +246,30 @@ mod tests {
         assert_eq!(change(&mut map, NOON + 9 * MINUTE, join()), Err(Code::Aborted));
         change(&mut map, NOON + 99 * MINUTE, release(ticket)).unwrap();
         assert_eq!(map.hold(), None);
+    }
+
+    #[test]
+    fn a_release_needs_two_of_each_shards_disks_to_be_those_that_were_held() {
+        for (disks, verdict) in [
+            (&[(1, 0), (2, 0), (3, 9)][..], Ok(())),
+            (&[(1, 0), (2, 0)], Ok(())),
+            (&[(1, 0), (2, 9)], Err(Code::Aborted)),
+            (&[(1, 0)], Err(Code::Aborted)),
+            (&[(1, 0), (2, 9), (3, 9)], Err(Code::FailedPrecondition)),
+        ] {
+            let (mut map, ticket) = held(3);
+            assert_eq!(change_with(&mut map, NOON, disks, release(ticket)), verdict, "{disks:?}");
+        }
+    }
+
+    #[test]
+    fn a_hold_that_finds_other_disks_voids_the_earlier_ticket_and_gives_a_good_one() {
+        let ((mut map, first), disks) = (held(3), &[(1, 0), (2, 9), (3, 9)]);
+        change_with(&mut map, NOON, disks, hold(10)).unwrap();
+        let second = reply(&map).unwrap().ticket.unwrap();
+        change_with(&mut map, NOON, disks, release(first)).unwrap_err();
+        change_with(&mut map, NOON, disks, release(second)).unwrap();
+        assert_eq!(change_with(&mut map, NOON, &[(1, 0)], hold(10)), Err(Code::Aborted));
     }
 
     #[test]

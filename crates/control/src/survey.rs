@@ -361,6 +361,7 @@ pub(crate) async fn own_report<L: LocalNode>(
     let stalled = report.stalled.iter().filter(|(shard, _)| *shard != ShardId::DIRECTORY);
     Some(wire::NodeReport {
         id: me.0,
+        incarnation: Some(node.incarnation.0),
         release: node.settings.build.release.into(),
         commit: node.settings.build.commit.into(),
         newest_format: FormatVersion::newest().0,

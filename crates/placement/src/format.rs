@@ -8,13 +8,15 @@
 //!          list(rules)                              those that await confirmation, if any do
 //!          time                                     of the last backup
 //!          list(name) place list(shard place)       names, that of the last move, that of each shard's last rescue
-//!          list(version time)                       the hold, if there is one. From format 7
+//!          list(version time disks)                 the hold, if there is one. From format 7
 //! delta  = format:u8(5) version epoch
 //!          list(node) list(shard ids) list(shard)   nodes, targets, settled
 //!          list(token) list(rules)                  splits, maximum ages if they change, and then any new proposal
 //!          list(time)                               of a backup
 //!          list(name list(shard))                   any new name, and the shards that are rescued under it
-//!          list(time)                               when the hold ends, if that changes. From format 7
+//!          list(time disks)                         when the hold ends, if that changes. From format 7
+//!          list(shard id)                           holders that a recovery adds. From format 7
+//! disks  = list(id incarnation:u64)
 //! name   = blob
 //! epoch  = number offset
 //! node   = id addr:blob rack:blob incarnation:u64 state:u8
@@ -71,9 +73,10 @@ impl ClusterMap {
             false => put_reached(&mut out, &self.reached),
         }
         if self.format >= FormatVersion::V7 {
-            put_list(&mut out, self.hold, |out, hold| {
+            put_list(&mut out, &self.hold, |out, hold| {
                 out.varint(hold.since);
                 out.varint(hold.until.0);
+                put_disks(out, &hold.disks);
             });
         }
         out
@@ -139,20 +142,29 @@ impl Delta {
         assert!(self.max_ages.is_some() || self.proposed_max_ages.is_none());
         put_rules(&mut out, self.version, self.max_ages.iter().chain(&self.proposed_max_ages));
         put_list(&mut out, self.backup, |out, time| out.varint(time.0));
-        assert!(self.format >= FormatVersion::V7 || self.naming.is_none());
+        assert!(
+            self.format >= FormatVersion::V7 || self.naming.is_none() && self.holders.is_empty()
+        );
         match self.format >= FormatVersion::V7 {
             true => put_list(&mut out, &self.naming, |out, naming| naming.encode(out)),
             false => put_reached(&mut out, &self.reached),
         }
         if self.format >= FormatVersion::V7 {
-            put_list(&mut out, self.held_until, |out, time| out.varint(time.0));
+            put_list(&mut out, self.held_until, |out, time| {
+                out.varint(time.0);
+                put_disks(out, &self.held_disks);
+            });
+            put_list(&mut out, &self.holders, |out, (shard, node)| {
+                out.varint(shard.0.into());
+                out.varint(node.0.into());
+            });
         }
         out
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Delta, Malformed> {
         let (format, input) = &mut begin(bytes)?;
-        let mut lists;
+        let (mut lists, held);
         let delta = Delta {
             format: format_of(bytes),
             version: input.varint()?,
@@ -173,7 +185,12 @@ impl Delta {
             },
             reached: reached(input, *format)?,
             naming: optional_from_7(input, format_of(bytes), Naming::decode)?,
-            held_until: optional_from_7(input, format_of(bytes), time)?,
+            held_until: {
+                held = optional_from_7(input, format_of(bytes), |it| Ok((time(it)?, disks(it)?)))?;
+                held.as_ref().map(|it| it.0)
+            },
+            held_disks: held.map(|it| it.1).unwrap_or_default(),
+            holders: list_from_7(input, format_of(bytes), |it| Ok((shard(it)?, node_id(it)?)))?,
         };
         input.is_empty().then_some(delta).ok_or(Malformed("bytes follow the delta"))
     }
@@ -216,6 +233,13 @@ fn put_reached(out: &mut Vec<u8>, reached: &BTreeMap<NodeId, Epoch>) {
     put_list(out, reached, |out, (node, epoch)| {
         out.varint(node.0.into());
         out.varint(epoch.0.into());
+    });
+}
+
+fn put_disks(out: &mut Vec<u8>, disks: &BTreeMap<NodeId, Incarnation>) {
+    put_list(out, disks, |out, (node, incarnation)| {
+        out.varint(node.0.into());
+        out.fixed(incarnation.0);
     });
 }
 
@@ -273,11 +297,23 @@ fn optional_from_7<T>(
     format: FormatVersion,
     item: impl Fn(&mut Decoder) -> Result<T, Malformed>,
 ) -> Result<Option<T>, Malformed> {
-    Ok(if format < FormatVersion::V7 { None } else { list::<_, Vec<_>>(input, item)?.pop() })
+    Ok(list_from_7(input, format, item)?.pop())
+}
+
+fn list_from_7<T>(
+    input: &mut Decoder,
+    format: FormatVersion,
+    item: impl Fn(&mut Decoder) -> Result<T, Malformed>,
+) -> Result<Vec<T>, Malformed> {
+    if format < FormatVersion::V7 { Ok(Vec::new()) } else { list(input, item) }
+}
+
+fn disks(input: &mut Decoder) -> Result<BTreeMap<NodeId, Incarnation>, Malformed> {
+    list(input, |input| Ok((node_id(input)?, Incarnation(input.fixed()?))))
 }
 
 fn hold(input: &mut Decoder) -> Result<Hold, Malformed> {
-    Ok(Hold { since: input.varint()?, until: time(input)? })
+    Ok(Hold { since: input.varint()?, until: time(input)?, disks: disks(input)? })
 }
 
 fn shard(input: &mut Decoder) -> Result<ShardId, Malformed> {

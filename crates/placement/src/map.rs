@@ -102,12 +102,14 @@ impl fmt::Debug for Replicas {
 }
 
 /// An operator's wish that no replica move. The map drops it as soon as one does, or an epoch begins.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Hold {
-    /// The first version that had it.
+    /// The first version that had it, with these disks.
     pub since: u64,
     /// After this it puts nothing off, but still shows that nothing has moved.
     pub until: WallTime,
+    /// Of the nodes that answered when it was placed.
+    pub disks: BTreeMap<NodeId, Incarnation>,
 }
 
 /// The nodes of a cluster, and the tokens and the target of every shard.
@@ -151,6 +153,9 @@ pub struct Delta {
     pub targets: Vec<(ShardId, Replicas)>,
     /// Shards that are confirmed to have reached the target they had before this delta.
     pub settled: Vec<ShardId>,
+    /// Nodes on which a recovery has found a shard, or is about to rescue it. Each becomes one of the shard's
+    /// previous replicas, so it is needed until the shard has settled again. None before format 7.
+    pub holders: Vec<(ShardId, NodeId)>,
     /// The whole list, if it gets a new version. It settles any proposal.
     pub max_ages: Option<Vec<MaxAgeRule>>,
     /// Only with `max_ages`: a new proposal. None before format 6.
@@ -159,6 +164,8 @@ pub struct Delta {
     pub backup: Option<WallTime>,
     /// When the hold is to end, if that changes. 0 lifts it. None before format 7.
     pub held_until: Option<WallTime>,
+    /// Only with `held_until`. Any others than the hold had make it a new hold.
+    pub held_disks: BTreeMap<NodeId, Incarnation>,
     /// Nodes that now have a later epoch on their disks. Only release 0.3 makes a delta with any.
     pub reached: BTreeMap<NodeId, Epoch>,
     /// The history gets a new name. None before format 7.
@@ -241,8 +248,8 @@ impl ClusterMap {
         self.last_backup
     }
 
-    pub fn hold(&self) -> Option<Hold> {
-        self.hold
+    pub fn hold(&self) -> Option<&Hold> {
+        self.hold.as_ref()
     }
 
     pub fn epoch_start(&self) -> EpochStart {
@@ -323,7 +330,8 @@ impl ClusterMap {
         self.index(shard).map_or(&[], |index| &self.targets[index])
     }
 
-    /// Every node of the targets that a moving shard has had since it last settled.
+    /// Every node of the targets that a moving shard has had since it last settled, and any other on which a
+    /// recovery has found it.
     pub fn previous_replicas(&self, shard: ShardId) -> &[NodeId] {
         self.previous.get(&shard).map_or(&[], Vec::as_slice)
     }
@@ -370,6 +378,16 @@ impl ClusterMap {
         self.proposed_max_ages.get_or_insert(own.rules);
     }
 
+    /// Has `shard` count as moving from `node` to its target, until a leader that has this version confirms it.
+    pub fn add_holder(&mut self, shard: ShardId, node: NodeId) {
+        let target = self.replicas(shard).to_vec();
+        let previous = self.previous.entry(shard).or_insert(target);
+        if !previous.contains(&node) {
+            previous.push(node);
+        }
+        (self.moves_version, self.hold) = (self.version, None);
+    }
+
     /// Advances to the next version. After an error nothing has changed.
     pub fn apply(&mut self, delta: &Delta) -> Result<(), DeltaError> {
         self.check(delta)?;
@@ -409,9 +427,12 @@ impl ClusterMap {
                 }
             }
         }
+        delta.holders.iter().for_each(|&(shard, node)| self.add_holder(shard, node));
         if let Some(until) = delta.held_until {
-            let since = self.hold.map_or(delta.version, |hold| hold.since);
-            self.hold = (until != WallTime(0)).then_some(Hold { since, until });
+            let disks = delta.held_disks.clone();
+            let same = self.hold.as_ref().filter(|hold| hold.disks == disks);
+            let since = same.map_or(delta.version, |hold| hold.since);
+            self.hold = (until != WallTime(0)).then_some(Hold { since, until, disks });
         }
         Ok(())
     }
@@ -453,7 +474,10 @@ impl ClusterMap {
                 && !target.is_empty()
                 && target.iter().all(|node| node.0 <= seats)
         };
-        delta.targets.iter().all(known).then_some(()).ok_or(DeltaError::Foreign)
+        let is_seated =
+            |&(shard, node): &(_, NodeId)| self.index(shard).is_some() && node.0 <= seats;
+        let is_ours = delta.targets.iter().all(known) && delta.holders.iter().all(is_seated);
+        is_ours.then_some(()).ok_or(DeltaError::Foreign)
     }
 
     fn index(&self, shard: ShardId) -> Option<usize> {

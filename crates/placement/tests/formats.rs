@@ -44,8 +44,6 @@ fn maps_of_formats_2_and_3_are_read() {
 fn deltas_of_formats_2_and_3_are_read() {
     let (addr, rack) = ("d:1".into(), "s".into());
     let delta = Delta {
-        held_until: None,
-        naming: None,
         format: FormatVersion::OLDEST,
         version: 3,
         epoch: Epoch(6).into(),
@@ -64,9 +62,7 @@ fn deltas_of_formats_2_and_3_are_read() {
             log: Some("l".into()),
             max_age: Duration::from_millis(9),
         }]),
-        proposed_max_ages: None,
-        backup: None,
-        reached: Default::default(),
+        ..Delta::default()
     };
     assert_eq!(Delta::decode(DELTA).as_ref(), Ok(&delta));
 
@@ -174,12 +170,28 @@ fn a_map_of_format_6_records_each_nodes_epoch_and_so_tells_disks_of_other_histor
 }
 
 #[test]
-fn a_hold_is_the_last_field_of_a_map_and_of_a_delta() {
+fn a_hold_is_stored_with_its_disks() {
     let mut map = ClusterMap::decode(MAP).unwrap().with_format(FormatVersion::V7);
-    let delta = Delta { held_until: Some(WallTime(9)), ..map.next_delta() };
+    let held_disks = [(NodeId(2), Incarnation(7))].into();
+    let delta = Delta { held_until: Some(WallTime(9)), held_disks, ..map.next_delta() };
     map.apply(&delta).unwrap();
-    assert!(delta.encode().ends_with(&[1, 9]) && map.encode().ends_with(&[1, 3, 9]));
+    assert!(delta.encode().ends_with(b"\x01\x09\x01\x02\x07\0\0\0\0\0\0\0\0"));
+    assert!(map.encode().ends_with(b"\x01\x03\x09\x01\x02\x07\0\0\0\0\0\0\0"));
+    assert_eq!(Delta::decode(&delta.encode()), Ok(delta));
     assert_eq!(ClusterMap::decode(&map.encode()), Ok(map));
+}
+
+#[test]
+fn a_holder_that_a_recovery_adds_follows_the_target_that_had_settled() {
+    let (mut map, shard) =
+        (ClusterMap::decode(MAP).unwrap().with_format(FormatVersion::V7), ShardId(0));
+    let delta =
+        Delta { settled: vec![shard], holders: vec![(shard, NodeId(3))], ..map.next_delta() };
+    assert!(delta.encode().ends_with(&[1, 0, 3]));
+    map.apply(&Delta::decode(&delta.encode()).unwrap()).unwrap();
+    assert_eq!(map.previous_replicas(shard), [2, 1, 3].map(NodeId));
+    assert_eq!((map.settled_replicas(shard), map.moves_version()), (map.replicas(shard), 3));
+    assert!(map.apply(&Delta { holders: vec![(shard, NodeId(4))], ..map.next_delta() }).is_err());
 }
 
 #[test]
@@ -187,7 +199,7 @@ fn a_map_of_format_7_records_its_names_and_the_shards_that_were_rescued_under_ea
     let mut map = ClusterMap::decode(MAP).unwrap();
     let naming = Some(Naming { name: "ab".parse().unwrap(), rescued: vec![ShardId(1)] });
     let delta = Delta { format: FormatVersion::V7, naming, ..map.next_delta() };
-    assert!(delta.encode().ends_with(b"\x01\x02ab\x01\x01\x00"));
+    assert!(delta.encode().ends_with(b"\x01\x02ab\x01\x01\x00\x00"));
     assert_eq!(Delta::decode(&delta.encode()).unwrap(), delta);
     map.apply(&delta).unwrap();
     map.rename_for_move("c".parse().unwrap());

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use flotilla_multiraft::Input;
 use flotilla_placement::{ClusterMap, DEFAULT_NEIGHBOURS, Delta, NodeInfo, NodeState, found, plan};
-use flotilla_types::{ClusterId, EpochStart, FormatVersion, MaxAgeRule, NodeId};
+use flotilla_types::{ClusterId, EpochStart, FormatVersion, MaxAgeRule, NodeId, ShardId};
 
 use crate::coverage::Rare;
 use crate::dice::{ms, us};
@@ -95,6 +95,15 @@ impl Sim {
         let random = self.now().0.wrapping_mul(0x9e37_79b9_7f4a_7c15);
         let epoch = EpochStart::drawn(self.map.epoch().plus(1), random);
         self.publish(Delta { epoch, ..self.map.next_delta() });
+    }
+
+    /// As `flotilla recover` does, before a shard comes to depend on nodes that its target lacks.
+    pub(crate) fn record_holders(&mut self, shard: ShardId, nodes: &[NodeId]) {
+        let outside = nodes.iter().filter(|node| !self.map.replicas(shard).contains(node));
+        let holders = Vec::from_iter(outside.map(|&node| (shard, node)));
+        if !holders.is_empty() {
+            self.publish(Delta { holders, ..self.map.next_delta() });
+        }
     }
 
     fn nodes_in(&self, state: NodeState) -> Vec<NodeId> {

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use flotilla_known_issue::known_issue;
 use serde_json::Value;
 
 use crate::abandoned::await_nodes;
@@ -295,7 +294,6 @@ async fn a_snapshot_that_is_salvaged_whole_counts_whatever_was_set_aside_long_ag
 }
 
 #[tokio::test]
-#[known_issue("release-misses-replaced-disks", fails_with = "was approved and then refused")]
 async fn a_set_that_release_approves_is_whole_though_disks_were_replaced_while_it_was_taken() {
     let mut cluster = found_and_write(3, 1).await;
     let ticket = cluster.run("hold").await.text();

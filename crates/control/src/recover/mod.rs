@@ -12,10 +12,15 @@
 //! serves a rescued shard to a caller with an earlier one.
 
 mod discovery;
+mod error;
 mod fence;
 mod gaps;
+mod holders;
 mod loans;
 mod lost_nodes;
+mod rescue;
+#[cfg(test)]
+mod tests;
 mod unapplied;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,8 +38,8 @@ use tonic::Status;
 
 pub(crate) use self::discovery::find_replicas;
 use self::discovery::{best_informed, newest_map};
+pub use self::error::RecoverError;
 pub use self::gaps::{Gap, GapError, Gaps};
-use self::loans::HeldUp;
 use self::lost_nodes::{check_lost, check_silent};
 use self::unapplied::Unsaved;
 pub use self::unapplied::{Keeper, Unapplied};
@@ -46,8 +51,6 @@ use crate::{controller, names, spread, wire};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
-const REPEAT_AFTER: Duration = Duration::from_secs(1);
-const NOT_KEPT: &str = ". Do not wait: that node has not confirmed that it will keep them";
 
 /// What a recovery would do. Making one changes nothing.
 #[derive(Debug)]
@@ -89,79 +92,6 @@ pub struct Rescue {
     pub node: NodeId,
     /// `None` if no replica is left, so that the shard begins again empty.
     pub survivor: Option<Survivor>,
-}
-
-#[derive(Debug, thiserror::Error)]
-pub enum RecoverError {
-    #[error("there is no node {0}")]
-    UnknownNode(NodeId),
-    #[error(
-        "--addr names nodes of two clusters: {} is in {}, and {} is in {}. Name those of only one",
-        .0.0, .0.1, .1.0, .1.1
-    )]
-    TwoClusters((String, ClusterId), (String, ClusterId)),
-    #[error(
-        "{} has {} and {} has {}: they have been through different recoveries, and nothing shows which history \
-         was given up. Stop the nodes of that one and empty them, or leave them out of --addr",
-        .0.0, names::in_words(.0.1), .1.0, names::in_words(.1.1)
-    )]
-    TwoHistories((String, Option<HistoryName>), (String, Option<HistoryName>)),
-    #[error(
-        "node {} runs on a disk of another history, which has {}. If that one was given up, stop the node",
-        .0, names::in_words(*.1)
-    )]
-    OtherHistory(NodeId, Option<HistoryName>),
-    #[error(
-        "node {0} runs release 0.3, which cannot take a name. Give it this binary, and the recovery finalizes the \
-         upgrade too. Or give every node release 0.3 again, and use the `recover` of that"
-    )]
-    TooOld(NodeId),
-    #[error("node {0} is alive; use `flotilla decommission`, or switch it off for good first")]
-    Alive(NodeId),
-    #[error(
-        "the machine of node {0} is on and its port is silent, so it may only be frozen. Bring it back, \
-         which loses nothing, or switch it off for good first"
-    )]
-    Frozen(NodeId),
-    #[error(
-        "node {0} runs, but has yet to start its replicas, which may be needed. Its log says why"
-    )]
-    Starting(NodeId),
-    #[error(
-        "the recovery waits for nodes {0:?}, which do not answer, or run on disks of another history. Every node \
-         must take the cluster's new name, so bring them back, even with empty disks, or add them to --lost"
-    )]
-    Waits(Vec<u32>),
-    #[error(
-        "{shards} shards were left down, since their later entries could not be fetched: node {lender} \
-         has some of shard {shard}, which node {borrower} has yet to take. See that the two run and \
-         reach each other, and that neither logs a failed read or needs an upgrade. Then run this again. \
-         If that cannot be mended, add --abandon-later-entries, which loses the writes in them{}",
-        if *is_kept { "" } else { NOT_KEPT }
-    )]
-    HeldUp { shards: usize, shard: ShardId, borrower: NodeId, lender: NodeId, is_kept: bool },
-    #[error(
-        "{shards} shards were left down, since they lack later entries: node {lender} had some of shard \
-         {shard} when this was first run, and has since run out of room for them, or found its WAL damaged. \
-         To go on, add --abandon-later-entries, which loses the writes in them"
-    )]
-    Recycled { shards: usize, shard: ShardId, lender: NodeId },
-    #[error(
-        "{shards} shards were left down, since writes that they cannot apply could not be saved either, such \
-         as those of shard {shard} on node {node}: {why}. Mend that, and run this again. If you cannot, add \
-         --abandon-later-entries, which loses those writes"
-    )]
-    Unsaved { shards: usize, shard: ShardId, node: NodeId, why: String },
-    #[error(transparent)]
-    Gaps(#[from] GapError),
-    #[error("{0}; it is safe to run this again")]
-    Interrupted(String),
-}
-
-impl From<Status> for RecoverError {
-    fn from(status: Status) -> RecoverError {
-        RecoverError::Interrupted(status.message().into())
-    }
 }
 
 impl Recovery {
@@ -379,6 +309,7 @@ impl Recovery {
             self.submit(change, patience).await?;
         }
         self.spread_name(epoch).await?;
+        self.record_members(patience).await?;
         let held_up = self.rescue(shards, epoch, &naming, patience).await?;
         self.excuse(epoch, patience).await?;
         if let Some((&shard, (node, why))) =
@@ -419,11 +350,9 @@ impl Recovery {
 
     /// Only to nodes that have answered, since a machine that is off would use up all the `patience`.
     async fn submit(&mut self, change: Kind, patience: Duration) -> Result<(), Status> {
-        let rescuer =
-            self.rescues.iter().find(|it| it.shard == ShardId::DIRECTORY).map(|it| it.node);
         let deadline = Instant::now() + patience;
         loop {
-            let holders = self.map.possible_holders(ShardId::DIRECTORY).chain(rescuer);
+            let holders = self.map.possible_holders(ShardId::DIRECTORY);
             let candidates = holders.filter(|node| self.up.contains(node)).collect();
             match controller::submit_to(&self.dialer, &self.map, candidates, change.clone()).await {
                 Err(_) if Instant::now() < deadline => sleep(RETRY_PAUSE).await,
@@ -442,28 +371,6 @@ impl Recovery {
         }
     }
 
-    /// If a shard's later entries turn out not to reach the others, the next run rescues it.
-    async fn excuse(&self, epoch: Epoch, patience: Duration) -> Result<(), RecoverError> {
-        if self.excused.is_empty() {
-            return Ok(());
-        }
-        let (map, _) = self.map_in(epoch).await?;
-        let (blank, mut orders) = (order_with(&map), BTreeMap::new());
-        for (shard, nodes) in &self.excused {
-            for &node in nodes {
-                orders.entry(node).or_insert_with(|| blank.clone()).excused.push(shard.0);
-            }
-        }
-        self.send(&map, orders).await?;
-        self.await_leaders(
-            &map,
-            self.excused.iter().map(|it| it.0).collect(),
-            BTreeMap::new(),
-            patience,
-        )
-        .await
-    }
-
     async fn await_epoch(&self, epoch: Epoch, patience: Duration) -> Result<Epoch, RecoverError> {
         let deadline = Instant::now() + patience;
         loop {
@@ -480,75 +387,6 @@ impl Recovery {
         }
     }
 
-    /// The shards begin in the newest map's epoch, which must have reached `epoch`. Returns those that
-    /// were left as they are.
-    async fn rescue(
-        &mut self,
-        shards: Vec<ShardId>,
-        epoch: Epoch,
-        naming: &Naming,
-        patience: Duration,
-    ) -> Result<HeldUp, RecoverError> {
-        let mut held_up = HeldUp::new();
-        let rescues = self.fence(shards, epoch, patience).await?;
-        if rescues.is_empty() {
-            return Ok(held_up);
-        }
-        self.refuse_gaps().await?;
-        self.keep_logs().await?;
-        // A directory that had resumed may have changed the map until it was fenced.
-        let (mut map, _) = self.map_in(epoch).await?;
-        let is_directory = rescues[0].shard == ShardId::DIRECTORY;
-        let mut rescues = Vec::from_iter(&rescues);
-        for turn in 0..rescues.iter().map(|it| self.lenders[&it.shard].len()).max().unwrap_or(0) {
-            let unfinished = self.borrow_logs(&map, &rescues, turn, patience).await?;
-            held_up.extend(unfinished.into_iter().filter(|_| !self.may_abandon_loans));
-            rescues.retain(|it| !held_up.contains_key(&it.shard));
-        }
-        if !self.may_abandon_loans {
-            held_up.extend(self.find_recycled(&map, &rescues).await?);
-            rescues.retain(|it| !held_up.contains_key(&it.shard));
-        }
-        self.unsaved = self.save_unapplied(&map, &rescues, patience).await?;
-        rescues.retain(|it| self.may_abandon_loans || !self.unsaved.contains_key(&it.shard));
-        if is_directory {
-            let ballot = self.ballot.as_ref().expect("a run that rescues has a ballot");
-            if map.version().max(ballot.max_ages.version) >= ballot.number {
-                return Err(outbid().into());
-            }
-            map.leap(ballot.number, ballot.max_ages.clone());
-            map.rename(naming);
-        }
-        let (blank, mut orders) = (order_with(&map), BTreeMap::new());
-        for &&Rescue { shard, node, survivor } in &rescues {
-            let order = orders.entry(node).or_insert_with(|| blank.clone());
-            match survivor {
-                Some(Survivor { high_water, .. }) => order.survivors.push(wire::Survivor {
-                    shard: shard.0,
-                    highest_term: high_water.term,
-                    highest_serial: high_water.serial,
-                    committed_term: high_water.committed.0,
-                    committed_index: high_water.committed.1,
-                }),
-                None => order.afresh.push(shard.0),
-            }
-        }
-        self.send(&map, orders.clone()).await?;
-        if is_directory && !rescues.is_empty() {
-            self.map = map.clone();
-        }
-        // A log-only survivor puts its rescue off until a checkpoint has saved its state.
-        let is_log_only = |it: &&&Rescue| it.survivor.is_some_and(|s| s.passed_over.is_some());
-        let put_off = BTreeSet::from_iter(rescues.iter().filter(is_log_only).map(|it| it.shard.0));
-        for order in orders.values_mut() {
-            order.afresh.clear();
-            order.survivors.retain(|it| put_off.contains(&it.shard) && !is_directory);
-        }
-        let shards = rescues.iter().map(|rescue| rescue.shard).collect();
-        self.await_leaders(&map, shards, orders, patience).await?;
-        Ok(held_up)
-    }
-
     /// The newest map, which nodes are handed so that they have shut the lost nodes out.
     async fn map_in(&self, epoch: Epoch) -> Result<(ClusterMap, Survey), RecoverError> {
         let (map, survey) = self.newest_map().await?;
@@ -560,38 +398,6 @@ impl Recovery {
 
     async fn newest_map(&self) -> Result<(ClusterMap, Survey), Status> {
         newest_map(&self.dialer, self.map.clone(), Some(self.name())).await
-    }
-
-    /// The survivors in `to_repeat` are given their orders again, for as long as they do not lead.
-    async fn await_leaders(
-        &self,
-        map: &ClusterMap,
-        shards: Vec<ShardId>,
-        mut to_repeat: BTreeMap<NodeId, wire::RescueOrder>,
-        patience: Duration,
-    ) -> Result<(), RecoverError> {
-        let (deadline, mut sent_at) = (Instant::now() + patience, Instant::now());
-        loop {
-            sleep(RETRY_PAUSE).await;
-            let leaders = Survey::take(&self.dialer, map).await.leaders();
-            match shards.iter().filter(|shard| !leaders.contains_key(shard)).count() {
-                0 => return Ok(()),
-                left if Instant::now() >= deadline => {
-                    return Err(RecoverError::Interrupted(format!(
-                        "{left} shards still have no leader"
-                    )));
-                }
-                _ => {}
-            }
-            to_repeat.retain(|_, order| {
-                order.survivors.retain(|it| !leaders.contains_key(&ShardId(it.shard)));
-                !order.survivors.is_empty()
-            });
-            if sent_at.elapsed() >= REPEAT_AFTER {
-                self.send(map, to_repeat.clone()).await?;
-                sent_at = Instant::now();
-            }
-        }
     }
 
     async fn send(
@@ -622,117 +428,4 @@ fn order_with(map: &ClusterMap) -> wire::RescueOrder {
 
 fn addr(map: &ClusterMap, node: NodeId) -> &str {
     &map.node(node).expect("the node is from this map or an older one").addr
-}
-
-#[cfg(test)]
-mod tests {
-    use flotilla_multiraft::Membership;
-    use flotilla_types::Incarnation;
-
-    use super::discovery::remnant;
-    use super::*;
-    use crate::fixtures::map;
-
-    fn replica(&(node, last_term, last_index): &(u32, u64, u64)) -> Remnant {
-        let founders = (1..=3).map(|node| (NodeId(node), Incarnation(0)));
-        let membership = Membership::founding(founders).to_entry().into();
-        let report = wire::ShardReport {
-            serial: node,
-            membership,
-            last_term,
-            last_index,
-            ..Default::default()
-        };
-        remnant(NodeId(node), report).unwrap()
-    }
-
-    /// Judges shard 0 of three nodes. Each replica is its node, and the last term and index of its log.
-    fn judge(
-        up: &[u32],
-        lost: &[u32],
-        replicas: &[(u32, u64, u64)],
-    ) -> Result<Recovery, RecoverError> {
-        let survey =
-            Survey { reports: up.iter().map(|&id| (NodeId(id), Default::default())).collect() };
-        let lost = lost.iter().copied().map(NodeId).collect();
-        let mut recovery = Recovery {
-            dialer: Dialer::default(),
-            map: map(1, 3),
-            up: BTreeSet::new(),
-            ballot: None,
-            lost,
-            rescues: vec![],
-            lenders: BTreeMap::new(),
-            excused: vec![],
-            unreadable: BTreeSet::new(),
-            may_abandon_loans: false,
-            has_gone_back: false,
-            has_confirmed_silence: false,
-            keeper: None,
-            unsaved: Unsaved::new(),
-            gaps: Gaps::default(),
-        };
-        recovery.judge(ShardId(0), &Remains(replicas.iter().map(replica).collect()), &survey)?;
-        Ok(recovery)
-    }
-
-    #[test]
-    fn a_shard_that_still_has_a_majority_is_left_to_elect() {
-        let recovery = judge(&[1, 2], &[3], &[(1, 2, 9), (2, 2, 9)]).unwrap();
-        assert!(recovery.rescues.is_empty());
-    }
-
-    #[test]
-    fn a_majority_that_could_resume_is_fenced_whole_before_its_survivor_is_chosen() {
-        let mut recovery = judge(&[1, 2, 3], &[], &[]).unwrap();
-        let all = [1, 2, 3].map(NodeId);
-        let survey = Survey { reports: all.map(|node| (node, Default::default())).into() };
-        let waits = |it| Remnant { rejoining: true, ..replica(&it) };
-        let mut remains = Remains([(1, 2, 9), (2, 2, 9), (3, 2, 10)].map(waits).into());
-        assert_eq!(recovery.reconsider(ShardId(0), remains.clone(), &survey, &[]).unwrap(), all);
-
-        remains.0[0] = replica(&(1, 3, 30));
-        remains.0[1..].iter_mut().for_each(|it| it.quarantined = true);
-        assert_eq!(
-            recovery.reconsider(ShardId(0), remains.clone(), &survey, &all).unwrap(),
-            [NodeId(1)]
-        );
-        remains.0[0].quarantined = true;
-        assert_eq!(recovery.reconsider(ShardId(0), remains, &survey, &all).unwrap(), []);
-        let survivor = recovery.rescues.last().unwrap().survivor.unwrap();
-        assert_eq!((survivor.node, survivor.quarantined), (NodeId(1), false));
-    }
-
-    #[test]
-    fn a_node_that_may_return_is_waited_for() {
-        let refusal = judge(&[1], &[3], &[(1, 2, 9)]).unwrap_err();
-        assert!(matches!(refusal, RecoverError::Waits(nodes) if nodes == [2]));
-    }
-
-    #[test]
-    fn a_shard_is_in_the_new_epoch_once_its_leader_has_begun_it_or_all_its_nodes_know_of_it() {
-        // Each node is its map's epoch, the shards that it leads, and those of them that are behind.
-        let is_behind = |nodes: &[(u32, &[u32], &[u32])]| {
-            let report = |&(epoch, led, older): &(u32, &[u32], &[u32])| {
-                let (led, in_older_epoch) = (led.to_vec(), older.to_vec());
-                wire::NodeReport { epoch, led, in_older_epoch, ..Default::default() }
-            };
-            let reports = (1..).map(NodeId).zip(nodes.iter().map(report)).collect();
-            Survey { reports }.not_in_epoch(&map(1, 3), Epoch(1)).contains(&ShardId(0))
-        };
-        assert!(!is_behind(&[(1, &[0], &[]), (0, &[], &[])]));
-        assert!(is_behind(&[(1, &[0], &[0]), (1, &[], &[]), (1, &[], &[])]));
-        assert!(is_behind(&[(0, &[0], &[]), (1, &[], &[]), (1, &[], &[])]));
-        assert!(!is_behind(&[(1, &[], &[]), (1, &[], &[]), (1, &[], &[])]));
-        assert!(is_behind(&[(1, &[], &[]), (1, &[], &[])]));
-    }
-
-    #[test]
-    fn an_emptied_disk_counts_as_lost() {
-        let [rescue] = judge(&[1, 2], &[3], &[(2, 2, 9)]).unwrap().rescues[..] else {
-            panic!("one rescue")
-        };
-        assert_eq!((rescue.node, rescue.survivor.unwrap().last_index), (NodeId(2), 9));
-        assert_eq!(judge(&[1, 2], &[3], &[]).unwrap().rescues[0].survivor, None);
-    }
 }

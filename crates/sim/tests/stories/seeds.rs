@@ -167,6 +167,11 @@ fn writes_resume_after_a_power_loss_beside_a_crowd_of_subscribers() {
 }
 
 #[test]
+fn a_leaving_node_is_not_removed_while_it_has_the_only_copy_of_a_rescued_shard() {
+    run_seed(Seed(4_000_050_710_115), Detail::Nothing);
+}
+
+#[test]
 fn a_node_that_was_paused_just_as_it_had_won_two_elections_deposes_no_leader() {
     run_seed(Seed(4_000_034_062_440), Detail::Nothing);
 }

@@ -1,0 +1,124 @@
+//! Whether an operator may drain, resume or decommission nodes.
+
+use std::collections::BTreeSet;
+
+use flotilla_placement::{NodeState, have_room};
+use flotilla_proto::v1::ChangeNodesRequest;
+use flotilla_proto::v1::change_nodes_request::Action;
+use flotilla_types::{NodeId, ShardId};
+use tonic::Status;
+
+use super::{Draft, Verdict, refusal};
+
+impl Draft<'_> {
+    pub(super) fn obey(&mut self, request: &ChangeNodesRequest) -> Verdict {
+        use NodeState::*;
+        let mut changed = BTreeSet::new();
+        for &id in &request.nodes {
+            let node = self.node(NodeId(id))?;
+            let state = match (request.action(), node.state) {
+                (Action::Unspecified, _) => return Err(refusal("no action was given")),
+                (Action::Drain, Active | Drained) => Drained,
+                (Action::Resume, Active | Drained | Leaving) => Active,
+                (Action::Decommission, Removed) => Removed,
+                (Action::Decommission, _) => Leaving,
+                (_, state) => return Err(refusal(format!("node {id} is {}", state.name()))),
+            };
+            if node.state != state {
+                node.state = state;
+                changed.insert(node.id);
+            }
+        }
+        match request.action() {
+            // One that was drained earlier is about to be called safe to stop all over again.
+            Action::Drain => self.check_drain(&request.nodes.iter().copied().map(NodeId).collect()),
+            Action::Decommission => {
+                self.check_decommission(&changed)?;
+                self.check_drained_stay_stoppable(&changed)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// A drained node is about to be stopped, so each of its shards must be able to do without it
+    /// and without every other drained node.
+    fn check_drain(&self, drained: &BTreeSet<NodeId>) -> Verdict {
+        let lagging = self.survey.under_replicated();
+        for shard in self.shards_touching(drained) {
+            let target = self.map.replicas(shard);
+            let stays = |id: NodeId| self.nodes[id.0 as usize - 1].state == NodeState::Active;
+            check_majority(shard, target, |id| stays(id) && self.survey.is_up(id))?;
+            let all_up = target.iter().all(|&id| self.survey.is_up(id));
+            if (all_up && lagging.contains(&shard)) || !self.map.previous_replicas(shard).is_empty()
+            {
+                let shard = describe(shard);
+                return Err(Status::aborted(format!("{shard} is still moving or catching up")));
+            }
+        }
+        Ok(())
+    }
+
+    /// A leaving node serves until it is replaced, so its shards need only a majority now, and
+    /// somewhere to go.
+    fn check_decommission(&self, leaving: &BTreeSet<NodeId>) -> Verdict {
+        let needed = self.map.replicas(ShardId::DIRECTORY).len();
+        let remaining =
+            self.nodes.iter().filter(|n| n.state.holds_replicas() && self.survey.is_up(n.id));
+        let remaining = remaining.count();
+        if !leaving.is_empty() && remaining < needed {
+            return Err(refusal(format!(
+                "{remaining} live nodes would remain, and each shard needs {needed}; add a node first"
+            )));
+        }
+        let fits = have_room(&self.nodes, self.map.shard_count(), self.planner.capacities());
+        if !leaving.is_empty() && !fits {
+            return Err(refusal("the other nodes' disks have too little room; add a node first"));
+        }
+        let (leaders, is_up) = (self.survey.leaders(), |id| self.survey.is_up(id));
+        self.shards_touching(leaving).try_for_each(|shard| {
+            // A move needs a leader. Without one, the shard may still depend on the nodes that it had.
+            let previous = self.map.previous_replicas(shard);
+            if !previous.is_empty() && !leaders.contains_key(&shard) {
+                check_majority(shard, previous, is_up)?;
+            }
+            check_majority(shard, self.map.replicas(shard), is_up)
+        })
+    }
+
+    /// They were called safe to stop, so no shard may be moved to where it would need one of them.
+    fn check_drained_stay_stoppable(&mut self, leaving: &BTreeSet<NodeId>) -> Verdict {
+        let (map, nodes) = (self.map, &self.nodes);
+        let is_drained = |id: &NodeId| nodes[id.0 as usize - 1].state == NodeState::Drained;
+        if leaving.is_empty() || !nodes.iter().any(|it| is_drained(&it.id)) {
+            return Ok(());
+        }
+        let changed = nodes.iter().filter(|it| map.node(it.id) != Some(it)).cloned().collect();
+        let targets = self.planner.plan(map, changed).targets;
+        for (shard, target) in targets.into_iter().filter(|it| it.1.iter().any(is_drained)) {
+            check_majority(shard, &target, |id| !is_drained(&id) && self.survey.is_up(id))
+                .map_err(|it| refusal(format!("{}; resume them first", it.message())))?;
+        }
+        Ok(())
+    }
+
+    fn shards_touching(&self, nodes: &BTreeSet<NodeId>) -> impl Iterator<Item = ShardId> {
+        let map = self.map;
+        map.shards().filter(move |&shard| map.possible_holders(shard).any(|id| nodes.contains(&id)))
+    }
+}
+
+fn check_majority(shard: ShardId, nodes: &[NodeId], counts: impl Fn(NodeId) -> bool) -> Verdict {
+    let absent: Vec<_> = nodes.iter().filter(|&&id| !counts(id)).map(NodeId::to_string).collect();
+    if absent.len() * 2 < nodes.len() {
+        return Ok(());
+    }
+    let (shard, absent) = (describe(shard), absent.join(" and "));
+    Err(refusal(format!("{shard} would have no majority, with nodes {absent} down or drained")))
+}
+
+fn describe(shard: ShardId) -> String {
+    match shard {
+        ShardId::DIRECTORY => "the directory".into(),
+        _ => format!("shard {shard}"),
+    }
+}
