@@ -4007,6 +4007,8 @@ type Restoring_Begin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TrimmedBefore uint64                 `protobuf:"varint,1,opt,name=trimmed_before,json=trimmedBefore,proto3" json:"trimmed_before,omitempty"`
 	MaxAgeMs      uint64                 `protobuf:"varint,2,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
+	// Opaque. Those of the log `flotilla/restore` say which earlier cursors the partition's restored logs take.
+	PastShards    []byte `protobuf:"bytes,3,opt,name=past_shards,json=pastShards,proto3" json:"past_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4053,6 +4055,13 @@ func (x *Restoring_Begin) GetMaxAgeMs() uint64 {
 		return x.MaxAgeMs
 	}
 	return 0
+}
+
+func (x *Restoring_Begin) GetPastShards() []byte {
+	if x != nil {
+		return x.PastShards
+	}
+	return nil
 }
 
 var File_flotilla_v1_store_proto protoreflect.FileDescriptor
@@ -4211,18 +4220,20 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"putWithTtl\x124\n" +
 	"\tappend_at\x18\x0e \x01(\v2\x15.flotilla.v1.AppendAtH\x00R\bappendAt\x122\n" +
 	"\arestore\x18\x14 \x01(\v2\x16.flotilla.v1.RestoringH\x00R\arestoreB\x06\n" +
-	"\x04kind\"\xd0\x02\n" +
+	"\x04kind\"\xf1\x02\n" +
 	"\tRestoring\x12G\n" +
 	"\fpass_counter\x18\x01 \x01(\v2\".flotilla.v1.Restoring.PassCounterH\x00R\vpassCounter\x124\n" +
 	"\x05begin\x18\x02 \x01(\v2\x1c.flotilla.v1.Restoring.BeginH\x00R\x05begin\x12-\n" +
 	"\x06record\x18\x03 \x01(\v2\x13.flotilla.v1.RecordH\x00R\x06record\x1a?\n" +
 	"\vPassCounter\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12\x16\n" +
-	"\x06random\x18\x02 \x01(\aR\x06random\x1aL\n" +
+	"\x06random\x18\x02 \x01(\aR\x06random\x1am\n" +
 	"\x05Begin\x12%\n" +
 	"\x0etrimmed_before\x18\x01 \x01(\x04R\rtrimmedBefore\x12\x1c\n" +
 	"\n" +
-	"max_age_ms\x18\x02 \x01(\x04R\bmaxAgeMsB\x06\n" +
+	"max_age_ms\x18\x02 \x01(\x04R\bmaxAgeMs\x12\x1f\n" +
+	"\vpast_shards\x18\x03 \x01(\fR\n" +
+	"pastShardsB\x06\n" +
 	"\x04step\"=\n" +
 	"\aReplace\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +

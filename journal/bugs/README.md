@@ -256,7 +256,8 @@
 - [A leader that had missed the rules of a restore expired its records](restore-ended-under-old-rules.md)
 - [A restore is overdue on a narrow link](restore-is-overdue-on-a-narrow-link.md)
 - [A restore set its rules in another cluster](restore-set-rules-in-another-cluster.md)
-- [A restored log takes a lost cursor](restored-log-takes-a-lost-cursor.md)
+- [A restored log took a lost cursor](restored-log-takes-a-lost-cursor.md)
+- [A lost trim stayed in a feed](lost-trim-stayed-in-a-feed.md)
 - [A room that is restored over old logs turns cursors away](restored-over-old-logs.md)
 - [A restored room's positions fall below its stored cursors](restored-room-reuses-positions.md)
 - [`resume` succeeded, and the node was removed all the same](resume-passed-a-decommission.md)

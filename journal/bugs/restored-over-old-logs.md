@@ -8,4 +8,4 @@
 
 **No fix was built.** A read does not say which kind of removal left its mark, and the target's empty logs are not listed. The earlier changes were not undone, since without them an increment lost records and a lost cursor passed.
 
-**Tests.** The marked `a_room_that_is_restored_over_a_dropped_one_shows_no_trim_after_a_stored_cursor` and `a_log_that_was_empty_in_the_backup_takes_its_stored_cursor_over_one_that_was_trimmed`. Both are now part of `restored_positions::a_restored_room_takes_a_cursor_that_its_shard_never_gave_whatever_it_once_held`.
+**Tests.** The marked `a_room_that_is_restored_over_a_dropped_one_shows_no_trim_after_a_stored_cursor` and `a_log_that_was_empty_in_the_backup_takes_its_stored_cursor_over_one_that_was_trimmed`. Both are now part of `restored_positions::a_restored_room_takes_the_cursors_that_its_old_shard_gave_and_no_others_whatever_it_once_held`.

@@ -58,7 +58,7 @@ Such a stream was never noted, so after a drop of its log a post got 204 and was
 
 **Wrong guess.** At first a stream past its date got a new note only from a batch that guarded its log as empty. I knew that a room which was restored after its stream's date would then be doubtful, and took that for rare.
 A model of streams that ran against real processes, with restores, met it twice in three rounds: it is what happens to every dated stream in yesterday's backup. Now any copy is noted as its keys arrive, and an import may fill one, as it may a closed stream.
-That would let the late records of an old stream expire in its copy, so the restore of a partition leaves out `alive` if the backup shows the stream past its date with no note. An import or a mirror cannot see that, and writes the lifetime that it is given.
+That would let the late records of an old stream expire in its copy, so the restore of a partition leaves out `alive` if the backup shows the stream past its date with no note. An import cannot see that. At first it wrote the lifetime that it was given, so an old stream's late records could go in the copy. Now an import's batch that changes a stream's keys after its date makes no note, and the copy is doubtful. A program that copies `alive` with a TTL of its own choosing still gets that lifetime.
 
 The same model then found a second way to doubt. An ended stream leaves its `config` behind until a gateway is asked for it, and a copy of that key had no note. So another client's next append made the copy doubtful.
 Format 7 now notes such a key, and an append that finds the log empty drops it first. `settle-streams` clears away the old streams that ended with no record, for the same reason.

@@ -36,7 +36,7 @@ With the alias, nothing changed in compaction, purges, the row cache, checkpoint
 | A feed's queue blanks erased bytes by position, since "no two logs share one" | They now do, and an erasure could also have blanked its own restored record. The queue goes by room, log and order |
 | The backup's log ends in expired records | A snapshot keeps the newest, as erased. Restored so, a stale reader would not be told of the loss. It becomes the trim mark |
 | The outcome of a restored record names its old position | An increment leaves out request ids whose outcomes look old. The outcome names the stored version |
-| A stored cursor falls between the target shard's spans | A restored log takes any cursor up to where it was begun. For logs that the backup lacks, one empty log stands in. So the guess from the trim mark is now only for rooms that 0.3 restored |
+| A stored cursor falls between the target shard's spans | A restored log takes any cursor up to where it was begun, which [proved too much](../bugs/restored-log-takes-a-lost-cursor.md). For logs that the backup lacks, one empty log stands in. So the guess from the trim mark is now only for rooms that 0.3 restored |
 | An ordinary user sends the steps | They need the admin role, before any forwarding. Writes of format 7 are a kind of their own, in which no value moves the counter |
 
 ## Followers

@@ -12,11 +12,11 @@ The rules had been modelled, and their authors' own tests and 3,000 seeds each h
 | | Lost nodes that still run 0.3 ignore the name in plain gRPC | Stale reads | In the manual. Nothing can change a released node |
 | | After a mistaken recovery, running clients with no name refuse the real cluster | Outage | In the manual. The same guard keeps them from lost nodes |
 | Numbers | A room that was restored into a used cluster gave its lost messages' ids again | Wrong answer | Fixed |
-| | A feed that was told of a lost trim gets no reset | Wrong answer | Open, as `lost-trim-stays-in-a-feed` |
+| | A feed that was told of a lost trim gets no reset | Wrong answer | [Fixed later](../bugs/lost-trim-stayed-in-a-feed.md) |
 | | The gateway refused the offset that its own 410 offered | Wrong refusal | Fixed |
-| Restored rooms | A cursor that was refused as foreign is taken once its room is restored | Wrong answer | Open, as `restored-log-takes-a-lost-cursor` |
-| | A restored stream that had no record refuses its offset | Wrong refusal | Open, as `restored-empty-stream-refuses-its-offset` |
-| | A feed waits for an epoch that only a lost restore had | Hang | Open, as `feed-waits-for-a-lost-epoch` |
+| Restored rooms | A cursor that was refused as foreign is taken once its room is restored | Wrong answer | [Fixed later](../bugs/restored-log-takes-a-lost-cursor.md) |
+| | A restored stream that had no record refuses its offset | Wrong refusal | [Fixed later](../bugs/restored-log-takes-a-lost-cursor.md#a-stream-with-no-record) |
+| | A feed waits for an epoch that only a lost restore had | Hang | [Fixed later](../bugs/lost-trim-stayed-in-a-feed.md#a-feed-waited-for-a-lost-epoch) |
 | | A follower from the end gets restored records | The manual was wrong | Corrected |
 | Giving up damage | Acknowledged writes were replayed at new positions, so an erased record came back | Loss | [Now refused](../decisions/giving-up-damage.md) |
 | | A stream that lost its keys still ended at its old deadline | Loss | Fixed |

@@ -14,8 +14,8 @@ impl TryFrom<v1::Restoring> for Restoring {
             Step::PassCounter(PassCounter { counter, random }) => {
                 Restoring::PassCounter { counter, random }
             }
-            Step::Begin(Begin { trimmed_before, max_age_ms }) => {
-                Restoring::Begin { trimmed_before, max_age: max_age(max_age_ms) }
+            Step::Begin(Begin { trimmed_before, max_age_ms, past_shards }) => {
+                Restoring::Begin { trimmed_before, max_age: max_age(max_age_ms), past_shards }
             }
             Step::Record(record) => Restoring::Record(record.into()),
         })
@@ -28,8 +28,8 @@ impl From<Restoring> for v1::Restoring {
             Restoring::PassCounter { counter, random } => {
                 Step::PassCounter(PassCounter { counter, random })
             }
-            Restoring::Begin { trimmed_before, max_age } => {
-                Step::Begin(Begin { trimmed_before, max_age_ms: max_age_ms(max_age) })
+            Restoring::Begin { trimmed_before, max_age, past_shards } => {
+                Step::Begin(Begin { trimmed_before, max_age_ms: max_age_ms(max_age), past_shards })
             }
             Restoring::Record(record) => Step::Record(record.into()),
         };

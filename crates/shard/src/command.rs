@@ -10,7 +10,7 @@
 //!             mutation   kind u8 │ key, prefix or log │ [number]     it may take the next value
 //!                        kind 20, from format 6 on, renews a key: see `Command::renewals`
 //!                        kinds 14 to 16, from format 7 on, restore a log, and have more numbers:
-//!                          14 the backup's counter │ random,   15 trim mark │ maximum age,
+//!                          14 the backup's counter │ random,   15 trim mark │ maximum age, and a value,
 //!                          16 position │ time │ 0 (data), 1 (erased), 2 (erasure) or 3 │ target or 0
 //! 7 write   the same bytes, in format 6: see `Batch::is_of_format_6`
 //! 8 write   the same bytes, from format 7 on: see `Batch::is_of_format_7`
@@ -546,7 +546,8 @@ fn encode_restoring<'a>(
 ) {
     let (kind, numbers): (_, &[u64]) = match *step {
         Restoring::PassCounter { counter, random } => (PASS_COUNTER, &[counter, random.into()]),
-        Restoring::Begin { trimmed_before, max_age } => {
+        Restoring::Begin { trimmed_before, max_age, ref past_shards } => {
+            set_apart(past_shards);
             (BEGIN_LOG, &[trimmed_before, age_code(max_age)])
         }
         Restoring::Record(Record { position, time, kind, ref value }) => {
@@ -633,7 +634,7 @@ pub(crate) struct Batch<'a> {
     /// Then its id is always hashed, its whole fingerprint is kept, its dates are checked in another way, and it is
     /// held to the rules of streams. It is true of later formats too.
     pub is_of_format_6: bool,
-    /// Then no key's name or value makes it a restore's.
+    /// Then no key's name or value makes it a restore's, and it takes a version even if it only trims.
     pub is_of_format_7: bool,
     /// Formats 3 and 4 had none.
     pub fingerprint: Option<Fingerprint>,
@@ -663,7 +664,7 @@ pub(crate) enum Change<'a> {
     Renew,
     /// These three are those of [`Restoring`].
     PassCounter(u64, u32),
-    BeginLog(u64, Option<Duration>),
+    BeginLog(u64, Option<Duration>, &'a [u8]),
     Restored(RestoredRecord<'a>),
 }
 
@@ -685,6 +686,13 @@ impl<'a> Batch<'a> {
             }
             _ => None,
         }
+    }
+
+    /// A trim takes no version of its own. So from format 7 on a batch that begins with one takes a version first,
+    /// and no feed or backup that has the trim stands at a counter which a history without it also has.
+    #[inline]
+    pub fn versions_ahead(&self) -> u64 {
+        u64::from(self.is_of_format_7 && matches!(self.changes[..], [(_, Change::Trim(_)), ..]))
     }
 }
 
@@ -828,7 +836,7 @@ fn decode_batch<'a>(
                 Change::PassCounter(decoder.varint()?, decoder.varint32()?)
             }
             BEGIN_LOG if batch.is_of_format_7 => {
-                Change::BeginLog(decoder.varint()?, decode_age(decoder)?)
+                Change::BeginLog(decoder.varint()?, decode_age(decoder)?, value(decoder)?.bytes)
             }
             RESTORE_RECORD if batch.is_of_format_7 => {
                 Change::Restored(decode_restored(value(decoder)?, decoder)?)

@@ -125,6 +125,30 @@ impl Header {
         }
     }
 
+    /// For a command that names no key or record, and yet may remove some. As after a trim, the counter must then
+    /// tell this history from one without the command.
+    pub fn take_silent_version(&mut self) {
+        if self.numbers().is_some() && !self.is_unused() {
+            self.pass_owed_numbers();
+            self.counter += 1;
+        }
+    }
+
+    /// Expiry takes no version. So a shard that may have gone back leaves its counter before its time goes on, and
+    /// notes that time. A later one at the same counter can then only be of the history that was lost.
+    #[cold]
+    pub fn skip_before_time_passes(&mut self) {
+        let (time, is_unused) = (self.time, self.is_unused());
+        if let Some((numbers, counter)) = self.numbers_mut().filter(|_| !is_unused) {
+            numbers.pass_skip_at(time, counter);
+        }
+    }
+
+    /// Whether its time had reached `time` before its counter left `counter`, as far as it remembers.
+    pub fn had_reached(&self, time: ShardTime, counter: u64) -> bool {
+        time <= self.numbers().and_then(|it| it.time_on_leaving(counter)).unwrap_or(self.time)
+    }
+
     /// That of the last recovery or restore.
     pub fn epoch(&self) -> Epoch {
         self.numbers().map_or(Epoch::of(self.counter), |it| it.epoch)
@@ -257,10 +281,13 @@ impl Header {
     }
 
     /// Whether `cursor` is of another history, and lies between two spans. It then passes over nothing in a log
-    /// that began above it, as each does that `restore --partition` has made.
+    /// that began above it. Below the first span it may be of another history only in a log that was restored.
     #[inline]
     pub fn is_between_spans(&self, cursor: u64) -> bool {
-        self.numbering.as_ref().is_some_and(|it| it.have_a_gap_at(cursor))
+        self.numbering.as_ref().is_some_and(|it| {
+            it.have_a_gap_at(cursor)
+                || self.last_restored() > 0 && (2..=self.floor()).contains(&cursor)
+        })
     }
 
     /// Whether it may lie between spans once the next write has passed over what is owed.
@@ -281,8 +308,16 @@ impl Header {
 
     /// Whether no version has been handed out. Without spans, only then does a jump end at an epoch's very base.
     pub fn is_unused(&self) -> bool {
-        let floor = self.numbers().map(|it| it.floor).or_else(|| self.spans().map(Spans::floor));
-        self.counter == floor.unwrap_or(Epoch::of(self.counter).base())
+        self.counter == self.noted_floor().unwrap_or(Epoch::of(self.counter).base())
+    }
+
+    /// Every number that it has handed out is above this.
+    pub fn floor(&self) -> u64 {
+        self.noted_floor().unwrap_or(0)
+    }
+
+    fn noted_floor(&self) -> Option<u64> {
+        self.numbers().map(|it| it.floor).or_else(|| self.spans().map(Spans::floor))
     }
 
     /// Whether it has been neither written to nor claimed by a restore.

@@ -37,6 +37,7 @@ mod losses;
 mod max_ages;
 mod numbers;
 mod pack;
+mod past_shards;
 mod pool;
 mod read;
 mod recovered;

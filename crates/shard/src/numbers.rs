@@ -7,7 +7,8 @@
 //! - Every disk may have gone back to a copy, and then terms are used again. So numbers *skip* to a random place
 //!   whenever no process of the group has outlived the last leader's.
 //!
-//! Both are owed until the next write, so the counter of an idle shard stands still.
+//! Both are owed until the next write, so the counter of an idle shard stands still. Only a shard in which anything
+//! may expire skips sooner, before its time goes on.
 //!
 //! What is passed over is a *gap*. A cursor in one was given by another history, and may pass over records that its
 //! reader has never seen, so a shard that has ever skipped or been recovered refuses it.
@@ -15,11 +16,12 @@
 //! ```text
 //! numbers   term │ owed │ settled │ skips, 0 or 1 │ epoch │ floor │ whole from │ last old number │
 //!           count │ gaps │ count │ (term │ index)*                                            all varints
-//! gap       cause │ its last, less the end of the gap before │ its width │ its last, less its settled
+//! gap       cause │ its last, less the end of the gap before │ its width │ its last, less its settled │
+//!           unless it is a leap's: its time plus one, or 0
 //! ```
 
 use flotilla_types::codec::{Decoder, Encode, Malformed};
-use flotilla_types::{Epoch, EpochStart};
+use flotilla_types::{Epoch, EpochStart, ShardTime};
 
 use crate::header::{LEAP, LEAST_SKIP, LONGEST_JUMP};
 use crate::spans::Spans;
@@ -69,6 +71,8 @@ struct Gap {
     end: u64,
     /// The history whose numbers lie in it had the same writes as this one up to here.
     settled: u64,
+    /// The shard's time when it left `last`, or `NEVER` if that was not noted.
+    time: ShardTime,
 }
 
 /// The gap that the next write will leave.
@@ -173,6 +177,24 @@ impl Numbers {
         }
     }
 
+    /// Passes over what is owed only if that has a skip.
+    pub fn pass_skip_at(&mut self, time: ShardTime, counter: &mut u64) {
+        let last = *counter;
+        if self.owed.skips {
+            self.pass_owed(counter);
+            self.gaps
+                .last_mut()
+                .filter(|gap| gap.last == last)
+                .into_iter()
+                .for_each(|gap| gap.time = time);
+        }
+    }
+
+    /// No earlier than the shard's time when its counter left `number`. `None` if no gap has followed.
+    pub fn time_on_leaving(&self, number: u64) -> Option<ShardTime> {
+        self.gaps.get(self.gaps.partition_point(|gap| gap.last < number)).map(|gap| gap.time)
+    }
+
     /// Goes on in the epoch of `start`, and at least `count` further. With a count of 0 it does so only once.
     pub fn start_epoch(&mut self, count: u64, start: EpochStart, counter: &mut u64) {
         if count > 0 || start.epoch() > self.epoch {
@@ -214,7 +236,7 @@ impl Numbers {
         }
         let cause = if self.owed.skips { cause.max(Cause::Skip) } else { cause };
         let settled = self.settled().unwrap_or(last);
-        self.gaps.push(Gap { cause, last, end, settled });
+        self.gaps.push(Gap { cause, last, end, settled, time: ShardTime::NEVER });
         self.doubt_gaps_after(settled, cause);
         if self.floor == last {
             self.floor = end;
@@ -282,9 +304,12 @@ impl Numbers {
         }
         out.varint(self.gaps.len() as u64);
         let mut before = last_old;
-        for &Gap { cause, last, end, settled } in &self.gaps {
+        for &Gap { cause, last, end, settled, time } in &self.gaps {
             for number in [cause as u64, last - before, end - last, last - settled] {
                 out.varint(number);
+            }
+            if cause > Cause::Leap {
+                out.varint(time.0.wrapping_add(1));
             }
             before = end;
         }
@@ -321,7 +346,10 @@ impl Numbers {
             let cause = [Cause::Leap, Cause::Skip, Cause::Loss][at_most(input, 2)? as usize];
             let last = end + at_most(input, counter - end)?;
             end = last + at_most(input, counter - last)?;
-            numbers.gaps.push(Gap { cause, last, end, settled: last - at_most(input, last)? });
+            let settled = last - at_most(input, last)?;
+            let time = if cause > Cause::Leap { input.varint()? } else { 0 };
+            let time = ShardTime(time.wrapping_sub(1));
+            numbers.gaps.push(Gap { cause, last, end, settled, time });
         }
         for _ in 0..at_most(input, MOST_TERM_LEAPS as u64)? {
             numbers.term_leaps.push((input.varint()?, input.varint()?));

@@ -60,8 +60,12 @@ impl Command {
                 Change::PassCounter(counter, random) => {
                     Mutation::restore(name, Restoring::PassCounter { counter, random })
                 }
-                Change::BeginLog(trimmed_before, max_age) => {
-                    Mutation::restore(name, Restoring::Begin { trimmed_before, max_age })
+                Change::BeginLog(trimmed_before, max_age, past_shards) => {
+                    let past_shards = own(past_shards);
+                    Mutation::restore(
+                        name,
+                        Restoring::Begin { trimmed_before, max_age, past_shards },
+                    )
                 }
                 Change::Restored(RestoredRecord { position, date, kind, value }) => {
                     let record = Record { position, time: date, kind, value: own(value.bytes) };

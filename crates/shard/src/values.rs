@@ -5,6 +5,7 @@
 //! log       version │ trim mark │ maximum age │ expired before │ first generation │ last erased
 //!           │ [the end of its stream]                                                        format 6
 //!           │ [restored at │ shown mark], and then 0 stands for no stream                     format 7
+//!           │ [the room's past shards], in the log that stands for a restored room           format 7
 //! drop      version
 //! erasure   shard time of the record │ [1 │ checksum u32 │ the bytes that replace it]
 //! ```
@@ -189,14 +190,19 @@ impl LogState {
     }
 
     pub fn decode(stored: &[u8]) -> Result<LogState, Malformed> {
-        let mut decoder = Decoder(stored);
+        LogState::decode_from(&mut Decoder(stored))
+    }
+
+    /// It leaves any [past shards](crate::past_shards) unread.
+    #[inline]
+    pub fn decode_from(decoder: &mut Decoder) -> Result<LogState, Malformed> {
         let (version, mark) = (decoder.varint()?, decoder.varint()?);
         let mut state = LogState {
             version,
             mark,
             shown_mark: mark,
             restored_at: 0,
-            max_age: decode_age(&mut decoder)?,
+            max_age: decode_age(decoder)?,
             expired_before: ShardTime(decoder.varint()?),
             first_generation: decoder.varint()?,
             last_erased: decoder.varint()?,

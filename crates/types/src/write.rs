@@ -119,10 +119,12 @@ pub enum Restoring {
     /// `random` picks where they go on. It concerns no log.
     PassCounter { counter: u64, random: u32 },
     /// Empties the log, and gives it this trim mark, even if that is lower than its own. Its version is the
-    /// highest position that the log can then be given, and any cursor up to that is taken.
+    /// highest position that the log can then be given.
     ///
     /// The log keeps an age of its own only if that is longer than `max_age`, or with none than the rules'.
-    Begin { trimmed_before: u64, max_age: Option<Duration> },
+    ///
+    /// The `past_shards` of the log [`RESTORE_KEY`] say which earlier cursors all the partition's restored logs take.
+    Begin { trimmed_before: u64, max_age: Option<Duration>, past_shards: Bytes },
     /// Fails as [`Error::TimeOutOfOrder`] unless its time is in order, as for [`Mutation::AppendAt`], and its
     /// position is too: within what `Begin` allows, and above any that the log has had since.
     Record(Record),
@@ -259,7 +261,8 @@ impl Mutation {
             Mutation::DropPartition => (&[], &[]),
             Mutation::Restore { log, step } => match &**step {
                 Restoring::Record(record) => (log, &record.value),
-                Restoring::PassCounter { .. } | Restoring::Begin { .. } => (log, &[]),
+                Restoring::Begin { past_shards, .. } => (log, past_shards),
+                Restoring::PassCounter { .. } => (log, &[]),
             },
         }
     }

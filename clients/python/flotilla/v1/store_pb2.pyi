@@ -459,12 +459,14 @@ class Reply(_message.Message):
 class Restoring(_message.Message):
     __slots__ = ["begin", "pass_counter", "record"]
     class Begin(_message.Message):
-        __slots__ = ["max_age_ms", "trimmed_before"]
+        __slots__ = ["max_age_ms", "past_shards", "trimmed_before"]
         MAX_AGE_MS_FIELD_NUMBER: _ClassVar[int]
+        PAST_SHARDS_FIELD_NUMBER: _ClassVar[int]
         TRIMMED_BEFORE_FIELD_NUMBER: _ClassVar[int]
         max_age_ms: int
+        past_shards: bytes
         trimmed_before: int
-        def __init__(self, trimmed_before: _Optional[int] = ..., max_age_ms: _Optional[int] = ...) -> None: ...
+        def __init__(self, trimmed_before: _Optional[int] = ..., max_age_ms: _Optional[int] = ..., past_shards: _Optional[bytes] = ...) -> None: ...
     class PassCounter(_message.Message):
         __slots__ = ["counter", "random"]
         COUNTER_FIELD_NUMBER: _ClassVar[int]

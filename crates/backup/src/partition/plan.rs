@@ -1,6 +1,6 @@
 //! The order of a partition's writes, by which it does not matter how long they take.
 //!
-//! 1. Each log is begun, and gets its age before a rule can expire anything.
+//! 1. Each log is begun, and gets its age before a rule can expire anything. The first brings the past shards.
 //! 2. The records follow, in their original order across the logs.
 //! 3. Then come the keys, which may speak of those records. Those that expire are first, but with no TTL yet,
 //!    since the absence of one beside the others would say that its time was up.
@@ -26,12 +26,11 @@ pub struct Plan {
 }
 
 impl Plan {
-    pub fn new(Contents { keys, logs, .. }: &Contents, positions: Positions) -> Plan {
-        let mut steps =
-            Vec::from_iter(logs.iter().filter_map(|(name, log)| begin(name, log, positions)));
-        if !logs.contains_key(&RESTORE_KEY) {
-            steps.extend(begin(&RESTORE_KEY, &CopiedLog::default(), positions));
-        }
+    pub fn new(Contents { keys, logs, past_shards, .. }: &Contents, positions: Positions) -> Plan {
+        let (none, others) = (CopiedLog::default(), logs.iter().filter(|it| *it.0 != RESTORE_KEY));
+        let own = logs.get(&RESTORE_KEY).unwrap_or(&none);
+        let mut steps = Vec::from_iter(begin(&RESTORE_KEY, own, past_shards.clone(), positions));
+        steps.extend(others.filter_map(|(name, log)| begin(name, log, Bytes::new(), positions)));
         let begun = steps.len();
         let all = logs.iter().flat_map(|(name, log)| log.records.iter().map(move |it| (name, it)));
         let mut records = Vec::from_iter(all);
@@ -51,7 +50,7 @@ impl Plan {
     }
 
     /// The same for every run that may carry on another's work. So it leaves out the times, which a run may have
-    /// changed by its own clock, and what is left of TTLs.
+    /// changed by its own clock, what is left of TTLs, and the past shards, which other rooms' writes change.
     pub fn hash(&self) -> u64 {
         let numbers = |step: &Mutation| match step {
             Mutation::Restore { step, .. } => match **step {
@@ -66,7 +65,8 @@ impl Plan {
         self.steps.iter().fold(0, |hash, step| {
             let ((name, value), numbers) =
                 (step.name_and_value(), numbers(step).map(u64::to_le_bytes));
-            [name, value, numbers.as_flattened()]
+            let is_begin = matches!(step, Mutation::Restore { step, .. } if matches!(**step, Restoring::Begin { .. }));
+            [name, if is_begin { &[] } else { value }, numbers.as_flattened()]
                 .iter()
                 .fold(hash, |hash, it| xxh3_64_with_seed(it, hash))
         })
@@ -95,12 +95,18 @@ impl Plan {
     }
 }
 
-fn begin(name: &Bytes, log: &CopiedLog, positions: Positions) -> Option<Mutation> {
+fn begin(
+    name: &Bytes,
+    log: &CopiedLog,
+    past_shards: Bytes,
+    positions: Positions,
+) -> Option<Mutation> {
     let &CopiedLog { trimmed_before, max_age, ref records } = log;
     match positions {
-        Positions::Kept => {
-            Some(Mutation::restore(name.clone(), Restoring::Begin { trimmed_before, max_age }))
-        }
+        Positions::Kept => Some(Mutation::restore(
+            name.clone(),
+            Restoring::Begin { trimmed_before, max_age, past_shards },
+        )),
         // An age that is left over may be the very mistake that emptied the log.
         Positions::New if max_age.is_some() || !records.is_empty() => {
             Some(Mutation::SetMaxAge { log: name.clone(), max_age })

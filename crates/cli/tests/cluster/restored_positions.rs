@@ -181,38 +181,46 @@ async fn cursor_between_two_skips(cluster: &mut Cluster) -> u64 {
 }
 
 #[tokio::test]
-async fn a_restored_room_takes_a_cursor_that_its_shard_never_gave_whatever_it_once_held() {
-    let ((_parent, directory), mut cluster) = (new_directory(), new_cluster(1, 1).await);
+async fn a_restored_room_takes_the_cursors_that_its_old_shard_gave_and_no_others_whatever_it_once_held()
+ {
+    let ((_parent, directory), mut old) = (new_directory(), new_cluster(1, 1).await);
+    let (lost, client) = (cursor_between_two_skips(&mut old).await, old.client().await);
+    let cursor = client.put("other", "key", "value").await.unwrap() + 1;
+    client.put("other", "key", "again").await.unwrap();
+    client.append("room", "messages", "unread").await.unwrap();
+    let (original, place) = (read_all(&client, "room").await, directory.display());
+    old.run(&format!("backup {place}")).await.text();
+
+    let mut cluster = new_cluster(1, 1).await;
     let client = cluster.client().await;
     for (room, log) in [("trimmed", "messages"), ("trimmed", "empty"), ("dropped", "messages")] {
         let position = client.append(room, log, "old").await.unwrap();
         client.trim(room, log, position + 1).await.unwrap();
     }
     cluster.run("drop dropped").await.text();
-    let (cursor, place) = (cursor_between_two_skips(&mut cluster).await, directory.display());
-    cluster.run(&format!("backup {place}")).await.text();
-
+    cursor_between_two_skips(&mut cluster).await;
     let (client, from) = (cluster.client().await, LogRange::From(cursor));
     let is_refused = |error| matches!(error, Some(Error::ForeignPosition { .. }));
     assert!(is_refused(client.read("room", "messages", from, 0).await.err()));
     assert!(is_refused(client.read("trimmed", "empty", from, 0).await.err()));
-    let original = read_all(&client, "room").await;
     for copy in ["unused", "trimmed", "dropped"] {
         cluster.run(&format!("restore {place} --partition room --as {copy}")).await.text();
+        assert!(is_refused(client.read(copy, "messages", LogRange::From(lost), 0).await.err()));
+        assert!(is_refused(client.trim(copy, "messages", lost).await.err()));
         let read = async |log: &'static str| {
             let page = client.read(copy, log, from, 0).await.unwrap();
             (page.records, page.trimmed_before)
         };
-        assert_eq!(read("messages").await, (original[1..].to_vec(), None));
+        assert_eq!(read("messages").await, (original[2..].to_vec(), None));
         assert_eq!(read("empty").await, (Vec::new(), None));
         let followed = client.follow(copy, "messages", cursor).next().await;
-        assert_eq!(followed, Ok(Followed::Record(original[1].clone())));
+        assert_eq!(followed, Ok(Followed::Record(original[2].clone())));
         // Nor does a trim to an older cursor turn it away, whether or not that removes anything.
         for before in [original[0].position, original[0].position + 1, cursor] {
             client.trim(copy, "messages", before).await.unwrap();
-            assert_eq!(read("messages").await, (original[1..].to_vec(), None));
+            assert_eq!(read("messages").await, (original[2..].to_vec(), None));
         }
-        assert_eq!(read_all(&client, copy).await, original[1..]);
+        assert_eq!(read_all(&client, copy).await, original[2..]);
     }
 }
 

@@ -118,7 +118,7 @@ async fn a_cluster_of_format_6_takes_no_chunk_of_format_7() {
     use flotilla_shard::{Applied, Command, Engine, MemEngine, Shard, Slot, Stamp};
     use flotilla_types::{FormatVersion, Mutation, Restoring, Write};
     let (mut shard, view) = (Shard::new(Slot(1)), MemEngine::new().view());
-    let begin = Restoring::Begin { trimmed_before: 0, max_age: None };
+    let begin = Restoring::Begin { trimmed_before: 0, max_age: None, past_shards: "".into() };
     let mutations = [Mutation::restore("log", begin)].into();
     let write = Command::write(&Write { mutations, ..crate::harness::append("room", "new") });
     let write = write.in_format(|| FormatVersion::V7).stamp(Stamp::default());

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_shard::feed::{Page, PageRequest, Point, Position, Standing, Walk};
-use flotilla_types::{Copier, Error, Moment, PackedChanges, ShardId};
+use flotilla_types::{Copier, Epoch, Error, Moment, PackedChanges, ShardId};
 
 use super::queue::{Batch, Held, Queue};
 use super::{Ask, Notice};
@@ -198,7 +198,6 @@ impl Session {
         let most_bytes = most_bytes.clamp(self.settings.page_bytes / 64, MOST_CHANGE_BYTES);
         for (shard, notice) in notices {
             let Some(fed) = self.shards.get_mut(&shard) else { continue };
-            let mut answers = |serial| fed.asked.take_if(|it| it.serial == serial);
             match notice {
                 Notice::Changed(..) if fed.tapped == 0 => {}
                 Notice::Changed(change, _)
@@ -206,18 +205,21 @@ impl Session {
                 {
                     self.fall_behind(shard)
                 }
+                Notice::Changed(_, counter) if fed.leaves_its_epoch(counter) => {
+                    self.walk_again(shard)
+                }
                 Notice::Changed(change, counter) => {
                     fed.queue.push_change(change, counter, now, &mut self.held);
                     self.ready.extend(fed.becomes_ready().then_some(shard));
                 }
                 Notice::Confirmed { serial, standing, applied, walk } => {
-                    if let Some(asked) = answers(serial) {
+                    if let Some(asked) = fed.asked.take_if(|it| it.serial == serial) {
                         self.asked_pages -= usize::from(asked.page_tick == Some(self.ticks));
                         self.on_confirmed(Reading { shard, serial }, standing, applied, walk, now);
                     }
                 }
                 Notice::Failed { serial, error } => {
-                    if let Some(asked) = answers(serial) {
+                    if let Some(asked) = fed.asked.take_if(|it| it.serial == serial) {
                         self.asked_pages -= usize::from(asked.page_tick == Some(self.ticks));
                         self.on_failed(shard, asked, error, now);
                     }
@@ -390,6 +392,9 @@ impl Session {
         now: Moment,
     ) {
         let fed = self.shards.get_mut(&shard).expect("it has asked");
+        if walk.is_none() && fed.leaves_its_epoch(standing.counter) {
+            return self.walk_again(shard);
+        }
         let before = std::mem::replace(&mut fed.confirmed, (standing.counter, applied));
         (fed.confirmed_at, fed.confirmed_serial) = (now, serial);
         fed.owes_sweep |=
@@ -528,8 +533,7 @@ impl Session {
     fn give_up_page(&mut self, Reading { shard, serial }: Reading) {
         let Some(fed) = self.shards.get_mut(&shard) else { return };
         if fed.tapped == serial {
-            let position = fed.position.clone();
-            self.add(shard, position);
+            self.walk_again(shard);
         } else if fed.queue.fill(serial, None, &mut self.held) {
             self.ready.extend(fed.becomes_ready().then_some(shard));
             self.to_walk.push_front(shard);
@@ -538,6 +542,10 @@ impl Session {
 
     fn fall_behind(&mut self, shard: ShardId) {
         self.fell_behind += 1;
+        self.walk_again(shard);
+    }
+
+    fn walk_again(&mut self, shard: ShardId) {
         self.add(shard, self.shards[&shard].position.clone());
     }
 
@@ -557,6 +565,12 @@ impl Session {
 }
 
 impl Fed {
+    /// Only a page can tell its position whether a recovery took the counter there.
+    #[inline]
+    fn leaves_its_epoch(&self, counter: u64) -> bool {
+        Epoch::of(counter) != Epoch::of(self.confirmed.0)
+    }
+
     /// Whether the caller must now put it in line for the consumer.
     #[inline]
     fn becomes_ready(&mut self) -> bool {

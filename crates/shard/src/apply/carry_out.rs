@@ -31,6 +31,7 @@ impl Shard {
         tell: &mut Listener,
     ) {
         let mut steps = steps.into_iter();
+        self.header.counter += batch.versions_ahead();
         for (&(name, change), effect) in batch.changes.iter().zip(effects) {
             if matches!(change, Change::Put(..) | Change::Append(_)) {
                 self.change_blindly(partition, name, change, tell);
@@ -68,9 +69,9 @@ impl Shard {
                         ChangeKind::Trimmed { before: state.shown_mark },
                     );
                 }
-                (Change::BeginLog(..), Some(Step::Log(Some(state)))) => {
+                (Change::BeginLog(.., past_shards), Some(Step::Log(Some(state)))) => {
                     self.header.note_restored(version);
-                    self.put_log(partition, name, state);
+                    self.put_log_and(partition, name, state, past_shards);
                     tell.tell(partition, name, version, ChangeKind::LogRestored);
                 }
                 (Change::Restored(record), Some(Step::Dated(times))) => {
@@ -192,10 +193,18 @@ impl Shard {
     }
 
     pub(super) fn put_log(&mut self, partition: Partition, name: &[u8], state: LogState) {
+        self.put_log_and(partition, name, state, &[]);
+    }
+
+    #[inline]
+    fn put_log_and(&mut self, partition: Partition, name: &[u8], state: LogState, rest: &[u8]) {
         if let Some(age) = state.max_age {
             self.header.lifetimes.get_or_insert_default().note_age(age);
         }
-        self.change().active.put_mark(&partition.log(name), |out| state.encode(out));
+        self.change().active.put_mark(&partition.log(name), |out| {
+            state.encode(out);
+            out.extend_from_slice(rest);
+        });
     }
 
     pub(crate) fn drop_partition(&mut self, partition: Partition) {

@@ -43,7 +43,7 @@ impl Shard {
         steps: &mut Steps,
     ) -> Outcome {
         self.check_guards(partition, batch, facts)?;
-        let mut last = self.header.counter;
+        let mut last = self.header.counter + batch.versions_ahead();
         let mut effects = Effects::new();
         let mut now = self.header.times(self.lag_ms());
         for &(name, change) in &batch.changes {
@@ -72,7 +72,7 @@ impl Shard {
                     note_end(log, Found { position: last, shown, times, kind }, facts);
                     steps.push(Step::Dated(times));
                 }
-                Change::BeginLog(mark, max_age) => {
+                Change::BeginLog(mark, max_age, _) => {
                     let (log, begun) = (partition.log(name), (last, mark, max_age));
                     let state = self.begun_log(partition, name, facts.logs[&log], begun);
                     facts.logs.insert(log, state);
@@ -145,8 +145,10 @@ impl Shard {
             Change::Trim(before) => {
                 let last_cut = || self.readable_record(&log, before - 1, facts);
                 let is_below_the_log = self.may_be_below_a_log(before) && last_cut().is_none();
-                if !is_below_the_log && before > old.restored_at {
-                    self.header.check_cursor(before, effect.version + 1)?;
+                match before > old.restored_at {
+                    _ if is_below_the_log => {}
+                    true => self.header.check_cursor(before, effect.version + 1)?,
+                    false => self.check_restored_cursor(before, facts)?,
                 }
                 let shown_mark = before.min(effect.version + 1);
                 let mark = match old.restored_at > 0 && self.may_cut_restored_records(before) {

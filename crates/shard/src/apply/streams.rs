@@ -72,6 +72,12 @@ fn touched<'a>(batch: &Batch<'a>) -> BTreeMap<&'a [u8], Touch> {
     logs
 }
 
+impl Batch<'_> {
+    fn is_of_an_import(&self) -> bool {
+        self.guards.first().is_some_and(|it| it.0.starts_with(IMPORT_PREFIX.as_bytes()))
+    }
+}
+
 impl Stream {
     /// Whether an earlier format has left it counting down with no note. Its log may then have records that are not its own.
     fn runs_unnoted(&self, facts: &Facts) -> bool {
@@ -162,7 +168,9 @@ impl Shard {
             return Ok(Vec::new());
         }
         for stream in streams.iter_mut().filter(|_| batch.is_of_format_7) {
-            stream.outlasts_its_date = !stream.runs_unnoted(facts);
+            // An import cannot say whether its source had a note, and so whether the records are the stream's own.
+            let is_imported = batch.is_of_an_import() && stream.touch.changes_keys;
+            stream.outlasts_its_date = !is_imported && !stream.runs_unnoted(facts);
         }
         let may_be_over = streams
             .iter()
@@ -194,11 +202,9 @@ impl Shard {
         let with_ttls = batch.changes.iter().filter(|it| matches!(it.1, Change::Put(_, Some(_))));
         let (renewed, mut closed) = (BTreeSet::from_iter(with_ttls.map(|it| it.0)), Vec::new());
         // A copy may have brought the keys before the records.
-        let is_of_an_import =
-            batch.guards.first().is_some_and(|it| it.0.starts_with(IMPORT_PREFIX.as_bytes()));
         let is_its_own = |stream: &Stream| {
             let config = stream_keys::name(&stream.name, "config");
-            is_of_an_import && batch.guards.iter().any(|it| it.0 == config)
+            batch.is_of_an_import() && batch.guards.iter().any(|it| it.0 == config)
         };
         let mut is_too_late = false;
         for (stream, [prefix, used, alive]) in &written {

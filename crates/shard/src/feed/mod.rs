@@ -18,7 +18,7 @@ use flotilla_types::feed::{Change, Kind};
 use flotilla_types::{Error, PackedChanges, ShardTime};
 
 use self::changed::Recent;
-use self::position::Part;
+use self::position::{LastPage, Part};
 pub use self::position::{Point, Position};
 use self::walker::{Search, Walker};
 use crate::header::Header;
@@ -81,11 +81,16 @@ impl Shard {
         self.check_serving()?;
         let position = &mut request.position;
         // This may be one of the nodes that a recovery gave up on.
-        if position.counters().any(|it| self.header.is_outlived_at(it)) {
+        if position.counters().any(|it| self.header.is_outlived_at(it))
+            && position.last_page.is_none_or(|it| it.epoch > self.header.epoch())
+        {
             return Err(Error::NoQuorum);
         }
-        let is_ours =
-            position.swept.is_some() && position.counters().all(|it| self.header.came_from(it));
+        let is_ours = position.swept.is_some()
+            && position.counters().all(|it| self.header.came_from(it))
+            && position
+                .last_page
+                .is_none_or(|it| self.header.had_reached(it.time, position.through));
         let begins_with_reset = !is_ours && !position.has_nothing();
         if !is_ours {
             position.begin(self.point());
@@ -94,6 +99,10 @@ impl Shard {
             sweep.began.get_or_insert(self.point());
         }
         position.through = self.counter();
+        position.last_page = self.header.numbers().map(|numbers| LastPage {
+            epoch: numbers.epoch,
+            time: if self.may_expire_anything() { self.point().time } else { ShardTime(0) },
+        });
         let everything = Space::Marks.range().start..Space::Records.range().end;
         let may_skip = position.rest.iter().any(|it| (1..self.counter()).contains(&it.through));
         Ok(Walk {
@@ -105,6 +114,10 @@ impl Shard {
             request,
             begins_with_reset,
         })
+    }
+
+    pub(crate) fn may_expire_anything(&self) -> bool {
+        self.header.lifetimes.is_some() || self.rules().has_any()
     }
 
     /// A restore gives a blank shard the backup's time, which may be earlier than its own.

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! position   2 │ through │ swept point │ applied │ sweep │ part* │ checksum u32              varints
+//!            3 │ through │ swept point │ applied │ epoch │ time │ sweep │ part* │ checksum u32   format 7
 //! point      counter − through │ time │ generation
 //! sweep      0, or 1 │ began point │ place
 //! part       through │ place
@@ -15,7 +16,7 @@
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::feed::{Change, Kind};
 use flotilla_types::limits::NAME_BYTES;
-use flotilla_types::{Error, ShardId, ShardTime, Token};
+use flotilla_types::{Epoch, Error, ShardId, ShardTime, Token};
 
 use super::Standing;
 use crate::Slot;
@@ -24,6 +25,7 @@ use crate::pack::{unzigzag, zigzag};
 
 const UNCHECKED: u8 = 1;
 const CHECKED: u8 = 2;
+const WITH_LAST_PAGE: u8 = 3;
 /// Each walk that is cut short can leave one more. Beyond this two are joined, and some changes come again.
 const MOST_PARTS: usize = 3;
 
@@ -33,7 +35,7 @@ pub struct Position {
     pub(super) swept: Option<Point>,
     /// It has every change up to here, of whatever lies before the first of `rest`.
     pub(super) through: u64,
-    /// There it also has every trim up to this index of the shard's log, since a trim takes no version.
+    /// There it also has every trim up to this index of the shard's log, since in format 6 a trim takes no version.
     pub(super) applied: u64,
     /// What the walk has yet to reach, in order. Each goes on up to the next.
     pub(super) rest: Vec<Part>,
@@ -41,6 +43,17 @@ pub struct Position {
     /// consumer that crashes may have more than its cursor says.
     pub(super) lacks_the_rest: bool,
     pub(super) sweep: Option<Box<Sweep>>,
+    /// `None` before format 7.
+    pub(super) last_page: Option<LastPage>,
+}
+
+/// What the counters do not say of the history from which a consumer's last page was read.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct LastPage {
+    /// That of the shard's last recovery or restore. A restored room can take the counter into a later one.
+    pub epoch: Epoch,
+    /// The consumer may lack whatever had expired by then. It is 0 if nothing could.
+    pub time: ShardTime,
 }
 
 /// All that decides what has expired. The counter also names the shard's history.
@@ -256,10 +269,14 @@ impl Position {
             return out.extend((!self.lacks_the_rest).then_some(0));
         };
         let start = out.len();
-        out.push(CHECKED);
+        out.push(if self.last_page.is_some() { WITH_LAST_PAGE } else { CHECKED });
         out.varint(self.through);
         swept.encode(self.through, out);
         out.varint(self.applied);
+        if let Some(LastPage { epoch, time }) = self.last_page {
+            out.varint(epoch.0.into());
+            out.varint(time.0);
+        }
         if let Some(Sweep { from, began: Some(began) }) = self.sweep.as_deref() {
             out.push(1);
             began.encode(self.through, out);
@@ -277,7 +294,9 @@ impl Position {
                 Ok(Position { lacks_the_rest: bytes.is_empty(), ..Position::default() })
             }
             ([UNCHECKED, ..], _) => Position::decode_known(&mut Decoder(bytes)),
-            ([CHECKED, ..], Some((body, sum))) if *sum == checksum(shard, body) => {
+            ([CHECKED | WITH_LAST_PAGE, ..], Some((body, sum)))
+                if *sum == checksum(shard, body) =>
+            {
                 Position::decode_known(&mut Decoder(body))
             }
             _ => Err(Malformed("unknown format, or a wrong checksum")),
@@ -289,8 +308,12 @@ impl Position {
         let (layout, through) = (input.byte()?, input.varint()?);
         let swept = Some(Point::decode(through, input)?);
         let mut position = Position { swept, through, ..Position::default() };
-        if layout == CHECKED {
+        if layout != UNCHECKED {
             position.applied = input.varint()?;
+            if layout == WITH_LAST_PAGE {
+                let epoch = input.varint32()?.try_into()?;
+                position.last_page = Some(LastPage { epoch, time: ShardTime(input.varint()?) });
+            }
             if input.byte()? > 0 {
                 let began = Some(Point::decode(through, input)?);
                 position.sweep = Some(Sweep { began, from: Place::decode(input)? }.into());

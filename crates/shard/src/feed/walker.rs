@@ -89,7 +89,7 @@ impl<'a> Walker<'a> {
                 (Search::Expired { .. }, Space::Records) if standing.has_ages => search,
                 (Search::Expired { .. }, _) => continue,
             };
-            // A trim takes no version, so only the marks themselves show that there has been none.
+            // In format 6 a trim takes no version, so only the marks themselves show that there has been none.
             for tokens in self.stretches(space, changed.as_ref().filter(|_| space != Space::Marks))
             {
                 let (start, end) =

@@ -292,10 +292,10 @@ impl Plan {
             Plan::Fail(error) => Err(error),
             Plan::Scan(scan) => scan.run(view, now, last_drop).map(Answer::Scan),
             Plan::Log(read) => read.scan(view, last_drop),
-            Plan::Doubted(mut read, doubt) => match read.began_above(&doubt, view, last_drop)? {
-                true => read.scan(view, last_drop),
-                false => Err(EngineError::ForeignCursor { resume_from: doubt.resume_from }),
-            },
+            Plan::Doubted(mut read, doubt) => {
+                read.check_doubted(&doubt, view, last_drop)?;
+                read.scan(view, last_drop)
+            }
             Plan::Latest { read, capacity } => read.read_tail(view, last_drop, capacity),
             Plan::List { listing, expiry, room } => {
                 Lister::new(view, &expiry, last_drop, room).page(*listing).map(Answer::Names)

@@ -23,11 +23,12 @@ use super::gaps::Gaps;
 use super::{Plan, Read, Room};
 use crate::cache::tail::{self, Tail};
 use crate::header::Header;
-use crate::keys::{self, Key, Partition};
+use crate::keys::{self, Key, Partition, Space};
 use crate::log::{Erasures, Found, Log};
 use crate::max_ages::Expiry;
 use crate::numbers::Numbering;
 use crate::pack::Packed;
+use crate::past_shards::PastShards;
 use crate::shard::LONGEST_WALK;
 use crate::values::{Erasure, LogState};
 use crate::{Damage, Direction, EngineError, Shard, View, stored};
@@ -78,7 +79,7 @@ pub(crate) struct Places {
 pub(super) struct Doubt {
     cursor: u64,
     spans: Box<Numbering>,
-    pub resume_from: u64,
+    resume_from: u64,
     /// Of the partition, if the buffers know.
     dropped_at: Option<u64>,
     /// The log that [stands for](RESTORE_KEY) those which a restore did not begin, and its state if the buffers know.
@@ -138,10 +139,12 @@ impl Shard {
                 [keys::erasures, keys::records].map(|of| of(&read.log, 1..u64::MAX));
             let (dropped_at, others) = (self.buffered_drop(partition), partition.log(&RESTORE_KEY));
             let state = self.buffered_log_state(partition, &others);
+            let mark = Space::Marks.twin(&others);
+            let past_shards = mark.clone()..keys::successor(&mark);
             let (others, resume_from) =
                 ((others, state), spans.resume_from(cursor, self.header.counter));
             let doubt = Doubt { cursor, spans: spans.clone(), resume_from, dropped_at, others };
-            let view = self.overlay(&[erasures, records], view);
+            let view = self.overlay(&[erasures, records, past_shards], view);
             return self.defer(view, Plan::Doubted(read.into(), doubt.into()));
         }
         // Erasing rewrites a log's state, so while that is in the engine, so is every erasure.
@@ -342,16 +345,20 @@ impl LogRead {
         if is_done { Ok(self.finish()?) } else { self.scan(view, last_drop) }
     }
 
-    /// Whether a reader at `cursor` would miss no record unawares: none is below it, and none has been trimmed or
+    /// Fails unless a reader at `cursor` would miss no record unawares: none is below it, and none has been trimmed or
     /// has expired there since the partition was last dropped. A mark that is itself in a gap has removed nothing.
     ///
-    /// A cursor from before a restore may be of any shard. It means what it meant there, as the positions do.
-    pub fn began_above(
+    /// A cursor from before a restore is good if the room's [past shards](PastShards) gave it. If not, this shard's
+    /// gaps say nothing of where its reader went astray.
+    pub fn check_doubted(
         &mut self,
-        &Doubt { cursor, ref spans, dropped_at, ref others, .. }: &Doubt,
+        &Doubt { cursor, ref spans, dropped_at, ref others, resume_from }: &Doubt,
         view: &dyn View,
         last_drop: u64,
-    ) -> Result<bool, EngineError> {
+    ) -> Result<(), EngineError> {
+        let unless = |is_good: bool, resume_from| {
+            is_good.then_some(()).ok_or(EngineError::ForeignCursor { resume_from })
+        };
         if self.state.is_none() {
             self.learn(stored::log_state(view, &self.log, last_drop)?);
         }
@@ -360,15 +367,21 @@ impl LogRead {
         self.skip_expired(log)?;
         let mark = self.mark;
         if let Some(LogState { restored_at: restored_at @ 1.., .. }) = self.state {
-            return Ok(cursor <= restored_at || self.shown_mark > cursor);
+            return match cursor <= restored_at {
+                true if self.shown_mark >= cursor => Ok(()),
+                true => unless(PastShards::read(view, &others.0)?.gave(cursor), 0),
+                false => unless(self.shown_mark > cursor, resume_from),
+            };
         }
         let others = || others.1.map_or_else(|| stored::log_state(view, &others.0, last_drop), Ok);
-        Ok(mark > cursor
+        let began_above = !spans.have_a_gap_at(cursor)
+            || mark > cursor
             || (mark == 0
                 || cursor <= others()?.restored_at
                 || spans.have_a_gap_at(mark)
                 || mark == dropped_at.map_or_else(|| stored::logs_dropped_at(view, &key), Ok)?)
-                && log.last(mark.max(1)..cursor)?.is_none())
+                && log.last(mark.max(1)..cursor)?.is_none();
+        unless(began_above, resume_from)
     }
 
     pub fn scan(mut self, view: &dyn View, last_drop: u64) -> Result<Answer, EngineError> {

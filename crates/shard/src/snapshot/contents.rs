@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_types::codec::Malformed;
-use flotilla_types::{Record, RecordKind, ShardTime, WallTime, stream_keys};
+use flotilla_types::{RESTORE_KEY, Record, RecordKind, ShardTime, WallTime, stream_keys};
 
 use super::install::{Chunk, Entry};
+use crate::header::Header;
 use crate::keys::{self, Key, Kind, Parts};
 use crate::max_ages::Expiry;
+use crate::past_shards::PastShards;
 use crate::stream_terms::{Lifetime, Terms};
 use crate::values::{self, Erasure, LogState, StoredItem};
 use crate::{Slot, pack};
@@ -25,6 +27,9 @@ pub struct Contents {
     pub last_append: u64,
     /// The shard's, in the snapshot.
     pub counter: u64,
+    /// For [`Restoring::Begin`](flotilla_types::Restoring::Begin): that shard, and any from which the partition
+    /// had been restored into it.
+    pub past_shards: Bytes,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -57,6 +62,8 @@ pub struct ContentsReader {
     states: HashMap<Key, LogState>,
     /// What the shard's clocks said.
     date: WallTime,
+    header: Option<Header>,
+    past_shards: PastShards,
 }
 
 impl ContentsReader {
@@ -71,6 +78,7 @@ impl ContentsReader {
             self.expiry = Expiry::of(&chunk.header, Some(max_ages.into()));
             self.contents.counter = chunk.header.counter;
             self.date = chunk.header.ids.wall();
+            self.header = Some(chunk.header.clone());
         }
         for entry in chunk.entries(Slot(0))? {
             match entry {
@@ -87,7 +95,31 @@ impl ContentsReader {
     pub fn finish(mut self) -> Contents {
         self.contents.logs.values_mut().for_each(|log| log.records.reverse());
         self.leave_doubtful_streams_ended();
+        self.add_empty_streams();
+        self.add_past_shards();
         self.contents
+    }
+
+    /// A stream's offsets are refused if its log seems trimmed, as any does that was dropped and is not begun again.
+    fn add_empty_streams(&mut self) {
+        let state = LogState::dropped_at(self.logs_dropped_at);
+        for log in self.contents.keys.iter().filter_map(|key| stream_keys::log_of(&key.name)) {
+            let name = Bytes::copy_from_slice(log);
+            self.contents.logs.entry(name).or_insert_with(|| CopiedLog::empty(state));
+        }
+    }
+
+    fn add_past_shards(&mut self) {
+        let states = self.states.values().map(|it| it.after_drop(self.logs_dropped_at));
+        match states.map(|it| it.restored_at).max().unwrap_or(0) {
+            0 => self.past_shards = PastShards::default(),
+            restored_at if self.past_shards.is_empty() => {
+                self.past_shards.push_without_gaps(restored_at)
+            }
+            _ => {}
+        }
+        self.header.iter().for_each(|header| self.past_shards.push(header));
+        self.contents.past_shards = self.past_shards.to_bytes();
     }
 
     /// A stream that had passed its date with no note in its log's state may have later records in its log. A copy
@@ -136,6 +168,9 @@ impl ContentsReader {
             Kind::Log => {
                 let state = LogState::decode(stored)?;
                 self.states.insert(key.clone(), state);
+                if name == RESTORE_KEY {
+                    self.past_shards = PastShards::after_state(stored)?;
+                }
                 self.contents.logs.insert(copy(name), CopiedLog::empty(state));
             }
             Kind::Pack => self.take_pack(copy(name), key, stored)?,

@@ -6,8 +6,8 @@
 //! - the replacements that no newer marker names;
 //! - the request ids of writes whose outcomes show that they came before it.
 //!
-//! It gives every item and every mark. A deleted key leaves no trace, and a trim takes no version, so
-//! only all of them show what has gone.
+//! It gives every item and every mark. A deleted key leaves no trace, and in format 6 a trim takes no
+//! version, so only all of them show what has gone.
 
 use std::collections::BTreeSet;
 

@@ -1,15 +1,17 @@
 //! From format 7 on, numbers leap at each term and skip at each restart of a whole group.
 
+use std::time::Duration;
+
 use flotilla_shard::feed::{PageRequest, Position};
 use flotilla_shard::{CheckedChunk, Command, EngineError, Leap, MemEngine, Read, STRIDE};
 use flotilla_types::feed::Kind;
 use flotilla_types::{
-    Epoch, EpochStart, Error, FormatVersion, LogRange, Mutation, RecordKind, RequestId, Restoring,
-    Write,
+    Epoch, EpochStart, Error, FormatVersion, LogRange, MaxAgeRule, MaxAgeRules, Mutation,
+    RequestId, Restoring, ShardId, Write,
 };
 
 use crate::replica::*;
-use crate::restored_logs::{self, begin, pass, record};
+use crate::restored_logs::{self, pass};
 
 pub type Shard = Replica<MemEngine>;
 
@@ -64,7 +66,9 @@ pub fn allows_increment(shard: &mut Shard, counter: u64) -> bool {
 
 /// Brings a feed up to date, and returns whether that began with a reset.
 fn resets(shard: &Shard, position: &mut Position) -> bool {
-    let mut was_reset = false;
+    let (mut was_reset, mut stored) = (false, Vec::new());
+    position.encode(ShardId(0), &mut stored);
+    *position = Position::decode(ShardId(0), &stored).unwrap();
     position.rewind();
     while !position.is_whole() {
         let request =
@@ -328,43 +332,104 @@ fn a_leap_and_the_header_that_it_leads_to_keep_their_bytes() {
         .assert_eq(&format!("{leap:x}\n{chunk:x}\n"));
 }
 
-/// A trim takes no number, so the feed's counter is in both histories.
 #[test]
-#[flotilla_known_issue::known_issue("lost-trim-stays-in-a-feed", fails_with = "it lacks records")]
-fn a_feed_that_was_told_of_a_trim_which_a_return_to_copies_undid_gets_a_reset() {
-    let [mut lost, mut shard] = [(); 2].map(|_| with_records(3));
-    write(&mut lost, Mutation::Trim { log: LOG, before: 3 }).unwrap();
-    elect(&mut shard, Some(0));
-    append_to(&mut shard);
-    assert!(resets(&shard, &mut feed_of(&lost)), "it lacks records that the shard has");
+fn neither_a_feed_nor_an_increment_goes_on_from_a_trim_or_a_rule_which_a_return_to_copies_undid() {
+    let rule = MaxAgeRule { prefix: "".into(), log: None, max_age: Duration::from_secs(1) };
+    let rules = MaxAgeRules { version: 1, rules: vec![rule] };
+    for is_a_trim in [true, false] {
+        let [mut lost, mut shard] = [(); 2].map(|_| with_records(3));
+        match is_a_trim {
+            true => restored_logs::write(&mut lost, Mutation::Trim { log: LOG, before: 3 }),
+            false => lost.propose(Command::set_max_ages(&rules)),
+        }
+        .unwrap();
+        elect(&mut shard, Some(0));
+        append_to(&mut shard);
+        assert!(resets(&shard, &mut feed_of(&lost)), "it lacks records that the shard has");
+        assert!(!allows_increment(&mut shard, lost.shard.counter()));
+    }
 }
 
-/// A restore does not bring the backup's gaps, so the cursor may as well be one that another shard gave.
+/// Expiry takes no number, so every feed here has the same counter. The shard then keeps its records after all.
 #[test]
-#[flotilla_known_issue::known_issue("restored-log-takes-a-lost-cursor", fails_with = "it skips")]
-fn a_lost_cursor_is_still_refused_after_its_room_has_been_dropped_and_restored() {
+fn a_feed_that_saw_records_expire_in_time_which_a_return_to_copies_undid_gets_a_reset() {
+    let age =
+        |seconds| Mutation::SetMaxAge { log: LOG, max_age: Some(Duration::from_secs(seconds)) };
+    let [mut lost, mut shard] = [(); 2].map(|_| {
+        let mut shard = with_records(3);
+        write(&mut shard, age(100)).unwrap();
+        shard.wait(Duration::from_secs(50));
+        shard.propose(Command::tick()).unwrap();
+        shard
+    });
+    lost.wait(Duration::from_secs(70));
+    assert_eq!(lost.positions(), []);
+    let (before_the_copy, after_it) = (feed_of(&shard), feed_of(&lost));
+    elect(&mut shard, Some(0));
+    let mut after_the_return = feed_of(&shard);
+    for step in 0..3 {
+        assert!(resets(&shard, &mut after_it.clone()), "it lacks records after step {step}");
+        assert!(!resets(&shard, &mut before_the_copy.clone()));
+        assert!(!resets(&shard, &mut after_the_return));
+        shard.wait(Duration::from_secs(40));
+        match step {
+            0 => write(&mut shard, age(1000)),
+            _ => shard.propose(Command::tick()),
+        }
+        .unwrap();
+        shard.reload();
+    }
+    assert_eq!(shard.positions(), [1, 2, 3]);
+}
+
+/// One lost cursor lies among the shard's records, and the other beyond its backup.
+#[test]
+fn lost_cursors_are_still_refused_and_others_taken_wherever_their_room_is_restored_again_and_again()
+{
     let [mut lost, mut shard] = [(); 2].map(|_| with_records(1));
-    let mut cursor = 0;
+    let mut cursors = Vec::new();
+    for draw in [0, 0, u32::MAX] {
+        elect(&mut lost, Some(draw));
+        cursors.push(append_to(&mut lost) + 1);
+    }
     for _ in 0..2 {
-        elect(&mut lost, Some(0));
-        cursor = append_to(&mut lost) + 1;
         elect(&mut shard, Some(1 << 30));
         append_to(&mut shard);
     }
-    assert!(refusal_of(&shard, cursor).is_some());
+    (0..5).for_each(|_| _ = write(&mut shard, put("key", 1)).unwrap());
+    let (positions, mut good) = (shard.positions(), vec![shard.shard.counter() + 1]);
+    good.extend(positions.iter().flat_map(|&it| [it, it + 1]));
+    assert!(cursors.iter().all(|&it| refusal_of(&shard, it).is_some()));
 
-    let (positions, counter) = (shard.positions(), shard.shard.counter());
-    write(&mut shard, Mutation::DropLog { log: LOG }).unwrap();
-    let steps = [pass(counter), begin(0)].into_iter();
-    for step in steps.chain(positions.iter().map(|&it| record(it, RecordKind::Data))) {
-        restored_logs::write(&mut shard, step).unwrap();
+    let backup = restored_logs::back_up(&mut shard);
+    restored_logs::drop_and_restore(&mut shard, &backup);
+    for (round, relocate) in (0..).zip(MOVES) {
+        for &before in &cursors[1..] {
+            assert_eq!(
+                refusal_of(&shard, before),
+                Some(0),
+                "it skips a record that its reader never saw"
+            );
+            let trim = restored_logs::write(&mut shard, Mutation::Trim { log: LOG, before });
+            assert_eq!(trim, Err(Error::from_another_history()));
+        }
+        assert!(good.iter().all(|&it| refusal_of(&shard, it).is_none()));
+        assert_eq!(shard.positions(), positions);
+        good.push(shard.shard.counter());
+        let backup = restored_logs::back_up(&mut shard);
+        // Every other one hands out its first number above all of these.
+        shard = with_records(0);
+        if round % 2 == 1 {
+            recover(&mut shard, round, 1 << 35);
+        }
+        restored_logs::drop_and_restore(&mut shard, &backup);
+        relocate(&mut shard);
     }
-    assert_eq!(shard.positions(), positions);
-    assert!(refusal_of(&shard, cursor).is_some(), "it skips a record that its reader never saw");
+    restored_logs::write(&mut shard, Mutation::Trim { log: LOG, before: good[0] }).unwrap();
+    assert_eq!(shard.positions(), []);
 }
 
 #[test]
-#[flotilla_known_issue::known_issue("feed-waits-for-a-lost-epoch", fails_with = "NoQuorum")]
 fn a_feed_gets_a_reset_if_a_return_to_copies_undid_a_rooms_restore_from_a_later_epoch() {
     let [mut lost, mut shard] = [(); 2].map(|_| with_records(3));
     restored_logs::write(&mut lost, pass(Epoch(3).base() + 5)).unwrap();

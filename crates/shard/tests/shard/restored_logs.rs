@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use expect_test::expect_file;
-use flotilla_shard::{Command, MemEngine, check_chunk};
+use flotilla_shard::{Command, Contents, ContentsReader, MemEngine, check_chunk};
 use flotilla_types::*;
 
 use crate::formats::hex;
@@ -18,7 +18,10 @@ pub fn write(shard: &mut Replica<MemEngine>, mutation: Mutation) -> Outcome {
 }
 
 pub fn begin(trimmed_before: u64) -> Mutation {
-    Mutation::restore(LOG, Restoring::Begin { trimmed_before, max_age: None })
+    Mutation::restore(
+        LOG,
+        Restoring::Begin { trimmed_before, max_age: None, past_shards: Bytes::new() },
+    )
 }
 
 pub fn record(position: u64, kind: RecordKind) -> Mutation {
@@ -31,6 +34,26 @@ pub fn record(position: u64, kind: RecordKind) -> Mutation {
 
 pub fn pass(counter: u64) -> Mutation {
     Mutation::restore("", Restoring::PassCounter { counter, random: 7 })
+}
+
+/// As `restore --partition` reads the room from a backup.
+pub fn back_up(shard: &mut Replica<MemEngine>) -> Contents {
+    let mut reader = ContentsReader::new(ROOM);
+    chunks(shard.shard.snapshot(&shard.view), 300).iter().for_each(|it| reader.take(it).unwrap());
+    reader.finish()
+}
+
+pub fn drop_and_restore(shard: &mut Replica<MemEngine>, backup: &Contents) {
+    let past_shards = backup.past_shards.clone();
+    let room = Restoring::Begin { trimmed_before: 0, max_age: None, past_shards };
+    let records = backup.logs[&LOG].records.iter().map(|it| record(it.position, it.kind));
+    let first = [
+        Mutation::DropPartition,
+        pass(backup.counter),
+        Mutation::restore(RESTORE_KEY, room),
+        begin(0),
+    ];
+    first.into_iter().chain(records).for_each(|step| _ = write(shard, step).unwrap());
 }
 
 #[test]

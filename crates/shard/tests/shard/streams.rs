@@ -179,6 +179,33 @@ fn in_format_7_an_import_fills_a_stream_whose_keys_came_first_and_whose_date_has
     assert!(room.positions().is_empty());
 }
 
+/// Its source may have taken them after that date. A gateway drops the log of a stream that the shard calls over.
+#[test]
+fn in_format_7_the_records_stay_if_an_import_brings_a_streams_keys_after_its_date() {
+    let config = || config("null", DATE, false);
+    for batches in [
+        vec![vec![append(1)], vec![alive(), config()]],
+        vec![vec![append(1)], vec![config()], vec![alive()]],
+        vec![vec![mark("alive")], vec![config()], vec![append(1)]],
+    ] {
+        let room = &mut Replica::in_memory();
+        room.clock_error_ms = 200_000;
+        for batch in &batches {
+            let guards =
+                vec![Guard { key: "flotilla/import/log".into(), condition: Condition::Absent }];
+            let write = room.new_write(room.wall(), append(0));
+            room.send_in_format(7, &Write { guards, mutations: batch[..].into(), ..write })
+                .unwrap();
+        }
+        assert!(matches!(
+            asks_whether_it_is_over(7, room),
+            Err(Error::GuardFailed { guard: 0, .. })
+        ));
+        room.wait(TTL * 2);
+        assert_eq!(room.positions().len(), 1, "{batches:?}");
+    }
+}
+
 #[test]
 fn in_format_7_an_append_to_the_copy_of_an_ended_stream_begins_a_plain_log_unless_it_has_records() {
     for (relocate, has_records) in MOVES.into_iter().flat_map(|it| [(it, false), (it, true)]) {

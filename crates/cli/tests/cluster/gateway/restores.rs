@@ -1,7 +1,5 @@
 //! Streams whose partition is being restored.
 
-use flotilla_known_issue::known_issue;
-
 use super::{Gateway, TEXT};
 use crate::backup::{begin, new_cluster, new_directory};
 use crate::harness::eventually;
@@ -92,7 +90,6 @@ async fn a_stream_whose_date_has_passed_since_the_backup_is_restored_as_ended() 
 }
 
 #[tokio::test]
-#[known_issue("restored-empty-stream-refuses-its-offset", fails_with = "trimmed beyond the offset")]
 async fn a_reader_goes_on_from_its_offset_in_a_restored_stream_that_had_no_record() {
     let (cluster, (_parent, directory)) = (new_cluster(1, 1).await, new_directory());
     let (gateway, place) = (Gateway::start(&cluster, "").await, directory.display());

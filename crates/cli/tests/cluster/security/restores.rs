@@ -33,7 +33,7 @@ async fn a_writer_can_neither_choose_positions_nor_move_its_shards_numbers() {
         Record { position: 1, time: WallTime(1), kind: RecordKind::Data, value: "forged".into() };
     for step in [
         Restoring::PassCounter { counter, random: 0 },
-        Restoring::Begin { trimmed_before: 0, max_age: None },
+        Restoring::Begin { trimmed_before: 0, max_age: None, past_shards: "".into() },
         Restoring::Record(record),
     ] {
         let write = write(Vec::new(), Mutation::restore("messages", step));

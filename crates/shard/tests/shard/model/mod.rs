@@ -253,6 +253,7 @@ impl<'a> World<'a> {
         let is_new = command.restores() || command.compares_numbers();
         let format = FormatVersion(if is_new { 7 } else { 5 + self.sent.len() as u32 % 3 });
         self.reference.data.is_of_format_6 = format >= FormatVersion::V6;
+        self.reference.data.is_of_format_7 = format >= FormatVersion::V7;
         let command = command.in_format(|| format);
         assert_eq!(command.id(), Some(write.id));
         let (outcome, appends) = self.propose(command);

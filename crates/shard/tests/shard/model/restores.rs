@@ -39,7 +39,11 @@ impl World<'_> {
         for (name, &CopiedLog { trimmed_before, max_age, records: ref all }) in &self.backup.logs {
             steps.push(Mutation::restore(
                 name.clone(),
-                Restoring::Begin { trimmed_before, max_age },
+                Restoring::Begin {
+                    trimmed_before,
+                    max_age,
+                    past_shards: self.backup.past_shards.clone(),
+                },
             ));
             records.extend(all.iter().map(|it| (name.clone(), it.clone())));
         }

@@ -230,7 +230,7 @@ fn restoring() -> impl Strategy<Value = Batch> {
     ];
     let step = prop_oneof![
         1 => (prop_oneof![3 => 0..3u64, 1 => position()], option::weighted(0.2, age()))
-            .prop_map(|(trimmed_before, max_age)| Restoring::Begin { trimmed_before, max_age }),
+            .prop_map(|(trimmed_before, max_age)| Restoring::Begin { trimmed_before, max_age, past_shards: Bytes::new() }),
         4 => (prop_oneof![6 => 1..4u64, 1 => 1..800u64], content).prop_map(|(position, (kind, value))| {
             Restoring::Record(Record { position, time: WallTime(1), kind, value })
         }),

@@ -20,6 +20,7 @@ pub struct Data {
     pub appended: Appends,
     /// The next write.
     pub is_of_format_6: bool,
+    pub is_of_format_7: bool,
     wall: WallTime,
     last_record_time: WallTime,
     /// Each with the last time at which it exists.
@@ -152,6 +153,8 @@ impl Data {
                 _ => return Err(Error::GuardFailed { guard, version }),
             }
         }
+        let begins_with_a_trim = matches!(write.mutations[..], [Mutation::Trim { .. }, ..]);
+        self.counter += u64::from(self.is_of_format_7 && begins_with_a_trim);
         write.mutations.iter().map(|m| self.mutate(&write.partition, m.clone())).collect()
     }
 
@@ -228,7 +231,7 @@ impl Data {
     fn restore(&mut self, room: &Bytes, name: Bytes, step: Restoring) -> Result<(), Error> {
         match step {
             Restoring::PassCounter { counter, .. } => assert!(counter <= self.counter),
-            Restoring::Begin { trimmed_before, max_age: theirs } => {
+            Restoring::Begin { trimmed_before, max_age: theirs, .. } => {
                 let by_rule = max_age(&self.rules, &(room.clone(), name.clone()), &Log::default());
                 let age = match (self.log(room, &name).max_age, theirs) {
                     (own, Some(_)) => own.max(theirs),
