@@ -30,7 +30,7 @@ pub use flotilla_types::prefix_end;
 pub use generated::flotilla::*;
 pub use plain::{EncodedCall, PlainBuilder, PlainMessage};
 pub use reply::Response;
-pub use reply_bytes::{Outcome, Replies};
+pub use reply_bytes::{Outcome, Replies, put_page};
 pub use request::{Request, Reversed};
 pub use unary::call_unary;
 

@@ -3,7 +3,8 @@
 //! Invariant: both ways give just what prost and [the conversions](crate::reply) would.
 
 use bytes::Bytes;
-use flotilla_types::{Answer, Effect, Error, Item, LogPage, Record, Written};
+use flotilla_types::{Answer, Effect, EncodedPage, Error, Item, LogPage, Record, Written};
+use prost::encoding::encoded_len_varint;
 use prost::{DecodeError, Message};
 
 use crate::reply::kind_and_target;
@@ -31,6 +32,17 @@ impl Response {
         };
         Tagged { tag, kind, message: self }
     }
+}
+
+/// Adds the `Reply` to a read of a log, as this `field`.
+#[inline]
+pub fn put_page(out: &mut Vec<u8>, field: u8, tag: u64, page: &EncodedPage) {
+    let (page_bytes, tag_bytes) =
+        (page.byte_count(), if tag == 0 { 0 } else { 1 + encoded_len_varint(tag) });
+    out.begin(field, tag_bytes + 1 + encoded_len_varint(page_bytes as u64) + page_bytes);
+    out.number(1, tag);
+    out.begin(READ, page_bytes);
+    page.write_to(out);
 }
 
 /// As the reply to a unary call.
@@ -245,6 +257,32 @@ mod tests {
                 response.tagged(number).put(&mut ours);
                 assert_eq!(ours.len(), response.tagged(number).encoded_bytes());
                 assert_eq!(ours, by_prost(number, response).encode_to_vec());
+            }
+        }
+    }
+
+    #[test]
+    fn an_encoded_page_has_the_bytes_that_prost_gives_it_in_either_order_of_reading() {
+        for (number, bytes) in [(0, 0), (1, 1), (127, 128), (300, 20_000), (u64::MAX, 127)] {
+            for response in responses(number, vec![7; bytes].into()) {
+                let Response::Answer(Answer::Log(page)) = response else { continue };
+                let replies = vec![v1::Reply::new(number, Answer::Log(page.clone()))];
+                let expected = v1::StreamReply { replies, ..Default::default() }.encode_to_vec();
+                for is_newest_first in [false, true] {
+                    let (mut encoded, mut ours) = (EncodedPage::new(is_newest_first), Vec::new());
+                    let mut records = page.records.clone();
+                    if is_newest_first {
+                        records.reverse();
+                    }
+                    for Record { position, time, kind, value } in records {
+                        assert_eq!(encoded.push(position, time, kind, &value), value);
+                    }
+                    (encoded.trimmed_before, encoded.more) = (page.trimmed_before, page.more);
+                    encoded.end = page.end;
+                    put_page(&mut ours, 1, number, &encoded);
+                    assert_eq!(ours, expected);
+                    assert_eq!(encoded.decode(), page);
+                }
             }
         }
     }

@@ -184,6 +184,7 @@ impl Sim {
             self.on_news(node, stream, notices);
         }
         for (ticket, reply) in out.replies {
+            let reply = reply.decoded();
             let ended = self.history.tick(self.now());
             self.on_reply(node, ticket, reply, ended);
         }

@@ -163,7 +163,9 @@ impl Sim {
             match reply {
                 Reply::Answer(answer) => Ok(answer),
                 Reply::Failed(error) => Err(error),
-                Reply::Written(_) => unreachable!("replies are checked against their requests"),
+                Reply::Written(_) | Reply::Page(_) => {
+                    unreachable!("replies are checked against their requests")
+                }
             },
         );
         self.read_soon(follower);

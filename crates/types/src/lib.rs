@@ -2,6 +2,7 @@
 
 pub mod codec;
 mod copier;
+mod encoded_page;
 mod epoch_start;
 mod error;
 pub mod feed;
@@ -24,6 +25,7 @@ mod versions;
 mod write;
 
 pub use copier::Copier;
+pub use encoded_page::{EncodedPage, RawAnswer};
 pub use epoch_start::EpochStart;
 pub use error::{AwaitedPeer, Error};
 pub use history_name::{BadAddress, ClusterAddress, HistoryName};

@@ -90,6 +90,18 @@ pub struct Item {
     pub expiry: ShardTime,
 }
 
+impl Answer {
+    /// Of its values, or of the names that it lists.
+    pub fn byte_count(&self) -> usize {
+        match self {
+            Answer::Item(item) => item.as_ref().map_or(0, |item| item.value.len()),
+            Answer::Scan(page) => page.items.iter().map(|it| it.value.len()).sum(),
+            Answer::Log(page) => page.records.iter().map(|it| it.value.len()).sum(),
+            Answer::Names(page) => page.names.iter().map(Bytes::len).sum(),
+        }
+    }
+}
+
 impl Item {
     pub fn new(key: Bytes, value: Bytes, version: u64) -> Item {
         Item { key, value, version, expiry: ShardTime::NEVER }

@@ -5,7 +5,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use flotilla_placement::ClusterMap;
-use flotilla_shard::{Lookup, Task};
 use flotilla_types::{Limit, NodeId, Query, ShardId};
 
 use super::budget::Load;
@@ -168,14 +167,14 @@ impl Ledger {
     pub fn finish(&mut self, admitted: &mut Admitted, charge: Charge, reply: &Reply) {
         let Some(account) = &admitted.account else { return };
         match reply {
-            Reply::Answer(answer) if charge.has(Charge::LOOKED_UP) => {
+            Reply::Answer(_) | Reply::Page(_) if charge.has(Charge::LOOKED_UP) => {
                 let mean = &account.answer_bytes[usize::from(charge.has(Charge::SCAN))];
-                let (old, bytes) = (mean.load(Relaxed), Lookup::bytes_of(answer));
+                let (old, bytes) = (mean.load(Relaxed), reply.answer_bytes());
                 let new = (old * (ANSWERS_AVERAGED - 1) + bytes) / ANSWERS_AVERAGED;
                 mean.store(if old == 0 { bytes } else { new }.max(1), Relaxed);
             }
             // A store for every read would pass the line from core to core.
-            Reply::Answer(_) if account.large_streak.load(Relaxed) > 0 => {
+            Reply::Answer(_) | Reply::Page(_) if account.large_streak.load(Relaxed) > 0 => {
                 account.large_streak.store(0, Relaxed)
             }
             _ => {}

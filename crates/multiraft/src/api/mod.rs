@@ -11,7 +11,8 @@ use flotilla_placement::ClusterMap;
 use flotilla_shard::{Command, Lookup};
 use flotilla_types::codec::Malformed;
 use flotilla_types::{
-    Answer, BatchNo, Error, Incarnation, Moment, NodeId, Query, ShardId, Written,
+    Answer, BatchNo, EncodedPage, Error, Incarnation, Moment, NodeId, Query, RawAnswer, ShardId,
+    Written,
 };
 
 use self::order::Order;
@@ -173,7 +174,44 @@ pub enum Operation {
 pub enum Reply {
     Written(Written),
     Answer(Answer),
+    /// The answer to any read of a log, ready to be sent.
+    Page(EncodedPage),
     Failed(Error),
+}
+
+impl Reply {
+    /// For a caller that looks at the records itself. The result is never a [`Reply::Page`].
+    pub fn decoded(self) -> Reply {
+        match self {
+            Reply::Page(page) => Reply::Answer(Answer::Log(page.decode())),
+            other => other,
+        }
+    }
+
+    #[inline]
+    pub fn answers_a_read(&self) -> bool {
+        matches!(self, Reply::Answer(_) | Reply::Page(_))
+    }
+
+    /// The stored data that it holds.
+    #[inline]
+    pub fn answer_bytes(&self) -> usize {
+        match self {
+            Reply::Answer(answer) => answer.byte_count(),
+            Reply::Page(page) => page.byte_count(),
+            Reply::Written(_) | Reply::Failed(_) => 0,
+        }
+    }
+}
+
+impl From<RawAnswer> for Reply {
+    #[inline]
+    fn from(answer: RawAnswer) -> Reply {
+        match answer {
+            RawAnswer::Page(page) => Reply::Page(page),
+            RawAnswer::Other(answer) => Reply::Answer(answer),
+        }
+    }
 }
 
 /// What the driver must do after a turn.

@@ -263,6 +263,7 @@ fn describe(reply: &Reply) -> String {
     match reply {
         Reply::Written(written) => format!("written in term {}", written.term),
         Reply::Answer(answer) => format!("{answer:?}"),
+        Reply::Page(page) => format!("{:?}", flotilla_types::Answer::Log(page.clone().decode())),
         other => format!("{other:?}"),
     }
 }

@@ -69,7 +69,7 @@ impl LocalNode for Local {
     }
 
     async fn read(&self, shard: ShardId, query: Query, timeout: Duration) -> Result<Answer, Error> {
-        match self.call(shard, Operation::Read(query), timeout).await? {
+        match self.call(shard, Operation::Read(query), timeout).await?.decoded() {
             Reply::Answer(answer) => Ok(answer),
             other => unreachable!("a read got {other:?}"),
         }

@@ -89,7 +89,7 @@ impl Mailbox {
         for (tag, mut reply) in replies {
             let (held, mut bytes) = (waiting.bytes(), size_of_reply(&reply));
             let is_full = held > MAILBOX_BYTES || held + bytes > most_bytes;
-            if is_full && matches!(reply, Reply::Answer(_)) {
+            if is_full && reply.answers_a_read() {
                 (reply, bytes) = (Reply::Failed(refuse(Limit::Buffers)), OVERHEAD_BYTES);
             }
             waiting.push(tag, reply, bytes);
@@ -206,6 +206,7 @@ pub fn to_wire(tag: u64, reply: Reply) -> v1::Reply {
     match reply {
         Reply::Written(written) => v1::Reply::new(tag, written),
         Reply::Answer(answer) => v1::Reply::new(tag, answer),
+        Reply::Page(page) => v1::Reply::new(tag, Answer::Log(page.decode())),
         Reply::Failed(error) => v1::Reply::new(tag, error),
     }
 }
@@ -220,6 +221,7 @@ fn size_of_reply(reply: &Reply) -> usize {
             Reply::Answer(Answer::Scan(page)) => page.items.iter().map(size_of_item).sum(),
             Reply::Answer(Answer::Names(page)) => page.names.iter().map(|name| name.len()).sum(),
             Reply::Answer(Answer::Log(page)) => page.records.iter().map(size_of_record).sum(),
+            Reply::Page(page) => page.byte_count(),
             Reply::Failed(_) => 0,
         }
 }

@@ -169,6 +169,7 @@ impl Drop for Direct {
 fn answer_in(reply: Reply) -> Result<flotilla_types::Answer, Error> {
     match reply {
         Reply::Answer(answer) => Ok(answer),
+        Reply::Page(page) => Ok(flotilla_types::Answer::Log(page.decode())),
         Reply::Failed(error) => Err(error),
         Reply::Written(_) => unreachable!("a session only reads"),
     }

@@ -24,7 +24,7 @@ impl Latencies {
     pub fn record(&self, replies: &[(u64, Reply)], took: Duration) {
         let count = |test: fn(&Reply) -> bool| replies.iter().filter(|it| test(&it.1)).count();
         self.writes.add(count(|reply| matches!(reply, Reply::Written(_))) as u64, took);
-        self.reads.add(count(|reply| matches!(reply, Reply::Answer(_))) as u64, took);
+        self.reads.add(count(Reply::answers_a_read) as u64, took);
     }
 }
 

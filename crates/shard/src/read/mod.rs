@@ -13,7 +13,7 @@ use flotilla_disk::ReadBatch;
 use flotilla_engine::Trail;
 use flotilla_types::limits::{PAGE_BYTES, PAGE_ITEMS};
 use flotilla_types::prefetch::Reach;
-use flotilla_types::{Answer, Error, Item, LogPage, LogRange, Query, Record, ShardTime};
+use flotilla_types::{Answer, Error, Item, LogPage, LogRange, Query, RawAnswer, ShardTime};
 
 use self::list::{Lister, Listing};
 use self::records::{Doubt, LogRead, Wanted};
@@ -31,8 +31,8 @@ use crate::{Access, Blocks, Damage, Direction, EngineError, Shard, View};
 const REPLAY_BYTES: usize = 256 << 10;
 
 #[derive(Debug)]
-pub enum Read {
-    Ready(Answer),
+pub enum Read<A = Answer> {
+    Ready(A),
     Deferred(Lookup),
 }
 
@@ -70,8 +70,16 @@ enum Plan {
 }
 
 impl Shard {
-    /// Never waits for the disk, and does a bounded amount of work however large the buffers are.
+    /// [Reads](Self::read_raw) for a caller that looks at the records itself.
     pub fn read(&self, query: Query, view: &Arc<dyn View>) -> Result<Read, Error> {
+        Ok(match self.read_raw(query, view)? {
+            Read::Ready(answer) => Read::Ready(answer.into()),
+            Read::Deferred(lookup) => Read::Deferred(lookup),
+        })
+    }
+
+    /// Never waits for the disk, and does a bounded amount of work however large the buffers are.
+    pub fn read_raw(&self, query: Query, view: &Arc<dyn View>) -> Result<Read<RawAnswer>, Error> {
         let partition =
             Partition { slot: self.slot, token: query.token(), name: query.partition() };
         self.check_serving()?;
@@ -150,10 +158,10 @@ impl Shard {
         view: &Arc<dyn View>,
     ) -> Option<LogPage> {
         let wanted = Wanted::stored_from(from, limit);
-        let Read::Ready(Answer::Log(page)) = self.read_log(partition, log, wanted, view) else {
+        let Read::Ready(RawAnswer::Page(page)) = self.read_log(partition, log, wanted, view) else {
             return None;
         };
-        Some(page)
+        Some(page.decode())
     }
 
     /// Gets ready the cached row that `query` is about to look for.
@@ -169,14 +177,14 @@ impl Shard {
         view.rows().inspect(|rows| rows.prefetch(&row_key, reach));
     }
 
-    fn list(&self, listing: Listing, limit: u32, view: &Arc<dyn View>) -> Read {
+    fn list(&self, listing: Listing, limit: u32, view: &Arc<dyn View>) -> Read<RawAnswer> {
         let view = self.overlay(&listing.ranges(), view);
         let (listing, expiry, room) = (listing.into(), self.expiry(), Room::new(limit));
         self.defer(view, Plan::List { listing, expiry, room })
     }
 
     #[inline]
-    fn get(&self, key: Key, name: Bytes, view: &Arc<dyn View>) -> Read {
+    fn get(&self, key: Key, name: Bytes, view: &Arc<dyn View>) -> Read<RawAnswer> {
         let copy = |stored: Option<&[u8]>| stored.map(Bytes::copy_from_slice);
         let stored = if let Some(stored) = self.buffered_item(&key) {
             copy(stored)
@@ -185,18 +193,22 @@ impl Shard {
         } else {
             return self.defer(view.clone(), Plan::Get { key, name });
         };
-        self.ready(item(&key, name, stored, self.header.time), view)
+        self.ready(item(&key, name, stored, self.header.time).map(RawAnswer::Other), view)
     }
 
     #[inline]
-    fn ready(&self, answer: Result<Answer, Box<Damage>>, view: &Arc<dyn View>) -> Read {
+    fn ready(
+        &self,
+        answer: Result<RawAnswer, Box<Damage>>,
+        view: &Arc<dyn View>,
+    ) -> Read<RawAnswer> {
         match answer {
             Ok(answer) => Read::Ready(answer),
             Err(damage) => self.defer(view.clone(), Plan::Fail(damage.forget_rows(&**view))),
         }
     }
 
-    fn defer(&self, view: Arc<dyn View>, plan: Plan) -> Read {
+    fn defer(&self, view: Arc<dyn View>, plan: Plan) -> Read<RawAnswer> {
         Read::Deferred(Lookup {
             view,
             now: self.header.time,
@@ -208,14 +220,14 @@ impl Shard {
     }
 }
 
-impl Read {
+impl Read<RawAnswer> {
     /// The stored data that it has copied so far.
     pub fn copied_bytes(&self) -> usize {
         match self {
             Read::Ready(answer) => Lookup::bytes_of(answer),
             Read::Deferred(Lookup { view, plan, .. }) => match plan {
                 Plan::Log(read) | Plan::Latest { read, .. } => {
-                    view.copied_bytes() + bytes_of_records(&read.records)
+                    view.copied_bytes() + read.page.byte_count()
                 }
                 _ => view.copied_bytes(),
             },
@@ -226,14 +238,14 @@ impl Read {
 impl Lookup {
     /// May wait for the disk.
     pub fn run(mut self) -> Result<Answer, EngineError> {
-        self.attempt(None)
+        self.attempt(None).map(Answer::from)
     }
 }
 
 impl Task for Lookup {
-    type Output = Answer;
+    type Output = RawAnswer;
 
-    fn attempt(&mut self, batch: Option<&mut ReadBatch>) -> Result<Answer, EngineError> {
+    fn attempt(&mut self, batch: Option<&mut ReadBatch>) -> Result<RawAnswer, EngineError> {
         let leaves_a_row = matches!(self.plan, Plan::Get { .. } | Plan::Latest { .. });
         let mut blocks =
             self.view.blocks().map(|it| if leaves_a_row { it.only_large() } else { it });
@@ -268,29 +280,30 @@ impl Task for Lookup {
         self.trail.bytes().max(self.offered.bytes())
     }
 
-    fn bytes_of(answer: &Answer) -> usize {
+    fn bytes_of(answer: &RawAnswer) -> usize {
         match answer {
-            Answer::Item(item) => item.as_ref().map_or(0, |item| item.value.len()),
-            Answer::Scan(page) => page.items.iter().map(|it| it.value.len()).sum(),
-            Answer::Log(page) => bytes_of_records(&page.records),
-            Answer::Names(page) => page.names.iter().map(Bytes::len).sum(),
+            RawAnswer::Page(page) => page.byte_count(),
+            RawAnswer::Other(answer) => answer.byte_count(),
         }
     }
 }
 
-fn bytes_of_records(records: &[Record]) -> usize {
-    records.iter().map(|record| record.value.len()).sum()
-}
-
 impl Plan {
-    fn run(self, view: &dyn View, now: ShardTime, last_drop: u64) -> Result<Answer, EngineError> {
+    fn run(
+        self,
+        view: &dyn View,
+        now: ShardTime,
+        last_drop: u64,
+    ) -> Result<RawAnswer, EngineError> {
         match self {
             Plan::Get { key, name } => {
                 let stored = items::read(view, &key, last_drop)?;
-                Ok(item(&key, name, stored, now)?)
+                Ok(RawAnswer::Other(item(&key, name, stored, now)?))
             }
             Plan::Fail(error) => Err(error),
-            Plan::Scan(scan) => scan.run(view, now, last_drop).map(Answer::Scan),
+            Plan::Scan(scan) => {
+                scan.run(view, now, last_drop).map(Answer::Scan).map(RawAnswer::Other)
+            }
             Plan::Log(read) => read.scan(view, last_drop),
             Plan::Doubted(mut read, doubt) => {
                 read.check_doubted(&doubt, view, last_drop)?;
@@ -298,7 +311,8 @@ impl Plan {
             }
             Plan::Latest { read, capacity } => read.read_tail(view, last_drop, capacity),
             Plan::List { listing, expiry, room } => {
-                Lister::new(view, &expiry, last_drop, room).page(*listing).map(Answer::Names)
+                let page = Lister::new(view, &expiry, last_drop, room).page(*listing)?;
+                Ok(RawAnswer::Other(Answer::Names(page)))
             }
         }
     }

@@ -12,10 +12,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use flotilla_types::limits::PAGE_ITEMS;
 use flotilla_types::{
-    Answer, LogPage, LogRange, RESTORE_KEY, Record, RecordKind, ShardTime, WallTime,
+    EncodedPage, LogRange, RESTORE_KEY, RawAnswer, Record, RecordKind, ShardTime, WallTime,
 };
 use smallvec::SmallVec;
 
@@ -35,8 +34,9 @@ use crate::{Damage, Direction, EngineError, Shard, View, stored};
 
 /// A read of up to this many of a log's latest records leaves them cached.
 const LONGEST_TAIL: u32 = 100;
-/// Records share their row's allocation, unless a few of them could hold on to much.
-const LARGEST_SHARED_ROW_BYTES: usize = 4 << 10;
+/// A page begins with room for so many records like its first, or for so many bytes.
+const LIKELY_RECORDS: usize = 4;
+const MOST_GUESSED_BYTES: usize = 1 << 10;
 
 /// Erasures that are read at a time, once a page's worth has not been enough.
 const FURTHER_ERASURES: usize = 1024;
@@ -109,9 +109,8 @@ pub(super) struct LogRead {
     end: Option<u64>,
     /// The last record, if it is known to be in the buffers. It may have gone.
     newest: Option<Found>,
-    /// In the order of reading.
-    pub records: Vec<Record>,
-    /// One for each of those, if they are wanted.
+    pub page: EncodedPage,
+    /// One for each of its records, if they are wanted.
     places: Option<Vec<Places>>,
     room: Room,
     gaps: Gaps,
@@ -126,7 +125,7 @@ impl Shard {
         log: Key,
         wanted: Wanted,
         view: &Arc<dyn View>,
-    ) -> Read {
+    ) -> Read<RawAnswer> {
         let Wanted { range, limit, .. } = wanted;
         let mut read = LogRead::new(log, wanted, self.expiry(), &self.header);
         if let Some(state) = self.buffered_log_state(partition, &read.log) {
@@ -251,7 +250,13 @@ pub(crate) fn log_page(
     Ok(StoredPage {
         trimmed_before: Some(read.shown_mark).filter(|&it| from.max(1) < read.mark && it > 1),
         more: read.room.is_spent(),
-        records: read.records.into_iter().zip(read.places.unwrap_or_default()).collect(),
+        records: read
+            .page
+            .decode()
+            .records
+            .into_iter()
+            .zip(read.places.unwrap_or_default())
+            .collect(),
     })
 }
 
@@ -274,7 +279,7 @@ impl LogRead {
             passed: None,
             end: None,
             newest: None,
-            records: Vec::new(),
+            page: EncodedPage::new(matches!(wanted.range, LogRange::Before(_))),
             places: None,
             room: Room::new(wanted.limit),
             gaps: Gaps::at(header.counter),
@@ -309,27 +314,23 @@ impl LogRead {
     /// Takes what it wants from a tail's `row`, and returns whether that was all.
     fn take_tail<'a>(
         &mut self,
-        row: &Bytes,
+        row: &[u8],
         erasure: impl Fn(&[u8], u64) -> Option<Erasure<'a>>,
     ) -> bool {
         let tail = Tail::decode(row);
-        let own = |value: &[u8]| match row.len() <= LARGEST_SHARED_ROW_BYTES {
-            true => row.slice_ref(value),
-            false => Bytes::copy_from_slice(value),
-        };
         self.learn(tail.state);
         if self.expired_before < tail.cut_before {
             return false;
         }
         let wanted = self.positions();
         let mut records = tail.records().skip_while(|record| record.position >= wanted.end);
+        if self.room.items >= tail.capacity.into() && tail.records().next().is_some() {
+            self.page.reserve(tail.capacity.into(), row.len());
+        }
         let wants_more = records.all(|it| {
             it.position >= wanted.start
                 && self.is_live(it)
-                && match erasure(&self.log, it.position) {
-                    None => self.push_with(it, own),
-                    erasure => self.push(it, erasure),
-                }
+                && self.push(it, erasure(&self.log, it.position))
         });
         !wants_more || tail.whole
     }
@@ -339,7 +340,7 @@ impl LogRead {
         view: &dyn View,
         last_drop: u64,
         capacity: u8,
-    ) -> Result<Answer, EngineError> {
+    ) -> Result<RawAnswer, EngineError> {
         let row = tail::read(view, &self.log, last_drop, capacity, &self.expiry)?;
         let is_done = self.take_tail(&row, |_, _| None);
         if is_done { Ok(self.finish()?) } else { self.scan(view, last_drop) }
@@ -384,7 +385,7 @@ impl LogRead {
         unless(began_above, resume_from)
     }
 
-    pub fn scan(mut self, view: &dyn View, last_drop: u64) -> Result<Answer, EngineError> {
+    pub fn scan(mut self, view: &dyn View, last_drop: u64) -> Result<RawAnswer, EngineError> {
         self.fill(view, last_drop)?;
         Ok(self.finish()?)
     }
@@ -546,14 +547,11 @@ impl LogRead {
 
     /// Returns whether there is room for another.
     fn push(&mut self, record: Packed, erasure: Option<Erasure>) -> bool {
-        self.push_with(record.after(erasure), Bytes::copy_from_slice)
-    }
-
-    #[inline]
-    fn push_with(&mut self, record: Packed, own: impl FnOnce(&[u8]) -> Bytes) -> bool {
+        let record = record.after(erasure);
         let Packed { position, shown, stored_target, times, kind, value, .. } = record;
         if self.passed.replace(position).is_none() {
-            self.records.reserve(self.room.items.min(16));
+            let likely = self.room.items.min(LIKELY_RECORDS);
+            self.page.reserve(likely, (likely * value.len()).min(MOST_GUESSED_BYTES));
             if self.range == LogRange::LATEST {
                 self.end = Some(shown);
             }
@@ -561,11 +559,10 @@ impl LogRead {
         self.gaps.pass(position, self.wants_edits || kind == RecordKind::Data);
         if self.wants_edits || kind == RecordKind::Data {
             self.room.spend(value.len());
-            let value = own(value);
-            if let Err(damage) = (Packed { value: &value, ..record }).check(&self.log) {
+            let value = self.page.push(shown, times.wall, kind, value);
+            if let Err(damage) = (Packed { value, ..record }).check(&self.log) {
                 self.damage = Some(damage);
             }
-            self.records.push(Record { position: shown, time: times.wall, kind, value });
             if let Some(places) = &mut self.places {
                 places.push(Places { own: position, target: stored_target });
             }
@@ -573,20 +570,18 @@ impl LogRead {
         !self.room.is_spent()
     }
 
-    fn finish(mut self) -> Result<Answer, Box<Damage>> {
+    fn finish(mut self) -> Result<RawAnswer, Box<Damage>> {
         self.damage.take().map_or(Ok(()), Err)?;
         let more = self.room.is_spent();
         let lowest_wanted = match self.asked {
             LogRange::From(position) => Some(position.max(1)),
             LogRange::Since(_) => unreachable!("a time is first turned into a position"),
-            LogRange::Before(_) => {
-                self.records.reverse();
-                (!more).then_some(1)
-            }
+            LogRange::Before(_) => (!more).then_some(1),
         };
         let mark = self.shown_mark;
-        let trimmed_before = lowest_wanted.is_some_and(|low| low < mark).then_some(mark);
-        let end = self.wants_end.then(|| self.end.unwrap_or(0));
-        Ok(Answer::Log(LogPage { records: self.records, trimmed_before, more, end }))
+        let mut page = self.page;
+        page.trimmed_before = lowest_wanted.is_some_and(|low| low < mark).then_some(mark);
+        (page.more, page.end) = (more, self.wants_end.then(|| self.end.unwrap_or(0)));
+        Ok(RawAnswer::Page(page))
     }
 }

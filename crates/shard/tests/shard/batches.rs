@@ -123,7 +123,9 @@ fn gets_share_one_trip_to_the_disk_and_do_not_wait_for_a_long_scan() {
     let (finished, _) =
         run_together([lookup(&replica, scan.clone())].into_iter().chain(gets()).collect());
     assert_eq!((finished.len(), &finished[50].0), (51, &scan));
-    finished.into_iter().for_each(|(query, answer)| assert_eq!(answer, Ok(replica.read(query))));
+    finished
+        .into_iter()
+        .for_each(|(query, answer)| assert_eq!(answer.map(Into::into), Ok(replica.read(query))));
 }
 
 #[test]

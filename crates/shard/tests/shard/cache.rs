@@ -311,7 +311,7 @@ fn scans_old_records_and_large_values_read_the_disk_once_and_still_see_later_wri
             });
             let uncached = finish(replica.shard.read(query, &replica.engine.engine.view()));
             assert!(first.1 > 0 && second.1 == 0, "{} reads, then {}", first.1, second.1);
-            assert!(first.0 == second.0 && Ok(first.0) == uncached);
+            assert!(first.0 == second.0 && Ok(first.0.into()) == uncached);
         }
     }
 }

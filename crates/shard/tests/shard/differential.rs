@@ -76,7 +76,9 @@ impl Side {
     fn read(&self, shard: usize, query: Query, is_batched: bool) -> Answer {
         match self.shards[shard].read(query, &self.view).unwrap() {
             Read::Ready(answer) => answer,
-            Read::Deferred(it) if is_batched => run_together(vec![((), it)]).0.remove(0).1.unwrap(),
+            Read::Deferred(it) if is_batched => {
+                run_together(vec![((), it)]).0.remove(0).1.unwrap().into()
+            }
             Read::Deferred(lookup) => lookup.run().unwrap(),
         }
     }

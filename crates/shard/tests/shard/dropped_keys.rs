@@ -28,7 +28,7 @@ fn assert_finds_cheaply(
         Query::Scan { partition: ROOM, start: start.into(), end: Some(end.into()), limit: 9 };
     let Ok(Read::Deferred(lookup)) = replica.shard.read(scan, &replica.view) else { panic!() };
     let (mut finished, disk) = run_together(vec![((), lookup)]);
-    let Ok(Answer::Scan(page)) = finished.remove(0).1 else { panic!() };
+    let Ok(Answer::Scan(page)) = finished.remove(0).1.map(Answer::from) else { panic!() };
     assert_eq!(Vec::from_iter(page.items.iter().map(|it| it.key.clone())), keys);
     // An index and a block, on each side of the gap and in the new run.
     assert!(disk.reads <= 6, "{disk:?}");

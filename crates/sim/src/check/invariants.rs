@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use flotilla_multiraft::inspect::{self, Claim, Sent, Voters};
-use flotilla_multiraft::{Channel, Host, Output, Reply, Ticket};
+use flotilla_multiraft::{Channel, Host, Output, Ticket};
 use flotilla_types::{BatchNo, NodeId, ShardId};
 
 use super::group_model::GroupModel;
@@ -101,7 +101,7 @@ impl Sim {
         let tickets = out.replies.iter().map(|it| it.0).chain(out.lookups.iter().map(|it| it.0));
         active.extend(tickets.filter_map(|ticket| Some(pending.get(&ticket.tag)?.0.shard)));
         active.into_iter().for_each(|shard| self.check_commit(node, shard));
-        let answers = out.replies.iter().filter(|(_, reply)| matches!(reply, Reply::Answer(_)));
+        let answers = out.replies.iter().filter(|(_, reply)| reply.answers_a_read());
         for ticket in answers.map(|it| it.0).chain(out.lookups.iter().map(|it| it.0)) {
             self.check_read(node, ticket);
         }

@@ -50,13 +50,13 @@ impl Replica {
             return out.subscriptions.on_confirmed(ticket, &self.state, applied, env.view);
         }
         out.counters.reads += 1;
-        let read = match self.state.read(query, env.view) {
+        let read = match self.state.read_raw(query, env.view) {
             Ok(read) => read,
             Err(error) => return out.fail(ticket, error),
         };
         out.spent.read_bytes += read.copied_bytes();
         match read {
-            Read::Ready(answer) => out.answers.replies.push((ticket, Reply::Answer(answer))),
+            Read::Ready(answer) => out.answers.replies.push((ticket, Reply::from(answer))),
             Read::Deferred(lookup) => out.answers.lookups.push((ticket, self.shard, lookup)),
         }
     }

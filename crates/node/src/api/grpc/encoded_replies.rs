@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use flotilla_multiraft::Reply;
 use flotilla_proto::wire::Sink;
-use flotilla_proto::{Response, v1};
+use flotilla_proto::{Response, put_page, v1};
 use flotilla_types::Error;
 use flotilla_types::limits::REPLY_BYTES;
 use prost::Message;
@@ -41,6 +41,10 @@ impl EncodedReplies {
         let response = match reply {
             Reply::Written(written) => Response::Written(written),
             Reply::Answer(answer) => Response::Answer(answer),
+            Reply::Page(page) => {
+                self.count += 1;
+                return put_page(self.buffer(), REPLIES_FIELD, tag, &page);
+            }
             Reply::Failed(error) => return self.push_all([tag].into_iter(), error),
         };
         self.buffer().message(REPLIES_FIELD, &response.tagged(tag));

@@ -58,6 +58,7 @@ impl Front {
         match self.host.call(call, admitted, context.deadline, mailbox).await? {
             Reply::Written(written) => Ok(Response::Written(written)),
             Reply::Answer(answer) => Ok(Response::Answer(answer)),
+            Reply::Page(page) => Ok(Response::Answer(flotilla_types::Answer::Log(page.decode()))),
             Reply::Failed(error) => Err(error),
         }
     }

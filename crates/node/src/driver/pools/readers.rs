@@ -7,7 +7,7 @@ use std::time::Duration;
 use flotilla_disk::ReadMethod;
 use flotilla_multiraft::{FetchFor, Input, Reply};
 use flotilla_shard::{Batcher, EngineError, Fetch, Finished, Lookup, Task};
-use flotilla_types::{Answer, Error};
+use flotilla_types::{Error, RawAnswer};
 
 use super::pool::{Pool, Settings};
 use crate::driver::callers::Reader;
@@ -42,7 +42,7 @@ impl Readers {
             fetches: batching(fetches, method, host, &metrics.fetches, |_, _| {}, supply),
             scans: Pool::new(SCANS, move || {
                 let host = for_scans.clone();
-                let run = |(caller, lookup): (Reader, Lookup)| (caller, lookup.run());
+                let run = |(caller, mut lookup): (Reader, Lookup)| (caller, lookup.attempt(None));
                 Box::new(move |mut scans| {
                     drop_unwanted(&host, &mut scans);
                     answer(&host, scans.into_iter().map(run).collect())
@@ -94,10 +94,10 @@ fn drop_unwanted(host: &HostHandle, lookups: &mut Vec<(Reader, Lookup)>) {
 }
 
 /// Going by way of the worker lets the answers share a message with the turn's others.
-fn answer(host: &HostHandle, finished: Vec<(Reader, Result<Answer, EngineError>)>) {
+fn answer(host: &HostHandle, finished: Vec<(Reader, Result<RawAnswer, EngineError>)>) {
     let replies = finished.into_iter().map(|(Reader { ticket, shard, .. }, outcome)| {
         let bytes = outcome.as_ref().map_or(0, Lookup::bytes_of);
-        let reply = outcome.map(Reply::Answer).unwrap_or_else(|error| {
+        let reply = outcome.map(Reply::from).unwrap_or_else(|error| {
             if let EngineError::ForeignCursor { resume_from } = error {
                 return Reply::Failed(Error::ForeignPosition { resume_from });
             }

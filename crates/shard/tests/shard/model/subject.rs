@@ -147,7 +147,9 @@ impl<'a> Subject<'a> {
             }
         }
         let (finished, _) = run_together(deferred);
-        finished.into_iter().for_each(|(answer, found)| assert_eq!(found, Ok(answer)));
+        finished
+            .into_iter()
+            .for_each(|(answer, found)| assert_eq!(found.map(Into::into), Ok(answer)));
     }
 
     fn run(&mut self, command: &Bytes) -> (Outcome, Appends) {
