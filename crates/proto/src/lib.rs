@@ -28,7 +28,7 @@ pub use error::{error_from_status, status_from_error};
 pub use feed::FeedReply;
 pub use flotilla_types::prefix_end;
 pub use generated::flotilla::*;
-pub use plain::{EncodedCall, PlainBuilder, PlainMessage};
+pub use plain::{EncodedCall, PlainBuilder, PlainCall, PlainMessage};
 pub use reply::Response;
 pub use reply_bytes::{Outcome, Replies, put_page};
 pub use request::{Request, Reversed};

@@ -8,6 +8,7 @@
 //! and the `requests` fuzzer check it.
 
 use bytes::Bytes;
+use flotilla_types::{PlainWrite, RequestId, limits};
 use smallvec::SmallVec;
 
 use crate::v1;
@@ -124,9 +125,26 @@ impl PlainMessage {
         self.calls.iter().map(|it| v1::Call { tag: it.tag, request: Some(it.fill_in(&self.bytes)) })
     }
 
+    /// The same, but each plain write is only borrowed.
+    #[inline]
+    pub fn borrowed_calls(&self) -> impl Iterator<Item = PlainCall<'_>> {
+        self.calls.iter().map(|it| match it.plain_write(&self.bytes) {
+            Some(write) => PlainCall::Write(it.tag, write),
+            None => {
+                PlainCall::Other(v1::Call { tag: it.tag, request: Some(it.fill_in(&self.bytes)) })
+            }
+        })
+    }
+
     pub fn encoded_calls(&self) -> impl Iterator<Item = EncodedCall<'_>> {
         self.calls.iter().map(|it| EncodedCall { outline: it, request: it.request.of(&self.bytes) })
     }
+}
+
+pub enum PlainCall<'a> {
+    /// With its tag. It is within the published limits.
+    Write(u64, PlainWrite<'a>),
+    Other(v1::Call),
 }
 
 /// One call of a plain message.
@@ -212,6 +230,19 @@ impl Outline {
             }
         }
         None
+    }
+
+    /// One that is invalid, or has no id, is left to the general way.
+    #[inline]
+    fn plain_write<'a>(&self, message: &'a [u8]) -> Option<PlainWrite<'a>> {
+        (matches!(self.kind, PUT | APPEND) && self.number_field == 0).then_some(())?;
+        let request = self.request.of(message);
+        let blob = |field: usize| self.blobs[field - 1].of(request);
+        let (partition, name, value) = (blob(1), blob(3), blob(4));
+        let id = RequestId::from_slice(Some(blob(2)).filter(|it| !it.is_empty())?).ok()?;
+        let fits = partition.len().max(name.len()) <= limits::NAME_BYTES
+            && value.len() <= limits::VALUE_BYTES;
+        fits.then_some(PlainWrite { id, partition, is_append: self.kind == APPEND, name, value })
     }
 
     #[inline]
@@ -315,6 +346,16 @@ mod tests {
         [&[number << 3 | 2], &varint(bytes.len() as u64)[..], bytes].concat()
     }
 
+    fn owned(PlainWrite { id, partition, is_append, name, value }: PlainWrite) -> crate::Request {
+        let [partition, name, value] = [partition, name, value].map(Bytes::copy_from_slice);
+        let mutation = match is_append {
+            true => flotilla_types::Mutation::Append { log: name, record: value },
+            false => flotilla_types::Mutation::Put { key: name, value },
+        };
+        let (guards, mutations) = (Vec::new(), [mutation].into());
+        crate::Request::Write(flotilla_types::Write { id, partition, guards, mutations })
+    }
+
     /// Returns whether it is plain.
     fn compare(message: &[u8]) -> bool {
         let Some(mut plain) = PlainMessage::check(&message.to_vec().into()) else { return false };
@@ -328,6 +369,14 @@ mod tests {
             }
         }
         assert!(copy.finish().calls().eq(calls.iter().cloned()));
+        for (borrowed, call) in plain.borrowed_calls().zip(&calls) {
+            match borrowed {
+                PlainCall::Other(other) => assert_eq!(other, *call),
+                PlainCall::Write(tag, write) => {
+                    assert_eq!((tag, Ok(owned(write))), (call.tag, call.clone().try_into()))
+                }
+            }
+        }
         let (kept, rest) = calls.split_at(calls.len() / 2);
         assert!(plain.split_off(kept.len()).eq(rest.iter().map(|call| call.tag)));
         assert!(plain.calls().eq(kept.iter().cloned()) && plain.call_count() == kept.len());
@@ -372,6 +421,30 @@ mod tests {
     fn message_of(request: Request) -> Vec<u8> {
         let calls = vec![v1::Call { tag: u64::MAX, request: Some(request) }];
         v1::StreamRequest { timeout_ms: 1000, calls }.encode_to_vec()
+    }
+
+    #[test]
+    fn only_a_valid_put_or_append_with_no_guard_is_borrowed() {
+        let request_id = Bytes::copy_from_slice(&RequestId::generate().0);
+        let [partition, key, value] = ["room", "key", "value"].map(Bytes::from);
+        let put = v1::PutRequest { partition, request_id, key, value, if_version: None };
+        let (long, it) = (Bytes::from(vec![b'a'; limits::NAME_BYTES + 1]), || put.clone());
+        let v1::PutRequest { partition, request_id, key: log, value: record, .. } = it();
+        for (request, is_borrowed) in [
+            (Request::Put(it()), true),
+            (Request::Append(v1::AppendRequest { partition, request_id, log, record }), true),
+            (Request::Put(v1::PutRequest { if_version: Some(0), ..it() }), false),
+            (Request::Put(v1::PutRequest { request_id: Bytes::new(), ..it() }), false),
+            (Request::Put(v1::PutRequest { request_id: vec![0; 16].into(), ..it() }), false),
+            (Request::Put(v1::PutRequest { key: long.clone(), ..it() }), false),
+            (Request::Put(v1::PutRequest { partition: long, ..it() }), false),
+        ] {
+            let message = message_of(request);
+            assert!(compare(&message));
+            let plain = PlainMessage::check(&message.into()).unwrap();
+            let call = plain.borrowed_calls().next();
+            assert_eq!(matches!(call, Some(PlainCall::Write(..))), is_borrowed);
+        }
     }
 
     #[test]

@@ -33,6 +33,8 @@
 //! followed its mutation's name. A write of format 3 is of kind 1: its id is scoped in the old way,
 //! and the date does not decide where in an epoch it begins. In both, the lag is always 0.
 
+pub(crate) mod plain;
+
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -168,8 +170,14 @@ impl Command {
     fn chore(kind: u8, body: &[u8]) -> Command {
         let mut bytes = start(kind, body.len(), 0);
         bytes.extend_from_slice(body);
+        Command::sealed_by(seal::fingerprint(&bytes), bytes)
+    }
+
+    /// One that takes no room, and has nothing else that a leader must know of.
+    #[inline]
+    fn sealed_by(fingerprint: Fingerprint, bytes: Vec<u8>) -> Command {
         Command {
-            fingerprint: seal::fingerprint(&bytes),
+            fingerprint,
             bytes,
             only_frees_space: true,
             sets_max_age: false,
@@ -475,6 +483,7 @@ fn most_read_mib(write: &Write) -> u16 {
 }
 
 /// All that comes before the body, with room for the rest.
+#[inline]
 fn start(kind: u8, body_bytes: usize, values_bytes: usize) -> Vec<u8> {
     let mut length = Length(SEAL.end + body_bytes + values_bytes);
     length.varint(body_bytes as u64);
@@ -626,6 +635,7 @@ pub(crate) enum Body<'a> {
 }
 
 /// A [`Write`] that borrows from its command.
+#[derive(Debug)]
 pub(crate) struct Batch<'a> {
     pub id: Option<ScopedId>,
     /// How an attempt in another format would have scoped it, if format 3 used its date.
@@ -645,7 +655,7 @@ pub(crate) struct Batch<'a> {
     pub changes: SmallVec<[(&'a [u8], Change<'a>); 1]>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) enum Change<'a> {
     /// With its TTL.
     Put(Value<'a>, Option<Duration>),
@@ -668,7 +678,7 @@ pub(crate) enum Change<'a> {
     Restored(RestoredRecord<'a>),
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct RestoredRecord<'a> {
     pub position: u64,
     pub date: WallTime,
@@ -726,13 +736,7 @@ pub(crate) fn decode<'a>(
     let sealed = is_sealed.then(|| seal::open(command).ok_or(Undecodable::Altered)).transpose()?;
     let decoder = &mut Decoder(command);
     let mut kind = decoder.byte()?;
-    let (elapsed_ms, wall) = (u32::from_le_bytes(decoder.array()?), decoder.fixed()?);
-    let stamp = Stamp {
-        elapsed_ms,
-        wall: WallTime(wall & LAST_WALL_TIME),
-        lag_ms: Some((wall >> WALL_TIME_BITS) as u16).filter(|&it| it != u16::MAX),
-        id_window_ms: u32::from_le_bytes(decoder.array()?),
-    };
+    let stamp = decode_stamp(decoder)?;
     let mut values = None;
     if let Some(Contents { body, values: all, .. }) = &sealed {
         (kind, decoder.0, values) = (kind.wrapping_sub(SEALED), body, Some(all.iter()));
@@ -768,6 +772,17 @@ pub(crate) fn decode<'a>(
         return Err(Malformed("bytes follow the command").into());
     }
     Ok((stamp, body))
+}
+
+#[inline(always)]
+fn decode_stamp(decoder: &mut Decoder) -> Result<Stamp, Malformed> {
+    let (elapsed_ms, wall) = (u32::from_le_bytes(decoder.array()?), decoder.fixed()?);
+    Ok(Stamp {
+        elapsed_ms,
+        wall: WallTime(wall & LAST_WALL_TIME),
+        lag_ms: Some((wall >> WALL_TIME_BITS) as u16).filter(|&it| it != u16::MAX),
+        id_window_ms: u32::from_le_bytes(decoder.array()?),
+    })
 }
 
 #[inline]

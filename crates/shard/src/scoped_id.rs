@@ -17,7 +17,7 @@
 //! whatever its date, so an id of those dates is looked for in both forms.
 
 use flotilla_types::{RequestId, Token, WallTime};
-use ring::digest::{Context, SHA256};
+use sha2::{Digest, Sha256};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Sorts by age, as a [`RequestId`] does.
@@ -29,12 +29,10 @@ impl ScopedId {
 
     #[inline]
     pub fn hashed(id: RequestId, partition: &[u8], token: Token) -> ScopedId {
-        let mut hash = Context::new(&SHA256);
-        hash.update(&id.0);
-        hash.update(partition);
+        let hash = Sha256::new().chain_update(id.0).chain_update(partition).finalize();
         let mut bytes = [0; 20];
         bytes[..6].copy_from_slice(&id.0[..6]);
-        bytes[6..16].copy_from_slice(&hash.finish().as_ref()[..10]);
+        bytes[6..16].copy_from_slice(&hash[..10]);
         bytes[16..].copy_from_slice(&token.0.to_be_bytes());
         ScopedId(bytes)
     }

@@ -102,8 +102,16 @@ pub(crate) fn open(command: &[u8]) -> Option<Contents<'_>> {
     matches(command, fingerprint).then_some(Contents { body, values, fingerprint })
 }
 
+/// The fingerprint of a command with just this value, and the value with its hash.
+#[inline(always)]
+pub(crate) fn of_one_value<'a>(body: &[u8], value: &'a [u8]) -> (Fingerprint, Value<'a>) {
+    let hash = xxh3_64(value);
+    let all = xxh3_64_with_seed(&hash.to_le_bytes(), xxh3_64(body));
+    (Fingerprint::of(all), Value { bytes: value, hash: Some(hash) })
+}
+
 #[inline]
-fn matches(command: &[u8], fingerprint: Fingerprint) -> bool {
+pub(crate) fn matches(command: &[u8], fingerprint: Fingerprint) -> bool {
     command[SEAL] == seal(command, fingerprint)
 }
 

@@ -44,6 +44,6 @@ pub use token_map::TokenMap;
 pub use tokens::{Token, TokenRange};
 pub use versions::{Build, FormatVersion, TooNew};
 pub use write::{
-    Condition, Effect, Effects, Guard, IMPORT_PREFIX, Mutation, RESTORE_KEY, Restoring, Write,
-    Written,
+    Condition, Effect, Effects, Guard, IMPORT_PREFIX, Mutation, PlainWrite, RESTORE_KEY, Restoring,
+    Write, Written,
 };

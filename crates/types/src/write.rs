@@ -152,6 +152,17 @@ pub struct Written {
     pub leader: NodeId,
 }
 
+/// One put or append with no guard and no TTL, as nearly every write is. It borrows from a message or a command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PlainWrite<'a> {
+    pub id: RequestId,
+    pub partition: &'a [u8],
+    pub is_append: bool,
+    /// Of the key or the log.
+    pub name: &'a [u8],
+    pub value: &'a [u8],
+}
+
 impl Write {
     /// Checks the published limits.
     pub fn validate(&self) -> Result<(), Error> {

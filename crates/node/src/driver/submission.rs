@@ -4,10 +4,10 @@ use std::sync::{Arc, Weak};
 
 use flotilla_multiraft::Operation;
 use flotilla_multiraft::admission::Admitted;
-use flotilla_proto::{PlainMessage, Request, v1};
+use flotilla_proto::{PlainCall, PlainMessage, Request, v1};
 use flotilla_security::{Pass, Role};
 use flotilla_shard::Command;
-use flotilla_types::{Error, Moment, Query, ShardId, TokenMap, common_prefixes};
+use flotilla_types::{Error, Moment, Query, ShardId, Token, TokenMap, common_prefixes};
 
 use super::mailbox::Mailbox;
 
@@ -34,11 +34,12 @@ pub enum Calls {
 pub type Refusal = (u64, Error);
 
 impl Calls {
-    pub(super) fn for_each(self, mut take: impl FnMut(Result<Call, Refusal>)) {
+    pub(super) fn for_each(self, take: impl FnMut(Result<Call, Refusal>)) {
         match self {
             Calls::Checked(calls) => calls.into_iter().map(Ok).for_each(take),
             Calls::Plain { message, pass, tokens } => {
-                message.calls().for_each(|call| take(Call::check(call, pass.as_deref(), &tokens)));
+                let check = |call| Call::check_plain(call, pass.as_deref(), &tokens);
+                message.borrowed_calls().map(check).for_each(take);
             }
         }
     }
@@ -61,7 +62,23 @@ impl Call {
         Call { tag, shard, operation }
     }
 
-    /// Every call on a stream comes through here, whichever parser read it. The request that is
+    /// As [`Call::check`], with a short way for plain writes.
+    #[inline]
+    fn check_plain(
+        call: PlainCall,
+        pass: Option<&Pass>,
+        tokens: &TokenMap,
+    ) -> Result<Call, Refusal> {
+        let (tag, write) = match call {
+            PlainCall::Write(tag, write) => (tag, write),
+            PlainCall::Other(call) => return Call::check(call, pass, tokens),
+        };
+        allow(pass, Role::Write, write.partition).map_err(|error| (tag, error))?;
+        let shard = tokens.shard_at(Token::of(write.partition));
+        Ok(Call { tag, shard, operation: Operation::Write(Command::plain(write)) })
+    }
+
+    /// Every other call on a stream comes through here, whichever parser read it. The request that is
     /// authorised is the very value that becomes the call, so no other partition can be used.
     pub fn check(call: v1::Call, pass: Option<&Pass>, tokens: &TokenMap) -> Result<Call, Refusal> {
         let tag = call.tag;
@@ -92,5 +109,10 @@ fn authorise(pass: Option<&Pass>, request: &Request) -> Result<(), Error> {
         Request::Write(_) => Role::Write,
         Request::Read(_) => Role::Read,
     };
-    pass.map_or(Ok(()), |pass| pass.check(role, request.partition()))
+    allow(pass, role, request.partition())
+}
+
+#[inline]
+fn allow(pass: Option<&Pass>, role: Role, partition: &[u8]) -> Result<(), Error> {
+    pass.map_or(Ok(()), |pass| pass.check(role, partition))
 }

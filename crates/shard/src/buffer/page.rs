@@ -42,12 +42,10 @@ impl Place {
     }
 }
 
-/// Of the entry with which `bytes` begin.
-#[inline]
-fn check_of(bytes: &[u8], key: &[u8]) -> [u8; 2] {
-    let word = |at: usize| u64::from_le_bytes(bytes[at..][..8].try_into().expect("eight bytes"));
-    let seed = word(0) ^ (word(CHECK_AT - 8) >> 32).rotate_left(16);
-    (xxh3_64_with_seed(key, seed) as u16).to_le_bytes()
+/// `fields` are those that come before the check, as one little-endian number.
+#[inline(always)]
+fn check_of(fields: u128, key: &[u8]) -> u16 {
+    xxh3_64_with_seed(key, fields as u64 ^ ((fields >> 64) as u64).rotate_left(16)) as u16
 }
 
 #[derive(Clone, Copy)]
@@ -135,19 +133,18 @@ impl Page {
     ) {
         let start = self.bytes.len();
         let key_length = u16::try_from(key.len()).expect("names are limited when decoded");
-        let mut preamble = [0; PREAMBLE];
-        preamble[..2].copy_from_slice(&key_length.to_le_bytes());
-        preamble[2..6].copy_from_slice(&DELETED.to_le_bytes());
-        preamble[6..].copy_from_slice(&previous.pack().to_le_bytes());
-        self.bytes.extend_from_slice(&preamble);
+        self.bytes.extend_from_slice(&[0; PREAMBLE]);
         self.bytes.extend_from_slice(key);
-        if let Some(write_value) = write_value {
+        let value_length = write_value.map_or(DELETED, |write_value| {
             write_value(&mut self.bytes);
-            let length = (self.bytes.len() - start - PREAMBLE - key.len()) as u32;
-            self.bytes[start + 2..start + 6].copy_from_slice(&length.to_le_bytes());
-        }
-        let check = check_of(&self.bytes[start..], key);
-        self.bytes[start + CHECK_AT..start + PREAMBLE].copy_from_slice(&check);
+            (self.bytes.len() - start - PREAMBLE - key.len()) as u32
+        });
+        // Made in registers. Reading it back from the page would wait for that cold memory.
+        let fields = u128::from(key_length)
+            | u128::from(value_length) << 16
+            | u128::from(previous.pack()) << 48;
+        let preamble = fields | u128::from(check_of(fields, key)) << (8 * CHECK_AT);
+        self.bytes[start..][..PREAMBLE].copy_from_slice(&preamble.to_le_bytes()[..PREAMBLE]);
     }
 
     #[inline]
@@ -155,7 +152,11 @@ impl Page {
         let bytes = &self.bytes[offset as usize..];
         let key_length = u16::from_le_bytes([bytes[0], bytes[1]]);
         let (key, rest) = bytes[PREAMBLE..].split_at(key_length.into());
-        assert!(bytes[CHECK_AT..PREAMBLE] == check_of(bytes, key), "a key was altered in memory");
+        let fields = u128::from(self.word(offset))
+            | u128::from(self.word(offset + 4)) << 32
+            | u128::from(self.word(offset + 8)) << 64;
+        let check = u16::from_le_bytes([bytes[CHECK_AT], bytes[CHECK_AT + 1]]);
+        assert!(check == check_of(fields, key), "a key was altered in memory");
         let value_length = self.word(offset + 2);
         Entry { key, value: (value_length != DELETED).then(|| &rest[..value_length as usize]) }
     }
