@@ -60,9 +60,11 @@ async fn no_call_returns_a_value_that_was_altered_in_its_leaders_memory() {
         (&append, "read room log", TRUTH),
         (&append, &back_up, ""),
     ];
+    let leader = cluster.leader_of("room").await;
     for (write, call, expected) in cases {
+        // Only the node that the map prefers gets the lead back, if its pause costs it that.
+        eventually("it leads again", async || cluster.leader_of("room").await == leader).await;
         cluster.run(write).await.text();
-        let leader = cluster.leader_of("room").await;
         let found = |cluster: &Cluster| {
             cluster
                 .nodes()
