@@ -1,9 +1,11 @@
 //! How a caller wants one read to reach its blocks.
 
+use std::sync::atomic::AtomicUsize;
+
 use bytes::Bytes;
 use flotilla_disk::ReadBatch;
 
-use crate::Trail;
+use crate::{Trail, Windows};
 
 /// By default it waits for the disk, and keeps nothing.
 #[derive(Default)]
@@ -17,6 +19,16 @@ pub struct Access<'a> {
     pub expected_bytes: usize,
     /// It takes no index or block from the store's caches, so its success shows that the disk has them.
     pub is_uncached: bool,
+    /// For a long scan that names no group, and waits for the disk.
+    pub windows: Option<&'a mut Windows>,
+    /// A scan may leave out the entries at lower [positions](crate::Numbering), or give older values of them.
+    pub least_position: u64,
+    /// A scan that names no group is after the groups that there are. In a [catalogued](crate::Family::catalogued)
+    /// family it may visit as little as one key of each, with an empty value.
+    pub wants_only_groups: bool,
+    /// Counts the deletions that a scan passes over, as it does. Its visitor may add the garbage that it is given.
+    /// All that it gains meanwhile goes toward the price of a compaction.
+    pub removed: Option<&'a AtomicUsize>,
 }
 
 /// Holds blocks that have been checked and expanded. The store has none of its own, since only its
@@ -37,7 +49,12 @@ pub struct BlockId {
 
 impl Access<'_> {
     pub fn reborrow(&mut self) -> Access<'_> {
-        Access { batch: self.batch.as_deref_mut(), trail: self.trail.as_deref_mut(), ..*self }
+        Access {
+            batch: self.batch.as_deref_mut(),
+            trail: self.trail.as_deref_mut(),
+            windows: self.windows.as_deref_mut(),
+            ..*self
+        }
     }
 }
 

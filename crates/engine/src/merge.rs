@@ -105,6 +105,11 @@ impl Merge {
         Ok(false)
     }
 
+    /// Those that have not come to their ends.
+    pub fn cursors(&self) -> impl Iterator<Item = &Cursor> {
+        self.heap.iter().map(|head| &self.cursors[head.cursor])
+    }
+
     /// The cursor that has just returned an error, to a reader with no batch.
     pub fn failed(&self) -> &Cursor {
         &self.cursors[self.unstarted.last().copied().unwrap_or_else(|| self.heap[0].cursor)]

@@ -88,6 +88,11 @@ pub struct Family {
     /// If its entries expire by date. Each run then knows its latest, and once the rule condemns
     /// all up to that, the run is dropped without being read.
     pub date: Option<Dating>,
+    /// If its entries have positions. From format 7 on each run then knows its lowest and highest.
+    pub numbering: Option<Numbering>,
+    /// Whether its groups are [listed](crate::Access::wants_only_groups). From format 7 on, segments
+    /// then have catalogues of them. No key of such a family may ever be deleted singly.
+    pub catalogued: bool,
 }
 
 impl Family {
@@ -103,8 +108,23 @@ impl Family {
             head_bytes: None,
             rule: None,
             date: None,
+            numbering: None,
+            catalogued: false,
         }
     }
+}
+
+/// How a family's entries are numbered, if later checkpoints mostly bring higher numbers.
+#[derive(Clone, Copy, Debug)]
+pub struct Numbering {
+    /// The keys that share so many first bytes, eight at most, are a *section*, and are numbered together.
+    pub section_bytes: usize,
+    /// Of a key. It must never change.
+    pub position: fn(&[u8]) -> u64,
+    /// All that the keys within a range can have, if those are of one group.
+    pub positions: fn(Range<&[u8]>) -> Range<u64>,
+    /// Of an entry. They are only [hints](crate::Snapshot::landmarks).
+    pub clocks: fn(&[u8], &[u8]) -> [u64; 2],
 }
 
 /// Returns a prefix of the key. Given only the start of a key, it returns the same if that is within it.

@@ -15,7 +15,7 @@ use quick_cache::{OptionsBuilder, Weighter};
 
 use crate::blob::Blob;
 use crate::heap::{Extent, Heap};
-use crate::{Access, BlockCache, Error, Result};
+use crate::{Access, BlockCache, Error, Result, Windows};
 
 /// The most that is read at once, unless a block is larger.
 pub(crate) const WINDOW_BYTES: usize = 256 << 10;
@@ -37,6 +37,8 @@ pub(crate) struct Storage {
     metadata_bytes: usize,
     /// Zeroing a new buffer costs more than reading into it.
     buffers: Arc<Mutex<Vec<AlignedBuf>>>,
+    /// Each scan that has [`Windows`] holds a clone.
+    pub long_scans: Arc<()>,
     /// Starts anywhere, so that ids differ from those of earlier starts and of other stores.
     next_id: AtomicU64,
 }
@@ -78,7 +80,14 @@ impl Storage {
         let metadata_bytes = cache_bytes - read_ahead;
         // What is read ahead is soon used and then never again, so most of that cache is a queue.
         let caches = [new_cache(metadata_bytes, 8, 0.97), new_cache(read_ahead, 1, 0.1)];
-        Storage { heap, caches, metadata_bytes, buffers: Arc::default(), next_id: salt.into() }
+        Storage {
+            heap,
+            caches,
+            metadata_bytes,
+            buffers: Arc::default(),
+            long_scans: Arc::default(),
+            next_id: salt.into(),
+        }
     }
 
     pub fn new_id(&self) -> u64 {
@@ -96,7 +105,11 @@ impl Storage {
 
     /// What one scan may read ahead of all its runs together, and still find there when it goes on.
     pub fn read_ahead_bytes(&self) -> usize {
-        self.caches[Cached::ReadAhead as usize].capacity() as usize / SCANS_IN_CACHE
+        self.read_ahead_bytes_among(SCANS_IN_CACHE)
+    }
+
+    pub fn read_ahead_bytes_among(&self, scans: usize) -> usize {
+        self.caches[Cached::ReadAhead as usize].capacity() as usize / scans.max(SCANS_IN_CACHE)
     }
 
     /// Frees the memory of the blobs that have been freed since the last call.
@@ -151,6 +164,7 @@ pub(crate) struct Reader<'a> {
     /// Without one, reads wait for the disk.
     batch: Option<&'a mut ReadBatch>,
     pub blocks: Option<&'a dyn BlockCache>,
+    pub windows: Option<&'a mut Windows>,
     pub is_uncached: bool,
     pub read_bytes: u64,
     /// Of the blocks that it has opened, once they were expanded.
@@ -159,8 +173,8 @@ pub(crate) struct Reader<'a> {
 
 impl<'a> Reader<'a> {
     pub fn new(storage: &'a Storage, access: impl Into<Access<'a>>) -> Reader<'a> {
-        let Access { batch, blocks, is_uncached, .. } = access.into();
-        Reader { storage, batch, blocks, is_uncached, read_bytes: 0, opened_bytes: 0 }
+        let Access { batch, blocks, windows, is_uncached, .. } = access.into();
+        Reader { storage, batch, blocks, windows, is_uncached, read_bytes: 0, opened_bytes: 0 }
     }
 
     pub fn is_batched(&self) -> bool {

@@ -34,6 +34,8 @@ pub(crate) enum Reach {
     Key(Option<Probe>),
     Group(Probe),
     Wide,
+    /// Wide, and [after groups](crate::Access::wants_only_groups).
+    Listing,
 }
 
 #[derive(Debug)]
@@ -42,6 +44,8 @@ pub(crate) struct Walk {
     direction: Direction,
     reach: Reach,
     pub expected_bytes: usize,
+    /// No entry at another is wanted.
+    pub positions: Range<u64>,
     /// Those that are left, and the one that it is in.
     partitions: Range<usize>,
     partition: usize,
@@ -91,6 +95,7 @@ impl Walk {
             direction,
             reach,
             expected_bytes: 0,
+            positions: 0..u64::MAX,
             partition: 0,
             runs: Candidates::new(),
             mixed: 0,
@@ -126,6 +131,9 @@ impl Walk {
             }
             visited = visit(self.merge.key(), self.merge.value());
         }
+        if let Some(windows) = reader.windows.as_mut().filter(|_| self.reach == Reach::Wide) {
+            windows.keep(self.merge.cursors().map(|it| it.window().clone()));
+        }
         self.opened_bytes += reader.opened_bytes - opened_before;
         // After damage a merge would go on past the bad keys, as if they were absent.
         let may_go_on = matches!(advanced, Ok(_) | Err(Error::WouldBlock));
@@ -150,7 +158,7 @@ impl Walk {
                     return Ok(false);
                 }
             }
-            self.open_stage(version, reader)?;
+            self.open_stage(snapshot, reader)?;
         }
         Ok(true)
     }
@@ -160,10 +168,16 @@ impl Walk {
         let partition = &version.partitions[next];
         partition.check_not_lost(borrowed(&self.keys))?;
         self.runs = partition.candidates(borrowed(&self.keys), self.reach.probe());
+        if self.positions != (0..u64::MAX) {
+            self.runs.retain(|run| {
+                let landmarks = partition.runs[*run].landmarks.as_ref();
+                landmarks.is_none_or(|it| it.may_hold(borrowed(&self.keys), &self.positions))
+            });
+        }
         let is_mixed = |run: &usize| match self.reach {
             Reach::Key(_) => false,
             Reach::Group(_) => !partition.runs[*run].prepends,
-            Reach::Wide => true,
+            Reach::Wide | Reach::Listing => true,
         };
         self.mixed = self.runs.iter().rposition(is_mixed).map_or(0, |newest| newest + 1);
         (self.partition, self.has_read) = (next, false);
@@ -191,28 +205,34 @@ impl Walk {
         self.stages += 1;
     }
 
-    fn open_stage(&mut self, version: &Version, reader: &mut Reader) -> Result<()> {
-        let partition = &version.partitions[self.partition];
+    fn open_stage(&mut self, snapshot: &Snapshot, reader: &mut Reader) -> Result<()> {
+        let partition = &snapshot.version.partitions[self.partition];
         let stage = partition.confirm(&self.chosen, self.reach.probe(), reader)?;
-        let is_lookup = self.reach != Reach::Wide && self.direction == Direction::Forward;
+        let is_wide = matches!(self.reach, Reach::Wide | Reach::Listing);
+        let is_lookup = !is_wide && self.direction == Direction::Forward;
         for run in self.chosen.drain(..).rev().filter(|_| is_lookup) {
             if std::mem::replace(&mut self.has_read, true) {
                 partition.runs[run].count_detour();
             }
         }
         let stage_bytes: u64 = stage.iter().map(|run| partition.runs[*run].bytes).sum();
+        let (storage, waits) = (reader.storage, is_wide && !reader.is_batched());
+        let shared = (waits && !reader.is_uncached).then(|| storage.read_ahead_bytes());
+        let own = reader.windows.as_mut().filter(|_| waits).map(|it| it.allowance(storage));
+        let listed =
+            (self.reach == Reach::Listing).then(|| snapshot.context.family(partition).group);
         let cursor = |run: &usize| {
             let share = partition.runs[*run].bytes as f64 / stage_bytes.max(1) as f64;
             let share_of = |bytes: usize| (bytes as f64 * share) as usize;
-            let read_ahead =
-                if self.reach == Reach::Wide && !reader.is_batched() && !reader.is_uncached {
-                    // Half goes by size, since a scan gets through a large run the quickest.
-                    let half = reader.storage.read_ahead_bytes() / 2;
-                    ReadAhead::Shared(half / stage.len() + share_of(half))
-                } else {
-                    ReadAhead::Growing(share_of(self.expected_bytes))
-                };
-            partition.cursor(*run, borrowed(&self.keys), self.direction, read_ahead)
+            // Half goes by size, since a scan gets through a large run the quickest.
+            let part_of = |bytes: usize| bytes / 2 / stage.len() + share_of(bytes / 2);
+            let read_ahead = match (own.map(part_of), shared.map(part_of)) {
+                (Some(bytes), shared) => ReadAhead::Own { bytes, shared },
+                (None, Some(bytes)) => ReadAhead::Shared(bytes),
+                (None, None) => ReadAhead::Growing(share_of(self.expected_bytes)),
+            };
+            let cursor = partition.cursor(*run, borrowed(&self.keys), self.direction, read_ahead);
+            cursor.listing(listed.flatten())
         };
         self.merge.restart(stage.iter().map(cursor));
         Ok(())
@@ -224,7 +244,7 @@ impl Reach {
         match self {
             Reach::Key(probe) => probe,
             Reach::Group(probe) => Some(probe),
-            Reach::Wide => None,
+            Reach::Wide | Reach::Listing => None,
         }
     }
 }

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use flotilla_disk::{ReadBatch, ReadMethod};
-use flotilla_engine::Access;
+use flotilla_engine::{Access, Landmark};
 use parking_lot::Mutex;
 
 use crate::keys::Key;
@@ -169,8 +169,27 @@ impl View for Through<'_> {
         }
     }
 
+    /// The caller says what it wants of the scan, and this says how the disk is reached.
+    fn scan_with(
+        &self,
+        range: &Range<Key>,
+        direction: Direction,
+        wanted @ Access { wants_only_groups, removed, .. }: Access,
+        visit: &mut Visitor,
+    ) -> Result<(), EngineError> {
+        let Some(mut own) = self.access.try_lock() else {
+            return self.view.scan_with(range, direction, wanted, visit);
+        };
+        let access = Access { wants_only_groups, removed, ..own.reborrow() };
+        self.view.scan_with(range, direction, access, visit)
+    }
+
     fn approximate_bytes(&self, range: &Range<Key>) -> u64 {
         self.view.approximate_bytes(range)
+    }
+
+    fn landmarks(&self, range: &Range<Key>) -> Vec<Landmark> {
+        self.view.landmarks(range)
     }
 
     fn rows(&self) -> Option<Rows<'_>> {

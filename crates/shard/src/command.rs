@@ -22,6 +22,7 @@
 //! 3 ages    the list of rules for maximum ages
 //! 10 stop   version of a list that is on its way                 from format 6 on
 //! 11 review nothing                                              from format 6 on
+//! 15 review where its step ends: see `Review::new`               from format 7 on
 //! 12 date   one that has certainly come                          from format 6 on
 //! 4 restore backup's id │ 0 (ask), 1 (claim) │ epoch, 2 │ chunk, 3 (finish) │ count of chunks,
 //!           or 4 │ a chunk's head
@@ -72,6 +73,7 @@ const REVIEW_STREAMS: u8 = 11;
 const CONFIRM_DATE: u8 = 12;
 const SKIP: u8 = 13;
 const LEAP_NUMBERS: u8 = 14;
+const REVIEW_UNTIL: u8 = 15;
 
 const PUT: u8 = 1;
 const DELETE: u8 = 2;
@@ -260,7 +262,7 @@ impl Command {
         let operations = match decode(stamped, &IdExpiry::default()) {
             _ if stamped.is_empty() => 0,
             Ok((_, Body::Write(batch))) => batch.guards.len() + batch.changes.len(),
-            Ok((_, Body::ReviewStreams)) => STEP_STREAMS,
+            Ok((_, Body::ReviewStreams(_))) => STEP_STREAMS,
             Ok(_) => 0,
             Err(_) => limits::BATCH_OPERATIONS,
         };
@@ -333,11 +335,17 @@ impl Command {
         Command::chore(STOP_MAX_AGES, &body)
     }
 
-    /// For a shard that [awaits one](crate::Shard::awaits_review) or
-    /// [may gain by one](crate::Shard::may_have_lost_idle_streams), as none does before format 6.
+    /// Format 6's [step of a review](crate::Shard::next_review), which passes any number of other marks.
     pub fn review_streams() -> Command {
         let further_numbers = further_numbers(STEP_STREAMS);
         Command { further_numbers, ..Command::chore(REVIEW_STREAMS, &[]) }
+    }
+
+    /// The same for a step that goes no further than `end`. Only from format 7 on.
+    pub(crate) fn review_streams_until(end: &[u8]) -> Command {
+        let (mut body, further_numbers) = (Vec::new(), further_numbers(STEP_STREAMS));
+        body.blob(end);
+        Command { further_numbers, ..Command::chore(REVIEW_UNTIL, &body) }
     }
 
     /// Request ids expire by `date` from then on, if the stamp bears it out. Only from format 6 on.
@@ -629,7 +637,7 @@ pub(crate) enum Body<'a> {
     Leap(Box<Leap>),
     SetMaxAges(MaxAgeRules),
     StopMaxAges(u64),
-    ReviewStreams,
+    ReviewStreams(Option<&'a [u8]>),
     ConfirmDate(WallTime),
     Restore(u64, RestoreStep<'a>),
 }
@@ -763,7 +771,8 @@ pub(crate) fn decode<'a>(
         (UNNOTED_SKIP, true) => Body::StartEpoch(decoder.varint()?, EpochStart::default()),
         (SET_MAX_AGES, _) => Body::SetMaxAges(MaxAgeRules::decode(decoder)?),
         (STOP_MAX_AGES, true) => Body::StopMaxAges(decoder.varint()?),
-        (REVIEW_STREAMS, true) => Body::ReviewStreams,
+        (REVIEW_STREAMS, true) => Body::ReviewStreams(None),
+        (REVIEW_UNTIL, true) => Body::ReviewStreams(Some(decoder.blob()?)),
         (CONFIRM_DATE, true) => Body::ConfirmDate(WallTime(decoder.varint()?)),
         (RESTORE, _) => Body::Restore(decoder.varint()?, decode_step(decoder)?),
         _ => return Err(Malformed("unknown kind of command").into()),

@@ -27,6 +27,10 @@ impl Drops {
             .then_some(prefix)
     }
 
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn clear(&mut self) {
         self.0.clear();
     }

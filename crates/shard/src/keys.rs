@@ -339,6 +339,16 @@ pub(crate) fn records(log: &[u8], positions: Range<u64>) -> Range<Key> {
     record(log, positions.end.saturating_sub(1))..record(log, positions.start.saturating_sub(1))
 }
 
+/// The positions that the keys of packs within `keys` can have. Those are all of one log.
+pub(crate) fn positions_within(keys: Range<&[u8]>) -> Range<u64> {
+    let log = group(keys.start);
+    let after = |key: &[u8]| {
+        let inverted = key.strip_prefix(log)?.try_into().ok()?;
+        Some((!u64::from_be_bytes(inverted)).saturating_add(1))
+    };
+    after(keys.end).unwrap_or(0)..after(keys.start).unwrap_or(u64::MAX)
+}
+
 pub(crate) fn erasure(log: &[u8], position: u64) -> Key {
     positioned(Space::Marks, log, position)
 }
@@ -352,6 +362,13 @@ fn positioned(space: Space, log: &[u8], position: u64) -> Key {
     let mut key = space.twin(log);
     key.extend_from_slice(&(!position).to_be_bytes());
     key
+}
+
+/// The key of the mark that drops an item's key as a prefix. For the end of a partition's items, the end of those marks.
+pub(crate) fn drop_of(item: &[u8]) -> Key {
+    let mut mark = Space::Marks.twin(item);
+    mark[group(item).len()] -= Kind::Item as u8 - Kind::KeysDropped as u8;
+    mark
 }
 
 /// The key of the log that a pack or an erasure belongs to.

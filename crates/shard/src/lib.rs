@@ -45,6 +45,7 @@ mod request_ids;
 mod restore;
 mod scoped_id;
 mod seal;
+mod search;
 mod shard;
 mod snapshot;
 mod spans;

@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 
 use crate::keys::{self, Key};
 use crate::pack::{self, Packed, Times};
+use crate::search::Goal;
 use crate::values::Erasure;
 use crate::{Direction, EngineError, View};
 
@@ -138,13 +139,13 @@ impl Log<'_> {
 
     /// The newest record from `start` on that was appended before `time`.
     pub fn last_expired(self, start: u64, time: ShardTime) -> Result<Option<Found>, EngineError> {
-        self.search(start..u64::MAX, |record| record.times.shard < time)
+        self.search(start, Goal::ShardTime(time.0), |record| record.times.shard < time)
     }
 
     /// The newest record from the log's `mark` on that is shown below `end`. Shown positions rise only
     /// from there, since what lies below it may be from before a restore.
     pub fn last_shown_before(self, mark: u64, end: u64) -> Result<Option<Found>, EngineError> {
-        self.search(mark..u64::MAX, |record| record.position < mark || record.shown < end)
+        self.search(mark, Goal::Shown(end), |record| record.position < mark || record.shown < end)
     }
 
     /// The record, from `start` on, that comes just before the first one dated `time` or later.
@@ -161,7 +162,7 @@ impl Log<'_> {
             && next.times.wall < time
         {
             let is_earlier = |it: &Packed| (it.times.era, it.times.wall) < (next.times.era, time);
-            passed = self.search(next.position..u64::MAX, is_earlier)?.or(Some(next));
+            passed = self.search(next.position, Goal::Date(time.0), is_earlier)?.or(Some(next));
         }
         Ok(passed)
     }
@@ -173,36 +174,5 @@ impl Log<'_> {
             false
         })?;
         Ok(found)
-    }
-
-    /// The newest record at `positions` that `is_old`, as all before it must be. It bisects the
-    /// positions, and reads one pack at each step.
-    fn search(
-        self,
-        mut unsearched: Range<u64>,
-        is_old: impl Fn(&Packed) -> bool,
-    ) -> Result<Option<Found>, EngineError> {
-        let (first, mut best, mut end) = (unsearched.start, None, unsearched.end);
-        while !unsearched.is_empty() {
-            let mut left = end..unsearched.end;
-            let packs = keys::records(self.key, unsearched.start..end);
-            self.view.scan(&packs, Direction::Forward, &mut |key, pack| {
-                let newest = keys::position_of(key)?;
-                for record in pack::records(newest, pack) {
-                    let record = record?;
-                    if is_old(&record) {
-                        best = Some(Found::from(record));
-                        // Nothing lies between two records of a pack.
-                        left = if record.position == newest { left.clone() } else { 0..0 };
-                        break;
-                    }
-                    left = unsearched.start..record.position;
-                }
-                Ok(false)
-            })?;
-            unsearched = left;
-            end = unsearched.start + unsearched.end.saturating_sub(unsearched.start).div_ceil(2);
-        }
-        Ok(best.filter(|record| record.position >= first))
     }
 }

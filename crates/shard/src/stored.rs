@@ -16,6 +16,8 @@ use crate::{Direction, EngineError, View};
 
 /// What a stream that a search has found counts for, besides its name and its partition's.
 const STREAM_BYTES: usize = 128;
+/// At first, and once a scan has gone on for long.
+const MARKS_AT_A_TIME: Range<usize> = 16..4096;
 
 /// As it is stored. It may have expired, and the caller must check it.
 pub(crate) fn item(
@@ -38,28 +40,64 @@ pub(crate) fn items(
     last_drop: u64,
     mut visit: impl FnMut(&[u8], StoredItem) -> bool,
 ) -> Result<(), EngineError> {
-    let drops = drops(view, range, last_drop)?;
-    view.scan(range, direction, &mut |key, stored| {
-        let item = StoredItem::checked(key, stored)?;
-        Ok(drops.hide(key, item.version) || visit(key, item))
+    with_drops(view, range.clone(), direction, last_drop, |part, drops| {
+        let mut going = true;
+        view.scan(part, direction, &mut |key, stored| {
+            let item = StoredItem::checked(key, stored)?;
+            going = drops.hide(key, item.version) || visit(key, item);
+            Ok(going)
+        })?;
+        Ok(going)
     })
 }
 
-/// Those of the partition that has the items in `range`.
-pub(crate) fn drops(
+/// Goes through a range of one partition's items in parts, each with the marks that reach into it, until
+/// `visit` returns false. So it reads no mark of other keys, and few beyond where the caller stops.
+pub(crate) fn with_drops(
     view: &dyn View,
-    range: &Range<Key>,
+    mut left: Range<Key>,
+    direction: Direction,
     last_drop: u64,
-) -> Result<Drops, EngineError> {
-    let mut drops = Drops::default();
-    if last_drop > 0 {
-        let partition = Parts::of(&range.start)?.partition;
-        view.scan(&drop_marks(partition), Direction::Forward, &mut |mark, version| {
-            drops.insert(partition.item(Parts::of(mark)?.name), values::number(version)?);
-            Ok(true)
-        })?;
+    mut visit: impl FnMut(&Range<Key>, &Drops) -> Result<bool, EngineError>,
+) -> Result<(), EngineError> {
+    if last_drop == 0 {
+        return visit(&left, &Drops::default()).map(drop);
     }
-    Ok(drops)
+    let mut most = MARKS_AT_A_TIME.start;
+    while !left.is_empty() {
+        let (mut part, mut drops) = (left.clone(), Drops::default());
+        view.scan(
+            &(keys::drop_of(&left.start)..keys::drop_of(&left.end)),
+            direction,
+            &mut |mark, version| {
+                let Parts { partition, name, .. } = Parts::of(mark)?;
+                let (prefix, has_room) = (partition.item(name), drops.len() < most);
+                match direction {
+                    _ if has_room => {}
+                    Direction::Forward => part.end = prefix.clone(),
+                    Direction::Backward => part.start = prefix.clone(),
+                }
+                drops.insert(prefix, values::number(version)?);
+                Ok(has_room)
+            },
+        )?;
+        // A mark of any shorter prefix lies before the part.
+        if keys::group(&part.start).len() + 1 < part.start.len() {
+            let first = Parts::of(&part.start[..part.start.len() - 1])?;
+            marks_over(view, first, |name, version| {
+                drops.insert(first.partition.item(name), version)
+            })?;
+        }
+        if !visit(&part, &drops)? {
+            break;
+        }
+        match direction {
+            Direction::Forward => left.start = part.end,
+            Direction::Backward => left.end = part.start,
+        }
+        most = MARKS_AT_A_TIME.end.min(4 * most);
+    }
+    Ok(())
 }
 
 pub(crate) fn log_state(
@@ -122,10 +160,21 @@ pub(crate) fn drop_marks(partition: Partition) -> Range<Key> {
     keys::starting_with(Space::Marks.twin(&partition.keys_dropped(&[])))
 }
 
-/// The latest drop of any prefix of the item's key. It skips the marks of other prefixes.
+/// The latest drop of any prefix of the item's key.
 fn dropped_at(view: &dyn View, item: Parts) -> Result<u64, EngineError> {
+    let mut latest = 0;
+    marks_over(view, item, |_, version| latest = latest.max(version))?;
+    Ok(latest)
+}
+
+/// Visits each dropped prefix of the item's key, with its version. It skips the marks of other prefixes.
+fn marks_over(
+    view: &dyn View,
+    item: Parts,
+    mut visit: impl FnMut(&[u8], u64),
+) -> Result<(), EngineError> {
     let longest = Space::Marks.twin(&item.partition.keys_dropped(item.name));
-    let (mut latest, mut next) = (0, Some(drop_marks(item.partition).start));
+    let mut next = Some(drop_marks(item.partition).start);
     while let Some(start) = next.take() {
         view.scan(
             &(start..keys::successor(&longest)),
@@ -136,10 +185,10 @@ fn dropped_at(view: &dyn View, item: Parts) -> Result<u64, EngineError> {
                     next = Some(Key::from_slice(&longest[..=shared]));
                     return Ok(false);
                 }
-                latest = latest.max(values::number(version)?);
+                visit(Parts::of(mark)?.name, values::number(version)?);
                 Ok(true)
             },
         )?;
     }
-    Ok(latest)
+    Ok(())
 }

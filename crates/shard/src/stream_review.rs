@@ -1,13 +1,17 @@
 //! Keeps what a shard's header says of its streams true (format 6).
 //!
 //! A shard has no index of what ends when, so its header has only bounds. When those no longer suffice, its leader
-//! logs a [review](crate::Command::review_streams), which goes through all the logs' states, one step for each
+//! logs a [review](crate::Shard::next_review), which goes through all the logs' states, one step for each
 //! command. There are three causes.
 //!
 //! - A stream's date was turned into a TTL by the clocks of its making, and they have since been set back. The
 //!   shard's time then [waits](Dated::hold), until a review has lengthened those that would end before their dates.
 //! - A stream with a TTL has been removed, and may have been the last that stops the shard's time on full disks.
 //! - One write has dropped the keys of more streams than it could free the logs of. Time waits for that too.
+//!
+//! Writes wait for each step, so a step must be short, and it must end at the same place on every replica. Those
+//! differ in the dead marks that they still hold, so none can count marks. Instead each step also looks a page ahead, and the
+//! leader puts the end that it saw in the next command. One that has seen none logs a step that only looks.
 //!
 //! ```text
 //! dated   origin │ origin of the near ones │ near until │ 0, or 1 + the clocks that hold time; + 2^62 if a review follows
@@ -38,6 +42,8 @@ pub(crate) const STEP_STREAMS: usize = 256;
 /// What one fetch goes through.
 const PAGE_MARKS: usize = 8192;
 const PAGE_STREAMS: usize = 64;
+/// In place of the end of a step that goes through all the marks that are left. No key is so short.
+const TO_THE_LAST: [u8; 1] = [u8::MAX];
 
 /// Bounds on the streams that have dates. A stream's *origin* is its date less its end: it ends on time if
 /// the clocks are that far ahead of the shard's time, and early if they are less so.
@@ -152,8 +158,12 @@ impl Progress {
 /// One step of a review. What it finds depends only on the shard's state and the stamp, however it was paged.
 #[derive(Debug)]
 pub(crate) struct Review {
-    /// The marks that are left.
+    /// The marks that are left of this step, and where the shard's end.
     marks: Range<Key>,
+    end_of_all: Key,
+    has_yet_to_look_ahead: bool,
+    /// Where the next step should end, as far as this replica can see.
+    pub next_end: Option<Key>,
     streams_left: usize,
     /// What the keys begin with of the last partition that it found dropped, and the version of that drop.
     dropped: (Key, u64),
@@ -168,14 +178,23 @@ pub(crate) struct Review {
 }
 
 impl Review {
-    pub fn new(shard: SlotRange, header: &Header, stamp: Stamp) -> Review {
+    /// `end` is the key of the first mark that it leaves, without its space and slot.
+    pub fn new(shard: SlotRange, header: &Header, stamp: Stamp, end: Option<&[u8]>) -> Review {
         let progress = header.review().cloned().unwrap_or_default();
-        let (mut marks, mut next) = (shard.keys(Space::Marks), Space::Marks.head(shard.slot));
-        next.extend_from_slice(&progress.next);
-        marks.start = marks.start.max(next);
+        let key = |rest: &[u8]| Key::from_vec([&Space::Marks.head(shard.slot), rest].concat());
+        let Range { start, end: end_of_all } = shard.keys(Space::Marks);
+        let start = start.max(key(&progress.next));
+        let until = end
+            .filter(|it| *it != TO_THE_LAST)
+            .map_or_else(|| end_of_all.clone(), key)
+            .max(start.clone());
+        let marks = start..until.min(end_of_all.clone());
         let now = header.time + stamp.elapsed();
         Review {
             marks,
+            end_of_all,
+            has_yet_to_look_ahead: end.is_some(),
+            next_end: None,
             streams_left: STEP_STREAMS,
             dropped: Default::default(),
             time: header.time,
@@ -187,16 +206,23 @@ impl Review {
     }
 
     pub fn is_finished(&self) -> bool {
+        self.is_at_its_end() && (self.is_last() || !self.has_yet_to_look_ahead)
+    }
+
+    fn is_at_its_end(&self) -> bool {
         self.streams_left == 0 || self.marks.is_empty()
     }
 
     /// Of one that is finished.
     pub fn is_last(&self) -> bool {
-        self.streams_left > 0
+        self.streams_left > 0 && self.marks.end == self.end_of_all
     }
 
     /// It can be tried again if it fails.
     pub fn read_page(&mut self, view: &dyn View, last_drop: u64) -> Result<(), EngineError> {
+        if self.is_at_its_end() {
+            return self.look_ahead(view);
+        }
         let (mut logs, mut marks, mut next) = (Vec::new(), 0..PAGE_MARKS, None);
         let (time, dropped) = (self.time, &mut self.dropped);
         view.scan(&self.marks, Direction::Forward, &mut |key, stored| {
@@ -231,6 +257,23 @@ impl Review {
             }
         }
         self.marks.start = next.unwrap_or_else(|| self.marks.end.clone());
+        if self.marks.is_empty() && !self.is_last() {
+            self.progress.next = self.marks.end[keys::HEAD..].into();
+        }
+        Ok(())
+    }
+
+    fn look_ahead(&mut self, view: &dyn View) -> Result<(), EngineError> {
+        let (mut marks, mut end) = (0..PAGE_MARKS, Key::from_slice(&TO_THE_LAST));
+        let rest = self.marks.start.clone()..self.end_of_all.clone();
+        view.scan(&rest, Direction::Forward, &mut |key, _| {
+            let has_room = marks.next().is_some();
+            if !has_room {
+                end = Key::from_slice(&key[keys::HEAD..]);
+            }
+            Ok(has_room)
+        })?;
+        (self.next_end, self.has_yet_to_look_ahead) = (Some(end), false);
         Ok(())
     }
 

@@ -204,7 +204,7 @@ impl View for SimView {
         if self.excerpted_at.is_some_and(|at| at < self.withdrawals.load(Relaxed)) {
             return Err(EngineError::Withdrawn);
         }
-        let access = Access { is_uncached: access.is_uncached, ..Access::default() };
+        let access = Access { batch: None, trail: None, blocks: None, expected_bytes: 0, ..access };
         self.real.scan_with(range, way, access, &mut |key, value| {
             self.check_readable(key).and_then(|()| visit(key, value))
         })

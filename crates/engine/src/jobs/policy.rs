@@ -73,17 +73,21 @@ fn find_due(partition: &Partition, family: &Family, options: &Options) -> Option
 ///
 /// A lookup makes a *detour* to each run that it reads after a newer one. Had the runs from some run
 /// on been one, it would have made none to those. So merging never costs more than detours already have.
+/// Passing over removed entries counts as detours to the oldest run, even if it is the only one.
 pub(super) fn paid_for(
     partition: &Partition,
     family: &Family,
     options: &Options,
     detour_bytes: u64,
 ) -> Option<(Range<usize>, i64)> {
-    let (newest, older) = survivors(partition, family).split_last()?;
+    let runs = survivors(partition, family);
     let cost = |run: &Run| run.bytes.max(least_run_bytes(options)) as i64;
-    let surpluses = older.iter().enumerate().rev().scan(-cost(newest), |surplus, (first, run)| {
-        *surplus += (run.detours.load(Relaxed) * detour_bytes) as i64 - cost(run);
-        Some((first..older.len() + 1, *surplus))
+    let surpluses = runs.iter().enumerate().rev().scan(0, |surplus, (first, run)| {
+        // The newest one's were made after runs that are not among these.
+        let counts = first + 1 < runs.len() || partition.runs.len() == 1;
+        let detours = if counts { run.detours.load(Relaxed) } else { 0 };
+        *surplus += (detours * detour_bytes) as i64 - cost(run);
+        Some((first..runs.len(), *surplus))
     });
     surpluses.max_by_key(|it| it.1).filter(|it| it.1 > 0)
 }

@@ -14,7 +14,7 @@ use crate::heap::Purpose;
 use crate::key::borrowed;
 use crate::merge::Merge;
 use crate::partition::Partition;
-use crate::run::{Cursor, ReadAhead, Run, RunWriter, Segment};
+use crate::run::{Cursor, Landmarks, ReadAhead, Run, RunWriter, Segment};
 use crate::storage::Reader;
 use crate::store::Shared;
 use crate::{Direction, Error, Result};
@@ -36,6 +36,8 @@ pub(super) struct Sift {
     soiled_bytes: u64,
     writer: RunWriter,
     rewritten: BTreeMap<Place, Vec<Arc<Segment>>>,
+    /// Of each run, with what has been rewritten of it.
+    landmarks: Vec<Option<Landmarks>>,
 }
 
 enum Stage {
@@ -73,6 +75,7 @@ impl Sift {
             soiled_bytes: 0,
             writer,
             rewritten: BTreeMap::new(),
+            landmarks: partition.runs.iter().map(|run| run.landmarks.clone()).collect(),
         }
     }
 
@@ -147,6 +150,10 @@ impl Sift {
                     let place = *place;
                     self.finish_rewriter(shared)?;
                     let run = self.writer.finish(0)?;
+                    if let Some(Run { landmarks: new, .. }) = &run {
+                        let old = &mut self.landmarks[place.0];
+                        *old = old.as_ref().zip(new.as_ref()).and_then(|(old, new)| old.join(new));
+                    }
                     self.rewritten.insert(place, run.map(|it| it.segments).unwrap_or_default());
                     self.stage = self.next_rewrite();
                 } else if merge.source() == 0 {
@@ -207,7 +214,8 @@ impl Sift {
                     Some(new) => &new[..],
                     None => std::slice::from_ref(old),
                 });
-            run.part(run.keys.clone(), parts.flatten().cloned().collect())
+            let landmarks = self.landmarks.get(number).unwrap_or(&run.landmarks).clone();
+            run.rewritten(run.keys.clone(), parts.flatten().cloned().collect(), landmarks)
         };
         shared.rearrange(|version, partitions| {
             let at = version.position(&self.partition.keys.start);

@@ -177,6 +177,8 @@ fn locate(partition: &Partition, mut offset: u64) -> Option<(usize, &Segment, us
 
 fn read_entry(segment: &Segment, offset: usize, reader: &mut Reader) -> Result<BlockCursor> {
     let index = segment.index(reader)?;
+    // The rest is its catalogue.
+    let offset = offset * index.blocks_end() / segment.index_offset;
     let block = index.count_while(|block| index.place_of(0..block + 1).end <= offset);
     let place = index.place_of(block..block + 1);
     let entries = expand(segment.blob.read(place.clone(), reader)?)?;

@@ -4,6 +4,7 @@
 //! record      [run, blob] │ checkpoint │ [partition]
 //! partition   keys │ [number of a run] │ [keys dropped │ checkpoint] │ [keys lost]
 //! run         checkpoint │ 1 if it prepends + 2 if a date follows, u8 │ date │ keys │ [filter] │ [segment]
+//!             │ its [landmarks](crate::run::Landmarks), if that byte has 16
 //! filter      whether it holds whole keys u8 │ handle
 //! segment     keys │ offset of its index │ handle
 //! keys        start, blob │ end, blob
@@ -24,12 +25,13 @@ use super::chain::Chain;
 use crate::blob::{Blob, CHECKSUM_BYTES, Handle};
 use crate::heap::Heap;
 use crate::partition::Partition;
-use crate::run::{Filter, Run, Segment};
+use crate::run::{Filter, Landmarks, Run, Segment};
 use crate::version::Version;
 use crate::{Key, Result};
 
 const PREPENDS: u8 = 1;
 const DATED: u8 = 2;
+const HAS_LANDMARKS: u8 = 16;
 /// No store gets this far, and sums of such numbers do not overflow.
 const LAST_CHECKPOINT: u64 = 1 << 62;
 
@@ -70,7 +72,11 @@ pub(super) fn encode(version: &Version, chain: &mut Chain) -> (Vec<u8>, usize) {
 
 fn encode_run(out: &mut Vec<u8>, run: &Run) {
     out.varint(run.checkpoint);
-    out.push(u8::from(run.prepends) * PREPENDS + u8::from(run.date.is_some()) * DATED);
+    out.push(
+        u8::from(run.prepends) * PREPENDS
+            + u8::from(run.date.is_some()) * DATED
+            + u8::from(run.landmarks.is_some()) * HAS_LANDMARKS,
+    );
     run.date.into_iter().for_each(|date| out.varint(date));
     encode_keys(out, &run.keys);
     list(out, &run.filter, |out, filter| {
@@ -82,6 +88,7 @@ fn encode_run(out: &mut Vec<u8>, run: &Run) {
         out.varint(segment.index_offset as u64);
         segment.blob.encode(out);
     });
+    run.landmarks.iter().for_each(|it| it.encode(out));
 }
 
 fn encode_keys(out: &mut Vec<u8>, keys: &Range<Key>) {
@@ -157,7 +164,14 @@ impl Loader<'_> {
         let filter = unlist(decoder, |decoder| self.filter(decoder))?.pop();
         let segments = unlist(decoder, |decoder| self.segment(decoder, &keys))?;
         check_order(segments.iter().map(|segment| &segment.keys))?;
-        Ok(Arc::new(Run { prepends, date, ..Run::new(checkpoint, keys, segments, filter) }))
+        let landmarks =
+            (flags & HAS_LANDMARKS != 0).then(|| Landmarks::decode(decoder)).transpose()?;
+        Ok(Arc::new(Run {
+            prepends,
+            date,
+            landmarks,
+            ..Run::new(checkpoint, keys, segments, filter)
+        }))
     }
 
     fn filter(&mut self, decoder: &mut Decoder) -> Result<Arc<Filter>> {

@@ -7,6 +7,7 @@ mod block;
 mod compression;
 mod cursor;
 mod filter;
+mod landmarks;
 mod segment;
 mod writer;
 
@@ -20,6 +21,8 @@ pub(crate) use self::block::BlockCursor;
 pub(crate) use self::compression::expand;
 pub(crate) use self::cursor::{Cursor, ReadAhead, Spans};
 pub(crate) use self::filter::{Filter, Probe, Resident};
+pub use self::landmarks::Landmark;
+pub(crate) use self::landmarks::Landmarks;
 pub(crate) use self::segment::Segment;
 pub(crate) use self::writer::{RunWriter, Stretch};
 use crate::blob::Blob;
@@ -41,6 +44,7 @@ pub(crate) struct Run {
     pub has_heads: bool,
     /// The latest of its entries', if its family dates them.
     pub date: Option<u64>,
+    pub landmarks: Option<Landmarks>,
     /// Of its segments, on disk.
     pub bytes: u64,
     /// How many lookups went to it after a newer run. A restart forgets them.
@@ -63,12 +67,25 @@ impl Run {
             prepends: false,
             has_heads: false,
             date: None,
+            landmarks: None,
             bytes,
             detours: 0.into(),
         }
     }
 
+    /// `segments` must be some of its own.
     pub fn part(&self, keys: Range<Key>, segments: Vec<Arc<Segment>>) -> Arc<Run> {
+        let landmarks = self.landmarks.as_ref().map(|it| it.clip(borrowed(&keys)));
+        self.rewritten(keys, segments, landmarks)
+    }
+
+    /// The same with segments that may have other keys, and so need other `landmarks`.
+    pub fn rewritten(
+        &self,
+        keys: Range<Key>,
+        segments: Vec<Arc<Segment>>,
+        landmarks: Option<Landmarks>,
+    ) -> Arc<Run> {
         let part = Run::new(self.checkpoint, keys, segments, self.filter.clone());
         let share = part.bytes as f64 / self.bytes.max(1) as f64;
         let detours = AtomicU64::new((self.detours.load(Relaxed) as f64 * share) as u64);
@@ -76,6 +93,7 @@ impl Run {
             prepends: self.prepends,
             has_heads: self.has_heads,
             date: self.date,
+            landmarks,
             detours,
             ..part
         })

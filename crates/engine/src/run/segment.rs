@@ -1,18 +1,22 @@
 //! A stretch of a run, in one blob. It is the unit in which space is taken, shared and freed.
 //!
 //! ```text
-//! segment   stored block* │ index block
+//! segment   stored block* │ [catalogue] │ index block
 //! index     (where the block ends u32 │ where its fence ends u32)* │ fence* │ number of blocks u32
 //! ```
 //!
 //! A block's *fence* is above its keys, and not above any key of the next block. Fences are stored
 //! without the prefix that the segment's two bounds share. Integers are little-endian.
+//!
+//! A *catalogue* (format 7) is a stored block with the first key that the segment has of each group, and
+//! empty values. A listing reads it in place of the others.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use flotilla_types::codec::Malformed;
 
+use super::block::{ALTERED, check_of, encode_entry, for_each_check};
 use crate::blob::Blob;
 use crate::key::common_prefix_len;
 use crate::storage::{Cached, Reader};
@@ -22,7 +26,7 @@ use crate::{Key, Result};
 pub(crate) struct Segment {
     pub keys: Range<Key>,
     pub blob: Blob,
-    /// Where the blocks of entries end.
+    /// Where the blocks of entries, and any catalogue, end.
     pub index_offset: usize,
 }
 
@@ -55,6 +59,11 @@ impl Segment {
         first..index.len.min(last + 1)
     }
 
+    /// Where its catalogue lies, if it has one.
+    pub fn catalogue(&self, index: &Index) -> Option<Range<usize>> {
+        Some(index.blocks_end()..self.index_offset).filter(|it| !it.is_empty())
+    }
+
     /// The keys that a block may hold.
     pub fn keys_of(&self, index: &Index, block: usize) -> Range<Key> {
         let prefix = &self.keys.start[..index.prefix_len];
@@ -76,14 +85,14 @@ fn word(bytes: &[u8], offset: usize) -> usize {
 
 impl Index {
     /// After this, no access can be out of bounds.
-    fn validate(bytes: &[u8], blocks_end: usize) -> Result<(), Malformed> {
+    fn validate(bytes: &[u8], index_offset: usize) -> Result<(), Malformed> {
         let is_sound = || {
             let body = bytes.len().checked_sub(4)?;
             let len = word(bytes, body);
             let fences_len = body.checked_sub(8 * len)?;
             let ends = |at| (0..len).map(move |block| word(bytes, 8 * block + at));
-            let rises_to = |at, end| ends(at).is_sorted() && ends(at).next_back() == Some(end);
-            Some(rises_to(0, blocks_end) && rises_to(4, fences_len))
+            let last = |at| ends(at).next_back().filter(|_| ends(at).is_sorted());
+            Some((1..=index_offset).contains(&last(0)?) && last(4)? == fences_len)
         };
         if is_sound() == Some(true) { Ok(()) } else { Err(Malformed("an index is inconsistent")) }
     }
@@ -91,6 +100,10 @@ impl Index {
     /// Where some blocks lie in the blob.
     pub fn place_of(&self, blocks: Range<usize>) -> Range<usize> {
         self.start_of(blocks.start, 0)..self.start_of(blocks.end, 0)
+    }
+
+    pub fn blocks_end(&self) -> usize {
+        self.start_of(self.len, 0)
     }
 
     /// The first block for which `holds` does not.
@@ -145,5 +158,50 @@ impl IndexBuilder {
         out.extend((self.ends.len() as u32).to_le_bytes());
         self.ends.clear();
         self.fences.clear();
+    }
+}
+
+/// A catalogue takes no more than this fraction of its segment. Otherwise the blocks are read as quickly.
+const BYTES_FOR_A_CATALOGUED_BYTE: usize = 16;
+
+#[derive(Debug, Default)]
+pub(super) struct CatalogueBuilder {
+    block: Vec<u8>,
+    groups: usize,
+    last_key: Vec<u8>,
+    /// The sum of its entries' checks.
+    check: u64,
+    is_too_long: bool,
+}
+
+impl CatalogueBuilder {
+    pub fn is_empty(&self) -> bool {
+        self.groups == 0
+    }
+
+    pub fn bytes(&self) -> usize {
+        if self.is_too_long { 0 } else { self.block.len() }
+    }
+
+    pub fn add(&mut self, key: &[u8], segment_bytes: usize) {
+        self.groups += 1;
+        self.is_too_long |= self.block.len() > segment_bytes / BYTES_FOR_A_CATALOGUED_BYTE;
+        if !self.is_too_long {
+            encode_entry(&mut self.block, key, common_prefix_len(key, &self.last_key), Some(&[]));
+            self.check = self.check.wrapping_add(check_of(key, Some(&[])));
+            key.clone_into(&mut self.last_key);
+        }
+    }
+
+    /// Its entries, if they are worth having beside blocks of so many bytes. It starts afresh.
+    pub fn finish(&mut self, blocks_bytes: usize) -> Option<Vec<u8>> {
+        let CatalogueBuilder { block, groups, mut check, is_too_long, .. } = std::mem::take(self);
+        // A listing seeks past a segment of one group.
+        if is_too_long || groups < 2 || block.len() > blocks_bytes / BYTES_FOR_A_CATALOGUED_BYTE {
+            return None;
+        }
+        let decoded = for_each_check(&block, |it| check = check.wrapping_sub(it));
+        assert!(decoded.is_ok() && check == 0, "{ALTERED}");
+        Some(block)
     }
 }

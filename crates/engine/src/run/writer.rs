@@ -8,7 +8,8 @@ use flotilla_types::codec::Malformed;
 use super::block::{ALTERED, check_of, encode_entry, for_each_check};
 use super::compression::Compressor;
 use super::filter::FilterBuilder;
-use super::segment::IndexBuilder;
+use super::landmarks::LandmarksBuilder;
+use super::segment::{CatalogueBuilder, IndexBuilder};
 use super::{Run, Segment};
 use crate::blob::BlobWriter;
 use crate::heap::Purpose;
@@ -35,6 +36,8 @@ pub(crate) struct RunWriter {
     segment_start: Key,
     segments: Vec<Arc<Segment>>,
     filter: FilterBuilder,
+    landmarks: LandmarksBuilder,
+    catalogue: CatalogueBuilder,
 }
 
 /// Some adjacent segments that have yet to be part of a run. There is at least one.
@@ -42,6 +45,7 @@ pub(crate) struct RunWriter {
 pub(crate) struct Stretch {
     segments: Vec<Arc<Segment>>,
     filter: FilterBuilder,
+    landmarks: LandmarksBuilder,
     date: Option<u64>,
 }
 
@@ -76,6 +80,8 @@ impl RunWriter {
             segment_start: Key::new(),
             segments: Vec::new(),
             filter: FilterBuilder::default(),
+            landmarks: LandmarksBuilder::new(family.numbering),
+            catalogue: CatalogueBuilder::default(),
         }
     }
 
@@ -105,6 +111,7 @@ impl RunWriter {
         if let Some(date) = self.family.date {
             self.date = self.date.max(Some(date(key, value)));
         }
+        self.landmarks.add(key, shared, value);
         // A group that stays in one block takes one read, and a large value is not read with others.
         let limit = self.family.block_bytes * if is_new_group { 1 } else { 2 };
         if self.last_key.is_empty() {
@@ -112,6 +119,9 @@ impl RunWriter {
         } else if self.block.len() + value.map_or(0, <[u8]>::len) / 2 >= limit {
             self.end_block(&key[..=shared], false)?;
             shared = 0;
+        }
+        if self.family.catalogued && (is_new_group || self.catalogue.is_empty()) {
+            self.catalogue.add(key, self.segment_bytes);
         }
         encode_entry(&mut self.block, key, shared, value);
         self.block_check = self.block_check.wrapping_add(check_of(key, value));
@@ -132,6 +142,7 @@ impl RunWriter {
         before.end_segment()?;
         self.segments.splice(..0, before.segments);
         self.filter.absorb(&before.filter);
+        self.landmarks.absorb(&before.landmarks);
         self.date = self.date.max(before.date);
         self.backdate(before.blob.epoch);
         Ok(())
@@ -140,13 +151,19 @@ impl RunWriter {
     /// It must not be empty.
     pub fn into_stretch(mut self) -> Result<Stretch> {
         self.end_segment()?;
-        Ok(Stretch { segments: self.segments, filter: self.filter, date: self.date })
+        Ok(Stretch {
+            segments: self.segments,
+            filter: self.filter,
+            landmarks: self.landmarks,
+            date: self.date,
+        })
     }
 
     /// For a run that is made only of stretches, in order.
     pub fn append(&mut self, stretch: &Stretch) {
         self.segments.extend_from_slice(&stretch.segments);
         self.filter.absorb(&stretch.filter);
+        self.landmarks.absorb(&stretch.landmarks);
         self.date = self.date.max(stretch.date);
     }
 
@@ -174,7 +191,7 @@ impl RunWriter {
         self.last_key.clear();
         let segments = std::mem::take(&mut self.segments);
         let run = Run::new(checkpoint, segments[0].keys.start.clone()..end, segments, filter);
-        Ok(Some(Run { date: self.date.take(), ..run }))
+        Ok(Some(Run { date: self.date.take(), landmarks: self.landmarks.finish(bytes), ..run }))
     }
 
     /// Writes what it still holds. The run takes no more entries.
@@ -194,12 +211,17 @@ impl RunWriter {
         self.blob.push_block(&self.block);
         self.block.clear();
         self.index.push(self.blob.len(), fence);
-        let with_another = self.blob.len() + self.index.bytes() + self.family.block_bytes;
+        let with_another =
+            self.blob.len() + self.catalogue.bytes() + self.index.bytes() + self.family.block_bytes;
         if !is_last && with_another < self.segment_bytes {
             return Ok(());
         }
         let end = Key::from_slice(fence);
         let keys = std::mem::replace(&mut self.segment_start, end.clone())..end;
+        if let Some(mut catalogue) = self.catalogue.finish(self.blob.len()) {
+            Compressor::default().store(&mut catalogue, true);
+            self.blob.push_block(&catalogue);
+        }
         let index_offset = self.blob.len();
         self.index.finish(&keys, &mut self.block);
         self.blob.push_block(&self.block);

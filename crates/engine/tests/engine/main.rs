@@ -2,6 +2,7 @@ mod damage;
 mod history;
 mod lookups;
 mod model;
+mod numbered;
 mod parts;
 mod rig;
 mod space;

@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_types::{ShardTime, WallTime, stream_keys};
+use flotilla_types::{FormatVersion, ShardTime, WallTime, stream_keys};
 
 use crate::change::Listener;
 use crate::checksum::Value;
-use crate::command::{Change, Stamp};
+use crate::command::{Change, Command, Stamp};
 use crate::facts::{Facts, Need};
 use crate::keys::{Partition, Parts};
 use crate::stream_review::{Review, longer_end, origin};
@@ -31,6 +31,16 @@ impl Shard {
     #[inline]
     pub fn may_have_lost_idle_streams(&self) -> bool {
         self.header.doubts_idle_streams() && self.has_idle_streams() && self.check_serving().is_ok()
+    }
+
+    /// For a shard that [awaits a review](Shard::awaits_review) or
+    /// [may gain by one](Shard::may_have_lost_idle_streams), as none does before format 6.
+    pub fn next_review(&self, format: FormatVersion) -> Command {
+        if format < FormatVersion::V7 {
+            return Command::review_streams();
+        }
+        let end = self.memory.as_ref().and_then(|it| it.review_end.as_deref());
+        Command::review_streams_until(end.filter(|_| self.is_in_review()).map_or(&[], |it| it))
     }
 
     /// What is left of `stamp`, if it may end no stream before its date.
@@ -83,6 +93,7 @@ impl Shard {
         &mut self,
         command: &[u8],
         stamp: Stamp,
+        end: Option<&[u8]>,
         view: &Arc<dyn View>,
         tell: &mut Listener,
     ) -> Result<(), Fetch> {
@@ -91,7 +102,7 @@ impl Shard {
             return Ok(());
         }
         let review = (supplied.and_then(|fetched| fetched.facts.review))
-            .unwrap_or_else(|| Review::new(self.slot_range(), &self.header, stamp).into());
+            .unwrap_or_else(|| Review::new(self.slot_range(), &self.header, stamp, end).into());
         if !review.is_finished() {
             let facts = Box::new(Facts::of_review(review));
             let (command, needs) = (Bytes::copy_from_slice(command), vec![Need::Review]);
@@ -106,6 +117,7 @@ impl Shard {
             self.put_log(partition, name, *state);
         }
         let is_last = review.is_last();
+        self.change().review_end = review.next_end.map(Box::new);
         self.header.note_review(review.progress, is_last);
         Ok(())
     }

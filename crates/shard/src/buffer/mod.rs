@@ -7,6 +7,7 @@
 
 mod overlay;
 mod page;
+mod stack;
 
 use std::cmp::Reverse;
 use std::hash::BuildHasher;
@@ -249,7 +250,11 @@ impl Buffer {
         self.share_from_page(last.map_or(0, |(place, _)| place.page as usize), ranges, overlay);
     }
 
-    fn share_from_page(&self, first: usize, ranges: &[Range<Key>], overlay: &mut Overlay) {
+    pub fn full_pages(&self) -> usize {
+        self.full.len()
+    }
+
+    pub fn share_from_page(&self, first: usize, ranges: &[Range<Key>], overlay: &mut Overlay) {
         overlay.pages.extend(self.full[first..].iter().cloned());
         let extract = self.open.extract(ranges);
         if extract.len() > 0 {
@@ -289,7 +294,7 @@ impl Buffer {
         if self.full.is_empty() && used + bytes <= FIRST_PAGE_BYTES {
             return self.open.reserve((bytes + used / 4).min(FIRST_PAGE_BYTES - used));
         }
-        let page = mem::take(&mut self.open);
+        let page = mem::take(&mut self.open).numbered(self.full.len() + 1);
         self.full.extend((used > 0).then(|| Arc::new(page)));
         self.full_bytes += used;
         let wanted = (self.full_bytes / 4).next_power_of_two().max(FIRST_PAGE_BYTES);

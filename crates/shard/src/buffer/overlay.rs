@@ -1,25 +1,18 @@
 //! Buffered changes laid over a checkpoint, read as one view.
 
-use std::cmp::Ordering;
-use std::collections::binary_heap::{BinaryHeap, PeekMut};
 use std::ops::Range;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use flotilla_engine::Access;
+use flotilla_engine::{Access, Landmark};
 
-use super::page::{Entry, Page, Ranked};
+use super::page::{Entry, Page};
+use super::stack::{self, Merge, Stack};
 use crate::batch::through;
 use crate::header::Header;
 use crate::keys::{self, Key, Space};
 use crate::{Blocks, Direction, EngineError, View, Visitor};
-
-/// Opening a scan searches every page. After this many, as a snapshot makes, one index of all is cheaper.
-const SCANS_BEFORE_INDEXING: u32 = 64;
-
-/// The page and the offset of each key's last entry, in key order.
-type Index = Box<[(u32, u32)]>;
 
 #[derive(Debug)]
 pub(crate) struct Overlay {
@@ -30,9 +23,6 @@ pub(crate) struct Overlay {
     pub stored_position: u64,
     base: Arc<dyn View>,
     frozen: Option<FrozenPages>,
-    scans: AtomicU32,
-    /// Of all the pages, and of those that are not frozen.
-    indexes: [OnceLock<Index>; 2],
 }
 
 /// The pages of a checkpoint that is under way.
@@ -46,16 +36,7 @@ struct FrozenPages {
 
 impl Overlay {
     pub fn new(base: Arc<dyn View>) -> Overlay {
-        let (scans, indexes) = Default::default();
-        Overlay {
-            pages: Vec::new(),
-            copied_bytes: 0,
-            stored_position: 0,
-            base,
-            frozen: None,
-            scans,
-            indexes,
-        }
+        Overlay { pages: Vec::new(), copied_bytes: 0, stored_position: 0, base, frozen: None }
     }
 
     /// Says that the pages so far are those of `freeze`, which is saved under `header`.
@@ -70,7 +51,10 @@ impl Overlay {
         let Some(frozen) = &self.frozen else { return Ok(&self.pages) };
         let (old, new) = self.pages.split_at(frozen.count);
         let is_of_records = Space::of(&range.start) == Some(Space::Records);
-        if !is_of_records || old.iter().all(|it| it.sorted(&range.start, &range.end).is_empty()) {
+        if !is_of_records
+            || stack::newest_first(old)
+                .all(|it| it.within(&range.start, &range.end).first().is_none())
+        {
             return Ok(&self.pages);
         }
         if frozen.are_in_base.get().is_none() {
@@ -92,39 +76,19 @@ impl Overlay {
 
     fn get_over(&self, base: &dyn View, key: &[u8]) -> Result<Option<Bytes>, EngineError> {
         let end = keys::successor(key);
-        let find = |page: &'_ Arc<Page>| {
-            let &offset = page.sorted(key, &end).first()?;
-            Some(page.entry(offset).value.map(Bytes::copy_from_slice))
+        let find = |stack: Stack<'_>| {
+            Some(stack.within(key, &end).first()?.value.map(Bytes::copy_from_slice))
         };
-        self.pages.iter().rev().find_map(find).map_or_else(|| base.get(key), Ok)
+        stack::newest_first(&self.pages).find_map(find).map_or_else(|| base.get(key), Ok)
     }
 
-    fn changes<'a>(
-        &'a self,
-        pages: &'a [Arc<Page>],
-        range: &Range<Key>,
-        way: Direction,
-    ) -> Changes<'a> {
-        let is_worth_it =
-            || pages.len() > 1 && self.scans.fetch_add(1, Relaxed) >= SCANS_BEFORE_INDEXING;
-        if way == Direction::Backward || !is_worth_it() {
-            return Changes::Merged(Merge::new(pages, range, way));
-        }
-        let index = &self.indexes[usize::from(pages.len() < self.pages.len())];
-        let index = index.get_or_init(|| Merge::index(pages));
-        let before = |bound: &[u8]| {
-            index.partition_point(|&(page, at)| pages[page as usize].entry(at).key < bound)
-        };
-        let start = before(&range.start);
-        Changes::Indexed(pages, &index[start..before(&range.end).max(start)])
-    }
-
-    /// Searching every page takes long, so a log is read from the base for as far as that goes.
+    /// Searching the pages takes long, so a log is read from the base for as far as that goes.
     fn scan_over(
         &self,
         base: &dyn View,
         range: &Range<Key>,
         direction: Direction,
+        removed: Option<&AtomicUsize>,
         visit: &mut Visitor,
     ) -> Result<(), EngineError> {
         let is_oldest_first =
@@ -132,14 +96,14 @@ impl Overlay {
         let log = is_oldest_first.then(|| keys::group_of_range(range)).flatten();
         let border = log.map(|log| keys::record(log, self.stored_position));
         let Some(border) = border.filter(|border| range.contains(border)) else {
-            return self.merge_over(base, range, direction, visit);
+            return self.merge_over(base, range, direction, removed, visit);
         };
         let mut going = true;
         base.scan(&(border.clone()..range.end.clone()), direction, &mut |key, value| {
             visit(key, value).inspect(|&wants_more| going = wants_more)
         })?;
         if going {
-            self.merge_over(base, &(range.start.clone()..border), direction, visit)?;
+            self.merge_over(base, &(range.start.clone()..border), direction, removed, visit)?;
         }
         Ok(())
     }
@@ -149,21 +113,29 @@ impl Overlay {
         base: &dyn View,
         range: &Range<Key>,
         direction: Direction,
+        removed: Option<&AtomicUsize>,
         visit: &mut Visitor,
     ) -> Result<(), EngineError> {
-        let mut changes = self.changes(self.pages_for(range, base)?, range, direction);
+        let mut changes = Merge::new(self.pages_for(range, base)?, range, direction);
+        let apply = |change: Entry, visit: &mut Visitor| match change.value {
+            Some(value) => visit(change.key, value),
+            None => {
+                removed.inspect(|it| _ = it.fetch_add(1, Relaxed));
+                Ok(true)
+            }
+        };
         let mut going = true;
         base.scan(range, direction, &mut |key, value| {
             let mut replaced = false;
             while going && let Some(change) = changes.next_through(Some(key)) {
                 replaced = change.key == key;
-                going = change.value.map_or(Ok(true), |value| visit(change.key, value))?;
+                going = apply(change, visit)?;
             }
             going = going && (replaced || visit(key, value)?);
             Ok(going)
         })?;
         while going && let Some(change) = changes.next_through(None) {
-            going = change.value.map_or(Ok(true), |value| visit(change.key, value))?;
+            going = apply(change, visit)?;
         }
         Ok(())
     }
@@ -180,7 +152,7 @@ impl View for Overlay {
         direction: Direction,
         visit: &mut Visitor,
     ) -> Result<(), EngineError> {
-        self.scan_over(&*self.base, range, direction, visit)
+        self.scan_over(&*self.base, range, direction, None, visit)
     }
 
     fn get_with(&self, key: &[u8], access: Access) -> Result<Option<Bytes>, EngineError> {
@@ -194,11 +166,16 @@ impl View for Overlay {
         access: Access,
         visit: &mut Visitor,
     ) -> Result<(), EngineError> {
-        through(&*self.base, access, |base| self.scan_over(base, range, direction, visit))
+        let removed = access.removed;
+        through(&*self.base, access, |base| self.scan_over(base, range, direction, removed, visit))
     }
 
     fn approximate_bytes(&self, range: &Range<Key>) -> u64 {
         self.base.approximate_bytes(range)
+    }
+
+    fn landmarks(&self, range: &Range<Key>) -> Vec<Landmark> {
+        self.base.landmarks(range)
     }
 
     fn pass(&self, key: &[u8]) {
@@ -213,121 +190,3 @@ impl View for Overlay {
         self.base.blocks()
     }
 }
-
-enum Changes<'a> {
-    Merged(Merge<'a>),
-    /// Only forward.
-    Indexed(&'a [Arc<Page>], &'a [(u32, u32)]),
-}
-
-impl<'a> Changes<'a> {
-    /// The next entry, unless it lies past `limit`.
-    fn next_through(&mut self, limit: Option<&[u8]>) -> Option<Entry<'a>> {
-        match self {
-            Changes::Merged(merge) => merge.next_through(limit),
-            Changes::Indexed(pages, left) => {
-                let (&(page, offset), rest) = left.split_first()?;
-                let entry = pages[page as usize].entry(offset);
-                limit.is_none_or(|limit| entry.key <= limit).then_some(())?;
-                *left = rest;
-                Some(entry)
-            }
-        }
-    }
-}
-
-/// Each key's last entry among several pages, in order.
-struct Merge<'a>(BinaryHeap<Cursor<'a>>);
-
-struct Cursor<'a> {
-    key: Ranked<'a>,
-    entry: Entry<'a>,
-    offset: u32,
-    rest: &'a [u32],
-    page: &'a Page,
-    page_number: usize,
-    direction: Direction,
-}
-
-impl<'a> Merge<'a> {
-    fn new(pages: &'a [Arc<Page>], range: &Range<Key>, direction: Direction) -> Merge<'a> {
-        let cursors = pages.iter().enumerate().filter_map(|(number, page)| {
-            Cursor::new(page, number, page.sorted(&range.start, &range.end), direction)
-        });
-        Merge(cursors.collect())
-    }
-
-    fn index(pages: &'a [Arc<Page>]) -> Index {
-        let everything = Key::new()..Key::from_slice(&[u8::MAX]);
-        let mut merge = Merge::new(pages, &everything, Direction::Forward);
-        let next = || {
-            let place = merge.0.peek().map(|it| (it.page_number as u32, it.offset))?;
-            merge.next_through(None).map(|_| place)
-        };
-        std::iter::from_fn(next).collect()
-    }
-
-    /// The next entry, unless it lies past `limit`.
-    fn next_through(&mut self, limit: Option<&[u8]>) -> Option<Entry<'a>> {
-        let first @ &Cursor { key, entry, direction, .. } = self.0.peek()?;
-        if limit.is_some_and(|limit| first.sooner_than(Ranked::of(limit)).is_lt()) {
-            return None;
-        }
-        while let Some(mut cursor) = self.0.peek_mut().filter(|cursor| cursor.key == key) {
-            match Cursor::new(cursor.page, cursor.page_number, cursor.rest, direction) {
-                Some(next) => *cursor = next,
-                None => _ = PeekMut::pop(cursor),
-            }
-        }
-        Some(entry)
-    }
-}
-
-impl<'a> Cursor<'a> {
-    fn new(page: &'a Page, number: usize, offsets: &'a [u32], way: Direction) -> Option<Self> {
-        let (&offset, rest) = match way {
-            Direction::Forward => offsets.split_first()?,
-            Direction::Backward => offsets.split_last()?,
-        };
-        let entry = page.entry(offset);
-        Some(Cursor {
-            key: Ranked::of(entry.key),
-            entry,
-            offset,
-            rest,
-            page,
-            page_number: number,
-            direction: way,
-        })
-    }
-
-    /// Greater if the scan comes to its key before `key`.
-    #[inline]
-    fn sooner_than(&self, key: Ranked) -> Ordering {
-        match self.direction {
-            Direction::Forward => key.cmp(&self.key),
-            Direction::Backward => self.key.cmp(&key),
-        }
-    }
-}
-
-/// The greatest is the one with the next key, and among those the one on the newest page.
-impl Ord for Cursor<'_> {
-    fn cmp(&self, other: &Self) -> Ordering {
-        self.sooner_than(other.key).then(self.page_number.cmp(&other.page_number))
-    }
-}
-
-impl PartialOrd for Cursor<'_> {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
-    }
-}
-
-impl PartialEq for Cursor<'_> {
-    fn eq(&self, other: &Self) -> bool {
-        self.cmp(other).is_eq()
-    }
-}
-
-impl Eq for Cursor<'_> {}

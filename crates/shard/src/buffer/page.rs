@@ -21,7 +21,7 @@ use crate::keys::Key;
 const PREAMBLE: usize = 14;
 const CHECK_AT: usize = 12;
 /// The rest of a packed [`Place`] is its page.
-const OFFSET_BITS: u32 = 26;
+pub(super) const OFFSET_BITS: u32 = 26;
 const DELETED: u32 = u32::MAX;
 
 /// Where an entry lies in a buffer.
@@ -83,6 +83,10 @@ pub(crate) struct Page {
     bytes: Vec<u8>,
     /// The offset of each key's last entry, in key order.
     sorted: OnceLock<Box<[u32]>>,
+    /// Once it is full: how many pages its buffer has up to here.
+    pub(super) number: usize,
+    /// The same as `sorted`, for the [stack](super::stack) that it ends.
+    pub(super) stacked: OnceLock<Box<[u32]>>,
 }
 
 impl Page {
@@ -110,7 +114,11 @@ impl Page {
 
     pub(super) fn recycle(mut self) -> Page {
         self.bytes.clear();
-        Page { bytes: self.bytes, sorted: OnceLock::new() }
+        Page { bytes: self.bytes, ..Page::default() }
+    }
+
+    pub(super) fn numbered(self, number: usize) -> Page {
+        Page { number, ..self }
     }
 
     #[inline]
@@ -191,17 +199,15 @@ impl Page {
         page
     }
 
-    /// The offsets of the last entry of each key from `start` up to `end`, in key order.
-    pub(super) fn sorted(&self, start: &[u8], end: &[u8]) -> &[u32] {
-        let sorted = self.sorted.get_or_init(|| {
+    /// The offsets of the last entry of each key, in key order.
+    pub(super) fn sorted(&self) -> &[u32] {
+        self.sorted.get_or_init(|| {
             let mut keys: Vec<_> =
                 self.entries().map(|(at, entry)| (Ranked::of(entry.key), !at)).collect();
             keys.sort_unstable();
             keys.dedup_by_key(|(key, _)| *key);
             keys.into_iter().map(|(_, inverted)| !inverted).collect()
-        });
-        let sorted = &sorted[sorted.partition_point(|&at| self.entry(at).key < start)..];
-        &sorted[..sorted.partition_point(|&at| self.entry(at).key < end)]
+        })
     }
 
     #[inline]

@@ -24,7 +24,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
-use flotilla_engine::Access;
+use flotilla_engine::{Access, Landmark};
 use flotilla_types::prefetch::Reach;
 
 pub use self::blocks::Blocks;
@@ -213,6 +213,10 @@ impl View for CachedView {
 
     fn approximate_bytes(&self, range: &Range<Key>) -> u64 {
         self.view.approximate_bytes(range)
+    }
+
+    fn landmarks(&self, range: &Range<Key>) -> Vec<Landmark> {
+        self.view.landmarks(range)
     }
 
     fn refreshed(&self) -> Option<Arc<dyn View>> {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_engine::Access;
+use flotilla_engine::{Access, Landmark};
 use flotilla_types::codec::Malformed;
 
 pub use self::damage::Damage;
@@ -177,6 +177,11 @@ pub trait View: Send + Sync + Debug {
     }
 
     fn approximate_bytes(&self, range: &Range<Key>) -> u64;
+
+    /// Some positions, and their times, of the replica whose records `range` has. They are only hints. Never waits.
+    fn landmarks(&self, _range: &Range<Key>) -> Vec<Landmark> {
+        Vec::new()
+    }
 
     /// A view of the same checkpoint, if one has come to be that holds on to less and reads faster.
     /// Whoever keeps a view while no checkpoints come should ask now and then. Never waits.

@@ -22,12 +22,14 @@ use super::Room;
 use crate::keys::{self, Key, Partition, Parts, Space};
 use crate::max_ages::Expiry;
 use crate::values::StoredItem;
-use crate::{Direction, EngineError, SlotRange, View, pack, stored};
+use crate::{Access, Direction, EngineError, SlotRange, View, pack, stored};
 
 /// What one page may do, in steps from an item to the next. It is enough for a full page of
 /// small partitions.
 const PAGE_STEPS: usize = 1 << 16;
 const SEEK_STEPS: usize = 16;
+/// So many keys from catalogues count as one toward a seek.
+const CATALOGUED_PER_STEP: usize = 16;
 /// The partitions that one scan finds. It seeks past one that has more keys than a seek is worth.
 const NAMES_PER_SCAN: usize = 64;
 
@@ -110,16 +112,22 @@ impl Names {
             return Ok(0);
         }
         let (mut steps, mut within, mut has_more) = (SEEK_STEPS, 0, false);
-        view.scan(&self.range, Direction::Forward, &mut |key, value| {
+        let access = Access { wants_only_groups: true, ..Access::default() };
+        view.scan_with(&self.range, Direction::Forward, access, &mut |key, value| {
             let partition = Parts::of(key)?.partition;
             if self.found.back().is_none_or(|(_, last)| last != partition.name) {
                 let name = Bytes::copy_from_slice(partition.name);
                 self.found.push_back((partition.prefix(Space::Items), name));
                 within = 0;
             }
+            // Each run's catalogue has the log, and a seek would open them all again.
             let cost = 1 + value.len() / 1024;
-            (steps, within) = (steps + cost, within + cost);
-            has_more = within > SEEK_STEPS || self.found.len() == NAMES_PER_SCAN;
+            (steps, within) = (
+                steps + cost,
+                within + if value.is_empty() { 1 } else { CATALOGUED_PER_STEP * cost },
+            );
+            has_more =
+                within > SEEK_STEPS * CATALOGUED_PER_STEP || self.found.len() == NAMES_PER_SCAN;
             Ok(!has_more)
         })?;
         self.range.start = match self.found.back() {
@@ -229,18 +237,21 @@ impl<'a> Lister<'a> {
         start: &[u8],
     ) -> Result<Option<Place>, EngineError> {
         let all = keys::starting_with(partition.item(&[]));
-        let drops = stored::drops(self.view, &all, self.last_drop)?;
         let (first, name_at, mut place) = (partition.item(start), all.start.len(), None);
-        self.steps += SEEK_STEPS;
-        self.view.scan(&(first.clone()..all.end), Direction::Forward, &mut |key, stored| {
-            let item = StoredItem::decode(stored)?;
-            self.steps += 1 + stored.len() / 1024;
-            if item.expiry > self.expiry.now && !drops.hide(key, item.version) {
-                self.push(Bytes::copy_from_slice(partition.name));
-                place = Some(Place::Passed);
-            } else if self.is_done() && *key != *first {
-                place = Some(Place::FromKey(Bytes::copy_from_slice(&key[name_at..])));
-            }
+        let (view, range) = (self.view, first.clone()..all.end);
+        stored::with_drops(view, range, Direction::Forward, self.last_drop, |part, drops| {
+            self.steps += SEEK_STEPS + drops.len();
+            view.scan(part, Direction::Forward, &mut |key, stored| {
+                let item = StoredItem::decode(stored)?;
+                self.steps += 1 + stored.len() / 1024;
+                if item.expiry > self.expiry.now && !drops.hide(key, item.version) {
+                    self.push(Bytes::copy_from_slice(partition.name));
+                    place = Some(Place::Passed);
+                } else if self.is_done() && *key != *first {
+                    place = Some(Place::FromKey(Bytes::copy_from_slice(&key[name_at..])));
+                }
+                Ok(place.is_none())
+            })?;
             Ok(place.is_none())
         })?;
         Ok(place)

@@ -5,6 +5,7 @@ mod gaps;
 mod list;
 mod records;
 mod scan;
+mod vacancies;
 
 use std::sync::Arc;
 
@@ -19,6 +20,7 @@ use self::list::{Lister, Listing};
 use self::records::{Doubt, LogRead, Wanted};
 pub(crate) use self::records::{Places, StoredPage, log_page};
 use self::scan::ItemScan;
+pub(crate) use self::vacancies::{Since, Vacancies};
 use crate::batch::{Task, through};
 use crate::cache::Offered;
 use crate::cache::items::{self, Asker};
@@ -99,11 +101,9 @@ impl Shard {
                 let all = keys::starting_with(partition.item(&[]));
                 let end = end.as_ref().map_or(all.end, |end| partition.item(end));
                 let range = partition.item(start)..end;
-                let view = self.overlay_of_items(partition, &range, view);
-                let (name_at, room) = (all.start.len(), Room::new(*limit));
                 let is_forward = matches!(query, Query::Scan { .. });
                 let direction = if is_forward { Direction::Forward } else { Direction::Backward };
-                self.defer(view, Plan::Scan(ItemScan { range, name_at, direction, room }.into()))
+                self.scan_items(partition, range, direction, Room::new(*limit), view)
             }
             &Query::Read { ref log, range, limit, .. } => {
                 let (edits, end) = (false, range == LogRange::LATEST);
@@ -226,6 +226,7 @@ impl Read<RawAnswer> {
         match self {
             Read::Ready(answer) => Lookup::bytes_of(answer),
             Read::Deferred(Lookup { view, plan, .. }) => match plan {
+                Plan::Scan(scan) => view.copied_bytes() + scan.copied_bytes(),
                 Plan::Log(read) | Plan::Latest { read, .. } => {
                     view.copied_bytes() + read.page.byte_count()
                 }
@@ -265,7 +266,7 @@ impl Task for Lookup {
             trail,
             blocks: blocks.as_ref().map(|it| it as _),
             expected_bytes,
-            is_uncached: false,
+            ..Access::default()
         };
         let run = |view: &dyn View| self.plan.clone().run(view, self.now, self.last_drop);
         let answer = through(&*self.view, access, run);

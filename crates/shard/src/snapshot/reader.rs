@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use flotilla_engine::Access;
+use flotilla_engine::{Access, Windows};
 use flotilla_types::codec::Encode;
 use flotilla_types::{TokenRange, WallTime};
 use xxhash_rust::xxh3::xxh3_128;
@@ -44,6 +44,7 @@ pub struct SnapshotReader {
     unstored_since: WallTime,
     sieve: Sieve,
     since: Since,
+    windows: Windows,
     dropped: Dropped,
     chunks_read: u64,
     digested: u128,
@@ -95,6 +96,7 @@ impl Shard {
             unstored_ids,
             sieve: Sieve::of_shard(self.slot, self.header.clone(), self.expiry()),
             since: Since::default(),
+            windows: Windows::default(),
             dropped: Dropped::default(),
             chunks_read: 0,
             digested: 0,
@@ -203,7 +205,11 @@ impl SnapshotReader {
             let mut range = self.replica.keys(space);
             range.start = range.start.max(self.next_key.clone());
             let (mut going, mut seek) = (true, None);
-            view.scan_with(&range, Direction::Forward, access.reborrow(), &mut |key, value| {
+            let mut windows = std::mem::take(&mut self.windows);
+            let least_position = self.since.least_position();
+            let access =
+                Access { windows: Some(&mut windows), least_position, ..access.reborrow() };
+            view.scan_with(&range, Direction::Forward, access, &mut |key, value| {
                 let mut is_garbage = true;
                 let take = &mut |entry: &[u8]| {
                     is_garbage = false;
@@ -225,6 +231,7 @@ impl SnapshotReader {
                 }
                 Ok(going && seek.is_none())
             })?;
+            self.windows = windows;
             if let Some(key) = seek {
                 self.next_key = key;
                 if going {

@@ -68,6 +68,11 @@ impl Since {
         Ok(positions.contains(&keys::position_of(key)?))
     }
 
+    /// No pack with a lower one in its key is wanted.
+    pub fn least_position(&self) -> u64 {
+        if self.counter == 0 { 0 } else { self.counter + 1 }
+    }
+
     pub fn wants_pack(&self, key: &[u8]) -> Result<bool, Malformed> {
         Ok(keys::position_of(key)? > self.counter)
     }

@@ -163,7 +163,6 @@ fn thousands_of_streams_are_reviewed_in_steps_and_all_last_until_their_dates() {
 
 /// Writes wait for each step, and a fetch goes through 8,192 marks.
 #[test]
-#[flotilla_known_issue::known_issue("review-holds-writes", fails_with = "one step took")]
 fn a_step_of_a_review_is_short_beside_many_trimmed_logs() {
     let room = &mut Replica::in_memory();
     room.clock_error_ms = HOUR_MS;
@@ -176,9 +175,45 @@ fn a_step_of_a_review_is_short_beside_many_trimmed_logs() {
     room.clock_error_ms = 0;
     room.wait(2 * MINUTE);
     assert!(room.shard.awaits_review());
-    let before = room.fetches;
-    room.propose(Command::review_streams()).unwrap();
-    assert!(room.fetches - before <= 4, "one step took {} fetches", room.fetches - before);
+    while room.shard.awaits_review() {
+        let before = room.fetches;
+        room.propose(room.shard.next_review(FormatVersion::V7)).unwrap();
+        assert!(room.fetches - before <= 4, "one step took {} fetches", room.fetches - before);
+    }
+    lead_for(room, MINUTE);
+    assert!(lives(room, "dated"));
+}
+
+/// One replica has compacted away the marks of many logs that were dropped, and the other has not.
+#[test]
+fn replicas_agree_on_each_step_of_a_review_whatever_garbage_they_hold_and_whichever_leads() {
+    let mut rooms = [(); 2].map(|()| {
+        let mut room = Replica::in_memory();
+        room.clock_error_ms = HOUR_MS;
+        for log in (0..20_000).map(|number| Bytes::from(format!("{number:05}"))) {
+            room.write(Mutation::Trim { log, before: 1 });
+        }
+        room.write(Mutation::DropPartition);
+        (0..300).for_each(|number| make_dated(&mut room, &format!("{:05}", 70 * number), MINUTE));
+        room.checkpoint();
+        room.clock_error_ms = 0;
+        room.wait(2 * MINUTE);
+        room
+    });
+    MOVES[3](&mut rooms[1]);
+    let mut steps = 0;
+    while rooms[0].shard.awaits_review() {
+        let step = rooms[steps / 2 % 2].shard.next_review(FormatVersion::V7);
+        let digests = rooms.each_mut().map(|room| {
+            room.propose(step.clone()).unwrap();
+            room.shard.snapshot(&room.view).digest().unwrap()
+        });
+        assert_eq!(digests[0], digests[1], "after step {steps}");
+        steps += 1;
+    }
+    assert!(steps > 2);
+    rooms[0].wait(2 * MINUTE);
+    assert!((0..300).all(|number| lives(&rooms[0], &format!("{:05}", 70 * number))));
 }
 
 #[test]

@@ -82,7 +82,8 @@ impl Chores<'_> {
         } else if env.now < due {
             return self.leader.tick_by(due);
         }
-        if self.propose_if_room(Command::review_streams(), env) {
+        let review = group.state.next_review(env.map.map(|map| map.format()).unwrap_or_default());
+        if self.propose_if_room(review, env) {
             self.done.reviewed_at = Some(env.now);
             self.done.review_index = self.leader.group().consensus.last().index;
         }

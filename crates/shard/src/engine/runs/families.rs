@@ -3,13 +3,14 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use flotilla_engine::{Family, Result, Rewriter, Sink};
+use flotilla_engine::{Family, Numbering, Result, Rewriter, Sink};
 use flotilla_types::WallTime;
 
 use super::through_store;
 use super::view::RunsView;
 use crate::garbage::Compaction;
 use crate::keys::{self, Space};
+use crate::search;
 
 pub(super) fn all() -> Vec<Family> {
     // Read whole at a start, and mostly rewritten by each checkpoint. Votes are here.
@@ -45,6 +46,13 @@ pub(super) fn all() -> Vec<Family> {
             fan_in: 24,
             overwrites: false,
             head_bytes: Some(3 << 10),
+            numbering: Some(Numbering {
+                section_bytes: keys::HEAD,
+                position: |key| keys::position_of(key).unwrap_or(0),
+                positions: keys::positions_within,
+                clocks: search::clocks_of,
+            }),
+            catalogued: true,
             ..of_shards(Space::Records)
         },
         // Usually dropped within minutes, and unread.

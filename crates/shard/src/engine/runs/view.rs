@@ -3,7 +3,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use flotilla_engine::Access;
-use flotilla_engine::{Excerpt, Scan, Snapshot};
+use flotilla_engine::{Excerpt, Landmark, Scan, Snapshot};
 
 use crate::keys::{self, Key};
 use crate::{Direction, EngineError, View, Visitor};
@@ -53,6 +53,10 @@ impl View for RunsView {
 
     fn may_contain(&self, key: &[u8]) -> bool {
         self.0.may_contain(key)
+    }
+
+    fn landmarks(&self, range: &Range<Key>) -> Vec<Landmark> {
+        self.0.landmarks(&range.start..&range.end)
     }
 
     fn refreshed(&self) -> Option<Arc<dyn View>> {
