@@ -15,7 +15,7 @@ together = $(stage) $(MAKE) --jobs --keep-going --output-sync=target --no-print-
 FLOTILLA_BUILD_DIR ?= target
 deliver = $(if $(filter target,$(FLOTILLA_BUILD_DIR)),,install -D $(FLOTILLA_BUILD_DIR)/release/$1 target/release/$1)
 
-.PHONY: check-chart quick quick-tests compile compile-tests lint-rust install-s3 install-browser test-go test-python test-node build-node node-package test-chat
+.PHONY: check-chart lint-bindings build-jvm test-jvm quick quick-tests compile compile-tests lint-rust install-s3 install-browser test-go test-python test-node build-node node-package test-chat
 .PHONY: drills build release check-release test lint sim planted test-clients test-gateway conformance-scripts test-benchmarks check-peers check-kafka check-floor check-compare stubs fixtures test-faults known-stalls long-checks check-upgrade faults client-faults drivers faults-tool bench bench-operations compare fuzz demo audit tools
 
 # Leaves the binary at target/release/flotilla.
@@ -44,7 +44,7 @@ test: tools
 	$(stage) cargo fmt --all --check
 	$(stage) faults/planted/check.sh
 	$(stage) scripts/known-issues.sh
-	$(together) compile-tests compile lint-rust lint build-node install-s3 faults-tool check-peers check-kafka check-chart
+	$(together) compile-tests compile lint-rust lint build-node build-jvm lint-bindings install-s3 faults-tool check-peers check-kafka check-chart
 	$(stage) cargo test $(CARGO_FLAGS) --workspace --no-fail-fast
 	@if command -v promtool >/dev/null; then $(stage) promtool test rules deploy/alerts.test.yml; \
 	 else echo "Not running the alert rules' tests, which need Prometheus's promtool."; fi
@@ -100,10 +100,10 @@ sim: tools
 planted: tools target/venv/installed
 	faults/planted/run.sh
 
-# The Go, Python and Node clients, the examples and the README's commands, against real nodes.
-test-clients: test-go test-python test-node test-chat
+# The Go, Python, Node and JVM clients, the examples and the README's commands, against real nodes.
+test-clients: test-go test-python test-node test-jvm test-chat
 test-go test-python test-chat: install-browser
-test-go test-python test-node test-chat test-gateway: export FLOTILLA_BIN := $(CURDIR)/target/release/flotilla
+test-go test-python test-node test-jvm test-chat test-gateway: export FLOTILLA_BIN := $(CURDIR)/target/release/flotilla
 
 test-go: build
 	@scripts/install-tools.sh clients
@@ -115,9 +115,19 @@ test-python: build target/venv/installed
 	cd clients/python && ../../$(stage) ../../target/venv/bin/mypy --cache-dir ../../target/mypy flotilla
 	$(stage) target/venv/bin/python -B -m unittest discover clients/python/tests
 
-test-node: build build-node
-	cargo fmt --manifest-path clients/node/native/Cargo.toml --check
-	cargo clippy $(CARGO_FLAGS) --manifest-path clients/node/native/Cargo.toml --target-dir target/node/cargo -- --deny warnings
+lint-bindings: tools
+	cargo fmt --manifest-path clients/bindings/Cargo.toml --all --check
+	cargo clippy $(CARGO_FLAGS) --manifest-path clients/bindings/Cargo.toml --target-dir target/bindings -- --deny warnings
+
+test-jvm: build build-jvm lint-bindings
+	cd clients/jvm && ../../$(stage) mvn --batch-mode surefire:test
+
+# Compiling the Java runs Error Prone on it.
+build-jvm: tools
+	@scripts/install-tools.sh jvm
+	clients/jvm/build.sh
+
+test-node: build build-node lint-bindings
 	cd target/node/package && ../node_modules/.bin/eslint .
 	$(stage) node --test --test-timeout 300000 target/node/package/test/*.test.mjs
 
@@ -247,10 +257,11 @@ client-faults: build faults-tool drivers
 LIBRARIES := -driver rust=target/release/examples/driver -driver go=target/release/go-driver \
   -driver 'python=target/venv/bin/python -B clients/python/tests/driver.py blocking' \
   -driver 'asyncio=target/venv/bin/python -B clients/python/tests/driver.py asyncio' \
-  -driver 'node=node target/node/package/test/driver.mjs'
+  -driver 'node=node target/node/package/test/driver.mjs' \
+  -driver 'jvm=java -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -cp target/jvm/classes:target/jvm/test-classes flotilla.test.Driver'
 CLIENTS := -command-line command=target/release/flotilla $(LIBRARIES)
 
-drivers: tools target/venv/installed build-node
+drivers: tools target/venv/installed build-node build-jvm
 	cargo build $(CARGO_FLAGS) --target-dir $(FLOTILLA_BUILD_DIR) --package flotilla --package flotilla-client --example driver
 	@$(call deliver,examples/driver)
 	go -C clients/go build -o ../../target/release/go-driver ./internal/driver

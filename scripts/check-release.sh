@@ -27,6 +27,10 @@ echo "== The npm package"
 mkdir node && cp "$checks/use_package.mjs" node
 (cd node && npm install --prefix . --offline --no-audit --loglevel error ../flotilla-*.tgz && node use_package.mjs)
 
+echo "== The jar"
+sed -n '/^```java$/,/^```$/{//!p}' "$checkout/clients/jvm/README.md" >Lobby.java
+java --class-path flotilla-client-*.jar Lobby.java | grep --line-regexp 'Ahoy, all'
+
 echo "== The Go client, from a git URL"
 mkdir go && cp "$checks/chat.go" go
 (

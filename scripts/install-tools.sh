@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Installs what the build lacks, or says what to install. Does nothing if all is there.
 # With the argument `faults`, it sees to what the fault runs need as well, with `browser` to what
-# the tests of the console and of clocks need, with `clients` to Go and Python, with `javascript` to npm,
+# the tests of the console and of clocks need, with `clients` to Go and Python, with `javascript` to npm, with `jvm` to Java and Maven,
 # with `rivals` to what the comparison needs,
 # with `s3` to the server that backups are tested against, with `helm` to Helm, with `release` to what a profile-guided build and its
 # packages need, and with `containers` to what their check needs.
@@ -71,9 +71,11 @@ fi
 ! needs_go || have go || packages+=(golang-go)
 if [[ $purpose == rivals ]]; then
   have python3 || packages+=(python3)
+  have strace || packages+=(strace)
+fi
+if [[ $purpose == rivals || $purpose == jvm ]]; then
   have javac || packages+=(default-jdk-headless)
   have mvn || packages+=(maven)
-  have strace || packages+=(strace)
 fi
 if [[ ${1:-} == faults ]]; then
   if ((EUID == 0)); then # Only root can run the faults that use these.

@@ -54,7 +54,9 @@ cp -r LICENSE clients/python/{flotilla,pyproject.toml,README.md} "$work/python"
 python3 -m venv "$work/venv"
 "$work/venv/bin/pip" wheel --quiet --disable-pip-version-check --no-deps --wheel-dir "$dist" "$work/python"
 
-make --no-print-directory build-node
+make --no-print-directory build-node build-jvm
+cp "target/jvm/flotilla-client-$release.jar" "$dist"
+cp clients/jvm/pom.xml "$dist/flotilla-client-$release.pom"
 (cd "$dist" && npm pack --loglevel error ../node/package >/dev/null)
 
 (cd "$dist" && sha256sum -- * >"$work/sums" && mv "$work/sums" SHA256SUMS)

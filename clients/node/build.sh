@@ -5,10 +5,10 @@ set -euo pipefail
 cd "$(dirname "$0")/../.."
 package=target/node/package
 
-cargo build --release --locked --manifest-path clients/node/native/Cargo.toml --target-dir target/node/cargo
+cargo build --release --locked --manifest-path clients/bindings/Cargo.toml --target-dir target/bindings
 mkdir -p "$package/dist"
-rsync --archive --delete --exclude /native --exclude /dist clients/node/ LICENSE "$package"
+rsync --archive --delete --exclude /dist clients/node/ LICENSE "$package"
 target/node/node_modules/.bin/tsc --project "$package"
 [[ $(uname) == Darwin ]] && suffix=dylib || suffix=so
 # A new file, since a running program may have the old one mapped.
-install "target/node/cargo/release/libflotilla_node_binding.$suffix" "$package/dist/$(node -p 'process.platform + "-" + process.arch').node"
+install "target/bindings/release/libflotilla_node_binding.$suffix" "$package/dist/$(node -p 'process.platform + "-" + process.arch').node"

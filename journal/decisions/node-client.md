@@ -29,4 +29,4 @@ All of `make client-faults` that `make test` plays passed with the Node driver a
 One process with 1,000 appends of 100 bytes in flight made 29,000, 41,000 and 40,000 a second in three runs of 3 s, at 40 to 43 µs of its CPU for each. It shared four cores with the three nodes, on a machine with a load average of 58, and the builds had no LTO.
 The aim was 100,000, so that is a miss until it is measured on cores of its own. We have not profiled it. The Rust client alone takes about 2 µs for a call, so the cost is in the conversions, the task for each job and the promises.
 
-**Not done.** One package holds one platform's addon, and only Linux on x86-64 is tested. There is no client for the JVM.
+**Not done.** One package holds one platform's addon, and only Linux on x86-64 is tested. [The JVM client](jvm-client.md) now shares its runner of jobs.

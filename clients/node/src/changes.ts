@@ -79,19 +79,13 @@ export class ChangeBatch {
 
 /** Gives each of one feed's batches the cursor of its own moment. Cursors that are joined make a cursor. */
 export class Progress {
-  #first: Buffer = Buffer.alloc(0);
-  /** They are only ever added to, or replaced as a whole, so each batch can keep those up to its own. */
-  #steps: [number, Buffer][] = [];
-  #latest = new Map<number, Buffer>();
+  /** A whole cursor, and what has moved since. It is only ever added to or replaced, so each batch can keep its own part. */
+  #parts: Buffer[] = [];
 
-  pass({ changes, moved, shardsBehind, firstCursor }: Outcome & { type: "Changes" }): ChangeBatch {
-    const own = new Map(moved.map((it) => [it.shard, it.cursor]));
-    for (const step of firstCursor ? [] : own) {
-      this.#steps.push(step);
-      this.#latest.set(...step);
-    }
-    if (this.#steps.length > 2 * this.#latest.size) this.#steps = [...this.#latest];
-    const [first, steps, length] = [(this.#first = firstCursor ?? this.#first), this.#steps, this.#steps.length];
-    return new ChangeBatch(changes, shardsBehind, own, () => Buffer.concat([first, ...new Map(steps.slice(0, length)).values()]));
+  pass({ changes, moved, shardsBehind, wholeCursor }: Outcome & { type: "Changes" }): ChangeBatch {
+    if (wholeCursor) this.#parts = [wholeCursor];
+    else for (const { cursor } of moved) this.#parts.push(cursor);
+    const [parts, length] = [this.#parts, this.#parts.length];
+    return new ChangeBatch(changes, shardsBehind, new Map(moved.map((it) => [it.shard, it.cursor])), () => Buffer.concat(parts.slice(0, length)));
   }
 }

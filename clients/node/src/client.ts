@@ -129,8 +129,7 @@ export class Client {
   }
 
   async #read<Q extends Query>(query: Q, signal?: AbortSignal): Promise<Answer<Q>> {
-    const asked = toAsked(query);
-    return toAnswer(asked, await this.#channel.run({ type: "Read", query: asked }, signal)) as Answer<Q>;
+    return toAnswer(await this.#channel.run({ type: "Read", query: toAsked(query) }, signal)) as Answer<Q>;
   }
 
   /** Gives undefined if the key is absent. */
@@ -163,9 +162,8 @@ export class Client {
 
   /** Reads of any partitions, with their answers in order. Each is linearizable by itself, and gives its own error in its place. */
   async readMany<const Q extends readonly Query[]>(queries: Q, { signal }: CallOptions = {}): Promise<{ -readonly [At in keyof Q]: Answer<Q[At]> | FlotillaError }> {
-    const asked = queries.map(toAsked);
-    const { outcomes } = await this.#channel.run<"Many">({ type: "ReadMany", queries: asked }, signal);
-    return outcomes.map((it, at) => (it.type === "Failed" ? new FlotillaError(it.failure) : toAnswer(asked[at], it))) as never;
+    const { outcomes } = await this.#channel.run<"Many">({ type: "ReadMany", queries: queries.map(toAsked) }, signal);
+    return outcomes.map((it) => (it.type === "Failed" ? new FlotillaError(it.failure) : toAnswer(it))) as never;
   }
 
   /** The names of the partition's logs that have a record, in no promised order. */

@@ -1,4 +1,4 @@
-/** The addon's interface, which ../native/src defines. */
+/** The addon's interface, which clients/bindings/node defines. */
 
 import { createRequire } from "node:module";
 
@@ -53,7 +53,7 @@ export type Outcome =
   | { type: "Names"; names: Buffer[]; next?: Buffer | null }
   | { type: "Many"; outcomes: Outcome[] }
   | { type: "Events"; events: (Followed | Watched)[] }
-  | { type: "Changes"; changes: Change[]; moved: { shard: number; cursor: Buffer }[]; shardsBehind: number; firstCursor?: Buffer | null };
+  | { type: "Changes"; changes: Change[]; moved: { shard: number; cursor: Buffer }[]; shardsBehind: number; wholeCursor?: Buffer | null };
 
 export interface Job {
   id: number;

@@ -58,8 +58,8 @@ export function toAsked(query: Query): Asked {
   };
 }
 
-export function toAnswer(asked: Asked, outcome: Outcome): Item | undefined | LogPage | KeyPage {
-  if (outcome.type === "Item" && asked.type === "Get") return outcome.item ? { ...outcome.item, key: Buffer.from(asked.key) } : undefined;
+export function toAnswer(outcome: Outcome): Item | undefined | LogPage | KeyPage {
+  if (outcome.type === "Item") return outcome.item ?? undefined;
   if (outcome.type === "Keys") return { items: outcome.items, next: outcome.next ?? undefined };
   const { records, trimmedBefore, more, end } = outcome as Outcome & { type: "Log" };
   return { records, trimmedBefore, more, end };

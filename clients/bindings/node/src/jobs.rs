@@ -3,16 +3,11 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_client::{
-    self as client, Condition, Error, FeedCursor, FeedOptions, Guard, LogRange, RequestId, Slice,
-    Subscription, Target, WallTime, Write,
-};
-use flotilla_proto::prefix_end;
+use flotilla_client::{self as client, Condition, Error, Guard, LogRange, RequestId, WallTime};
+use flotilla_jobs::Task;
 use napi::Either;
 use napi::bindgen_prelude::{BigInt, Buffer};
 use napi_derive::napi;
-
-use crate::{Settings, Task};
 
 type Data = Either<String, Buffer>;
 
@@ -21,6 +16,15 @@ pub struct Job {
     pub id: u32,
     pub may_abort: bool,
     pub work: Work,
+}
+
+#[napi(object, object_to_js = false)]
+pub struct Settings {
+    pub timeout_ms: f64,
+    pub tls_ca: Option<String>,
+    pub tls_cert: Option<String>,
+    pub tls_key: Option<String>,
+    pub token: Option<String>,
 }
 
 #[napi(object_to_js = false)]
@@ -151,39 +155,36 @@ fn duration(ms: f64) -> Duration {
 impl Work {
     pub(crate) fn into_task(self) -> Result<Task, Error> {
         Ok(match self {
-            Work::Connect { addrs, settings } => Task::Connect(addrs, settings),
+            Work::Connect { addrs, settings } => {
+                let Settings { timeout_ms, tls_ca, tls_cert, tls_key, token } = settings;
+                let timeout =
+                    Duration::try_from_secs_f64(timeout_ms / 1000.0).unwrap_or(Duration::MAX);
+                Task::Connect(
+                    addrs,
+                    flotilla_jobs::Settings { timeout, tls_ca, tls_cert, tls_key, token },
+                )
+            }
             Work::Write { partition, guards, mutations, request_id } => {
                 let unusable = |_| Error::Invalid("a request id is a UUIDv7, as text".into());
-                let given =
-                    request_id.map(|it| it.parse::<RequestId>()).transpose().map_err(unusable)?;
-                let write = Write {
-                    id: given.unwrap_or_else(RequestId::generate),
-                    partition: bytes(partition),
-                    guards: guards.into_iter().map(Guard::from).collect(),
-                    mutations: mutations.into_iter().map(client::Mutation::from).collect(),
-                };
-                Task::Write(write, given.is_none())
+                Task::write(
+                    request_id.map(|it| it.parse::<RequestId>()).transpose().map_err(unusable)?,
+                    bytes(partition),
+                    guards.into_iter().map(Guard::from).collect(),
+                    mutations.into_iter().map(client::Mutation::from).collect(),
+                )
             }
             Work::Read { query } => Task::Read(query.into()),
             Work::ReadMany { queries } => {
                 Task::ReadMany(queries.into_iter().map(Into::into).collect())
             }
             Work::Follow { partition, log, from, edits } => {
-                let log = Subscription::log(bytes(partition), bytes(log), number(from));
-                Task::Subscribe(Subscription { target: Target::Log { edits }, ..log })
+                Task::follow(bytes(partition), bytes(log), number(from), edits)
             }
             Work::Watch { partition, key, is_prefix } => {
-                let watch = if is_prefix { Subscription::prefix } else { Subscription::key };
-                Task::Subscribe(watch(bytes(partition), bytes(key)))
+                Task::watch(bytes(partition), bytes(key), is_prefix)
             }
             Work::Feed { cursor, prefix, slice, slices, awaits_expiry } => {
-                Task::Feed(FeedOptions {
-                    cursor: cursor.map(|it| FeedCursor::from_bytes(bytes(it))).transpose()?,
-                    prefix: bytes(prefix),
-                    slice: Slice::new(slice as usize, slices as usize)
-                        .ok_or_else(|| Error::Invalid("`slice` must be below `slices`".into()))?,
-                    awaits_expiry,
-                })
+                Task::feed(cursor.map(bytes), bytes(prefix), (slice, slices), awaits_expiry)?
             }
             Work::Next { source } => Task::Next(source),
         })
@@ -250,13 +251,8 @@ impl From<Query> for client::Query {
                 Self::Get { partition: bytes(partition), key: bytes(key) }
             }
             Query::Scan { partition, prefix, start, end, reverse, limit } => {
-                let (partition, prefix) = (bytes(partition), bytes(prefix));
-                let end = end.map(bytes).into_iter().chain(prefix_end(&prefix)).min();
-                let start = bytes(start).max(prefix);
-                match reverse {
-                    true => Self::ReverseScan { partition, start, end, limit },
-                    false => Self::Scan { partition, start, end, limit },
-                }
+                let range = (bytes(start), end.map(bytes));
+                flotilla_jobs::scan(bytes(partition), bytes(prefix), range, reverse, limit)
             }
             Query::ReadLog { partition, log, from, before, since_ms, limit, edits } => {
                 let range = (from.map(number).map(LogRange::From))

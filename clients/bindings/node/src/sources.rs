@@ -1,23 +1,11 @@
-//! Subscriptions and feeds. JavaScript asks for each batch, so one that is not read takes no more.
+//! The events of subscriptions and the changes of feeds, as JavaScript gets them.
 
 use flotilla_client::feed::{self, Kind};
-use flotilla_client::{Changes, Error, Event, Subscriber};
-use futures::FutureExt;
+use flotilla_client::{Error, Event};
 use napi::bindgen_prelude::{Buffer, Either3};
 use napi_derive::napi;
 
-use crate::outcomes::{KeyItem, Outcome, Record, buffer};
-
-/// A batch ends with the event that takes it to either.
-const BATCH_EVENTS: usize = 256;
-const BATCH_BYTES: usize = 256 << 10;
-
-pub enum Source {
-    /// With an error that came after the events of the last batch.
-    Events(Subscriber, Option<Error>),
-    /// With whether it has yet to give a batch.
-    Feed(Box<Changes>, bool),
-}
+use crate::outcomes::{KeyItem, Record, buffer};
 
 /// Any event but a record or an item.
 #[napi(object, object_from_js = false)]
@@ -58,43 +46,7 @@ pub struct Moved {
     pub cursor: Buffer,
 }
 
-impl Source {
-    pub async fn next(&mut self) -> Result<Outcome, Error> {
-        match self {
-            Source::Events(subscriber, failure) => next_events(subscriber, failure).await,
-            Source::Feed(feed, is_new) => next_changes(feed, is_new).await,
-        }
-    }
-}
-
-async fn next_events(
-    subscriber: &mut Subscriber,
-    failure: &mut Option<Error>,
-) -> Result<Outcome, Error> {
-    failure.take().map_or(Ok(()), Err)?;
-    let (mut events, mut bytes, mut next) = (Vec::new(), 0, Some(subscriber.next().await));
-    while let Some(result) = next {
-        bytes += result.as_ref().map_or(0, Event::bytes);
-        match result.or_else(|error| {
-            if let Error::ForeignPosition { .. } = error {
-                Ok(Event::Ended(error))
-            } else {
-                Err(error)
-            }
-        }) {
-            Ok(event) => events.push(to_event(event)),
-            Err(error) => {
-                *failure = Some(error);
-                break;
-            }
-        }
-        let has_room = events.len() < BATCH_EVENTS && bytes < BATCH_BYTES;
-        next = has_room.then(|| subscriber.next().now_or_never()).flatten();
-    }
-    Ok(Outcome::Events { events })
-}
-
-fn to_event(event: Event) -> Either3<Record, KeyItem, Notice> {
+pub fn to_event(event: Event) -> Either3<Record, KeyItem, Notice> {
     let notice = |kind| Notice { kind, ..Notice::default() };
     Either3::C(match event {
         Event::Record(record) => return Either3::A(record.into()),
@@ -116,21 +68,7 @@ fn to_event(event: Event) -> Either3<Record, KeyItem, Notice> {
     })
 }
 
-async fn next_changes(feed: &mut Changes, is_new: &mut bool) -> Result<Outcome, Error> {
-    let batch = feed.next().await?;
-    let moved = |(shard, position)| Moved {
-        shard,
-        cursor: feed.cursor().with_shards([(shard, position)].into()).to_bytes().into(),
-    };
-    Ok(Outcome::Changes {
-        changes: batch.changes.into_iter().map(to_change).collect(),
-        moved: batch.moved.into_iter().map(moved).collect(),
-        shards_behind: batch.shards_behind,
-        first_cursor: std::mem::take(is_new).then(|| feed.cursor().to_bytes().into()),
-    })
-}
-
-fn to_change(
+pub fn to_change(
     feed::Change { kind, partition, token, name, version, value }: feed::Change,
 ) -> Change {
     let time_ms = if let Kind::Record(time) = kind { Some(time.0 as f64) } else { None };

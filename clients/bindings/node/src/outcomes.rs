@@ -1,12 +1,12 @@
 //! What JavaScript is told. Items, records, events and changes reach the user as they are here.
 
 use bytes::Bytes;
-use flotilla_client::{self as client, Answer, Error, RecordKind, RequestId, Written};
-use flotilla_proto::v1;
+use flotilla_client::{self as client, Answer, RecordKind, Written};
+use flotilla_jobs::{self as jobs, FeedBatch};
 use napi::bindgen_prelude::{Buffer, Either3};
 use napi_derive::napi;
 
-use crate::sources::{Change, Moved, Notice};
+use crate::sources::{Change, Moved, Notice, to_change, to_event};
 
 #[napi(object, object_from_js = false)]
 pub struct Ended {
@@ -52,7 +52,7 @@ pub enum Outcome {
         changes: Vec<Change>,
         moved: Vec<Moved>,
         shards_behind: u32,
-        first_cursor: Option<Buffer>,
+        whole_cursor: Option<Buffer>,
     },
 }
 
@@ -88,7 +88,6 @@ pub struct Record {
 }
 
 #[napi(object, object_from_js = false)]
-#[derive(Default)]
 pub struct Failure {
     pub reason: &'static str,
     pub message: String,
@@ -104,47 +103,39 @@ pub fn buffer(bytes: Bytes) -> Buffer {
     bytes.to_vec().into()
 }
 
-impl Failure {
-    /// One that no node gave.
-    pub fn local(reason: &'static str, message: &str) -> Failure {
-        Failure { reason, message: message.into(), ..Failure::default() }
-    }
-
-    pub fn in_doubt(self) -> Failure {
-        Failure { outcome_unknown: true, ..self }
-    }
-
-    /// For the write with that id, or with none for a job that has no outcome to doubt.
-    pub fn of(self, write: Option<RequestId>) -> Failure {
-        let (outcome_unknown, request_id) =
-            (self.outcome_unknown && write.is_some(), write.map(|it| it.to_string()));
-        Failure { outcome_unknown, request_id, ..self }
+impl From<jobs::Failure> for Failure {
+    fn from(failure: jobs::Failure) -> Failure {
+        let jobs::Failure { reason, outcome_unknown, guard, version, limit, resume_from, .. } =
+            failure;
+        let (message, request_id) = (failure.message, failure.request_id.map(|it| it.to_string()));
+        Failure { reason, message, outcome_unknown, request_id, guard, version, limit, resume_from }
     }
 }
 
-impl From<Error> for Failure {
-    fn from(error: Error) -> Failure {
-        let reason = v1::Error::from(error.clone()).reason().as_str_name();
-        let plain = Failure {
-            outcome_unknown: error.is_outcome_unknown(),
-            ..Failure::local(reason, &error.to_string())
-        };
-        match error {
-            Error::GuardFailed { guard, version } => {
-                Failure { guard: Some(guard), version: version.or(Some(0)), ..plain }
+impl Outcome {
+    pub fn of(id: u32, outcome: jobs::Outcome) -> Outcome {
+        match outcome {
+            jobs::Outcome::Failed(failure) => Outcome::Failed { failure: failure.into() },
+            jobs::Outcome::Opened => Outcome::Opened { source: id },
+            jobs::Outcome::Written(written) => written.into(),
+            jobs::Outcome::Answer(answer) => answer.into(),
+            jobs::Outcome::Many(all) => {
+                Outcome::Many { outcomes: all.into_iter().map(|it| Outcome::of(id, it)).collect() }
             }
-            Error::Overloaded(limit) => Failure { limit: Some(limit.name()), ..plain },
-            Error::ForeignPosition { resume_from } => {
-                Failure { resume_from: Some(resume_from), ..plain }
+            jobs::Outcome::Events(all) => {
+                Outcome::Events { events: all.into_iter().map(to_event).collect() }
             }
-            _ => plain,
+            jobs::Outcome::Changes(FeedBatch { changes, moved, shards_behind, whole_cursor }) => {
+                let shard =
+                    |(shard, cursor): (u32, Vec<u8>)| Moved { shard, cursor: cursor.into() };
+                Outcome::Changes {
+                    changes: changes.into_iter().map(to_change).collect(),
+                    moved: moved.into_iter().map(shard).collect(),
+                    shards_behind,
+                    whole_cursor: whole_cursor.map(Buffer::from),
+                }
+            }
         }
-    }
-}
-
-impl From<Failure> for Outcome {
-    fn from(failure: Failure) -> Outcome {
-        Outcome::Failed { failure }
     }
 }
 

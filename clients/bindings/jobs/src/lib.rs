@@ -1,0 +1,184 @@
+//! Runs another language's calls on the Rust client. Each binding only converts to and from these types.
+//!
+//! The language hands over *jobs*, each with an id that no job under way or open source has, and every job ends in
+//! exactly one outcome. Nothing here waits on the language's threads, or calls into it.
+
+mod connect;
+mod failure;
+mod sources;
+mod task;
+
+use std::collections::HashMap;
+use std::panic::AssertUnwindSafe;
+use std::sync::{Arc, LazyLock};
+
+use flotilla_client::{Answer, Client, Error, Event, Query, Written};
+use futures::FutureExt;
+use parking_lot::Mutex;
+use tokio::runtime::Runtime;
+use tokio::sync::mpsc;
+use tokio_util::sync::CancellationToken;
+
+pub use crate::connect::Settings;
+pub use crate::failure::Failure;
+pub use crate::sources::FeedBatch;
+use crate::sources::Source;
+pub use crate::task::{Task, scan};
+
+/// All the clients of a process share it. Two threads outrun what calls them.
+pub static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    runtime
+        .worker_threads(2)
+        .thread_name("flotilla")
+        .enable_all()
+        .build()
+        .expect("no thread can be started")
+});
+
+pub enum Outcome {
+    Failed(Failure),
+    /// The client has connected, or a source is open under the job's id.
+    Opened,
+    Written(Written),
+    Answer(Answer),
+    /// One for each part of the job, in order.
+    Many(Vec<Outcome>),
+    /// An [`Event::Ended`] among them is a [foreign position](Error::ForeignPosition), after which the follow goes on.
+    Events(Vec<Event>),
+    Changes(FeedBatch),
+}
+
+/// It holds no more than one for each job under way, and ends once the runner is dropped and every job has ended.
+pub type Outcomes = mpsc::UnboundedReceiver<(u32, Outcome)>;
+
+/// One client. Dropping it closes that.
+pub struct Runner(Arc<Shared>);
+
+struct Shared {
+    /// `None` until it has connected, and once it is closed.
+    client: Mutex<Option<Client>>,
+    /// By the id of the job that opened each.
+    sources: Mutex<HashMap<u32, Arc<tokio::sync::Mutex<Source>>>>,
+    /// By job, for those that may be aborted.
+    aborts: Mutex<HashMap<u32, CancellationToken>>,
+    closed: CancellationToken,
+    ended: mpsc::UnboundedSender<(u32, Outcome)>,
+}
+
+impl Runner {
+    pub fn new() -> (Runner, Outcomes) {
+        let (ended, outcomes) = mpsc::unbounded_channel();
+        let (client, sources, aborts, closed) = Default::default();
+        (Runner(Arc::new(Shared { client, sources, aborts, closed, ended })), outcomes)
+    }
+
+    /// A job that could not be understood fails with that error.
+    pub fn submit(&self, id: u32, may_abort: bool, task: Result<Task, Error>) {
+        let shared = self.0.clone();
+        let stop = if may_abort { shared.closed.child_token() } else { shared.closed.clone() };
+        if may_abort {
+            shared.aborts.lock().insert(id, stop.clone());
+        }
+        RUNTIME.spawn(async move {
+            let outcome = shared.run(id, task, stop).await;
+            if may_abort {
+                shared.aborts.lock().remove(&id);
+            }
+            _ = shared.ended.send((id, outcome));
+        });
+    }
+
+    /// The job ends soon, as aborted unless it had ended already.
+    pub fn abort(&self, id: u32) {
+        self.0.aborts.lock().get(&id).inspect(|it| it.cancel());
+    }
+
+    /// Ends the subscription or feed that the job `id` opened.
+    pub fn release(&self, id: u32) {
+        let _entered = RUNTIME.enter();
+        self.0.sources.lock().remove(&id);
+    }
+
+    /// Every job ends soon, and so do later ones.
+    pub fn close(&self) {
+        let _entered = RUNTIME.enter();
+        self.0.closed.cancel();
+        self.0.sources.lock().clear();
+        self.0.client.lock().take();
+    }
+}
+
+impl Drop for Runner {
+    fn drop(&mut self) {
+        self.close();
+    }
+}
+
+impl Shared {
+    async fn run(&self, id: u32, task: Result<Task, Error>, stop: CancellationToken) -> Outcome {
+        let mut task = match task {
+            Ok(task) => task,
+            Err(error) => return Outcome::Failed(error.into()),
+        };
+        if stop.is_cancelled() {
+            return Outcome::Failed(self.why_stopped());
+        }
+        let failure = tokio::select! {
+            biased;
+            outcome = AssertUnwindSafe(self.perform(id, &mut task)).catch_unwind() => match outcome {
+                Ok(Ok(outcome)) => return outcome,
+                Ok(Err(failure)) => failure,
+                Err(_) => Failure::local("INTERNAL", "the client has panicked").in_doubt(),
+            },
+            () = stop.cancelled() => self.why_stopped().in_doubt(),
+        };
+        let id = if let Task::Write(write, _) = task { Some(write.id) } else { None };
+        Outcome::Failed(failure.of(id))
+    }
+
+    fn why_stopped(&self) -> Failure {
+        match self.closed.is_cancelled() {
+            true => Failure::local("CLOSED", "the client is closed"),
+            false => Failure::local("ABORTED", "the call was aborted"),
+        }
+    }
+
+    async fn perform(&self, id: u32, task: &mut Task) -> Result<Outcome, Failure> {
+        if let Task::Connect(addrs, settings) = task {
+            // Every other job would be as large as this future.
+            let connected = Box::pin(connect::connect(addrs, settings)).await?;
+            *self.client.lock() = Some(connected);
+        }
+        let client = self.client.lock().clone().ok_or_else(|| self.why_stopped())?;
+        let open = |source| {
+            let mut sources = self.sources.lock();
+            sources.extend(
+                (!self.closed.is_cancelled())
+                    .then(|| (id, Arc::new(tokio::sync::Mutex::new(source)))),
+            );
+            Outcome::Opened
+        };
+        Ok(match task {
+            Task::Connect(..) => Outcome::Opened,
+            Task::Write(write, true) => Outcome::Written(client.write_or_redate(write).await?),
+            Task::Write(write, false) => Outcome::Written(client.write(write.clone()).await?),
+            Task::Read(Query::Get { partition, key }) => {
+                Outcome::Answer(Answer::Item(client.get(partition.clone(), key.clone()).await?))
+            }
+            Task::Read(query) => Outcome::Answer(client.query(query.clone()).await?),
+            Task::ReadMany(queries) => {
+                let answers = Box::pin(client.read_many(std::mem::take(queries))).await.into_iter();
+                let failed = |error| Outcome::Failed(Failure::from(error).of(None));
+                Outcome::Many(answers.map(|it| it.map_or_else(failed, Outcome::Answer)).collect())
+            }
+            Task::Subscribe(wanted) => open(Source::events(client.subscribe(wanted.clone()))),
+            Task::Feed(wanted) => open(Source::feed(client.changes(wanted.clone()))),
+            Task::Next(source) => {
+                let source =
+                    self.sources.lock().get(source).cloned().ok_or_else(|| self.why_stopped())?;
+                source.lock().await.next().await?
+            }
+        })
+    }
+}

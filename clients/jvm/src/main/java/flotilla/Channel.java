@@ -1,0 +1,119 @@
+package flotilla;
+
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Carries one client's jobs to the native library, and their outcomes back. Its one thread runs no code of the caller's. */
+final class Channel {
+  private final long handle = Native.open();
+  private final Executor executor;
+  /** The jobs that are under way, and those whose sources are open. No new job takes the id of one. */
+  private final Map<Integer, Call<?>> calls = new ConcurrentHashMap<>();
+  private final AtomicInteger lastId = new AtomicInteger();
+
+  Channel(Executor executor) {
+    this.executor = executor;
+    Thread thread = new Thread(this::deliver, "flotilla-outcomes");
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  /** A job's result. Cancelling it ends the job. */
+  final class Call<T extends @Nullable Object> extends CompletableFuture<T> {
+    private final Function<Outcome, T> read;
+    private final boolean opensSource;
+    private volatile int id;
+
+    private Call(Function<Outcome, T> read, boolean opensSource) {
+      this.read = read;
+      this.opensSource = opensSource;
+    }
+
+    @Override
+    public boolean cancel(boolean mayInterruptIfRunning) {
+      if (calls.get(id) == this) {
+        Native.abort(handle, id);
+      }
+      return super.cancel(mayInterruptIfRunning);
+    }
+
+    int id() {
+      return id;
+    }
+
+    private void end(Outcome outcome) {
+      try {
+        complete(outcome.unwrap(read));
+      } catch (RuntimeException failure) {
+        completeExceptionally(failure);
+      }
+    }
+  }
+
+  <T extends @Nullable Object> CompletableFuture<T> run(Job job, Function<Outcome, T> read) {
+    return submit(job, new Call<>(read, false));
+  }
+
+  /** Opens a subscription or a feed, which must be released once this has ended, however it ends. */
+  Call<Boolean> open(Job job) {
+    return submit(job, new Call<>(outcome -> true, true));
+  }
+
+  void release(Call<?> source) {
+    if (calls.get(source.id) == source) {
+      Native.release(handle, source.id);
+      calls.remove(source.id);
+    }
+  }
+
+  void close() {
+    Native.close(handle);
+  }
+
+  /** An executor that has been shut down must not leave a caller waiting for ever. */
+  void execute(Runnable work) {
+    try {
+      executor.execute(work);
+    } catch (RejectedExecutionException refusal) {
+      work.run();
+    }
+  }
+
+  private <T extends @Nullable Object> Call<T> submit(Job job, Call<T> call) {
+    byte[] bytes = job.toArray();
+    do {
+      call.id = lastId.incrementAndGet();
+    } while (calls.putIfAbsent(call.id, call) != null);
+    if (!Native.submit(handle, call.id, bytes)) {
+      calls.remove(call.id);
+      call.completeExceptionally(new FlotillaException(Reason.CLOSED, "the client is closed", null));
+    }
+    return call;
+  }
+
+  private void deliver() {
+    try {
+      for (byte[] batch = Native.take(handle); batch != null; batch = Native.take(handle)) {
+        for (Outcome all = new Outcome(ByteBuffer.wrap(batch)); all.hasMore(); ) {
+          Call<?> call = calls.get(all.count());
+          Outcome outcome = all.framed();
+          execute(() -> call.end(outcome));
+          if (!call.opensSource) {
+            calls.remove(call.id);
+          }
+        }
+      }
+    } catch (RuntimeException | Error cause) {
+      // Outcomes have been lost, as when the heap is full.
+      close();
+      calls.values().forEach(call -> call.completeExceptionally(FlotillaException.inDoubt("the client has failed, and is closed", cause)));
+    }
+  }
+}

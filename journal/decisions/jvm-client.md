@@ -1,0 +1,37 @@
+# The JVM client binds the Rust client too
+
+**The problem.** As for [Node](node-client.md): from Java, plain stubs left request ids, retries and the resuming of follows to each user.
+
+## What the two bindings share
+
+The Node addon had its own runner of jobs, with aborts, closing, doubt about writes, and the batches of subscriptions. A second copy would have repeated the mistake that binding was meant to avoid.
+So that runner is a crate of its own, and each binding only converts types. The Node client had also filled in a read key's name, and compacted a feed's cursor, in TypeScript. The first JVM test that read a key found it empty, and both now happen in the shared crate.
+
+## How Java reaches Rust
+
+| Option | Verdict |
+|---|---|
+| The foreign function API | It is final only in Java 22, and the client must run on 17 |
+| UniFFI | It generates Kotlin over JNA, which would give every Java user Kotlin's runtime, and each call would cross by itself several times. Not built |
+| JNI, with an object for each value | Rust's threads would have to attach to the JVM, and each field would be a call across the boundary. Not built |
+| Protocol Buffers across JNI | The library's runtime would have to agree with whichever version the application has. Not built |
+| **JNI through the `jni` crate, with arrays of bytes** | Built. It has seven functions. One thread of the JVM's own takes outcomes in batches, so Rust never calls Java |
+
+Java holds a client by a number, so a call that races with `close` finds nothing rather than freed memory.
+
+## Choices
+
+- **Futures complete on an executor,** and not on the thread that takes outcomes. There, a callback that waited for another call would have stopped the whole client.
+- **`readMany` returns a future for each read,** since each fails by itself, and Java has no result type.
+- **Half of a surrogate pair is refused.** `String.getBytes` turns it into `?`, so two names would have become one.
+- **A cancelled write cannot carry its request id,** as an aborted one does in Node, since `cancel` must complete the future at once. So the caller can make the id first.
+- **`-Xcheck:jni` is not on in the tests.** One run with it reported only the JDK's own `ProcessHandle`, whose warnings garble the test runner's channel.
+
+## Measured
+
+`benchmarks/bindings/run.sh`, with 20,000 rooms, and the client and all three nodes on two cores of a busy machine. So the rates say little, and the CPU is the client's own, over its three runs.
+
+| Client | Writes/s | CPU for a write |
+|---|---|---|
+| Node | 19,000 to 25,000 | 35 to 39 µs |
+| JVM | 20,000 to 28,000 | 18 to 24 µs |
