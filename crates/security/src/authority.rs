@@ -26,7 +26,7 @@ impl Authority {
             return Err(SetupError::new(dir, "there is an authority here already"));
         }
         let failed = |error| SetupError::new(dir, error);
-        let key = KeyPair::generate().map_err(failed)?;
+        let key = new_key().map_err(failed)?;
         // While one authority replaces another, their names must differ.
         let id: String = key.public_key_raw()[1..5].iter().map(|b| format!("{b:02x}")).collect();
         let mut params = params(&format!("Flotilla CA {id}"), lifetime);
@@ -92,11 +92,16 @@ impl Authority {
         params.key_usages = vec![DigitalSignature];
         params.use_authority_key_identifier_extension = true;
         let failed = |error| SetupError::new(certificate_path, error);
-        let key = KeyPair::generate().map_err(failed)?;
+        let key = new_key().map_err(failed)?;
         let certificate = params.signed_by(&key, &self.issuer).map_err(failed)?;
         files::write(key_path, &key.serialize_pem(), PRIVATE)?;
         files::write(certificate_path, &certificate.pem(), PUBLIC)
     }
+}
+
+/// The library's default is P-384, with which a handshake takes about ten times the CPU.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 fn params(name: &str, lifetime: Duration) -> CertificateParams {
@@ -105,4 +110,22 @@ fn params(name: &str, lifetime: Duration) -> CertificateParams {
     params.not_before = (now - BACKDATE).into();
     params.not_after = (now + lifetime.min(LONGEST_LIFETIME)).into();
     params
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_key_is_on_the_curve_that_is_cheap_to_verify() {
+        let (dir, day) = (tempfile::tempdir().unwrap(), Duration::from_secs(86_400));
+        let authority = Authority::create(dir.path(), day).unwrap();
+        authority.issue_node(dir.path(), &[], day).unwrap();
+        authority.issue_client(dir.path(), "user", day).unwrap();
+        let user = client_files(dir.path(), "user").1;
+        for path in [dir.path().join(CA_KEY), dir.path().join(NODE_KEY), user] {
+            let key = KeyPair::from_pem(&File::read(&path).unwrap().text).unwrap();
+            assert_eq!(key.algorithm(), &rcgen::PKCS_ECDSA_P256_SHA256, "{path:?}");
+        }
+    }
 }
