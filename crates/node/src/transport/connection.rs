@@ -4,6 +4,10 @@
 //! reader once `WAKE_BYTES` are unread, and a frame that cannot wait is followed by that much
 //! padding. While any of such a frame is unread so is all of its padding, however TCP cuts them up.
 //! Under TLS the padding starts a new record, since no part of a record can be read before its end.
+//!
+//! On a busy link that padding would be most of a frame's overhead. So from format 7 such a frame also
+//! *alerts* the reader, which then wakes for any byte until it reads a frame that can wait. Only the first frame
+//! of an alert is padded. The two ends agree by the order of the stream alone, with no clock or reply.
 
 use std::collections::VecDeque;
 use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
@@ -12,6 +16,7 @@ use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
 use flotilla_security::Session as Tls;
+use flotilla_types::FormatVersion;
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
@@ -30,7 +35,7 @@ const SEALED_BYTES: usize = 256 << 10;
 
 /// Empty frames.
 static PADDING: LazyLock<Vec<u8>> = LazyLock::new(|| {
-    let empty = frame::header(&[]);
+    let empty = frame::header(&[], false);
     empty.repeat(WAKE_BYTES.div_ceil(empty.len()))
 });
 
@@ -39,11 +44,17 @@ pub struct Outbox {
     pieces: VecDeque<Bytes>,
     bytes: usize,
     limit_bytes: usize,
+    /// The link's format has alerts.
+    may_alert: bool,
+    /// The reader will be alert once it has read all that was queued.
+    has_alerted: bool,
 }
 
 impl Outbox {
-    pub fn new(limit_bytes: usize) -> Outbox {
-        Outbox { pieces: VecDeque::new(), bytes: 0, limit_bytes }
+    /// It must serve one connection, from that connection's first frame.
+    pub fn new(limit_bytes: usize, format: FormatVersion) -> Outbox {
+        let may_alert = format >= FormatVersion::V7;
+        Outbox { pieces: VecDeque::new(), bytes: 0, limit_bytes, may_alert, has_alerted: false }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -59,8 +70,12 @@ impl Outbox {
         if self.bytes >= self.limit_bytes {
             return false;
         }
-        let padding = Bytes::from_static(if can_wait { &[] } else { &PADDING });
-        let pieces = [frame::header(&parts)].into_iter().chain(parts).chain([padding]);
+        let padding = Bytes::from_static(if can_wait || self.has_alerted { &[] } else { &PADDING });
+        let alerts = self.may_alert && !can_wait;
+        if parts.iter().any(|part| !part.is_empty()) {
+            self.has_alerted = alerts;
+        }
+        let pieces = [frame::header(&parts, alerts)].into_iter().chain(parts).chain([padding]);
         for piece in pieces.filter(|piece| !piece.is_empty()) {
             self.bytes += piece.len();
             self.pieces.push_back(piece);
@@ -98,6 +113,8 @@ pub struct Connection {
     socket: TcpStream,
     tls: Option<Box<Tls>>,
     splitter: Splitter,
+    /// The socket wakes its reader for any byte.
+    is_alert: bool,
     readable: bool,
     writable: bool,
     hung_up: bool,
@@ -122,6 +139,7 @@ impl Connection {
             socket,
             tls,
             splitter: Splitter::default(),
+            is_alert: false,
             readable: true,
             writable: true,
             hung_up: false,
@@ -191,8 +209,19 @@ impl Connection {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.readable = false,
                 Err(error) => return Err(error),
             }
+            self.heed_alert()?;
         }
         Ok(())
+    }
+
+    fn heed_alert(&mut self) -> io::Result<()> {
+        if self.is_alert == self.splitter.is_alerted() {
+            return Ok(());
+        }
+        self.is_alert = !self.is_alert;
+        // A short frame may have come since the last read, while the mark was still high.
+        self.readable |= self.is_alert;
+        socket_options::set_low_water_mark(&self.socket, if self.is_alert { 1 } else { WAKE_BYTES })
     }
 
     /// Leaves nothing in the TLS session but an incomplete record.

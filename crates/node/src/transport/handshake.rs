@@ -379,7 +379,7 @@ mod tests {
     #[test]
     fn a_greeting_and_a_frames_header_keep_their_bytes() {
         let greeting = bytes::Bytes::from(HELLO.encode());
-        let frame = super::super::frame::header(&[]);
+        let frame = super::super::frame::header(&[], false);
         let hex = format!("{greeting:x}\n{frame:x}\n");
         assert_eq!(hex, include_str!("../../tests/fixtures/v6/link.hex"));
     }

@@ -105,7 +105,8 @@ impl Links {
             self.inputs.push(Input::LinkDown { peer });
         }
         self.dials.remove(&peer);
-        match Session::begin(new, self.limits.queue_bytes, &self.registry, now) {
+        let formats = self.connector.formats();
+        match Session::begin(new, formats, self.limits.queue_bytes, &self.registry, now) {
             Ok(session) => {
                 tracing::debug!(%peer, "link up");
                 self.sessions.insert(peer, session);

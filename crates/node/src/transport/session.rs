@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use flotilla_multiraft::{Channel, Frame, MAX_SNAPSHOT_CREDIT_BYTES};
-use flotilla_types::NodeId;
+use flotilla_types::{FormatVersion, NodeId};
 use mio::event::Event;
 use mio::{Registry, Token};
 
@@ -45,6 +45,8 @@ pub struct Session {
     pub process: u64,
     /// Those that the peer speaks.
     pub formats: Formats,
+    /// The newest that both ends speak.
+    format: FormatVersion,
     pub we_dialled: bool,
     round_trip: Duration,
     /// The earliest of its connections'.
@@ -77,12 +79,15 @@ struct BulkOut {
 impl Session {
     pub fn begin(
         live: Established,
+        ours: Formats,
         queue_bytes: usize,
         registry: &Registry,
         now: Instant,
     ) -> io::Result<Session> {
         let peer = live.theirs.from.node;
+        let format = ours.agree(live.theirs.formats).map_err(io::Error::other)?;
         Ok(Session {
+            format,
             peer,
             id: live.theirs.session,
             process: live.theirs.from.process,
@@ -93,7 +98,7 @@ impl Session {
             expiry: live.expiry,
             last_wanted: now,
             live: Connection::open(live, registry, token(peer, LIVE), now)?,
-            live_outbox: Outbox::new(queue_bytes),
+            live_outbox: Outbox::new(queue_bytes, format),
             watch: None,
             bulk_in: None,
             bulk_out: None,
@@ -178,7 +183,7 @@ impl Session {
         let dial = || BulkOut {
             connection: None,
             // The host keeps these frames anyway, until they are acknowledged.
-            outbox: Outbox::new(self.queue_bytes + MAX_SNAPSHOT_CREDIT_BYTES),
+            outbox: Outbox::new(self.queue_bytes + MAX_SNAPSHOT_CREDIT_BYTES, self.format),
             _dial: connector.dial(self.peer, Channel::Bulk, self.id),
         };
         let outbox = match frame.channel {

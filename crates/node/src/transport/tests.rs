@@ -230,6 +230,46 @@ fn a_heartbeat_is_fetched_by_a_later_turn_or_when_news_follows() {
     }
 }
 
+/// The clock stands still, so no turn looks for heartbeats, and only the socket can announce a frame.
+#[test]
+fn short_news_wakes_the_reader_in_any_mix_with_heartbeats_and_a_lone_heartbeat_never_does() {
+    for mut pair in Pair::linked_each_way() {
+        let heard = |payload: &'static str| Heard::Frame(Channel::Live, payload.into());
+        let beat = Frame::new(NodeId(2), Channel::Live, vec!["beat".into()]);
+        let heartbeat = || Frame { can_wait: true, parts: beat.parts.clone(), ..beat };
+        for _ in 0..3 {
+            for _ in 0..3 {
+                pair.sides[0].send(Channel::Live, "news", pair.now);
+                pair.expect([&[], &[heard("news")]]);
+            }
+            // The reader is still alert for the first.
+            pair.sides[0].links.send([heartbeat()], pair.now);
+            pair.expect([&[], &[heard("beat")]]);
+            pair.sides[0].links.send([heartbeat()], pair.now);
+            (0..5).for_each(|_| pair.sides[1].turn(pair.now));
+            assert_eq!(pair.sides[1].heard, []);
+            pair.sides[0].send(Channel::Live, "news", pair.now);
+            pair.expect([&[], &[heard("beat"), heard("news")]]);
+        }
+    }
+}
+
+#[test]
+fn only_the_first_frame_of_a_busy_stretch_is_padded_unless_the_peer_speaks_only_format_6() {
+    use flotilla_types::FormatVersion;
+    for (format, busy) in [(FormatVersion::V6, 260), (FormatVersion::V7, 0)] {
+        let mut outbox = connection::Outbox::new(1 << 20, format);
+        let frames =
+            [("a", false), ("b", false), ("", true), ("c", false), ("d", true), ("e", false)];
+        let padding = frames.map(|(payload, can_wait)| {
+            let before = outbox.bytes();
+            outbox.push(vec![payload.into()], can_wait);
+            outbox.bytes() - before - payload.len() - 13
+        });
+        assert_eq!(padding, [260, busy, 0, busy, 0, 260]);
+    }
+}
+
 #[test]
 fn simultaneous_dials_settle_on_one_connection_in_any_order() {
     for reversed in [[false, false], [false, true], [true, false], [true, true]] {
@@ -386,7 +426,7 @@ fn the_host_is_told_of_a_large_frame_only_while_more_of_it_comes() {
             .receive(pair.now)
             .any(|it| matches!(it, Input::Receiving { bytes: 1000, .. }))
     };
-    sender.socket.write_all(&[&frame::header(&payload)[..], &[7; 1000]].concat()).unwrap();
+    sender.socket.write_all(&[&frame::header(&payload, false)[..], &[7; 1000]].concat()).unwrap();
     let give_up = Instant::now() + Duration::from_secs(20);
     while !is_told() {
         assert!(Instant::now() < give_up);
@@ -413,7 +453,7 @@ fn bytes_slipped_into_an_encrypted_link_end_it() {
     // Any sooner, the bytes could arrive with the handshake's last, and end that instead.
     pair.expect([&[Heard::Up(Incarnation(2))], &[]]);
     let forged = [Bytes::from(vec![7; 1000])];
-    vandal.socket.write_all(&[&frame::header(&forged)[..], &forged[0]].concat()).unwrap();
+    vandal.socket.write_all(&[&frame::header(&forged, false)[..], &forged[0]].concat()).unwrap();
     pair.expect([&[Heard::Down], &[]]);
 }
 
