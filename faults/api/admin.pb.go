@@ -496,7 +496,9 @@ type NodeStatus struct {
 	// Set if it runs on a disk of another history, and so counts as down: that one's name, or empty if it has none.
 	OtherName *string `protobuf:"bytes,160,opt,name=other_name,json=otherName,proto3,oneof" json:"other_name,omitempty"`
 	// Unset if it did not answer, or runs release 0.3.
-	Safeguards    *Safeguards `protobuf:"bytes,150,opt,name=safeguards,proto3" json:"safeguards,omitempty"`
+	Safeguards *Safeguards `protobuf:"bytes,150,opt,name=safeguards,proto3" json:"safeguards,omitempty"`
+	// It has reserved its stop or is making it, so no node that shares a shard with it is stoppable.
+	AboutToStop   bool `protobuf:"varint,151,opt,name=about_to_stop,json=aboutToStop,proto3" json:"about_to_stop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -790,6 +792,13 @@ func (x *NodeStatus) GetSafeguards() *Safeguards {
 	return nil
 }
 
+func (x *NodeStatus) GetAboutToStop() bool {
+	if x != nil {
+		return x.AboutToStop
+	}
+	return false
+}
+
 // What a node has with which to tell an old copy of itself: see docs/operating/disks.md.
 type Safeguards struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -798,9 +807,13 @@ type Safeguards struct {
 	// A reboot waits for no peer.
 	StampDir bool `protobuf:"varint,2,opt,name=stamp_dir,json=stampDir,proto3" json:"stamp_dir,omitempty"`
 	// It notices if its virtual machine is reverted together with its memory.
-	Vmclock       bool `protobuf:"varint,3,opt,name=vmclock,proto3" json:"vmclock,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Vmclock bool `protobuf:"varint,3,opt,name=vmclock,proto3" json:"vmclock,omitempty"`
+	// An operator has declared that its disk is never put back to a copy, so after a reboot it vouches for itself.
+	DiskNeverRestored bool `protobuf:"varint,4,opt,name=disk_never_restored,json=diskNeverRestored,proto3" json:"disk_never_restored,omitempty"`
+	// After a reboot, its shards would wait if one of their other nodes were away.
+	WaitsAfterReboot bool `protobuf:"varint,5,opt,name=waits_after_reboot,json=waitsAfterReboot,proto3" json:"waits_after_reboot,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Safeguards) Reset() {
@@ -850,6 +863,20 @@ func (x *Safeguards) GetStampDir() bool {
 func (x *Safeguards) GetVmclock() bool {
 	if x != nil {
 		return x.Vmclock
+	}
+	return false
+}
+
+func (x *Safeguards) GetDiskNeverRestored() bool {
+	if x != nil {
+		return x.DiskNeverRestored
+	}
+	return false
+}
+
+func (x *Safeguards) GetWaitsAfterReboot() bool {
+	if x != nil {
+		return x.WaitsAfterReboot
 	}
 	return false
 }
@@ -2348,7 +2375,7 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B\x13\n" +
 	"\x11_directory_leaderB\x14\n" +
 	"\x12_purged_through_msB\x0e\n" +
-	"\f_held_for_ms\"\xb1\n" +
+	"\f_held_for_ms\"\xd6\n" +
 	"\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
@@ -2400,14 +2427,17 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"other_name\x18\xa0\x01 \x01(\tH\x01R\totherName\x88\x01\x01\x128\n" +
 	"\n" +
 	"safeguards\x18\x96\x01 \x01(\v2\x17.flotilla.v1.SafeguardsR\n" +
-	"safeguardsB\x14\n" +
+	"safeguards\x12#\n" +
+	"\rabout_to_stop\x18\x97\x01 \x01(\bR\vaboutToStopB\x14\n" +
 	"\x12_purged_through_msB\r\n" +
-	"\v_other_name\"f\n" +
+	"\v_other_name\"\xc4\x01\n" +
 	"\n" +
 	"Safeguards\x12!\n" +
 	"\fmemory_stamp\x18\x01 \x01(\bR\vmemoryStamp\x12\x1b\n" +
 	"\tstamp_dir\x18\x02 \x01(\bR\bstampDir\x12\x18\n" +
-	"\avmclock\x18\x03 \x01(\bR\avmclock\"K\n" +
+	"\avmclock\x18\x03 \x01(\bR\avmclock\x12.\n" +
+	"\x13disk_never_restored\x18\x04 \x01(\bR\x11diskNeverRestored\x12,\n" +
+	"\x12waits_after_reboot\x18\x05 \x01(\bR\x10waitsAfterReboot\"K\n" +
 	"\vHoldRequest\x12\x1f\n" +
 	"\vduration_ms\x18\x01 \x01(\x04R\n" +
 	"durationMs\x12\x1b\n" +

@@ -71,7 +71,8 @@ type AdminClient interface {
 	// Puts off every move of a replica that is not a repair, so that snapshots of the nodes' disks make a whole set.
 	// Call it again until the reply has a ticket, and only then take them. It needs the admin role, and format 7.
 	Hold(ctx context.Context, in *HoldRequest, opts ...grpc.CallOption) (*HoldReply, error)
-	// Ends the hold. It is refused if any replica has moved since the ticket was given. It needs the admin role.
+	// Ends the hold. It is refused if any replica has moved since the ticket was given, or two of a shard's disks have
+	// been replaced. It needs the admin role.
 	Release(ctx context.Context, in *ReleaseRequest, opts ...grpc.CallOption) (*ReleaseReply, error)
 }
 
@@ -236,7 +237,8 @@ type AdminServer interface {
 	// Puts off every move of a replica that is not a repair, so that snapshots of the nodes' disks make a whole set.
 	// Call it again until the reply has a ticket, and only then take them. It needs the admin role, and format 7.
 	Hold(context.Context, *HoldRequest) (*HoldReply, error)
-	// Ends the hold. It is refused if any replica has moved since the ticket was given. It needs the admin role.
+	// Ends the hold. It is refused if any replica has moved since the ticket was given, or two of a shard's disks have
+	// been replaced. It needs the admin role.
 	Release(context.Context, *ReleaseRequest) (*ReleaseReply, error)
 	mustEmbedUnimplementedAdminServer()
 }

@@ -3489,7 +3489,10 @@ type StreamReply struct {
 	RoutesVersion uint64 `protobuf:"varint,2,opt,name=routes_version,json=routesVersion,proto3" json:"routes_version,omitempty"`
 	// The node's epoch, which rises with each recovery and restore. If you have seen a later one,
 	// ignore the message and hang up: the node may be one that a recovery gave up on.
-	Epoch         uint32 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint32 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// While the node's CPU is nearly full, it asks for so many microseconds between your messages, so that
+	// calls share packets. Wait only while it has yet to answer some call, and few are ready. You may ignore it.
+	GatherMicros  uint32 `protobuf:"varint,4,opt,name=gather_micros,json=gatherMicros,proto3" json:"gather_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3541,6 +3544,13 @@ func (x *StreamReply) GetRoutesVersion() uint64 {
 func (x *StreamReply) GetEpoch() uint32 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *StreamReply) GetGatherMicros() uint32 {
+	if x != nil {
+		return x.GatherMicros
 	}
 	return 0
 }
@@ -4360,11 +4370,12 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\tlist_logs\x18\x0e \x01(\v2\x1c.flotilla.v1.ListLogsRequestH\x00R\blistLogs\x12M\n" +
 	"\x0flist_partitions\x18\x0f \x01(\v2\".flotilla.v1.ListPartitionsRequestH\x00R\x0elistPartitions\x128\n" +
 	"\bbatch_if\x18\x10 \x01(\v2\x1b.flotilla.v1.BatchIfRequestH\x00R\abatchIfB\t\n" +
-	"\arequest\"x\n" +
+	"\arequest\"\x9d\x01\n" +
 	"\vStreamReply\x12,\n" +
 	"\areplies\x18\x01 \x03(\v2\x12.flotilla.v1.ReplyR\areplies\x12%\n" +
 	"\x0eroutes_version\x18\x02 \x01(\x04R\rroutesVersion\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\rR\x05epoch\"\xb5\x02\n" +
+	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12#\n" +
+	"\rgather_micros\x18\x04 \x01(\rR\fgatherMicros\"\xb5\x02\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12/\n" +
 	"\x05write\x18\x02 \x01(\v2\x17.flotilla.v1.WriteReplyH\x00R\x05write\x12)\n" +

@@ -19,7 +19,7 @@ fn seeds() -> Vec<Vec<u8>> {
     let mut replies: Vec<_> = (0..7).map(written).collect();
     replies.extend(queries().map(|query| v1::Reply::new(3, replica.read(query).unwrap())));
     let encode = |replies: &[_]| {
-        v1::StreamReply { replies: replies.into(), routes_version: 1, epoch: 1 }.encode_to_vec()
+        v1::StreamReply { replies: replies.into(), routes_version: 1, epoch: 1, gather_micros: 1 }.encode_to_vec()
     };
     replies.chunks(1).chain([&replies[..]]).map(encode).collect()
 }

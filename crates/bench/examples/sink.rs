@@ -35,7 +35,7 @@ fn answer(message: v1::StreamRequest) -> v1::StreamReply {
     v1::StreamReply {
         replies: message.calls.into_iter().zip(first..).map(reply).collect(),
         routes_version: 1,
-        epoch: 0,
+        ..Default::default()
     }
 }
 

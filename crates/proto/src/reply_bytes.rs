@@ -126,11 +126,14 @@ pub struct Replies {
     pub outcomes: Vec<Outcome>,
     pub routes_version: u64,
     pub epoch: u32,
+    pub gather_micros: u32,
 }
 
 impl From<v1::StreamReply> for Replies {
-    fn from(v1::StreamReply { replies, routes_version, epoch }: v1::StreamReply) -> Replies {
-        Replies { outcomes: replies.into_iter().map(Into::into).collect(), routes_version, epoch }
+    fn from(reply: v1::StreamReply) -> Replies {
+        let v1::StreamReply { replies, routes_version, epoch, gather_micros } = reply;
+        let outcomes = replies.into_iter().map(Into::into).collect();
+        Replies { outcomes, routes_version, epoch, gather_micros }
     }
 }
 
@@ -151,6 +154,7 @@ impl Replies {
             }),
             (2, Varint(version)) => it.routes_version = version,
             (3, Varint(epoch)) => it.epoch = epoch as u32,
+            (4, Varint(micros)) => it.gather_micros = micros as u32,
         });
         Some(Replies { outcomes, ..rest })
     }
@@ -295,7 +299,9 @@ mod tests {
         };
         for response in [0, 300, u64::MAX].into_iter().flat_map(|it| responses(it, "ahoy".into())) {
             let replies = vec![by_prost(9, response), v1::Reply::new(10, Error::NoQuorum)];
-            let message = v1::StreamReply { replies, routes_version: 7, epoch: 2 }.encode_to_vec();
+            let message =
+                v1::StreamReply { replies, routes_version: 7, epoch: 2, gather_micros: 900 }
+                    .encode_to_vec();
             assert!(Replies::parse(&message.clone().into()).is_some());
             for at in 0..message.len() {
                 compare(message[..at].into());

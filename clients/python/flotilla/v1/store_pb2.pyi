@@ -549,14 +549,16 @@ class SetMaxAgeRequest(_message.Message):
     def __init__(self, partition: _Optional[bytes] = ..., request_id: _Optional[bytes] = ..., log: _Optional[bytes] = ..., max_age_ms: _Optional[int] = ...) -> None: ...
 
 class StreamReply(_message.Message):
-    __slots__ = ["epoch", "replies", "routes_version"]
+    __slots__ = ["epoch", "gather_micros", "replies", "routes_version"]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
+    GATHER_MICROS_FIELD_NUMBER: _ClassVar[int]
     REPLIES_FIELD_NUMBER: _ClassVar[int]
     ROUTES_VERSION_FIELD_NUMBER: _ClassVar[int]
     epoch: int
+    gather_micros: int
     replies: _containers.RepeatedCompositeFieldContainer[Reply]
     routes_version: int
-    def __init__(self, replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., routes_version: _Optional[int] = ..., epoch: _Optional[int] = ...) -> None: ...
+    def __init__(self, replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., routes_version: _Optional[int] = ..., epoch: _Optional[int] = ..., gather_micros: _Optional[int] = ...) -> None: ...
 
 class StreamRequest(_message.Message):
     __slots__ = ["calls", "timeout_ms"]

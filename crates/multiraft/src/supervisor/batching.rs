@@ -33,6 +33,8 @@ const HOLD_FROM: Duration = Duration::from_millis(3);
 const FRAMES_PER_CORE_S: f64 = 1000.0;
 /// A shorter sleep would cost more than it saves.
 const SHORTEST_WAIT: Duration = Duration::from_micros(50);
+/// The longest that a client is asked to gather its calls.
+const LONGEST_GATHERING: Duration = Duration::from_millis(4);
 
 #[derive(Default)]
 pub struct Batching {
@@ -81,6 +83,10 @@ impl Batching {
         self.cpu_share += (process_share.max(loop_share) - self.cpu_share) / 2.0;
     }
 
+    pub fn gathering_period(&self) -> Duration {
+        part(LONGEST_GATHERING, ramp(self.cpu_share, FULL))
+    }
+
     pub fn fire(&mut self, now: Moment, in_flight: usize, neighbours: usize, config: &Config) {
         self.in_flight += ((in_flight as f64).min(2.0 * CROWD[1]) - self.in_flight) / 8.0;
         let affordable_s = neighbours as f64 / (FRAMES_PER_CORE_S * config.cores as f64);
@@ -90,6 +96,10 @@ impl Batching {
         self.rest = part(self.period, ramp(self.cpu_share, BUSY).max(ramp(affordable_s, SPARSE_S)));
         self.fires_at = now + self.period;
     }
+}
+
+pub fn is_crowd(in_flight: usize) -> bool {
+    in_flight as f64 >= CROWD[0]
 }
 
 /// 0 up to `low`, 1 from `high` on, and a straight line between.
@@ -122,6 +132,15 @@ mod tests {
                 batching.fire(Moment(0), in_flight, neighbours, &config);
             }
             assert_eq!((batching.fires_at().0, batching.rests_until(Moment(0)).0), expected);
+        }
+    }
+
+    #[test]
+    fn clients_are_asked_to_gather_only_while_the_cpu_is_nearly_full() {
+        let mut batching = Batching::default();
+        for (cpu_share, millis) in [(0.5, 0), (0.95, 4), (0.5, 0)] {
+            (0..10).for_each(|_| batching.on_cpu_used(cpu_share, 0.0));
+            assert_eq!(batching.gathering_period(), Duration::from_millis(millis));
         }
     }
 

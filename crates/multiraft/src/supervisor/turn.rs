@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use flotilla_types::{BatchNo, Moment, Now};
 
-use super::Supervisor;
 use super::desk::Standing;
 use super::pressure::THROTTLED;
 use super::refill::Refill;
+use super::{Supervisor, batching};
 use crate::worker::Brief;
 use crate::{Outlook, Output, Worker, WorkerSet};
 
@@ -52,7 +52,7 @@ impl Supervisor {
     /// The timer starts again only if requests have gone. Workers that fire later join the same period.
     fn restart_batching_timer(&mut self, fired_at: Moment, workers: &[&mut Worker]) {
         if self.batching.fires_at() <= fired_at {
-            let in_flight = self.desks.iter().map(|desk| desk.last.in_flight).sum();
+            let in_flight = self.in_flight();
             self.batching.fire(fired_at, in_flight, self.neighbours.len(), &self.config);
         }
         workers.iter().for_each(|it| self.desks[it.number()].fires_at = self.batching.fires_at());
@@ -185,6 +185,20 @@ impl Supervisor {
     /// How long the node lets work gather at present. Zero unless it is busy.
     pub fn batching_period(&self) -> Duration {
         self.batching.period(self.vitals.now.moment)
+    }
+
+    /// Whether enough requests are in flight that one which waits for a sync is likely to share it.
+    pub fn has_crowd(&self) -> bool {
+        batching::is_crowd(self.in_flight())
+    }
+
+    fn in_flight(&self) -> usize {
+        self.desks.iter().map(|desk| desk.last.in_flight).sum()
+    }
+
+    /// How long a busy client should gather its calls to this node. Zero unless the CPU is nearly full.
+    pub fn gathering_period(&self) -> Duration {
+        self.batching.gathering_period()
     }
 
     /// The next turn of `worker` should not begin before this, whatever arrives. Call it after a turn.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{
-    AtomicBool, AtomicU64, AtomicUsize,
+    AtomicBool, AtomicU32, AtomicU64, AtomicUsize,
     Ordering::{Relaxed, SeqCst},
 };
 use std::time::{Duration, Instant};
@@ -97,6 +97,8 @@ pub struct HostHandle {
     pub sampler: Sampler,
     /// Calls that never reached the host, because their time was up or their caller had left.
     pub dropped: AtomicU64,
+    /// See [`Supervisor::gathering_period`].
+    pub gather_micros: AtomicU32,
     pub(super) front_pause: Arc<Pause>,
 }
 
@@ -120,6 +122,7 @@ impl HostHandle {
             sampler: Sampler::default(),
             latencies: Latencies::default(),
             subscriptions: SubscriptionMetrics::default(),
+            gather_micros: AtomicU32::new(0),
             dropped: AtomicU64::new(0),
             front_pause,
         })

@@ -48,8 +48,7 @@ impl Hub {
         let through = self.supervisor.writable_through();
         let writable = self.unwritten.partition_point(|&(number, _)| number <= through);
         if writable > 0 {
-            let period = self.supervisor.batching_period();
-            log.append(self.unwritten.drain(..writable).collect(), period);
+            log.append(self.unwritten.drain(..writable).collect(), self.supervisor.has_crowd());
         }
         is_released || writable > 0
     }

@@ -262,7 +262,7 @@ mod tests {
 
         let mut replies = Vec::new();
         while replies.len() < 400 {
-            let message = poll_fn(|context| mailbox.poll_encoded(context)).await.0.finish(0, 0);
+            let message = poll_fn(|context| mailbox.poll_encoded(context)).await.0.finish(0, 0, 0);
             assert!(message.len() < 2 * COLLECTION_BYTES);
             replies.extend(v1::StreamReply::decode(&message[PREFIX_BYTES..]).unwrap().replies);
         }

@@ -23,6 +23,7 @@ pub mod pools;
 mod station;
 mod submission;
 mod subscribers;
+mod sync_ration;
 mod upkeep;
 mod wal_writer;
 

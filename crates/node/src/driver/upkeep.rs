@@ -1,6 +1,7 @@
 //! What the first loop does ten times a second: it weighs up the loops, and publishes the node's status.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use flotilla_disk::Disk;
@@ -52,7 +53,9 @@ impl Upkeep {
         hub.handle(clock::now(), Input::CpuUsed { share, host_share });
         hub.handle(clock::now(), Input::SpareMemory(allocator::spare_bytes()));
         let status = Status::of(&hub.supervisor);
+        let gather_micros = hub.supervisor.gathering_period().as_micros() as u32;
         drop(hub);
+        driver.handle.gather_micros.store(gather_micros, Relaxed);
 
         for (class, urgency) in status.condition.urgencies() {
             driver.pools.scheduler.set_urgency(class, urgency);

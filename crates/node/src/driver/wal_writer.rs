@@ -1,10 +1,10 @@
 //! The log thread. All the batches that gather during one sync share the next, whichever loops made them.
 //!
-//! A sync costs a page of log and about 0.1 ms of a core, however little it holds. So while the
-//! batching timer runs, which takes a crowd of requests, syncs are spaced out. A lone write never waits.
+//! Syncs are [rationed](super::sync_ration), but by default a lone write never waits.
 //!
 //! Its queue needs no bound of its own: the host stops taking writes when too much is unflushed.
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::thread::{self, Thread};
@@ -19,6 +19,7 @@ use flotilla_wal::Wal;
 use flotilla_witness::StampFiles;
 use tokio::sync::oneshot;
 
+use super::sync_ration::SyncRation;
 use crate::driver::HostHandle;
 use crate::lifecycle::failure::{self, Failure};
 use crate::telemetry::metrics::Metrics;
@@ -28,10 +29,6 @@ const SPACE_INTERVAL: Duration = Duration::from_secs(1);
 /// After a sync this slow, the thread waits a thirty-second as long again. What peers send in reply to
 /// it then shares the next sync, and does not wait for the one after.
 const SLOW_SYNC: Duration = Duration::from_millis(500);
-/// From the start of one sync to that of the next, in a crowd.
-const SYNC_SPACING: Duration = Duration::from_millis(1);
-/// A thin crowd lets the timer stop now and then.
-const CROWD_LASTS: Duration = Duration::from_millis(20);
 
 pub type Batch = (BatchNo, Vec<Bytes>);
 
@@ -57,6 +54,7 @@ pub struct LogThread {
     pub scheduler: Arc<IoScheduler>,
     pub host: Arc<HostHandle>,
     pub metrics: Arc<Metrics>,
+    pub syncs_per_second: Option<NonZeroU32>,
 }
 
 impl Log {
@@ -72,8 +70,8 @@ impl Log {
     }
 
     /// They share a sync. The supervisor is told `Synced` once they are durable, and never otherwise.
-    pub fn append(&self, batches: Vec<Batch>, batching_period: Duration) {
-        self.queue(Order::Append { batches, is_crowded: !batching_period.is_zero() });
+    pub fn append(&self, batches: Vec<Batch>, is_crowded: bool) {
+        self.queue(Order::Append { batches, is_crowded });
     }
 
     pub fn release(&self, release: Release) {
@@ -107,19 +105,20 @@ impl Log {
 impl LogThread {
     fn run(mut self, orders: Receiver<Order>) {
         Syncer::Log.take_this_thread();
-        let (mut measured, mut crowded_until) = (Instant::now(), Instant::now());
+        let mut measured = Instant::now();
+        let mut ration = SyncRation::new(self.syncs_per_second, measured);
         loop {
             match orders.try_recv() {
                 Ok(first) => {
                     let began = Instant::now();
                     let taken = Vec::from_iter([first].into_iter().chain(orders.try_iter()));
-                    if taken.iter().any(|it| matches!(it, Order::Append { is_crowded: true, .. })) {
-                        crowded_until = began + CROWD_LASTS;
-                    }
+                    let crowds = taken.iter().filter_map(|order| match order {
+                        Order::Append { is_crowded, .. } => Some(*is_crowded),
+                        _ => None,
+                    });
+                    let next_sync = crowds.max().map(|is_crowded| ration.spend(began, is_crowded));
                     self.commit(taken.into_iter());
-                    if began < crowded_until {
-                        thread::sleep(SYNC_SPACING.saturating_sub(began.elapsed()));
-                    }
+                    thread::sleep(next_sync.unwrap_or(began).duration_since(Instant::now()));
                 }
                 // One at a time, so that writes go between them.
                 Err(TryRecvError::Empty) if self.wal.has_purge_step() => self.tend_purge(),
@@ -273,6 +272,7 @@ mod tests {
                 HostHandle::new(poll.registry(), Arc::default(), Default::default(), 1).unwrap(),
             ),
             metrics: Arc::default(),
+            syncs_per_second: None,
         }
     }
 

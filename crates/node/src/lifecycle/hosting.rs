@@ -192,6 +192,7 @@ impl Node {
             scheduler: self.scheduler.clone(),
             host: self.host.clone(),
             metrics: self.metrics.clone(),
+            syncs_per_second: self.config.syncs_per_second.and_then(std::num::NonZeroU32::new),
         });
         let log = self.log.get_or_init(|| log).clone();
         let method = self.config.read_method();

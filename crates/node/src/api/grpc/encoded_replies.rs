@@ -76,9 +76,9 @@ impl EncodedReplies {
     }
 
     /// The whole gRPC message with its prefix, or several if one would be too large.
-    pub fn finish(mut self, routes_version: u64, epoch: u32) -> Bytes {
+    pub fn finish(mut self, routes_version: u64, epoch: u32, gather_micros: u32) -> Bytes {
         let buffer = self.buffer();
-        let common = v1::StreamReply { replies: Vec::new(), routes_version, epoch };
+        let common = v1::StreamReply { replies: Vec::new(), routes_version, epoch, gather_micros };
         if buffer.len() + common.encoded_len() > REPLY_BYTES {
             return encode_in_parts(&buffer[PREFIX_BYTES..], &common.encode_to_vec());
         }
@@ -105,7 +105,7 @@ mod tests {
     fn one_error_for_many_calls_reads_as_a_reply_to_each() {
         let (tags, mut encoded) = ([0, 1, 300, u64::MAX], EncodedReplies::default());
         encoded.push_all(tags.into_iter(), Error::NoQuorum);
-        let message = v1::StreamReply::decode(&encoded.finish(0, 0)[PREFIX_BYTES..]).unwrap();
+        let message = v1::StreamReply::decode(&encoded.finish(0, 0, 0)[PREFIX_BYTES..]).unwrap();
         assert_eq!(message.replies, tags.map(|tag| v1::Reply::new(tag, Error::NoQuorum)));
     }
 
@@ -113,7 +113,7 @@ mod tests {
     fn more_refusals_than_a_stub_takes_at_once_come_in_several_messages() {
         let (error, mut encoded) = (Error::Invalid("x".repeat(100)), EncodedReplies::default());
         encoded.push_all(0..100_000, error.clone());
-        let (mut rest, mut tags) = (encoded.finish(7, 2), 0..100_000);
+        let (mut rest, mut tags) = (encoded.finish(7, 2, 0), 0..100_000);
         while !rest.is_empty() {
             let length =
                 u32::from_be_bytes(rest.split_to(PREFIX_BYTES)[1..].try_into().unwrap()) as usize;
@@ -136,11 +136,15 @@ mod tests {
                 replies: (0..count).map(reply).collect(),
                 routes_version: 7,
                 epoch: 2,
+                gather_micros: 900,
             };
             let mut encoded = EncodedReplies::default();
             (0..count).for_each(|tag| encoded.push(tag, Reply::Failed(error(tag))));
             let length = (whole.encoded_len() as u32).to_be_bytes();
-            assert_eq!(encoded.finish(7, 2), [&[0], &length[..], &whole.encode_to_vec()].concat());
+            assert_eq!(
+                encoded.finish(7, 2, 900),
+                [&[0], &length[..], &whole.encode_to_vec()].concat()
+            );
         }
     }
 }

@@ -96,7 +96,8 @@ impl Stream for Exchange {
         self.submit_gathered();
         let replies = ready!(replies)?;
         let (routes_version, epoch) = self.front.routes_version_and_epoch();
-        Poll::Ready(replies.map(|replies| Ok(replies.finish(routes_version, epoch))))
+        let gather_micros = self.front.host.gather_micros.load(Relaxed);
+        Poll::Ready(replies.map(|replies| Ok(replies.finish(routes_version, epoch, gather_micros))))
     }
 }
 
