@@ -4,30 +4,30 @@ use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::task::{Context, Waker};
 use std::time::Duration;
 
-use flotilla_proto::{MAX_MESSAGE_BYTES, Outcome, Replies};
-use flotilla_security::{Channel, Dialer, names, root_cause};
+use flotilla_proto::{Outcome, Replies};
+use flotilla_security::{Dialer, names, root_cause};
 use flotilla_types::NodeId;
+use futures::future::{FusedFuture, FutureExt, poll_fn};
+use h2::RecvStream;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{sleep, timeout};
-use tokio_stream::wrappers::ReceiverStream;
-use tonic::Status;
-use tonic::client::Grpc;
-use tonic::codegen::http::uri::PathAndQuery;
+use tonic::codegen::http::HeaderMap;
 use tonic::transport::Endpoint;
+use tonic::{Code, Status};
 
 use crate::history::History;
-use crate::message::{StreamCodec, StreamRequest};
+use crate::http2::{Line, Messages, poll_frame};
+use crate::message::{Splitter, StreamRequest};
 use crate::retry::backoff;
 
-/// Messages on their way to the socket. When it is full, calls wait in the link's outbox.
-const SEND_QUEUE: usize = 64;
-/// A stream is pinged more often than this. Redialling beats TCP's own backoff after an outage.
+/// For a dial, and for the answer to a ping. Redialling beats TCP's own backoff after an outage.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
 /// At a shared address the next connection may well lead to another node.
 const SHARED_GIVE_UP_AFTER: Duration = Duration::from_secs(1);
-/// That silence is counted in steps, so that a pause of this process is not blamed on the node.
+/// Silence before the first answer is counted in steps, so that a pause of this process is not blamed on the node.
 const STEPS: u32 = 4;
 const MIN_REDIAL_PAUSE: Duration = Duration::from_millis(20);
 /// The longest pause while calls are waiting for the node.
@@ -37,6 +37,7 @@ const MAX_REDIAL_PAUSE: Duration = Duration::from_secs(1);
 static NEXT_ID: AtomicU32 = AtomicU32::new(1);
 
 pub const NO_ANSWER: &str = "no answer";
+const SHUTTING_DOWN: &str = "it is shutting down";
 
 /// What the pipeline hears from its tasks. A node's events arrive in order.
 pub enum Event {
@@ -55,9 +56,9 @@ pub enum Event {
 pub struct Open {
     /// Never 0, and no other stream's.
     pub id: u32,
-    pub stream: mpsc::Sender<StreamRequest>,
+    pub stream: Messages,
     /// The stream's own connection, so that its pings speak for other calls too.
-    pub channel: Channel,
+    pub channel: Line,
 }
 
 #[derive(Clone)]
@@ -78,19 +79,18 @@ pub struct Connection {
 pub struct Signals {
     /// Cuts the pause before the next dial short.
     pub wanted: Notify,
-    pub hang_up: Notify,
+    /// Each ends the connection, for that cause.
+    pub useless: Notify,
+    pub silent: Notify,
     /// Bytes. They show that the node is there while a large reply is still on its way.
-    pub received: Arc<AtomicU64>,
+    pub received: AtomicU64,
 }
 
 impl Connection {
     pub async fn run(self) {
         let mut failures = 0;
         loop {
-            let cause = tokio::select! {
-                Err(cause) = self.relay(&mut failures) => cause,
-                () = self.signals.hang_up.notified() => "it serves no shard".into(),
-            };
+            let Err(cause) = self.serve(&mut failures).await;
             if self.events.send(Event::Closed(self.node, cause)).await.is_err() {
                 return;
             }
@@ -101,24 +101,60 @@ impl Connection {
         }
     }
 
-    /// Opens a stream and passes its replies on. Returns why it ended.
-    async fn relay(&self, failures: &mut u32) -> Result<Infallible, String> {
-        let (stream, queue) = mpsc::channel(SEND_QUEUE);
-        stream.try_send(StreamRequest::default()).expect("the queue is new");
-        let dialer = self.dialer.clone().counting(self.signals.received.clone());
-        let dial = timeout(GIVE_UP_AFTER, dialer.connect(self.endpoint.clone()));
-        let channel = dial.await.or(Err(NO_ANSWER))?.map_err(|error| root_cause(&error))?;
-        let mut store = Grpc::new(channel.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES);
-        store.ready().await.map_err(|error| root_cause(&error))?;
-        let request = self.history.request(ReceiverStream::new(queue));
-        let path = PathAndQuery::from_static("/flotilla.v1.Store/Stream");
-        let call = store.streaming(request, path, StreamCodec);
-        let mut replies = self.unless_silent(call).await?.into_inner();
+    /// How long a ping may go unanswered before the connection is given up.
+    pub fn patience(&self) -> Duration {
+        if self.is_shared { SHARED_GIVE_UP_AFTER } else { GIVE_UP_AFTER }
+    }
 
-        let mut unannounced = Some(Open { id: NEXT_ID.fetch_add(2, Relaxed), stream, channel });
+    /// Dials, and reads and writes the socket until the stream ends. Returns why it did.
+    async fn serve(&self, failures: &mut u32) -> Result<Infallible, String> {
+        let dial = Line::dial(self.endpoint.uri(), &self.dialer, &self.signals);
+        let (line, driver) =
+            timeout(GIVE_UP_AFTER, dial).await.or(Err(NO_ANSWER))?.map_err(cause)?;
+        let mut driver = driver.fuse();
+        let ended = {
+            let mut relay = pin!(self.relay(&line, failures));
+            // When the connection ends, the stream still gives the replies that came before.
+            let both = poll_fn(|context| {
+                _ = driver.poll_unpin(context);
+                relay.as_mut().poll(context)
+            });
+            tokio::select! {
+                biased;
+                ended = both => ended,
+                () = self.signals.useless.notified() => Err("it serves no shard".into()),
+                () = self.signals.silent.notified() => Err(NO_ANSWER.into()),
+                () = line.spent() => Err(SHUTTING_DOWN.into()),
+            }
+        };
+        if !driver.is_terminated() {
+            // Calls that were forwarded may yet succeed. It closes when the last has ended.
+            tokio::spawn(timeout(self.timeout, driver));
+        }
+        ended
+    }
+
+    /// Opens a stream and passes its replies on. It must be polled after each poll of the line's driver.
+    async fn relay(&self, line: &Line, failures: &mut u32) -> Result<Infallible, String> {
+        let first = async {
+            let headers = self.history.request(()).into_parts().0.into_headers();
+            let (response, mut stream) = line.open_stream(headers).await.map_err(cause)?;
+            stream.send(StreamRequest::ping());
+            let (head, body) = response.await.map_err(cause)?.into_parts();
+            if let Some(why) = why_ended(&head.headers) {
+                return Err(why);
+            } else if !head.status.is_success() {
+                return Err(format!("it answers with HTTP status {}", head.status));
+            }
+            let mut replies = ReplyStream { body, piece: <_>::default(), splitter: <_>::default() };
+            Ok((replies.next().await?, replies, stream))
+        };
+        let (mut reply, mut replies, stream) = self.unless_silent(first).await?;
+
+        // From here on the link judges silence, since it knows whether anything has been asked.
+        let id = NEXT_ID.fetch_add(2, Relaxed);
+        let mut unannounced = Some(Open { id, stream, channel: line.clone() });
         loop {
-            let reply: Replies =
-                self.unless_silent(replies.message()).await?.ok_or("it is shutting down")?;
             self.history.admit(reply.epoch)?;
             if let Some(open) = unannounced.take() {
                 *failures = 0;
@@ -126,25 +162,57 @@ impl Connection {
             }
             // The link ends this task when the pipeline goes.
             let _ = self.events.send(Event::Replies(self.node, reply)).await;
+            reply = replies.next().await?;
         }
     }
 
     async fn unless_silent<T>(
         &self,
-        answer: impl Future<Output = Result<T, Status>>,
+        answer: impl Future<Output = Result<T, String>>,
     ) -> Result<T, String> {
         let (mut answer, mut silent_steps) = (pin!(answer), 0);
-        let limit = if self.is_shared { SHARED_GIVE_UP_AFTER } else { GIVE_UP_AFTER };
         while silent_steps < STEPS {
             let before = self.signals.received.load(Relaxed);
-            if let Ok(answer) = timeout(limit / STEPS, &mut answer).await {
-                return answer.map_err(|status| explain(&status));
+            if let Ok(answer) = timeout(self.patience() / STEPS, &mut answer).await {
+                return answer;
             }
             let is_silent = self.signals.received.load(Relaxed) == before;
             silent_steps = if is_silent { silent_steps + 1 } else { 0 };
         }
         Err(NO_ANSWER.into())
     }
+}
+
+struct ReplyStream {
+    body: RecvStream,
+    piece: bytes::Bytes,
+    splitter: Splitter,
+}
+
+impl ReplyStream {
+    /// It asks for no wake-up: only the driver brings replies, and this task has then just polled that.
+    async fn next(&mut self) -> Result<Replies, String> {
+        loop {
+            if let Some(message) = self.splitter.next(&mut self.piece)? {
+                return Replies::decode(message).map_err(cause);
+            }
+            let frame =
+                poll_fn(|_| poll_frame(&mut self.body, &mut Context::from_waker(Waker::noop())));
+            self.piece =
+                frame.await.ok_or(SHUTTING_DOWN)?.map_err(cause)?.into_data().map_err(|end| {
+                    end.trailers_ref().and_then(why_ended).unwrap_or(SHUTTING_DOWN.into())
+                })?;
+        }
+    }
+}
+
+fn why_ended(headers: &HeaderMap) -> Option<String> {
+    let status = Status::from_header_map(headers)?;
+    Some(if status.code() == Code::Ok { SHUTTING_DOWN } else { status.message() }.into())
+}
+
+fn cause(error: impl std::error::Error) -> String {
+    root_cause(&error)
 }
 
 /// Why nothing has been heard from `addr`.

@@ -8,7 +8,8 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::history::History;
-use crate::routes::fetch;
+use crate::http2::Line;
+use crate::routes::{fetch, fetch_on};
 use crate::seeds::Sighting;
 use crate::{Options, Routes};
 
@@ -45,9 +46,13 @@ impl Known {
     }
 
     /// Asks the node at `source` for newer routes. If it has been renamed, others are asked too.
-    pub async fn refresh(&self, source: &str) -> Option<()> {
+    /// `line` is a connection to it that is open already.
+    pub async fn refresh(&self, source: &str, line: Option<Line>) -> Option<()> {
         let (began, held, options) = (Instant::now(), self.routes(), &*self.options);
-        let mut reply = fetch(source, options, held.version()).await.ok()?;
+        let mut reply = match line {
+            Some(line) => fetch_on(line, options, held.version()).await.ok()?,
+            None => fetch(source, options, held.version()).await.ok()?,
+        };
         let first = Sighting::of(source, &reply);
         let chosen = first.or_better(&held.where_to_ask(), options).await.ok()?;
         if chosen.addr != source || chosen.name != held.name() {

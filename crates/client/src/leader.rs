@@ -50,7 +50,7 @@ impl Client {
     /// Takes newer routes from the node at `addr`, if it answers and has any.
     #[doc(hidden)]
     pub async fn refresh_routes(&self, addr: &str) {
-        self.known.refresh(addr).await;
+        self.known.refresh(addr, None).await;
     }
 
     /// A way to subscribe at the partition's likely leader, and the latest ranges of tokens.

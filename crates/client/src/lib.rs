@@ -31,6 +31,7 @@ mod connection;
 mod encode;
 mod follow;
 mod history;
+mod http2;
 mod known;
 mod leader;
 mod link;

@@ -13,21 +13,25 @@ use flotilla_types::codec::Malformed;
 use flotilla_types::{
     ClusterAddress, ClusterId, Error, HistoryName, NodeId, ShardId, Token, TokenMap,
 };
+use futures::future::{FutureExt, select_ok};
 use futures::stream::{FuturesUnordered, StreamExt};
 use rand::seq::IteratorRandom;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tonic::{Code, Status};
 
 use crate::Options;
-use crate::connection::{explain, why_silent};
+use crate::connection::{NO_ANSWER, explain, why_silent};
+use crate::http2::{Line, StoreChannel};
 use crate::options::LONGEST_TIMEOUT;
+use crate::retry::backoff;
 use crate::seeds::{Sighting, parse_address};
 
 /// The head start that each address has over the next.
 const STAGGER: Duration = Duration::from_millis(50);
-/// Each address is then asked on a second connection, which a load balancer may send elsewhere.
+/// An address that has not answered by then is asked on a second connection, which a load balancer may send elsewhere.
 const SECOND_TRY_AFTER: Duration = Duration::from_secs(1);
-const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// The pause before an address is asked again grows from this to that, so that a crowd thins out.
+const RETRY_PAUSES: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(1)];
 const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 /// Of the nodes in the routes, those that are asked, with the seeds, whether they still have the caller's name.
 const NODES_ASKED: usize = 8;
@@ -232,53 +236,51 @@ async fn first_to_answer(
     addrs: &[String],
     options: &Options,
 ) -> Result<(Sighting, Routes), (String, bool)> {
-    let ask = async |addr: &str, pause: Duration| {
-        sleep(pause).await;
-        let reply = fetch(addr, options, 0).await?;
+    let (began, [least, most]) = (Instant::now(), RETRY_PAUSES);
+    let ask = async |addr: &str| {
+        let reply = fetch_twice(addr, options).await?;
         let sighting = Sighting::of(addr, &reply);
         let routes =
             Routes::from_whole(reply).map_err(|Malformed(why)| Status::unimplemented(why))?;
         Ok::<_, Status>((sighting, routes))
     };
-    let attempt = |index: usize, pause| async move { (index, ask(&addrs[index], pause).await) };
-    let each = || (0..addrs.len()).map(|index| attempt(index, STAGGER * index as u32));
-    let mut attempts: FuturesUnordered<_> = each().collect();
-    let mut second_try = Some(Instant::now() + SECOND_TRY_AFTER);
-    let deadline = Instant::now() + options.timeout.min(LONGEST_TIMEOUT);
+    let attempt = |index: usize, failures: u32| async move {
+        let first = STAGGER * index as u32;
+        sleep(if failures == 0 { first } else { backoff(failures, least, most) }).await;
+        (index, failures + 1, ask(&addrs[index]).await)
+    };
+    let mut attempts: FuturesUnordered<_> = (0..addrs.len()).map(|it| attempt(it, 0)).collect();
+    let deadline = began + options.timeout.min(LONGEST_TIMEOUT);
     let (mut cause, mut wrong_name, mut is_unauthenticated) = (None, None, false);
-    loop {
-        tokio::select! {
-            Some((index, result)) = attempts.next() => match result {
-                Ok(found) => return Ok(found),
-                Err(why) if matches!(error_from_status(&why), Some(Error::UnknownName { .. })) => {
-                    wrong_name = Some(format!("{}: {}", addrs[index], why.message()));
-                    // A node may be a moment late with a name that has just been printed.
-                    if attempts.is_empty() && second_try.is_none() {
-                        break;
-                    }
-                }
-                Err(why) => {
-                    cause = Some(why.message().into());
-                    is_unauthenticated |= why.code() == Code::Unauthenticated;
-                    if !matches!(why.code(), Code::Unauthenticated | Code::Unimplemented) {
-                        attempts.push(attempt(index, RETRY_PAUSE));
-                    } else if attempts.is_empty() {
-                        break;
-                    }
-                }
-            },
-            () = sleep_until(second_try.unwrap_or(deadline).min(deadline)) => {
-                if second_try.take().is_none() {
-                    break;
-                }
-                attempts.extend(each());
-            }
-        }
+    while let Ok(Some((index, failures, result))) = timeout_at(deadline, attempts.next()).await {
+        let why = match result {
+            Ok(found) => return Ok(found),
+            Err(why) => why,
+        };
+        let may_change = if matches!(error_from_status(&why), Some(Error::UnknownName { .. })) {
+            wrong_name = Some(format!("{}: {}", addrs[index], why.message()));
+            // A node may be a moment late with a name that has just been printed.
+            began.elapsed() < SECOND_TRY_AFTER
+        } else {
+            cause = Some(why.message().into());
+            is_unauthenticated |= why.code() == Code::Unauthenticated;
+            !matches!(why.code(), Code::Unauthenticated | Code::Unimplemented)
+        };
+        attempts.extend(may_change.then(|| attempt(index, failures)));
     }
     let causes = Vec::from_iter(wrong_name.into_iter().chain(cause));
     let cause =
         if causes.is_empty() { why_silent(&addrs[0]) } else { causes.join("; and elsewhere: ") };
     Err((cause, is_unauthenticated))
+}
+
+/// Asks for whole routes, and if no answer comes soon, on a second connection too. Fails once both have.
+async fn fetch_twice(addr: &str, options: &Options) -> Result<RoutesReply, Status> {
+    let mut first = fetch(addr, options, 0).boxed();
+    match timeout(SECOND_TRY_AFTER, &mut first).await {
+        Ok(answer) => answer,
+        Err(_) => Ok(select_ok([first, fetch(addr, options, 0).boxed()]).await?.0),
+    }
 }
 
 /// Asks one node, once.
@@ -287,30 +289,48 @@ pub(crate) async fn fetch(
     options: &Options,
     since_version: u64,
 ) -> Result<RoutesReply, Status> {
-    let message = RoutesRequest { since_version };
-    let request = match options.cluster {
-        Some(cluster) => metadata::pinned(message, cluster),
-        None => tonic::Request::new(message),
-    };
     let unreachable = |error: &dyn std::error::Error| Status::unavailable(root_cause(error));
     let call = async {
         let endpoint = options.endpoint(addr).map_err(|error| unreachable(&error))?;
         let channel =
             options.dialer.connect(endpoint).await.map_err(|error| unreachable(&error))?;
-        let mut store = StoreClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
-        let explained = |status: Status| {
-            Status::with_metadata(status.code(), explain(&status), status.metadata().clone())
-        };
-        let reply = store.routes(request).await.map_err(explained)?.into_inner();
-        // A node of release 0.3 ignores the name that it is sent.
-        match options.dialer.name().is_some() && reply.name.is_empty() {
-            true => Err(status_from_error(Error::UnknownName { name: None })),
-            false => Ok(reply),
-        }
+        ask(channel, options, since_version).await
     };
     timeout(FETCH_TIMEOUT, call)
         .await
         .unwrap_or_else(|_| Err(Status::unavailable(why_silent(addr))))
+}
+
+/// Likewise, on a connection that is open.
+pub(crate) async fn fetch_on(
+    line: Line,
+    options: &Options,
+    since_version: u64,
+) -> Result<RoutesReply, Status> {
+    let answer = timeout(FETCH_TIMEOUT, ask(line, options, since_version)).await;
+    answer.unwrap_or_else(|_| Err(Status::unavailable(NO_ANSWER)))
+}
+
+async fn ask(
+    channel: impl StoreChannel,
+    options: &Options,
+    since_version: u64,
+) -> Result<RoutesReply, Status> {
+    let message = RoutesRequest { since_version };
+    let request = match options.cluster {
+        Some(cluster) => metadata::pinned(message, cluster),
+        None => tonic::Request::new(message),
+    };
+    let mut store = StoreClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
+    let explained = |status: Status| {
+        Status::with_metadata(status.code(), explain(&status), status.metadata().clone())
+    };
+    let reply = store.routes(request).await.map_err(explained)?.into_inner();
+    // A node of release 0.3 ignores the name that it is sent.
+    match options.dialer.name().is_some() && reply.name.is_empty() {
+        true => Err(status_from_error(Error::UnknownName { name: None })),
+        false => Ok(reply),
+    }
 }
 
 #[cfg(test)]

@@ -22,6 +22,7 @@ use tonic::Status;
 use crate::calls::{Call, PATIENCE, Place, Tag};
 use crate::connection::{Connection, Event, NO_ANSWER};
 use crate::history::History;
+use crate::http2::{BeginBy, Line, StoreChannel};
 
 /// How often a call that is overdue, or large, is looked at.
 pub const RECHECK: Duration = Duration::from_millis(500);
@@ -121,11 +122,11 @@ impl Bulk {
 }
 
 impl Connection {
-    pub fn forward<T>(&self, channel: Channel, tag: Tag, call: &mut Call<T>, now: Instant) {
+    pub fn forward<T>(&self, channel: Line, tag: Tag, call: &mut Call<T>, now: Instant) {
         // A write should hear "not applied" before we stop waiting. A read's reply may be long.
         let until = if call.is_write { call.deadline.min(now + PATIENCE) } else { call.deadline };
         call.place = Place::Sent(self.node, call.due_at(now));
-        // Tonic limits only the wait for a reply to begin. That grows, in case the read is slow.
+        // A channel limits only the wait for a reply to begin. That grows, in case the read is slow.
         let patience = PATIENCE.max(self.timeout.saturating_sub(call.deadline - now) / 2);
         let begin_by = if self.is_shared { until.min(now + patience) } else { until };
         let attempt = unary(channel, self.history.clone(), begin_by, call.encoded.clone());
@@ -169,7 +170,7 @@ impl Connection {
 }
 
 async fn unary(
-    channel: Channel,
+    channel: impl StoreChannel,
     history: History,
     until: Instant,
     encoded: Bytes,
@@ -179,5 +180,6 @@ async fn unary(
     let call = Request::try_from(call).expect("it was valid when it was submitted");
     let mut request = history.request(call);
     request.set_timeout(until - Instant::now());
+    request.extensions_mut().insert(BeginBy(until));
     call_unary(&mut store, request).await
 }

@@ -2,6 +2,7 @@
 
 mod fake;
 mod naming;
+mod thrift;
 
 use std::time::Duration;
 

@@ -19,12 +19,14 @@ use tokio::sync::watch;
 use tokio_rustls::TlsConnector;
 use tokio_util::io::InspectReader;
 use tonic::body::Body;
-use tonic::codegen::http::{HeaderValue, Request, Uri, header};
+use tonic::codegen::http::{HeaderMap, HeaderName, HeaderValue, Request, Uri, header};
 use tonic::codegen::{BoxFuture, Service, StdError};
 use tonic::transport::{self, Endpoint};
 
 use crate::files::{File, SetupError};
 use crate::{NODE_NAME, Stream, Token, names, source, tls};
+
+const NAME_HEADER: HeaderName = HeaderName::from_static("flotilla-name");
 
 /// By default it speaks plaintext and proves nothing. A token only ever travels under TLS.
 #[derive(Clone, Default)]
@@ -113,17 +115,27 @@ impl Dialer {
         self.channel(endpoint.connect_with_connector_lazy(Connector(self.clone(), None)))
     }
 
+    /// What every gRPC call must carry, for a caller that speaks HTTP/2 itself.
+    pub fn headers(&self) -> HeaderMap {
+        let token = self.authorization.clone().map(|token| (header::AUTHORIZATION, token));
+        token.into_iter().chain(self.name_header().map(|name| (NAME_HEADER, name))).collect()
+    }
+
+    fn name_header(&self) -> Option<HeaderValue> {
+        self.name.map(|it| it.as_str().parse().expect("a name is a valid header"))
+    }
+
     fn channel(&self, inner: transport::Channel) -> Channel {
-        let name = self.name.map(|it| it.as_str().parse().expect("a name is a valid header"));
         Channel {
             inner,
             is_secured: self.tls.is_some(),
             authorization: self.authorization.clone(),
-            name,
+            name: self.name_header(),
         }
     }
 
-    async fn resolve(&self, host_and_port: &str) -> io::Result<Vec<SocketAddr>> {
+    /// The addresses of `HOST:PORT`.
+    pub async fn resolve(&self, host_and_port: &str) -> io::Result<Vec<SocketAddr>> {
         match &self.shortcut {
             Some((name, target)) if **name == *host_and_port => Ok(vec![*target]),
             _ => names::resolve(host_and_port).await,
@@ -281,7 +293,7 @@ impl Service<Request<Body>> for Channel {
             request.headers_mut().insert(header::AUTHORIZATION, authorization.clone());
         }
         if let Some(name) = &self.name {
-            request.headers_mut().entry("flotilla-name").or_insert_with(|| name.clone());
+            request.headers_mut().entry(NAME_HEADER).or_insert_with(|| name.clone());
         }
         self.inner.call(request)
     }

@@ -15,13 +15,14 @@ mod sweep;
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::pin::Pin;
 use std::time::Duration;
 
-use flotilla_proto::{Outcome, Replies, Request, Response};
+use flotilla_proto::{Outcome, Request, Response};
 use flotilla_types::{Error, Limit, NodeId, Query, RequestId, ShardId, Token};
 use foldhash::HashMap;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, Sleep, sleep_until};
 
 pub(crate) use self::nodes::Nodes;
 use self::search::Search;
@@ -70,6 +71,8 @@ pub struct Pipeline<T> {
     doubts: Doubts,
     timers: BinaryHeap<Reverse<(Instant, Timer)>>,
     next_tick: Instant,
+    /// Kept from one wait to the next, since most end with a reply, and setting it costs more than a call does.
+    alarm: Pin<Box<Sleep>>,
     /// No call reaches its deadline, or runs out of patience, before this.
     next_sweep: Instant,
     finished: Vec<Completion<T>>,
@@ -111,6 +114,7 @@ impl<T> Pipeline<T> {
             doubts: Doubts::default(),
             timers: BinaryHeap::new(),
             next_tick: now + TICK,
+            alarm: Box::pin(sleep_until(now)),
             next_sweep: now,
             finished: Vec::new(),
             tells_dates: false,
@@ -226,8 +230,13 @@ impl<T> Pipeline<T> {
             }
             let next_timer = self.timers.peek().map(|Reverse((at, _))| *at);
             let wake = next_flush.into_iter().chain(next_timer).fold(self.next_tick, Instant::min);
-            if let Ok(Some(event)) = timeout_at(wake, self.events.recv()).await {
-                self.on_event(event, Instant::now());
+            if self.alarm.deadline() != wake || self.alarm.is_elapsed() {
+                self.alarm.as_mut().reset(wake);
+            }
+            tokio::select! {
+                biased;
+                Some(event) = self.events.recv() => self.on_event(event, Instant::now()),
+                () = &mut self.alarm => {}
             }
         }
     }
@@ -297,9 +306,9 @@ impl<T> Pipeline<T> {
     fn on_event(&mut self, event: Event, now: Instant) {
         match event {
             Event::Opened(node, open) => self.nodes.on_opened(node, open, now),
-            Event::Replies(node, Replies { outcomes: replies, routes_version, .. }) => {
-                self.nodes.on_replies(node, replies.len(), routes_version, now);
-                self.on_replies(node, replies, now);
+            Event::Replies(node, replies) => {
+                self.nodes.on_replies(node, &replies, now);
+                self.on_replies(node, replies.outcomes, now);
             }
             Event::Unary(node, reply) => self.on_replies(node, vec![reply], now),
             Event::Closed(node, cause) => {

@@ -4,6 +4,7 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
+use flotilla_proto::Replies;
 use flotilla_security::names;
 use flotilla_types::{NodeId, ShardId};
 use foldhash::HashMap;
@@ -261,7 +262,7 @@ impl Nodes {
     pub fn find_silent(&mut self, judge: bool, now: Instant) -> Vec<NodeId> {
         let mut silent = Vec::new();
         for (&node, link) in &mut self.links {
-            if link.check_silence(now) && judge {
+            if link.check_silence(judge, now) {
                 link.lose(NO_ANSWER.into());
                 silent.push(node);
             }
@@ -275,11 +276,11 @@ impl Nodes {
         }
     }
 
-    pub fn on_replies(&mut self, node: NodeId, count: usize, routes_version: u64, now: Instant) {
+    pub fn on_replies(&mut self, node: NodeId, replies: &Replies, now: Instant) {
         if let Some(link) = self.links.get_mut(&node) {
-            link.on_replies(count, now);
+            link.on_replies(replies, now);
         }
-        if routes_version > self.routes.version() {
+        if replies.routes_version > self.routes.version() {
             self.refresh(Some(node), now);
         }
     }
@@ -349,8 +350,10 @@ impl Nodes {
 
         self.next_refresh = None;
         let (addr, known, events) = (addr.to_string(), self.known.clone(), self.events.clone());
+        // When the routes change, every client asks at once, and a handshake for each would be dear.
+        let line = source.and_then(|node| self.links.get(&node)?.line());
         tokio::spawn(async move {
-            known.refresh(&addr).await;
+            known.refresh(&addr, line).await;
             let _ = events.send(Event::Refreshed).await;
         });
     }

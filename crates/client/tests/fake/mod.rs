@@ -70,6 +70,10 @@ pub struct State {
     pub first_tokens: Vec<u32>,
     pub routes_version: u64,
     pub epoch: u32,
+    pub gather_micros: u32,
+    pub pings: usize,
+    /// The connections on which routes have been asked for, once for each time.
+    pub routes_asked_on: Vec<Option<SocketAddr>>,
     pub log: Vec<Record>,
     /// The nodes that received each call, and each message with calls in it.
     pub calls: Vec<u32>,
@@ -157,6 +161,7 @@ impl State {
         calls: Vec<v1::Call>,
     ) -> Option<Result<v1::StreamReply, Status>> {
         let is_ping = calls.is_empty();
+        self.pings += usize::from(is_ping);
         self.messages.extend((!is_ping).then_some(id));
         let mut replies = Vec::new();
         for call in calls {
@@ -175,7 +180,9 @@ impl State {
             replies.push(v1::Reply::new(tag, result));
         }
         let (_, routes_version, epoch) = self.standing(id);
-        (id != self.silent).then_some(Ok(v1::StreamReply { replies, routes_version, epoch }))
+        let reply =
+            v1::StreamReply { replies, routes_version, epoch, gather_micros: self.gather_micros };
+        (id != self.silent).then_some(Ok(reply))
     }
 
     /// Its name, the version of its routes, and its epoch.
@@ -329,6 +336,7 @@ store! {
     }
 
     async fn routes(&self, request: tonic::Request<v1::RoutesRequest>) -> Reply<v1::RoutesReply> {
+        self.cluster.state().routes_asked_on.push(request.remote_addr());
         self.admit(&request)?;
         let state = self.cluster.state();
         let (name, version, epoch) = state.standing(self.id);
