@@ -31,6 +31,8 @@ import (
 
 const (
 	maxMessageBytes = 16 << 20
+	// Without fixed windows, gRPC answers nearly every reply with a ping, to size them.
+	callWindowBytes, connectionWindowBytes = 4 << 20, 16 << 20
 	// nodeName is in every node's certificate, and in no client's.
 	nodeName = "node.flotilla.internal"
 	// Some editors put byteOrderMark at the start of a file.
@@ -207,6 +209,8 @@ func (c *Client) dial(addr string, received *atomic.Int64) (*grpc.ClientConn, er
 	}
 	return grpc.NewClient(target(addr),
 		grpc.WithNoProxy(),
+		grpc.WithStaticStreamWindowSize(callWindowBytes),
+		grpc.WithStaticConnWindowSize(connectionWindowBytes),
 		grpc.WithResolvers(nameResolver{}),
 		grpc.WithUnaryInterceptor(giveUpUnlessBegun),
 		grpc.WithTransportCredentials(countingTransport{transport, received}),

@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// A node is pinged after this much quiet, depending on whether anything is waiting for it.
-	busyPingAfter, idlePingAfter = 100 * time.Millisecond, time.Second
+	// A node for which something waits is pinged after this much quiet.
+	busyPingAfter = 100 * time.Millisecond
+	// Any other is pinged after as long again as the link has been idle, within these limits.
+	firstIdlePing, longestIdlePing = time.Second, 20 * time.Second
 	// It is lost when a ping has had no answer for answerWithin. One that has lately been slow is given
 	// twice what it took, up to longestAnswer, and that allowance fades with each tick.
 	answerWithin, longestAnswer, fade = 300 * time.Millisecond, time.Second, 0.98
@@ -25,6 +27,9 @@ const (
 
 	// A message ends with the call that takes it past this size.
 	messageBytes = 64 << 10
+	// A node whose CPU is nearly full asks for time between messages. It is granted up to longestGathering,
+	// unless enoughCalls are ready to share a packet.
+	longestGathering, enoughCalls = 10 * time.Millisecond, 8
 )
 
 var (
@@ -58,6 +63,9 @@ type link struct {
 	pingIsDue           bool
 	inFlight, followers int
 	forwardingUntil     time.Time
+	lastMessage         time.Time
+	gathering           time.Duration // Between messages, as the node last asked.
+	used                time.Time     // When it last had a call or a follower, or was opened.
 
 	heard, asked time.Time // asked is zero unless a ping, or a dial, is unanswered.
 	counted      int64
@@ -103,7 +111,7 @@ func (l *link) isServing(now time.Time) bool { return now.Sub(l.served) < patien
 
 func (l *link) enqueue(k *call) {
 	k.place, k.link, k.due = queued, l, time.Now().Add(patience)
-	if l.outbox = append(l.outbox, k); len(l.outbox) == 1 {
+	if l.outbox = append(l.outbox, k); len(l.outbox) == 1 || len(l.outbox) == enoughCalls {
 		signal(l.wake)
 	}
 }
@@ -142,8 +150,11 @@ func (l *link) checkSilence(now time.Time, mayJudge bool) {
 		return
 	}
 	l.answerWithin = max(time.Duration(fade*float64(l.answerWithin)), answerWithin)
-	busy := l.inFlight > 0 || l.followers > 0 || now.Before(l.forwardingUntil)
-	if quiet := now.Sub(l.heard); l.store != nil && (quiet >= idlePingAfter || busy && quiet >= busyPingAfter) {
+	pingAfter := min(max(l.heard.Sub(l.used), firstIdlePing), longestIdlePing)
+	if l.inFlight > 0 || l.followers > 0 || now.Before(l.forwardingUntil) {
+		l.used, pingAfter = now, busyPingAfter
+	}
+	if l.store != nil && now.Sub(l.heard) >= pingAfter {
 		l.asked, l.pingIsDue = now, true
 		signal(l.wake)
 	}
@@ -201,15 +212,18 @@ func (l *link) receive(ctx context.Context) error {
 				l.lose(err)
 				return
 			}
+			now := time.Now()
 			if l.store == nil {
-				l.store, l.subscriptions, l.window = store, pb.NewSubscriptionsClient(conn), newWindow()
+				l.store, l.subscriptions, l.window, l.used = store, pb.NewSubscriptionsClient(conn), newWindow(), now
 				go l.transmit(ctx, stream)
 			}
-			now := time.Now()
 			l.hear(now)
 			l.inFlight -= len(message.Replies)
+			l.gathering = min(time.Duration(message.GatherMicros)*time.Microsecond, longestGathering)
 			if len(message.Replies) == 0 {
 				l.window.onAnswer(now)
+			}
+			if len(message.Replies) == 0 || len(l.outbox) > 0 && l.gatherFor(now) <= 0 {
 				signal(l.wake)
 			}
 			for _, reply := range message.Replies {
@@ -225,14 +239,26 @@ func (l *link) receive(ctx context.Context) error {
 	}
 }
 
-// transmit is a goroutine. It sends the calls that are ready, and waits for no others.
+// gatherFor is how much longer the calls in the outbox wait for others. A lone call never does.
+func (l *link) gatherFor(now time.Time) time.Duration {
+	if l.inFlight <= 0 || len(l.outbox) == 0 || len(l.outbox) >= enoughCalls {
+		return 0
+	}
+	return l.lastMessage.Add(l.gathering).Sub(now)
+}
+
+// transmit is a goroutine. It sends the calls that are ready, and waits for others only if the node has asked.
 func (l *link) transmit(ctx context.Context, stream pb.Store_StreamClient) {
 	for {
 		var message *pb.StreamRequest
+		var gathered <-chan time.Time
 		runtime.Gosched() // Lets callers that can already run add theirs.
 		l.client.locked(func() {
-			if ctx.Err() == nil {
-				message = l.nextMessage(time.Now())
+			now := time.Now()
+			if wait := l.gatherFor(now); wait > 0 {
+				gathered = time.After(wait)
+			} else if ctx.Err() == nil {
+				message = l.nextMessage(now)
 			}
 		})
 		if message != nil {
@@ -243,6 +269,7 @@ func (l *link) transmit(ctx context.Context, stream pb.Store_StreamClient) {
 		}
 		select {
 		case <-l.wake:
+		case <-gathered:
 		case <-ctx.Done():
 			return
 		}
@@ -285,6 +312,8 @@ func (l *link) nextMessage(now time.Time) *pb.StreamRequest {
 	if l.inFlight += len(calls); len(calls) == 0 {
 		l.pingIsDue = false
 		l.window.onPing(now)
+	} else {
+		l.lastMessage, l.used = now, now
 	}
 	return &pb.StreamRequest{Calls: calls, TimeoutMs: uint32(min(max(deadline.Sub(now).Milliseconds(), 1), 1<<31))}
 }

@@ -26,8 +26,10 @@ const (
 	fetchLimit       = 3 * time.Second
 	// stagger is the head start that each seed has over the next.
 	stagger = 50 * time.Millisecond
-	// Each seed is then asked on a second connection, which a load balancer may send elsewhere.
+	// A seed that has not answered by then is asked on a second connection, which a load balancer may send elsewhere.
 	secondTryAfter = time.Second
+	// The pause before a seed is asked again grows from the first to the second, so that a crowd thins out.
+	firstRetryPause, longestRetryPause = 200 * time.Millisecond, time.Second
 )
 
 // routes say where the shards are. They are hints: stale ones cost a redirect, never a wrong answer.
@@ -113,13 +115,14 @@ func (r *routes) advertises(addr string) bool { return r.ids[addr] != 0 }
 func (c *Client) discover(ctx context.Context) (*routes, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
 	defer cancel()
-	found, failed := make(chan *routes, 2*len(c.seeds)), make(chan error, len(c.seeds))
+	found, failed := make(chan *routes, len(c.seeds)), make(chan error, len(c.seeds))
 	keepAsking := func(seed string, pause time.Duration) error {
 		last, began := unanswered(errSilent), time.Now()
 		// A node may be a moment late with a name that has just been printed.
 		mayChange := func() bool { return !isFinal(last) || isAboutTheName(last) && time.Since(began) < secondTryAfter }
-		for ; mayChange() && sleep(ctx, pause); pause = refreshPause {
-			fresh, failure := c.fetchRoutes(ctx, seed)
+		for failures := 1; mayChange() && sleep(ctx, pause); failures++ {
+			pause = backoff(failures, firstRetryPause, longestRetryPause)
+			fresh, failure := c.fetchTwice(ctx, seed)
 			if failure == nil {
 				found <- fresh
 				<-ctx.Done()
@@ -134,7 +137,6 @@ func (c *Client) discover(ctx context.Context) (*routes, error) {
 	}
 	for i, seed := range c.seeds {
 		go func() { failed <- keepAsking(seed, stagger*time.Duration(i)) }()
-		go keepAsking(seed, stagger*time.Duration(i)+secondTryAfter)
 	}
 	var errs []error
 	for range c.seeds {
@@ -148,6 +150,26 @@ func (c *Client) discover(ctx context.Context) (*routes, error) {
 	return nil, fmt.Errorf("flotilla: connecting: %w", errors.Join(errs...))
 }
 
+// fetchTwice asks for routes, and if no answer comes soon, on a second connection too. It fails once both have.
+func (c *Client) fetchTwice(ctx context.Context, seed string) (*routes, *pb.Error) {
+	type answer struct {
+		fresh   *routes
+		failure *pb.Error
+	}
+	answers := make(chan answer, 2)
+	ask := func() {
+		fresh, failure := c.fetchRoutes(ctx, seed, nil)
+		answers <- answer{fresh, failure}
+	}
+	second := time.AfterFunc(secondTryAfter, ask)
+	go ask()
+	it := <-answers
+	if hasBegun := !second.Stop(); hasBegun && it.failure != nil {
+		it = <-answers
+	}
+	return it.fresh, it.failure
+}
+
 // keepRoutesFresh ignores failures: routes that stay stale are noted again.
 func (c *Client) keepRoutesFresh() {
 	for sleep(c.ctx, refreshPause) {
@@ -158,16 +180,17 @@ func (c *Client) keepRoutesFresh() {
 		}
 		var source string
 		var others []string
+		var open pb.StoreClient // When the routes change every client asks at once, and a handshake for each would be dear.
 		began := time.Now()
 		c.locked(func() {
 			others = c.whereToAsk
 			addrs := slices.AppendSeq(slices.Clone(others), maps.Values(c.routes.addrs))
 			source = addrs[rand.IntN(len(addrs))]
 			if l := pick(c.answering()); l != nil {
-				source = l.addr
+				source, open = l.addr, l.store
 			}
 		})
-		first, failure := c.fetchRoutes(c.ctx, source)
+		first, failure := c.fetchRoutes(c.ctx, source, open)
 		if failure != nil {
 			continue
 		}
@@ -181,16 +204,20 @@ func (c *Client) keepRoutesFresh() {
 	}
 }
 
-func (c *Client) askForRoutes(ctx context.Context, addr string, since uint64) (*pb.RoutesReply, *pb.Error) {
-	conn, err := c.dial(addr, new(atomic.Int64))
-	if err != nil {
-		return nil, unanswered(err)
+// askForRoutes dials addr, unless it is given a store that leads there.
+func (c *Client) askForRoutes(ctx context.Context, addr string, store pb.StoreClient, since uint64) (*pb.RoutesReply, *pb.Error) {
+	if store == nil {
+		conn, err := c.dial(addr, new(atomic.Int64))
+		if err != nil {
+			return nil, unanswered(err)
+		}
+		defer conn.Close()
+		store = pb.NewStoreClient(conn)
 	}
-	defer conn.Close()
 	ctx, cancel := context.WithTimeout(c.withHeaders(ctx, ""), fetchLimit) // Any node will do.
 	defer cancel()
 	var trailer metadata.MD
-	reply, err := pb.NewStoreClient(conn).Routes(ctx, &pb.RoutesRequest{SinceVersion: since}, grpc.Trailer(&trailer))
+	reply, err := store.Routes(ctx, &pb.RoutesRequest{SinceVersion: since}, grpc.Trailer(&trailer))
 	if err != nil {
 		return nil, failureOf(err, trailer)
 	}
@@ -200,8 +227,8 @@ func (c *Client) askForRoutes(ctx context.Context, addr string, since uint64) (*
 	return reply, nil
 }
 
-func (c *Client) fetchRoutes(ctx context.Context, addr string) (*routes, *pb.Error) {
-	reply, failure := c.askForRoutes(ctx, addr, 0)
+func (c *Client) fetchRoutes(ctx context.Context, addr string, store pb.StoreClient) (*routes, *pb.Error) {
+	reply, failure := c.askForRoutes(ctx, addr, store, 0)
 	if failure != nil {
 		return nil, failure
 	}

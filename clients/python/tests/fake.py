@@ -16,6 +16,8 @@ class FakeNode:
         self.asked_to_forward = asyncio.Event()  # It never does.
         self.sizes = []  # Of each.
         self.names_heard = set()
+        self.gather_micros, self.is_down = 0, False
+        self.messages, self.pings, self.asked_for_routes = 0, 0, 0
 
     async def __aenter__(self):
         loop = asyncio.get_running_loop()
@@ -76,6 +78,9 @@ class Session(asyncio.Protocol):
 
     def on_message(self, stream, message):
         if self.headers[stream][":path"].endswith("/Routes"):
+            self.node.asked_for_routes += 1
+            if self.node.is_down:
+                return self.h2.reset_stream(stream)
             self.send(stream, self.node.routes())
             return self.h2.send_headers(stream, [("grpc-status", "0")], end_stream=True)
         if self.headers[stream][":path"].endswith("/Subscribe"):
@@ -83,7 +88,9 @@ class Session(asyncio.Protocol):
         if not self.headers[stream][":path"].endswith("/Stream"):
             return self.node.asked_to_forward.set()
         calls = pb.StreamRequest.FromString(message).calls
+        self.node.messages += bool(calls)
         if not calls:
+            self.node.pings += 1
             self.send(stream, pb.StreamReply())
         for reply, delay in map(self.node.answer, calls):
             replies = pb.StreamReply(replies=[reply])
@@ -93,6 +100,8 @@ class Session(asyncio.Protocol):
         if not self.transport.is_closing():
             if hasattr(message, "epoch"):
                 message.epoch = self.node.epoch
+            if hasattr(message, "gather_micros"):
+                message.gather_micros = self.node.gather_micros
             encoded = message.SerializeToString()
             self.h2.send_data(stream, b"\0" + len(encoded).to_bytes(4, "big") + encoded)
             self.transport.write(self.h2.data_to_send())
