@@ -163,7 +163,8 @@ impl<'a> Worker<'a> {
         let pacer = Pacer::new()?;
         pacer.set(Duration::ZERO)?;
         // Each of their replies is a packet, and to be woken for each would cost more than to read it.
-        let is_lean = self.plan.workload.callers.client == ClientKind::Lean;
+        let callers = self.plan.workload.callers;
+        let has_many = callers.client == ClientKind::Lean || callers.count.is_some();
         let (mut completions, mut deliveries) = (Vec::new(), Vec::new());
         loop {
             tokio::select! {
@@ -181,7 +182,7 @@ impl<'a> Worker<'a> {
                     let now = start.elapsed();
                     let Some(next_round) = self.round(now) else { break };
                     pacer.set(next_round.saturating_sub(start.elapsed()))?;
-                    if is_lean || self.round_pause > ROUND_PAUSES[0] {
+                    if has_many || self.round_pause > ROUND_PAUSES[0] {
                         pacer::stay_deaf(start + now + self.round_pause);
                     }
                 }

@@ -24,10 +24,9 @@ const LONGEST_RUN: Duration = Duration::from_secs(24 * 60 * 60);
 const FIRST_RATE: f64 = 10_000.0;
 /// A fraction of what a thread can do, so that the generator adds little to the latency.
 const REQUESTS_PER_THREAD: f64 = 250_000.0;
-/// Likewise with lean clients, where each request is a packet. More threads would only sleep and wake more.
-const LEAN_REQUESTS_PER_THREAD: f64 = 25_000.0;
+/// Likewise with many clients, where a request is often a packet. More threads would only sleep and wake more.
+const LONE_REQUESTS_PER_THREAD: f64 = 25_000.0;
 const MOST_DEFAULT_THREADS: usize = 8;
-/// Many clients of the real library take about a core for each 20,000 calls a second.
 const MOST_DEFAULT_THREADS_FOR_MANY: usize = 16;
 
 #[derive(clap::Args)]
@@ -163,12 +162,14 @@ impl Args {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         // Unbatched, a request costs the generator many times as much.
         let CallerSpec { count, calls, client } = workload.callers;
-        let is_batched =
-            calls == Calls::Stream && count.is_none() && self.attempt_timeout.is_none();
-        let is_lean = client == ClientKind::Lean && self.attempt_timeout.is_none();
-        let needed = match self.rate {
-            Some(rate) if !self.find_rate && (is_batched || is_lean) => {
-                let each = if is_lean { LEAN_REQUESTS_PER_THREAD } else { REQUESTS_PER_THREAD };
+        let each = match (client, calls, count) {
+            _ if self.attempt_timeout.is_some() => None,
+            (ClientKind::Lean, ..) | (_, Calls::Stream, Some(_)) => Some(LONE_REQUESTS_PER_THREAD),
+            (_, Calls::Stream, None) => Some(REQUESTS_PER_THREAD),
+            _ => None,
+        };
+        let needed = match self.rate.zip(each) {
+            Some((rate, each)) if !self.find_rate => {
                 (f64::from(rate) * workload.cost_per_write() / each).ceil() as usize
             }
             _ => cores,
