@@ -262,8 +262,11 @@ impl ServerCertVerifier for ShortChains<WebPkiServerVerifier> {
     deprecated,
     reason = "ring has no post-quantum key exchange; docs/operating/security.md says so"
 )]
+/// A dialer agrees on its key in the first of these groups. The library would begin with P-384, the dearest by far.
 fn provider() -> Arc<CryptoProvider> {
-    Arc::new(rustls::crypto::ring::default_provider())
+    use rustls::crypto::ring::{default_provider, kx_group};
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
+    Arc::new(CryptoProvider { kx_groups, ..default_provider() })
 }
 
 fn roots(ca: &File) -> Result<RootCertStore, SetupError> {
@@ -355,6 +358,11 @@ mod tests {
         let (verdict, _) = tokio::join!(dialer.open_link(near), stranger.accept(far));
         let refusal = verdict.unwrap_err().to_string();
         assert!(refusal.contains("too many"), "{refusal}, after {:?}", began.elapsed());
+    }
+
+    #[test]
+    fn a_dialer_offers_the_cheapest_key_exchange_first() {
+        assert_eq!(provider().kx_groups[0].name(), rustls::NamedGroup::X25519);
     }
 
     #[test]
