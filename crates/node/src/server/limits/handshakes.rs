@@ -31,6 +31,8 @@ use crate::os::process;
 const PARTS_OF_A_CORE: u32 = 16;
 /// How much of it can be saved up: a few hundred handshakes.
 const SAVED: Duration = Duration::from_secs(1);
+/// Accepting and closing a connection cost about this much outside its steps, which is more than the cheapest step does.
+const CONNECTION_CPU: Duration = Duration::from_micros(250);
 /// No handshake is begun behind more, so that those under way end within a client's patience, and
 /// before the provisional pool overflows. An address may have no more waiting than there is room left.
 const MOST_WAITING: usize = 96;
@@ -157,6 +159,7 @@ impl Handshake {
     pub async fn run<T>(&self, steps: impl Future<Output = io::Result<T>>) -> io::Result<T> {
         let mut covered = if self.has_right_of_way { RIGHT_OF_WAY_CPU } else { Duration::ZERO };
         let (mut steps, mut takes_turns) = (pin!(steps), false);
+        let mut overhead = CONNECTION_CPU;
         loop {
             if covered.is_zero() {
                 if !takes_turns && !self.allowance().has_room_for(self.source.address) {
@@ -173,7 +176,8 @@ impl Handshake {
                 }
                 let before = process::thread_cpu_time();
                 let outcome = steps.as_mut().poll(context);
-                let cpu = process::thread_cpu_time().saturating_sub(before);
+                let cpu = process::thread_cpu_time().saturating_sub(before)
+                    + std::mem::take(&mut overhead);
                 // What does not wait must not run up a debt that keeps the others waiting for good.
                 if takes_turns || self.allowance().spent().is_none() {
                     self.allowance().charge(cpu);
