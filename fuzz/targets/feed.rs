@@ -67,7 +67,8 @@ fn walk(replica: &Replica, mut position: Position, flags: u8, page_bytes: usize)
 }
 
 fn seeds() -> Vec<Vec<u8>> {
-    let mut stops = REPLICAS.with(|it| walk(&it[0], Position::decode(ShardId(0), &[]).unwrap(), 0, 1));
+    let mut stops =
+        REPLICAS.with(|it| walk(&it[0], Position::decode(ShardId(0), &[]).unwrap(), 0, 1));
     let cursor = FeedCursor { cluster_id: 1, ..FeedCursor::default() };
     stops.push(cursor.with_shards([(0, stops[0].clone().into())].into()).to_bytes());
     stops.iter().map(|stop| [&[0, 0], &stop[..]].concat()).collect()

@@ -3,13 +3,16 @@
 
 #![no_main]
 
+use std::future::{Ready, ready};
 use std::io;
 use std::pin::Pin;
 use std::sync::LazyLock;
 use std::task::{Context, Poll, Waker};
 
-use flotilla_http2::{Incoming, Limits, serve};
-use http::{Request, Response};
+use bytes::Bytes;
+use flotilla_http2::{Block, Glance, Incoming, Limits, Service, Start, Turn, serve};
+use http::{HeaderMap, Request, Response, StatusCode};
+use http_body_util::{Either, Full};
 use libfuzzer_sys::fuzz_target;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::runtime::{Builder, Runtime};
@@ -40,19 +43,59 @@ fuzz_target!(|input: (u16, u16, u8, Vec<Sketch>, &[u8])| {
     let (read_bytes, write_bytes) = (usize::from(read_bytes) + 1, usize::from(write_bytes) + 64);
     let mut socket =
         Socket { unread: &sent, read_bytes, write_bytes, written: Vec::new(), calls: 0 };
-    let echo = async |request: Request<Incoming>| Response::new(request.into_body());
     let closing = async {
         if close_at < 200 {
             std::future::pending().await
         }
     };
     let _timers = RUNTIME.enter();
-    let mut serving = Box::pin(serve(&mut socket, LIMITS, echo, closing));
+    let mut serving = Box::pin(serve(&mut socket, LIMITS, Echo, closing));
     let mut poll = |_| serving.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_ready();
     assert!((0..1000 + 10 * sent.len()).any(&mut poll), "it is stuck");
     drop(serving);
     check(&sent[24..], &socket.written);
 });
+
+/// Every other call is a row. Half of those hand over at their first bytes, and the rest echo.
+struct Echo;
+
+impl Service for Echo {
+    type Future = Ready<Response<Self::Body>>;
+    type Body = Either<Incoming, Full<Bytes>>;
+    /// Whether it has sent its headers.
+    type Row = bool;
+    type Shared = ();
+
+    fn begin(&mut self, _: &mut (), stream: u32, _: &Glance) -> Option<Start<Echo>> {
+        (stream % 4 == 1).then_some(Start::Row(false))
+    }
+
+    fn run_row(&mut self, _: &mut (), has_begun: &mut bool, turn: &mut Turn<Echo>) {
+        assert!(turn.has_room());
+        let (request, none) = (Bytes::copy_from_slice(turn.request), &HeaderMap::new());
+        if turn.stream % 8 == 5 {
+            if !request.is_empty() || turn.has_request_ended {
+                turn.hand_over(ready(Response::new(Either::Right(request.into()))));
+            }
+            return;
+        }
+        if !std::mem::replace(has_begun, true) {
+            turn.send_headers(&Block::new(Some(StatusCode::OK), none));
+        }
+        match turn.fits(request.len()) {
+            _ if request.is_empty() => {}
+            true => turn.send_now(&[&request]),
+            false => return turn.send(request),
+        }
+        if turn.has_request_ended {
+            turn.end(&Block::new(None, none));
+        }
+    }
+
+    fn call(&mut self, request: Request<Incoming>) -> Self::Future {
+        ready(Response::new(Either::Left(request.into_body())))
+    }
+}
 
 fn check(sent: &[u8], written: &[u8]) {
     let updates = frames(sent).filter(|(kind, stream, _)| (*kind, *stream) == (8, 0));

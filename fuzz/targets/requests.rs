@@ -8,6 +8,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use flotilla_fuzz::replica::{Replica, START, queries, write};
 use flotilla_fuzz::sow;
 use flotilla_proto::{PlainMessage, Request, v1};
@@ -55,7 +56,7 @@ fn apply(replicas: &mut [Replica; 2], sent: &[Write], now: WallTime, tag: u64) -
 
 libfuzzer_sys::fuzz_target!(init: sow("requests", seeds()), |input: &[u8]| {
     let decoded = v1::StreamRequest::decode(input);
-    if let Some(plain) = PlainMessage::check(&input.to_vec().into()) {
+    if let Some(plain) = PlainMessage::check(Bytes::copy_from_slice(input)) {
         let calls: Vec<_> = plain.calls().collect();
         assert_eq!(calls.len(), plain.call_count());
         assert_eq!(decoded, Ok(v1::StreamRequest { timeout_ms: plain.timeout_ms(), calls }));

@@ -1,9 +1,9 @@
-//! Which of a connection's calls have been woken, so that its task polls no other.
+//! Which of a connection's calls have been woken, so that no other is polled.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::AcqRel;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::task::{Wake, Waker};
 
 use parking_lot::Mutex;
@@ -17,14 +17,12 @@ pub const CONNECTION: u32 = 0;
 #[derive(Default)]
 pub struct Agenda {
     state: Mutex<State>,
-    /// See [`crate::Incoming::behind_for`].
-    pub behind_micros: AtomicU64,
 }
 
 #[derive(Default)]
 struct State {
     woken: SmallVec<[u32; 4]>,
-    /// Only while the task sleeps.
+    /// Only while the connection sleeps.
     task: Option<Waker>,
 }
 
@@ -58,6 +56,13 @@ pub struct Slot {
 impl Slot {
     pub fn new(stream: u32, agenda: Arc<Agenda>) -> Arc<Slot> {
         Arc::new(Slot { stream, agenda, is_due: AtomicBool::new(false), inbox: Mutex::default() })
+    }
+
+    /// For a call whose request nobody will read.
+    pub fn deaf(stream: u32, agenda: Arc<Agenda>) -> Arc<Slot> {
+        let slot = Slot::new(stream, agenda);
+        slot.inbox.lock().abandon();
+        slot
     }
 
     /// Returns whether it was not due yet, in which case the caller must queue it.

@@ -246,7 +246,7 @@ pub struct Output(Vec<u8>);
 
 impl Output {
     /// Room for the few small frames that most writes hold.
-    const LEAST_BYTES: usize = 512;
+    const LEAST_BYTES: usize = 1024;
     /// Calls are not run while this much waits.
     const FULL_BYTES: usize = 64 << 10;
 
@@ -277,6 +277,11 @@ impl Output {
 
     pub fn data(&mut self, stream: u32, data: &[u8], ends: bool) {
         self.frame(DATA, if ends { END_STREAM } else { 0 }, stream, data);
+    }
+
+    pub fn data_in_parts(&mut self, stream: u32, parts: &[&[u8]]) {
+        self.begin_frame(DATA, 0, stream, parts.iter().map(|part| part.len()).sum());
+        parts.iter().for_each(|part| self.0.extend_from_slice(part));
     }
 
     pub fn headers(&mut self, stream: u32, mut block: &[u8], ends: bool) {
@@ -322,11 +327,14 @@ impl Output {
     }
 
     fn frame(&mut self, kind: u8, flags: u8, stream: u32, payload: &[u8]) {
-        let ([_, a, b, c], [d, e, f, g]) =
-            ((payload.len() as u32).to_be_bytes(), stream.to_be_bytes());
-        self.0.reserve((HEADER_BYTES + payload.len()).max(Self::LEAST_BYTES));
-        self.0.extend_from_slice(&[a, b, c, kind, flags, d, e, f, g]);
+        self.begin_frame(kind, flags, stream, payload.len());
         self.0.extend_from_slice(payload);
+    }
+
+    fn begin_frame(&mut self, kind: u8, flags: u8, stream: u32, length: usize) {
+        let ([_, a, b, c], [d, e, f, g]) = ((length as u32).to_be_bytes(), stream.to_be_bytes());
+        self.0.reserve((HEADER_BYTES + length).max(Self::LEAST_BYTES.saturating_sub(self.0.len())));
+        self.0.extend_from_slice(&[a, b, c, kind, flags, d, e, f, g]);
     }
 }
 

@@ -38,7 +38,8 @@ pub type Text = SmallVec<[u8; 128]>;
 
 struct Field {
     name: Bytes,
-    value: Box<[u8]>,
+    /// Some clients put each call's timeout in the table.
+    value: SmallVec<[u8; 24]>,
 }
 
 /// Of a field, as both the table and the limit on a list of headers count it.

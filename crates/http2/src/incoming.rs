@@ -3,9 +3,7 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Wake, Waker};
-use std::time::Duration;
 
 use bytes::Bytes;
 use http_body::{Body, Frame};
@@ -57,20 +55,6 @@ impl Inbox {
 
     pub fn take_read_bytes(&mut self) -> usize {
         std::mem::take(&mut self.read_bytes)
-    }
-}
-
-impl Incoming {
-    /// For how long its connection has been read without ever running dry. A request may have waited
-    /// in the socket for up to that long, which its timeout does not show. Just after a respite, this includes that.
-    pub fn behind_for(&self) -> Duration {
-        Duration::from_micros(self.0.agenda.behind_micros.load(Relaxed))
-    }
-
-    /// Shows what has arrived and has yet to be read. It wakes nobody, so it is for the call's own
-    /// future, which is polled at each arrival.
-    pub fn peek<T>(&self, look: impl FnOnce(&[u8]) -> T) -> T {
-        look(&self.0.inbox.lock().unread)
     }
 }
 

@@ -1,13 +1,15 @@
 //! An HTTP/2 server (RFC 9113) for gRPC, made for many connections that each say little.
 //!
-//! A connection and all its calls run in one task. Bytes go from the socket to a call, and from a
-//! call to the socket, with no queue of frames between, and whatever is ready leaves in one write.
+//! A connection and all its calls are polled as one, so one task can own any number of connections. Bytes go from
+//! the socket to a call, and from a call to the socket, with no queue of frames between, and whatever is ready leaves
+//! in one write. A call is either a [row](Turn), or a request that a future answers.
 //! A quiet connection holds no buffer. journal/decisions/http2.md compares it with hyper.
 //!
 //! ```text
-//! socket ─► frame ─► session ─► hpack, head ─► Service::call
+//!                      ┌──────► a row's turn
+//! socket ─► frame ─► session ─► hpack, head ─► Service::begin, or else Service::call
 //!    ▲                 │  └───► incoming ────► the call's future, and then its body
-//!    └───── serve ◄────┴─ call ◄─ agenda ◄──── its waker
+//!    └── connection ◄──┴─ call ◄─ agenda ◄──── its waker
 //! ```
 //!
 //! What a peer can make it hold is bounded: one read, one frame and one header block, the windows, the
@@ -20,6 +22,7 @@
 
 mod agenda;
 mod call;
+mod connection;
 mod frame;
 mod head;
 mod held;
@@ -28,20 +31,22 @@ mod huffman;
 mod incoming;
 mod refusals;
 mod respite;
-mod serve;
+mod row;
 mod session;
 mod window;
 
+use std::pin::Pin;
 use std::time::Duration;
 
 use bytes::Bytes;
 use http::{Request, Response};
 use http_body::Body;
 
-pub use self::head::Glance;
+pub use self::connection::{Connection, serve};
+pub use self::head::{Block, Glance};
 pub use self::incoming::{Incoming, Reset};
 pub use self::refusals::Refusal;
-pub use self::serve::serve;
+pub use self::row::Turn;
 
 /// Frames and header blocks, for the load generator's end of a connection.
 pub mod wire {
@@ -61,12 +66,31 @@ pub struct Limits {
     pub connection_window_bytes: u32,
 }
 
-/// Answers calls. A future or a body is dropped if the client cancels its call or goes away.
+/// How a call begins, if it needs no request object.
+pub enum Start<S: Service> {
+    Row(S::Row),
+    /// Its request is dropped as it comes.
+    Answered(S::Future),
+}
+
+/// Answers calls. A row, a future or a body is dropped if the client cancels its call or goes away.
 /// A call is polled with the same waker for as long as it lasts.
-pub trait Service {
-    type Future: Future<Output = Response<Self::Body>>;
+pub trait Service: Sized {
+    type Future: Future<Output = Response<Self::Body>> + Unpin;
     /// It is asked for its next piece only when the last has been sent. An error resets the call.
     type Body: Body<Data = Bytes> + Unpin;
+    type Row;
+    /// What the rows of many connections have in common. Whoever polls a connection lends it.
+    type Shared;
+
+    /// `None` leaves it to [`Self::call`].
+    fn begin(&mut self, _: &mut Self::Shared, _stream: u32, _call: &Glance) -> Option<Start<Self>> {
+        None
+    }
+
+    /// A row's turn comes when it has begun, when more of its request has come, when its last piece has been sent,
+    /// at its alarm, when the connection begins to close, and when it has asked. It always waits for room to answer.
+    fn run_row(&mut self, _: &mut Self::Shared, _row: &mut Self::Row, _turn: &mut Turn<Self>) {}
 
     fn call(&mut self, request: Request<Incoming>) -> Self::Future;
 
@@ -106,10 +130,12 @@ where
     F: Future<Output = Response<B>>,
     B: Body<Data = Bytes> + Unpin,
 {
-    type Future = F;
+    type Future = Pin<Box<F>>;
     type Body = B;
+    type Row = ();
+    type Shared = ();
 
-    fn call(&mut self, request: Request<Incoming>) -> F {
-        self(request)
+    fn call(&mut self, request: Request<Incoming>) -> Self::Future {
+        Box::pin(self(request))
     }
 }

@@ -20,6 +20,8 @@ struct Cramped {
 impl Service for Cramped {
     type Future = BoxFuture<'static, Response<Self::Body>>;
     type Body = Full<Bytes>;
+    type Row = ();
+    type Shared = ();
 
     fn call(&mut self, request: Request<Incoming>) -> Self::Future {
         match *request.method() {

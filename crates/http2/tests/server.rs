@@ -9,7 +9,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_http2::{Glance, Incoming, Limits, Refusal, Reset, Service, serve};
+use flotilla_http2::{Glance, Incoming, Limits, Refusal, Reset, Service, Start, serve};
 use futures::future::{BoxFuture, join_all};
 use h2::client::SendRequest;
 use http::{Request, Response, StatusCode};
@@ -30,7 +30,6 @@ async fn answer(request: Request<Incoming>) -> Response<BoxBody<Bytes, Reset>> {
         "/echo" => body.boxed(),
         "/elsewhere" => whole(tokio::spawn(body.collect()).await.unwrap().unwrap().to_bytes()),
         "/long" => whole(vec![7; LONG_BYTES].into()),
-        "/behind" => whole(body.behind_for().as_millis().to_string().into()),
         "/never" => std::future::pending().await,
         _ => Empty::new().map_err(|never| match never {}).boxed(),
     });
@@ -46,9 +45,19 @@ struct Answers;
 impl Service for Answers {
     type Future = BoxFuture<'static, Response<Self::Body>>;
     type Body = BoxBody<Bytes, Reset>;
+    type Row = ();
+    type Shared = ();
 
     fn call(&mut self, request: Request<Incoming>) -> Self::Future {
         Box::pin(answer(request))
+    }
+
+    fn begin(&mut self, _: &mut (), _: u32, call: &Glance) -> Option<Start<Self>> {
+        (call.header(":path")? == "/behind").then(|| {
+            let behind_ms = Full::from(call.behind_for.as_millis().to_string());
+            let answer = Response::new(behind_ms.map_err(|never| match never {}).boxed());
+            Start::<Self>::Answered(Box::pin(async { answer }))
+        })
     }
 
     fn refuse(&mut self, call: &Glance) -> Option<(&'static Refusal, Duration)> {
@@ -125,6 +134,8 @@ struct Cramped(Arc<AtomicUsize>);
 impl Service for Cramped {
     type Future = <Answers as Service>::Future;
     type Body = <Answers as Service>::Body;
+    type Row = ();
+    type Shared = ();
 
     fn call(&mut self, request: Request<Incoming>) -> Self::Future {
         Answers.call(request)

@@ -36,6 +36,8 @@ struct Silent;
 impl Service for Silent {
     type Future = std::future::Pending<Response<Self::Body>>;
     type Body = Empty<Bytes>;
+    type Row = ();
+    type Shared = ();
 
     fn call(&mut self, _: Request<Incoming>) -> Self::Future {
         std::future::pending()

@@ -12,6 +12,7 @@ pub mod metadata;
 mod plain;
 mod reply;
 mod reply_bytes;
+mod reply_parts;
 mod request;
 mod restoring;
 mod subscribe;
@@ -31,6 +32,7 @@ pub use generated::flotilla::*;
 pub use plain::{EncodedCall, PlainBuilder, PlainCall, PlainMessage};
 pub use reply::Response;
 pub use reply_bytes::{Outcome, Replies, put_page};
+pub use reply_parts::next_reply;
 pub use request::{Request, Reversed};
 pub use unary::call_unary;
 

@@ -7,9 +7,11 @@
 //! Invariant: a plain message yields exactly the calls that prost would decode. The tests below
 //! and the `requests` fuzzer check it.
 
+use std::ops::Deref;
+
 use bytes::Bytes;
 use flotilla_types::{PlainWrite, RequestId, limits};
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
 use crate::v1;
 use crate::v1::call::Request;
@@ -36,8 +38,8 @@ const TRIM: u8 = 9;
 const BATCH: u8 = 11;
 
 /// A `StreamRequest` that is known to be plain, still as its bytes.
-pub struct PlainMessage {
-    bytes: Bytes,
+pub struct PlainMessage<B = Bytes> {
+    bytes: B,
     timeout_ms: u32,
     calls: SmallVec<[Outline; 2]>,
 }
@@ -49,7 +51,7 @@ struct Outline {
     kind: u8,
     /// Within the message.
     request: Span,
-    /// Its fields from 1 on, within `request`. A batch has only its partition here.
+    /// Its fields from 1 on, within `request`. A batch has only its partition and its id here.
     blobs: [Span; 4],
     /// A request has at most one number besides its limit. The field is 0 if it has none.
     number: u64,
@@ -77,13 +79,24 @@ impl Span {
     }
 }
 
-impl PlainMessage {
-    /// It pins the buffer that `message` arrived in, so [copy](PlainBuilder) the calls that are to wait.
-    pub fn check(message: &Bytes) -> Option<PlainMessage> {
+impl<'a> PlainMessage<&'a [u8]> {
+    /// As if a unary call's `request` had come in a message of its own, in the field `kind` of a `Call`.
+    #[inline]
+    pub fn of_one(kind: u8, tag: u64, request: &'a [u8]) -> Option<Self> {
+        (request.len() <= MESSAGE_BYTES).then_some(())?;
+        let outline = Outline::of_request(kind, tag, request, 0)?;
+        Some(PlainMessage { bytes: request, timeout_ms: 0, calls: smallvec![outline] })
+    }
+}
+
+impl<B: Deref<Target = [u8]>> PlainMessage<B> {
+    /// [Copy](PlainBuilder) the calls that are to wait, so that they pin no larger buffer.
+    pub fn check(bytes: B) -> Option<Self> {
+        let message = &*bytes;
         if message.len() > MESSAGE_BYTES {
             return None;
         }
-        let (mut input, mut timeout_ms, mut calls) = (&message[..], None, SmallVec::new());
+        let (mut input, mut timeout_ms, mut calls) = (message, None, SmallVec::new());
         while !input.is_empty() {
             match field(&mut input)? {
                 (1, Varint(ms)) if timeout_ms.is_none() => timeout_ms = Some(ms as u32),
@@ -93,7 +106,7 @@ impl PlainMessage {
                 _ => return None,
             }
         }
-        Some(PlainMessage { bytes: message.clone(), timeout_ms: timeout_ms.unwrap_or(0), calls })
+        Some(PlainMessage { bytes, timeout_ms: timeout_ms.unwrap_or(0), calls })
     }
 
     pub fn timeout_ms(&self) -> u32 {
@@ -119,25 +132,27 @@ impl PlainMessage {
         self.calls.drain(count..).map(|call| call.tag)
     }
 
+    pub fn encoded_calls(&self) -> impl Iterator<Item = EncodedCall<'_>> {
+        self.calls.iter().map(|it| EncodedCall { outline: it, request: it.request.of(&self.bytes) })
+    }
+}
+
+impl PlainMessage {
     /// Their names and values are slices of the message.
     #[inline]
     pub fn calls(&self) -> impl Iterator<Item = v1::Call> {
         self.calls.iter().map(|it| v1::Call { tag: it.tag, request: Some(it.fill_in(&self.bytes)) })
     }
 
-    /// The same, but each plain write is only borrowed.
+    /// The same for one of its own calls, but a plain write is only borrowed.
     #[inline]
-    pub fn borrowed_calls(&self) -> impl Iterator<Item = PlainCall<'_>> {
-        self.calls.iter().map(|it| match it.plain_write(&self.bytes) {
+    pub fn parse(&self, EncodedCall { outline: it, .. }: EncodedCall) -> PlainCall<'_> {
+        match it.plain_write(&self.bytes) {
             Some(write) => PlainCall::Write(it.tag, write),
             None => {
                 PlainCall::Other(v1::Call { tag: it.tag, request: Some(it.fill_in(&self.bytes)) })
             }
-        })
-    }
-
-    pub fn encoded_calls(&self) -> impl Iterator<Item = EncodedCall<'_>> {
-        self.calls.iter().map(|it| EncodedCall { outline: it, request: it.request.of(&self.bytes) })
+        }
     }
 }
 
@@ -160,6 +175,19 @@ impl<'a> EncodedCall<'a> {
     pub fn partition(self) -> &'a [u8] {
         self.outline.blobs[0].of(self.request)
     }
+
+    /// Of a write. Empty if it has none.
+    pub fn request_id(self) -> &'a [u8] {
+        self.outline.blobs[1].of(self.request)
+    }
+
+    pub fn tag(self) -> u64 {
+        self.outline.tag
+    }
+
+    pub fn byte_count(self) -> usize {
+        self.request.len()
+    }
 }
 
 /// Makes one message, with no timeout, from calls of others.
@@ -171,7 +199,7 @@ pub struct PlainBuilder {
 
 impl PlainBuilder {
     /// Makes room for a little over its share of `message`, among so many.
-    pub fn expect_share_of(&mut self, message: &PlainMessage, sharers: usize) {
+    pub fn expect_share_of(&mut self, message: &PlainMessage<&[u8]>, sharers: usize) {
         if message.call_count() > 2 * sharers {
             let share = |all: usize| all.min(all / sharers * 5 / 4);
             self.bytes.reserve(share(message.end()));
@@ -195,19 +223,26 @@ impl Outline {
     /// `call` lies at `start` in its message.
     #[inline]
     fn of(call: &[u8], start: u32) -> Option<Outline> {
-        let (mut it, mut input) = (Outline::default(), call);
+        let (mut tag, mut input) = (0, call);
         let mut next = field(&mut input)?;
-        if let (1, Varint(tag)) = next {
-            (it.tag, next) = (tag, field(&mut input)?);
+        if let (1, Varint(number)) = next {
+            (tag, next) = (number, field(&mut input)?);
         }
+        let ((kind, Blob(request)), []) = (next, input) else { return None };
+        Outline::of_request(kind, tag, request, start + Span::before(input, request, call).start)
+    }
+
+    /// Likewise for `request`.
+    #[inline]
+    fn of_request(kind: u8, tag: u64, request: &[u8], start: u32) -> Option<Outline> {
         // Setting a log's age is rare.
-        let ((kind @ (GET..=TRIM | BATCH), Blob(request)), []) = (next, input) else { return None };
-        (it.kind, it.request) = (kind, Span::before(input, request, call));
-        it.request.start += start;
+        matches!(kind, GET..=TRIM | BATCH).then_some(())?;
+        let span = Span { start, length: request.len() as u32 };
+        let (mut it, mut input) =
+            (Outline { tag, kind, request: span, ..Outline::default() }, request);
         if kind == BATCH {
             parse_batch(request, |_| Bytes::new())?;
         }
-        input = request;
         for _ in 0..FIELDS_PER_CALL {
             if input.is_empty() {
                 return Some(it);
@@ -358,7 +393,9 @@ mod tests {
 
     /// Returns whether it is plain.
     fn compare(message: &[u8]) -> bool {
-        let Some(mut plain) = PlainMessage::check(&message.to_vec().into()) else { return false };
+        let Some(mut plain) = PlainMessage::check(Bytes::copy_from_slice(message)) else {
+            return false;
+        };
         let calls: Vec<_> = plain.calls().collect();
         assert_eq!(calls.len(), plain.call_count());
         let mut copy = PlainBuilder::default();
@@ -369,7 +406,7 @@ mod tests {
             }
         }
         assert!(copy.finish().calls().eq(calls.iter().cloned()));
-        for (borrowed, call) in plain.borrowed_calls().zip(&calls) {
+        for (borrowed, call) in plain.encoded_calls().map(|it| plain.parse(it)).zip(&calls) {
             match borrowed {
                 PlainCall::Other(other) => assert_eq!(other, *call),
                 PlainCall::Write(tag, write) => {
@@ -441,8 +478,8 @@ mod tests {
         ] {
             let message = message_of(request);
             assert!(compare(&message));
-            let plain = PlainMessage::check(&message.into()).unwrap();
-            let call = plain.borrowed_calls().next();
+            let plain = PlainMessage::check(Bytes::from(message)).unwrap();
+            let call = plain.encoded_calls().map(|it| plain.parse(it)).next();
             assert_eq!(matches!(call, Some(PlainCall::Write(..))), is_borrowed);
         }
     }

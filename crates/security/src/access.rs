@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::str::FromStr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock};
 
 use flotilla_types::Error;
 use serde::{Deserialize, Serialize};
@@ -117,6 +117,13 @@ pub struct Pass {
 impl Pass {
     pub(crate) fn new(user: &str, role: Role, prefixes: Vec<String>) -> Arc<Pass> {
         Arc::new(Pass { user: user.into(), role, prefixes, revoked: AtomicBool::new(false) })
+    }
+
+    /// For a call that another node has authorised. It allows less than that node's own.
+    pub fn of_any_writer() -> Arc<Pass> {
+        static ANY: LazyLock<Arc<Pass>> =
+            LazyLock::new(|| Pass::new("", Role::Write, vec![String::new()]));
+        ANY.clone()
     }
 
     pub fn check(&self, role: Role, partition: &[u8]) -> Result<(), Error> {

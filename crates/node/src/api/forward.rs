@@ -100,6 +100,10 @@ impl Front {
         if is_elsewhere {
             search.node = via.first_stop(shard, &search.replicas, context);
         }
+        if let Some((asked, error)) = &context.earlier {
+            search.node = *asked;
+            search.next(error);
+        }
         // Calls that are at no leader get the share that a silent leader would, under this node's name.
         let hold = || match request_bytes < FREE_BYTES {
             true => Ok(None),
@@ -198,8 +202,14 @@ impl Front {
     }
 }
 
+/// Whether a search goes on after it.
+pub fn may_lead_elsewhere(error: &Error) -> bool {
+    matches!(error, Error::NotLeader { .. })
+        || leads_nowhere(error) && *error != Error::DeadlinePassed
+}
+
 /// Whether a node neither answered for the shard nor said who could.
-fn leads_nowhere(error: &Error) -> bool {
+pub fn leads_nowhere(error: &Error) -> bool {
     use Error::*;
     matches!(
         error,

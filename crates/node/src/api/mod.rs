@@ -8,6 +8,7 @@ pub mod forward;
 pub mod grpc;
 pub mod http;
 pub mod local;
+pub mod rows;
 mod upstream;
 
 use std::sync::Arc;
@@ -19,7 +20,7 @@ use flotilla_multiraft::admission::Account;
 use flotilla_placement::NodeState;
 use flotilla_proto::metadata;
 use flotilla_security::{Dialer, Pass};
-use flotilla_types::{Error, Moment};
+use flotilla_types::{Error, Moment, NodeId};
 use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 use tonic::metadata::{AsciiMetadataValue, MetadataMap};
@@ -48,6 +49,7 @@ pub struct Front {
     control: Control<Local>,
     membership: watch::Receiver<Option<Membership>>,
     pub metrics: Arc<Metrics>,
+    dialer: Dialer,
     forwarder: Forwarder,
     /// For followers, which would otherwise use up the streams of the other connection.
     pub relay: Forwarder,
@@ -76,6 +78,8 @@ pub struct Context {
     pub is_relayed: bool,
     /// Of a forwarded write, as the first node saw it.
     pub fingerprint: Option<u32>,
+    /// The node that was last asked while the call was a row, and why that leads elsewhere.
+    pub earlier: Option<(NodeId, Error)>,
     /// `None` on a node that is not secured. On one that is, no call gets here without a pass.
     pub pass: Option<Arc<Pass>>,
     /// Whose memory the call takes: its caller's, or that of the user for whom another node makes it.
@@ -123,7 +127,8 @@ impl Front {
             metrics,
             forwarder: Forwarder::new(dialer.clone(), 256 << 10, Sharing::ByAll),
             relay: Forwarder::new(dialer.clone(), RELAY_WINDOW_BYTES, Sharing::ByCredential),
-            subscriber: Forwarder::new(dialer, RELAY_WINDOW_BYTES, Sharing::ByCredential),
+            subscriber: Forwarder::new(dialer.clone(), RELAY_WINDOW_BYTES, Sharing::ByCredential),
+            dialer,
             relays: Relays::default(),
             retiring: AtomicBool::new(false),
             closing: CancellationToken::new(),
@@ -185,7 +190,7 @@ impl Front {
         Ok((context, membership))
     }
 
-    fn context_in_any_epoch(
+    pub fn context_in_any_epoch(
         &self,
         headers: &MetadataMap,
         Origin { account, buffers, pass, payer }: Origin,
@@ -193,12 +198,11 @@ impl Front {
         let membership = self.membership()?;
         let name = CallerName::of(headers, &membership.map)?;
         metadata::check_pin(headers, membership.map.cluster())?;
-        // Giving up a little early leaves time to tell the caller whether its write was applied.
-        let timeout = timeout_of(headers).map_or(DEFAULT_TIMEOUT, |timeout| timeout - timeout / 16);
         let context = Context {
             account,
             buffers,
-            deadline: clock::moment() + timeout,
+            deadline: clock::moment() + time_allowed(timeout_of(headers)),
+            earlier: None,
             may_forward: !headers.contains_key(metadata::NO_FORWARD),
             name,
             is_relayed: headers.contains_key(RELAYED_FOR),
@@ -208,6 +212,11 @@ impl Front {
         };
         Ok((context, membership))
     }
+}
+
+/// Giving up a little early leaves time to tell the caller whether its write was applied.
+fn time_allowed(timeout: Option<Duration>) -> Duration {
+    timeout.map_or(DEFAULT_TIMEOUT, |timeout| timeout - timeout / 16)
 }
 
 fn timeout_of(headers: &MetadataMap) -> Option<Duration> {

@@ -125,7 +125,7 @@ impl Upstream {
     }
 }
 
-async fn connect(
+pub async fn connect(
     dialer: &Dialer,
     address: &str,
     window_bytes: u32,

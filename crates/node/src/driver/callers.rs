@@ -1,6 +1,6 @@
 //! The record of who is waiting for which of a worker's replies.
 //!
-//! There is one entry for each submission, not for each request. A ticket names the entry and
+//! There is one entry for each part of a submission, not for each request. A ticket names the entry and
 //! carries the request's charge, so that admission can be repaid without looking the request up.
 
 use std::sync::Weak;
@@ -12,11 +12,13 @@ use flotilla_multiraft::admission::{Admitted, Charge, Ledger, OVERHEAD_BYTES};
 use flotilla_multiraft::{Reply, Request, Ticket};
 use flotilla_types::{Error, Limit, Moment, ShardId};
 use foldhash::HashMap;
+use smallvec::SmallVec;
 
 use super::handle::HostHandle;
 use super::mailbox::Mailbox;
-use super::submission::{Call, Calls, Submission};
+use super::submission::{Call, Part, Refusal, Requester, Submission};
 use super::subscribers::Subscribers;
+use super::tray::Post;
 use crate::server::limits::refusals::{self, refuse};
 
 /// The low bits of `Ticket::caller` are the charge, and the rest the entry's number.
@@ -72,7 +74,7 @@ struct Entry {
     /// Whether `replies` ends a write that has waited in the log.
     has_waited: bool,
     unanswered: usize,
-    replies: Vec<(u64, Reply)>,
+    replies: SmallVec<[(u64, Reply); 1]>,
 }
 
 impl Callers {
@@ -97,10 +99,40 @@ impl Callers {
         now: Moment,
         mut host: impl FnMut(Request),
     ) -> usize {
-        let Submission { calls, admitted, deadline, reply_to: mailbox } = submission;
+        let is_wanted = |it: &Requester| now < it.deadline && it.reply_to.strong_count() > 0;
+        match submission {
+            Submission::Checked(calls, requester) if is_wanted(&requester) => {
+                self.enter_calls(calls.into_iter().map(Ok), requester, submitted, &mut host)
+            }
+            Submission::Checked(calls, requester) => {
+                self.drop_calls(calls.iter().map(|call| call.tag), requester, submitted)
+            }
+            Submission::Plain { message, tokens, parts } => {
+                let (mut all, mut cost) = (message.encoded_calls(), 0);
+                for Part { count, pass, requester } in parts {
+                    let own = all.by_ref().take(count);
+                    let check =
+                        |call| Call::check_plain(message.parse(call), pass.as_deref(), &tokens);
+                    cost += match is_wanted(&requester) {
+                        true => self.enter_calls(own.map(check), requester, submitted, &mut host),
+                        false => self.drop_calls(own.map(|call| call.tag()), requester, submitted),
+                    };
+                }
+                cost
+            }
+        }
+    }
+
+    #[inline]
+    fn enter_calls(
+        &mut self,
+        calls: impl Iterator<Item = Result<Call, Refusal>>,
+        Requester { admitted, deadline, reply_to: mailbox }: Requester,
+        submitted: Instant,
+        host: &mut impl FnMut(Request),
+    ) -> usize {
         let number = self.next_number();
-        let (replies, mut total_bytes) = (Vec::new(), 0);
-        let is_dropped = deadline <= now || mailbox.strong_count() == 0;
+        let (replies, mut total_bytes) = (SmallVec::new(), 0);
         let mut entry = Entry {
             mailbox,
             deadline,
@@ -110,7 +142,6 @@ impl Callers {
             unanswered: 0,
             replies,
         };
-        let calls = if is_dropped { self.drop_calls(calls, &mut entry) } else { calls };
         calls.for_each(|call| {
             let charged = call.and_then(|call| {
                 match self.ledger.enter(&mut entry.admitted, call.shard, &call.operation) {
@@ -141,19 +172,19 @@ impl Callers {
         total_bytes
     }
 
-    /// None of them has been proposed, so none will be applied. Returns what is left: nothing.
+    /// None of them has been proposed, so none will be applied.
     #[cold]
-    fn drop_calls(&mut self, calls: Calls, entry: &mut Entry) -> Calls {
-        let tags = match calls {
-            Calls::Checked(calls) => Vec::from_iter(calls.iter().map(|call| call.tag)),
-            Calls::Plain { mut message, .. } => message.split_off(0).collect(),
-        };
-        self.dropped += tags.len() as u64;
-        self.ledger.record_wait(&entry.admitted, entry.submitted.elapsed());
-        entry
-            .replies
-            .extend(tags.into_iter().map(|tag| (tag, Reply::Failed(Error::DeadlinePassed))));
-        Calls::Checked(Vec::new())
+    fn drop_calls(
+        &mut self,
+        tags: impl Iterator<Item = u64>,
+        requester: Requester,
+        submitted: Instant,
+    ) -> usize {
+        let late = Vec::from_iter(tags.map(|tag| Err((tag, Error::DeadlinePassed))));
+        self.dropped += late.len() as u64;
+        self.ledger.record_wait(&requester.admitted, submitted.elapsed());
+        self.enter_calls(late.into_iter(), requester, submitted, &mut drop);
+        0
     }
 
     /// The host keeps the top bit of a caller for itself, and the caller of all ones.
@@ -221,7 +252,7 @@ impl Callers {
         if self.dropped > 0 {
             handle.dropped.fetch_add(std::mem::take(&mut self.dropped), Relaxed);
         }
-        let (now, mut to_wake) = (Instant::now(), Vec::new());
+        let (now, mut to_wake, mut post) = (Instant::now(), Vec::new(), Post::default());
         for number in self.touched.drain(..) {
             let Some(Entry {
                 mailbox, submitted, has_waited, unanswered, replies, admitted, ..
@@ -235,11 +266,12 @@ impl Callers {
             }
             admitted.settle();
             let replies = std::mem::take(replies);
-            to_wake.extend(mailbox.upgrade().and_then(|it| it.deliver(replies)));
+            to_wake.extend(mailbox.upgrade().and_then(|it| it.deliver(replies, &mut post)));
             if *unanswered == 0 {
                 self.entries.remove(&number);
             }
         }
+        to_wake.extend(post.send());
         to_wake.into_iter().for_each(Waker::wake);
     }
 }

@@ -25,7 +25,7 @@ use super::hub::Hub;
 use super::inbox::Inbox;
 use super::mailbox::Mailbox;
 use super::parts::over_turns;
-use super::submission::{Call, Calls, Submission};
+use super::submission::{Call, Requester, Submission};
 use super::subscribers::Wishes;
 use crate::os::clock;
 use crate::os::runtime::Pause;
@@ -172,8 +172,8 @@ impl HostHandle {
                 false => calls.extract_if(.., |call| owner(call) == worker).collect(),
             };
             let cost = own.iter().fold(Load::default(), |sum, call| sum + call.operation.cost());
-            let (calls, admitted) = (Calls::Checked(own), admitted.split_off(cost));
-            (worker, Submission { calls, admitted, deadline, reply_to: Arc::downgrade(reply_to) })
+            let (admitted, reply_to) = (admitted.split_off(cost), Arc::downgrade(reply_to));
+            (worker, Submission::Checked(own, Requester { admitted, deadline, reply_to }))
         }));
     }
 
@@ -295,6 +295,13 @@ impl HostHandle {
     /// Whether the node has led nothing and heard no neighbour for a while, so that it can only refuse.
     pub fn is_cut_off(&self) -> bool {
         self.is_cut_off.load(Relaxed)
+    }
+
+    /// Whether `node` is a neighbour that is not heard, or whose disk makes no progress.
+    pub fn suspects(&self, node: NodeId) -> bool {
+        self.status.lock().as_ref().is_some_and(|status| {
+            status.neighbours.contains(&node) && !status.neighbours_up().any(|it| it == node)
+        })
     }
 
     pub fn status(&self) -> Option<Status> {

@@ -3,11 +3,15 @@
 //! A stream's short replies are encoded by the loop that delivers them, so that all their objects are
 //! freed on the thread that made them, and the front end collects one buffer. Copying the long ones
 //! is left to the front end. Every loop delivers to the same mailbox, so they encode outside its lock.
+//!
+//! A row's mailbox passes a few kilobytes of successes straight to its thread's [tray](super::tray).
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::iter::Peekable;
-use std::task::{Context, Poll, Waker, ready};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::task::{Context, Poll, Waker};
 
 use flotilla_multiraft::admission::{Load, OVERHEAD_BYTES, Permit};
 use flotilla_multiraft::{Reply, WorkerCount};
@@ -15,6 +19,7 @@ use flotilla_proto::v1;
 use flotilla_types::{Answer, Error, Item, Limit, Record};
 use parking_lot::Mutex;
 
+use super::tray::{Address, Post, Tray};
 use crate::api::grpc::encoded_replies::EncodedReplies;
 use crate::server::limits::buffers::{Buffers, FREE_BYTES};
 use crate::server::limits::refusals::refuse;
@@ -34,6 +39,10 @@ const USUAL_REPLY_BYTES: usize = 128;
 pub struct Mailbox {
     waiting: Mutex<Waiting>,
     is_for_stream: bool,
+    /// Only for a row.
+    tray: Option<(Arc<Tray>, Address)>,
+    /// What has been put there since the row last sent what it had.
+    tray_bytes: AtomicUsize,
 }
 
 #[derive(Default)]
@@ -61,13 +70,23 @@ impl Mailbox {
     /// It is also full as soon as its connection has no more room for buffers.
     pub fn for_call(buffers: &Buffers) -> Mailbox {
         let waiting = Mutex::new(Waiting { permit: Some(buffers.permit()), ..Waiting::default() });
-        Mailbox { waiting, is_for_stream: false }
+        Mailbox { waiting, ..Mailbox::default() }
     }
 
     pub fn for_stream(buffers: &Buffers) -> Mailbox {
         let mut mailbox = Mailbox::for_call(buffers);
         mailbox.waiting.get_mut().encoded = Some(EncodedReplies::default());
         Mailbox { is_for_stream: true, ..mailbox }
+    }
+
+    /// For a row, which is told of every delivery by a parcel.
+    pub fn with_tray(self, tray: &Arc<Tray>, address: Address) -> Mailbox {
+        Mailbox { tray: Some((tray.clone(), address)), ..self }
+    }
+
+    /// For a row that has sent all that it got from the tray.
+    pub fn on_tray_emptied(&self) {
+        self.tray_bytes.store(0, Relaxed);
     }
 
     /// Whether its client is so far behind that a large answer would probably be turned away.
@@ -78,7 +97,18 @@ impl Mailbox {
     }
 
     /// Returns whom to wake.
-    pub(super) fn deliver(&self, replies: impl IntoIterator<Item = (u64, Reply)>) -> Option<Waker> {
+    pub(super) fn deliver<R>(&self, replies: R, post: &mut Post) -> Option<Waker>
+    where
+        R: IntoIterator<Item = (u64, Reply)> + AsRef<[(u64, Reply)]>,
+    {
+        if let Some((tray, address)) = &self.tray {
+            let (bundle, &(tag, _)) = (post.bundle_for(tray), replies.as_ref().first()?);
+            if self.take_room_in_tray(replies.as_ref()) {
+                bundle.add(*address, tag, replies.into_iter());
+                return None;
+            }
+            bundle.add(*address, tag, std::iter::empty());
+        }
         let mut replies = replies.into_iter().peekable();
         let encoded = self.encode_ahead(&mut replies);
         let mut waiting = self.waiting.lock();
@@ -96,6 +126,16 @@ impl Mailbox {
         }
         waiting.update_permit();
         waiting.collector.take()
+    }
+
+    fn take_room_in_tray(&self, replies: &[(u64, Reply)]) -> bool {
+        let add = |bytes: usize, (_, reply): &(u64, Reply)| {
+            let bytes = bytes + size_of_reply(reply);
+            (bytes < FREE_BYTES && !matches!(reply, Reply::Failed(_))).then_some(bytes)
+        };
+        self.tray_bytes
+            .fetch_update(Relaxed, Relaxed, |held| replies.iter().try_fold(held, add))
+            .is_ok()
     }
 
     /// Takes the first of `replies`, for as long as they are short and would fit if every loop did the same.
@@ -130,24 +170,25 @@ impl Mailbox {
     }
 
     pub fn poll_collect(&self, context: &mut Context) -> Poll<Vec<(u64, Reply)>> {
-        self.poll_take(context).map(|it| it.rest)
-    }
-
-    /// The same for a stream, with its refusals apart.
-    pub fn poll_encoded(&self, context: &mut Context) -> Poll<(EncodedReplies, EncodedReplies)> {
-        let Collection { mut encoded, refusals, rest } = ready!(self.poll_take(context));
-        encoded.reserve(rest.iter().map(|(_, reply)| size_of_reply(reply)).sum());
-        rest.into_iter().for_each(|(tag, reply)| encoded.push(tag, reply));
-        Poll::Ready((encoded, refusals))
-    }
-
-    fn poll_take(&self, context: &mut Context) -> Poll<Collection> {
         let mut waiting = self.waiting.lock();
         if let Some(taken) = waiting.take() {
-            return Poll::Ready(taken);
+            return Poll::Ready(taken.rest);
         }
         waiting.collector.get_or_insert_with(|| Waker::noop().clone()).clone_from(context.waker());
         Poll::Pending
+    }
+
+    /// For a row that has made one call.
+    pub fn take_reply(&self) -> Option<Reply> {
+        self.waiting.lock().take()?.rest.pop().map(|(_, reply)| reply)
+    }
+
+    /// For a stream, with its refusals apart.
+    pub fn take_encoded(&self) -> Option<(EncodedReplies, EncodedReplies)> {
+        let Collection { mut encoded, refusals, rest } = self.waiting.lock().take()?;
+        encoded.reserve(rest.iter().map(|(_, reply)| size_of_reply(reply)).sum());
+        rest.into_iter().for_each(|(tag, reply)| encoded.push(tag, reply));
+        Some((encoded, refusals))
     }
 }
 
@@ -228,8 +269,6 @@ fn size_of_reply(reply: &Reply) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use flotilla_types::{NodeId, ShardId, Written};
     use prost::Message;
 
@@ -243,26 +282,35 @@ mod tests {
         let mailboxes: Vec<_> = (0..100).map(|_| Mailbox::for_call(&buffers)).collect();
         for mailbox in &mailboxes {
             let answer = Reply::Answer(Answer::Item(Some(item.clone())));
-            mailbox.deliver([(0, answer)]);
+            mailbox.deliver([(0, answer)], &mut Post::default());
         }
         assert!(mailboxes.iter().map(|it| it.waiting.lock().bytes()).sum::<usize>() < 8 << 20);
     }
 
-    #[tokio::test]
-    async fn a_stream_gets_each_reply_once_whichever_thread_encodes_it_and_then_holds_nothing() {
+    #[test]
+    fn a_stream_gets_each_reply_once_whichever_thread_encodes_it_and_then_holds_nothing() {
         let buffers = ConnectionBuffers::new(Arc::new(BufferBudget::new(64 << 20))).of(None);
         let (mailbox, room) = (Mailbox::for_stream(&buffers), buffers.permit().room());
         let answer = |tag| {
             let value = vec![7; tag as usize * 40].into();
             (tag, Reply::Answer(Answer::Item(Some(Item::new("".into(), value, 1)))))
         };
-        assert!(mailbox.poll_encoded(&mut Context::from_waker(Waker::noop())).is_pending());
-        assert!(mailbox.deliver((0..200).map(answer)).is_some());
-        assert!(mailbox.deliver((200..400).map(answer)).is_none());
+        let (tray, mut post) = (Arc::default(), Post::default());
+        let mailbox = mailbox.with_tray(&tray, Address::default());
+        assert!(mailbox.take_encoded().is_none());
+        // The tray takes a few kilobytes, and then no more until it has been emptied.
+        for tags in [0..10, 10..15, 15..20, 20..200, 200..400] {
+            mailbox.deliver(Vec::from_iter(tags.map(answer)), &mut post);
+        }
+        assert_eq!(post.send().count(), 0);
 
-        let mut replies = Vec::new();
+        let (bundles, mut replies) = (tray.take(Waker::noop()), Vec::new());
+        assert!(bundles[0].parcels().map(|(_, parcel)| parcel.count).eq([10, 5, 0, 0, 0]));
+        for (_, parcel) in bundles[0].parcels() {
+            replies.extend(v1::StreamReply::decode(parcel.replies).unwrap().replies);
+        }
         while replies.len() < 400 {
-            let message = poll_fn(|context| mailbox.poll_encoded(context)).await.0.finish(0, 0, 0);
+            let message = mailbox.take_encoded().unwrap().0.finish(0, 0, 0);
             assert!(message.len() < 2 * COLLECTION_BYTES);
             replies.extend(v1::StreamReply::decode(&message[PREFIX_BYTES..]).unwrap().replies);
         }
@@ -283,7 +331,8 @@ mod tests {
             leader: NodeId(1),
         };
         let mailbox = Mailbox::default();
-        mailbox.deliver(answers.chain([(99, Reply::Written(written))]));
+        let replies = Vec::from_iter(answers.chain([(99, Reply::Written(written))]));
+        mailbox.deliver(replies, &mut Post::default());
 
         let mut replies = Vec::new();
         while replies.len() < 100 {

@@ -24,6 +24,7 @@ mod station;
 mod submission;
 mod subscribers;
 mod sync_ration;
+mod tray;
 mod upkeep;
 mod wal_writer;
 
@@ -42,8 +43,9 @@ use self::loops::Loop;
 pub use self::mailbox::{Mailbox, to_wire};
 use self::pools::Pools;
 use self::station::Station;
-pub use self::submission::{Call, Calls, Submission, confine};
+pub use self::submission::{Call, Part, Requester, Submission, confine};
 pub use self::subscribers::{Listener, Subscriber, Wishes, new_stream_id};
+pub use self::tray::{Address, Parcel, Tray};
 pub use self::upkeep::Upkeep;
 use crate::lifecycle::failure;
 use crate::telemetry::loop_meter::MOST_LOOPS;

@@ -12,38 +12,34 @@ use flotilla_types::{Error, Moment, Query, ShardId, Token, TokenMap, common_pref
 use super::mailbox::Mailbox;
 
 /// At least one call, all for the same worker.
-pub struct Submission {
-    pub calls: Calls,
+pub enum Submission {
+    Checked(Vec<Call>, Requester),
+    /// To be parsed by the worker's loop, which then makes and frees all of their objects itself.
+    Plain {
+        message: PlainMessage,
+        tokens: TokenMap,
+        /// In the order of their calls.
+        parts: Vec<Part>,
+    },
+}
+
+/// A run of plain calls that one caller has made.
+pub struct Part {
+    pub count: usize,
+    pub pass: Option<Arc<Pass>>,
+    pub requester: Requester,
+}
+
+/// Who waits for some calls.
+pub struct Requester {
     pub admitted: Admitted,
     pub deadline: Moment,
     /// It is gone once the caller has left.
     pub reply_to: Weak<Mailbox>,
 }
 
-pub enum Calls {
-    Checked(Vec<Call>),
-    /// To be parsed by the worker's loop, which then makes and frees all of their objects itself.
-    Plain {
-        message: PlainMessage,
-        pass: Option<Arc<Pass>>,
-        tokens: TokenMap,
-    },
-}
-
 /// A call's tag, and why it goes no further.
 pub type Refusal = (u64, Error);
-
-impl Calls {
-    pub(super) fn for_each(self, take: impl FnMut(Result<Call, Refusal>)) {
-        match self {
-            Calls::Checked(calls) => calls.into_iter().map(Ok).for_each(take),
-            Calls::Plain { message, pass, tokens } => {
-                let check = |call| Call::check_plain(call, pass.as_deref(), &tokens);
-                message.borrowed_calls().map(check).for_each(take);
-            }
-        }
-    }
-}
 
 /// One request. Its reply carries the same tag.
 pub struct Call {
@@ -64,7 +60,7 @@ impl Call {
 
     /// As [`Call::check`], with a short way for plain writes.
     #[inline]
-    fn check_plain(
+    pub(super) fn check_plain(
         call: PlainCall,
         pass: Option<&Pass>,
         tokens: &TokenMap,

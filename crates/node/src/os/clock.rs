@@ -31,6 +31,11 @@ fn read(clock: ClockId) -> Duration {
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
+/// For Tokio's timers.
+pub fn instant(moment: Moment) -> tokio::time::Instant {
+    (*ORIGIN + (moment - Moment(0))).into()
+}
+
 pub fn until(moment: Moment) -> Duration {
     moment - super::clock::moment()
 }

@@ -132,10 +132,13 @@ impl Caller {
     }
 
     /// Whose room a call takes, if not its caller's. It lends the call no rights.
-    pub fn relayed_for<B>(&self, request: &Request<B>) -> Option<Arc<Pass>> {
-        let user = request.headers().get(RELAYED_FOR).filter(|_| self.is_node())?;
-        self.security.pass_of(str::from_utf8(user.as_bytes()).ok()?)
+    pub fn relayed_for(&self, user: &[u8]) -> Option<Arc<Pass>> {
+        self.security.pass_of(str::from_utf8(user).ok().filter(|_| self.is_node())?)
     }
+}
+
+pub fn rights_changed() -> Status {
+    Status::unavailable(RIGHTS_CHANGED)
 }
 
 /// A request's or an answer's body, which fails as soon as it is read after its pass is revoked.
@@ -154,7 +157,7 @@ impl<B: Body<Data = Bytes, Error = Status> + Unpin> Body for Revocable<B> {
         context: &mut Context,
     ) -> Poll<Option<Result<Frame<Bytes>, Status>>> {
         if self.pass.as_deref().is_some_and(Pass::is_revoked) {
-            return Poll::Ready(Some(Err(Status::unavailable(RIGHTS_CHANGED))));
+            return Poll::Ready(Some(Err(rights_changed())));
         }
         Pin::new(&mut self.body).poll_frame(context)
     }

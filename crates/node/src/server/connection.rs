@@ -10,10 +10,10 @@ use flotilla_proto::{metadata, status_from_error};
 use flotilla_security::{Need, Pass, Role, Stream};
 use flotilla_types::Error;
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use hyper::service::Service;
 use hyper::{Request, Response, StatusCode};
 use hyper_util::service::TowerToHyperService;
-use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 use tonic::body::Body;
 use tonic::metadata::MetadataMap;
@@ -22,17 +22,18 @@ use tonic::transport::server::TcpConnectInfo;
 
 use crate::api::grpc::framing::Messages;
 use crate::api::grpc::methods::{self, Method};
+use crate::api::rows::Terms;
 use crate::api::{FINGERPRINT, Front, Origin};
 use crate::server::auth::{Caller, RELAYED_FOR, Revocable};
+use crate::server::client::Client;
 use crate::server::grpc_rules;
-use crate::server::limits::buffers::{Arriving, ConnectionBuffers, Leaving, Sheddable};
+use crate::server::limits::buffers::{Arriving, Buffers, ConnectionBuffers, Leaving, Sheddable};
 use crate::server::limits::by_pass::ByPass;
 use crate::server::limits::read_limit::ReadLimited;
-use crate::server::limits::screen::Screened;
 use crate::server::limits::slot::ConnectionSlot;
-use crate::server::limits::unary_writes;
+use crate::server::rounds::{Http2, Rounds};
 
-const STREAM: &str = "/flotilla.v1.Store/Stream";
+pub const STREAM: &str = "/flotilla.v1.Store/Stream";
 const FOLLOW: &str = "/flotilla.v1.Store/Follow";
 const SUBSCRIBE: &str = "/flotilla.v1.Subscriptions/Subscribe";
 const CHANGES: &str = "/flotilla.v1.Feed/Changes";
@@ -60,14 +61,24 @@ pub struct Connection {
     pub has_carried_data: AtomicBool,
 }
 
-enum Refusal {
+pub type Answer = Leaving<Revocable<Body>, Option<Permit>>;
+
+/// What a call's headers come to.
+pub struct Checked {
+    pub origin: Origin,
+    pub sheddable: Sheddable,
+    /// The call's own room.
+    pub permit: Result<Permit, Refusal>,
+}
+
+pub enum Refusal {
     Http(StatusCode),
     Grpc(Error),
     Misdirected(Status),
 }
 
 impl Refusal {
-    fn into_response(self) -> Response<Body> {
+    pub fn into_response(self) -> Response<Body> {
         match self {
             Refusal::Http(status) => {
                 Response::builder().status(status).body(Body::empty()).expect("it has no headers")
@@ -78,8 +89,20 @@ impl Refusal {
     }
 }
 
+impl Origin {
+    /// For a call that has been given no room.
+    pub fn refuse(
+        &self,
+        refusal: Response<Body>,
+        sheddable: Sheddable,
+    ) -> BoxFuture<'static, Response<Answer>> {
+        let refusal = refusal.map(|body| Revocable { body, pass: self.pass.clone() });
+        std::future::ready(self.buffers.clone().send(refusal, sheddable, None)).boxed()
+    }
+}
+
 impl Connection {
-    pub async fn serve(self, stream: Stream) -> io::Result<()> {
+    pub async fn serve(self, stream: Stream, rounds: &Rounds) -> io::Result<()> {
         let this = Arc::new(self);
         let mut renamed = Box::pin(this.front.renamed.notified());
         let renamed = async {
@@ -91,43 +114,65 @@ impl Connection {
                 }
             }
         };
-        // A task of its own, so that a call wakes none of the futures that may end the connection.
-        let serving = AbortOnDropHandle::new(tokio::spawn(this.clone().serve_calls(stream)));
         let lapsed = async { Some(this.caller.as_ref()?.lapsed().await) };
         tokio::select! {
-            ended = serving => ended?,
+            ended = rounds.serve(this.clone().open(stream)) => ended,
             Some(why) = lapsed => Err(why),
             why = renamed => Err(why),
         }
     }
 
-    async fn serve_calls(self: Arc<Self>, stream: Stream) -> io::Result<()> {
+    fn open(self: Arc<Self>, stream: Stream) -> Box<Http2> {
         let limits = Limits {
             calls: self.slot.stream_limit(),
             call_window_bytes: 2 << 20,
             connection_window_bytes: 4 << 20,
         };
-        let (socket, closing) = (ReadLimited::new(stream, self.slot.clone()), &self.slot.closing);
-        let service = Screened::new(|request| self.call(request), &self.slot, &self.account);
-        flotilla_http2::serve(socket, limits, service, closing.cancelled()).await
+        let socket = ReadLimited::new(stream, self.slot.clone());
+        let closing = self.slot.closing.clone().cancelled_owned();
+        Box::new(Http2::new(socket, limits, Client::new(self), closing))
     }
 
-    fn call(
+    /// For a call that is not a row.
+    pub fn call(
         self: &Arc<Self>,
         mut request: Request<Incoming>,
-    ) -> impl Future<Output = Response<Leaving<Revocable<Body>, Option<Permit>>>> + use<> {
-        if self.caller.as_ref().is_some_and(|caller| !caller.is_node()) {
+    ) -> BoxFuture<'static, Response<Answer>> {
+        let Checked { origin, sheddable, permit } = self.check(&mut request);
+        let permit = match permit {
+            Ok(permit) => permit,
+            Err(refusal) => return origin.refuse(refusal.into_response(), sheddable),
+        };
+        let this = self.clone();
+        // The rest waits for the first poll, which a call that is cancelled at once never gets.
+        Box::pin(async move {
+            let (buffers, pass, path) =
+                (origin.buffers.clone(), origin.pass.clone(), request.uri().path());
+            let (is_stream, most_bytes) =
+                (matches!(path, SUBSCRIBE | LED_CHANGES), grpc_rules::most_bytes(path));
+            let guard = |body| Revocable {
+                body: buffers.receive(body, is_stream, most_bytes),
+                pass: pass.clone(),
+            };
+            let response = this.dispatch(request.map(guard), origin).await;
+            buffers.send(response.map(|body| Revocable { body, pass }), sheddable, Some(permit))
+        })
+    }
+
+    /// Takes out of the request whatever nothing behind this may see.
+    pub fn check<B>(&self, request: &mut Request<B>) -> Checked {
+        if !self.may_be_node() {
             NODES_HEADERS.iter().for_each(|&name| _ = request.headers_mut().remove(name));
         }
-        let user = self.caller.as_ref().and_then(|caller| caller.relayed_for(&request));
-        let is_grpc = grpc_rules::check_is_grpc(&request);
+        let user = request.headers().get(RELAYED_FOR).and_then(|it| self.user_named(it.as_bytes()));
+        let is_grpc = grpc_rules::check_is_grpc(request);
         // It only says how a message would be compressed. One that is, is refused as it arrives.
         request.headers_mut().remove("grpc-encoding");
         // Before the credentials, which another cluster would refuse for good.
         let is_for_us = self.front.check_addressee(request.headers()).map_err(Refusal::Misdirected);
-        let is_known = self.check_name(&request);
+        let is_known = self.check_name(request);
         // Even what is not gRPC counts against the connection's limits.
-        let admitted = self.admit(&mut request, user.as_ref());
+        let admitted = self.admit(request, user.as_ref());
         let pass = admitted.as_ref().ok().and_then(|(pass, _)| pass.clone());
         let is_for_us = is_known.map_err(|it| self.refuse_name(it, pass.is_some())).and(is_for_us);
         let path = request.uri().path();
@@ -138,45 +183,49 @@ impl Connection {
         };
         let payer = user.clone().or(pass.clone());
         let buffers = shares.of(payer.as_ref());
-        let (sheddable, is_stream) = (
-            Sheddable::of(path, pass.as_deref()),
-            matches!(path, STREAM | SUBSCRIBE | LED_CHANGES),
-        );
-        let most_bytes = grpc_rules::most_bytes(path);
+        let sheddable = Sheddable::of(path, pass.as_deref());
         let admitted =
             is_grpc.map_err(Refusal::Http).and(is_for_us).and(admitted.map_err(Refusal::Grpc));
-        let admitted = admitted.map(|(_, permit)| (self.account_of(user.as_ref()), permit));
-        let this = self.clone();
-        // The rest waits for the first poll, which a call that is cancelled at once never gets.
-        async move {
-            let (account, permit) = match admitted {
-                Ok(admitted) => admitted,
-                Err(refusal) => {
-                    drop(request);
-                    let response = refusal.into_response().map(|body| Revocable { body, pass });
-                    return buffers.send(response, sheddable, None);
-                }
-            };
-            let _counted =
-                match unary_writes::admit(&request, &account, this.is_forwarded(&request)).await {
-                    Ok(counted) => counted,
-                    Err(no_room) => {
-                        drop(request);
-                        let response = no_room.respond().await.map(|body| Revocable { body, pass });
-                        return buffers.send(response, sheddable, Some(permit));
-                    }
-                };
-            let origin = Origin { account, buffers: buffers.clone(), pass: pass.clone(), payer };
-            let guard = |body| Revocable {
-                body: buffers.receive(body, is_stream, most_bytes),
-                pass: pass.clone(),
-            };
-            let response = this.dispatch(request.map(guard), origin).await;
-            buffers.send(response.map(|body| Revocable { body, pass }), sheddable, Some(permit))
-        }
+        let origin = Origin { account: self.account_of(user.as_ref()), buffers, pass, payer };
+        Checked { origin, sheddable, permit: admitted.map(|(_, permit)| permit) }
     }
 
-    fn check_name(&self, request: &Request<Incoming>) -> Result<(), Error> {
+    /// For a call whose headers are those of one that has passed [the checks](Self::check).
+    pub fn admit_again(
+        &self,
+        Terms { context, is_forwarded }: &Terms,
+    ) -> Result<Permit, BoxFuture<'static, Response<Answer>>> {
+        let permit = match is_forwarded {
+            true => self.slot.admit_relayed(context.payer.as_ref()),
+            false => self.slot.admit_another(context.payer.as_ref()),
+        };
+        permit.map_err(|error| {
+            let crate::api::Context { account, buffers, pass, payer, .. } = context.clone();
+            let refusal = Refusal::Grpc(error).into_response();
+            Origin { account, buffers, pass, payer }.refuse(refusal, Sheddable::Yes)
+        })
+    }
+
+    /// What a call is charged to, if the node with `pass` makes it for the user with this name. The last is its payer.
+    pub fn room_of(
+        &self,
+        user: &[u8],
+        pass: &Option<Arc<Pass>>,
+    ) -> (Arc<Account>, Buffers, Option<Arc<Pass>>) {
+        let user = self.user_named(user);
+        let (account, payer) = (self.account_of(user.as_ref()), user.or(pass.clone()));
+        (account, self.buffers.of(payer.as_ref()), payer)
+    }
+
+    pub fn may_be_node(&self) -> bool {
+        self.caller.as_ref().is_none_or(Caller::is_node)
+    }
+
+    fn user_named(&self, name: &[u8]) -> Option<Arc<Pass>> {
+        self.caller.as_ref()?.relayed_for(name)
+    }
+
+    fn check_name<B>(&self, request: &Request<B>) -> Result<(), Error> {
         let path = request.uri().path();
         if path.starts_with(CONTROL) {
             return Ok(());
@@ -219,14 +268,14 @@ impl Connection {
         }
     }
 
-    fn is_forwarded(&self, request: &Request<Incoming>) -> bool {
+    pub fn is_forwarded<B>(&self, request: &Request<B>) -> bool {
         request.headers().contains_key(RELAYED_FOR) && request.uri().path() != FOLLOW
     }
 
     /// `user` is whom another node has made the call for.
-    fn admit(
+    fn admit<B>(
         &self,
-        request: &mut Request<Incoming>,
+        request: &mut Request<B>,
         user: Option<&Arc<Pass>>,
     ) -> Result<(Option<Arc<Pass>>, Permit), Error> {
         let need = Need::of_grpc(request.uri().path());

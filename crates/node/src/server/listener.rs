@@ -27,6 +27,7 @@ use crate::server::limits::buffers::{BufferBudget, ConnectionBuffers};
 use crate::server::limits::connections::ConnectionBudget;
 use crate::server::limits::handshakes::{Handshake, Handshakes};
 use crate::server::limits::slot::ConnectionSlot;
+use crate::server::rounds::Rounds;
 use crate::server::threads::Threads;
 use crate::telemetry::metrics::Metrics;
 use crate::transport::{self, Connector, HandshakeError};
@@ -106,7 +107,7 @@ enum Arrival {
 
 impl Listener {
     pub async fn run(self, mut door: Door, pause: Arc<Pause>) {
-        let mut threads = Threads::new(pause);
+        let mut threads = Threads::new(self.front.clone(), pause);
         let listener = Arc::new(self);
         while let Some((stream, from)) =
             listener.closing.run_until_cancelled(door.accept(&listener.connections)).await
@@ -121,8 +122,9 @@ impl Listener {
             ));
             let (listener, stream) = (listener.clone(), stream.into_std());
             thread.runtime.clone().spawn(async move {
-                let _thread = thread;
-                let serve = async { listener.serve(TcpStream::from_std(stream?)?, slot).await };
+                let serve = async {
+                    listener.serve(TcpStream::from_std(stream?)?, slot, &thread.rounds).await
+                };
                 if let Err(error) = serve.await {
                     tracing::debug!(%from, %error, "connection ended");
                 }
@@ -134,9 +136,11 @@ impl Listener {
         &self,
         stream: TcpStream,
         slot: Arc<ConnectionSlot>,
+        rounds: &Rounds,
     ) -> Result<(), HandshakeError> {
         stream.set_nodelay(true)?;
-        let link = slot.provisional.run(self.receive(stream, &slot)).await.transpose()?.flatten();
+        let link =
+            slot.provisional.run(self.receive(stream, &slot, rounds)).await.transpose()?.flatten();
         drop(slot);
         match (link, self.connector.get()) {
             (Some(link), Some(connector)) => connector.accept(link).await,
@@ -149,6 +153,7 @@ impl Listener {
         &self,
         stream: TcpStream,
         slot: &Arc<ConnectionSlot>,
+        rounds: &Rounds,
     ) -> io::Result<Option<Stream>> {
         let addresses = stream.connect_info();
         match timeout(OPENING, self.sort(stream, &slot.handshake)).await?? {
@@ -166,7 +171,7 @@ impl Listener {
                     caller,
                     has_carried_data: false.into(),
                 };
-                self.clients.track_future(client.serve(stream)).await?;
+                self.clients.track_future(client.serve(stream, rounds)).await?;
                 Ok(None)
             }
             Arrival::Node(stream) => Ok(Some(stream)),

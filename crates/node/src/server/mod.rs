@@ -1,8 +1,10 @@
 //! The `--listen` port: connections, their credentials, and the limits on what they hold.
 
 pub mod auth;
-mod connection;
+pub mod client;
+pub mod connection;
 pub mod grpc_rules;
 pub mod limits;
 pub mod listener;
+mod rounds;
 pub mod threads;

@@ -9,12 +9,15 @@ use std::sync::Arc;
 use rand::seq::IndexedRandom;
 use tokio::runtime::{Handle, Runtime};
 
+use super::rounds::Rounds;
+use crate::api::Front;
 use crate::os::process;
 use crate::os::runtime::{self, Pause};
 
 const CONNECTIONS_PER_THREAD: usize = 64;
 
 pub struct Threads {
+    front: Arc<Front>,
     pause: Arc<Pause>,
     /// Each open connection holds its thread.
     started: Vec<Arc<Thread>>,
@@ -22,12 +25,19 @@ pub struct Threads {
 
 pub struct Thread {
     pub runtime: Handle,
+    pub(super) rounds: Rounds,
+}
+
+impl Thread {
+    fn on(runtime: Handle, front: &Arc<Front>) -> Arc<Thread> {
+        Arc::new(Thread { rounds: Rounds::start(front.clone(), &runtime), runtime })
+    }
 }
 
 impl Threads {
     /// The first is the calling one, which also runs whatever belongs to no connection.
-    pub fn new(pause: Arc<Pause>) -> Threads {
-        Threads { pause, started: vec![Arc::new(Thread { runtime: Handle::current() })] }
+    pub fn new(front: Arc<Front>, pause: Arc<Pause>) -> Threads {
+        Threads { started: vec![Thread::on(Handle::current(), &front)], front, pause }
     }
 
     /// One of those with the fewest connections.
@@ -38,7 +48,7 @@ impl Threads {
             match runtime::start(self.pause.clone()) {
                 Ok(runtime) => {
                     let runtime: &Runtime = Box::leak(Box::new(runtime));
-                    self.started.push(Arc::new(Thread { runtime: runtime.handle().clone() }));
+                    self.started.push(Thread::on(runtime.handle().clone(), &self.front));
                 }
                 Err(error) => tracing::warn!(%error, "cannot start another thread for clients"),
             }

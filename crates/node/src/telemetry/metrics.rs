@@ -42,6 +42,7 @@ pub struct Metrics {
     pub subscriptions: SubscriptionMetrics,
     pub feeds: FeedMetrics,
     pub forwarded: Counter,
+    pub forwarded_on_streams: Counter,
     pub lookups: PoolMetrics,
     pub fetches: PoolMetrics,
     pub log_bytes: Gauge,
@@ -73,6 +74,7 @@ impl Default for Metrics {
             subscriptions: SubscriptionMetrics::default(),
             feeds: FeedMetrics::default(),
             forwarded: Counter::default(),
+            forwarded_on_streams: Counter::default(),
             lookups: PoolMetrics::default(),
             fetches: PoolMetrics::default(),
             log_bytes: Gauge::default(),
@@ -142,6 +144,7 @@ impl Exporter {
         out.add("flotilla_feed_changes", "Changes sent to feeds", &own.feeds.changes)?;
         out.add("flotilla_feed_read_bytes", "What feeds read of the store, to catch up and to find what has expired", &own.feeds.read_bytes)?;
         out.add("flotilla_forwarded", "Calls passed on to another node", &own.forwarded)?;
+        out.add("flotilla_forwarded_on_streams", "Those that shared a stream to that node", &own.forwarded_on_streams)?;
         out.add("flotilla_log_bytes", "Size of the shared log on disk", &own.log_bytes)?;
         out.add("flotilla_disk_free_bytes", "Free space on the data directory's disk", &own.disk_free_bytes)?;
         out.add("flotilla_purged_through_seconds", "Nothing that was removed before this time is in the node's files; 0 if it cannot say", &own.purged_through_seconds)?;

@@ -5,6 +5,7 @@ mod listings;
 mod open_calls;
 mod refusals;
 mod restores;
+mod sharing;
 mod upkeep;
 mod watching;
 

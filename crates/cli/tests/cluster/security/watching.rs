@@ -11,7 +11,7 @@ use super::{Secured, code};
 use crate::harness::eventually;
 use crate::top::keep_busy;
 
-async fn https_get(secured: &Secured, token: &str, path: &str) -> String {
+pub async fn https_get(secured: &Secured, token: &str, path: &str) -> String {
     let socket = TcpStream::connect(secured.cluster.http(0)).await.unwrap();
     let mut stream = secured.anonymous().open_http(socket).await.unwrap();
     let request = format!("GET {path} HTTP/1.0\r\nauthorization: Bearer {token}\r\n\r\n");

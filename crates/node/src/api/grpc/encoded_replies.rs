@@ -55,10 +55,21 @@ impl EncodedReplies {
         match (self.count, other.count) {
             (_, 0) => {}
             (0, _) => *self = other,
-            _ => {
-                self.bytes.extend_from_slice(&other.bytes[PREFIX_BYTES..]);
-                self.count += other.count;
-            }
+            _ => self.extend(other.members(), other.count),
+        }
+    }
+
+    /// The replies so far, as members of a `StreamReply`.
+    pub fn members(&self) -> &[u8] {
+        self.bytes.get(PREFIX_BYTES..).unwrap_or_default()
+    }
+
+    /// `members` holds `count` replies.
+    pub fn extend(&mut self, members: &[u8], count: usize) {
+        if count > 0 {
+            self.bytes.reserve(members.len() + FIRST_CAPACITY);
+            self.buffer().extend_from_slice(members);
+            self.count += count;
         }
     }
 

@@ -12,7 +12,7 @@ use std::task::{Context, Poll, ready};
 
 use axum::body::{Body, BodyDataStream};
 use axum::response::Response;
-use bytes::{BufMut, Bytes};
+use bytes::Bytes;
 use flotilla_proto::MAX_MESSAGE_BYTES;
 use flotilla_proto::wire::Fields;
 use flotilla_types::limits::REPLY_BYTES;
@@ -117,7 +117,9 @@ pub fn respond(
     };
     // Trailers end a body, so nothing is asked for after the first.
     let frames = replies.chain(futures::stream::once(async { Err(Status::ok("")) })).map(|reply| {
-        Ok::<_, Infallible>(reply.map_or_else(|status| trailers(&status), Frame::data))
+        Ok::<_, Infallible>(
+            reply.map_or_else(|status| Frame::trailers(trailers_of(&status)), Frame::data),
+        )
     });
     let mut response = Response::new(Body::new(StreamBody::new(frames)));
     response.headers_mut().insert(CONTENT_TYPE, GRPC_CONTENT_TYPE);
@@ -158,18 +160,22 @@ fn length_of_member(members: &[u8]) -> usize {
     1 + prost::length_delimiter_len(length) + length
 }
 
+pub fn prefix_for(length: usize) -> [u8; PREFIX_BYTES] {
+    let [a, b, c, d] = (length as u32).to_be_bytes();
+    [0, a, b, c, d]
+}
+
 fn frame(length: usize, write: impl FnOnce(&mut Vec<u8>)) -> Bytes {
     let mut bytes = Vec::with_capacity(PREFIX_BYTES + length);
-    bytes.put_u8(0);
-    bytes.put_u32(length as u32);
+    bytes.extend_from_slice(&prefix_for(length));
     write(&mut bytes);
     bytes.into()
 }
 
-fn trailers(status: &Status) -> Frame<Bytes> {
+pub fn trailers_of(status: &Status) -> HeaderMap {
     let mut trailers = HeaderMap::new();
     status.add_header(&mut trailers).expect("a status is escaped for its headers");
-    Frame::trailers(trailers)
+    trailers
 }
 
 #[cfg(test)]

@@ -1,4 +1,5 @@
-//! The unary methods of `Store`, from a call's body to its answer.
+//! The unary methods of `Store`. Those that a stream could carry too are [rows](crate::api::rows), and the others are
+//! answered here.
 //!
 //! They bypass axum and tonic, whose routing, boxed futures and two buffers of 8 KiB cost a call more than
 //! all its other work on three nodes. A call that waits keeps neither its headers nor its body.
@@ -22,8 +23,6 @@ use crate::api::{Context, Front};
 
 #[derive(Clone, Copy)]
 pub enum Method {
-    /// One that a stream could carry too.
-    Call(fn(Bytes) -> Result<Request, Status>),
     ListPartitions,
     ReadMany,
     Routes,
@@ -31,26 +30,59 @@ pub enum Method {
 
 impl Method {
     pub fn at(path: &str) -> Option<Method> {
-        Some(Method::Call(match path.strip_prefix("/flotilla.v1.Store/")? {
-            "Get" => |it| query(decode::<v1::GetRequest>(it)?),
-            "Scan" => |it| query(decode::<v1::ScanRequest>(it)?),
-            "ReverseScan" => |it| query(Reversed(decode(it)?)),
-            "Read" => |it| query(decode::<v1::ReadRequest>(it)?),
-            "ReadLog" => |it| query(decode::<v1::ReadLogRequest>(it)?),
-            "ListLogs" => |it| query(decode::<v1::ListLogsRequest>(it)?),
-            "Put" => |it| write(decode::<v1::PutRequest>(it)?),
-            "Delete" => |it| write(decode::<v1::DeleteRequest>(it)?),
-            "Increment" => |it| write(decode::<v1::IncrementRequest>(it)?),
-            "Append" => |it| write(decode::<v1::AppendRequest>(it)?),
-            "Trim" => |it| write(decode::<v1::TrimRequest>(it)?),
-            "SetMaxAge" => |it| write(decode::<v1::SetMaxAgeRequest>(it)?),
-            "Batch" => |it| write(decode::<v1::BatchRequest>(it)?),
-            "BatchIf" => |it| write(decode::<v1::BatchIfRequest>(it)?),
-            "ListPartitions" => return Some(Method::ListPartitions),
-            "ReadMany" => return Some(Method::ReadMany),
-            "Routes" => return Some(Method::Routes),
+        match path.strip_prefix("/flotilla.v1.Store/")? {
+            "ListPartitions" => Some(Method::ListPartitions),
+            "ReadMany" => Some(Method::ReadMany),
+            "Routes" => Some(Method::Routes),
+            _ => None,
+        }
+    }
+}
+
+/// A method whose calls are rows.
+#[derive(Clone, Copy)]
+pub struct Kind {
+    field: u8,
+    decode: fn(Bytes) -> Result<Request, Status>,
+}
+
+impl Kind {
+    pub fn at(path: &[u8]) -> Option<Kind> {
+        let (field, decode): (_, fn(_) -> _) = match path.strip_prefix(b"/flotilla.v1.Store/")? {
+            b"Get" => (2, |it| query(decode::<v1::GetRequest>(it)?)),
+            b"Scan" => (3, |it| query(decode::<v1::ScanRequest>(it)?)),
+            b"Put" => (4, |it| write(decode::<v1::PutRequest>(it)?)),
+            b"Delete" => (5, |it| write(decode::<v1::DeleteRequest>(it)?)),
+            b"Increment" => (6, |it| write(decode::<v1::IncrementRequest>(it)?)),
+            b"Append" => (7, |it| write(decode::<v1::AppendRequest>(it)?)),
+            b"Read" => (8, |it| query(decode::<v1::ReadRequest>(it)?)),
+            b"Trim" => (9, |it| write(decode::<v1::TrimRequest>(it)?)),
+            b"SetMaxAge" => (10, |it| write(decode::<v1::SetMaxAgeRequest>(it)?)),
+            b"Batch" => (11, |it| write(decode::<v1::BatchRequest>(it)?)),
+            b"ReverseScan" => (12, |it| query(Reversed(decode(it)?))),
+            b"ReadLog" => (13, |it| query(decode::<v1::ReadLogRequest>(it)?)),
+            b"ListLogs" => (14, |it| query(decode::<v1::ListLogsRequest>(it)?)),
+            b"BatchIf" => (16, |it| write(decode::<v1::BatchIfRequest>(it)?)),
             _ => return None,
-        }))
+        };
+        Some(Kind { field, decode })
+    }
+
+    /// The one that its request has in a `Call`.
+    pub fn field(self) -> u8 {
+        self.field
+    }
+
+    pub fn is_write(self) -> bool {
+        Kind::is_write_field(self.field)
+    }
+
+    pub fn is_write_field(field: u8) -> bool {
+        matches!(field, 4..=7 | 9..=11 | 16)
+    }
+
+    pub fn decode(self, message: Bytes) -> Result<Request, Status> {
+        (self.decode)(message)
     }
 }
 
@@ -73,11 +105,6 @@ impl Front {
         let message = body.only().await?;
         let context = context.map_err(status_from_error);
         match method {
-            Method::Call(decode) => {
-                let ((context, membership), request) = (context?, decode(message)?);
-                let response = self.unary(&context, &membership, request).await;
-                Ok(encode_fields(&response.map_err(status_from_error)?))
-            }
             Method::ListPartitions => {
                 let ((context, membership), request) = (context?, decode(message)?);
                 let page = Box::pin(self.list_partitions(&context, &membership, request)).await;
@@ -137,5 +164,30 @@ impl hyper::body::Body for Success {
             }
             Success::Nothing => None,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flotilla_security::{Need, Role};
+    use prost::Message;
+
+    use super::*;
+
+    #[test]
+    fn each_kind_has_its_own_field_in_a_call_and_needs_the_role_that_it_is_taken_to() {
+        let schema =
+            prost_types::FileDescriptorSet::decode(flotilla_proto::DESCRIPTOR_SET).unwrap();
+        let public = schema.file.iter().filter(|it| it.package() == "flotilla.v1");
+        let call = public.flat_map(|it| &it.message_type).find(|it| it.name() == "Call").unwrap();
+        for field in call.field.iter().filter(|it| !["tag", "list_partitions"].contains(&it.name()))
+        {
+            let words = field.name().split('_').map(|it| it[..1].to_uppercase() + &it[1..]);
+            let path = format!("/flotilla.v1.Store/{}", String::from_iter(words));
+            let kind = Kind::at(path.as_bytes()).expect(&path);
+            assert_eq!(i32::from(kind.field()), field.number(), "{path}");
+            let role = if kind.is_write() { Role::Write } else { Role::Read };
+            assert_eq!(Need::of_grpc(&path), Need::Role(role), "{path}");
+        }
     }
 }

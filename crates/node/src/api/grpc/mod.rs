@@ -3,40 +3,34 @@
 mod backup;
 pub mod encoded_replies;
 pub mod framing;
-mod gathering;
 mod health;
 mod listing;
 pub mod methods;
-pub mod paced_refusals;
 mod read_many;
-pub mod shedding;
-mod stream;
 mod subscribing;
-mod unary;
+pub mod unary;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::extract::{Request as Call, State};
 use axum::routing::any;
 use flotilla_proto::v1::backup_server::BackupServer;
 use flotilla_proto::v1::store_server;
-use flotilla_proto::{DESCRIPTOR_SET, MAX_MESSAGE_BYTES, status_from_error};
+use flotilla_proto::{DESCRIPTOR_SET, MAX_MESSAGE_BYTES};
 use futures::stream::BoxStream;
+use tonic::Status;
 use tonic::service::Routes;
-use tonic::{Request, Status};
 use tonic_health::ServingStatus;
 use tonic_health::server::HealthReporter;
 
 use self::backup::BackupService;
-use self::framing::{Messages, respond};
-use self::stream::Exchange;
-use super::{Front, Origin};
+use self::framing::respond;
+use super::Front;
 
 type Replies<T> = BoxStream<'static, Result<T, Status>>;
 
-/// All but the [unary methods](methods) of `Store`.
+/// All but the [rows](super::rows), and the other [unary methods](methods) of `Store`.
 /// Also starts the task that keeps the health service up to date, and closes idle forwarding.
 pub fn services(front: Arc<Front>) -> Routes {
     let reporter = HealthReporter::new();
@@ -67,7 +61,6 @@ pub fn services(front: Arc<Front>) -> Routes {
             "/flotilla.v1.Feed/LedChanges",
             any(async |front, call| respond(subscribing::led_changes(front, call))),
         )
-        .route("/flotilla.v1.Store/Stream", any(async |front, call| respond(stream(front, call))))
         .with_state(front.clone());
     Routes::from(Routes::default().into_axum_router().merge(lasting))
         .add_service(backup.max_decoding_message_size(MAX_MESSAGE_BYTES))
@@ -92,12 +85,4 @@ async fn tend(front: Arc<Front>, health: HealthReporter) {
         front.relays.end_unread();
         tokio::time::sleep(Duration::from_millis(500)).await;
     }
-}
-
-fn stream(State(front): State<Arc<Front>>, call: Call) -> Result<Exchange, Status> {
-    let call = Request::from_http(call);
-    let (context, _) = front
-        .context_in_any_epoch(call.metadata(), Origin::of(&call))
-        .map_err(status_from_error)?;
-    Ok(front.stream(context, Messages::new(call.into_inner())))
 }

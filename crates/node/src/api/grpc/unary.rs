@@ -97,17 +97,19 @@ fn bytes_of(request: &Request) -> usize {
 fn check_unaltered(call: &Call, fingerprint: Option<u32>) -> Result<(), Error> {
     match &call.operation {
         Operation::Write(command) if Some(command.fingerprint().into()) != fingerprint => {
-            static WARNED_AT: Mutex<Option<Instant>> = Mutex::new(None);
-            let mut warned_at = WARNED_AT.lock();
-            if warned_at.is_none_or(|then| then.elapsed() >= Duration::from_secs(1)) {
-                *warned_at = Some(Instant::now());
-                tracing::warn!(
-                    "a write was altered in memory, here or on the node that forwarded it"
-                );
-            }
+            warn_of_alteration();
             Err(Error::NoQuorum)
         }
         _ => Ok(()),
+    }
+}
+
+pub fn warn_of_alteration() {
+    static WARNED_AT: Mutex<Option<Instant>> = Mutex::new(None);
+    let mut warned_at = WARNED_AT.lock();
+    if warned_at.is_none_or(|then| then.elapsed() >= Duration::from_secs(1)) {
+        *warned_at = Some(Instant::now());
+        tracing::warn!("a write was altered in memory, here or on the node that forwarded it");
     }
 }
 

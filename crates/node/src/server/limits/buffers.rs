@@ -19,13 +19,14 @@ use flotilla_multiraft::admission::{Budget, Load, Permit};
 use flotilla_proto::status_from_error;
 use flotilla_security::{Need, Pass, Role};
 use flotilla_types::{Error, Limit};
+use hyper::Response;
 use hyper::body::{Body, Frame};
-use hyper::{HeaderMap, Response};
 use tokio::time::{Sleep, sleep};
 use tonic::Status;
 
 use super::by_pass::ByPass;
 use super::refusals::refuse;
+use crate::api::grpc::framing::trailers_of;
 use crate::server::grpc_rules;
 
 /// A call may have one message smaller than this in transit without its being counted.
@@ -33,7 +34,7 @@ pub const FREE_BYTES: usize = 8 << 10;
 /// A gRPC message follows a flag and its length.
 pub const PREFIX_BYTES: usize = 5;
 /// For a request to arrive, or on the batched stream for one message. The largest batch needs 0.6 Mbit/s.
-const ARRIVAL_LIMIT: Duration = Duration::from_secs(60);
+pub const ARRIVAL_LIMIT: Duration = Duration::from_secs(60);
 
 /// A node's, with a share for each credential.
 pub struct BufferBudget {
@@ -105,6 +106,19 @@ impl Buffers {
         }
     }
 
+    /// Charges whole messages for as long as they are kept.
+    pub fn weigh(&self, data: Bytes, sheddable: Sheddable) -> Result<Bytes, Status> {
+        if data.len() < FREE_BYTES {
+            return Ok(data);
+        }
+        let (mut permit, load) = (self.permit(), Load::bytes(data.len()));
+        match sheddable {
+            Sheddable::Yes => permit.grow(load).map_err(refusal)?,
+            Sheddable::No => permit.resize(load),
+        }
+        Ok(Bytes::from_owner(Charged { data, _permit: permit }))
+    }
+
     /// `held` is kept until the answer has ended.
     pub fn send<B, H>(
         self,
@@ -130,7 +144,12 @@ impl Sheddable {
     pub fn of(path: &str, pass: Option<&Pass>) -> Sheddable {
         let only_reads = matches!(Need::of_grpc(path), Need::Nothing | Need::Role(Role::Read))
             && path != "/flotilla.v1.Store/Stream";
-        match only_reads || pass.is_some_and(|pass| !pass.covers_data(Role::Write)) {
+        if only_reads { Sheddable::Yes } else { Sheddable::for_outcomes(pass) }
+    }
+
+    /// For a call that may carry writes.
+    pub fn for_outcomes(pass: Option<&Pass>) -> Sheddable {
+        match pass.is_some_and(|pass| !pass.covers_data(Role::Write)) {
             true => Sheddable::Yes,
             false => Sheddable::No,
         }
@@ -145,6 +164,10 @@ pub fn grow(permit: &mut Permit, bytes: usize) -> Result<(), Error> {
     }
     permit.resize(total);
     Ok(())
+}
+
+pub fn overdue() -> Status {
+    Status::deadline_exceeded("the request is overdue")
 }
 
 fn refusal(limit: Limit) -> Status {
@@ -213,7 +236,7 @@ impl<B: Body<Data = Bytes, Error: Into<BoxError>> + Unpin> Body for Arriving<B> 
     ) -> Poll<Option<Result<Frame<Bytes>, Status>>> {
         let Poll::Ready(frame) = Pin::new(&mut self.body).poll_frame(context) else {
             ready!(self.poll_overdue(context));
-            return Poll::Ready(Some(Err(Status::deadline_exceeded("the request is overdue"))));
+            return Poll::Ready(Some(Err(overdue())));
         };
         Poll::Ready(frame.map(|frame| {
             let frame = frame.map_err(|error| Status::from_error(error.into()))?;
@@ -248,24 +271,11 @@ impl AsRef<[u8]> for Charged {
 
 impl<B, H> Leaving<B, H> {
     /// A frame of data holds whole messages, so the call can end in its place.
-    fn weigh(&mut self, frame: Frame<Bytes>) -> Result<Frame<Bytes>, Status> {
-        let Some(data) = frame.data_ref().filter(|data| data.len() >= FREE_BYTES).cloned() else {
-            return Ok(frame);
-        };
-        let (mut permit, load) = (self.buffers.permit(), Load::bytes(data.len()));
-        let room = match self.sheddable {
-            Sheddable::Yes => permit.grow(load).map_err(refusal),
-            Sheddable::No => {
-                permit.resize(load);
-                Ok(())
-            }
-        };
-        match room {
-            Ok(()) => Ok(Frame::data(Bytes::from_owner(Charged { data, _permit: permit }))),
-            Err(refusal) => {
-                let mut trailers = HeaderMap::new();
-                refusal.add_header(&mut trailers).map(|()| Frame::trailers(trailers))
-            }
+    fn weigh(&self, frame: Frame<Bytes>) -> Frame<Bytes> {
+        match frame.into_data().map(|data| self.buffers.weigh(data, self.sheddable)) {
+            Ok(Ok(data)) => Frame::data(data),
+            Ok(Err(refusal)) => Frame::trailers(trailers_of(&refusal)),
+            Err(trailers) => trailers,
         }
     }
 }
@@ -279,7 +289,7 @@ impl<B: Body<Data = Bytes, Error = Status> + Unpin, H: Unpin> Body for Leaving<B
         context: &mut Context,
     ) -> Poll<Option<Result<Frame<Bytes>, Status>>> {
         let frame = ready!(Pin::new(&mut self.body).poll_frame(context));
-        Poll::Ready(frame.map(|frame| self.weigh(frame?)))
+        Poll::Ready(frame.map(|frame| Ok(self.weigh(frame?))))
     }
 
     fn is_end_stream(&self) -> bool {

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use flotilla_security::Pass;
+use foldhash::HashMap;
 use parking_lot::Mutex;
 
-pub struct ByPass<T>(Mutex<Vec<(Arc<Pass>, T)>>);
+/// By the address of the pass in memory.
+pub struct ByPass<T>(Mutex<HashMap<usize, (Arc<Pass>, T)>>);
 
 impl<T> Default for ByPass<T> {
     fn default() -> Self {
@@ -16,12 +18,12 @@ impl<T> Default for ByPass<T> {
 impl<T: Clone> ByPass<T> {
     pub fn get_or_make(&self, pass: &Arc<Pass>, make: impl FnOnce() -> T) -> T {
         let mut all = self.0.lock();
-        if let Some((_, share)) = all.iter().find(|(known, _)| Arc::ptr_eq(known, pass)) {
+        if let Some((_, share)) = all.get(&Arc::as_ptr(pass).addr()) {
             return share.clone();
         }
-        all.retain(|(known, _)| !known.is_revoked());
+        all.retain(|_, (known, _)| !known.is_revoked());
         let share = make();
-        all.push((pass.clone(), share.clone()));
+        all.insert(Arc::as_ptr(pass).addr(), (pass.clone(), share.clone()));
         share
     }
 }

@@ -13,4 +13,3 @@ pub mod read_limit;
 pub mod refusals;
 pub mod screen;
 pub mod slot;
-pub mod unary_writes;

@@ -147,7 +147,17 @@ impl ConnectionSlot {
         user: Option<&Arc<Pass>>,
     ) -> Result<Permit, Error> {
         self.establish(Class::CONNECTION.for_forwarding(), node).map_err(refuse)?;
+        self.admit_relayed(user)
+    }
+
+    /// Likewise on a connection that has room of its own already.
+    pub fn admit_relayed(&self, user: Option<&Arc<Pass>>) -> Result<Permit, Error> {
         self.acquire(Class::CALL.for_forwarding(), user).map_err(refuse)
+    }
+
+    /// For a call for data, on a connection that has had one admitted.
+    pub fn admit_another(&self, pass: Option<&Arc<Pass>>) -> Result<Permit, Error> {
+        self.acquire(Class::CALL, pass).map_err(refuse)
     }
 
     /// For a call that needs no credentials, or whose credentials cover no data.

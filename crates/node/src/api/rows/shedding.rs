@@ -3,15 +3,17 @@
 //! Only the tag, the kind and the request id of each call are read, so refusing a batch of a thousand steps costs
 //! as little as refusing a put.
 
+use flotilla_proto::wire::Sink;
 use flotilla_types::RequestId;
 use prost::encoding::{WireType, decode_key, decode_varint};
+
+use crate::api::grpc::methods::Kind;
 
 /// Of `StreamRequest`.
 const TIMEOUT_FIELD: u32 = 1;
 const CALL_FIELD: u32 = 2;
 /// Of `Call`.
 const TAG_FIELD: u32 = 1;
-const WRITE_FIELDS: [u32; 8] = [4, 5, 6, 7, 9, 10, 11, 16];
 /// Of each kind of write.
 const REQUEST_ID_FIELD: u32 = 2;
 
@@ -83,13 +85,20 @@ pub fn request_id(mut write: &[u8]) -> Option<RequestId> {
     })
 }
 
+/// The last of a repeated field counts.
+pub fn set_request_id(write: &mut Vec<u8>, id: RequestId) {
+    write.blob(REQUEST_ID_FIELD as u8, &id.0);
+}
+
 /// A call's tag, and its request if that is a write.
 fn outline(mut call: &[u8]) -> Option<(u64, Option<&[u8]>)> {
     let (mut tag, mut write) = (0, None);
     while !call.is_empty() {
         match field(&mut call)? {
             (TAG_FIELD, Value::Number(number)) => tag = number,
-            (kind, Value::Bytes(request)) if WRITE_FIELDS.contains(&kind) => write = Some(request),
+            (kind, Value::Bytes(request)) if u8::try_from(kind).is_ok_and(Kind::is_write_field) => {
+                write = Some(request)
+            }
             _ => {}
         }
     }
@@ -184,7 +193,10 @@ mod tests {
                 .any(|it| (it.name(), it.number() as u32) == ("request_id", REQUEST_ID_FIELD))
         };
         let writes = fields_of("Call").into_iter().filter(|it| has_id(it.type_name()));
-        assert_eq!(Vec::from_iter(writes.map(|it| it.number() as u32)), WRITE_FIELDS);
+        assert_eq!(
+            Vec::from_iter(writes.map(|it| it.number() as u8)),
+            Vec::from_iter((0..=255).filter(|&it| Kind::is_write_field(it)))
+        );
     }
 
     #[test]

@@ -3,12 +3,10 @@
 //! However cheap a refusal is, a client that retries at once will spend a core on them. This way
 //! each of its calls comes back only twenty times a second. A lone refusal is not delayed.
 
-use std::pin::Pin;
-use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use flotilla_multiraft::admission::{Load, Permit};
-use tokio::time::{Sleep, sleep};
+use flotilla_types::Moment;
 
 use crate::api::grpc::encoded_replies::EncodedReplies;
 
@@ -25,8 +23,8 @@ pub fn delay_for(timeout: Duration) -> Duration {
 pub struct PacedRefusals {
     pub waiting: EncodedReplies,
     permit: Permit,
-    /// Since the last were sent.
-    pause: Option<Pin<Box<Sleep>>>,
+    /// Of the pause since the last were sent.
+    pause_ends: Moment,
     /// After the next are sent.
     next_pause: Duration,
 }
@@ -36,7 +34,7 @@ impl PacedRefusals {
         PacedRefusals {
             waiting: EncodedReplies::default(),
             permit,
-            pause: None,
+            pause_ends: Moment(0),
             next_pause: INTERVAL,
         }
     }
@@ -50,45 +48,49 @@ impl PacedRefusals {
         self.next_pause = delay_for(timeout).max(INTERVAL);
     }
 
-    /// Poll it again after adding any.
-    pub fn poll_due(&mut self, context: &mut Context) -> Poll<EncodedReplies> {
-        if self.is_empty() {
-            return Poll::Pending;
-        }
-        let bytes = self.waiting.byte_count();
-        if let Some(pause) = &mut self.pause
+    /// `None` if there are none.
+    pub fn due_at(&self) -> Option<Moment> {
+        (!self.is_empty()).then_some(self.pause_ends)
+    }
+
+    /// Ask again after adding any.
+    pub fn take_due(&mut self, now: impl FnOnce() -> Moment) -> Option<EncodedReplies> {
+        let (due_at, now, bytes) = (self.due_at()?, now(), self.waiting.byte_count());
+        if now < due_at
             && bytes <= MOST_BYTES
             && self.permit.grow(Load::bytes(bytes - self.permit.load().bytes)).is_ok()
         {
-            ready!(pause.as_mut().poll(context));
+            return None;
         }
-        self.pause = Some(Box::pin(sleep(std::mem::replace(&mut self.next_pause, INTERVAL))));
+        self.pause_ends = now + std::mem::replace(&mut self.next_pause, INTERVAL);
         self.permit.resize(Load::default());
-        Poll::Ready(std::mem::take(&mut self.waiting))
+        Some(std::mem::take(&mut self.waiting))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::future::poll_fn;
-
     use flotilla_multiraft::admission::Budget;
     use flotilla_types::{Error, Limit};
-    use tokio::time::Instant;
 
     use super::*;
 
-    #[tokio::test(start_paused = true)]
-    async fn only_refusals_that_follow_others_wait_and_only_while_there_is_room() {
+    #[test]
+    fn only_refusals_that_follow_others_wait_and_only_while_there_is_room() {
         let budget = Budget::new(Limit::Buffers, Load::bytes(10_000));
-        let mut refusals = PacedRefusals::new(budget.permit());
+        let (mut refusals, mut now) = (PacedRefusals::new(budget.permit()), Moment(0));
         // After a rest of this many milliseconds, this many refusals wait for that many.
         for (rest_ms, count, wait_ms) in [(0, 5, 0), (10, 5, 40), (0, 5000, 0), (60, 5, 0)] {
-            sleep(Duration::from_millis(rest_ms)).await;
-            let began = Instant::now();
+            now = now + Duration::from_millis(rest_ms);
+            let began = now;
             refusals.waiting.push_all(0..count, Error::NoQuorum);
-            assert_eq!(poll_fn(|context| refusals.poll_due(context)).await.count(), count as usize);
-            assert_eq!((began.elapsed().as_millis(), budget.used().bytes), (wait_ms, 0));
+            let sent = refusals.take_due(|| now).or_else(|| {
+                now = refusals.due_at().unwrap();
+                assert!(refusals.take_due(|| Moment(now.0 - 1)).is_none());
+                refusals.take_due(|| now)
+            });
+            assert_eq!(sent.unwrap().count(), count as usize);
+            assert_eq!(((now - began).as_millis(), budget.used().bytes), (wait_ms, 0));
         }
     }
 }

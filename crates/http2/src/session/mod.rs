@@ -1,25 +1,28 @@
-//! A connection's state, with no socket or clock: frames come in, calls run, and frames go out.
+//! A connection's state, with no socket or clock: frames come in, calls [run](running), and frames go out.
 //!
 //! Whatever breaks a rule ends the connection, except that a bad request only ends its call. However
-//! a call ends, its future is dropped there and then, so resets can leave no work behind.
+//! a call ends, its future or its row is dropped there and then, so resets can leave no work behind.
+
+mod running;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Wake};
 use std::time::Duration;
 
 use bytes::Buf;
 use foldhash::HashMap;
+use tokio::time::Instant;
 
 use crate::agenda::{Agenda, CONNECTION, Slot};
-use crate::call::{Call, Stop};
+use crate::call::{Call, Polled, Sending, Work};
 use crate::frame::{self, Code, Frame, LARGEST, Output, Violation, setting};
 use crate::head::{self, Fields, Glance, Head};
 use crate::refusals::{Progress, Refusals};
 use crate::respite::Respite;
+use crate::row::Row;
 use crate::window::{self, ReceiveWindow, SendWindows};
-use crate::{Incoming, Limits, Service, hpack};
+use crate::{Incoming, Limits, Service, Start, hpack};
 
 /// Well over the limit on headers, so that a request that is merely too large fails alone.
 const BLOCK_BYTES: usize = 4 * head::MOST_BYTES;
@@ -41,6 +44,10 @@ pub struct Session<S: Service> {
     pub respite: Respite,
     /// Wakes for the connection's own timers, so that a call pays for polling none of them.
     pub own_slot: Arc<Slot>,
+    /// See [`Glance::behind_for`].
+    pub behind_for: Duration,
+    /// No row wants a turn before this.
+    pub alarm: Option<Instant>,
     calls: HashMap<u32, Call<S>>,
     /// Calls to run. Like `starved`, it may still name some that have ended.
     queue: VecDeque<u32>,
@@ -101,6 +108,8 @@ impl<S: Service> Session<S> {
             agenda,
             respite: Respite::None,
             refusals: Refusals::default(),
+            behind_for: Duration::ZERO,
+            alarm: None,
             calls: HashMap::default(),
             queue: VecDeque::new(),
             starved: VecDeque::new(),
@@ -125,6 +134,7 @@ impl<S: Service> Session<S> {
         self.out.go_away(LARGEST, Code::NoError);
         self.out.ping(FAREWELL);
         self.phase = Phase::Warned;
+        self.queue_all(|call| matches!(call.work, Work::Row(_)));
     }
 
     pub fn end_respite_if_due(&mut self, context: &mut Context) {
@@ -168,24 +178,24 @@ impl<S: Service> Session<S> {
             && !self.out.is_flooded()
     }
 
-    pub fn on_frame(&mut self, frame: Frame) -> Result<(), Violation> {
+    pub fn on_frame(&mut self, frame: Frame, shared: &mut S::Shared) -> Result<(), Violation> {
         let broken = |rule| Err(Violation(Code::Protocol, rule));
         match (frame, self.block.take()) {
             (Frame::Data { stream, data, padding, ends }, None) => {
-                return self.on_data(stream, data, padding, ends);
+                return self.on_data(stream, data, padding, ends, shared);
             }
             (Frame::Headers { stream, fragment, is_whole: true, ends }, None) => {
                 check_block(fragment.len())?;
-                return self.on_headers(stream, fragment, ends);
+                return self.on_headers(stream, fragment, ends, shared);
             }
             (Frame::Headers { stream, fragment, ends, .. }, None) => {
                 let block = Block { stream, ends, bytes: Vec::new(), frames: 0 };
-                return self.extend(block, fragment, false);
+                return self.extend(block, fragment, false, shared);
             }
             (Frame::Continuation { stream, fragment, is_last }, Some(block))
                 if stream == block.stream =>
             {
-                return self.extend(block, fragment, is_last);
+                return self.extend(block, fragment, is_last, shared);
             }
             (Frame::Continuation { .. }, None) => return broken("no headers were to be continued"),
             (_, Some(_)) => return broken("a frame interrupts a block of headers"),
@@ -216,19 +226,26 @@ impl<S: Service> Session<S> {
         mut block: Block,
         fragment: &[u8],
         is_last: bool,
+        shared: &mut S::Shared,
     ) -> Result<(), Violation> {
         // Empty frames count too, or they could go on for ever.
         block.frames += 1;
         check_block(block.bytes.len() + fragment.len() + block.frames * frame::HEADER_BYTES)?;
         block.bytes.extend_from_slice(fragment);
         if is_last {
-            return self.on_headers(block.stream, &block.bytes, block.ends);
+            return self.on_headers(block.stream, &block.bytes, block.ends, shared);
         }
         self.block = Some(block);
         Ok(())
     }
 
-    fn on_headers(&mut self, stream: u32, block: &[u8], ends: bool) -> Result<(), Violation> {
+    fn on_headers(
+        &mut self,
+        stream: u32,
+        block: &[u8],
+        ends: bool,
+        shared: &mut S::Shared,
+    ) -> Result<(), Violation> {
         let fields = &mut Fields::default();
         fields.decode(&mut self.decoder, block)?;
         self.blocks += 1 + fields.bytes / BYTES_PER_BLOCK;
@@ -236,41 +253,73 @@ impl<S: Service> Session<S> {
             return Err(Violation(Code::EnhanceYourCalm, "too many headers were sent"));
         }
         if stream <= self.last_stream {
-            return self.on_trailers(stream, Head::of(fields), ends);
+            return self.on_trailers(stream, Head::of(fields), ends, shared);
         }
         self.last_stream = stream;
         self.check_begun(stream)?;
         let has_room = self.phase != Phase::Draining && self.calls.len() < self.limits.calls as _;
-        if has_room && fields.are_whole() && self.try_refusing(stream, fields, ends) {
+        let glance = Glance {
+            fields,
+            new_calls: self.new_calls,
+            behind_for: self.behind_for,
+            is_around_respite: !self.respite.is_over(),
+        };
+        if has_room && fields.are_whole() && self.try_refusing(stream, &glance, ends) {
             return Ok(());
         }
-        let head = Head::of(fields);
-        let bytes_due = head.as_ref().and_then(|head| head.content_length);
-        match head.and_then(Head::into_request).filter(|_| !ends || bytes_due.unwrap_or(0) == 0) {
+        let head = Head::of(fields).filter(Head::is_request);
+        match head.map(|it| it.content_length).filter(|due| !ends || due.unwrap_or(0) == 0) {
             None => self.reset(stream, Code::Protocol),
             Some(_) if !has_room => self.reset(stream, Code::RefusedStream),
-            Some(request) => {
-                let slot = Slot::new(stream, self.agenda.clone());
-                slot.inbox.lock().deliver(&[], 0, ends);
-                self.queue.extend(slot.make_due().then_some(stream));
-                let window = (!ends).then(|| ReceiveWindow::new(self.limits.call_window_bytes));
-                let answer = self.service.call(request.map(|()| Incoming(slot.clone())));
-                let call = Call::new(slot, window, bytes_due, fields.excess_bytes(), answer);
-                self.header_bytes += call.header_bytes;
-                self.calls.insert(stream, call);
-                self.new_calls += 1;
-            }
+            Some(bytes_due) => self.begin(stream, &glance, ends, bytes_due, shared),
         }
         Ok(())
     }
 
+    fn begin(
+        &mut self,
+        stream: u32,
+        glance: &Glance,
+        ends: bool,
+        bytes_due: Option<u64>,
+        shared: &mut S::Shared,
+    ) {
+        let work = match self.service.begin(shared, stream, glance) {
+            Some(Start::Row(state)) => Work::Row(Row::new(state)),
+            Some(Start::Answered(answer)) => {
+                Work::Polled(Polled::new(Slot::deaf(stream, self.agenda.clone()), 0, answer))
+            }
+            None => {
+                let Some(request) = glance.to_request() else {
+                    return self.reset(stream, Code::Protocol);
+                };
+                let slot = Slot::new(stream, self.agenda.clone());
+                slot.inbox.lock().deliver(&[], 0, ends);
+                let answer = self.service.call(request.map(|()| Incoming(slot.clone())));
+                Work::Polled(Polled::new(slot, glance.fields.excess_bytes(), answer))
+            }
+        };
+        if let Work::Polled(polled) = &work {
+            self.header_bytes += polled.header_bytes;
+            self.new_calls += 1;
+        }
+        let runs_now = matches!(work, Work::Row(_)) && !self.out.is_full();
+        let window = (!ends).then(|| ReceiveWindow::new(self.limits.call_window_bytes));
+        let sending = Sending::default();
+        let mut call = Call { window, bytes_due, is_starved: false, sending, work };
+        self.queue.extend((!runs_now && call.make_due()).then_some(stream));
+        self.calls.insert(stream, call);
+        if runs_now {
+            self.run_row(stream, &[], shared);
+        }
+    }
+
     /// Returns whether the service has refused the call.
-    fn try_refusing(&mut self, stream: u32, fields: &Fields, ends: bool) -> bool {
-        let behind_for = Duration::from_micros(self.agenda.behind_micros.load(Relaxed));
-        let is_around_respite = !self.respite.is_over();
-        let glance = Glance { fields, new_calls: self.new_calls, behind_for, is_around_respite };
-        let refusal = self.service.refuse(&glance);
-        if !is_around_respite && let Some(length) = self.service.ask_for_respite() {
+    fn try_refusing(&mut self, stream: u32, glance: &Glance, ends: bool) -> bool {
+        let refusal = self.service.refuse(glance);
+        if !glance.is_around_respite
+            && let Some(length) = self.service.ask_for_respite()
+        {
             self.out.settings(&[(setting::MAX_CONCURRENT_STREAMS, 0)]);
             self.respite = Respite::lasting(length);
             self.own_slot.wake_by_ref();
@@ -286,6 +335,7 @@ impl<S: Service> Session<S> {
         stream: u32,
         head: Option<Head>,
         ends: bool,
+        shared: &mut S::Shared,
     ) -> Result<(), Violation> {
         self.check_begun(stream)?;
         let call = self.calls.get(&stream);
@@ -296,7 +346,7 @@ impl<S: Service> Session<S> {
         if is_open && !head.is_some_and(|head| head.are_trailers()) {
             self.reset(stream, Code::Protocol);
         }
-        self.on_data(stream, &[], 0, true)
+        self.on_data(stream, &[], 0, true, shared)
     }
 
     fn on_data(
@@ -305,6 +355,7 @@ impl<S: Service> Session<S> {
         data: &[u8],
         padding: usize,
         ends: bool,
+        shared: &mut S::Shared,
     ) -> Result<(), Violation> {
         self.check_begun(stream)?;
         let bytes = data.len() + padding;
@@ -326,8 +377,21 @@ impl<S: Service> Session<S> {
             self.reset(stream, Code::Protocol);
             return Ok(());
         }
-        call.slot.inbox.lock().deliver(data, padding, ends);
-        self.queue.extend(call.slot.make_due().then_some(stream));
+        match &mut call.work {
+            Work::Polled(polled) => polled.slot.inbox.lock().deliver(data, padding, ends),
+            Work::Row(row) => {
+                self.window.release(padding, CONNECTION, &mut self.out);
+                if let Some(window) = &mut call.window {
+                    window.release(padding, stream, &mut self.out);
+                }
+                if row.unread.is_empty() && !call.sending.is_held_back() && !self.out.is_full() {
+                    self.run_row(stream, data, shared);
+                    return Ok(());
+                }
+                row.unread.extend_from_slice(data);
+            }
+        }
+        self.queue.extend(call.make_due().then_some(stream));
         Ok(())
     }
 
@@ -338,10 +402,10 @@ impl<S: Service> Session<S> {
             return Ok(());
         }
         if let Some(call) = self.calls.get_mut(&stream) {
-            match window::check_update(*initial + call.credit, bytes) {
+            match window::check_update(*initial + call.sending.credit, bytes) {
                 Ok(bytes) => {
-                    call.credit += bytes;
-                    let is_due = call.is_held_back() && call.slot.make_due();
+                    call.sending.credit += bytes;
+                    let is_due = call.sending.is_held_back() && call.make_due();
                     self.queue.extend(is_due.then_some(stream));
                 }
                 Err(Violation(code, _)) => self.reset(stream, code),
@@ -372,87 +436,6 @@ impl<S: Service> Session<S> {
         }
         self.out.acknowledge_settings();
         Ok(())
-    }
-
-    /// Queues the calls that have been woken. Returns whether the connection itself was.
-    pub fn collect_woken(&mut self) -> bool {
-        if std::mem::take(&mut self.have_windows_grown) {
-            let held_back = self.calls.iter().filter(|(_, call)| call.is_held_back());
-            self.queue.extend(held_back.filter(|(_, call)| call.slot.make_due()).map(|it| it.0));
-        }
-        self.agenda.collect(&mut self.queue)
-    }
-
-    pub fn has_calls_to_run(&self) -> bool {
-        self.refusals.are_due()
-            || !self.queue.is_empty()
-            || (!self.starved.is_empty() && self.send_windows.connection > 0)
-    }
-
-    /// Runs so many of the queued calls in turn, or fewer if the output fills.
-    pub fn run_calls(&mut self, most: usize) {
-        self.blocks = 0;
-        self.refusals.send(&mut self.out);
-        for _ in 0..most {
-            if self.out.is_full() {
-                break;
-            }
-            let starved = self.starved.pop_front_if(|_| self.send_windows.connection > 0);
-            let Some(stream) = starved.or_else(|| self.queue.pop_front()) else { break };
-            let Some(call) = self.calls.get_mut(&stream) else { continue };
-            self.new_calls -= usize::from(!std::mem::replace(&mut call.has_run, true));
-            match starved {
-                Some(_) => call.is_starved = false,
-                None => call.slot.begin_poll(),
-            }
-            match call.run(stream, &mut self.send_windows, &mut self.out) {
-                Stop::Waiting => {}
-                Stop::Starved if std::mem::replace(&mut call.is_starved, true) => {}
-                Stop::Starved => self.starved.push_back(stream),
-                Stop::OutputFull => self.queue.extend(call.slot.make_due().then_some(stream)),
-                Stop::Ended(code) => {
-                    match (code, &call.window) {
-                        (Code::NoError, None) => self.remove(stream),
-                        _ => self.reset(stream, code),
-                    }
-                    continue;
-                }
-            }
-            if call.is_answering() {
-                self.header_bytes -= std::mem::take(&mut call.header_bytes);
-            }
-            let read_bytes = call.slot.inbox.lock().take_read_bytes();
-            self.window.release(read_bytes, CONNECTION, &mut self.out);
-            if let Some(window) = &mut call.window {
-                window.release(read_bytes, stream, &mut self.out);
-            }
-        }
-    }
-
-    fn reset(&mut self, stream: u32, code: Code) {
-        self.out.reset(stream, code);
-        self.last_reset = self.last_reset.max(stream);
-        self.remove(stream);
-    }
-
-    fn remove(&mut self, stream: u32) {
-        let Some(call) = self.calls.remove(&stream) else { return };
-        self.new_calls -= usize::from(!call.has_run);
-        self.header_bytes -= call.header_bytes;
-        let slot = call.slot.clone();
-        drop(call);
-        self.window.release(slot.inbox.lock().take_read_bytes(), CONNECTION, &mut self.out);
-
-        // Neither a burst of calls nor their cancellation may leave much behind.
-        let ample = 4 * self.calls.len() + 64;
-        if self.calls.capacity() > ample {
-            self.calls.shrink_to(ample / 2);
-        }
-        for line in [&mut self.queue, &mut self.starved] {
-            if line.len() > ample {
-                line.retain(|stream| self.calls.contains_key(stream));
-            }
-        }
     }
 }
 

@@ -1,9 +1,8 @@
-//! The task of one connection: it reads, runs the calls that are due, and writes.
+//! One connection: it reads, runs the calls that are due, and writes.
 
 use std::io::{self, ErrorKind};
 use std::mem::MaybeUninit;
 use std::pin::{Pin, pin};
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Wake, Waker, ready};
 use std::time::Duration;
 
@@ -15,7 +14,7 @@ use tokio::time::{Instant, Sleep, sleep, sleep_until};
 use crate::frame::Splitter;
 use crate::held::Held;
 use crate::session::Session;
-use crate::{Limits, Service};
+use crate::{Limits, Service, Turn};
 
 const READ_BYTES: usize = 64 << 10;
 /// After this many reads or writes, the thread's other connections get their turn.
@@ -34,35 +33,19 @@ const SIGN_OF_LIFE_AFTER: Duration = Duration::from_millis(50);
 /// A shorter read may be only a ping, and must not hide that its call cannot answer.
 const SIGN_OF_LIFE_BYTES: usize = 256;
 
-/// Serves calls until the client leaves. Once `closing` is ready, it asks the client to, and returns
-/// when the calls that were begun have ended.
+/// Serves one connection in a task of its own.
 pub async fn serve(
     socket: impl AsyncRead + AsyncWrite + Unpin,
     limits: Limits,
-    service: impl Service,
+    service: impl Service<Shared = ()>,
     closing: impl Future<Output = ()>,
 ) -> io::Result<()> {
-    let session = Session::new(limits, service);
-    session.own_slot.wake_by_ref();
-    let mut connection = Connection {
-        socket,
-        splitter: Splitter::default(),
-        backlog: None,
-        session,
-        held: Held::default(),
-        is_flushed: true,
-        silent_ticks: 0,
-        unanswered_since: None,
-        reading_since: None,
-        tick: pin!(sleep(TICK)),
-        refusals_due: None,
-        due_back: None,
-        closing: Some(pin!(closing)),
-    };
-    std::future::poll_fn(|context| connection.poll(context)).await
+    let mut connection = Connection::new(socket, limits, service, closing);
+    std::future::poll_fn(|context| connection.poll(context, &mut ())).await
 }
 
-struct Connection<'a, T, S: Service, C> {
+/// It needs Tokio's timers, and must be polled with the same waker for as long as it lasts.
+pub struct Connection<T, S: Service, C> {
     socket: T,
     splitter: Splitter,
     /// What is left of the last read, if the session could not take it all.
@@ -76,22 +59,69 @@ struct Connection<'a, T, S: Service, C> {
     unanswered_since: Option<Instant>,
     /// The first read since one found nothing, or when that was due.
     reading_since: Option<Instant>,
-    /// This and the next two wake the session's own slot.
-    tick: Pin<&'a mut Sleep>,
+    /// The last read found nothing, so the waker will tell of the next bytes.
+    awaits_socket: bool,
+    /// This and the next three wake the session's own slot.
+    tick: Pin<Box<Sleep>>,
     /// For all the refusals that are held.
     refusals_due: Option<Pin<Box<Sleep>>>,
-    closing: Option<Pin<&'a mut C>>,
+    /// For all the rows, with its deadline. It is left running when they end, so few calls have to set it.
+    alarm: Option<(Instant, Pin<Box<Sleep>>)>,
+    closing: Option<Pin<Box<C>>>,
     /// Only for a busy connection.
     due_back: Option<Pin<Box<Sleep>>>,
 }
 
-impl<T, S, C> Connection<'_, T, S, C>
+impl<T, S, C> Connection<T, S, C>
 where
     T: AsyncRead + AsyncWrite + Unpin,
     S: Service,
     C: Future<Output = ()>,
 {
-    fn poll(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+    /// Once `closing` is ready, the client is asked to leave.
+    pub fn new(socket: T, limits: Limits, service: S, closing: C) -> Self {
+        let session = Session::new(limits, service);
+        session.own_slot.wake_by_ref();
+        Connection {
+            socket,
+            splitter: Splitter::default(),
+            backlog: None,
+            session,
+            held: Held::default(),
+            is_flushed: true,
+            silent_ticks: 0,
+            unanswered_since: None,
+            reading_since: None,
+            awaits_socket: false,
+            tick: Box::pin(sleep(TICK)),
+            refusals_due: None,
+            alarm: None,
+            due_back: None,
+            closing: Some(Box::pin(closing)),
+        }
+    }
+
+    /// Gives the call an extra turn, if it is still a row. That may have no room. Poll the connection afterwards.
+    pub fn visit_row(
+        &mut self,
+        stream: u32,
+        visit: impl FnOnce(&mut S, &mut S::Row, &mut Turn<S>),
+    ) {
+        self.session.give_turn(stream, &[], visit);
+    }
+
+    /// Ready when the client has left, or has been asked to and the calls that it had begun have ended.
+    pub fn poll(&mut self, context: &mut Context, shared: &mut S::Shared) -> Poll<io::Result<()>> {
+        self.awaits_socket = false;
+        self.poll_unwoken(context, shared)
+    }
+
+    /// The same for a connection whose waker has not been woken, so that its socket need not be asked.
+    pub fn poll_unwoken(
+        &mut self,
+        context: &mut Context,
+        shared: &mut S::Shared,
+    ) -> Poll<io::Result<()>> {
         // Until Tokio has fired the timer, it has not looked at the socket either.
         if let Some(timer) = self.due_back.take_if(|it| it.is_elapsed()) {
             self.reading_since.get_or_insert(timer.deadline());
@@ -99,7 +129,10 @@ where
         let calls_before = self.session.calls_begun();
         for _ in 0..ROUNDS_PER_POLL {
             let was_behind = !self.may_read(context)?;
-            let read = if was_behind { Poll::Pending } else { self.poll_read(context)? };
+            let read = match was_behind || self.awaits_socket {
+                true => Poll::Pending,
+                false => self.poll_read(context, shared)?,
+            };
             if read == Poll::Ready(0) {
                 return Poll::Ready(Ok(()));
             }
@@ -109,7 +142,8 @@ where
             if self.session.collect_woken() {
                 self.tend()?;
             }
-            self.run_calls(context);
+            self.run_calls(context, shared);
+            self.set_alarm();
             let is_blocked = self.poll_write(context)?.is_pending();
             let is_blocked = match read {
                 Poll::Ready(bytes) if !is_blocked => self.show_life(context, bytes)?.is_pending(),
@@ -156,36 +190,47 @@ where
     }
 
     /// Tokio's budget is meant for one call. Shared, it would run out, and have the rest polled in vain.
-    fn run_calls(&mut self, context: &mut Context) {
-        _ = pin!(unconstrained(async { self.session.run_calls(CALLS_PER_ROUND) })).poll(context);
+    fn run_calls(&mut self, context: &mut Context, shared: &mut S::Shared) {
+        let run = async { self.session.run_calls(CALLS_PER_ROUND, shared) };
+        _ = pin!(unconstrained(run)).poll(context);
     }
 
-    fn poll_read(&mut self, context: &mut Context) -> Poll<io::Result<usize>> {
+    fn poll_read(
+        &mut self,
+        context: &mut Context,
+        shared: &mut S::Shared,
+    ) -> Poll<io::Result<usize>> {
         if let Some(backlog) = self.backlog.take() {
-            let rest = self.feed(context, &backlog)?;
+            let rest = self.feed(context, &backlog, shared)?;
             self.backlog = (!rest.is_empty()).then(|| backlog.slice_ref(rest));
             return Poll::Ready(Ok(backlog.len()));
         }
         let mut buffer = [MaybeUninit::uninit(); READ_BYTES];
         let mut buffer = ReadBuf::uninit(&mut buffer);
         let reading_since = self.reading_since.take();
-        ready!(Pin::new(&mut self.socket).poll_read(context, &mut buffer))?;
+        let read = Pin::new(&mut self.socket).poll_read(context, &mut buffer);
+        self.awaits_socket = read.is_pending();
+        ready!(read)?;
         let now = Instant::now();
         let behind = now - *self.reading_since.insert(reading_since.unwrap_or(now));
-        let behind = behind + self.session.respite.on_read(now);
-        self.session.agenda.behind_micros.store(behind.as_micros() as u64, Relaxed);
-        let rest = self.feed(context, buffer.filled())?;
+        self.session.behind_for = behind + self.session.respite.on_read(now);
+        let rest = self.feed(context, buffer.filled(), shared)?;
         self.backlog = (!rest.is_empty()).then(|| Bytes::copy_from_slice(rest));
         Poll::Ready(Ok(buffer.filled().len()))
     }
 
     /// Returns what the session has no room for yet.
-    fn feed<'b>(&mut self, context: &mut Context, bytes: &'b [u8]) -> io::Result<&'b [u8]> {
+    fn feed<'b>(
+        &mut self,
+        context: &mut Context,
+        bytes: &'b [u8],
+        shared: &mut S::Shared,
+    ) -> io::Result<&'b [u8]> {
         self.silent_ticks = 0;
         let session = &mut self.session;
         let fed = self
             .splitter
-            .feed(bytes, |frame| session.on_frame(frame).map(|()| session.takes_frames()));
+            .feed(bytes, |frame| session.on_frame(frame, shared).map(|()| session.takes_frames()));
         fed.map_err(|violation| {
             self.session.fail(violation.0);
             // It is told why only if that takes no waiting.
@@ -238,6 +283,15 @@ where
         }
     }
 
+    fn set_alarm(&mut self) {
+        if let Some(wanted) = self.session.alarm
+            && self.alarm.as_ref().is_none_or(|&(set, _)| wanted < set)
+        {
+            self.alarm = Some((wanted, Box::pin(sleep_until(wanted))));
+            self.session.own_slot.wake_by_ref();
+        }
+    }
+
     fn tend(&mut self) -> io::Result<()> {
         self.session.own_slot.begin_poll();
         let waker = Waker::from(self.session.own_slot.clone());
@@ -247,6 +301,9 @@ where
         }
         if self.refusals_due.take_if(|timer| timer.as_mut().poll(context).is_ready()).is_some() {
             self.session.refusals.release();
+        }
+        if self.alarm.take_if(|(_, timer)| timer.as_mut().poll(context).is_ready()).is_some() {
+            self.session.ring_alarm(Instant::now());
         }
         self.session.end_respite_if_due(context);
         while self.tick.as_mut().poll(context).is_ready() {

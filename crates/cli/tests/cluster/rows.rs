@@ -1,0 +1,97 @@
+//! Unary calls of many connections share submissions, mailboxes and streams to their leaders. Each still gets its own answer.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use flotilla_proto::v1;
+use flotilla_proto::v1::store_client::StoreClient;
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
+use tonic::transport::Channel;
+
+use crate::harness::{Cluster, PATIENCE, eventually};
+
+const ON_STREAMS: &str = "flotilla_forwarded_on_streams_total";
+
+async fn stub(cluster: &Cluster, node: usize) -> StoreClient<Channel> {
+    StoreClient::connect(format!("http://{}", cluster.addr(node))).await.unwrap()
+}
+
+fn patiently<T>(message: T) -> tonic::Request<T> {
+    let mut request = tonic::Request::new(message);
+    request.set_timeout(PATIENCE);
+    request
+}
+
+/// Some fit the tray, some a frame, and some no window.
+fn value_of(room: usize) -> Vec<u8> {
+    vec![room as u8; [1, 100, 7000, 12_000, 200_000][room % 5]]
+}
+
+#[tokio::test]
+async fn every_caller_gets_its_own_answer_while_others_cancel_their_calls_and_hang_up() {
+    let cluster = Cluster::start().await;
+    let get = |room| v1::GetRequest { partition: format!("room{room}").into(), key: "k".into() };
+    for room in 0..20 {
+        let (v1::GetRequest { partition, key }, value) = (get(room), value_of(room).into());
+        let put = v1::PutRequest { partition, key, value, ..Default::default() };
+        stub(&cluster, room % 3).await.put(patiently(put)).await.unwrap();
+    }
+    let visit = async |caller: usize| {
+        for visit in 0..10 {
+            let stub = stub(&cluster, caller % 3).await;
+            let ask = async |room: usize| {
+                let is_impatient = (room + visit).is_multiple_of(3);
+                let patience = if is_impatient { Duration::from_millis(1) } else { PATIENCE };
+                match timeout(patience, stub.clone().get(patiently(get(room)))).await {
+                    Ok(reply) => {
+                        assert!(reply.unwrap().into_inner().value == value_of(room), "room {room}")
+                    }
+                    Err(_) => assert!(is_impatient),
+                }
+            };
+            join_all((0..20).map(ask)).await;
+        }
+    };
+    join_all((0..12).map(visit)).await;
+    assert!(cluster.metric(0, ON_STREAMS).await > 0);
+}
+
+#[tokio::test]
+async fn a_write_with_no_id_takes_effect_once_though_the_stream_to_its_leader_breaks() {
+    let mut cluster = Cluster::start().await;
+    let leader = cluster.leader_of("lobby").await;
+    let entry = (leader + 1) % 3;
+    let (stub, count) = (stub(&cluster, entry).await, Cell::new(0));
+    let add = async |delta| {
+        let add = v1::IncrementRequest {
+            partition: "lobby".into(),
+            key: "k".into(),
+            delta,
+            ..Default::default()
+        };
+        let counter = stub.clone().increment(patiently(add)).await.unwrap().into_inner().counter;
+        count.set(count.get() + delta);
+        counter.unwrap()
+    };
+    eventually("calls are forwarded on a stream", async || {
+        add(1).await;
+        cluster.metric(entry, ON_STREAMS).await > 0
+    })
+    .await;
+
+    // The leader dies amid calls that it has logged and not answered. Its followers commit those.
+    let is_over = Cell::new(false);
+    let write = async |_| {
+        while !is_over.get() {
+            add(1).await;
+        }
+    };
+    let fail = async {
+        sleep(Duration::from_millis(300)).await;
+        cluster.kill([leader]);
+        is_over.set(true);
+    };
+    tokio::join!(join_all((0..200).map(write)), fail);
+    assert_eq!(add(0).await, count.get());
+}

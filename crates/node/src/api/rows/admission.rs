@@ -1,0 +1,140 @@
+//! Which of the rows' calls the node takes on. Every question that they put to their [`Account`] is put here.
+//!
+//! A write is refused before it is routed or decoded, if it could not be answered within its timeout. Only its request
+//! id is read, to let the retry of a write that was taken go through.
+//!
+//! A timeout counts from when the node reads the call. So a node that cannot keep up with a socket would
+//! work for callers who have left, and never know. It refuses every unary write there until it has caught up.
+
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use flotilla_http2::Refusal;
+use flotilla_multiraft::admission::{Account, Admitted, Load, OVERHEAD_BYTES, Permit};
+use flotilla_proto::{PlainMessage, status_from_error};
+use flotilla_security::{Need, Role};
+use flotilla_types::{Error, Limit};
+use hyper::StatusCode;
+
+use super::Terms;
+use super::paced_refusals::{PacedRefusals, delay_for};
+use super::shedding::{self, Room, Shed, request_id};
+use crate::api::{DEFAULT_TIMEOUT, parse_timeout};
+use crate::server::limits::refusals;
+
+/// Calls can be two bytes long, and their refusals must fit in a message too.
+pub(super) const CALLS_PER_MESSAGE: usize = 100_000;
+/// With a tag and a partition. Shorter ones that do not fit are refused later, and are cheap to decode.
+const SHORTEST_CALL_BYTES: usize = 16;
+/// About what a command adds to its request. Without it, each worker would have to ask for more room.
+const STAMP_BYTES: usize = 24;
+const NOT_BEHIND: Duration = Duration::from_millis(25);
+
+static REFUSAL: LazyLock<Refusal> = LazyLock::new(|| {
+    let status = status_from_error(Error::Overloaded(Limit::Requests));
+    Refusal::new(StatusCode::OK, status.into_http::<()>().headers())
+});
+
+pub(super) fn cost_of(message: &PlainMessage<&[u8]>) -> Load {
+    cost(message.call_count(), message.byte_count())
+}
+
+/// Of so many plain calls, whose requests have so many bytes in all.
+pub(super) fn cost(requests: usize, bytes: usize) -> Load {
+    Load { requests, bytes: bytes + requests * (OVERHEAD_BYTES + STAMP_BYTES) }
+}
+
+/// Of a stream's message.
+pub(super) fn timeout_of(timeout_ms: u32) -> Duration {
+    match timeout_ms {
+        0 => DEFAULT_TIMEOUT,
+        milliseconds => Duration::from_millis(milliseconds.into()),
+    }
+}
+
+/// Takes out of a stream's message the calls that would wait too long, or that there are too many of. `None` if it has none.
+pub(super) fn shed(
+    message: &[u8],
+    account: &Account,
+    refusals: &mut PacedRefusals,
+) -> Option<Shed> {
+    let calls = account.room().requests;
+    if calls >= message.len() / SHORTEST_CALL_BYTES && !account.limits_waits() {
+        return None;
+    }
+    let timeout = timeout_of(shedding::timeout_ms(message)?);
+    let room = Room { calls, writes: account.room_for_writes(timeout) };
+    let shed = shedding::shed(message, room, CALLS_PER_MESSAGE, |id| account.let_retry_pass(id))?;
+    if room.writes < room.calls {
+        account.on_refused_writes();
+        refusals.slow_down(timeout);
+    }
+    Some(shed)
+}
+
+/// Keeps as many of the first calls as fit. Of the others, only the tags are read.
+pub(super) fn admit_first(
+    message: &mut PlainMessage<&[u8]>,
+    account: &Arc<Account>,
+    refused: &mut PacedRefusals,
+) -> Option<Admitted> {
+    while let count @ 1.. = message.call_count() {
+        let cost = cost_of(message);
+        let limit = match account.admit(cost) {
+            Ok(admitted) => return Some(admitted),
+            Err(limit) => limit,
+        };
+        let room = account.room();
+        let fitting = room.requests.min(room.bytes * count / cost.bytes).min(count - 1);
+        refusals::count(limit, count - fitting);
+        refused.waiting.push_all(message.split_off(fitting), Error::Overloaded(limit));
+    }
+    None
+}
+
+/// For a unary write, of which `request` may be only the start. Hold the permit until it has been answered.
+pub(super) fn admit_write(
+    request: &[u8],
+    terms: &Terms,
+    timeout: Duration,
+    behind_for: Duration,
+) -> Result<Permit, Error> {
+    let account = &terms.context.account;
+    // Another node has already spent work on it, so it goes before those that come directly.
+    let allowed = if terms.is_forwarded { timeout + timeout / 2 } else { timeout };
+    let is_retry = || request_id(request).is_some_and(|id| account.let_retry_pass(id));
+    if is_stale(behind_for, timeout) || account.room_for_writes(allowed) == 0 && !is_retry() {
+        count_refusal(account);
+        return Err(Error::Overloaded(Limit::Requests));
+    }
+    Ok(account.count_unary_write())
+}
+
+pub fn is_write(path: &str) -> bool {
+    path.starts_with("/flotilla.v1.Store/") && Need::of_grpc(path) == Need::Role(Role::Write)
+}
+
+/// `None` while the node keeps up with every write, so that their timeouts do not matter.
+pub fn timeout<'a>(
+    account: &Account,
+    behind_for: Duration,
+    header: impl FnOnce() -> Option<&'a str>,
+) -> Option<Duration> {
+    (account.limits_waits() || behind_for > NOT_BEHIND)
+        .then(|| header().and_then(parse_timeout).unwrap_or(DEFAULT_TIMEOUT))
+}
+
+pub fn is_stale(behind_for: Duration, timeout: Duration) -> bool {
+    behind_for > NOT_BEHIND.max(timeout / 4)
+}
+
+/// The answer, and how long to hold it back.
+pub fn refuse_unread(account: &Account, timeout: Duration) -> (&'static Refusal, Duration) {
+    count_refusal(account);
+    (&REFUSAL, delay_for(timeout))
+}
+
+fn count_refusal(account: &Account) {
+    account.on_refused_writes();
+    refusals::count(Limit::Requests, 1);
+}

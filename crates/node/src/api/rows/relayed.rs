@@ -1,0 +1,137 @@
+//! The calls that another node [passes on](super::relays), as their leader takes them.
+//!
+//! Each is admitted as the unary call that it was, and takes the room of its own user. The first node has authorised it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use flotilla_multiraft::admission::{Load, Permit};
+use flotilla_proto::PlainMessage;
+use flotilla_security::Pass;
+use flotilla_types::Error;
+use foldhash::HashMap;
+use tonic::Status;
+
+use super::reassembly::Message;
+use super::relays::Envelope;
+use super::stream::Calls;
+use super::{Round, Terms, Turn, admission};
+use crate::api::grpc::encoded_replies::EncodedReplies;
+use crate::api::grpc::methods::Kind;
+use crate::api::grpc::unary::warn_of_alteration;
+use crate::api::{Context, time_allowed};
+use crate::driver::{Mailbox, Parcel};
+use crate::os::clock;
+use crate::server::connection::Connection;
+
+pub struct Relayed {
+    connection: Arc<Connection>,
+    /// By their names.
+    users: HashMap<Box<[u8]>, Arc<Terms>>,
+    /// By their tags.
+    taken: HashMap<u64, Taken>,
+    replies: EncodedReplies,
+    /// What their users are charged for `replies`.
+    charges: Vec<Permit>,
+}
+
+struct Taken {
+    mailbox: Arc<Mailbox>,
+    terms: Arc<Terms>,
+    permit: Permit,
+    _counted: Option<Permit>,
+}
+
+impl Calls for Relayed {
+    fn take(
+        &mut self,
+        message: Message,
+        terms: &Terms,
+        round: &mut Round,
+        turn: &Turn,
+    ) -> Result<(), Status> {
+        let call = Envelope::parse(&message)
+            .ok_or_else(|| Status::internal("a relayed call is cut short"))?;
+        let terms = self.terms_of(call.user, terms);
+        match self.start(&call, terms, round, turn) {
+            Ok(taken) => _ = self.taken.insert(call.tag, taken),
+            Err(error) => self.replies.push_all([call.tag].into_iter(), error),
+        }
+        Ok(())
+    }
+
+    fn next_replies(&mut self, round: &Round) -> Option<Bytes> {
+        (self.replies.count() > 0).then(|| {
+            self.charges.clear();
+            round.finish(std::mem::take(&mut self.replies))
+        })
+    }
+
+    fn are_answered(&self) -> bool {
+        self.taken.is_empty()
+    }
+}
+
+impl Relayed {
+    pub(super) fn new(connection: Arc<Connection>) -> Relayed {
+        let (users, taken, replies, charges) = Default::default();
+        Relayed { connection, users, taken, replies, charges }
+    }
+
+    fn terms_of(&mut self, user: &[u8], stream: &Terms) -> Arc<Terms> {
+        // A node that is not secured has no users, and anybody could fill the table.
+        let user = if stream.context.pass.is_some() { user } else { &[] };
+        if let Some(terms) = self.users.get(user).filter(|it| !it.have_lapsed()) {
+            return terms.clone();
+        }
+        let (account, buffers, payer) = self.connection.room_of(user, &stream.context.pass);
+        // Only a decoded call may need more than the right to write, and those are not relayed.
+        let pass = stream.context.pass.as_ref().map(|_| Pass::of_any_writer());
+        let context = Context { account, buffers, payer, pass, ..stream.context.clone() };
+        let terms = Arc::new(Terms { context, is_forwarded: true });
+        self.users.insert(user.into(), terms.clone());
+        terms
+    }
+
+    fn start(
+        &self,
+        call: &Envelope,
+        terms: Arc<Terms>,
+        round: &mut Round,
+        turn: &Turn,
+    ) -> Result<Taken, Error> {
+        let (&Envelope { tag, timeout, field, request, .. }, context) = (call, &terms.context);
+        if crc32fast::hash(request) != call.checksum {
+            warn_of_alteration();
+            return Err(Error::NoQuorum);
+        }
+        let permit = self.connection.slot.admit_relayed(context.payer.as_ref())?;
+        // One that is not plain for this release goes by the search.
+        let message = PlainMessage::of_one(field, tag, request).ok_or(Error::NoQuorum)?;
+        let admit_write = || admission::admit_write(request, &terms, timeout, turn.behind_for);
+        let counted = Kind::is_write_field(field).then(admit_write).transpose()?;
+        if context.name.may_be_refused() {
+            let tokens = round.membership()?.map.tokens();
+            message
+                .encoded_calls()
+                .try_for_each(|it| context.name.check_shard(tokens.shard_of(it.partition())))?;
+        }
+        let deadline = clock::moment() + time_allowed(Some(timeout));
+        let mailbox = round.ask_host(&message, context, deadline, turn.stream)?;
+        Ok(Taken { mailbox, terms, permit, _counted: counted })
+    }
+
+    pub(super) fn on_parcel(&mut self, Parcel { tag, count, replies }: Parcel, round: &mut Round) {
+        let Some(Taken { mailbox, terms, permit, .. }) = self.taken.remove(&tag) else { return };
+        self.charges.push(permit);
+        self.replies.extend(replies, count);
+        // Only a peer that uses a tag twice can leave the mailbox empty.
+        if let Some(reply) = (count == 0).then(|| mailbox.take_reply()).flatten() {
+            let (mut charge, before) = (terms.context.buffers.permit(), self.replies.byte_count());
+            self.replies.push(tag, reply);
+            charge.resize(Load::bytes(self.replies.byte_count() - before));
+            self.charges.push(charge);
+        }
+        round.keep_mailbox(mailbox);
+    }
+}
