@@ -26,6 +26,7 @@ use crate::server::connection::Connection;
 use crate::server::limits::buffers::{BufferBudget, ConnectionBuffers};
 use crate::server::limits::connections::ConnectionBudget;
 use crate::server::limits::handshakes::{Handshake, Handshakes};
+use crate::server::limits::rush::Rush;
 use crate::server::limits::slot::ConnectionSlot;
 use crate::server::rounds::Rounds;
 use crate::server::threads::Threads;
@@ -36,6 +37,8 @@ use crate::transport::{self, Connector, HandshakeError};
 pub const OPENING: Duration = Duration::from_secs(10);
 /// How long a new connection waits for evicted ones to close, which their own threads must do.
 const SHEDDING: Duration = Duration::from_secs(1);
+/// Connections that come this soon after each other are of one [rush](Rush).
+const IN_A_ROW: Duration = Duration::from_millis(100);
 /// Room for all of a large cluster's nodes or clients to connect at once.
 const BACKLOG: u32 = 4096;
 
@@ -109,14 +112,22 @@ impl Listener {
     pub async fn run(self, mut door: Door, pause: Arc<Pause>) {
         let mut threads = Threads::new(self.front.clone(), pause);
         let listener = Arc::new(self);
-        while let Some((stream, from)) =
-            listener.closing.run_until_cancelled(door.accept(&listener.connections)).await
+        let (rush, connections) = (Arc::<Rush>::default(), &listener.connections);
+        let mut next = async || {
+            rush.wait(|| connections.most_newcomers()).await;
+            let began = Instant::now();
+            let (stream, from) = door.accept(connections).await;
+            (stream, from, rush.arrive(began.elapsed() < IN_A_ROW))
+        };
+        while let Some((stream, from, newcomer)) =
+            listener.closing.run_until_cancelled(next()).await
         {
             let thread = threads.choose();
             // Here, or earlier connections whose thread is late would push this one out.
             let slot = Arc::new(ConnectionSlot::new(
                 listener.connections.clone(),
                 listener.handshakes.begin(from.ip()),
+                newcomer,
                 listener.metrics.clone(),
                 &listener.closing,
             ));

@@ -203,11 +203,19 @@ impl ConnectionBudget {
         Ok(permit)
     }
 
-    /// Clients that have been refused stay provisional, so with the rest they could take the last files.
     pub fn accept(&self, handshake: &Handshake) -> Provisional {
+        self.provisional.add(self.room_to_accept(), handshake.source, handshake.has_right_of_way)
+    }
+
+    /// So many new connections push out none of each other, although the room shrinks as they are given their own.
+    pub fn most_newcomers(&self) -> usize {
+        self.provisional.most(self.room_to_accept()) / 4 * 3
+    }
+
+    /// Clients that have been refused stay provisional, so with the rest they could take the last files.
+    fn room_to_accept(&self) -> usize {
         let files = (process::file_limit() / 5 * 3).saturating_sub(self.budget.used().requests);
-        let room = self.provisional_room().min(files);
-        self.provisional.add(room, handshake.source, handshake.has_right_of_way)
+        self.provisional_room().min(files)
     }
 
     /// For when files run short, as they can: the shares above leave out the node's own.

@@ -11,5 +11,6 @@ pub mod handshakes;
 pub mod provisional;
 pub mod read_limit;
 pub mod refusals;
+pub mod rush;
 pub mod screen;
 pub mod slot;

@@ -105,8 +105,7 @@ impl ProvisionalPool {
     /// open files, or on the HTTP port a sixteenth, which must fit beside all of the main port's.
     pub fn add(self: &Arc<Self>, room: usize, source: Source, is_sheltered: bool) -> Provisional {
         let (arrival, evicted) = (self.arrivals.fetch_add(1, Relaxed), CancellationToken::new());
-        let files = process::file_limit() / if self.is_for_http { HTTP_FILES_ONE_IN } else { 4 };
-        let most = room.max(LEAST_ROOM).min(files);
+        let most = self.most(room);
         let mut open = self.open.lock();
         if is_sheltered {
             open.sheltered
@@ -116,6 +115,12 @@ impl ProvisionalPool {
         }
         open.keep_at_most(most);
         Provisional { pool: self.clone(), source, arrival, evicted }
+    }
+
+    /// With more than so many, one is evicted.
+    pub fn most(&self, room: usize) -> usize {
+        let files = process::file_limit() / if self.is_for_http { HTTP_FILES_ONE_IN } else { 4 };
+        room.max(LEAST_ROOM).min(files)
     }
 
     pub fn count(&self) -> usize {

@@ -16,6 +16,7 @@ use super::connections::{Class, ConnectionBudget};
 use super::handshakes::Handshake;
 use super::provisional::Provisional;
 use super::refusals::refuse;
+use super::rush::Newcomer;
 use crate::telemetry::metrics::Metrics;
 
 /// HTTP/2 keeps room for the most calls that a connection has had at once, even refused ones. So it
@@ -32,6 +33,7 @@ const REFLECTION: &str = "/grpc.reflection.";
 pub struct ConnectionSlot {
     pub provisional: Provisional,
     pub handshake: Handshake,
+    newcomer: Newcomer,
     /// Asks the client to finish its calls and go.
     pub closing: CancellationToken,
     unauthenticated_calls: AtomicUsize,
@@ -49,12 +51,14 @@ impl ConnectionSlot {
     pub fn new(
         node: Arc<ConnectionBudget>,
         handshake: Handshake,
+        newcomer: Newcomer,
         metrics: Arc<Metrics>,
         node_closing: &CancellationToken,
     ) -> ConnectionSlot {
         ConnectionSlot {
             provisional: node.accept(&handshake),
             handshake,
+            newcomer,
             closing: node_closing.child_token(),
             unauthenticated_calls: AtomicUsize::new(0),
             unauthenticated_bytes: AtomicUsize::new(0),
@@ -177,6 +181,7 @@ impl ConnectionSlot {
     fn establish(&self, class: Class, pass: Option<&Arc<Pass>>) -> Result<(), Limit> {
         if !self.has_credentials.swap(true, Relaxed) {
             self.handshake.vouch();
+            self.newcomer.get_through();
         }
         if self.permit.get().is_none() {
             _ = self.permit.set(self.node.acquire_connection(class, pass)?);
