@@ -196,7 +196,7 @@ target/js/installed target/conformance/installed target/node/installed:
 stubs:
 	go -C clients/go generate ./...
 	go -C faults generate ./...
-	protoc -I proto --python_out=clients/python --pyi_out=clients/python flotilla/v1/store.proto flotilla/v1/subscribe.proto flotilla/v1/feed.proto
+	protoc -I proto --python_out=clients/python --pyi_out=clients/python flotilla/v1/store.proto flotilla/v1/subscribe.proto flotilla/v1/feed.proto flotilla/v1/groups.proto
 
 # Regenerates the fixtures of the newest format, which is not released, after a change to it: see docs/internals/formats.md.
 fixtures: build

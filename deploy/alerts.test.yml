@@ -166,3 +166,14 @@ tests:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing", severity="critical"})
         eval_time: 0m
         exp_samples: [{ labels: '{alertname="FlotillaCertificateExpiring", instance="soon"}', value: 1 }]
+
+  - name: a group that stays behind raises one alarm, and one that soon catches up raises none
+    interval: 1m
+    input_series:
+      - { series: 'flotilla_group_lag_seconds{job="flotilla", instance="a", group="stuck"}', values: 0+60x9 }
+      - { series: 'flotilla_group_lag_seconds{job="flotilla", instance="b", group="stuck"}', values: 0+60x9 }
+      - { series: 'flotilla_group_lag_seconds{job="flotilla", instance="a", group="brief"}', values: 1 1 70 1x6 }
+    promql_expr_test:
+      - expr: count by (group) (max_over_time(ALERTS{alertname="FlotillaGroupLagging", alertstate="firing"}[9m]))
+        eval_time: 9m
+        exp_samples: [{ labels: '{group="stuck"}', value: 1 }]

@@ -161,6 +161,13 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }}, or its authority's, expires in {{ $value | humanizeDuration }}."
 
+      - alert: FlotillaGroupLagging
+        expr: max by (group) (flotilla_group_lag_seconds{job="flotilla"}) > 60
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The consumer group {{ $labels.group }} is {{ $value | humanizeDuration }} behind."
+
       - alert: FlotillaWritesSlow
         expr: histogram_quantile(0.99, rate(flotilla_write_seconds_bucket{job="flotilla"}[1m])) > 0.1
         for: 5m

@@ -1,22 +1,16 @@
 package flotilla
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"flotilla.example/flotilla.git/clients/go/internal/pb"
 )
-
-// feedSilence ends a feed's call. A node sends a reply every second.
-const feedSilence = 3 * time.Second
 
 // FeedOptions say what [Client.Changes] gives. The zero value asks for everything.
 type FeedOptions struct {
@@ -55,6 +49,9 @@ const (
 	PartitionDropped = ChangeKind(pb.Change_KIND_PARTITION_DROPPED)
 	// ScopeReset removes all keys and records with the Scope's tokens. What exists there follows.
 	ScopeReset = ChangeKind(pb.Change_KIND_RESET)
+	// RecordsMissed tells a group that the log's records before the position Version may have gone before it got
+	// them. With no Name, that is true of all the partition's logs.
+	RecordsMissed = ChangeKind(pb.Change_KIND_MISSED)
 )
 
 // A Change says what was so at one moment, so applying it twice does no harm.
@@ -130,43 +127,26 @@ func marshalCursor(of *pb.FeedCursor, shards map[uint32][]byte) []byte {
 // refused for good, or no node has served it for the client's timeout.
 func (c *Client) Changes(ctx context.Context, options FeedOptions) iter.Seq2[ChangeBatch, error] {
 	return func(yield func(ChangeBatch, error) bool) {
-		ctx, cancel := context.WithCancelCause(ctx)
-		defer cancel(nil)
-		defer context.AfterFunc(c.ctx, func() { cancel(ErrClosed) })()
-		f := &feed{client: c, yield: yield, heard: time.Now(), request: &pb.ChangesRequest{
+		ctx, cancel := c.untilClosed(ctx)
+		defer cancel()
+		f := &feed{anyNode: anyNode{client: c, first: int(options.Slice), heard: time.Now()}, yield: yield, request: &pb.ChangesRequest{
 			Cursor: &pb.FeedCursor{}, Prefix: []byte(options.Prefix),
 			Slice: options.Slice, Slices: max(options.Slices, 1), AwaitsExpiry: options.AwaitsExpiry,
 		}}
 		if proto.Unmarshal(options.Cursor, f.request.Cursor) != nil || (len(options.Cursor) > 0 && f.request.Cursor.ClusterId == 0) {
 			yield(ChangeBatch{}, fmt.Errorf("%w: the cursor is not one that a feed returned", ErrInvalid))
-		} else if err := f.run(ctx); err != nil {
+		} else if err := f.run(ctx, f.readFrom); err != nil {
 			yield(ChangeBatch{}, fmt.Errorf("flotilla: changes: %w", err))
 		}
 	}
 }
 
 type feed struct {
-	client  *Client
+	anyNode
 	request *pb.ChangesRequest // With the cursor, as far as it has got.
 	yield   func(ChangeBatch, error) bool
-	heard   time.Time
-	refused time.Time // When the client's name was first refused, since the feed last caught up.
 	// They add up to that cursor. None is ever changed, so each batch can keep those up to its own.
 	steps []step
-}
-
-// hear notes what a node says of itself in a reply, or says why the node must not be believed.
-func (f *feed) hear(reply *pb.ChangesReply) (err error) {
-	c := f.client
-	c.locked(func() {
-		if reply.RoutesVersion > 0 {
-			err = c.admitEpoch(reply.Epoch)
-		}
-		if reply.RoutesVersion > c.routes.Version {
-			signal(c.staleRoutes)
-		}
-	})
-	return err
 }
 
 func (f *feed) advance(moved *pb.FeedCursor) {
@@ -182,105 +162,27 @@ func (f *feed) advance(moved *pb.FeedCursor) {
 	}
 }
 
-// run returns nil if the caller wants no more.
-func (f *feed) run(ctx context.Context) error {
-	c := f.client
-	nextAddr, stop := iter.Pull(f.addrs)
-	defer stop()
-	for toConnect := feedSilence; ; {
-		addr, _ := nextAddr()
-		heard := f.heard
-		failure := f.readFrom(ctx, addr, toConnect)
-		if toConnect = feedSilence; f.heard.After(heard) && failure.GetReason() == pb.Error_NO_QUORUM {
-			toConnect = time.Second // That node may still serve some shards, which wait meanwhile.
-		}
-		switch {
-		case failure == nil:
-			return nil
-		case ctx.Err() == nil && f.isRefusedForGood(failure):
-			return errorFrom(addr, failure)
-		case !sleep(ctx, 100*time.Millisecond):
-			return context.Cause(ctx)
-		case time.Since(f.heard) > c.options.Timeout:
-			return errors.Join(context.DeadlineExceeded, errorFrom(addr, failure))
-		}
-		signal(c.staleRoutes)
-	}
-}
-
-func (f *feed) isRefusedForGood(failure *pb.Error) (is bool) {
-	if !isAboutTheName(failure) {
-		return isFinal(failure)
-	}
-	if f.refused.IsZero() {
-		f.refused = time.Now()
-	}
-	f.client.locked(func() { is = f.client.believes(failure, f.refused) })
-	return is
-}
-
-// addrs says whom to ask, without end. Any number may be silent, so each that gives nothing is followed by
-// the last that was of use.
-func (f *feed) addrs(yield func(string) bool) {
-	c := f.client
-	var useless string
-	for turn, addr := int(f.request.Slice), ""; ; {
-		if addr == "" || addr == useless {
-			addrs := slices.Clone(c.seeds)
-			c.locked(func() {
-				for _, l := range c.answering() {
-					addrs = append(addrs, l.addr)
-				}
-				addrs = append(addrs, pick(c.routes.Nodes).GetAddr())
-			})
-			addr, turn = addrs[turn%len(addrs)], turn+1
-		}
-		asked, heard := addr, f.heard
-		if !yield(asked) {
-			return
-		} else if f.heard.After(heard) {
-			c.informant.Store(&asked)
-			addr, useless = "", ""
-		} else if addr = *c.informant.Load(); addr == asked {
-			useless = asked
-		}
-	}
-}
-
 func (f *feed) readFrom(ctx context.Context, addr string, toConnect time.Duration) *pb.Error {
-	var received atomic.Int64
-	conn, err := f.client.dial(addr, &received)
+	line, err := f.client.dialWatched(ctx, addr, toConnect)
 	if err != nil {
 		return unanswered(err)
 	}
-	defer conn.Close()
-	ctx, hangUp := context.WithCancelCause(f.client.withHeaders(ctx, addr))
-	defer hangUp(nil)
-	var isYielding atomic.Bool
-	go func() {
-		for silence := feedSilence - toConnect; sleep(ctx, feedSilence/6); {
-			if silence += feedSilence / 6; received.Swap(0) > 0 || isYielding.Load() {
-				silence = 0
-			} else if silence >= feedSilence {
-				hangUp(errSilent)
-			}
-		}
-	}()
-	call, err := pb.NewFeedClient(conn).Changes(ctx, proto.CloneOf(f.request))
+	defer line.close()
+	call, err := pb.NewFeedClient(line.conn).Changes(line.ctx, proto.CloneOf(f.request))
 	for isServed := false; err == nil; {
 		var reply *pb.ChangesReply
 		if reply, err = call.Recv(); err != nil {
 			break
 		}
-		if err := f.hear(reply); err != nil {
+		if err := f.hear(reply.RoutesVersion, reply.Epoch); err != nil {
 			return unanswered(err)
 		}
 		f.advance(reply.Cursor)
-		isYielding.Store(true)
+		line.isIdle.Store(true)
 		if !f.yield(ChangeBatch{toChanges(reply.Changes), int(reply.ShardsBehind), reply.Cursor, f.steps}, nil) {
 			return nil
 		}
-		isYielding.Store(false)
+		line.isIdle.Store(false)
 		if reply.ShardsBehind == 0 {
 			f.refused = time.Time{}
 		}
@@ -289,10 +191,7 @@ func (f *feed) readFrom(ctx context.Context, addr string, toConnect time.Duratio
 			f.heard = time.Now()
 		}
 	}
-	if call == nil || ctx.Err() != nil {
-		return unanswered(explain(cmp.Or(context.Cause(ctx), err)))
-	}
-	return failureOf(err, call.Trailer())
+	return line.failure(call, err)
 }
 
 func toChanges(wire []*pb.Change) []Change {

@@ -52,6 +52,9 @@ const (
 	Change_KIND_PARTITION_DROPPED Change_Kind = 9
 	// Forget every key and record whose token is in `scope`. All that exists there follows.
 	Change_KIND_RESET Change_Kind = 10
+	// Only for a consumer group. Records of the log `name` before the position `version` may have been trimmed,
+	// dropped or expired before the group got them. With no name, that is true of all the partition's logs.
+	Change_KIND_MISSED Change_Kind = 11
 )
 
 // Enum value maps for Change_Kind.
@@ -68,6 +71,7 @@ var (
 		8:  "KIND_TRIMMED",
 		9:  "KIND_PARTITION_DROPPED",
 		10: "KIND_RESET",
+		11: "KIND_MISSED",
 	}
 	Change_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":       0,
@@ -81,6 +85,7 @@ var (
 		"KIND_TRIMMED":           8,
 		"KIND_PARTITION_DROPPED": 9,
 		"KIND_RESET":             10,
+		"KIND_MISSED":            11,
 	}
 )
 
@@ -522,11 +527,14 @@ type LedChangesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Adds its shards, or begins them again from there. Empty bytes stand for a shard of which the
 	// consumer has nothing, and one zero byte for one of which it may have anything. Only the first
-	// request's cluster, prefix and `awaits_expiry` count.
+	// request's cluster, prefix, `awaits_expiry` and `group` count.
 	Add          *FeedCursor `protobuf:"bytes,1,opt,name=add,proto3" json:"add,omitempty"`
 	AwaitsExpiry bool        `protobuf:"varint,2,opt,name=awaits_expiry,json=awaitsExpiry,proto3" json:"awaits_expiry,omitempty"`
 	// Lets the node send so many more replies.
-	Credits       uint32 `protobuf:"varint,3,opt,name=credits,proto3" json:"credits,omitempty"`
+	Credits uint32 `protobuf:"varint,3,opt,name=credits,proto3" json:"credits,omitempty"`
+	// For a node that serves a consumer group. It takes format 7, as does the position of the one byte 4,
+	// which stands for a shard of which the consumer wants nothing older than its first reply.
+	Group         *GroupFeed `protobuf:"bytes,4,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -582,6 +590,65 @@ func (x *LedChangesRequest) GetCredits() uint32 {
 	return 0
 }
 
+func (x *LedChangesRequest) GetGroup() *GroupFeed {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
+type GroupFeed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Log           []byte                 `protobuf:"bytes,1,opt,name=log,proto3,oneof" json:"log,omitempty"`
+	PageBytes     uint32                 `protobuf:"varint,2,opt,name=page_bytes,json=pageBytes,proto3" json:"page_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupFeed) Reset() {
+	*x = GroupFeed{}
+	mi := &file_flotilla_v1_feed_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupFeed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupFeed) ProtoMessage() {}
+
+func (x *GroupFeed) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_feed_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupFeed.ProtoReflect.Descriptor instead.
+func (*GroupFeed) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_feed_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *GroupFeed) GetLog() []byte {
+	if x != nil {
+		return x.Log
+	}
+	return nil
+}
+
+func (x *GroupFeed) GetPageBytes() uint32 {
+	if x != nil {
+		return x.PageBytes
+	}
+	return 0
+}
+
 type LedChangesReply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Changes []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
@@ -594,13 +661,15 @@ type LedChangesReply struct {
 	// Both as in `ChangesReply`.
 	RoutesVersion uint64 `protobuf:"varint,5,opt,name=routes_version,json=routesVersion,proto3" json:"routes_version,omitempty"`
 	Epoch         uint32 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// They all have, and no more changes are waiting.
+	Drained       bool `protobuf:"varint,7,opt,name=drained,proto3" json:"drained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedChangesReply) Reset() {
 	*x = LedChangesReply{}
-	mi := &file_flotilla_v1_feed_proto_msgTypes[6]
+	mi := &file_flotilla_v1_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +681,7 @@ func (x *LedChangesReply) String() string {
 func (*LedChangesReply) ProtoMessage() {}
 
 func (x *LedChangesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_feed_proto_msgTypes[6]
+	mi := &file_flotilla_v1_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +694,7 @@ func (x *LedChangesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedChangesReply.ProtoReflect.Descriptor instead.
 func (*LedChangesReply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_feed_proto_rawDescGZIP(), []int{6}
+	return file_flotilla_v1_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LedChangesReply) GetChanges() []*Change {
@@ -670,6 +739,13 @@ func (x *LedChangesReply) GetEpoch() uint32 {
 	return 0
 }
 
+func (x *LedChangesReply) GetDrained() bool {
+	if x != nil {
+		return x.Drained
+	}
+	return false
+}
+
 var File_flotilla_v1_feed_proto protoreflect.FileDescriptor
 
 const file_flotilla_v1_feed_proto_rawDesc = "" +
@@ -695,7 +771,7 @@ const file_flotilla_v1_feed_proto_rawDesc = "" +
 	"\x06shards\x18\x03 \x03(\v2#.flotilla.v1.FeedCursor.ShardsEntryR\x06shards\x1a9\n" +
 	"\vShardsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xd4\x03\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xe5\x03\n" +
 	"\x06Change\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.flotilla.v1.Change.KindR\x04kind\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x14\n" +
@@ -704,7 +780,7 @@ const file_flotilla_v1_feed_proto_rawDesc = "" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05value\x18\x06 \x01(\fR\x05value\x12\x17\n" +
 	"\atime_ms\x18\a \x01(\x04R\x06timeMs\x12.\n" +
-	"\x05scope\x18\b \x01(\v2\x18.flotilla.v1.ChangeScopeR\x05scope\"\xda\x01\n" +
+	"\x05scope\x18\b \x01(\v2\x18.flotilla.v1.ChangeScopeR\x05scope\"\xeb\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bKIND_PUT\x10\x01\x12\x10\n" +
@@ -718,7 +794,8 @@ const file_flotilla_v1_feed_proto_rawDesc = "" +
 	"\x16KIND_PARTITION_DROPPED\x10\t\x12\x0e\n" +
 	"\n" +
 	"KIND_RESET\x10\n" +
-	"\"\x9f\x01\n" +
+	"\x12\x0f\n" +
+	"\vKIND_MISSED\x10\v\"\x9f\x01\n" +
 	"\vChangeScope\x12\x1f\n" +
 	"\vfirst_token\x18\x01 \x01(\aR\n" +
 	"firstToken\x12\x1d\n" +
@@ -726,11 +803,17 @@ const file_flotilla_v1_feed_proto_rawDesc = "" +
 	"last_token\x18\x02 \x01(\aR\tlastToken\x12\x1b\n" +
 	"\tstart_key\x18\x03 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x04 \x01(\fR\x06endKey\x12\x1a\n" +
-	"\bversions\x18\x05 \x03(\x04R\bversions\"}\n" +
+	"\bversions\x18\x05 \x03(\x04R\bversions\"\xab\x01\n" +
 	"\x11LedChangesRequest\x12)\n" +
 	"\x03add\x18\x01 \x01(\v2\x17.flotilla.v1.FeedCursorR\x03add\x12#\n" +
 	"\rawaits_expiry\x18\x02 \x01(\bR\fawaitsExpiry\x12\x18\n" +
-	"\acredits\x18\x03 \x01(\rR\acredits\"\xa8\x03\n" +
+	"\acredits\x18\x03 \x01(\rR\acredits\x12,\n" +
+	"\x05group\x18\x04 \x01(\v2\x16.flotilla.v1.GroupFeedR\x05group\"I\n" +
+	"\tGroupFeed\x12\x15\n" +
+	"\x03log\x18\x01 \x01(\fH\x00R\x03log\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"page_bytes\x18\x02 \x01(\rR\tpageBytesB\x06\n" +
+	"\x04_log\"\xc2\x03\n" +
 	"\x0fLedChangesReply\x12-\n" +
 	"\achanges\x18\x01 \x03(\v2\x13.flotilla.v1.ChangeR\achanges\x12@\n" +
 	"\x06shards\x18\x02 \x03(\v2(.flotilla.v1.LedChangesReply.ShardsEntryR\x06shards\x12=\n" +
@@ -738,7 +821,8 @@ const file_flotilla_v1_feed_proto_rawDesc = "" +
 	"\vshards_live\x18\x04 \x01(\rR\n" +
 	"shardsLive\x12%\n" +
 	"\x0eroutes_version\x18\x05 \x01(\x04R\rroutesVersion\x12\x14\n" +
-	"\x05epoch\x18\x06 \x01(\rR\x05epoch\x1a9\n" +
+	"\x05epoch\x18\x06 \x01(\rR\x05epoch\x12\x18\n" +
+	"\adrained\x18\a \x01(\bR\adrained\x1a9\n" +
 	"\vShardsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1aL\n" +
@@ -764,7 +848,7 @@ func file_flotilla_v1_feed_proto_rawDescGZIP() []byte {
 }
 
 var file_flotilla_v1_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_flotilla_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_flotilla_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_flotilla_v1_feed_proto_goTypes = []any{
 	(Change_Kind)(0),          // 0: flotilla.v1.Change.Kind
 	(*ChangesRequest)(nil),    // 1: flotilla.v1.ChangesRequest
@@ -773,33 +857,35 @@ var file_flotilla_v1_feed_proto_goTypes = []any{
 	(*Change)(nil),            // 4: flotilla.v1.Change
 	(*ChangeScope)(nil),       // 5: flotilla.v1.ChangeScope
 	(*LedChangesRequest)(nil), // 6: flotilla.v1.LedChangesRequest
-	(*LedChangesReply)(nil),   // 7: flotilla.v1.LedChangesReply
-	nil,                       // 8: flotilla.v1.FeedCursor.ShardsEntry
-	nil,                       // 9: flotilla.v1.LedChangesReply.ShardsEntry
-	nil,                       // 10: flotilla.v1.LedChangesReply.EndedEntry
-	(*Error)(nil),             // 11: flotilla.v1.Error
+	(*GroupFeed)(nil),         // 7: flotilla.v1.GroupFeed
+	(*LedChangesReply)(nil),   // 8: flotilla.v1.LedChangesReply
+	nil,                       // 9: flotilla.v1.FeedCursor.ShardsEntry
+	nil,                       // 10: flotilla.v1.LedChangesReply.ShardsEntry
+	nil,                       // 11: flotilla.v1.LedChangesReply.EndedEntry
+	(*Error)(nil),             // 12: flotilla.v1.Error
 }
 var file_flotilla_v1_feed_proto_depIdxs = []int32{
 	3,  // 0: flotilla.v1.ChangesRequest.cursor:type_name -> flotilla.v1.FeedCursor
 	4,  // 1: flotilla.v1.ChangesReply.changes:type_name -> flotilla.v1.Change
 	3,  // 2: flotilla.v1.ChangesReply.cursor:type_name -> flotilla.v1.FeedCursor
-	8,  // 3: flotilla.v1.FeedCursor.shards:type_name -> flotilla.v1.FeedCursor.ShardsEntry
+	9,  // 3: flotilla.v1.FeedCursor.shards:type_name -> flotilla.v1.FeedCursor.ShardsEntry
 	0,  // 4: flotilla.v1.Change.kind:type_name -> flotilla.v1.Change.Kind
 	5,  // 5: flotilla.v1.Change.scope:type_name -> flotilla.v1.ChangeScope
 	3,  // 6: flotilla.v1.LedChangesRequest.add:type_name -> flotilla.v1.FeedCursor
-	4,  // 7: flotilla.v1.LedChangesReply.changes:type_name -> flotilla.v1.Change
-	9,  // 8: flotilla.v1.LedChangesReply.shards:type_name -> flotilla.v1.LedChangesReply.ShardsEntry
-	10, // 9: flotilla.v1.LedChangesReply.ended:type_name -> flotilla.v1.LedChangesReply.EndedEntry
-	11, // 10: flotilla.v1.LedChangesReply.EndedEntry.value:type_name -> flotilla.v1.Error
-	1,  // 11: flotilla.v1.Feed.Changes:input_type -> flotilla.v1.ChangesRequest
-	6,  // 12: flotilla.v1.Feed.LedChanges:input_type -> flotilla.v1.LedChangesRequest
-	2,  // 13: flotilla.v1.Feed.Changes:output_type -> flotilla.v1.ChangesReply
-	7,  // 14: flotilla.v1.Feed.LedChanges:output_type -> flotilla.v1.LedChangesReply
-	13, // [13:15] is the sub-list for method output_type
-	11, // [11:13] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	7,  // 7: flotilla.v1.LedChangesRequest.group:type_name -> flotilla.v1.GroupFeed
+	4,  // 8: flotilla.v1.LedChangesReply.changes:type_name -> flotilla.v1.Change
+	10, // 9: flotilla.v1.LedChangesReply.shards:type_name -> flotilla.v1.LedChangesReply.ShardsEntry
+	11, // 10: flotilla.v1.LedChangesReply.ended:type_name -> flotilla.v1.LedChangesReply.EndedEntry
+	12, // 11: flotilla.v1.LedChangesReply.EndedEntry.value:type_name -> flotilla.v1.Error
+	1,  // 12: flotilla.v1.Feed.Changes:input_type -> flotilla.v1.ChangesRequest
+	6,  // 13: flotilla.v1.Feed.LedChanges:input_type -> flotilla.v1.LedChangesRequest
+	2,  // 14: flotilla.v1.Feed.Changes:output_type -> flotilla.v1.ChangesReply
+	8,  // 15: flotilla.v1.Feed.LedChanges:output_type -> flotilla.v1.LedChangesReply
+	14, // [14:16] is the sub-list for method output_type
+	12, // [12:14] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_flotilla_v1_feed_proto_init() }
@@ -808,13 +894,14 @@ func file_flotilla_v1_feed_proto_init() {
 		return
 	}
 	file_flotilla_v1_store_proto_init()
+	file_flotilla_v1_feed_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_flotilla_v1_feed_proto_rawDesc), len(file_flotilla_v1_feed_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

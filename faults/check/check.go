@@ -36,6 +36,7 @@ const (
 	ListIsWhole      Promise = "list"
 	ProducerOrder    Promise = "producer-order"
 	FeedIsExact      Promise = "feed"
+	GroupDelivers    Promise = "group"
 	OneLeader        Promise = "one-leader"
 	PositionsRise    Promise = "positions-rise"
 	Resumes          Promise = "resumes"

@@ -64,6 +64,10 @@ func (r *room) checkFeeds(found *findings) {
 	}
 	known := slices.DeleteFunc(r.firstSightings(), func(s sighting) bool { return s.Form != history.Data })
 	for feed, changes := range r.changes {
+		if feed.Group != nil {
+			(&roomShare{room: r, Group: feed.Group, name: feed.Name, changes: changes}).check(known, found)
+			continue
+		}
 		c := &roomCopy{room: r, known: known, keys: map[string]history.Item{}, records: map[uint64]history.Item{}, floor: map[string]uint64{}}
 		for _, change := range changes {
 			if promise, fault := c.apply(change); fault != "" {

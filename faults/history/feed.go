@@ -14,6 +14,27 @@ type Feed struct {
 	Name, Prefix  string
 	Slice, Slices uint32 `json:",omitempty"`
 	Changes       []Change
+	// If set, its members share the changes, and keep no copy.
+	Group *Group `json:",omitempty"`
+}
+
+// A Group is what the members of a consumer group did with their batches.
+type Group struct {
+	Log     string `json:",omitempty"` // The only one that it gets, if any.
+	FromNow bool   `json:",omitempty"`
+	// When the first member asked to join, and when any got its first batch.
+	Asked, Started Time
+	// When its lag showed that it had acknowledged the last write, or Never.
+	Finished Time
+	Batches  []GroupBatch
+}
+
+// A GroupBatch is named in its changes by its place.
+type GroupBatch struct {
+	Member           int // A new one for each call.
+	Joined, Received Time
+	Acknowledged     Time // When that was sent, or Never.
+	Confirmed        bool
 }
 
 // A Change is one of the protocol's, or a step in the consumer's own life.
@@ -24,6 +45,8 @@ type Change struct {
 	Item   Item   `json:",omitzero"`
 	TimeMs uint64 `json:",omitempty"`
 	Scope  *Scope `json:",omitempty"` // With neither this nor a room, it concerns every room.
+
+	Batch int `json:",omitempty"` // In a group.
 
 	// Of an opening.
 	Node         string `json:",omitempty"`
@@ -54,6 +77,7 @@ const (
 	LogTrimmed       ChangeKind = "trimmed"
 	PartitionDropped ChangeKind = "partition_dropped"
 	CopyReset        ChangeKind = "reset"
+	RecordsMissed    ChangeKind = "missed"
 
 	CopyEmptied  ChangeKind = "emptied" // By the consumer, which has no cursor.
 	FeedOpened   ChangeKind = "opened"

@@ -33,6 +33,7 @@ type Options struct {
 	CursorFile string
 	// Programs that take the command's arguments. Each is one more consumer.
 	FeedDrivers [][]string
+	Groups      bool // Two consumer groups share the changes among members that come and go.
 	// Probes keep a shard busy. With this, at least seven in eight get none, and so are mostly idle when a fault strikes.
 	LetShardsIdle bool
 }
@@ -54,6 +55,7 @@ type Load struct {
 	retired []string
 
 	consumers []*consumer
+	groups    []*client.Group
 	copied    map[string]bool // The reads of copies that are in the record.
 }
 
@@ -76,6 +78,9 @@ func Start(c *client.Client, options Options) *Load {
 	}
 	if options.Feeds {
 		l.startConsumers()
+	}
+	if options.Groups {
+		l.startGroups()
 	}
 	l.rooms.Go(l.auditAtRandom)
 	if !options.Basic {
@@ -103,6 +108,7 @@ func (l *Load) Stop(patience time.Duration) {
 	defer time.AfterFunc(patience, l.abandonRetries).Stop()
 	l.retries.Wait()
 	l.finishCopies(patience)
+	l.finishGroups(patience)
 	l.auditAll(patience)
 	l.auditStreams(patience)
 	l.stopProbes()

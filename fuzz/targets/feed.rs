@@ -50,7 +50,7 @@ fn walk(replica: &Replica, mut position: Position, flags: u8, page_bytes: usize)
         position.begin_sweep();
     }
     let (prefix, mut stops) = (if flags & ONE_ROOM != 0 { "room1" } else { "" }, Vec::new());
-    while let Ok(page) = replica.page(PageRequest { position, prefix: prefix.into(), page_bytes }) {
+    while let Ok(page) = replica.page(PageRequest { position, prefix: prefix.into(), page_bytes, group: None }) {
         for partition in page.changes.iter().map(|it| it.partition).filter(|it| !it.is_empty()) {
             assert!(partition.starts_with(prefix.as_bytes()), "{partition:?} was not asked for");
         }

@@ -17,13 +17,14 @@ from .errors import CLOSED, Error, exception_for
 from .follow import Hub
 from .ids import new_id_bytes
 from .many import ManyReads
+from .groups import AsyncMember, Group, at_any_node, to_group
 from .pipeline import Pipeline
 from .queries import Answer, Get, Query, ReadLog
 from .results import Effect, Event, Item, Page, Record, Rewound, Trimmed, Watched, to_page
 from .routes import discover
 from .rpc import Dialer, Failure, File
 from .seeds import or_better, parse_address
-from .v1 import feed_pb2
+from .v1 import feed_pb2, groups_pb2
 from .v1 import store_pb2 as pb
 from .v1 import subscribe_pb2 as wire
 
@@ -391,6 +392,37 @@ class AsyncClient:
             prefix=to_bytes(prefix), slice=slice, slices=slices, awaits_expiry=awaits_expiry
         )
         return feed(self._pipeline, request, cursor)
+
+    def group(
+        self, name: str, *, prefix: Data = b"", log: Data | None = None, from_now: bool = False,
+        batch_bytes: int = 0, member: str = "",
+    ) -> AsyncMember:
+        """A member of a consumer group. It joins when it is first asked for a batch.
+
+        The first member makes the group, and later ones must give the same `prefix` and `log`. With a
+        `log` it gets only the logs of that name, and no keys. `from_now` leaves out what exists before
+        the first batch, if the group is new. `batch_bytes` is about how large a batch may be, from 4 KiB
+        to 512 KiB, and 0 means 64 KiB. `member` is what `groups` calls this one.
+        """
+        return AsyncMember(self._pipeline, groups_pb2.JoinGroup(
+            group=name, prefix=to_bytes(prefix), log=None if log is None else to_bytes(log),
+            from_now=from_now, batch_bytes=batch_bytes, member=member,
+        ))
+
+    async def groups(self) -> list[Group]:
+        """The consumer groups that the user may see, in order of name."""
+        reply = await at_any_node(self._pipeline, "ListGroups", groups_pb2.ListGroupsRequest())
+        return [to_group(it) for it in groups_pb2.ListGroupsReply.FromString(reply).groups]
+
+    async def reset_group(self, name: str, *, from_now: bool = False) -> None:
+        """Has it start again, from the beginning or from now. Its members join again by themselves."""
+        request = groups_pb2.ResetGroupRequest(group=name, from_now=from_now)
+        await at_any_node(self._pipeline, "ResetGroup", request)
+
+    async def delete_group(self, name: str) -> bool:
+        """Returns whether it existed. It fails as INVALID while the group has members."""
+        reply = await at_any_node(self._pipeline, "DeleteGroup", groups_pb2.DeleteGroupRequest(group=name))
+        return groups_pb2.DeleteGroupReply.FromString(reply).existed
 
     async def _batches(
         self, partition: Data, log: Data, start: int, heartbeats: bool, edits: bool

@@ -1,26 +1,18 @@
 """The change feed, through one node at a time. docs/using/changes.md says what it promises."""
 
-import asyncio
-import itertools
-import time
 from bisect import bisect_left
-from collections import deque
-from collections.abc import AsyncGenerator, Callable, Iterator, Mapping
-from contextlib import aclosing
+from collections.abc import AsyncGenerator, Iterable, Mapping
+from contextlib import closing
 from typing import NamedTuple
 
 from google.protobuf.message import DecodeError
 
-from .errors import ABOUT_THE_NAME, CLOSED, RETRYABLE, Error, exception_for, unanswered
-from .nodes import Nodes
+from .any_node import Attempts, Call
+from .errors import Error
 from .pipeline import Pipeline
-from .rpc import Connection, Failure
+from .rpc import Failure
 from .v1 import feed_pb2 as wire
-from .v1 import store_pb2 as pb
 
-# A node sends a reply every second. One that sends no byte for so many is given up.
-SILENT_SECONDS = 3
-RETRY_PAUSE = 0.1
 KINDS = {number: name.removeprefix("KIND_").lower() for name, number in wire.Change.Kind.items()}
 
 
@@ -51,8 +43,8 @@ class Change(NamedTuple):
     """What was so at one moment, so applying it twice does no harm.
 
     `kind` is "put", "deleted", "keys_dropped", "keys_kept", "record", "replaced", "erased",
-    "trimmed", "partition_dropped" or "reset". For a log, `version` is a position. Only "keys_kept"
-    and "reset" have a `scope`, and they name no partition.
+    "trimmed", "partition_dropped", "reset" or, for a group, "missed". For a log, `version` is a
+    position. Only "keys_kept" and "reset" have a `scope`, and they name no partition.
     """
 
     kind: str
@@ -72,14 +64,7 @@ class ChangeBatch:
     """
 
     def __init__(self, reply: wire.ChangesReply, steps: list[tuple[int, bytes]]):
-        self.changes = [
-            Change(
-                KINDS[kind], it.partition, it.token, it.name, it.version, it.value, it.time_ms,
-                to_scope(it.scope) if it.HasField("scope") else None,
-            )
-            for it in reply.changes
-            if (kind := it.kind) in KINDS
-        ]
+        self.changes = to_changes(reply.changes)
         self.shards_behind = reply.shards_behind
         self._steps, self._own_steps, self._moved = steps, len(steps), reply.cursor
 
@@ -96,6 +81,17 @@ class ChangeBatch:
         return wire.FeedCursor(cluster_id=cluster_id, prefix=prefix, shards=shards).SerializeToString()
 
 
+def to_changes(changes: Iterable[wire.Change]) -> list[Change]:
+    return [
+        Change(
+            KINDS[kind], it.partition, it.token, it.name, it.version, it.value, it.time_ms,
+            to_scope(it.scope) if it.HasField("scope") else None,
+        )
+        for it in changes
+        if (kind := it.kind) in KINDS
+    ]
+
+
 def to_scope(it: wire.ChangeScope) -> Scope:
     return Scope(it.first_token, it.last_token, it.start_key, it.end_key, list(it.versions))
 
@@ -110,27 +106,19 @@ async def feed(
     except DecodeError:
         raise Error("INVALID", "the cursor is not one that a feed returned") from None
     # Those of other slices would undo their progress, when the cursors are next joined.
-    given, nodes, heard = request.cursor.shards.items(), pipeline.nodes, time.monotonic()
+    given, attempts = request.cursor.shards.items(), Attempts(pipeline, request.slice)
     shards = {shard: it for shard, it in given if shard % max(request.slices, 1) == request.slice}
     # They add up to `shards`. None is ever changed, so each batch can keep those up to its own.
-    steps, to_connect = list(shards.items()), SILENT_SECONDS
-    refused = 0.0  # When the client's name was first refused, since the feed last caught up.
-    for addr in addrs_to_ask(nodes, request.slice, lambda: heard):
-        if pipeline.is_closed:
-            raise Error(*CLOSED)
+    steps = list(shards.items())
+    while True:
         # A message keeps the memory of every value that it has had, so it is filled only now.
         request.cursor.shards.update(shards)
-        is_served = False
         try:
-            connection = await nodes.dialer.dial_within(addr, to_connect)
-            async with aclosing(replies(connection, request)) as source:
-                async for reply in source:
-                    if pipeline.is_closed:
-                        break
-                    if reply.routes_version and not nodes.dialer.admit_epoch(reply.epoch):
-                        raise Failure(unanswered("it is in an earlier epoch than this client has seen"))
-                    if reply.routes_version > nodes.routes.version:
-                        pipeline.stale_routes.set()
+            with closing(Call(await attempts.dial(), "Feed", "Changes")) as call:
+                call.rpc.send(request.SerializeToString(), is_last=True)
+                while True:
+                    reply = wire.ChangesReply.FromString(await call.receive())
+                    attempts.hear(reply.routes_version, reply.epoch)
                     if not shards:
                         request.cursor.MergeFrom(reply.cursor)
                     shards.update(reply.cursor.shards)
@@ -138,65 +126,8 @@ async def feed(
                     if len(steps) > 2 * len(shards):
                         steps = list(shards.items())
                     yield ChangeBatch(reply, steps)
-                    refused = refused if reply.shards_behind else 0.0
                     # A node that reaches no leader sends heartbeats too, until it gives up.
-                    if is_served or reply.cursor.shards or not reply.shards_behind:
-                        is_served, heard = True, time.monotonic()
+                    if attempts.is_served or reply.cursor.shards or not reply.shards_behind:
+                        attempts.note_served(in_full=not reply.shards_behind)
         except Failure as failure:
-            is_final = failure.error.reason not in RETRYABLE
-            if failure.error.reason in ABOUT_THE_NAME:
-                refused = refused or time.monotonic()
-                is_final = nodes.believes(failure.error, refused)
-            if is_final or time.monotonic() > heard + pipeline.timeout:
-                raise exception_for(failure.error, f"at {addr}") from None
-            # That node may still serve some shards, which wait meanwhile.
-            to_connect = 1 if is_served and failure.error.reason == pb.Error.NO_QUORUM else SILENT_SECONDS
-            await asyncio.sleep(RETRY_PAUSE)
-            pipeline.stale_routes.set()
-
-
-def addrs_to_ask(nodes: Nodes, first: int, served_at: Callable[[], float]) -> Iterator[str]:
-    """Has no end. Many may be silent, so each that gives nothing is followed by the last that was of use."""
-    turns, addr, useless = itertools.count(first), "", ""
-    while True:
-        if addr in ("", useless):
-            addrs = [*nodes.seeds, *(link.addr for link in nodes.answering()), nodes.any_addr()]
-            addr = addrs[next(turns) % len(addrs)]
-        asked, before = addr, served_at()
-        yield asked
-        if served_at() > before:
-            nodes.dialer.informant, addr, useless = asked, "", ""
-        elif (addr := nodes.dialer.informant) == asked:
-            useless = asked
-
-
-async def replies(
-    connection: Connection, request: wire.ChangesRequest
-) -> AsyncGenerator[wire.ChangesReply, None]:
-    """Ends by raising `Failure`. It reads the connection only while its caller waits, and closes it."""
-    messages, has_news = deque[bytes](), asyncio.Event()
-
-    def on_message(message: bytes) -> None:
-        messages.append(message)
-        connection.transport.pause_reading()
-        has_news.set()
-
-    try:
-        rpc = connection.start("Changes", on_message, service="Feed")
-        rpc.ended.add_done_callback(lambda _: has_news.set())
-        rpc.send(request.SerializeToString(), is_last=True)
-        silent_seconds = 0
-        while silent_seconds < SILENT_SECONDS:
-            while messages:
-                yield wire.ChangesReply.FromString(messages.popleft())
-            if rpc.ended.done():
-                raise Failure(rpc.ended.result() or unanswered("the node ended the call"))
-            received, timer = connection.received, asyncio.get_running_loop().call_later(1, has_news.set)
-            has_news.clear()
-            connection.transport.resume_reading()
-            await has_news.wait()
-            timer.cancel()
-            silent_seconds = silent_seconds + 1 if connection.received == received else 0
-        raise Failure(unanswered("no answer"))
-    finally:
-        connection.close()
+            await attempts.after(failure)

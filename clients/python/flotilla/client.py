@@ -12,7 +12,8 @@ from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 
 from .async_client import AsyncClient
 from .batch import Data
-from .changes import ChangeBatch
+from .changes import Change, ChangeBatch
+from .groups import AsyncMember
 from .errors import CLOSED, Error
 from .queries import Answer, Query
 from .results import Item, Record, Rewound, Trimmed, Watched
@@ -153,6 +154,35 @@ def blocking(
     return wait
 
 
+class Member:
+    """An `AsyncMember` for one thread at a time. Use it in `with`. `for` gives its batches."""
+
+    def __init__(self, client: "Client", member: AsyncMember):
+        self._client, self._member = client, member
+
+    def __enter__(self) -> "Member":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.leave()
+
+    def __iter__(self) -> "Member":
+        return self
+
+    def __next__(self) -> list[Change]:
+        return self._client._runner.run(self._member.__anext__())
+
+    def acknowledge(self) -> bool:
+        return self._client._runner.run(self._member.acknowledge())
+
+    def renew(self) -> bool:
+        return self._client._runner.run(self._member.renew())
+
+    def leave(self) -> None:
+        if not self._client._runner.is_closed:
+            self._client._runner.run(self._member.leave())
+
+
 class Client:
     """An `AsyncClient`, with the same arguments, on a background thread. It connects at once.
 
@@ -204,6 +234,9 @@ class Client:
     trim = blocking(AsyncClient.trim)
     set_max_age = blocking(AsyncClient.set_max_age)
     get = blocking(AsyncClient.get)
+    groups = blocking(AsyncClient.groups)
+    reset_group = blocking(AsyncClient.reset_group)
+    delete_group = blocking(AsyncClient.delete_group)
     read = blocking(AsyncClient.read)
     read_log = blocking(AsyncClient.read_log)
 
@@ -259,6 +292,15 @@ class Client:
             yield from batch
             if not batch:
                 yield None
+
+    def group(
+        self, name: str, *, prefix: Data = b"", log: Data | None = None, from_now: bool = False,
+        batch_bytes: int = 0, member: str = "",
+    ) -> Member:
+        """See `AsyncClient.group`."""
+        return Member(self, self._runner.client.group(
+            name, prefix=prefix, log=log, from_now=from_now, batch_bytes=batch_bytes, member=member
+        ))
 
     def changes(
         self, cursor: bytes = b"", *, prefix: Data = b"", slice: int = 0, slices: int = 1,

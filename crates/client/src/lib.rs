@@ -48,9 +48,10 @@ mod subscriptions;
 mod unary;
 mod window;
 
+pub use changes::groups::{GroupOptions, Member};
 pub use changes::{ChangeBatch, Changes, FeedOptions};
 pub use client::Client;
-pub use flotilla_proto::v1::FeedCursor;
+pub use flotilla_proto::v1::{FeedCursor, Group, GroupDefinition, GroupMember};
 pub use flotilla_proto::{Request, Response};
 pub use flotilla_security::{Dialer, SetupError, Token};
 pub use flotilla_types::{

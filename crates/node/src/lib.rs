@@ -16,6 +16,7 @@ mod config;
 mod driver;
 mod feed;
 mod give_up;
+mod groups;
 mod lifecycle;
 mod os;
 mod purge;

@@ -27,6 +27,7 @@ fn parts_of(kind: &Kind) -> (Wire, u64) {
         Kind::Trimmed => (Wire::Trimmed, 0),
         Kind::PartitionDropped => (Wire::PartitionDropped, 0),
         Kind::Reset(_) => (Wire::Reset, 0),
+        Kind::Missed => (Wire::Missed, 0),
     }
 }
 
@@ -73,7 +74,7 @@ impl Fields for (PackedChanges, v1::LedChangesReply) {
     }
 }
 
-impl Fields for (Vec<Change>, v1::ChangesReply) {
+impl<Reply: FeedReply> Fields for (Vec<Change>, Reply) {
     fn put(&self, out: &mut impl Sink) {
         self.0.iter().for_each(|change| out.message(1, change));
         out.fields_of(&self.1);
@@ -106,6 +107,12 @@ impl FeedReply for v1::LedChangesReply {
 }
 
 impl FeedReply for v1::ChangesReply {
+    fn take_changes(&mut self) -> Vec<v1::Change> {
+        std::mem::take(&mut self.changes)
+    }
+}
+
+impl FeedReply for v1::ConsumeReply {
     fn take_changes(&mut self) -> Vec<v1::Change> {
         std::mem::take(&mut self.changes)
     }
@@ -151,6 +158,7 @@ impl v1::Change {
             Wire::Erased => Kind::Erased,
             Wire::Trimmed => Kind::Trimmed,
             Wire::PartitionDropped => Kind::PartitionDropped,
+            Wire::Missed => Kind::Missed,
             Wire::Reset => Kind::Reset(tokens(scope.as_ref()?)),
         };
         Some(Change { kind, partition, token: Token(token), name, version, value })
@@ -213,8 +221,13 @@ mod tests {
         let mut changes =
             Vec::from([Kind::Reset(tokens), Kind::KeysKept(kept.into())].map(Change::from));
         let of_keys = [Kind::Put, Kind::Deleted, Kind::KeysDropped, Kind::PartitionDropped];
-        let of_logs =
-            [Kind::Record(WallTime(1 << 40)), Kind::Replaced, Kind::Erased, Kind::Trimmed];
+        let of_logs = [
+            Kind::Record(WallTime(1 << 40)),
+            Kind::Replaced,
+            Kind::Erased,
+            Kind::Trimmed,
+            Kind::Missed,
+        ];
         for (n, kind) in (0..).zip(of_keys.into_iter().chain(of_logs)) {
             let (partition, name) = ("room".into(), "name".into());
             let (token, value) = (Token(n << 20), vec![7; 50 * n as usize].into());

@@ -26,12 +26,14 @@ impl Need {
             | ("flotilla.v1.Store", "Get" | "Scan" | "Read" | "Follow" | "Stream" | "Routes")
             | ("flotilla.v1.Subscriptions", "Subscribe")
             | ("flotilla.v1.Feed", "Changes" | "LedChanges")
+            | ("flotilla.v1.Groups", "ListGroups")
             | ("flotilla.v1.Admin", "Status" | "Locate" | "MaxAges" | "Top") => Role::Read,
             (
                 "flotilla.v1.Store",
                 "Put" | "Delete" | "Increment" | "Append" | "Trim" | "SetMaxAge" | "Batch"
                 | "BatchIf",
             )
+            | ("flotilla.v1.Groups", "Consume" | "ResetGroup" | "DeleteGroup")
             | ("flotilla.v1.Admin", "SetMaxAges") => Role::Write,
             (
                 "flotilla.v1.Admin",

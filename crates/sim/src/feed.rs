@@ -145,7 +145,7 @@ impl Sim {
     fn connect_feed(&mut self, node: NodeId, started: Moment) -> Connection {
         let (awaits_expiry, page_bytes) =
             (self.dice.chance(0.3), self.dice.pick(&[2 << 10, 16 << 10, 512 << 10]));
-        let settings = Settings { prefix: Bytes::new(), awaits_expiry, page_bytes };
+        let settings = Settings { prefix: Bytes::new(), awaits_expiry, page_bytes, group: None };
         Connection {
             stream: StreamId(self.clients.next_serial()),
             started,

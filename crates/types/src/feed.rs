@@ -39,6 +39,43 @@ pub enum Kind {
     PartitionDropped,
     /// Forget all that has these tokens. What exists there follows.
     Reset(TokenRange),
+    /// Only for a consumer group. Records before the position may have been trimmed, dropped or expired before it
+    /// got them. With no name, that is true of all the partition's logs.
+    Missed,
+}
+
+/// The partitions in which consumer groups keep their state begin with this. No feed has them.
+pub const GROUPS_PREFIX: &str = "flotilla/group/";
+
+/// Whether a feed with `prefix` has the partition.
+#[inline]
+pub fn covers(prefix: &[u8], partition: &[u8]) -> bool {
+    partition.starts_with(prefix) && !partition.starts_with(GROUPS_PREFIX.as_bytes())
+}
+
+/// What makes a feed a consumer group's. It is also told of what it has [missed](Kind::Missed).
+#[derive(Clone, Debug, Default)]
+pub struct GroupView {
+    /// Only the logs of this name, and no keys.
+    pub log: Option<Bytes>,
+}
+
+impl GroupView {
+    pub fn has_log(&self, name: &[u8]) -> bool {
+        self.log.as_ref().is_none_or(|log| log == name)
+    }
+
+    #[inline]
+    pub fn has(&self, change: &Change<impl AsRef<[u8]>>) -> bool {
+        match change.kind {
+            Kind::Put | Kind::Deleted | Kind::KeysDropped | Kind::KeysKept(_) => self.log.is_none(),
+            Kind::PartitionDropped | Kind::Reset(_) => true,
+            Kind::Missed if change.name.as_ref().is_empty() => true,
+            Kind::Record(_) | Kind::Replaced | Kind::Erased | Kind::Trimmed | Kind::Missed => {
+                self.has_log(change.name.as_ref())
+            }
+        }
+    }
 }
 
 /// Of the keys within these bounds, only those with one of these versions exist.
@@ -147,6 +184,7 @@ impl Mirrored {
                 keys.retain(|_, it| it.0 >= version);
                 records.retain(|it, _| it.1 >= version);
             }
+            Kind::Missed => {}
             Kind::KeysKept(_) | Kind::Reset(_) => unreachable!("they are of no one partition"),
         }
     }

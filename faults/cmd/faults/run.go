@@ -89,6 +89,7 @@ func parseCampaign(args []string) (*campaign, error) {
 	flags.IntVar(&c.load.Rate, "rate", 12000, "operations a second, if each took no time")
 	flags.BoolVar(&c.load.Bulky, "bulky", false, "write larger values to a larger log, so that faults meet long merges")
 	flags.BoolVar(&c.load.Large, "large", false, "add a room whose values are of up to 1 MiB")
+	flags.BoolVar(&c.load.Groups, "groups", false, "add two consumer groups")
 	flags.BoolVar(&c.load.Feeds, "feeds", false, "add consumers of the change feed")
 	flags.Func("feed-driver", "PROGRAM,ARG,...: with -feeds, a library's consumer; may be repeated", func(words string) error {
 		c.load.FeedDrivers = append(c.load.FeedDrivers, splitList(words))

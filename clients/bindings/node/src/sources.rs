@@ -81,6 +81,7 @@ pub fn to_change(
         Kind::Replaced => ("replaced", None),
         Kind::Erased => ("erased", None),
         Kind::Trimmed => ("trimmed", None),
+        Kind::Missed => ("missed", None),
         Kind::PartitionDropped => ("partitionDropped", None),
         Kind::Reset(tokens) => (
             "reset",

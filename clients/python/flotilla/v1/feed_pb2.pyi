@@ -16,6 +16,7 @@ class Change(_message.Message):
     KIND_FIELD_NUMBER: _ClassVar[int]
     KIND_KEYS_DROPPED: Change.Kind
     KIND_KEYS_KEPT: Change.Kind
+    KIND_MISSED: Change.Kind
     KIND_PARTITION_DROPPED: Change.Kind
     KIND_PUT: Change.Kind
     KIND_RECORD: Change.Kind
@@ -99,8 +100,16 @@ class FeedCursor(_message.Message):
     shards: _containers.ScalarMap[int, bytes]
     def __init__(self, cluster_id: _Optional[int] = ..., prefix: _Optional[bytes] = ..., shards: _Optional[_Mapping[int, bytes]] = ...) -> None: ...
 
+class GroupFeed(_message.Message):
+    __slots__ = ["log", "page_bytes"]
+    LOG_FIELD_NUMBER: _ClassVar[int]
+    PAGE_BYTES_FIELD_NUMBER: _ClassVar[int]
+    log: bytes
+    page_bytes: int
+    def __init__(self, log: _Optional[bytes] = ..., page_bytes: _Optional[int] = ...) -> None: ...
+
 class LedChangesReply(_message.Message):
-    __slots__ = ["changes", "ended", "epoch", "routes_version", "shards", "shards_live"]
+    __slots__ = ["changes", "drained", "ended", "epoch", "routes_version", "shards", "shards_live"]
     class EndedEntry(_message.Message):
         __slots__ = ["key", "value"]
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -116,25 +125,29 @@ class LedChangesReply(_message.Message):
         value: bytes
         def __init__(self, key: _Optional[int] = ..., value: _Optional[bytes] = ...) -> None: ...
     CHANGES_FIELD_NUMBER: _ClassVar[int]
+    DRAINED_FIELD_NUMBER: _ClassVar[int]
     ENDED_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     ROUTES_VERSION_FIELD_NUMBER: _ClassVar[int]
     SHARDS_FIELD_NUMBER: _ClassVar[int]
     SHARDS_LIVE_FIELD_NUMBER: _ClassVar[int]
     changes: _containers.RepeatedCompositeFieldContainer[Change]
+    drained: bool
     ended: _containers.MessageMap[int, _store_pb2.Error]
     epoch: int
     routes_version: int
     shards: _containers.ScalarMap[int, bytes]
     shards_live: int
-    def __init__(self, changes: _Optional[_Iterable[_Union[Change, _Mapping]]] = ..., shards: _Optional[_Mapping[int, bytes]] = ..., ended: _Optional[_Mapping[int, _store_pb2.Error]] = ..., shards_live: _Optional[int] = ..., routes_version: _Optional[int] = ..., epoch: _Optional[int] = ...) -> None: ...
+    def __init__(self, changes: _Optional[_Iterable[_Union[Change, _Mapping]]] = ..., shards: _Optional[_Mapping[int, bytes]] = ..., ended: _Optional[_Mapping[int, _store_pb2.Error]] = ..., shards_live: _Optional[int] = ..., routes_version: _Optional[int] = ..., epoch: _Optional[int] = ..., drained: bool = ...) -> None: ...
 
 class LedChangesRequest(_message.Message):
-    __slots__ = ["add", "awaits_expiry", "credits"]
+    __slots__ = ["add", "awaits_expiry", "credits", "group"]
     ADD_FIELD_NUMBER: _ClassVar[int]
     AWAITS_EXPIRY_FIELD_NUMBER: _ClassVar[int]
     CREDITS_FIELD_NUMBER: _ClassVar[int]
+    GROUP_FIELD_NUMBER: _ClassVar[int]
     add: FeedCursor
     awaits_expiry: bool
     credits: int
-    def __init__(self, add: _Optional[_Union[FeedCursor, _Mapping]] = ..., awaits_expiry: bool = ..., credits: _Optional[int] = ...) -> None: ...
+    group: GroupFeed
+    def __init__(self, add: _Optional[_Union[FeedCursor, _Mapping]] = ..., awaits_expiry: bool = ..., credits: _Optional[int] = ..., group: _Optional[_Union[GroupFeed, _Mapping]] = ...) -> None: ...

@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use flotilla_proto::v1::ListGroupsRequest;
+use flotilla_proto::v1::groups_client::GroupsClient;
 use serde_json::Value;
 
 use crate::harness::{Cluster, Load, eventually};
@@ -20,9 +22,13 @@ fn metrics_named_in(text: &str) -> BTreeSet<&str> {
 async fn the_reference_the_dashboard_and_the_alerts_match_what_is_exported() {
     let cluster = Cluster::start().await;
     let mut page = String::new();
+    cluster.client().await.group("push", Default::default()).next().await.unwrap();
+    // A node that has not served the group would look for it only after minutes.
+    let mut node = GroupsClient::connect(format!("http://{}", cluster.addr(0))).await.unwrap();
+    node.list_groups(ListGroupsRequest {}).await.unwrap();
     eventually("the host thread reports", async || {
         page = cluster.http_get(0, "/metrics").await;
-        page.contains("flotilla_under_replicated")
+        page.contains("flotilla_under_replicated") && page.contains("{group=")
     })
     .await;
 

@@ -1,4 +1,4 @@
-//! One of a feed's calls, on a connection of its own.
+//! One call of a feed or of a group's member, on a connection of its own.
 
 use std::marker::PhantomData;
 use std::sync::Arc;
@@ -14,9 +14,11 @@ use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
 use prost::Message;
 use tonic::client::Grpc;
 use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
+use tonic::metadata::AsciiMetadataValue;
 use tonic::{Response, Status};
 
-use super::{Feed, NO_LEADER, TICK};
+use super::{NO_LEADER, TICK};
+use crate::Client;
 
 /// A node that sends no byte for this long is given up.
 pub(super) const SILENCE: Duration = Duration::from_millis(2500);
@@ -31,11 +33,13 @@ pub(super) struct Call {
 
 impl Call {
     pub fn open(
-        Feed { routes, client, user, .. }: &Feed,
+        client: &Client,
+        user: Option<&AsciiMetadataValue>,
         node: NodeId,
         path: &'static str,
         requests: impl Stream<Item: Message + 'static> + Send + 'static,
     ) -> Call {
+        let routes = &client.routes();
         let (received, options) = (Arc::<AtomicU64>::default(), &client.options);
         let dialer = options.dialer.clone().counting(received.clone());
         let endpoint = routes.addr(node).and_then(|addr| options.endpoint(addr).ok());

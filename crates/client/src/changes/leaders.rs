@@ -96,6 +96,8 @@ struct Led {
     /// The tick at which a reply of its was thrown away. It is served before any other is again, or a slow
     /// consumer would hear only from the nearest node.
     owed_since: Option<u32>,
+    /// Its replies have had every change that its node had made by then.
+    drained_at: Option<Instant>,
 }
 
 impl Leaders {
@@ -122,6 +124,10 @@ impl Leaders {
 
     pub fn shards_behind(&self) -> u32 {
         self.shards.saturating_sub(self.calls.iter().map(|it| it.shards_live).sum())
+    }
+
+    pub fn drained_at(&self) -> Option<Instant> {
+        (self.shards_behind() == 0).then(|| self.calls.iter().map(|it| it.drained_at).min()?)?
     }
 
     pub fn is_any_missing(&self) -> bool {
@@ -178,13 +184,14 @@ impl Leaders {
             let mut led = self.calls.pop_front().expect("each is put back");
             led.is_stale |=
                 self.is_forwarding && led.credits > 0 && now > led.polled_at + LONGEST_WAIT;
-            led.polled_at = now;
+            let waited_since = std::mem::replace(&mut led.polled_at, now);
             let believed = |it: (_, LedChangesReply)| {
                 feed.hear(led.node, it.1.routes_version, it.1.epoch).map(|()| it)
             };
             match led.call.poll(context).map(|it| it.and_then(believed)) {
                 Poll::Pending => self.calls.push_back(led),
                 Poll::Ready(Ok(reply)) => {
+                    led.drained_at = reply.1.drained.then_some(waited_since).or(led.drained_at);
                     let batch = self.on_reply(&mut led, reply, feed);
                     self.calls.push_back(led);
                     self.give_credits(now);
@@ -308,7 +315,13 @@ impl Led {
         let queue = UnboundedReceiverStream::new(queue);
         Led {
             node,
-            call: Call::open(feed, node, "/flotilla.v1.Feed/LedChanges", queue),
+            call: Call::open(
+                &feed.client,
+                feed.user.as_ref(),
+                node,
+                "/flotilla.v1.Feed/LedChanges",
+                queue,
+            ),
             requests,
             shards: HashSet::default(),
             shards_live: 0,
@@ -316,6 +329,7 @@ impl Led {
             polled_at: Instant::now(),
             is_stale: false,
             owed_since: None,
+            drained_at: None,
         }
     }
 
@@ -326,7 +340,9 @@ impl Led {
             add: Some(add),
             awaits_expiry: feed.wanted.awaits_expiry,
             credits: 0,
+            group: feed.group.as_ref().map(|it| it.0.clone()),
         });
+        self.drained_at = None;
     }
 
     /// If the call has ended, its replies say why.

@@ -4,6 +4,7 @@
 //! way, and one that is holds up no call.
 
 mod call;
+pub mod groups;
 mod leaders;
 
 use std::collections::HashMap;
@@ -12,7 +13,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_proto::v1::{ChangesReply, ChangesRequest, FeedCursor};
+use flotilla_proto::v1::{ChangesReply, ChangesRequest, FeedCursor, GroupFeed};
 use flotilla_types::feed::Change;
 use flotilla_types::{Error, NodeId, ShardId, Slice};
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval};
@@ -80,7 +81,7 @@ struct Feed {
     client: Client,
     /// Those that were known at the last tick.
     routes: Arc<Routes>,
-    refresh: Option<AbortOnDropHandle<()>>,
+    refresh: Refresh,
     wanted: FeedOptions,
     cursor: FeedCursor,
     /// Stands for each shard that the cursor lacks.
@@ -90,6 +91,8 @@ struct Feed {
     name_refused_at: Option<Instant>,
     /// On a node that forwards: whom the leaders are to charge.
     user: Option<AsciiMetadataValue>,
+    /// On a node that serves a group's member, with that member's shards.
+    group: Option<(GroupFeed, Vec<ShardId>)>,
 }
 
 enum Source {
@@ -119,6 +122,7 @@ impl Changes {
             refusal,
             name_refused_at: None,
             user: None,
+            group: None,
         };
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -145,6 +149,20 @@ impl Changes {
             may_relay: false,
             ..self
         }
+    }
+
+    /// For a node that serves a group's member. Call [`Changes::for_forwarding`] next.
+    #[doc(hidden)]
+    pub fn for_group(mut self, view: GroupFeed, is_own: impl Fn(ShardId) -> bool) -> Changes {
+        self.feed.group = Some((view, self.feed.shards().filter(|&it| is_own(it)).collect()));
+        self
+    }
+
+    /// The batches so far have had every change from before about then. It cannot tell while a node forwards for it.
+    #[doc(hidden)]
+    pub fn drained_at(&self) -> Option<Instant> {
+        let Source::Leaders(leaders) = &self.source else { return None };
+        leaders.drained_at()
     }
 
     /// Covers every batch that has been returned.
@@ -237,7 +255,6 @@ impl Changes {
 
     fn tick(&mut self) -> Result<(), Error> {
         self.idle_ticks += 1;
-        self.feed.refresh.take_if(|it| it.is_finished());
         self.feed.routes = self.feed.client.routes();
         // There may be more slices than shards.
         if self.feed.shards().next().is_none() {
@@ -278,7 +295,8 @@ impl Changes {
         };
         let node = nodes[self.relays % nodes.len()];
         let call = Call::open(
-            &self.feed,
+            &self.feed.client,
+            None,
             node,
             "/flotilla.v1.Feed/Changes",
             futures::stream::iter([request]),
@@ -288,15 +306,8 @@ impl Changes {
 }
 
 impl Feed {
-    /// Notes what a node says of itself in a reply. An error says that it must not be believed.
     fn hear(&mut self, node: NodeId, routes_version: u64, epoch: u32) -> Result<(), Error> {
-        if routes_version > 0 {
-            self.client.known.history.admit(epoch).or(Err(Error::NoQuorum))?;
-        }
-        if routes_version > self.routes.version() {
-            self.refresh_routes(node);
-        }
-        Ok(())
+        self.client.hear(node, routes_version, epoch, &mut self.refresh)
     }
 
     /// What the end of a call to `node` means. A node refuses a feed by name if any shard would, even one of
@@ -310,24 +321,49 @@ impl Feed {
             self.name_refused_at = None;
             return error;
         }
-        self.refresh_routes(node);
+        self.client.refresh_from(node, &mut self.refresh);
         Error::NoQuorum
     }
 
-    fn refresh_routes(&mut self, source: NodeId) {
-        if let (None, Some(addr)) = (&self.refresh, self.routes.addr(source)) {
-            let (addr, client) = (addr.to_string(), self.client.clone());
-            let refresh = async move { client.refresh_routes(&addr).await };
-            self.refresh = Some(AbortOnDropHandle::new(tokio::spawn(refresh)));
-        }
-    }
-
-    fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
-        self.wanted.slice.of((0..self.routes.shard_count()).map(ShardId))
+    fn shards(&self) -> impl Iterator<Item = ShardId> {
+        let own = self.group.as_ref().map(|it| it.1.iter().copied());
+        let all = || self.wanted.slice.of((0..self.routes.shard_count()).map(ShardId));
+        own.is_none().then(all).into_iter().flatten().chain(own.into_iter().flatten())
     }
 
     fn position(&self, ShardId(shard): ShardId) -> (u32, Bytes) {
         let known = self.cursor.shards.get(&shard).filter(|position| !position.is_empty());
         (shard, known.unwrap_or(&self.unknown).clone())
+    }
+}
+
+/// The task that last asked a node for its routes.
+type Refresh = Option<AbortOnDropHandle<()>>;
+
+impl Client {
+    /// Notes what a node says of itself in a reply. An error says that it must not be believed.
+    fn hear(
+        &self,
+        node: NodeId,
+        routes_version: u64,
+        epoch: u32,
+        refresh: &mut Refresh,
+    ) -> Result<(), Error> {
+        if routes_version > 0 {
+            self.known.history.admit(epoch).or(Err(Error::NoQuorum))?;
+        }
+        if routes_version > self.routes().version() {
+            self.refresh_from(node, refresh);
+        }
+        Ok(())
+    }
+
+    fn refresh_from(&self, source: NodeId, refresh: &mut Refresh) {
+        refresh.take_if(|it| it.is_finished());
+        if let (None, Some(addr)) = (&refresh, self.routes().addr(source)) {
+            let (addr, client) = (addr.to_string(), self.clone());
+            let task = async move { client.refresh_routes(&addr).await };
+            *refresh = Some(AbortOnDropHandle::new(tokio::spawn(task)));
+        }
     }
 }

@@ -47,6 +47,7 @@ pub(super) struct Held {
 pub(super) struct Batch {
     pub changes: PackedChanges,
     pub bytes: usize,
+    pub tells_missed: bool,
 }
 
 #[derive(Default)]
@@ -132,6 +133,9 @@ impl Queue {
             match self.entries.pop_front().expect("it is ready") {
                 (_, Entry::Change(change, counter)) => {
                     held.change_bytes -= change.bytes();
+                    if batch.tells_missed && position.may_miss_by(&change) {
+                        push(batch, Change { kind: Kind::Missed, ..change.clone() }, 0);
+                    }
                     if position.wants(&change) {
                         push(batch, change, self.entries.len());
                     }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_shard::feed::{Page, PageRequest, Point, Position, Standing, Walk};
+use flotilla_types::feed::GroupView;
 use flotilla_types::{Copier, Epoch, Error, Moment, PackedChanges, ShardId};
 
 use super::queue::{Batch, Held, Queue};
@@ -45,6 +46,7 @@ pub struct Settings {
     pub awaits_expiry: bool,
     /// A delivery is about as large.
     pub page_bytes: usize,
+    pub group: Option<GroupView>,
 }
 
 /// One message to the consumer.
@@ -311,6 +313,7 @@ impl Session {
         let (mut delivery, mut batch, mut encoded) =
             (Delivery::default(), Batch::default(), Vec::new());
         let most_bytes = self.settings.page_bytes;
+        batch.tells_missed = self.settings.group.is_some();
         while batch.bytes < most_bytes
             && let Some(shard) = self.next_ready(now)
         {
@@ -510,8 +513,8 @@ impl Session {
             fed.position.begin_sweep();
             fed.owes_sweep = false;
         }
-        let Settings { prefix, page_bytes, .. } = self.settings.clone();
-        let page = PageRequest { position: fed.position.clone(), prefix, page_bytes };
+        let Settings { prefix, page_bytes, group, .. } = self.settings.clone();
+        let page = PageRequest { position: fed.position.clone(), prefix, page_bytes, group };
         self.asked_pages += 1;
         self.ask(shard, Some(page.into()), now);
     }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use flotilla_shard::{Change, ChangeKind, ChangeLists, Shard, View};
+use flotilla_types::feed::{GroupView, covers};
 use flotilla_types::{Copier, Error, ShardId};
 use smallvec::SmallVec;
 
@@ -32,6 +33,7 @@ struct Tap {
 #[derive(Default)]
 struct Feed {
     prefix: Bytes,
+    group: Option<GroupView>,
     notices: Vec<(ShardId, Notice)>,
 }
 
@@ -73,6 +75,7 @@ impl Taps {
         let Some(feed) = self.feeds.get_mut(&stream) else { return };
         let walk = page.map(|mut page| {
             feed.prefix.clone_from(&page.prefix);
+            feed.group.clone_from(&page.group);
             let trimmed_by =
                 self.shards.get(&shard).and_then(|it| it.trimmed_by).unwrap_or(applied);
             page.position.skip_unchanged(state.standing(), trimmed_by, applied);
@@ -107,8 +110,9 @@ impl Taps {
         let mut copy = None;
         for stream in &tap.streams {
             let feed = self.feeds.get_mut(stream).expect("a tap's feed is open");
-            if change.partition.starts_with(&feed.prefix)
+            if covers(&feed.prefix, change.partition)
                 && let Some(copy) = copy.get_or_insert_with(|| change.for_feed(&mut self.copier))
+                && feed.group.as_ref().is_none_or(|it| it.has(copy))
             {
                 feed.notices.push((shard, Notice::Changed(copy.clone(), change.version)));
             }

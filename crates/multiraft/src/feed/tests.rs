@@ -19,7 +19,8 @@ struct Rig {
 
 impl Rig {
     fn new(shards: u32) -> Rig {
-        let settings = Settings { prefix: "".into(), awaits_expiry: false, page_bytes: 1 << 10 };
+        let settings =
+            Settings { prefix: "".into(), awaits_expiry: false, page_bytes: 1 << 10, group: None };
         let mut session = Session::new(settings, Moment(0));
         (0..shards).map(ShardId).for_each(|it| session.add(it, Position::decode(it, &[]).unwrap()));
         Rig { session, now: Moment(0), asks: Vec::new() }

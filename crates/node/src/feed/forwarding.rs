@@ -5,6 +5,7 @@ use std::task::{Poll, ready};
 
 use flotilla_client::{ChangeBatch, FeedOptions};
 use flotilla_control::Membership;
+use flotilla_multiraft::admission::Permit;
 use flotilla_proto::{status_from_error, v1};
 use flotilla_types::feed::Change;
 use flotilla_types::{Error, Limit, Slice};
@@ -18,7 +19,7 @@ use crate::server::limits::connections::Class;
 use crate::server::limits::refusals::refuse;
 
 /// What a shard takes of this node's memory, with its part of the cursor.
-const SHARD_BYTES: usize = 128;
+pub const SHARD_BYTES: usize = 128;
 
 impl Front {
     pub(crate) async fn changes(
@@ -49,11 +50,7 @@ impl Front {
             let _held = &held;
             let batch = ready!(feed.poll_next(task)).map_err(status_from_error)?;
             let ChangeBatch { changes, moved, shards_behind } = batch;
-            if changes.iter().map(|it| it.bytes()).sum::<usize>()
-                > room_in(&buffers).max(FREE_BYTES)
-            {
-                return Poll::Ready(Some(Err(status_from_error(refuse(Limit::Buffers)))));
-            }
+            check_room(&changes, &buffers).map_err(status_from_error)?;
             let cursor = Some(feed.cursor().with_shards(moved));
             let (routes_version, epoch) = front.routes_version_and_epoch();
             let rest = v1::ChangesReply {
@@ -66,4 +63,11 @@ impl Front {
             Poll::Ready(Some(Ok((changes, rest))))
         }))
     }
+}
+
+/// Whether a reply with these changes may wait here for its consumer.
+pub fn check_room(changes: &[Change], buffers: &Permit) -> Result<(), Error> {
+    let fits =
+        changes.iter().map(|it| it.bytes()).sum::<usize>() <= room_in(buffers).max(FREE_BYTES);
+    if fits { Ok(()) } else { Err(refuse(Limit::Buffers)) }
 }

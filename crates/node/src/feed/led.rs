@@ -10,13 +10,15 @@ use flotilla_multiraft::admission::{Load, Permit};
 use flotilla_multiraft::feed::{Delivery, Session, Settings};
 use flotilla_proto::{status_from_error, v1};
 use flotilla_shard::feed::Position;
+use flotilla_types::feed::GroupView;
+use flotilla_types::limits::check_name;
 use flotilla_types::{Error, PackedChanges, ShardId};
 use futures::Stream;
 use tokio::time::{Instant, Sleep, sleep};
 use tonic::Status;
 
 use super::driver::Driver;
-use super::{PAGE_BYTES, admit};
+use super::{PAGE_BYTES, admit, page_bytes};
 use crate::api::grpc::framing::Messages;
 use crate::api::{Context, Front};
 use crate::server::limits::connections::Class;
@@ -98,6 +100,7 @@ impl Stream for Led {
             shards_live: live_shards as u32,
             routes_version,
             epoch,
+            drained: is_last,
         };
         Poll::Ready(Some(Ok((changes, rest))))
     }
@@ -105,14 +108,18 @@ impl Stream for Led {
 
 impl Led {
     fn on_request(&mut self, request: v1::LedChangesRequest) -> Result<(), Error> {
-        let v1::LedChangesRequest { add, awaits_expiry, credits } = request;
+        let v1::LedChangesRequest { add, awaits_expiry, credits, group } = request;
         self.credits = self.credits.saturating_add(credits);
         let Some(add) = add else { return Ok(()) };
         let (map, pass) = (self.front.membership()?.map, self.context.pass.as_ref());
         admit(pass.map(|it| &**it), &add, &add.prefix, &map)?;
+        let log = group.as_ref().and_then(|it| it.log.as_deref());
+        check_name("log", log.unwrap_or_default())?;
         let driver = self.driver.get_or_insert_with(|| {
             let prefix = Bytes::copy_from_slice(&add.prefix);
-            let settings = Settings { prefix, awaits_expiry, page_bytes: PAGE_BYTES };
+            let page_bytes = group.as_ref().map_or(PAGE_BYTES, |it| page_bytes(it.page_bytes));
+            let group = group.is_some().then(|| GroupView { log: log.map(Bytes::copy_from_slice) });
+            let settings = Settings { prefix, awaits_expiry, page_bytes, group };
             Driver::new(self.front.clone(), &self.context, settings)
         });
         let more = Class::subscription(add.shards.len() * Session::SHARD_BYTES);

@@ -5,6 +5,7 @@ mod forwarding;
 mod led;
 pub mod metrics;
 
+pub use self::forwarding::{SHARD_BYTES, check_room};
 use flotilla_multiraft::admission::Permit;
 use flotilla_placement::ClusterMap;
 use flotilla_proto::v1::FeedCursor;
@@ -13,6 +14,11 @@ use flotilla_types::{Error, limits};
 
 /// About the size of a reply to a consumer that is behind.
 const PAGE_BYTES: usize = 512 << 10;
+
+/// For a consumer group's member that has asked for so many, or with 0 has not said.
+pub fn page_bytes(asked: u32) -> usize {
+    if asked == 0 { 64 << 10 } else { (asked as usize).clamp(4 << 10, PAGE_BYTES) }
+}
 
 /// What a feed may add to `buffers`. A consumer can keep that for long, so it leaves room for the largest write.
 fn room_in(buffers: &Permit) -> usize {

@@ -38,6 +38,7 @@ const FOLLOW: &str = "/flotilla.v1.Store/Follow";
 const SUBSCRIBE: &str = "/flotilla.v1.Subscriptions/Subscribe";
 const CHANGES: &str = "/flotilla.v1.Feed/Changes";
 const LED_CHANGES: &str = "/flotilla.v1.Feed/LedChanges";
+const CONSUME: &str = "/flotilla.v1.Groups/Consume";
 /// Its calls judge names by rules of their own.
 const CONTROL: &str = "/flotilla.internal.v1.Control/";
 const ADMIN: &str = "/flotilla.v1.Admin/";
@@ -149,7 +150,7 @@ impl Connection {
             let (buffers, pass, path) =
                 (origin.buffers.clone(), origin.pass.clone(), request.uri().path());
             let (is_stream, most_bytes) =
-                (matches!(path, SUBSCRIBE | LED_CHANGES), grpc_rules::most_bytes(path));
+                (matches!(path, SUBSCRIBE | LED_CHANGES | CONSUME), grpc_rules::most_bytes(path));
             let guard = |body| Revocable {
                 body: buffers.receive(body, is_stream, most_bytes),
                 pass: pass.clone(),
@@ -176,7 +177,7 @@ impl Connection {
         let pass = admitted.as_ref().ok().and_then(|(pass, _)| pass.clone());
         let is_for_us = is_known.map_err(|it| self.refuse_name(it, pass.is_some())).and(is_for_us);
         let path = request.uri().path();
-        let shares = if matches!(path, FOLLOW | SUBSCRIBE | CHANGES | LED_CHANGES) {
+        let shares = if matches!(path, FOLLOW | SUBSCRIBE | CHANGES | LED_CHANGES | CONSUME) {
             &self.follow_buffers
         } else {
             &self.buffers

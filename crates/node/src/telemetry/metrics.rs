@@ -24,6 +24,7 @@ use tokio::runtime::Handle;
 use super::loop_meter::{LoopMeter, MOST_LOOPS};
 use crate::driver::{HostHandle, Status};
 use crate::feed::metrics::FeedMetrics;
+use crate::groups::metrics::GroupMetrics;
 use crate::os::{clock, process};
 use crate::server::limits::connections::ConnectionBudget;
 use crate::server::limits::refusals::Refusals;
@@ -41,6 +42,7 @@ pub struct Metrics {
     pub frames_dropped: Counter,
     pub subscriptions: SubscriptionMetrics,
     pub feeds: FeedMetrics,
+    pub groups: GroupMetrics,
     pub forwarded: Counter,
     pub forwarded_on_streams: Counter,
     pub lookups: PoolMetrics,
@@ -73,6 +75,7 @@ impl Default for Metrics {
             frames_dropped: Counter::default(),
             subscriptions: SubscriptionMetrics::default(),
             feeds: FeedMetrics::default(),
+            groups: GroupMetrics::default(),
             forwarded: Counter::default(),
             forwarded_on_streams: Counter::default(),
             lookups: PoolMetrics::default(),
@@ -143,6 +146,8 @@ impl Exporter {
         out.add("flotilla_feed_fell_behind", "Times that a shard's changes were thrown away because a consumer was too slow", &own.feeds.fell_behind)?;
         out.add("flotilla_feed_changes", "Changes sent to feeds", &own.feeds.changes)?;
         out.add("flotilla_feed_read_bytes", "What feeds read of the store, to catch up and to find what has expired", &own.feeds.read_bytes)?;
+        out.gauge_by_group("flotilla_group_lag_seconds", "A consumer group has acknowledged every change that is older than this", own.groups.lags())?;
+        out.gauge_by_group("flotilla_group_members", "Its members", own.groups.members())?;
         out.add("flotilla_forwarded", "Calls passed on to another node", &own.forwarded)?;
         out.add("flotilla_forwarded_on_streams", "Those that shared a stream to that node", &own.forwarded_on_streams)?;
         out.add("flotilla_log_bytes", "Size of the shared log on disk", &own.log_bytes)?;
@@ -327,6 +332,18 @@ impl Page<'_> {
         let mut family = self.0.encode_descriptor(name, help, None, MetricType::Gauge)?;
         values.iter().try_for_each(|(peer, &value)| {
             ConstGauge::new(value as i64).encode(family.encode_family(&[("peer", peer.0)])?)
+        })
+    }
+
+    fn gauge_by_group(
+        &mut self,
+        name: &str,
+        help: &str,
+        values: Vec<(String, u64)>,
+    ) -> fmt::Result {
+        let mut family = self.0.encode_descriptor(name, help, None, MetricType::Gauge)?;
+        values.into_iter().try_for_each(|(group, value)| {
+            ConstGauge::new(value as i64).encode(family.encode_family(&[("group", group)])?)
         })
     }
 

@@ -7,7 +7,7 @@
 
 use std::ops::Range;
 
-use flotilla_types::feed::Kind;
+use flotilla_types::feed::{Kind, covers};
 use flotilla_types::{Record, RecordKind, ShardTime};
 
 use super::Walk;
@@ -47,6 +47,7 @@ impl Walker<'_> {
             packs.start = keys::starting_with(packs.start).end;
         }
         let mut log = Current { is_done: true, ..Current::default() };
+        let group = self.walk.request.group.as_ref();
         let is_first = |prefix: &[u8]| *prefix == *packs.start;
         let stop = self.scan(packs.clone(), |this, parts, key, pack| {
             let prefix = keys::without_position(key);
@@ -62,7 +63,7 @@ impl Walker<'_> {
                     state,
                     expired_before,
                     before,
-                    is_done: false,
+                    is_done: group.is_some_and(|it| !it.has_log(parts.name)),
                 };
             }
             let stop = match search {
@@ -109,6 +110,9 @@ impl Walker<'_> {
         for record in pack::records(newest, pack) {
             let record = record?;
             if record.position < start || record.times.shard < log.expired_before {
+                if record.position >= start {
+                    self.tell_if_missed(parts, record.position + 1, record.shown + 1);
+                }
                 self.finish(log);
                 break;
             }
@@ -125,13 +129,14 @@ impl Walker<'_> {
     fn long_log(&mut self, prefix: &[u8], start: u64, removals: bool) -> Stop {
         let (log, mut from) = (Space::Items.twin(prefix), start);
         let parts = Parts::of(&log)?;
-        if !parts.partition.name.starts_with(&self.walk.request.prefix) {
+        if !covers(&self.walk.request.prefix, parts.partition.name) {
             return Ok(None);
         }
         loop {
             let room = self.walk.request.page_bytes.saturating_sub(self.bytes);
             let StoredPage { records, more, trimmed_before } =
                 self.read(&log, from, room / RECORD_BYTES + 2)?;
+            trimmed_before.into_iter().for_each(|mark| self.tell_if_missed(parts, mark, mark));
             // The marker of an edit may be among what has expired.
             if let Some(mark) = trimmed_before.filter(|_| removals) {
                 self.push(parts, Kind::Trimmed, mark, &[]);

@@ -14,7 +14,7 @@ mod walker;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use flotilla_types::feed::{Change, Kind};
+use flotilla_types::feed::{Change, GroupView, Kind};
 use flotilla_types::{Error, PackedChanges, ShardTime};
 
 use self::changed::Recent;
@@ -34,6 +34,7 @@ pub struct PageRequest {
     pub prefix: Bytes,
     /// Roughly. A page always has room for one more value.
     pub page_bytes: usize,
+    pub group: Option<GroupView>,
 }
 
 /// A page that is yet to be read. Whenever it runs, it answers as of the call to [`Shard::walk`].
@@ -80,6 +81,7 @@ impl Shard {
     ) -> Result<Walk, Error> {
         self.check_serving()?;
         let position = &mut request.position;
+        position.begin_if_from_now(self.point());
         // This may be one of the nodes that a recovery gave up on.
         if position.counters().any(|it| self.header.is_outlived_at(it))
             && position.last_page.is_none_or(|it| it.epoch > self.header.epoch())

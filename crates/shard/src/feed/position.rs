@@ -11,7 +11,7 @@
 //!
 //! The difference is a zigzag. The checksum is a CRC-32 that starts from the shard's number. In format 5
 //! a position was `1 │ through │ swept point │ part*`. No bytes stand for a consumer that has
-//! nothing, and a lone 0 for one that may have anything.
+//! nothing, a lone 0 for one that may have anything, and a lone 4 for one that wants nothing older than its first page.
 
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::feed::{Change, Kind};
@@ -42,6 +42,8 @@ pub struct Position {
     /// It has nothing stale of `rest`, and so need not be told what has gone there. Not stored, since a
     /// consumer that crashes may have more than its cursor says.
     pub(super) lacks_the_rest: bool,
+    /// Until its first page.
+    is_from_now: bool,
     pub(super) sweep: Option<Box<Sweep>>,
     /// `None` before format 7.
     pub(super) last_page: Option<LastPage>,
@@ -159,6 +161,38 @@ impl Point {
 }
 
 impl Position {
+    /// The bytes for a consumer that wants nothing older than its first page. They take format 7.
+    pub const FROM_NOW: &[u8] = &[4];
+
+    pub(super) fn begin_if_from_now(&mut self, now: Point) {
+        if std::mem::take(&mut self.is_from_now) {
+            self.swept = Some(now);
+        }
+    }
+
+    /// Records up to here are not missed if they go before a walk from `through` reaches them. Either the consumer
+    /// has had them, or they are older than the consumer.
+    fn has_had(&self, through: u64) -> u64 {
+        if through > 0 { through } else { self.swept.map_or(0, |it| it.counter) }
+    }
+
+    /// Whether records below `mark` may be among those that the walk has yet to give.
+    pub(super) fn may_await(&self, mark: u64) -> bool {
+        self.rest.iter().any(|it| mark > self.has_had(it.through) + 1)
+    }
+
+    /// Whether a change that is reported as it happens may remove records which were left to the walk.
+    pub fn may_miss_by(&self, change: &Change) -> bool {
+        let Some(first) = self.rest.first() else { return false };
+        let partition = Partition { slot: Slot(0), token: change.token, name: &change.partition };
+        let end = match change.kind {
+            Kind::Trimmed => Space::Records.twin(&partition.log(&change.name)),
+            Kind::PartitionDropped => partition.keys(Space::Records).end,
+            _ => return false,
+        };
+        end >= first.from.key(Slot(0)) && self.may_await(change.version)
+    }
+
     pub(super) fn begin(&mut self, now: Point) {
         self.rest = vec![Part { from: Place::default(), through: 0 }];
         (self.swept, self.sweep, self.lacks_the_rest) = (Some(now), None, true);
@@ -266,7 +300,8 @@ impl Position {
     #[inline]
     pub fn encode(&self, shard: ShardId, out: &mut Vec<u8>) {
         let Some(swept) = self.swept else {
-            return out.extend((!self.lacks_the_rest).then_some(0));
+            let unknown: &[u8] = if self.lacks_the_rest { &[] } else { &[0] };
+            return out.extend(if self.is_from_now { Position::FROM_NOW } else { unknown });
         };
         let start = out.len();
         out.push(if self.last_page.is_some() { WITH_LAST_PAGE } else { CHECKED });
@@ -293,6 +328,7 @@ impl Position {
             ([] | [0], _) => {
                 Ok(Position { lacks_the_rest: bytes.is_empty(), ..Position::default() })
             }
+            (Position::FROM_NOW, _) => Ok(Position { is_from_now: true, ..Position::default() }),
             ([UNCHECKED, ..], _) => Position::decode_known(&mut Decoder(bytes)),
             ([CHECKED | WITH_LAST_PAGE, ..], Some((body, sum)))
                 if *sum == checksum(shard, body) =>

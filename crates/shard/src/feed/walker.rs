@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use flotilla_types::feed::{Change, Kind};
+use flotilla_types::feed::{Change, Kind, covers};
 use flotilla_types::{PackedChanges, ShardTime, TokenRange};
 
 use super::changed::Changed;
@@ -70,6 +70,9 @@ impl<'a> Walker<'a> {
         };
         for space in [Space::Marks, Space::Items, Space::Records] {
             let search = match (search, space) {
+                (_, Space::Items) if request.group.as_ref().is_some_and(|it| it.log.is_some()) => {
+                    continue;
+                }
                 (Search::Changes { removals: false, .. }, Space::Marks) => continue,
                 (Search::Changes { since, removals: true }, Space::Items) => {
                     let has_deletes = changed.as_ref().is_none_or(|it| it.has_deletes);
@@ -145,15 +148,18 @@ impl<'a> Walker<'a> {
                     return Ok(Flow::Stop(Place::of(key, parts.partition.token)));
                 }
                 keys::Kind::LogsDropped if values::number(stored)? > since => {
-                    this.push(parts, Kind::PartitionDropped, values::number(stored)?, &[]);
+                    let version = values::number(stored)?;
+                    this.tell_if_missed(parts, version, version);
+                    this.push(parts, Kind::PartitionDropped, version, &[]);
                 }
                 keys::Kind::Log => {
-                    let LogState { version, shown_mark, restored_at, .. } =
+                    let LogState { version, mark: stored_mark, shown_mark, restored_at, .. } =
                         LogState::decode(stored)?;
                     // All that it had from before a restore goes. The restored records are newer, and follow.
                     let mark = shown_mark.max(if restored_at > since { restored_at } else { 0 });
                     // One at the consumer's own counter may have been made after it was there.
                     if version >= since && mark > 0 {
+                        this.tell_if_missed(parts, stored_mark, mark);
                         this.push(parts, Kind::Trimmed, mark, &[]);
                     }
                 }
@@ -178,7 +184,7 @@ impl<'a> Walker<'a> {
             view.scan_with(&keys, Direction::Forward, access, &mut |key, stored| {
                 let parts @ Parts { partition, .. } = Parts::of(key)?;
                 let bucket = u64::from(partition.token.0) / BUCKET * BUCKET;
-                if partition.name.starts_with(&request.prefix) {
+                if covers(&request.prefix, partition.name) {
                     flow = visit(self, parts, key, stored)?;
                 } else if bucket > last_bucket && self.is_full() {
                     flow = Flow::Stop(Place::before(space, bucket));
@@ -216,7 +222,17 @@ impl<'a> Walker<'a> {
     pub fn push(&mut self, parts: Parts, kind: Kind, version: u64, value: &[u8]) {
         let (partition, name) = (parts.partition.name, parts.name);
         let change = Change { kind, partition, token: parts.partition.token, name, version, value };
-        self.bytes += change.bytes();
-        self.changes.push(&change);
+        if self.walk.request.group.as_ref().is_none_or(|it| it.has(&change)) {
+            self.bytes += change.bytes();
+            self.changes.push(&change);
+        }
+    }
+
+    /// For records that have gone below a mark, as it is stored and as it is shown.
+    pub fn tell_if_missed(&mut self, parts: Parts, stored: u64, shown: u64) {
+        let request = &self.walk.request;
+        if request.group.is_some() && request.position.may_await(stored) {
+            self.push(parts, Kind::Missed, shown, &[]);
+        }
     }
 }

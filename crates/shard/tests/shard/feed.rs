@@ -39,7 +39,8 @@ fn pages(
     position.rewind();
     let mut owes_sweep = position.may_lack_expiry(replica.shard.standing(), false);
     while !position.is_whole() || position.is_sweeping() {
-        let request = PageRequest { position, prefix: prefix.into(), page_bytes: 4 << 10 };
+        let request =
+            PageRequest { position, prefix: prefix.into(), page_bytes: 4 << 10, group: None };
         let page = match replica.shard.walk(request, &lists.clone().into(), &replica.view) {
             Err(Error::NoQuorum) => return pages,
             walk => walk.unwrap().run().unwrap(),
@@ -99,8 +100,12 @@ fn assert_a_record_comes_to_walks_of_one_page(overwrites_between_them: usize) {
     let walks = std::iter::repeat_with(|| {
         (0..overwrites_between_them).for_each(|key| _ = replica.write(put(key, 1000)));
         position.rewind();
-        let request =
-            PageRequest { position: position.clone(), prefix: Bytes::new(), page_bytes: 4 << 10 };
+        let request = PageRequest {
+            position: position.clone(),
+            prefix: Bytes::new(),
+            page_bytes: 4 << 10,
+            group: None,
+        };
         let page = replica.shard.walk(request, &lists, &replica.view).unwrap().run().unwrap();
         position = page.position.clone();
         page
@@ -199,7 +204,7 @@ fn a_walk_removes_what_was_overwritten_or_erased_even_if_that_write_has_since_ex
 
     let mut position = Position::decode(ShardId(0), &cursor).unwrap();
     position.rewind();
-    let request = PageRequest { position, prefix: Bytes::new(), page_bytes: 1 << 20 };
+    let request = PageRequest { position, prefix: Bytes::new(), page_bytes: 1 << 20, group: None };
     let page = replica.shard.walk(request, &lists.into(), &replica.view).unwrap().run().unwrap();
     page.changes.unpack().for_each(|it| mirror.apply(it));
     assert_eq!(mirror, Mirror::default());
@@ -234,6 +239,7 @@ fn a_cursor_from_another_history_gets_a_reset_and_one_from_a_later_epoch_gets_no
         position: Position::decode(ShardId(0), &cursor).unwrap(),
         prefix: Bytes::new(),
         page_bytes: 1,
+        group: None,
     };
     assert_eq!(old.shard.walk(request, &lists.into(), &old.view).err(), Some(Error::NoQuorum));
 }
@@ -308,7 +314,7 @@ fn an_altered_cursor_neither_stops_a_node_nor_reaches_beyond_its_prefix() {
 fn resume(replica: &Replica<MemEngine>, cursor: &mut Vec<u8>, mirror: &mut Mirror) -> bool {
     let mut position = Position::decode(ShardId(0), &std::mem::take(cursor)).unwrap();
     position.rewind();
-    let request = PageRequest { position, prefix: Bytes::new(), page_bytes: 4 << 10 };
+    let request = PageRequest { position, prefix: Bytes::new(), page_bytes: 4 << 10, group: None };
     let page = replica.shard.walk(request, &Arc::default(), &replica.view).unwrap().run().unwrap();
     assert!(
         page.changes.iter().map(|it| it.bytes()).sum::<usize>() < 12 << 10,
@@ -404,7 +410,8 @@ fn a_page_has_only_so_many_edited_logs_since_each_is_a_read_of_its_own() {
         replica.write(Mutation::Erase { log, position: replica.shard.counter() });
     }
     let position = Position::decode(ShardId(0), &[]).unwrap();
-    let request = PageRequest { position, prefix: Bytes::new(), page_bytes: 512 << 10 };
+    let request =
+        PageRequest { position, prefix: Bytes::new(), page_bytes: 512 << 10, group: None };
     let page =
         replica.shard.walk(request, &Default::default(), &replica.view).unwrap().run().unwrap();
     assert!((100..=256).contains(&page.changes.len()), "{}", page.changes.len());

@@ -71,8 +71,12 @@ fn resets(shard: &Shard, position: &mut Position) -> bool {
     *position = Position::decode(ShardId(0), &stored).unwrap();
     position.rewind();
     while !position.is_whole() {
-        let request =
-            PageRequest { position: position.clone(), prefix: "".into(), page_bytes: 1 << 20 };
+        let request = PageRequest {
+            position: position.clone(),
+            prefix: "".into(),
+            page_bytes: 1 << 20,
+            group: None,
+        };
         let page = shard.shard.walk(request, &Default::default(), &shard.view).unwrap();
         let page = page.run().unwrap();
         was_reset |= page.changes.unpack().any(|it| matches!(it.kind, Kind::Reset(_)));

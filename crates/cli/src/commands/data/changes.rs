@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use bytes::Bytes;
 use flotilla_client::feed::{Change, Kind};
-use flotilla_client::{ChangeBatch, Changes, FeedCursor, FeedOptions};
+use flotilla_client::{ChangeBatch, Changes, FeedCursor, FeedOptions, GroupOptions};
 use flotilla_types::{Slice, TokenRange};
 use serde_json::{Value, json};
 use tokio::signal::unix::{SignalKind, signal};
@@ -34,12 +34,24 @@ pub struct Args {
     /// Exit once all that was changed, or had expired, before the start has been printed
     #[arg(long)]
     once: bool,
+    /// Share the changes with the other members of this consumer group, whose cursors the cluster keeps
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["cursor", "slice", "once"])]
+    group: Option<String>,
+    /// Only the logs of this name, and no keys
+    #[arg(long, value_name = "LOG", value_parser = raw(), requires = "group")]
+    log: Option<Bytes>,
+    /// If the group is new, leave out what exists already
+    #[arg(long, requires = "group")]
+    from_now: bool,
     #[command(flatten)]
     options: ClientOptions,
 }
 
 impl Args {
     pub async fn run(self) -> anyhow::Result<()> {
+        if let Some(group) = &self.group {
+            return self.serve_as_member(group).await;
+        }
         let cursor = self.cursor.as_deref().map(load).transpose()?.flatten();
         let (prefix, slice) =
             (self.prefix.clone().unwrap_or_default(), self.slice.unwrap_or(Slice::WHOLE));
@@ -73,6 +85,37 @@ impl Args {
         outcome
     }
 
+    /// A reader that stops taking lines makes it lose its slices to the other members.
+    async fn serve_as_member(&self, group: &str) -> anyhow::Result<()> {
+        let options = GroupOptions {
+            prefix: self.prefix.clone().unwrap_or_default(),
+            log: self.log.clone(),
+            from_now: self.from_now,
+            member: format!("command-{}", std::process::id()),
+            ..GroupOptions::default()
+        };
+        let mut member = self.options.connect_to_stay().await?.group(group, options);
+        let (mut interrupt, mut terminate) =
+            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let print_all = async {
+            loop {
+                let changes = member.next().await?;
+                if !changes.is_empty() {
+                    print_elsewhere(changes, self.options.json).await?;
+                    sync_output()?;
+                    member.acknowledge().await;
+                }
+            }
+        };
+        let outcome = tokio::select! {
+            outcome = print_all => outcome,
+            _ = interrupt.recv() => Ok(()),
+            _ = terminate.recv() => Ok(()),
+        };
+        member.leave().await;
+        outcome
+    }
+
     async fn print_all(&self, feed: &mut Changes, printed: &mut Printed) -> anyhow::Result<()> {
         let (mut saved_at, mut unserved_for) = (None::<Instant>, Duration::ZERO);
         loop {
@@ -94,11 +137,7 @@ impl Args {
                 say!("note: {complaint}");
                 unserved_for = Duration::ZERO;
             }
-            // Elsewhere, so that a reader that has stopped keeps no signal waiting.
-            let (changes, is_json) = (batch.changes, self.options.json);
-            let (done, written) = tokio::sync::oneshot::channel();
-            std::thread::spawn(move || done.send(print(&changes, is_json)));
-            written.await??;
+            print_elsewhere(batch.changes, self.options.json).await?;
             printed.is_saved &= batch.moved.is_empty();
             let moved =
                 batch.moved.keys().map(|&shard| (shard, feed.cursor().shards[&shard].clone()));
@@ -114,10 +153,7 @@ impl Args {
 
     fn save(&self, printed: &mut Printed) -> anyhow::Result<()> {
         let Some(path) = self.cursor.as_ref().filter(|_| !printed.is_saved) else { return Ok(()) };
-        // If the output is a file, it must outlast a power loss that the cursor does. Nothing else can be synced.
-        if rustix::fs::FileType::from_raw_mode(rustix::fs::fstat(io::stdout())?.st_mode).is_file() {
-            rustix::fs::fdatasync(io::stdout()).map_err(io::Error::from)?;
-        }
+        sync_output()?;
         let write = || -> io::Result<File> {
             let folder = path.parent().filter(|it| *it != Path::new("")).unwrap_or(Path::new("."));
             let mut file = tempfile::NamedTempFile::new_in(folder)?;
@@ -154,6 +190,21 @@ fn load(path: &Path) -> anyhow::Result<Option<FeedCursor>> {
     cursor.map(Some).with_context(|| format!("cannot read a cursor from {}", path.display()))
 }
 
+/// On another thread, so that a reader that has stopped keeps no signal waiting.
+async fn print_elsewhere(changes: Vec<Change>, is_json: bool) -> anyhow::Result<()> {
+    let (done, written) = tokio::sync::oneshot::channel();
+    std::thread::spawn(move || done.send(print(&changes, is_json)));
+    Ok(written.await??)
+}
+
+/// If the output is a file, it must outlast a power loss that the cursor does. Nothing else can be synced.
+fn sync_output() -> anyhow::Result<()> {
+    if rustix::fs::FileType::from_raw_mode(rustix::fs::fstat(io::stdout())?.st_mode).is_file() {
+        rustix::fs::fdatasync(io::stdout()).map_err(io::Error::from)?;
+    }
+    Ok(())
+}
+
 fn print(changes: &[Change], is_json: bool) -> io::Result<()> {
     let mut stdout = io::stdout().lock();
     let lines = if is_json {
@@ -177,6 +228,7 @@ fn describe(kind: &Kind) -> (&'static str, &'static str, bool, Option<TokenRange
         Kind::Erased => ("erased", "position", false, None),
         Kind::Trimmed => ("trimmed", "position", false, None),
         Kind::PartitionDropped => ("partition_dropped", "version", false, None),
+        Kind::Missed => ("missed", "position", false, None),
         Kind::Reset(tokens) => ("reset", "version", false, Some(*tokens)),
     }
 }

@@ -3,6 +3,7 @@
 mod batch;
 mod changes;
 mod follow;
+mod groups;
 mod import;
 mod input;
 mod list;
@@ -45,6 +46,8 @@ pub enum Command {
     Watch(watch::Watch),
     /// Print all that the cluster holds, and then every change
     Changes(changes::Args),
+    /// List consumer groups with their members and lag, or reset or delete one
+    Groups(groups::Args),
     /// Drop a log's records before a position
     Trim(writes::Trim),
     /// Remove one record's bytes
@@ -77,6 +80,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         Command::Follow(follow) => follow.run().await,
         Command::Watch(watch) => watch.run().await,
         Command::Changes(changes) => changes.run().await,
+        Command::Groups(groups) => groups.run().await,
         Command::Trim(trim) => trim.run().await,
         Command::Erase(erase) => erase.run().await,
         Command::Replace(replace) => replace.run().await,

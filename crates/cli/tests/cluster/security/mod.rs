@@ -1,6 +1,7 @@
 //! A secured cluster. Its nodes log at `debug`, so that a leak would show.
 
 mod changes;
+mod groups;
 mod listings;
 mod open_calls;
 mod refusals;

@@ -61,7 +61,12 @@ async fn each_method_admits_only_the_roles_that_it_is_for() {
     allowed.extend(["Store/Get", "Store/Read", "Store/Routes", "Store/Scan", "Store/Stream"]);
     allowed.extend(["Store/ListLogs", "Store/ListPartitions", "Store/ReadLog", "Store/ReadMany"]);
     allowed.extend(["Store/ReverseScan", "Admin/Top"]);
-    allowed.extend(["Subscriptions/Subscribe", "Feed/Changes", "Feed/LedChanges"]);
+    allowed.extend([
+        "Subscriptions/Subscribe",
+        "Feed/Changes",
+        "Feed/LedChanges",
+        "Groups/ListGroups",
+    ]);
     allowed.sort_unstable();
     assert_eq!(admitted(secured.token(&secured.reader)).await, allowed);
     allowed.extend([
@@ -72,6 +77,7 @@ async fn each_method_admits_only_the_roles_that_it_is_for() {
         "Store/Increment",
     ]);
     allowed.extend(["Store/Put", "Store/SetMaxAge", "Store/Trim", "Admin/SetMaxAges"]);
+    allowed.extend(["Groups/Consume", "Groups/ResetGroup", "Groups/DeleteGroup"]);
     allowed.sort_unstable();
     assert_eq!(admitted(secured.token(&secured.writer)).await, allowed);
 

@@ -3,6 +3,7 @@
 mod backup;
 pub mod encoded_replies;
 pub mod framing;
+mod groups;
 mod health;
 mod listing;
 pub mod methods;
@@ -36,6 +37,7 @@ pub fn services(front: Arc<Front>) -> Routes {
     let reporter = HealthReporter::new();
     let health = health::service(reporter.clone());
     tokio::spawn(tend(front.clone(), reporter));
+    tokio::spawn(crate::groups::metrics::keep_up_to_date(front.clone()));
     let reflection = || {
         tonic_reflection::server::Builder::configure()
             .register_encoded_file_descriptor_set(DESCRIPTOR_SET)
@@ -61,6 +63,7 @@ pub fn services(front: Arc<Front>) -> Routes {
             "/flotilla.v1.Feed/LedChanges",
             any(async |front, call| respond(subscribing::led_changes(front, call))),
         )
+        .merge(groups::routes())
         .with_state(front.clone());
     Routes::from(Routes::default().into_axum_router().merge(lasting))
         .add_service(backup.max_decoding_message_size(MAX_MESSAGE_BYTES))

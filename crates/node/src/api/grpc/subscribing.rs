@@ -75,7 +75,7 @@ async fn only_message<M: Name + Default>(call: Request<Body>) -> Result<M, Statu
     flotilla_proto::decode(message.ok_or_else(|| Status::internal("the request has no message"))?)
 }
 
-fn deadline_of<T>(call: &Request<T>) -> Option<Instant> {
+pub(super) fn deadline_of<T>(call: &Request<T>) -> Option<Instant> {
     const LONGEST: Duration = Duration::from_secs(365 * 86_400);
     timeout_of(call.metadata())
         .filter(|&timeout| timeout < LONGEST)
@@ -83,7 +83,7 @@ fn deadline_of<T>(call: &Request<T>) -> Option<Instant> {
 }
 
 /// Sends `replies` until the deadline, or until the node closes and its clients must look elsewhere.
-fn serve<Reply: 'static>(
+pub(super) fn serve<Reply: 'static>(
     front: Arc<Front>,
     replies: Result<impl Stream<Item = Result<Reply, Status>> + Send + 'static, Error>,
     encode: fn(&Reply) -> Bytes,

@@ -125,6 +125,7 @@ impl ConnectionSlot {
             "/flotilla.v1.Store/",
             "/flotilla.v1.Subscriptions/",
             "/flotilla.v1.Feed/",
+            "/flotilla.v1.Groups/",
             "/flotilla.v1.Backup/",
         ]
         .iter()

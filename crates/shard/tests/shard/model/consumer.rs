@@ -28,7 +28,7 @@ impl Consumer {
         let position = Position::decode(ShardId(0), &[]).unwrap();
         Consumer {
             dice: StdRng::seed_from_u64(seed),
-            request: PageRequest { position, prefix: prefix.into(), page_bytes },
+            request: PageRequest { position, prefix: prefix.into(), page_bytes, group: None },
             is_listening: false,
             mirror: Mirror::default(),
             saved: Vec::new(),

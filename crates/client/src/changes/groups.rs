@@ -1,0 +1,239 @@
+//! Consumer groups. A node does all the work, so a member only keeps a call to one of them.
+
+use std::future::poll_fn;
+
+use bytes::Bytes;
+use flotilla_proto::error_from_status;
+use flotilla_proto::v1::consume_request::Kind;
+use flotilla_proto::v1::groups_client::GroupsClient;
+use flotilla_proto::v1::{self, ConsumeReply, ConsumeRequest, Group};
+use flotilla_security::Channel;
+use flotilla_types::feed::Change;
+use flotilla_types::{Error, NodeId};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_stream::wrappers::UnboundedReceiverStream;
+use tonic::{Request, Response, Status};
+
+use super::call::{Call, SILENCE};
+use super::{NO_LEADER, Refresh, TICK};
+use crate::Client;
+
+/// The first member makes the group. Later ones must give the same `prefix` and `log`.
+#[derive(Clone, Debug, Default)]
+pub struct GroupOptions {
+    /// Only the partitions whose names begin with it.
+    pub prefix: Bytes,
+    /// Only the logs of this name, and no keys.
+    pub log: Option<Bytes>,
+    /// If this member makes the group, it leaves out what exists before the first batch.
+    pub from_now: bool,
+    /// About how large a batch may be, from 4 KiB to 512 KiB. 0 means 64 KiB.
+    pub batch_bytes: u32,
+    /// What [`Client::groups`] calls this member.
+    pub member: String,
+}
+
+/// One worker's share of a group's changes. `docs/using/groups.md` says what it promises.
+pub struct Member {
+    client: Client,
+    join: v1::JoinGroup,
+    attempts: Attempts,
+    joined: Option<Joined>,
+    refresh: Refresh,
+}
+
+struct Joined {
+    call: Call,
+    requests: mpsc::UnboundedSender<ConsumeRequest>,
+    /// The number of the batch that the worker holds, and whether that is empty.
+    held: Option<(u64, bool)>,
+    unconfirmed: u32,
+}
+
+/// Goes round the nodes from a random one, so that members spread over them.
+struct Attempts {
+    turn: usize,
+    failing_since: Option<Instant>,
+}
+
+impl Attempts {
+    fn new() -> Attempts {
+        Attempts { turn: rand::random::<u16>().into(), failing_since: None }
+    }
+
+    /// Every other one is a seed, since the rest may be out of the client's reach.
+    fn next_node(&mut self, client: &Client) -> NodeId {
+        let routes = client.routes();
+        self.turn += 1;
+        let mut nodes = Vec::from_iter(routes.seeds().filter(|_| self.turn.is_multiple_of(2)));
+        if nodes.is_empty() {
+            nodes.extend(routes.nodes().map(|it| it.0));
+        }
+        nodes[self.turn / 2 % nodes.len()]
+    }
+
+    /// Fails unless another node is worth asking.
+    async fn after(&mut self, error: Error, client: &Client) -> Result<(), Error> {
+        let since = *self.failing_since.get_or_insert_with(Instant::now);
+        let is_final = match error.is_about_the_name() {
+            true => client.known.believes(&error, since),
+            false => !error.is_retryable(),
+        };
+        if is_final || since.elapsed() > client.timeout() {
+            self.failing_since = None;
+            return Err(error);
+        }
+        sleep(TICK).await;
+        Ok(())
+    }
+}
+
+impl Member {
+    /// A batch, if only an empty one, comes about every second. If the last had changes and was not acknowledged,
+    /// the member first leaves and joins again, so that they come again.
+    ///
+    /// It fails if it is refused, or no node has served it for the client's timeout. Call it again to carry on.
+    /// Dropping the future loses nothing.
+    pub async fn next(&mut self) -> Result<Vec<Change>, Error> {
+        match self.joined.as_ref().and_then(|it| it.held) {
+            Some((_, true)) => _ = self.acknowledge().await,
+            Some((_, false)) => self.leave().await,
+            None => {}
+        }
+        loop {
+            match self.receive().await {
+                Ok((changes, ConsumeReply { batch: batch @ 1.., .. })) => {
+                    self.joined
+                        .iter_mut()
+                        .for_each(|it| it.held = Some((batch, changes.is_empty())));
+                    self.attempts.failing_since = None;
+                    return Ok(changes);
+                }
+                Ok(_) => {}
+                Err(error) => self.attempts.after(error, &self.client).await?,
+            }
+        }
+    }
+
+    /// Says that the last batch's work is done. False if the member has lost its lease, or its node, so that the
+    /// batch may come again, here or elsewhere. Go on with [`Member::next`] in either case.
+    pub async fn acknowledge(&mut self) -> bool {
+        let held = self.joined.as_mut().and_then(|it| it.held.take());
+        self.confirm(held.map(|it| Kind::Acknowledge(it.0))).await
+    }
+
+    /// A batch that is kept for 6 s is taken away. This gives it 6 s more, unless that has happened.
+    pub async fn renew(&mut self) -> bool {
+        let held = self.joined.as_ref().and_then(|it| it.held);
+        self.confirm(held.map(|it| Kind::Renew(it.0))).await
+    }
+
+    /// Waits until its slices have been handed on. Dropping the member hands them on too, but does not wait.
+    pub async fn leave(&mut self) {
+        if let Some(Joined { mut call, requests, .. }) = self.joined.take() {
+            drop(requests);
+            let ended = async { while receive(&mut call).await.is_ok() {} };
+            _ = timeout(self.client.timeout(), ended).await;
+        }
+    }
+
+    async fn confirm(&mut self, request: Option<Kind>) -> bool {
+        let (Some(joined), Some(_)) = (&mut self.joined, &request) else { return false };
+        _ = joined.requests.send(ConsumeRequest { kind: request });
+        joined.unconfirmed += 1;
+        while self.joined.as_ref().is_some_and(|it| it.unconfirmed > 0) {
+            _ = self.receive().await;
+        }
+        self.joined.is_some()
+    }
+
+    /// Joins first if it must. After an error it has left.
+    async fn receive(&mut self) -> Result<(Vec<Change>, ConsumeReply), Error> {
+        let Member { client, join, attempts, refresh, .. } = self;
+        let joined = self.joined.get_or_insert_with(|| {
+            let ((requests, queue), node) = (mpsc::unbounded_channel(), attempts.next_node(client));
+            _ = requests.send(ConsumeRequest { kind: Some(Kind::Join(join.clone())) });
+            let queue = UnboundedReceiverStream::new(queue);
+            let call = Call::open(client, None, node, "/flotilla.v1.Groups/Consume", queue);
+            Joined { call, requests, held: None, unconfirmed: 0 }
+        });
+        let reply = receive(&mut joined.call).await.and_then(|it| {
+            client.hear(joined.call.node, it.1.routes_version, it.1.epoch, refresh)?;
+            joined.unconfirmed = joined.unconfirmed.saturating_sub(it.1.confirmed.into());
+            Ok(it)
+        });
+        self.joined.take_if(|_| reply.is_err());
+        reply
+    }
+}
+
+async fn receive(call: &mut Call) -> Result<(Vec<Change>, ConsumeReply), Error> {
+    loop {
+        match timeout(TICK, poll_fn(|task| call.poll(task))).await {
+            Ok(reply) => return reply,
+            Err(_) => call.tick(),
+        }
+    }
+}
+
+impl Client {
+    /// A member of the group `name`. It joins when it is first asked for a batch.
+    pub fn group(&self, name: impl Into<String>, options: GroupOptions) -> Member {
+        let GroupOptions { prefix, log, from_now, batch_bytes, member } = options;
+        let join = v1::JoinGroup { group: name.into(), prefix, log, from_now, batch_bytes, member };
+        Member {
+            client: self.clone(),
+            join,
+            attempts: Attempts::new(),
+            joined: None,
+            refresh: None,
+        }
+    }
+
+    /// With their members and lags, in order of name.
+    pub async fn groups(&self) -> Result<Vec<Group>, Error> {
+        let list = |mut node: Groups, request| async move { node.list_groups(request).await };
+        Ok(self.at_any_node(v1::ListGroupsRequest {}, list).await?.groups)
+    }
+
+    /// Has the group start again, from the beginning or from now. Its members join again by themselves.
+    pub async fn reset_group(&self, name: impl Into<String>, from_now: bool) -> Result<(), Error> {
+        let reset = |mut node: Groups, request| async move { node.reset_group(request).await };
+        self.at_any_node(v1::ResetGroupRequest { group: name.into(), from_now }, reset)
+            .await
+            .map(drop)
+    }
+
+    /// Returns whether it existed. It fails as [`Error::Invalid`] while the group has members.
+    pub async fn delete_group(&self, name: impl Into<String>) -> Result<bool, Error> {
+        let delete = |mut node: Groups, request| async move { node.delete_group(request).await };
+        Ok(self.at_any_node(v1::DeleteGroupRequest { group: name.into() }, delete).await?.existed)
+    }
+
+    async fn at_any_node<T: Clone, Reply, F: Future<Output = Result<Response<Reply>, Status>>>(
+        &self,
+        message: T,
+        call: impl Fn(Groups, Request<T>) -> F,
+    ) -> Result<Reply, Error> {
+        let mut attempts = Attempts { failing_since: Some(Instant::now()), ..Attempts::new() };
+        loop {
+            let (node, routes) = (attempts.next_node(self), self.routes());
+            let mut request = self.known.history.at(node, &routes).request(message.clone());
+            request.set_timeout(self.timeout());
+            let attempt = async {
+                let endpoint = routes.addr(node).and_then(|addr| self.options.endpoint(addr).ok());
+                let pinged = endpoint.ok_or(NO_LEADER)?.http2_keep_alive_interval(SILENCE / 5);
+                let channel = self.options.dialer.connect(pinged.keep_alive_timeout(SILENCE)).await;
+                let reply = call(GroupsClient::new(channel.or(Err(NO_LEADER))?), request).await;
+                reply.map_err(|status| error_from_status(&status).unwrap_or(Error::Interrupted))
+            };
+            match timeout(self.timeout(), attempt).await.unwrap_or(Err(Error::Interrupted)) {
+                Ok(reply) => return Ok(reply.into_inner()),
+                Err(error) => attempts.after(error, self).await?,
+            }
+        }
+    }
+}
+
+type Groups = GroupsClient<Channel>;

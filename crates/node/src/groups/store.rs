@@ -1,0 +1,315 @@
+//! A group's state, as keys of the partition `flotilla/group/NAME` (format 7).
+//!
+//! ```text
+//! roster/definition   a GroupDefinition. Each join and claim writes it again, under a guard on its version
+//! roster/member/ID    a GroupMember, with the lease as its TTL. It lists the slices that the member owns
+//! cursor/SLICE        a FeedCursor. A shard that it lacks begins with a reset
+//! caught-up/SLICE     the date by which the slice's changes have been acknowledged, in milliseconds, in decimal
+//! ```
+//!
+//! The partition `flotilla/group/` has an empty key for each group's name, so that a listing visits no other shard.
+//! These are all keys, since a rule for maximum ages could trim a log.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_client::{Changes, Client, FeedCursor, FeedOptions};
+use flotilla_proto::v1::{self, GroupDefinition, GroupMember};
+use flotilla_shard::feed::Position;
+use flotilla_types::feed::GROUPS_PREFIX;
+use flotilla_types::{Condition, Error, Guard, Item, Mutation, RequestId, WallTime, Write};
+use futures::{StreamExt, TryStreamExt, stream};
+use prost::Message;
+
+use super::Caller;
+use super::roster::Roster;
+
+const ROSTER: &str = "roster/";
+const DEFINITION: Bytes = Bytes::from_static(b"roster/definition");
+const MEMBERS: &str = "roster/member/";
+const CURSORS: &str = "cursor/";
+const CAUGHT_UP: &str = "caught-up/";
+
+/// A member that is not renewed for this long, by its group's shard, loses its slices.
+pub const LEASE: Duration = Duration::from_secs(4);
+/// So that one page has the whole roster, from one moment.
+const MOST_MEMBERS: usize = 512;
+const MOST_SLICES: u32 = 256;
+const GROUPS_READ_AT_ONCE: usize = 16;
+
+/// By shard.
+pub type Positions = HashMap<u32, Bytes>;
+
+pub struct Store {
+    client: Arc<Client>,
+    name: String,
+}
+
+pub fn partition_of(group: &str) -> Bytes {
+    format!("{GROUPS_PREFIX}{group}").into()
+}
+
+pub fn new_member_key() -> Bytes {
+    format!("{MEMBERS}{:016x}", rand::random::<u64>()).into()
+}
+
+pub fn lease(key: &Bytes, member: &GroupMember) -> Mutation {
+    Mutation::PutWithTtl { key: key.clone(), value: member.encode_to_vec().into(), ttl: LEASE }
+}
+
+pub fn caught_up(slice: u32, date: WallTime) -> Mutation {
+    Mutation::Put { key: format!("{CAUGHT_UP}{slice}").into(), value: date.0.to_string().into() }
+}
+
+impl Roster {
+    /// With [`Roster::turn`], a write takes effect only if nobody has joined or claimed since this was read.
+    pub fn unchanged(&self) -> Guard {
+        Guard { key: DEFINITION, condition: Condition::Version(self.version) }
+    }
+
+    pub fn turn(&self) -> Mutation {
+        Mutation::Put { key: DEFINITION, value: self.definition.encode_to_vec().into() }
+    }
+}
+
+impl Store {
+    pub fn new(client: Arc<Client>, name: &str) -> Store {
+        Store { client, name: name.into() }
+    }
+
+    pub fn partition(&self) -> Bytes {
+        partition_of(&self.name)
+    }
+
+    /// `None` if there is no such group.
+    pub async fn roster(&self) -> Result<Option<Roster>, Error> {
+        let mut items = self.client.scan_prefix(self.partition(), ROSTER).await?.into_iter();
+        let Some(first) = items.next().filter(|it| it.key == DEFINITION) else { return Ok(None) };
+        let definition: GroupDefinition = self.decode(&first)?;
+        if !(1..=MOST_SLICES).contains(&definition.slices) {
+            return Err(self.damaged());
+        }
+        let members = items.map(|it| Ok((it.key.clone(), self.decode(&it)?)));
+        let members = members.collect::<Result<_, Error>>()?;
+        Ok(Some(Roster { definition, version: first.version, members }))
+    }
+
+    /// Returns the version of the first mutation.
+    pub async fn write(&self, guards: Vec<Guard>, mutations: Vec<Mutation>) -> Result<u64, Error> {
+        let (id, partition) = (RequestId::generate(), self.partition());
+        let mut write = Write { id, partition, guards, mutations: mutations.into() };
+        Ok(self.client.write_or_redate(&mut write).await?.effects[0].version)
+    }
+
+    /// Returns the group's definition, after making the group if there was none. It is then listed.
+    pub async fn open(
+        &self,
+        join: &v1::JoinGroup,
+        caller: &Caller,
+    ) -> Result<GroupDefinition, Error> {
+        let slices = MOST_SLICES.min(caller.membership.map.shard_count());
+        let wanted = GroupDefinition { prefix: join.prefix.clone(), log: join.log.clone(), slices };
+        let definition = loop {
+            if let Some(roster) = self.roster().await? {
+                break roster.definition;
+            }
+            let absent = Guard { key: DEFINITION, condition: Condition::Absent };
+            let start = self.start(&wanted, join.from_now, caller).await?;
+            unless_raced(self.write(vec![absent], start).await)?;
+        };
+        if (&definition.prefix, &definition.log) != (&wanted.prefix, &wanted.log) {
+            let log = definition.log.map(|it| format!("the log \"{}\"", it.escape_ascii()));
+            return Err(Error::Invalid(format!(
+                "the group {} was made for the prefix \"{}\" and {}. Give the same, or use another name",
+                self.name,
+                definition.prefix.escape_ascii(),
+                log.as_deref().unwrap_or("all keys and logs"),
+            )));
+        }
+        self.client.put(GROUPS_PREFIX, self.name.clone(), "").await?;
+        Ok(definition)
+    }
+
+    /// Returns the version of the member's key, or `None` if it must try again.
+    pub async fn join(
+        &self,
+        definition: &GroupDefinition,
+        lease: Mutation,
+    ) -> Result<Option<u64>, Error> {
+        // It may have been deleted, and made again.
+        let roster = self.roster().await?.filter(|it| it.definition == *definition);
+        let roster = roster.ok_or(Error::DeadlinePassed)?;
+        if roster.members.len() >= MOST_MEMBERS {
+            return Err(Error::Invalid(format!("a group can have at most {MOST_MEMBERS} members")));
+        }
+        unless_raced(self.write(vec![roster.unchanged()], vec![lease, roster.turn()]).await)
+    }
+
+    pub async fn reset(&self, from_now: bool, caller: &Caller) -> Result<(), Error> {
+        let missing = || Error::Invalid(format!("there is no group {}", self.name));
+        let definition = self.roster().await?.ok_or_else(missing)?.definition;
+        caller.check(flotilla_security::Role::Read, &definition.prefix)?;
+        let start = self.start(&definition, from_now, caller).await?;
+        loop {
+            let roster = self.roster().await?.filter(|it| it.definition == definition);
+            let unchanged = roster.ok_or_else(missing)?.unchanged();
+            if unless_raced(self.write(vec![unchanged], start.clone()).await)?.is_some() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Returns whether it existed. It also removes one whose keys cannot be read.
+    pub async fn delete(&self) -> Result<bool, Error> {
+        let listed = self.client.get(GROUPS_PREFIX, self.name.clone()).await?;
+        let existed = loop {
+            let items = self.client.scan_prefix(self.partition(), ROSTER).await?;
+            let Some(first) = items.first() else { break false };
+            if items.iter().any(|it| it.key.starts_with(MEMBERS.as_bytes())) {
+                let name = &self.name;
+                return Err(Error::Invalid(format!(
+                    "the group {name} has members. Stop them first"
+                )));
+            }
+            let guard =
+                Guard { key: first.key.clone(), condition: Condition::Version(first.version) };
+            if unless_raced(self.write(vec![guard], vec![DROP_ALL]).await)?.is_some() {
+                break true;
+            }
+        };
+        // A worker that has made it again has listed it again too.
+        if let Some(Item { key, version, .. }) = listed {
+            unless_raced(self.client.delete_if(GROUPS_PREFIX, key, version).await)?;
+        }
+        Ok(existed)
+    }
+
+    /// A cursor of the cluster that this one was restored from counts as none.
+    pub async fn positions(&self, slice: u32) -> Result<Positions, Error> {
+        let item = self.client.get(self.partition(), format!("{CURSORS}{slice}")).await?;
+        let cursor: FeedCursor = item.map(|it| self.decode(&it)).transpose()?.unwrap_or_default();
+        let is_ours = cursor.cluster_id == self.client.cluster().0;
+        // Each would otherwise keep the whole reply that it came in.
+        let own = |(shard, position): (u32, Bytes)| (shard, Bytes::copy_from_slice(&position));
+        Ok(cursor.shards.into_iter().filter(|_| is_ours).map(own).collect())
+    }
+
+    pub fn save(&self, slice: u32, shards: Positions) -> Mutation {
+        let cursor =
+            FeedCursor { cluster_id: self.client.cluster().0, prefix: Bytes::new(), shards };
+        Mutation::Put { key: format!("{CURSORS}{slice}").into(), value: cursor.to_bytes().into() }
+    }
+
+    /// Of `slices`, from these positions.
+    pub fn feed(
+        &self,
+        GroupDefinition { prefix, log, slices: count }: &GroupDefinition,
+        slices: impl Fn(u32) -> bool,
+        shards: Positions,
+        page_bytes: u32,
+        caller: &Caller,
+    ) -> Changes {
+        let cursor =
+            FeedCursor { cluster_id: self.client.cluster().0, prefix: prefix.clone(), shards };
+        let options =
+            FeedOptions { cursor: Some(cursor), prefix: prefix.clone(), ..Default::default() };
+        let view = v1::GroupFeed { log: log.clone(), page_bytes };
+        let feed = self.client.changes(options).for_group(view, |shard| slices(shard.0 % count));
+        feed.for_forwarding(caller.context.user())
+    }
+
+    /// One write that replaces all of the group's state, and so ends every lease.
+    async fn start(
+        &self,
+        definition: &GroupDefinition,
+        from_now: bool,
+        caller: &Caller,
+    ) -> Result<Vec<Mutation>, Error> {
+        let turn = Roster { definition: definition.clone(), ..Roster::default() }.turn();
+        let (mut start, now) = (vec![DROP_ALL, turn], WallTime::now());
+        start.extend((0..definition.slices).map(|slice| caught_up(slice, now)));
+        if from_now {
+            let mut slices = vec![Positions::new(); definition.slices as usize];
+            for (shard, position) in self.present(definition, caller).await? {
+                slices[(shard % definition.slices) as usize].insert(shard, position);
+            }
+            start.extend((0..).zip(slices).map(|(slice, positions)| self.save(slice, positions)));
+        }
+        Ok(start)
+    }
+
+    /// Where each shard is now. They are all fixed at once, or a slice would miss what came before its first owner.
+    async fn present(
+        &self,
+        definition: &GroupDefinition,
+        caller: &Caller,
+    ) -> Result<Positions, Error> {
+        let count = caller.membership.map.shard_count();
+        let now = (0..count).map(|shard| (shard, Bytes::from_static(Position::FROM_NOW)));
+        let (mut feed, mut present) =
+            (self.feed(definition, |_| true, now.collect(), 0, caller), Positions::new());
+        while present.len() < count as usize {
+            for (shard, position) in feed.next().await?.moved {
+                present.entry(shard).or_insert_with(|| Bytes::copy_from_slice(&position));
+            }
+            if feed.lacks_a_leader() {
+                return Err(Error::NoQuorum);
+            }
+        }
+        Ok(present)
+    }
+
+    async fn describe(self) -> Result<Option<v1::Group>, Error> {
+        let roster = match self.roster().await {
+            Ok(None) => return Ok(None),
+            // It is listed with no slices, so that it can be seen and deleted, and hides no other.
+            Err(Error::Invalid(_)) => Roster::default(),
+            roster => roster?.unwrap_or_default(),
+        };
+        let dates = self.client.scan_prefix(self.partition(), CAUGHT_UP).await?;
+        let dates = dates.iter().filter_map(|it| str::from_utf8(&it.value).ok()?.parse().ok());
+        Ok(Some(v1::Group {
+            lag_ms: dates.min().map_or(0, |oldest| WallTime::now().0.saturating_sub(oldest)),
+            definition: Some(roster.definition),
+            members: roster.members.into_values().collect(),
+            name: self.name,
+        }))
+    }
+
+    fn decode<T: Message + Default>(&self, item: &Item) -> Result<T, Error> {
+        T::decode(item.value.clone()).map_err(|_| self.damaged())
+    }
+
+    fn damaged(&self) -> Error {
+        let name = &self.name;
+        Error::Invalid(format!(
+            "somebody has written to {GROUPS_PREFIX}{name}, which holds a group's state. Delete the group"
+        ))
+    }
+}
+
+const DROP_ALL: Mutation = Mutation::DropKeys { prefix: Bytes::new() };
+
+/// `None` if a guard failed.
+fn unless_raced<T>(outcome: Result<T, Error>) -> Result<Option<T>, Error> {
+    match outcome {
+        Err(Error::GuardFailed { .. }) => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}
+
+/// The groups whose partitions the caller `may_see`.
+pub async fn list(
+    client: &Arc<Client>,
+    may_see: impl Fn(&[u8]) -> bool,
+) -> Result<Vec<v1::Group>, Error> {
+    let listed = client.scan_prefix(GROUPS_PREFIX, "").await?;
+    let names = listed.iter().filter_map(|it| str::from_utf8(&it.key).ok());
+    let names =
+        names.filter(|it| super::check_name("group", it).is_ok() && may_see(&partition_of(it)));
+    let reads = Vec::from_iter(names.map(|name| Store::new(client.clone(), name).describe()));
+    let groups: Vec<_> = stream::iter(reads).buffered(GROUPS_READ_AT_ONCE).try_collect().await?;
+    Ok(groups.into_iter().flatten().collect())
+}
