@@ -54,6 +54,15 @@ type WriteError struct {
 func (e *WriteError) Error() string { return fmt.Sprintf("flotilla: write %s: %v", e.ID, e.Err) }
 func (e *WriteError) Unwrap() error { return e.Err }
 
+// StepError says which step of a batch has failed, if it has several and the failure is not [ErrGuardFailed].
+type StepError struct {
+	Step int // The guards are counted first, from 0, and then the mutations.
+	Err  error
+}
+
+func (e *StepError) Error() string { return fmt.Sprintf("%v, at step %d", e.Err, e.Step) }
+func (e *StepError) Unwrap() error { return e.Err }
+
 // GuardError gives the details of [ErrGuardFailed].
 type GuardError struct {
 	Guard   int    // The first that failed, counted from 0.
@@ -127,6 +136,8 @@ func toError(failure *pb.Error) error {
 	switch {
 	case failure.Reason == pb.Error_GUARD_FAILED:
 		return &GuardError{Guard: int(failure.Guard), Version: failure.Version}
+	case failure.Step != nil && err != nil:
+		return &StepError{Step: int(*failure.Step), Err: err}
 	case failure.ResumeFrom != nil:
 		return &ForeignPositionError{ResumeFrom: *failure.ResumeFrom}
 	case failure.Reason == pb.Error_OVERLOADED:

@@ -166,7 +166,7 @@ func (x Error_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Outcome.Descriptor instead.
 func (Error_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{34, 0}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{36, 0}
 }
 
 type Error_Reason int32
@@ -274,7 +274,7 @@ func (x Error_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Reason.Descriptor instead.
 func (Error_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{34, 1}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{36, 1}
 }
 
 // More may be added.
@@ -351,7 +351,7 @@ func (x Error_Limit) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Limit.Descriptor instead.
 func (Error_Limit) EnumDescriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{34, 2}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{36, 2}
 }
 
 type GetRequest struct {
@@ -2967,6 +2967,98 @@ func (x *ReadManyReply) GetReplies() []*Reply {
 	return nil
 }
 
+// Each write has its own request id, and is authorised, applied and answered by itself. They are concurrent, so
+// even two of one partition may take effect in either order. A read among them fails as INVALID. Together they may
+// have 100,000 mutations. If the call itself fails with no `flotilla-outcome`, every outcome is unknown.
+type WriteManyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Calls         []*Call                `protobuf:"bytes,2,rep,name=calls,proto3" json:"calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteManyRequest) Reset() {
+	*x = WriteManyRequest{}
+	mi := &file_flotilla_v1_store_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteManyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteManyRequest) ProtoMessage() {}
+
+func (x *WriteManyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_store_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteManyRequest.ProtoReflect.Descriptor instead.
+func (*WriteManyRequest) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *WriteManyRequest) GetCalls() []*Call {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+type WriteManyReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each call, in the same order, with its tag.
+	Replies       []*Reply `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteManyReply) Reset() {
+	*x = WriteManyReply{}
+	mi := &file_flotilla_v1_store_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteManyReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteManyReply) ProtoMessage() {}
+
+func (x *WriteManyReply) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_store_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteManyReply.ProtoReflect.Descriptor instead.
+func (*WriteManyReply) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *WriteManyReply) GetReplies() []*Reply {
+	if x != nil {
+		return x.Replies
+	}
+	return nil
+}
+
 // On `Stream` this is a reply. Elsewhere it is the gRPC status, with the code named beside each
 // reason, the encoded message in the trailer `flotilla-error-bin`, and these trailers in plain text:
 //
@@ -2986,6 +3078,10 @@ type Error struct {
 	// or its log's end.
 	Guard   uint32 `protobuf:"varint,5,opt,name=guard,proto3" json:"guard,omitempty"`
 	Version uint64 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
+	// NOT_A_COUNTER, COUNTER_OVERFLOW, NO_SUCH_RECORD and TIME_OUT_OF_ORDER: the step of the batch that failed. Its
+	// guards are counted first, from 0, and then its mutations. It is absent if the batch has only one step, or
+	// was first sent before format 7 was in force.
+	Step *uint32 `protobuf:"varint,80,opt,name=step,proto3,oneof" json:"step,omitempty"`
 	// OVERLOADED: what was full.
 	Limit Error_Limit `protobuf:"varint,7,opt,name=limit,proto3,enum=flotilla.v1.Error_Limit" json:"limit,omitempty"`
 	// NO_QUORUM, if the first has rebooted or been restored, and waits for the second to confirm its
@@ -3010,7 +3106,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[34]
+	mi := &file_flotilla_v1_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3022,7 +3118,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[34]
+	mi := &file_flotilla_v1_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3035,7 +3131,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{34}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Error) GetOutcome() Error_Outcome {
@@ -3076,6 +3172,13 @@ func (x *Error) GetGuard() uint32 {
 func (x *Error) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *Error) GetStep() uint32 {
+	if x != nil && x.Step != nil {
+		return *x.Step
 	}
 	return 0
 }
@@ -3141,7 +3244,7 @@ type StreamRequest struct {
 
 func (x *StreamRequest) Reset() {
 	*x = StreamRequest{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[35]
+	mi := &file_flotilla_v1_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3153,7 +3256,7 @@ func (x *StreamRequest) String() string {
 func (*StreamRequest) ProtoMessage() {}
 
 func (x *StreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[35]
+	mi := &file_flotilla_v1_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3166,7 +3269,7 @@ func (x *StreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRequest.ProtoReflect.Descriptor instead.
 func (*StreamRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{35}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StreamRequest) GetTimeoutMs() uint32 {
@@ -3211,7 +3314,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[36]
+	mi := &file_flotilla_v1_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3223,7 +3326,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[36]
+	mi := &file_flotilla_v1_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3236,7 +3339,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{36}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Call) GetTag() uint64 {
@@ -3499,7 +3602,7 @@ type StreamReply struct {
 
 func (x *StreamReply) Reset() {
 	*x = StreamReply{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[37]
+	mi := &file_flotilla_v1_store_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3511,7 +3614,7 @@ func (x *StreamReply) String() string {
 func (*StreamReply) ProtoMessage() {}
 
 func (x *StreamReply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[37]
+	mi := &file_flotilla_v1_store_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3524,7 +3627,7 @@ func (x *StreamReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamReply.ProtoReflect.Descriptor instead.
 func (*StreamReply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{37}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *StreamReply) GetReplies() []*Reply {
@@ -3573,7 +3676,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[38]
+	mi := &file_flotilla_v1_store_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3585,7 +3688,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[38]
+	mi := &file_flotilla_v1_store_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3598,7 +3701,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{38}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Reply) GetTag() uint64 {
@@ -3719,7 +3822,7 @@ type RoutesRequest struct {
 
 func (x *RoutesRequest) Reset() {
 	*x = RoutesRequest{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[39]
+	mi := &file_flotilla_v1_store_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3731,7 +3834,7 @@ func (x *RoutesRequest) String() string {
 func (*RoutesRequest) ProtoMessage() {}
 
 func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[39]
+	mi := &file_flotilla_v1_store_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3744,7 +3847,7 @@ func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesRequest.ProtoReflect.Descriptor instead.
 func (*RoutesRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{39}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RoutesRequest) GetSinceVersion() uint64 {
@@ -3789,7 +3892,7 @@ type RoutesReply struct {
 
 func (x *RoutesReply) Reset() {
 	*x = RoutesReply{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[40]
+	mi := &file_flotilla_v1_store_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3801,7 +3904,7 @@ func (x *RoutesReply) String() string {
 func (*RoutesReply) ProtoMessage() {}
 
 func (x *RoutesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[40]
+	mi := &file_flotilla_v1_store_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3814,7 +3917,7 @@ func (x *RoutesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesReply.ProtoReflect.Descriptor instead.
 func (*RoutesReply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{40}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RoutesReply) GetClusterId() uint64 {
@@ -3907,7 +4010,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[41]
+	mi := &file_flotilla_v1_store_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3919,7 +4022,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[41]
+	mi := &file_flotilla_v1_store_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3932,7 +4035,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{41}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *NodeAddress) GetId() uint32 {
@@ -3968,7 +4071,7 @@ type Restoring_PassCounter struct {
 
 func (x *Restoring_PassCounter) Reset() {
 	*x = Restoring_PassCounter{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[42]
+	mi := &file_flotilla_v1_store_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3980,7 +4083,7 @@ func (x *Restoring_PassCounter) String() string {
 func (*Restoring_PassCounter) ProtoMessage() {}
 
 func (x *Restoring_PassCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[42]
+	mi := &file_flotilla_v1_store_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4025,7 +4128,7 @@ type Restoring_Begin struct {
 
 func (x *Restoring_Begin) Reset() {
 	*x = Restoring_Begin{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[43]
+	mi := &file_flotilla_v1_store_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4037,7 +4140,7 @@ func (x *Restoring_Begin) String() string {
 func (*Restoring_Begin) ProtoMessage() {}
 
 func (x *Restoring_Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[43]
+	mi := &file_flotilla_v1_store_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4289,21 +4392,26 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\x0fReadManyRequest\x12'\n" +
 	"\x05calls\x18\x02 \x03(\v2\x11.flotilla.v1.CallR\x05calls\"=\n" +
 	"\rReadManyReply\x12,\n" +
-	"\areplies\x18\x01 \x03(\v2\x12.flotilla.v1.ReplyR\areplies\"\xed\b\n" +
+	"\areplies\x18\x01 \x03(\v2\x12.flotilla.v1.ReplyR\areplies\";\n" +
+	"\x10WriteManyRequest\x12'\n" +
+	"\x05calls\x18\x02 \x03(\v2\x11.flotilla.v1.CallR\x05calls\">\n" +
+	"\x0eWriteManyReply\x12,\n" +
+	"\areplies\x18\x01 \x03(\v2\x12.flotilla.v1.ReplyR\areplies\"\x8f\t\n" +
 	"\x05Error\x124\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x1a.flotilla.v1.Error.OutcomeR\aoutcome\x121\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x19.flotilla.v1.Error.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\rR\x06leader\x12\x14\n" +
 	"\x05guard\x18\x05 \x01(\rR\x05guard\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\x04R\aversion\x12.\n" +
+	"\aversion\x18\x06 \x01(\x04R\aversion\x12\x17\n" +
+	"\x04step\x18P \x01(\rH\x00R\x04step\x88\x01\x01\x12.\n" +
 	"\x05limit\x18\a \x01(\x0e2\x18.flotilla.v1.Error.LimitR\x05limit\x12)\n" +
 	"\x10unconfirmed_node\x18\x14 \x01(\rR\x0funconfirmedNode\x12\x1f\n" +
 	"\vabsent_node\x18\x15 \x01(\rR\n" +
 	"absentNode\x12!\n" +
 	"\femptied_node\x18\x1e \x01(\rR\vemptiedNode\x12$\n" +
 	"\x0eusable_date_ms\x18( \x01(\x04R\fusableDateMs\x12$\n" +
-	"\vresume_from\x18< \x01(\x04H\x00R\n" +
+	"\vresume_from\x18< \x01(\x04H\x01R\n" +
 	"resumeFrom\x88\x01\x01\x12\x12\n" +
 	"\x04name\x182 \x01(\tR\x04name\"/\n" +
 	"\aOutcome\x12\x13\n" +
@@ -4346,7 +4454,8 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\rLIMIT_EXPORTS\x10\t\x12\x13\n" +
 	"\x0fLIMIT_DIRECTORY\x10\n" +
 	"\x12\x10\n" +
-	"\fLIMIT_CLIENT\x10\vB\x0e\n" +
+	"\fLIMIT_CLIENT\x10\vB\a\n" +
+	"\x05_stepB\x0e\n" +
 	"\f_resume_from\"W\n" +
 	"\rStreamRequest\x12\x1d\n" +
 	"\n" +
@@ -4405,7 +4514,8 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\vNodeAddress\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x12\n" +
-	"\x04rack\x18\x03 \x01(\tR\x04rack2\xc9\t\n" +
+	"\x04rack\x18\x03 \x01(\tR\x04rack2\x92\n" +
+	"\n" +
 	"\x05Store\x125\n" +
 	"\x03Get\x12\x17.flotilla.v1.GetRequest\x1a\x15.flotilla.v1.GetReply\x128\n" +
 	"\x04Scan\x12\x18.flotilla.v1.ScanRequest\x1a\x16.flotilla.v1.ScanReply\x12?\n" +
@@ -4422,7 +4532,8 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\aBatchIf\x12\x1b.flotilla.v1.BatchIfRequest\x1a\x17.flotilla.v1.WriteReply\x12@\n" +
 	"\bListLogs\x12\x1c.flotilla.v1.ListLogsRequest\x1a\x16.flotilla.v1.ListReply\x12L\n" +
 	"\x0eListPartitions\x12\".flotilla.v1.ListPartitionsRequest\x1a\x16.flotilla.v1.ListReply\x12D\n" +
-	"\bReadMany\x12\x1c.flotilla.v1.ReadManyRequest\x1a\x1a.flotilla.v1.ReadManyReply\x12@\n" +
+	"\bReadMany\x12\x1c.flotilla.v1.ReadManyRequest\x1a\x1a.flotilla.v1.ReadManyReply\x12G\n" +
+	"\tWriteMany\x12\x1d.flotilla.v1.WriteManyRequest\x1a\x1b.flotilla.v1.WriteManyReply\x12@\n" +
 	"\x06Follow\x12\x1a.flotilla.v1.FollowRequest\x1a\x18.flotilla.v1.FollowReply0\x01\x12B\n" +
 	"\x06Stream\x12\x1a.flotilla.v1.StreamRequest\x1a\x18.flotilla.v1.StreamReply(\x010\x01\x12>\n" +
 	"\x06Routes\x12\x1a.flotilla.v1.RoutesRequest\x1a\x18.flotilla.v1.RoutesReplyb\x06proto3"
@@ -4440,7 +4551,7 @@ func file_flotilla_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_flotilla_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_flotilla_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_flotilla_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_flotilla_v1_store_proto_goTypes = []any{
 	(Record_Kind)(0),              // 0: flotilla.v1.Record.Kind
 	(Error_Outcome)(0),            // 1: flotilla.v1.Error.Outcome
@@ -4480,16 +4591,18 @@ var file_flotilla_v1_store_proto_goTypes = []any{
 	(*ListReply)(nil),             // 35: flotilla.v1.ListReply
 	(*ReadManyRequest)(nil),       // 36: flotilla.v1.ReadManyRequest
 	(*ReadManyReply)(nil),         // 37: flotilla.v1.ReadManyReply
-	(*Error)(nil),                 // 38: flotilla.v1.Error
-	(*StreamRequest)(nil),         // 39: flotilla.v1.StreamRequest
-	(*Call)(nil),                  // 40: flotilla.v1.Call
-	(*StreamReply)(nil),           // 41: flotilla.v1.StreamReply
-	(*Reply)(nil),                 // 42: flotilla.v1.Reply
-	(*RoutesRequest)(nil),         // 43: flotilla.v1.RoutesRequest
-	(*RoutesReply)(nil),           // 44: flotilla.v1.RoutesReply
-	(*NodeAddress)(nil),           // 45: flotilla.v1.NodeAddress
-	(*Restoring_PassCounter)(nil), // 46: flotilla.v1.Restoring.PassCounter
-	(*Restoring_Begin)(nil),       // 47: flotilla.v1.Restoring.Begin
+	(*WriteManyRequest)(nil),      // 38: flotilla.v1.WriteManyRequest
+	(*WriteManyReply)(nil),        // 39: flotilla.v1.WriteManyReply
+	(*Error)(nil),                 // 40: flotilla.v1.Error
+	(*StreamRequest)(nil),         // 41: flotilla.v1.StreamRequest
+	(*Call)(nil),                  // 42: flotilla.v1.Call
+	(*StreamReply)(nil),           // 43: flotilla.v1.StreamReply
+	(*Reply)(nil),                 // 44: flotilla.v1.Reply
+	(*RoutesRequest)(nil),         // 45: flotilla.v1.RoutesRequest
+	(*RoutesReply)(nil),           // 46: flotilla.v1.RoutesReply
+	(*NodeAddress)(nil),           // 47: flotilla.v1.NodeAddress
+	(*Restoring_PassCounter)(nil), // 48: flotilla.v1.Restoring.PassCounter
+	(*Restoring_Begin)(nil),       // 49: flotilla.v1.Restoring.Begin
 }
 var file_flotilla_v1_store_proto_depIdxs = []int32{
 	8,  // 0: flotilla.v1.ScanReply.items:type_name -> flotilla.v1.Item
@@ -4504,83 +4617,87 @@ var file_flotilla_v1_store_proto_depIdxs = []int32{
 	28, // 9: flotilla.v1.Mutation.put_with_ttl:type_name -> flotilla.v1.PutWithTtl
 	29, // 10: flotilla.v1.Mutation.append_at:type_name -> flotilla.v1.AppendAt
 	26, // 11: flotilla.v1.Mutation.restore:type_name -> flotilla.v1.Restoring
-	46, // 12: flotilla.v1.Restoring.pass_counter:type_name -> flotilla.v1.Restoring.PassCounter
-	47, // 13: flotilla.v1.Restoring.begin:type_name -> flotilla.v1.Restoring.Begin
+	48, // 12: flotilla.v1.Restoring.pass_counter:type_name -> flotilla.v1.Restoring.PassCounter
+	49, // 13: flotilla.v1.Restoring.begin:type_name -> flotilla.v1.Restoring.Begin
 	16, // 14: flotilla.v1.Restoring.record:type_name -> flotilla.v1.Record
 	31, // 15: flotilla.v1.WriteReply.effects:type_name -> flotilla.v1.Effect
 	34, // 16: flotilla.v1.ListPartitionsRequest.any_of:type_name -> flotilla.v1.Prefix
-	40, // 17: flotilla.v1.ReadManyRequest.calls:type_name -> flotilla.v1.Call
-	42, // 18: flotilla.v1.ReadManyReply.replies:type_name -> flotilla.v1.Reply
-	1,  // 19: flotilla.v1.Error.outcome:type_name -> flotilla.v1.Error.Outcome
-	2,  // 20: flotilla.v1.Error.reason:type_name -> flotilla.v1.Error.Reason
-	3,  // 21: flotilla.v1.Error.limit:type_name -> flotilla.v1.Error.Limit
-	40, // 22: flotilla.v1.StreamRequest.calls:type_name -> flotilla.v1.Call
-	4,  // 23: flotilla.v1.Call.get:type_name -> flotilla.v1.GetRequest
-	6,  // 24: flotilla.v1.Call.scan:type_name -> flotilla.v1.ScanRequest
-	9,  // 25: flotilla.v1.Call.put:type_name -> flotilla.v1.PutRequest
-	10, // 26: flotilla.v1.Call.delete:type_name -> flotilla.v1.DeleteRequest
-	11, // 27: flotilla.v1.Call.increment:type_name -> flotilla.v1.IncrementRequest
-	12, // 28: flotilla.v1.Call.append:type_name -> flotilla.v1.AppendRequest
-	13, // 29: flotilla.v1.Call.read:type_name -> flotilla.v1.ReadRequest
-	17, // 30: flotilla.v1.Call.trim:type_name -> flotilla.v1.TrimRequest
-	18, // 31: flotilla.v1.Call.set_max_age:type_name -> flotilla.v1.SetMaxAgeRequest
-	21, // 32: flotilla.v1.Call.batch:type_name -> flotilla.v1.BatchRequest
-	6,  // 33: flotilla.v1.Call.reverse_scan:type_name -> flotilla.v1.ScanRequest
-	14, // 34: flotilla.v1.Call.read_log:type_name -> flotilla.v1.ReadLogRequest
-	32, // 35: flotilla.v1.Call.list_logs:type_name -> flotilla.v1.ListLogsRequest
-	33, // 36: flotilla.v1.Call.list_partitions:type_name -> flotilla.v1.ListPartitionsRequest
-	23, // 37: flotilla.v1.Call.batch_if:type_name -> flotilla.v1.BatchIfRequest
-	42, // 38: flotilla.v1.StreamReply.replies:type_name -> flotilla.v1.Reply
-	30, // 39: flotilla.v1.Reply.write:type_name -> flotilla.v1.WriteReply
-	5,  // 40: flotilla.v1.Reply.get:type_name -> flotilla.v1.GetReply
-	7,  // 41: flotilla.v1.Reply.scan:type_name -> flotilla.v1.ScanReply
-	15, // 42: flotilla.v1.Reply.read:type_name -> flotilla.v1.ReadReply
-	38, // 43: flotilla.v1.Reply.error:type_name -> flotilla.v1.Error
-	35, // 44: flotilla.v1.Reply.list:type_name -> flotilla.v1.ListReply
-	45, // 45: flotilla.v1.RoutesReply.nodes:type_name -> flotilla.v1.NodeAddress
-	4,  // 46: flotilla.v1.Store.Get:input_type -> flotilla.v1.GetRequest
-	6,  // 47: flotilla.v1.Store.Scan:input_type -> flotilla.v1.ScanRequest
-	6,  // 48: flotilla.v1.Store.ReverseScan:input_type -> flotilla.v1.ScanRequest
-	9,  // 49: flotilla.v1.Store.Put:input_type -> flotilla.v1.PutRequest
-	10, // 50: flotilla.v1.Store.Delete:input_type -> flotilla.v1.DeleteRequest
-	11, // 51: flotilla.v1.Store.Increment:input_type -> flotilla.v1.IncrementRequest
-	12, // 52: flotilla.v1.Store.Append:input_type -> flotilla.v1.AppendRequest
-	13, // 53: flotilla.v1.Store.Read:input_type -> flotilla.v1.ReadRequest
-	14, // 54: flotilla.v1.Store.ReadLog:input_type -> flotilla.v1.ReadLogRequest
-	17, // 55: flotilla.v1.Store.Trim:input_type -> flotilla.v1.TrimRequest
-	18, // 56: flotilla.v1.Store.SetMaxAge:input_type -> flotilla.v1.SetMaxAgeRequest
-	21, // 57: flotilla.v1.Store.Batch:input_type -> flotilla.v1.BatchRequest
-	23, // 58: flotilla.v1.Store.BatchIf:input_type -> flotilla.v1.BatchIfRequest
-	32, // 59: flotilla.v1.Store.ListLogs:input_type -> flotilla.v1.ListLogsRequest
-	33, // 60: flotilla.v1.Store.ListPartitions:input_type -> flotilla.v1.ListPartitionsRequest
-	36, // 61: flotilla.v1.Store.ReadMany:input_type -> flotilla.v1.ReadManyRequest
-	19, // 62: flotilla.v1.Store.Follow:input_type -> flotilla.v1.FollowRequest
-	39, // 63: flotilla.v1.Store.Stream:input_type -> flotilla.v1.StreamRequest
-	43, // 64: flotilla.v1.Store.Routes:input_type -> flotilla.v1.RoutesRequest
-	5,  // 65: flotilla.v1.Store.Get:output_type -> flotilla.v1.GetReply
-	7,  // 66: flotilla.v1.Store.Scan:output_type -> flotilla.v1.ScanReply
-	7,  // 67: flotilla.v1.Store.ReverseScan:output_type -> flotilla.v1.ScanReply
-	30, // 68: flotilla.v1.Store.Put:output_type -> flotilla.v1.WriteReply
-	30, // 69: flotilla.v1.Store.Delete:output_type -> flotilla.v1.WriteReply
-	30, // 70: flotilla.v1.Store.Increment:output_type -> flotilla.v1.WriteReply
-	30, // 71: flotilla.v1.Store.Append:output_type -> flotilla.v1.WriteReply
-	15, // 72: flotilla.v1.Store.Read:output_type -> flotilla.v1.ReadReply
-	15, // 73: flotilla.v1.Store.ReadLog:output_type -> flotilla.v1.ReadReply
-	30, // 74: flotilla.v1.Store.Trim:output_type -> flotilla.v1.WriteReply
-	30, // 75: flotilla.v1.Store.SetMaxAge:output_type -> flotilla.v1.WriteReply
-	30, // 76: flotilla.v1.Store.Batch:output_type -> flotilla.v1.WriteReply
-	30, // 77: flotilla.v1.Store.BatchIf:output_type -> flotilla.v1.WriteReply
-	35, // 78: flotilla.v1.Store.ListLogs:output_type -> flotilla.v1.ListReply
-	35, // 79: flotilla.v1.Store.ListPartitions:output_type -> flotilla.v1.ListReply
-	37, // 80: flotilla.v1.Store.ReadMany:output_type -> flotilla.v1.ReadManyReply
-	20, // 81: flotilla.v1.Store.Follow:output_type -> flotilla.v1.FollowReply
-	41, // 82: flotilla.v1.Store.Stream:output_type -> flotilla.v1.StreamReply
-	44, // 83: flotilla.v1.Store.Routes:output_type -> flotilla.v1.RoutesReply
-	65, // [65:84] is the sub-list for method output_type
-	46, // [46:65] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	42, // 17: flotilla.v1.ReadManyRequest.calls:type_name -> flotilla.v1.Call
+	44, // 18: flotilla.v1.ReadManyReply.replies:type_name -> flotilla.v1.Reply
+	42, // 19: flotilla.v1.WriteManyRequest.calls:type_name -> flotilla.v1.Call
+	44, // 20: flotilla.v1.WriteManyReply.replies:type_name -> flotilla.v1.Reply
+	1,  // 21: flotilla.v1.Error.outcome:type_name -> flotilla.v1.Error.Outcome
+	2,  // 22: flotilla.v1.Error.reason:type_name -> flotilla.v1.Error.Reason
+	3,  // 23: flotilla.v1.Error.limit:type_name -> flotilla.v1.Error.Limit
+	42, // 24: flotilla.v1.StreamRequest.calls:type_name -> flotilla.v1.Call
+	4,  // 25: flotilla.v1.Call.get:type_name -> flotilla.v1.GetRequest
+	6,  // 26: flotilla.v1.Call.scan:type_name -> flotilla.v1.ScanRequest
+	9,  // 27: flotilla.v1.Call.put:type_name -> flotilla.v1.PutRequest
+	10, // 28: flotilla.v1.Call.delete:type_name -> flotilla.v1.DeleteRequest
+	11, // 29: flotilla.v1.Call.increment:type_name -> flotilla.v1.IncrementRequest
+	12, // 30: flotilla.v1.Call.append:type_name -> flotilla.v1.AppendRequest
+	13, // 31: flotilla.v1.Call.read:type_name -> flotilla.v1.ReadRequest
+	17, // 32: flotilla.v1.Call.trim:type_name -> flotilla.v1.TrimRequest
+	18, // 33: flotilla.v1.Call.set_max_age:type_name -> flotilla.v1.SetMaxAgeRequest
+	21, // 34: flotilla.v1.Call.batch:type_name -> flotilla.v1.BatchRequest
+	6,  // 35: flotilla.v1.Call.reverse_scan:type_name -> flotilla.v1.ScanRequest
+	14, // 36: flotilla.v1.Call.read_log:type_name -> flotilla.v1.ReadLogRequest
+	32, // 37: flotilla.v1.Call.list_logs:type_name -> flotilla.v1.ListLogsRequest
+	33, // 38: flotilla.v1.Call.list_partitions:type_name -> flotilla.v1.ListPartitionsRequest
+	23, // 39: flotilla.v1.Call.batch_if:type_name -> flotilla.v1.BatchIfRequest
+	44, // 40: flotilla.v1.StreamReply.replies:type_name -> flotilla.v1.Reply
+	30, // 41: flotilla.v1.Reply.write:type_name -> flotilla.v1.WriteReply
+	5,  // 42: flotilla.v1.Reply.get:type_name -> flotilla.v1.GetReply
+	7,  // 43: flotilla.v1.Reply.scan:type_name -> flotilla.v1.ScanReply
+	15, // 44: flotilla.v1.Reply.read:type_name -> flotilla.v1.ReadReply
+	40, // 45: flotilla.v1.Reply.error:type_name -> flotilla.v1.Error
+	35, // 46: flotilla.v1.Reply.list:type_name -> flotilla.v1.ListReply
+	47, // 47: flotilla.v1.RoutesReply.nodes:type_name -> flotilla.v1.NodeAddress
+	4,  // 48: flotilla.v1.Store.Get:input_type -> flotilla.v1.GetRequest
+	6,  // 49: flotilla.v1.Store.Scan:input_type -> flotilla.v1.ScanRequest
+	6,  // 50: flotilla.v1.Store.ReverseScan:input_type -> flotilla.v1.ScanRequest
+	9,  // 51: flotilla.v1.Store.Put:input_type -> flotilla.v1.PutRequest
+	10, // 52: flotilla.v1.Store.Delete:input_type -> flotilla.v1.DeleteRequest
+	11, // 53: flotilla.v1.Store.Increment:input_type -> flotilla.v1.IncrementRequest
+	12, // 54: flotilla.v1.Store.Append:input_type -> flotilla.v1.AppendRequest
+	13, // 55: flotilla.v1.Store.Read:input_type -> flotilla.v1.ReadRequest
+	14, // 56: flotilla.v1.Store.ReadLog:input_type -> flotilla.v1.ReadLogRequest
+	17, // 57: flotilla.v1.Store.Trim:input_type -> flotilla.v1.TrimRequest
+	18, // 58: flotilla.v1.Store.SetMaxAge:input_type -> flotilla.v1.SetMaxAgeRequest
+	21, // 59: flotilla.v1.Store.Batch:input_type -> flotilla.v1.BatchRequest
+	23, // 60: flotilla.v1.Store.BatchIf:input_type -> flotilla.v1.BatchIfRequest
+	32, // 61: flotilla.v1.Store.ListLogs:input_type -> flotilla.v1.ListLogsRequest
+	33, // 62: flotilla.v1.Store.ListPartitions:input_type -> flotilla.v1.ListPartitionsRequest
+	36, // 63: flotilla.v1.Store.ReadMany:input_type -> flotilla.v1.ReadManyRequest
+	38, // 64: flotilla.v1.Store.WriteMany:input_type -> flotilla.v1.WriteManyRequest
+	19, // 65: flotilla.v1.Store.Follow:input_type -> flotilla.v1.FollowRequest
+	41, // 66: flotilla.v1.Store.Stream:input_type -> flotilla.v1.StreamRequest
+	45, // 67: flotilla.v1.Store.Routes:input_type -> flotilla.v1.RoutesRequest
+	5,  // 68: flotilla.v1.Store.Get:output_type -> flotilla.v1.GetReply
+	7,  // 69: flotilla.v1.Store.Scan:output_type -> flotilla.v1.ScanReply
+	7,  // 70: flotilla.v1.Store.ReverseScan:output_type -> flotilla.v1.ScanReply
+	30, // 71: flotilla.v1.Store.Put:output_type -> flotilla.v1.WriteReply
+	30, // 72: flotilla.v1.Store.Delete:output_type -> flotilla.v1.WriteReply
+	30, // 73: flotilla.v1.Store.Increment:output_type -> flotilla.v1.WriteReply
+	30, // 74: flotilla.v1.Store.Append:output_type -> flotilla.v1.WriteReply
+	15, // 75: flotilla.v1.Store.Read:output_type -> flotilla.v1.ReadReply
+	15, // 76: flotilla.v1.Store.ReadLog:output_type -> flotilla.v1.ReadReply
+	30, // 77: flotilla.v1.Store.Trim:output_type -> flotilla.v1.WriteReply
+	30, // 78: flotilla.v1.Store.SetMaxAge:output_type -> flotilla.v1.WriteReply
+	30, // 79: flotilla.v1.Store.Batch:output_type -> flotilla.v1.WriteReply
+	30, // 80: flotilla.v1.Store.BatchIf:output_type -> flotilla.v1.WriteReply
+	35, // 81: flotilla.v1.Store.ListLogs:output_type -> flotilla.v1.ListReply
+	35, // 82: flotilla.v1.Store.ListPartitions:output_type -> flotilla.v1.ListReply
+	37, // 83: flotilla.v1.Store.ReadMany:output_type -> flotilla.v1.ReadManyReply
+	39, // 84: flotilla.v1.Store.WriteMany:output_type -> flotilla.v1.WriteManyReply
+	20, // 85: flotilla.v1.Store.Follow:output_type -> flotilla.v1.FollowReply
+	43, // 86: flotilla.v1.Store.Stream:output_type -> flotilla.v1.StreamReply
+	46, // 87: flotilla.v1.Store.Routes:output_type -> flotilla.v1.RoutesReply
+	68, // [68:88] is the sub-list for method output_type
+	48, // [48:68] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_flotilla_v1_store_proto_init() }
@@ -4633,8 +4750,8 @@ func file_flotilla_v1_store_proto_init() {
 	file_flotilla_v1_store_proto_msgTypes[27].OneofWrappers = []any{}
 	file_flotilla_v1_store_proto_msgTypes[28].OneofWrappers = []any{}
 	file_flotilla_v1_store_proto_msgTypes[31].OneofWrappers = []any{}
-	file_flotilla_v1_store_proto_msgTypes[34].OneofWrappers = []any{}
-	file_flotilla_v1_store_proto_msgTypes[36].OneofWrappers = []any{
+	file_flotilla_v1_store_proto_msgTypes[36].OneofWrappers = []any{}
+	file_flotilla_v1_store_proto_msgTypes[38].OneofWrappers = []any{
 		(*Call_Get)(nil),
 		(*Call_Scan)(nil),
 		(*Call_Put)(nil),
@@ -4651,7 +4768,7 @@ func file_flotilla_v1_store_proto_init() {
 		(*Call_ListPartitions)(nil),
 		(*Call_BatchIf)(nil),
 	}
-	file_flotilla_v1_store_proto_msgTypes[38].OneofWrappers = []any{
+	file_flotilla_v1_store_proto_msgTypes[40].OneofWrappers = []any{
 		(*Reply_Write)(nil),
 		(*Reply_Get)(nil),
 		(*Reply_Scan)(nil),
@@ -4665,7 +4782,7 @@ func file_flotilla_v1_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_flotilla_v1_store_proto_rawDesc), len(file_flotilla_v1_store_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   44,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

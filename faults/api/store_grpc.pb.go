@@ -77,6 +77,7 @@ const (
 	Store_ListLogs_FullMethodName       = "/flotilla.v1.Store/ListLogs"
 	Store_ListPartitions_FullMethodName = "/flotilla.v1.Store/ListPartitions"
 	Store_ReadMany_FullMethodName       = "/flotilla.v1.Store/ReadMany"
+	Store_WriteMany_FullMethodName      = "/flotilla.v1.Store/WriteMany"
 	Store_Follow_FullMethodName         = "/flotilla.v1.Store/Follow"
 	Store_Stream_FullMethodName         = "/flotilla.v1.Store/Stream"
 	Store_Routes_FullMethodName         = "/flotilla.v1.Store/Routes"
@@ -110,6 +111,8 @@ type StoreClient interface {
 	ListPartitions(ctx context.Context, in *ListPartitionsRequest, opts ...grpc.CallOption) (*ListReply, error)
 	// Up to 1,000 reads of any partitions.
 	ReadMany(ctx context.Context, in *ReadManyRequest, opts ...grpc.CallOption) (*ReadManyReply, error)
+	// Up to 1,000 writes of any partitions.
+	WriteMany(ctx context.Context, in *WriteManyRequest, opts ...grpc.CallOption) (*WriteManyReply, error)
 	// Streams a log's committed records in order, with no gap or repeat, until it fails: when this
 	// node stops, when it finds no leader within 4 s of the last reply, when no majority confirms the
 	// leader within 2 s, when it or the leader is overloaded, when a restore
@@ -293,6 +296,16 @@ func (c *storeClient) ReadMany(ctx context.Context, in *ReadManyRequest, opts ..
 	return out, nil
 }
 
+func (c *storeClient) WriteMany(ctx context.Context, in *WriteManyRequest, opts ...grpc.CallOption) (*WriteManyReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteManyReply)
+	err := c.cc.Invoke(ctx, Store_WriteMany_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *storeClient) Follow(ctx context.Context, in *FollowRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FollowReply], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[0], Store_Follow_FullMethodName, cOpts...)
@@ -363,6 +376,8 @@ type StoreServer interface {
 	ListPartitions(context.Context, *ListPartitionsRequest) (*ListReply, error)
 	// Up to 1,000 reads of any partitions.
 	ReadMany(context.Context, *ReadManyRequest) (*ReadManyReply, error)
+	// Up to 1,000 writes of any partitions.
+	WriteMany(context.Context, *WriteManyRequest) (*WriteManyReply, error)
 	// Streams a log's committed records in order, with no gap or repeat, until it fails: when this
 	// node stops, when it finds no leader within 4 s of the last reply, when no majority confirms the
 	// leader within 2 s, when it or the leader is overloaded, when a restore
@@ -433,6 +448,9 @@ func (UnimplementedStoreServer) ListPartitions(context.Context, *ListPartitionsR
 }
 func (UnimplementedStoreServer) ReadMany(context.Context, *ReadManyRequest) (*ReadManyReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadMany not implemented")
+}
+func (UnimplementedStoreServer) WriteMany(context.Context, *WriteManyRequest) (*WriteManyReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method WriteMany not implemented")
 }
 func (UnimplementedStoreServer) Follow(*FollowRequest, grpc.ServerStreamingServer[FollowReply]) error {
 	return status.Error(codes.Unimplemented, "method Follow not implemented")
@@ -752,6 +770,24 @@ func _Store_ReadMany_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Store_WriteMany_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(WriteManyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).WriteMany(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_WriteMany_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).WriteMany(ctx, req.(*WriteManyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Store_Follow_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(FollowRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -858,6 +894,10 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReadMany",
 			Handler:    _Store_ReadMany_Handler,
+		},
+		{
+			MethodName: "WriteMany",
+			Handler:    _Store_WriteMany_Handler,
 		},
 		{
 			MethodName: "Routes",

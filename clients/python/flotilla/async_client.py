@@ -28,6 +28,8 @@ from .v1 import feed_pb2, groups_pb2
 from .v1 import store_pb2 as pb
 from .v1 import subscribe_pb2 as wire
 
+WRITES_AT_ONCE = 1024
+
 
 class AsyncClient:
     """Use it with `async with`, or await `connect`, and then only on that event loop.
@@ -298,6 +300,28 @@ class AsyncClient:
             partition=to_bytes(partition), log=to_bytes(log), limit=limit, edits=edits, **bound
         )
         return to_page(await self._pipeline.call(READ_LOG, request))
+
+    async def write_many(
+        self, writes: Iterable[tuple[Data, Batch] | tuple[Data, Batch, UUID]]
+    ) -> list[list[Effect] | Error]:
+        """Applies batches of any partitions, each with the arguments of `write`, and returns their outcomes in order.
+
+        Each fails by itself: its `Error` is returned in place of its effects. They are concurrent, so even two of
+        one partition may take effect in either order.
+        """
+        outcomes: dict[int, list[Effect] | Error] = {}
+        queue = list(enumerate(writes))[::-1]
+
+        async def write_in_turn() -> None:
+            while queue:
+                at, arguments = queue.pop()
+                try:
+                    outcomes[at] = await self.write(*arguments)
+                except Error as error:
+                    outcomes[at] = error
+
+        await asyncio.gather(*(write_in_turn() for _ in range(min(len(queue), WRITES_AT_ONCE))))
+        return [outcomes[at] for at in range(len(outcomes))]
 
     async def read_many(self, queries: Iterable[Query]) -> list[Answer]:
         """Answers a `Get`, `Scan` or `ReadLog` of any partition for each query, in order.

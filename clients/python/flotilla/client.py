@@ -234,6 +234,7 @@ class Client:
     trim = blocking(AsyncClient.trim)
     set_max_age = blocking(AsyncClient.set_max_age)
     get = blocking(AsyncClient.get)
+    write_many = blocking(AsyncClient.write_many)
     groups = blocking(AsyncClient.groups)
     reset_group = blocking(AsyncClient.reset_group)
     delete_group = blocking(AsyncClient.delete_group)

@@ -24,7 +24,11 @@ class Error(Exception):
     `reason` is the last attempt's, as named in store.proto: "DENIED", say. It is "UNSPECIFIED" if
     no node answered, and "ADDRESSES_DISAGREE" if an address with no name leads to two clusters.
     The text names the addresses that refused, or could not be reached.
+
+    `step` is the guard or write at which a batch of several has failed. The guards are counted first, from 0.
     """
+
+    step: int | None = None
 
     def __init__(self, reason: str, message: str):
         super().__init__(f"{reason}: {message}" if message else reason)
@@ -43,7 +47,7 @@ class GuardFailed(Error):
 
     def __init__(self, guard: int, version: int):
         super().__init__("GUARD_FAILED", f"guard {guard} found version {version}")
-        self.guard, self.version = guard, version
+        self.guard, self.version, self.step = guard, version, guard
 
 
 class Overloaded(Error):
@@ -102,4 +106,6 @@ def exception_for(failure: pb.Error, where: str) -> Error:
         known = failure.limit in pb.Error.Limit.values()
         limit = pb.Error.Limit.Name(failure.limit if known else pb.Error.LIMIT_UNKNOWN)
         return Overloaded(limit.removeprefix("LIMIT_").lower(), where)
-    return Error(reason, joined(failure.message, where))
+    error = Error(reason, joined(failure.message, where))
+    error.step = failure.step if failure.HasField("step") else None
+    return error

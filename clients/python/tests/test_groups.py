@@ -43,3 +43,14 @@ class GroupsTest(unittest.TestCase):
                 self.assertLess(time.monotonic(), deadline)
                 time.sleep(0.1)
         self.assertFalse(store.delete_group("other"))
+
+    def test_one_of_many_batches_fails_by_itself_and_names_its_step(self):
+        cluster = LocalCluster()
+        self.addCleanup(cluster.close)
+        with flotilla.Client(cluster.addrs, timeout=60) as store:
+            store.put("user/7", "unread", "no number")
+            batches = [flotilla.Batch().if_below("at", 1).increment("own", it).increment("unread") for it in range(1500)]
+            outcomes = store.write_many((f"user/{at}", it) for at, it in enumerate(batches))
+        failure = outcomes.pop(7)
+        self.assertEqual((failure.reason, failure.step), ("NOT_A_COUNTER", 2))
+        self.assertEqual([it[0].counter for it in outcomes], [it for it in range(1500) if it != 7])

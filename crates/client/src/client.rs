@@ -67,7 +67,7 @@ impl Client {
         let options = Options { timeout: options.timeout.min(LONGEST_TIMEOUT), ..options };
         let (commands, queue) = mpsc::channel(COMMAND_QUEUE);
         let mut pipeline = Pipeline::new(routes, options);
-        pipeline.tells_dates = true;
+        pipeline.tells_details = true;
         let known = pipeline.nodes().known.clone();
         tokio::spawn(serve(pipeline, queue));
         Client {
@@ -303,7 +303,7 @@ impl Client {
 
     /// Applies a batch, all or nothing, and at most once for its id.
     pub async fn write(&self, write: Write) -> Result<Written, Error> {
-        self.send(write).await.map_err(Error::undated)
+        self.send(write).await.map_err(Error::plain)
     }
 
     /// Likewise, but goes on while clocks are wrong: if the shard refuses the id's date, and no attempt can
@@ -320,10 +320,10 @@ impl Client {
             let again = timeout_at(deadline, self.send(write.clone()));
             outcome = again.await.unwrap_or(Err(Error::Interrupted));
         }
-        outcome.map_err(Error::undated)
+        outcome.map_err(Error::plain)
     }
 
-    async fn send(&self, write: Write) -> Result<Written, Error> {
+    pub(crate) async fn send(&self, write: Write) -> Result<Written, Error> {
         match self.call(Request::Write(write)).await? {
             Response::Written(written) => Ok(written),
             Response::Answer(_) => Err(Error::Interrupted),

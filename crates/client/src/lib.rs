@@ -47,6 +47,7 @@ mod seeds;
 mod subscriptions;
 mod unary;
 mod window;
+mod write_many;
 
 pub use changes::groups::{GroupOptions, Member};
 pub use changes::{ChangeBatch, Changes, FeedOptions};
@@ -67,3 +68,4 @@ pub use routes::{ConnectError, Routes};
 #[doc(hidden)]
 pub use seeds::{Sighting, parse_address};
 pub use subscriptions::{Key, Subscriptions};
+pub use write_many::FailedWrite;

@@ -40,6 +40,9 @@ impl From<Error> for v1::Error {
                 (wire.message, wire.resume_from) = (FOREIGN_POSITION.into(), Some(resume_from));
                 Reason::Invalid
             }
+            Error::AtStep { step, cause } => {
+                return v1::Error { step: Some(step), ..Error::from(cause).into() };
+            }
             Error::NoSuchRecord => Reason::NoSuchRecord,
             Error::TimeOutOfOrder => Reason::TimeOutOfOrder,
             Error::NoQuorum | Error::Unreachable { in_doubt: false, .. } => Reason::NoQuorum,
@@ -93,7 +96,10 @@ fn explanation(error: &Error) -> String {
 }
 
 impl From<v1::Error> for Error {
-    fn from(wire: v1::Error) -> Error {
+    fn from(mut wire: v1::Error) -> Error {
+        if let Some(step) = wire.step.take() {
+            return Error::from(wire).at_step(step);
+        }
         match wire.reason() {
             Reason::NotLeader => {
                 Error::NotLeader { leader: (wire.leader != 0).then_some(NodeId(wire.leader)) }
@@ -208,7 +214,7 @@ fn code(error: &Error) -> Code {
         Error::Unauthenticated => Code::Unauthenticated,
         Error::Denied => Code::PermissionDenied,
         Error::ExpiredRequestId => Code::Unknown,
-        Error::Misdated { .. } => code(&error.clone().undated()),
+        Error::Misdated { .. } | Error::AtStep { .. } => code(&error.clone().plain()),
     }
 }
 
@@ -258,6 +264,7 @@ mod tests {
             Renamed { name: HistoryName::drawn(7) },
             Interrupted,
             ExpiredRequestId,
+            NoSuchRecord.at_step(0),
             Misdated { is_expired: true, usable: flotilla_types::WallTime(7) },
             Misdated { is_expired: false, usable: flotilla_types::WallTime(7) },
         ] {

@@ -31,7 +31,7 @@ impl Need {
             (
                 "flotilla.v1.Store",
                 "Put" | "Delete" | "Increment" | "Append" | "Trim" | "SetMaxAge" | "Batch"
-                | "BatchIf",
+                | "BatchIf" | "WriteMany",
             )
             | ("flotilla.v1.Groups", "Consume" | "ResetGroup" | "DeleteGroup")
             | ("flotilla.v1.Admin", "SetMaxAges") => Role::Write,

@@ -194,7 +194,7 @@ impl Sim {
         self.clients.awaited = (call, None);
         self.run_until(ms(1), 2 * STORY_PATIENCE, |sim| !sim.clients.calls.contains_key(&call));
         match self.clients.awaited.1.take() {
-            Some(Reply::Failed(error)) => Err(error.undated()),
+            Some(Reply::Failed(error)) => Err(error.plain()),
             Some(reply) => Ok(reply),
             None => Err(Error::Interrupted),
         }
@@ -363,7 +363,7 @@ impl Sim {
                 }
             }
             (Ask::Write(write), Reply::Failed(error)) => {
-                self.check_refusal(node, write, &error.clone().undated());
+                self.check_refusal(node, write, &error.clone().plain());
                 self.history.failed(write, error, began, ended);
             }
             (Ask::Read(query), Reply::Answer(answer)) => {

@@ -68,6 +68,11 @@ pub enum Error {
     #[doc(hidden)]
     #[error("{}", self.clone().undated())]
     Misdated { is_expired: bool, usable: WallTime },
+    /// A batch of several steps has failed at this one, counted from its first guard. Only nodes and the client's
+    /// own code see it.
+    #[doc(hidden)]
+    #[error("{cause}")]
+    AtStep { step: u32, cause: StepFailure },
     /// Made only by a client. `tried` gives each address, and what went wrong there.
     #[error("{}: cannot reach {tried}", if *in_doubt { "outcome unknown" } else { "not applied" })]
     Unreachable { tried: Box<str>, in_doubt: bool },
@@ -120,6 +125,33 @@ impl AwaitedPeer {
     }
 }
 
+/// Why a step of a batch fails, if not as a guard that does not hold.
+#[doc(hidden)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{}", Error::from(*self))]
+pub enum StepFailure {
+    NotACounter,
+    CounterOverflow,
+    NoSuchRecord,
+    TimeOutOfOrder,
+}
+
+impl StepFailure {
+    const ALL: [StepFailure; 4] =
+        [Self::NotACounter, Self::CounterOverflow, Self::NoSuchRecord, Self::TimeOutOfOrder];
+}
+
+impl From<StepFailure> for Error {
+    fn from(cause: StepFailure) -> Error {
+        match cause {
+            StepFailure::NotACounter => Error::NotACounter,
+            StepFailure::CounterOverflow => Error::CounterOverflow,
+            StepFailure::NoSuchRecord => Error::NoSuchRecord,
+            StepFailure::TimeOutOfOrder => Error::TimeOutOfOrder,
+        }
+    }
+}
+
 impl Error {
     /// For a write whose id a shard remembers as that of a different one.
     pub fn reused_request_id() -> Error {
@@ -150,6 +182,19 @@ impl Error {
         }
     }
 
+    /// As callers see it, without what only nodes and the client's own code need.
+    #[doc(hidden)]
+    pub fn plain(self) -> Error {
+        if let Error::AtStep { cause, .. } = self { cause.into() } else { self.undated() }
+    }
+
+    /// With the step of a batch at which it came, if it is a failure that does not say so itself.
+    #[doc(hidden)]
+    pub fn at_step(self, step: u32) -> Error {
+        let cause = StepFailure::ALL.into_iter().find(|&it| self == it.into());
+        cause.map_or(self, |cause| Error::AtStep { step, cause })
+    }
+
     /// Whether the write may have taken effect.
     pub fn is_outcome_unknown(&self) -> bool {
         use Error::*;
@@ -167,7 +212,12 @@ impl Error {
         use Error::*;
         matches!(
             self,
-            GuardFailed { .. } | NotACounter | CounterOverflow | NoSuchRecord | TimeOutOfOrder
+            GuardFailed { .. }
+                | NotACounter
+                | CounterOverflow
+                | NoSuchRecord
+                | TimeOutOfOrder
+                | AtStep { .. }
         )
     }
 

@@ -22,6 +22,9 @@ pub const PAGE_ITEMS: u32 = 1000;
 pub const PAGE_BYTES: usize = 1 << 20;
 /// Reads in one call.
 pub const MANY_READS: usize = 1000;
+/// In one `WriteMany`, and the mutations of them all. Their effects then fit in a reply.
+pub const MANY_WRITES: usize = 1000;
+pub const MANY_MUTATIONS: usize = 100_000;
 /// Of any message that a node sends to a client. Generated gRPC stubs take no more by default.
 pub const REPLY_BYTES: usize = 4 << 20;
 /// Of the answers to many reads. The rest of the reply is left for the errors of those that do not fit.

@@ -121,7 +121,7 @@ class Effect(_message.Message):
     def __init__(self, version: _Optional[int] = ..., counter: _Optional[int] = ...) -> None: ...
 
 class Error(_message.Message):
-    __slots__ = ["absent_node", "emptied_node", "guard", "leader", "limit", "message", "name", "outcome", "reason", "resume_from", "unconfirmed_node", "usable_date_ms", "version"]
+    __slots__ = ["absent_node", "emptied_node", "guard", "leader", "limit", "message", "name", "outcome", "reason", "resume_from", "step", "unconfirmed_node", "usable_date_ms", "version"]
     class Limit(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     class Outcome(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
@@ -167,6 +167,7 @@ class Error(_message.Message):
     REASON_FIELD_NUMBER: _ClassVar[int]
     RENAMED: Error.Reason
     RESUME_FROM_FIELD_NUMBER: _ClassVar[int]
+    STEP_FIELD_NUMBER: _ClassVar[int]
     TIME_OUT_OF_ORDER: Error.Reason
     UNAUTHENTICATED: Error.Reason
     UNCONFIRMED_NODE_FIELD_NUMBER: _ClassVar[int]
@@ -184,10 +185,11 @@ class Error(_message.Message):
     outcome: Error.Outcome
     reason: Error.Reason
     resume_from: int
+    step: int
     unconfirmed_node: int
     usable_date_ms: int
     version: int
-    def __init__(self, outcome: _Optional[_Union[Error.Outcome, str]] = ..., reason: _Optional[_Union[Error.Reason, str]] = ..., message: _Optional[str] = ..., leader: _Optional[int] = ..., guard: _Optional[int] = ..., version: _Optional[int] = ..., limit: _Optional[_Union[Error.Limit, str]] = ..., unconfirmed_node: _Optional[int] = ..., absent_node: _Optional[int] = ..., emptied_node: _Optional[int] = ..., usable_date_ms: _Optional[int] = ..., resume_from: _Optional[int] = ..., name: _Optional[str] = ...) -> None: ...
+    def __init__(self, outcome: _Optional[_Union[Error.Outcome, str]] = ..., reason: _Optional[_Union[Error.Reason, str]] = ..., message: _Optional[str] = ..., leader: _Optional[int] = ..., guard: _Optional[int] = ..., version: _Optional[int] = ..., step: _Optional[int] = ..., limit: _Optional[_Union[Error.Limit, str]] = ..., unconfirmed_node: _Optional[int] = ..., absent_node: _Optional[int] = ..., emptied_node: _Optional[int] = ..., usable_date_ms: _Optional[int] = ..., resume_from: _Optional[int] = ..., name: _Optional[str] = ...) -> None: ...
 
 class FollowReply(_message.Message):
     __slots__ = ["records", "trimmed_before"]
@@ -579,6 +581,18 @@ class TrimRequest(_message.Message):
     partition: bytes
     request_id: bytes
     def __init__(self, partition: _Optional[bytes] = ..., request_id: _Optional[bytes] = ..., log: _Optional[bytes] = ..., before: _Optional[int] = ...) -> None: ...
+
+class WriteManyReply(_message.Message):
+    __slots__ = ["replies"]
+    REPLIES_FIELD_NUMBER: _ClassVar[int]
+    replies: _containers.RepeatedCompositeFieldContainer[Reply]
+    def __init__(self, replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ...) -> None: ...
+
+class WriteManyRequest(_message.Message):
+    __slots__ = ["calls"]
+    CALLS_FIELD_NUMBER: _ClassVar[int]
+    calls: _containers.RepeatedCompositeFieldContainer[Call]
+    def __init__(self, calls: _Optional[_Iterable[_Union[Call, _Mapping]]] = ...) -> None: ...
 
 class WriteReply(_message.Message):
     __slots__ = ["counter", "effects", "leader", "shard", "term", "version"]

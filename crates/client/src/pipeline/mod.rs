@@ -76,8 +76,8 @@ pub struct Pipeline<T> {
     /// No call reaches its deadline, or runs out of patience, before this.
     next_sweep: Instant,
     finished: Vec<Completion<T>>,
-    /// Whether a write of which no attempt can take effect may end as `Misdated`.
-    pub(crate) tells_dates: bool,
+    /// Whether a write of which no attempt can take effect may end as `Misdated`, and a batch as `AtStep`.
+    pub(crate) tells_details: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -117,7 +117,7 @@ impl<T> Pipeline<T> {
             alarm: Box::pin(sleep_until(now)),
             next_sweep: now,
             finished: Vec::new(),
-            tells_dates: false,
+            tells_details: false,
         }
     }
 
@@ -381,7 +381,11 @@ impl<T> Pipeline<T> {
 
     fn on_error(&mut self, tag: Tag, node: NodeId, error: Error, now: Instant) {
         let Some(call) = self.calls.get(tag) else { return };
-        let error = if self.tells_dates && !call.in_doubt { error } else { error.undated() };
+        let error = match (self.tells_details, call.in_doubt) {
+            (true, false) => error,
+            (true, true) => error.undated(),
+            (false, _) => error.plain(),
+        };
         call.failures += 1;
         call.in_doubt |= call.is_write && error.is_outcome_unknown();
         let (shard, failures, began) = (call.shard, call.failures, call.began);

@@ -280,7 +280,8 @@ store! {
     increment(IncrementRequest) -> WriteReply, append(AppendRequest) -> WriteReply,
     reverse_scan(ScanRequest) -> ScanReply, read_log(ReadLogRequest) -> ReadReply,
     list_logs(ListLogsRequest) -> ListReply, list_partitions(ListPartitionsRequest) -> ListReply,
-    read_many(ReadManyRequest) -> ReadManyReply, batch_if(BatchIfRequest) -> WriteReply,
+    read_many(ReadManyRequest) -> ReadManyReply, write_many(WriteManyRequest) -> WriteManyReply,
+    batch_if(BatchIfRequest) -> WriteReply,
     trim(TrimRequest) -> WriteReply, set_max_age(SetMaxAgeRequest) -> WriteReply;
 
     type StreamStream = Replies<v1::StreamReply>;

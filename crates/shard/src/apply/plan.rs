@@ -46,7 +46,8 @@ impl Shard {
         let mut last = self.header.counter + batch.versions_ahead();
         let mut effects = Effects::new();
         let mut now = self.header.times(self.lag_ms());
-        for &(name, change) in &batch.changes {
+        for (step, &(name, change)) in (batch.guards.len() as u32..).zip(&batch.changes) {
+            facts.step = step;
             last += u64::from(change.takes_a_version());
             let mut effect = Effect { version: last, counter: None };
             match change {
@@ -255,9 +256,10 @@ impl Shard {
         &self,
         partition: Partition,
         batch: &Batch,
-        facts: &Facts,
+        facts: &mut Facts,
     ) -> Result<(), Error> {
         for (guard, &(name, condition)) in (0..).zip(&batch.guards) {
+            facts.step = guard;
             let version = match condition {
                 Condition::LogEndsAt(_) => {
                     self.readable_record(&partition.log(name), u64::MAX, facts).map(|it| it.shown)

@@ -245,7 +245,11 @@ impl Shard {
         let (added, mut steps) = (whole.changes.len(), Steps::new());
         whole.changes.extend_from_slice(&batch.changes);
         self.keep_longer_ages(&mut whole, facts);
-        let effects = self.plan(partition, &whole, facts, &mut steps)?;
+        let effects = self.plan(partition, &whole, facts, &mut steps);
+        if facts.step as usize >= batch.guards.len() + added {
+            facts.step -= added as u32;
+        }
+        let effects = effects?;
         if is_too_late {
             return Err(Error::closed_stream());
         }

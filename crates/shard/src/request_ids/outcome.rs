@@ -17,6 +17,7 @@
 //!           8 │ (version │ 0)*                     effects with no new version (format 5)
 //!           9                                      the stream is closed (format 6)
 //!           10 │ where to read again               the same as 7, if that is not 0 (format 7)
+//!           11 │ step │ 2, 3, 5 or 6               that failure, at a step of a longer batch (format 7)
 //! ```
 
 use std::num::NonZeroU32;
@@ -142,6 +143,11 @@ impl<'a> Encoded<'a> {
                 scratch.varint(guard.into());
                 scratch.varint(version.unwrap_or(0));
             }
+            Err(&Error::AtStep { step, cause }) => {
+                scratch.push(11);
+                scratch.varint(step.into());
+                return Encoded::new(&Err(cause.into()), false, scratch);
+            }
             Err(Error::NotACounter) => scratch.push(2),
             Err(Error::CounterOverflow) => scratch.push(3),
             Err(error) if *error == reads_too_much() => scratch.push(4),
@@ -179,6 +185,12 @@ impl<'a> Encoded<'a> {
             7 => Err(Error::from_another_history()),
             9 => Err(Error::closed_stream()),
             10 => Err(Error::ForeignPosition { resume_from: decoder.varint()? }),
+            11 => match (decoder.varint32()?, decoder.0) {
+                (step, cause @ [2 | 3 | 5 | 6]) => {
+                    Encoded::Details(cause).outcome()?.map_err(|it| it.at_step(step))
+                }
+                _ => return Err(Malformed("no step fails so")),
+            },
             _ => return Err(Malformed("unknown kind of outcome")),
         })
     }

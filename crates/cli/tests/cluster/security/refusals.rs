@@ -77,7 +77,12 @@ async fn each_method_admits_only_the_roles_that_it_is_for() {
         "Store/Increment",
     ]);
     allowed.extend(["Store/Put", "Store/SetMaxAge", "Store/Trim", "Admin/SetMaxAges"]);
-    allowed.extend(["Groups/Consume", "Groups/ResetGroup", "Groups/DeleteGroup"]);
+    allowed.extend([
+        "Groups/Consume",
+        "Groups/ResetGroup",
+        "Groups/DeleteGroup",
+        "Store/WriteMany",
+    ]);
     allowed.sort_unstable();
     assert_eq!(admitted(secured.token(&secured.writer)).await, allowed);
 

@@ -25,6 +25,7 @@ use crate::api::{Context, Front};
 pub enum Method {
     ListPartitions,
     ReadMany,
+    WriteMany,
     Routes,
 }
 
@@ -33,6 +34,7 @@ impl Method {
         match path.strip_prefix("/flotilla.v1.Store/")? {
             "ListPartitions" => Some(Method::ListPartitions),
             "ReadMany" => Some(Method::ReadMany),
+            "WriteMany" => Some(Method::WriteMany),
             "Routes" => Some(Method::Routes),
             _ => None,
         }
@@ -115,6 +117,11 @@ impl Front {
                     (context?, decode(message)?);
                 let replies = Box::pin(self.read_many(&context, &membership, calls)).await;
                 Ok(encode(&v1::ReadManyReply { replies: replies.map_err(status_from_error)? }))
+            }
+            Method::WriteMany => {
+                let ((context, membership), request) = (context?, decode(message)?);
+                let reply = Box::pin(self.write_many(&context, &membership, request)).await;
+                Ok(encode(&reply.map_err(status_from_error)?))
             }
             Method::Routes => {
                 let v1::RoutesRequest { since_version } = decode(message)?;

@@ -10,6 +10,7 @@ pub mod methods;
 mod read_many;
 mod subscribing;
 pub mod unary;
+mod write_many;
 
 use std::sync::Arc;
 use std::time::Duration;

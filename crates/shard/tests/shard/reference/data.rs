@@ -129,6 +129,8 @@ impl Data {
     }
 
     pub fn run(&mut self, write: &Write) -> Outcome {
+        let has_steps = self.is_of_format_7 && write.guards.len() + write.mutations.len() > 1;
+        let at = |step, error: Error| if has_steps { error.at_step(step) } else { error };
         for (guard, Guard { key, condition }) in (0..).zip(&write.guards) {
             let version = match condition {
                 Condition::LogEndsAt(_) => {
@@ -139,8 +141,9 @@ impl Data {
             if let (Condition::Below(bound), Some(item)) =
                 (condition, self.item(&write.partition, key))
             {
-                let number: i64 =
-                    String::from_utf8_lossy(&item.value).parse().map_err(|_| Error::NotACounter)?;
+                let number: i64 = String::from_utf8_lossy(&item.value)
+                    .parse()
+                    .map_err(|_| at(guard, Error::NotACounter))?;
                 if number < *bound {
                     continue;
                 }
@@ -155,7 +158,10 @@ impl Data {
         }
         let begins_with_a_trim = matches!(write.mutations[..], [Mutation::Trim { .. }, ..]);
         self.counter += u64::from(self.is_of_format_7 && begins_with_a_trim);
-        write.mutations.iter().map(|m| self.mutate(&write.partition, m.clone())).collect()
+        let steps = (write.guards.len() as u32..).zip(&write.mutations);
+        steps
+            .map(|(step, m)| self.mutate(&write.partition, m.clone()).map_err(|it| at(step, it)))
+            .collect()
     }
 
     fn mutate(&mut self, room: &Bytes, mutation: Mutation) -> Result<Effect, Error> {
