@@ -142,6 +142,7 @@ node-package: build-node
 test-chat: build target/venv/installed
 	$(stage) target/venv/bin/python -B -m unittest discover examples/chat
 	$(stage) target/venv/bin/python -B -m unittest discover examples/search
+	$(stage) target/venv/bin/python -B -m unittest discover examples/inbox
 	$(stage) target/venv/bin/python -B scripts/check_readme.py
 
 # The Durable Streams protocol's own suite and client, against real gateways.
