@@ -137,6 +137,7 @@ impl Out<'_> {
             Kind::Erased => (6, None),
             Kind::Trimmed => (7, None),
             Kind::PartitionDropped => (8, None),
+            Kind::Missed => (10, None),
             Kind::Reset(tokens) => {
                 (9, Some(Kept { tokens, start: "".into(), end: None, versions: Vec::new() }))
             }

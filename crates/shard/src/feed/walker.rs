@@ -50,12 +50,21 @@ pub(super) struct Walker<'a> {
     pub bytes: usize,
     pub read_bytes: usize,
     pub sieve: Sieve,
+    /// No older record is of interest to the scan that is under way, so old runs need not be read.
+    least_position: u64,
 }
 
 impl<'a> Walker<'a> {
     pub fn new(walk: &'a Walk) -> Walker<'a> {
         let sieve = Sieve::of_shard(walk.slot, walk.header.clone(), walk.expiry.clone());
-        Walker { walk, changes: PackedChanges::default(), bytes: 0, read_bytes: 0, sieve }
+        Walker {
+            walk,
+            changes: PackedChanges::default(),
+            bytes: 0,
+            read_bytes: 0,
+            sieve,
+            least_position: 0,
+        }
     }
 
     pub fn walk(&mut self, search: Search, from: &Place, to: Option<&Place>) -> Stop {
@@ -91,6 +100,10 @@ impl<'a> Walker<'a> {
                 }
                 (Search::Expired { .. }, Space::Records) if standing.has_ages => search,
                 (Search::Expired { .. }, _) => continue,
+            };
+            self.least_position = match (search, space) {
+                (Search::Changes { since, .. }, Space::Records) => since + 1,
+                _ => 0,
             };
             // In format 6 a trim takes no version, so only the marks themselves show that there has been none.
             for tokens in self.stretches(space, changed.as_ref().filter(|_| space != Space::Marks))
@@ -180,7 +193,11 @@ impl<'a> Walker<'a> {
         let (mut last_bucket, mut other) = (u64::MAX, (Key::new(), 0));
         loop {
             let mut flow = Flow::Next;
-            let access = Access { expected_bytes: request.page_bytes / 4, ..Access::default() };
+            let access = Access {
+                expected_bytes: request.page_bytes / 4,
+                least_position: self.least_position,
+                ..Access::default()
+            };
             view.scan_with(&keys, Direction::Forward, access, &mut |key, stored| {
                 let parts @ Parts { partition, .. } = Parts::of(key)?;
                 let bucket = u64::from(partition.token.0) / BUCKET * BUCKET;
