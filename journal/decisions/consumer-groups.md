@@ -1,0 +1,37 @@
+# Consumer groups
+
+**The problem.** A chat service needs something to happen after each message: room lists, badges, notifications. When the sender does that itself and is killed, half of a room of 500 never hears of the message.
+The change feed is the right source, but each user of it had to write leases, share out the slices and store cursors, and could not start from the present without walking all that is stored.
+See [the manual](../../docs/using/groups.md) and [how it works](../../docs/internals/groups.md).
+
+## Options
+
+All but the chosen ones were weighed on paper.
+
+| Question | Rejected | Chosen, and why |
+|---|---|---|
+| Who shares out the slices? | A coordinator on the directory's leader, which would need failover, a format and tests of its own | Guarded writes to one partition. They are linearizable already, and are backed up and moved like any data |
+| Where does the logic live? | In each client, which is five copies of the part that can lose records | In the node that serves the call. A wrapper only receives and acknowledges |
+| What holds a cursor? | A log of deltas, which an age rule could trim. A key for each shard, which is 40,000 writes a round | One key for each slice |
+| When is it saved? | At each acknowledgement, which adds a commit to every batch | Once a second, and on leaving. A crash repeats a second's records, which a consumer must bear anyway |
+| How is a batch acknowledged? | By a separate call, which a balancer may send to another node | On the member's own stream |
+| How does a worker show that it lives? | By a heartbeat in the background, which keeps a hung worker's slices for ever | By acknowledging, or by calling `renew`, within 6 s |
+| How is a batch kept small? | By splitting a reply in the node, where half a page has no cursor | The leader makes small pages |
+| Who says that records were missed? | The node, by comparing offsets, which needs a number for every log | The shard's leader, from its marks and its counter |
+
+Slices move only between batches, and a member that is busy keeps its own. So a join or a clean exit repeats nothing.
+
+## `WriteMany`
+
+One message to a room of 500 is 500 batches for as many partitions. `WriteMany` takes them in one call, and the node runs each as if it had come alone, so it adds no rule about order, atomicity or rights.
+The step at which a batch failed travels in a field of its own. Adding it to each variant of the Rust `Error` would have broken every caller's `match`.
+
+## Limits that we accepted
+
+- A slice's cursor is saved whole. With 40,000 busy shards that is about 1.4 MB a second for each group, by arithmetic.
+- A member needs the role `write`, since its node writes for it.
+- After `recover` or a restore, a group's cursors may be of a lost history. It then fails with the feed's error until an operator resets it, because skipping in silence would hide the loss.
+
+## How it is judged
+
+`faults run -groups` runs members beside the workload and the faults, and checks that every record was delivered or said to be missed, in order, and that no slice had two owners. Two planted bugs go with it.
