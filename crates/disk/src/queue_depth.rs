@@ -2,6 +2,7 @@
 //!
 //! A disk serves its queue in order, so a sync of the WAL waits behind every read that is in it. Reads
 //! beyond what the disk can serve in a moment therefore wait here instead, which makes them no later.
+//! While a sync of the WAL is late, only a few reads go ahead, so that the rest of it finds a short queue.
 
 use std::thread;
 use std::time::{Duration, Instant};
@@ -17,6 +18,11 @@ const MOST: usize = 4096;
 /// A slow disk may only be distant, and serve many reads as quickly as one. So that is tried now and then.
 const TRIAL_DEPTH: usize = 4;
 const CRAWLS_PER_TRIAL: u64 = 20;
+/// A write may wait for two syncs, and should take no more than 25 ms. Holding reads back sooner costs
+/// more than it gains: see journal/decisions/read-queue-depth.md.
+const LATE_SYNC: Duration = Duration::from_millis(8);
+/// It keeps most disks busy, so one whose syncs are always late loses few reads.
+const DEPTH_BESIDE_A_LATE_SYNC: usize = 32;
 /// After this, one read goes ahead regardless, so that a read that hangs does not stop all others.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
@@ -36,11 +42,20 @@ struct State {
     /// How long a read took by itself when the disk last crawled, and how many have crawled.
     alone: Duration,
     crawls: u64,
+    log_sync_began: Option<Instant>,
+    was_log_sync_late: bool,
 }
 
 impl Default for State {
     fn default() -> State {
-        State { limit: MOST, in_flight: 0, alone: Duration::ZERO, crawls: 0 }
+        State {
+            limit: MOST,
+            in_flight: 0,
+            alone: Duration::ZERO,
+            crawls: 0,
+            log_sync_began: None,
+            was_log_sync_late: false,
+        }
     }
 }
 
@@ -66,20 +81,37 @@ impl QueueDepth {
         outcome
     }
 
+    pub(crate) fn for_log<T>(&self, sync: impl FnOnce() -> T) -> T {
+        let began = Instant::now();
+        self.state.lock().log_sync_began = Some(began);
+        let (outcome, mut state) = (sync(), self.state.lock());
+        (state.log_sync_began, state.was_log_sync_late) = (None, began.elapsed() >= LATE_SYNC);
+        self.has_room.notify_one();
+        outcome
+    }
+
     /// Returns how many have entered, and how many are then in flight.
     fn enter(&self, wanted: usize) -> (usize, usize) {
         let mut state = self.state.lock();
-        if state.in_flight >= state.limit || self.turn.is_locked() {
+        if state.room() == 0 || self.turn.is_locked() {
             let _turn = MutexGuard::unlocked(&mut state, || self.turn.lock());
-            self.has_room.wait_while_for(&mut state, |it| it.in_flight >= it.limit, LONGEST_WAIT);
+            self.has_room.wait_while_for(&mut state, |it| it.room() == 0, LONGEST_WAIT);
         }
-        let count = state.limit.saturating_sub(state.in_flight).clamp(1, wanted);
+        let count = state.room().clamp(1, wanted);
         state.in_flight += count;
         (count, state.in_flight)
     }
 }
 
 impl State {
+    fn room(&self) -> usize {
+        // A sync that follows a late one would be late too, unless reads held back from its start.
+        let is_late = |began: Instant| self.was_log_sync_late || began.elapsed() >= LATE_SYNC;
+        let most =
+            if self.log_sync_began.is_some_and(is_late) { DEPTH_BESIDE_A_LATE_SYNC } else { MOST };
+        self.limit.min(most).saturating_sub(self.in_flight)
+    }
+
     /// Returns whether the disk is so slow that reads should leave it idle for half of the time.
     fn adapt(&mut self, count: usize, depth: usize, took: Duration) -> bool {
         let is_crawling = self.limit == LEAST && depth == LEAST && took >= QUICK;
@@ -118,6 +150,17 @@ mod tests {
         let spells = [(1, 10), (1, 1000), (30, 60_000), (12, 10)];
         let limits = spells.map(|(rounds, micros)| run(state, rounds, 0, micros));
         assert_eq!(limits, [MOST, 100, LEAST, MOST]);
+    }
+
+    #[test]
+    fn few_reads_go_ahead_while_a_sync_of_the_log_is_late() {
+        let queue = QueueDepth::default();
+        let admitted = || QueueDepth::with_room(Some(&queue), 128, |count| count);
+        let beside = queue.for_log(|| {
+            thread::sleep(LATE_SYNC);
+            admitted()
+        });
+        assert_eq!([beside, admitted(), queue.for_log(admitted)], [32, 128, 32]);
     }
 
     #[test]

@@ -23,7 +23,6 @@ use crate::{
 pub struct RealDisk {
     root: PathBuf,
     writable: bool,
-    depth: Arc<QueueDepth>,
     turns: Arc<SyncTurns>,
 }
 
@@ -36,17 +35,12 @@ impl RealDisk {
         for parent in root.ancestors().skip(1).take(missing) {
             fs::File::open(parent).and_then(|dir| dir.sync_all()).map_err(naming(parent))?;
         }
-        Ok(RealDisk { root, writable: true, depth: Arc::default(), turns: Arc::default() })
+        Ok(RealDisk { root, writable: true, turns: Arc::default() })
     }
 
     /// For looking at a directory, even on a read-only mount. Files that it opens refuse writes.
     pub fn for_reading(root: impl AsRef<Path>) -> RealDisk {
-        RealDisk {
-            root: root.as_ref().to_owned(),
-            writable: false,
-            depth: Arc::default(),
-            turns: Arc::default(),
-        }
+        RealDisk { root: root.as_ref().to_owned(), writable: false, turns: Arc::default() }
     }
 
     pub fn root(&self) -> &Path {
@@ -154,7 +148,7 @@ impl RealFile {
             file,
             is_direct: true,
             sector_bytes: sector_bytes.unwrap_or(1),
-            depth: sector_bytes.map(|_| disk.depth.clone()),
+            depth: sector_bytes.map(|_| disk.turns.reads.clone()),
             turns: disk.turns.clone(),
         }
     }

@@ -5,9 +5,12 @@
 //! and then go together. Each waits for a bounded time, so checkpoints end under any load.
 
 use std::cell::Cell;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
+
+use crate::QueueDepth;
 
 const SLOW_SYNC: Duration = Duration::from_millis(100);
 /// A write waits for the WAL's sync that is under way, and then for its own.
@@ -43,6 +46,8 @@ pub struct SyncTurns {
     began: Instant,
     state: Mutex<State>,
     changed: Condvar,
+    /// The disk's reads give way to the WAL too.
+    pub(crate) reads: Arc<QueueDepth>,
 }
 
 /// Times count from any fixed moment.
@@ -91,7 +96,12 @@ impl State {
 
 impl Default for SyncTurns {
     fn default() -> SyncTurns {
-        SyncTurns { began: Instant::now(), state: Mutex::default(), changed: Condvar::new() }
+        SyncTurns {
+            began: Instant::now(),
+            state: Mutex::default(),
+            changed: Condvar::new(),
+            reads: Arc::default(),
+        }
     }
 }
 
@@ -128,7 +138,7 @@ impl SyncTurns {
             state.is_log_syncing = true;
             (state.other_syncs == 0).then_some(state.turns)
         };
-        let outcome = sync();
+        let outcome = self.reads.for_log(sync);
         let (now, mut state) = (self.began.elapsed(), self.state.lock());
         (state.is_log_syncing, state.log_synced_at) = (false, now);
         state.is_slow = now - began >= SLOW_SYNC;
