@@ -8,7 +8,7 @@ use rangemap::RangeSet;
 /// Each length up to a segment's is a class by itself, so a search passes over none that is too short.
 const LONGEST_EXACT: u64 = 1 << 20;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Stretches {
     ranges: RangeSet<u64>,
     /// The start and the end of each, by its class. No class is empty.
