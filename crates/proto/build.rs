@@ -7,12 +7,16 @@ use std::{env, fs, io};
 use prost::Message;
 
 const ROOT: &str = "../../proto";
-const PRINTED_AS_JSON: [&str; 6] = [
+const PRINTED_AS_JSON: &[&str] = &[
     ".flotilla.v1.ClusterStatus",
     ".flotilla.v1.NodeStatus",
     ".flotilla.v1.CatchUp",
     ".flotilla.v1.Leadership",
     ".flotilla.v1.Location",
+    ".flotilla.v1.Racks",
+    ".flotilla.v1.RebalanceReply",
+    ".flotilla.v1.NodeBalance",
+    ".flotilla.v1.PlannedMove",
     ".flotilla.v1.Safeguards",
 ];
 

@@ -59,6 +59,8 @@ and left a few shards with two replicas in one rack, although balancing then mad
 
 ## What is left
 
+[Rebalancing by size](placement-by-size.md) has since superseded the first and the last of these.
+
 - Replicas are taken to be of one size, the median of what nodes report. No node knows its shards' sizes apart.
 - A plan that runs out of steps is not taken up again until the next change.
 - Limits are looked at only when a plan is made. A disk that fills later does not set one off.

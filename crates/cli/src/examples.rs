@@ -30,6 +30,8 @@ const EXAMPLES: &[(&str, &[&str])] = &[
     ("drain", &["7", "10.0.0.4:7400 10.0.0.5:7400"]),
     ("resume", &["7"]),
     ("decommission", &["4 5 6", "4 --no-wait"]),
+    ("racks", &["--lead a,b --then c", "--no-ranks", "--json"]),
+    ("rebalance", &["--dry-run", "--json"]),
     ("hold", &["--for 30m", "--json"]),
     ("release", &["412", "--abandon"]),
     ("upgrade", &["--json", "--finalize"]),

@@ -43,6 +43,10 @@ enum Command {
     Resume(commands::retire::Args),
     /// Move every replica off nodes, and remove them for good
     Decommission(commands::retire::Args),
+    /// Show or set which racks should lead
+    Racks(commands::racks::Args),
+    /// Even out what the nodes store and serve now, or show how that would be done
+    Rebalance(commands::rebalance::Args),
     /// Keep replicas from moving while you take snapshots of the disks, and print a ticket
     Hold(commands::hold::HoldArgs),
     /// End a hold; fails if a replica has moved since its ticket was given
@@ -129,6 +133,8 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Locate(args) => block_on(commands::status::locate(args)),
         Command::Drain(args) => block_on(commands::retire::run(Action::Drain, args)),
         Command::Resume(args) => block_on(commands::retire::run(Action::Resume, args)),
+        Command::Racks(args) => block_on(commands::racks::run(args)),
+        Command::Rebalance(args) => block_on(commands::rebalance::run(args)),
         Command::Hold(args) => block_on(commands::hold::hold(args)),
         Command::Release(args) => block_on(commands::hold::release(args)),
         Command::Upgrade(args) => block_on(commands::upgrade::run(args)),

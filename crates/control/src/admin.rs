@@ -154,6 +154,22 @@ impl Admin {
         self.change(attempts, release).await.map(drop)
     }
 
+    /// Returns the whole plan. Unless it is a `dry_run`, the first round of it has begun.
+    pub async fn rebalance(&self, dry_run: bool) -> Result<v1::RebalanceReply, AdminError> {
+        self.ask(|mut node| async move { node.rebalance(v1::RebalanceRequest { dry_run }).await })
+            .await
+    }
+
+    /// Returns a version of the map that has the change.
+    pub async fn set_racks(&self, request: v1::SetRacksRequest) -> Result<u64, AdminError> {
+        let request = &v1::SetRacksRequest { change_id: rand::random(), ..request };
+        let attempts = &Attempts::default();
+        let set = |mut node: AdminClient<Channel>| async move {
+            attempts.send(node.set_racks(request.clone())).await
+        };
+        Ok(self.change(attempts, set).await?.map_version)
+    }
+
     /// Puts the newest format of the nodes in force, and returns it.
     pub async fn finalize_upgrade(&self) -> Result<u32, AdminError> {
         let attempts = &Attempts::default();

@@ -1,14 +1,16 @@
 //! How many replicas each node's disk can hold, from what the nodes report. Pure.
 //!
-//! Partitions are hashed to shards, so all replicas are taken to be of one size.
+//! It takes all replicas to be of the typical size. [Rebalancing](crate::rebalance) mends what that gets wrong.
 
-use flotilla_placement::{Capacities, ClusterMap, NodeState};
+use flotilla_placement::{Capacities, ClusterMap, FILL, NodeState};
 
 use crate::survey::Survey;
-use crate::wire::DiskUsage;
+use crate::wire::{DiskUsage, NodeReport};
 
-/// The part of a disk that replicas may be planned to fill. Compactions and growth need the rest.
-const FILL: f64 = 0.75;
+/// What replicas could take before the disk reached its reserve, whatever else is on it.
+pub(crate) fn disk_bytes(disk: DiskUsage) -> u64 {
+    disk.data_bytes.saturating_add(disk.free_bytes).saturating_sub(disk.short_bytes)
+}
 
 /// The size of a replica on disk.
 #[derive(Clone, Copy)]
@@ -35,7 +37,15 @@ impl ReplicaSize {
     }
 
     pub fn capacity(self, disk: DiskUsage) -> u32 {
-        (disk.data_bytes.saturating_add(disk.free_bytes) as f64 * FILL / self.0) as u32
+        (disk_bytes(disk) as f64 * FILL / self.0) as u32
+    }
+
+    /// A node whose replicas are larger than most is given no more than still fit beside them.
+    fn capacity_beside_own(self, report: &NodeReport) -> Option<u32> {
+        let (disk, all) = (report.disk?, report.replicas.saturating_add(report.departed_replicas));
+        let own_bytes = disk.data_bytes as f64 * f64::from(report.replicas) / f64::from(all.max(1));
+        let more = ((disk_bytes(disk) as f64 * FILL - own_bytes) / self.0) as u32;
+        Some(self.capacity(disk).min(report.replicas.saturating_add(more)))
     }
 }
 
@@ -43,7 +53,7 @@ impl ReplicaSize {
 pub(crate) fn capacities(map: &ClusterMap, survey: &Survey) -> Capacities {
     let size = ReplicaSize::estimate(survey);
     let mut capacities: Capacities = (survey.reports.iter())
-        .filter_map(|(&node, report)| Some((node, size.capacity(report.disk?))))
+        .filter_map(|(&node, report)| Some((node, size.capacity_beside_own(report)?)))
         .collect();
     if let Some(&smallest) = capacities.values().min() {
         let seats = map.nodes().iter().zip(map.survey());
@@ -60,12 +70,11 @@ mod tests {
 
     use super::*;
     use crate::fixtures::map;
-    use crate::wire::NodeReport;
 
     #[test]
     fn a_disk_is_planned_up_to_three_quarters_full_of_typical_replicas() {
         let report = |id, data_bytes, free_bytes| {
-            let disk = Some(DiskUsage { data_bytes, free_bytes });
+            let disk = Some(DiskUsage { data_bytes, free_bytes, short_bytes: 0 });
             (NodeId(id), NodeReport { replicas: 45, disk, ..NodeReport::default() })
         };
         // Node 3 has only begun to be filled, and node 4 does not answer.
@@ -75,8 +84,20 @@ mod tests {
     }
 
     #[test]
+    fn a_disk_that_is_below_its_reserve_or_has_large_replicas_has_room_for_fewer() {
+        let report = |id, data_bytes, free_bytes, short_bytes| {
+            let disk = Some(DiskUsage { data_bytes, free_bytes, short_bytes });
+            (NodeId(id), NodeReport { replicas: 45, disk, ..NodeReport::default() })
+        };
+        let reports =
+            [report(1, 4500, 0, 2500), report(2, 4500, 0, 9000), report(3, 9000, 3400, 0)];
+        let found = capacities(&map(1, 3), &Survey { reports: reports.into() });
+        assert_eq!(found.into_values().collect::<Vec<_>>(), [15, 0, 48]);
+    }
+
+    #[test]
     fn copies_that_moves_have_left_behind_make_no_replica_seem_larger() {
-        let disk = Some(DiskUsage { data_bytes: 4000, free_bytes: 4000 });
+        let disk = Some(DiskUsage { data_bytes: 4000, free_bytes: 4000, short_bytes: 0 });
         let report = NodeReport { replicas: 24, departed_replicas: 16, disk, ..Default::default() };
         let survey = Survey { reports: [(NodeId(1), report)].into() };
         assert_eq!(ReplicaSize::estimate(&survey).times(1), 100);

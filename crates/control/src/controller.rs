@@ -233,6 +233,7 @@ fn id_of(change: &Kind) -> Option<u64> {
         Kind::Operator(request) => request.change_id,
         Kind::Hold(request) => request.change_id,
         Kind::Release(request) => request.change_id,
+        Kind::Racks(request) => request.change_id,
         _ => 0,
     };
     Some(id).filter(|&id| id != 0)

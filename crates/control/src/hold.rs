@@ -31,6 +31,8 @@ pub(crate) fn check_turn(map: &ClusterMap, change: &Kind, now: WallTime) -> Resu
     let can_wait = match change {
         Kind::Join(newcomer) => map.node_at(&newcomer.addr).is_none(),
         Kind::Returned(_) | Kind::Replan(_) => true,
+        Kind::Weight(_) => true,
+        Kind::Rebalance(measured) => !measured.is_urgent,
         Kind::Operator(request) => match request.action() {
             Action::Decommission => true,
             Action::Resume => !request.nodes.iter().all(holds),

@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep};
 use tonic::Status;
 
 use crate::dial::{Client, FAN_OUT, call, is_refusal};
-use crate::new_rack::seat_for;
+use crate::new_rack::{seat_for, weight_of};
 use crate::upkeep::INVITED_WITHIN;
 use crate::wire::introduction::Allegiance;
 use crate::{blocking, former_cluster, names, spread, wire};
@@ -273,7 +273,11 @@ async fn draw_map(nodes: &Nodes, options: &InitOptions) -> Result<ClusterMap, In
         return Err(InitError::Refused("some nodes are too old for this command".into()));
     }
     let (mut incarnations, mut seats) = (BTreeMap::new(), Vec::new());
+    let mut preferences = flotilla_placement::Preferences::default();
     for (founder, id) in founders.into_iter().zip(1..) {
+        if format >= FormatVersion::V7 {
+            preferences.set_weight(NodeId(id), weight_of(&founder));
+        }
         if let Some(twin) = incarnations.insert(founder.incarnation, founder.addr.clone()) {
             return Err(InitError::Cloned(twin, founder.addr));
         }
@@ -282,7 +286,9 @@ async fn draw_map(nodes: &Nodes, options: &InitOptions) -> Result<ClusterMap, In
     let cluster = ClusterId(rand::random());
     let shards = options.shards;
     let neighbours = options.max_neighbours;
-    let map = blocking(move || flotilla_placement::found(cluster, seats, shards, neighbours));
+    let map = blocking(move || {
+        flotilla_placement::found_with(cluster, seats, preferences, shards, neighbours)
+    });
     let mut map = map.await?.with_format(format);
     if format >= FormatVersion::V7 {
         map.rename(&Naming { name: names::draw(), rescued: Vec::new() });

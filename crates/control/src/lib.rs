@@ -32,6 +32,8 @@ mod outlook;
 mod overview;
 mod policy;
 mod purge;
+mod racks;
+mod rebalance;
 mod recover;
 mod refill;
 mod routes;

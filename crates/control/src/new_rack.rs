@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use flotilla_placement::{NodeInfo, NodeState, skews};
+use flotilla_placement::{NodeInfo, NodeState, Preferences, Weight, skews};
 use flotilla_types::{Incarnation, NodeId};
 
 use crate::wire::Newcomer;
@@ -25,15 +25,28 @@ pub(crate) fn seat_for(newcomer: &Newcomer, id: NodeId) -> NodeInfo {
     }
 }
 
+pub(crate) fn weight_of(newcomer: &Newcomer) -> Weight {
+    Weight::from_hundredths(newcomer.weight).unwrap_or_default()
+}
+
 /// The newcomers that are decided on at once, by address. A rack that arrives whole is no mistake.
 pub(crate) struct Arrivals(BTreeMap<String, f64>);
 
 impl Arrivals {
-    pub fn new<'a>(nodes: &[NodeInfo], newcomers: impl Iterator<Item = &'a Newcomer>) -> Arrivals {
+    pub fn new<'a>(
+        nodes: &[NodeInfo],
+        preferences: &Preferences,
+        newcomers: impl Iterator<Item = &'a Newcomer>,
+    ) -> Arrivals {
         let newcomers: BTreeMap<_, _> = newcomers.map(|it| (it.addr.clone(), it)).collect();
         let ids = (nodes.len() as u32 + 1..).map(NodeId);
+        let mut preferences = preferences.clone();
+        newcomers
+            .values()
+            .zip(ids.clone())
+            .for_each(|(it, id)| preferences.set_weight(id, weight_of(it)));
         let seats = newcomers.values().zip(ids).map(|(newcomer, id)| seat_for(newcomer, id));
-        let skews = skews(&nodes.iter().cloned().chain(seats).collect::<Vec<_>>());
+        let skews = skews(&nodes.iter().cloned().chain(seats).collect::<Vec<_>>(), &preferences);
         Arrivals(newcomers.into_keys().zip(skews.into_iter().skip(nodes.len())).collect())
     }
 
@@ -77,7 +90,9 @@ mod tests {
         let (members, arriving) = all.split_at(racks.len());
         let nodes: Vec<_> =
             members.iter().zip(1..).map(|(it, id)| seat_for(it, NodeId(id))).collect();
-        Arrivals::new(&nodes, arriving.iter()).check(&nodes, &arriving[0]).is_ok()
+        Arrivals::new(&nodes, &Preferences::default(), arriving.iter())
+            .check(&nodes, &arriving[0])
+            .is_ok()
     }
 
     #[test]

@@ -21,7 +21,7 @@ use tonic::Status;
 
 use crate::control::Shared;
 use crate::dial::{Client, FAN_OUT, call};
-use crate::{LocalNode, blocking, hold, names, overview, spread, wire};
+use crate::{LocalNode, blocking, hold, names, overview, racks, spread, wire};
 
 const PATIENCE: Duration = Duration::from_secs(1);
 /// How much longer a survey waits for a node that it has reached and a neighbour hears, and so is only slow.
@@ -227,7 +227,8 @@ impl Survey {
         let plans = map.survey();
         let node_status = |seat: &NodeInfo| {
             let moving_off = moving_off.get(&seat.id).map_or(&[][..], Vec::as_slice);
-            self.node_status(seat, &plans[seat.id.0 as usize - 1], moving_off)
+            let status = self.node_status(seat, &plans[seat.id.0 as usize - 1], moving_off);
+            v1::NodeStatus { weight: map.role(seat.id).weight.into(), ..status }
         };
         let purged = |seat: &NodeInfo| self.reports.get(&seat.id)?.purged_through_ms;
         v1::ClusterStatus {
@@ -242,6 +243,7 @@ impl Survey {
             moving: count(&|shard| !map.previous_replicas(shard).is_empty()),
             stalls: tally(self.reports.values().flat_map(|it| it.stalls.clone())),
             held_for_ms: hold::time_left(map, WallTime::now()).map(|it| it.as_millis() as u64),
+            ranks: map.preferences().ranks.iter().map(racks::to_wire).collect(),
             unplaced: map.unplaced(),
             crowded: map.crowded(),
             restoring: self

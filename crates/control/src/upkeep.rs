@@ -1,6 +1,6 @@
 //! What each node tells the controller of its own accord, so that the controller need not poll:
 //! moves that have finished, neighbours that seem gone for good, that it cannot be dialled or has
-//! lost its replicas, its own return, and shards that wait for room.
+//! lost its replicas, its own return or new weight, and shards that wait for room.
 //!
 //! It also invites the nodes that it misses, in case they know nobody to ask.
 //!
@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use flotilla_placement::{ClusterMap, NodeInfo, NodeState};
-use flotilla_types::{NodeId, ShardId};
+use flotilla_types::{FormatVersion, NodeId, ShardId};
 use futures::future::join_all;
 use rand::seq::IteratorRandom;
 use tokio::time::{Instant, timeout};
@@ -19,7 +19,7 @@ use crate::control::Shared;
 use crate::dial::{Client, call, is_refusal};
 use crate::dial_back::{self, Reachability};
 use crate::wire::change::Kind;
-use crate::{LocalNode, Membership, controller, spread, survey, wire};
+use crate::{LocalNode, Membership, controller, rebalance, spread, survey, wire};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A refusal, as in an outage, costs the controller a survey, so silence is reported less often.
@@ -28,7 +28,7 @@ const INVITE_EVERY: Duration = Duration::from_millis(500);
 const INVITE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A node that a cluster misses is invited within this time, if it can be reached.
 pub(crate) const INVITED_WITHIN: Duration = Duration::from_millis(1250);
-/// How often, within `dead_after`, a node has others dial it, and room is sought for shards.
+/// How often, within `dead_after`, a node has others dial it, room is sought for shards, and the balance is looked at.
 const CHECKS: u32 = 5;
 
 pub(crate) async fn run<L: LocalNode>(node: &Shared<L>) {
@@ -37,6 +37,8 @@ pub(crate) async fn run<L: LocalNode>(node: &Shared<L>) {
         report_silence(node),
         report_reachability(node),
         report_lack_of_room(node),
+        rebalance::watch::run(node, LOOK_EVERY.max(node.settings.dead_after / CHECKS)),
+        report_weight(node),
         report_empty_disk(node),
         invite_the_missing(node),
         invite_the_removed(node)
@@ -136,6 +138,21 @@ async fn report_reachability<L: LocalNode>(node: &Shared<L>) {
                 }
             }
             Reachability::Unknown => {}
+        }
+    }
+}
+
+async fn report_weight<L: LocalNode>(node: &Shared<L>) {
+    let Some(weight) = node.settings.weight else { return };
+    loop {
+        node.rest(SILENCE_EVERY).await;
+        let Membership { node: me, map } = node.member();
+        if map.format() >= FormatVersion::V7 && map.role(me).weight != weight {
+            tell(
+                node,
+                Kind::Weight(wire::NodeWeight { node: me.0, hundredths: weight.hundredths() }),
+            )
+            .await;
         }
     }
 }

@@ -9,6 +9,7 @@
 //!          time                                     of the last backup
 //!          list(name) place list(shard place)       names, that of the last move, that of each shard's last rescue
 //!          list(version time disks)                 the hold, if there is one. From format 7
+//!          list(prefs)                              unless there are none. From format 7
 //! delta  = format:u8(5) version epoch
 //!          list(node) list(shard ids) list(shard)   nodes, targets, settled
 //!          list(token) list(rules)                  splits, maximum ages if they change, and then any new proposal
@@ -16,6 +17,9 @@
 //!          list(name list(shard))                   any new name, and the shards that are rescued under it
 //!          list(time disks)                         when the hold ends, if that changes. From format 7
 //!          list(shard id)                           holders that a recovery adds. From format 7
+//!          list(prefs)                              if they change. From format 7
+//! prefs  = list(id hundredths) list(racks)           weights, and ranks from the best
+//! racks  = list(blob)
 //! disks  = list(id incarnation:u64)
 //! name   = blob
 //! epoch  = number offset
@@ -31,7 +35,7 @@
 //! Format 3 has no epochs of nodes, and no proposal in a delta. Format 2 also has only the number of an epoch, a map only its latest, no rules that await confirmation,
 //! and no time of a backup.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{
@@ -39,7 +43,10 @@ use flotilla_types::{
     ShardId, Token, TokenMap, WallTime,
 };
 
-use crate::{ClusterMap, Delta, Hold, Lineage, Naming, NodeInfo, NodeState, REPLICAS, Replicas};
+use crate::{
+    ClusterMap, Delta, Hold, Lineage, Naming, NodeInfo, NodeState, Preferences, REPLICAS, Replicas,
+    Weight,
+};
 
 const OLDEST_FORMAT: u8 = 2;
 const BELOW_FORMAT_IN_FORCE: u32 = 2;
@@ -78,6 +85,8 @@ impl ClusterMap {
                 out.varint(hold.until.0);
                 put_disks(out, &hold.disks);
             });
+            let preferences = Some(&self.preferences).filter(|&it| *it != Preferences::default());
+            put_list(&mut out, preferences, put_preferences);
         }
         out
     }
@@ -97,7 +106,7 @@ impl ClusterMap {
         let previous = list(input, |input| Ok((shard(input)?, list(input, node_id)?)))?;
         let splits: Vec<_> = list(input, token)?;
         let equal_shards = targets.len().saturating_sub(splits.len() + 1) as u32;
-        let map = ClusterMap {
+        let mut map = ClusterMap {
             format: format_of(bytes),
             cluster,
             version,
@@ -117,7 +126,10 @@ impl ClusterMap {
                 false => Lineage::default(),
             },
             hold: optional_from_7(input, format_of(bytes), hold)?,
+            preferences: optional_from_7(input, format_of(bytes), preferences)?.unwrap_or_default(),
+            roles: Vec::new(),
         };
+        map.roles = map.preferences.roles(&map.nodes);
         let named = map.targets.iter().flat_map(|target| target.iter());
         let consistent = input.is_empty()
             && map.epochs.is_sorted_by(|earlier, later| earlier.epoch() < later.epoch())
@@ -142,9 +154,9 @@ impl Delta {
         assert!(self.max_ages.is_some() || self.proposed_max_ages.is_none());
         put_rules(&mut out, self.version, self.max_ages.iter().chain(&self.proposed_max_ages));
         put_list(&mut out, self.backup, |out, time| out.varint(time.0));
-        assert!(
-            self.format >= FormatVersion::V7 || self.naming.is_none() && self.holders.is_empty()
-        );
+        let is_of_6 =
+            self.naming.is_none() && self.holders.is_empty() && self.preferences.is_none();
+        assert!(self.format >= FormatVersion::V7 || is_of_6);
         match self.format >= FormatVersion::V7 {
             true => put_list(&mut out, &self.naming, |out, naming| naming.encode(out)),
             false => put_reached(&mut out, &self.reached),
@@ -158,6 +170,7 @@ impl Delta {
                 out.varint(shard.0.into());
                 out.varint(node.0.into());
             });
+            put_list(&mut out, &self.preferences, put_preferences);
         }
         out
     }
@@ -191,6 +204,7 @@ impl Delta {
             },
             held_disks: held.map(|it| it.1).unwrap_or_default(),
             holders: list_from_7(input, format_of(bytes), |it| Ok((shard(it)?, node_id(it)?)))?,
+            preferences: optional_from_7(input, format_of(bytes), preferences)?,
         };
         input.is_empty().then_some(delta).ok_or(Malformed("bytes follow the delta"))
     }
@@ -241,6 +255,18 @@ fn put_disks(out: &mut Vec<u8>, disks: &BTreeMap<NodeId, Incarnation>) {
         out.varint(node.0.into());
         out.fixed(incarnation.0);
     });
+}
+
+fn put_preferences(out: &mut Vec<u8>, preferences: &Preferences) {
+    put_list(out, &preferences.weights, |out, (node, weight)| {
+        out.varint(node.0.into());
+        out.varint(weight.hundredths().into());
+    });
+    put_list(out, &preferences.ranks, put_racks);
+}
+
+fn put_racks(out: &mut Vec<u8>, racks: &BTreeSet<String>) {
+    put_list(out, racks, |out, rack| out.blob(rack.as_bytes()));
 }
 
 fn put_node(out: &mut Vec<u8>, node: &NodeInfo) {
@@ -310,6 +336,16 @@ fn list_from_7<T>(
 
 fn disks(input: &mut Decoder) -> Result<BTreeMap<NodeId, Incarnation>, Malformed> {
     list(input, |input| Ok((node_id(input)?, Incarnation(input.fixed()?))))
+}
+
+fn preferences(input: &mut Decoder) -> Result<Preferences, Malformed> {
+    let weight = |input: &mut Decoder| {
+        Weight::from_hundredths(input.varint32()?).or(Err(Malformed("a weight is out of range")))
+    };
+    Ok(Preferences {
+        weights: list(input, |input| Ok((node_id(input)?, weight(input)?)))?,
+        ranks: list(input, |input| list(input, text))?,
+    })
 }
 
 fn hold(input: &mut Decoder) -> Result<Hold, Malformed> {

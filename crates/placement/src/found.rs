@@ -9,7 +9,7 @@ use crate::budget::Budget;
 use crate::layout::{Layout, Rule};
 use crate::plan::repair;
 use crate::shares::{Capacities, Shares};
-use crate::{ClusterMap, NodeInfo, NodeState, REPLICAS, leaders};
+use crate::{ClusterMap, NodeInfo, NodeState, Preferences, REPLICAS, Role, leaders};
 
 /// Few enough that frames carry many groups, and enough to spread a dead node's work.
 pub const DEFAULT_NEIGHBOURS: usize = 16;
@@ -34,7 +34,18 @@ pub enum FoundError {
 /// ids must be 1, 2, 3 and so on.
 pub fn found(
     cluster: ClusterId,
+    nodes: Vec<NodeInfo>,
+    shards: u32,
+    max_neighbours: usize,
+) -> Result<ClusterMap, FoundError> {
+    found_with(cluster, nodes, Preferences::default(), shards, max_neighbours)
+}
+
+/// The same for a cluster that begins in format 7, and whose nodes may have weights.
+pub fn found_with(
+    cluster: ClusterId,
     mut nodes: Vec<NodeInfo>,
+    preferences: Preferences,
     shards: u32,
     max_neighbours: usize,
 ) -> Result<ClusterMap, FoundError> {
@@ -50,8 +61,9 @@ pub fn found(
     if max_neighbours < 4 {
         return Err(FoundError::Neighbours);
     }
-    let layout = draw(&nodes, shards as usize, max_neighbours);
-    let targets = leaders::rank(&nodes, layout.into_placement(), &[]);
+    let roles = preferences.roles(&nodes);
+    let layout = draw(&nodes, &roles, shards as usize, max_neighbours);
+    let targets = leaders::rank(&roles, layout.into_placement(), &[]);
     let previous = BTreeMap::new();
     Ok(ClusterMap {
         hold: None,
@@ -70,11 +82,13 @@ pub fn found(
         last_backup: Default::default(),
         reached: BTreeMap::new(),
         lineage: Default::default(),
+        preferences,
+        roles,
     })
 }
 
-fn draw(nodes: &[NodeInfo], shards: usize, neighbours: usize) -> Layout {
-    let mut layout = Layout::new(Shares::new(nodes, shards, &Capacities::new()), shards);
+fn draw(nodes: &[NodeInfo], roles: &[Role], shards: usize, neighbours: usize) -> Layout {
+    let mut layout = Layout::new(Shares::new(nodes, roles, shards, &Capacities::new()), shards);
     let budget = Budget::new(STEPS);
     for shard in 0..=shards {
         let per_rack = (layout.shares.ideal_per_rack..=REPLICAS)

@@ -12,15 +12,19 @@ mod leaders;
 mod lineage;
 mod map;
 mod plan;
+mod preferences;
+mod rebalance;
 mod shares;
 mod survey;
 
 pub use format::format_of;
-pub use found::{DEFAULT_NEIGHBOURS, FoundError, MAX_SHARDS, found};
+pub use found::{DEFAULT_NEIGHBOURS, FoundError, MAX_SHARDS, found, found_with};
 pub use lineage::{DiskNames, Lineage, Naming};
 pub use map::{
     ClusterMap, Delta, DeltaError, Hold, NodeInfo, NodeState, REPLICAS, Replicas, leap_past,
 };
 pub use plan::{Planner, plan};
+pub use preferences::{BadWeight, Preferences, Role, Weight};
+pub use rebalance::{Burden, FILL, Measures};
 pub use shares::{Capacities, have_room, skews};
 pub use survey::NodeSurvey;

@@ -12,7 +12,7 @@ use flotilla_types::{
     MaxAgeRule, MaxAgeRules, NodeId, ShardId, Token, TokenMap, TokenRange, WallTime,
 };
 
-use crate::{Lineage, Naming};
+use crate::{Lineage, Naming, Preferences, Role};
 
 /// Replicas of each shard. Only a cluster of fewer nodes has fewer.
 pub const REPLICAS: usize = 3;
@@ -135,6 +135,9 @@ pub struct ClusterMap {
     /// Only in format 6.
     pub(crate) reached: BTreeMap<NodeId, Epoch>,
     pub(crate) lineage: Lineage,
+    pub(crate) preferences: Preferences,
+    /// By seat. They follow from `nodes` and `preferences`.
+    pub(crate) roles: Vec<Role>,
 }
 
 /// What changes between one version of the map and the next.
@@ -170,6 +173,8 @@ pub struct Delta {
     pub reached: BTreeMap<NodeId, Epoch>,
     /// The history gets a new name. None before format 7.
     pub naming: Option<Naming>,
+    /// All of them, if any changes. None before format 7.
+    pub preferences: Option<Preferences>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -305,6 +310,16 @@ impl ClusterMap {
         self.nodes.get((id.0 as usize).checked_sub(1)?)
     }
 
+    pub fn preferences(&self) -> &Preferences {
+        &self.preferences
+    }
+
+    /// A node that the map lacks has no voters, and may not lead.
+    #[inline]
+    pub fn role(&self, node: NodeId) -> Role {
+        self.roles.get((node.0 as usize).wrapping_sub(1)).copied().unwrap_or_default()
+    }
+
     /// The seat that is tied to `addr`. A removed node gives up its address.
     pub fn node_at(&self, addr: &str) -> Option<&NodeInfo> {
         self.nodes.iter().find(|node| node.addr == addr && node.state != NodeState::Removed)
@@ -411,6 +426,10 @@ impl ClusterMap {
                 None => self.nodes.push(node.clone()),
             }
         }
+        if let Some(preferences) = &delta.preferences {
+            self.preferences = preferences.clone();
+        }
+        self.roles = self.preferences.roles(&self.nodes);
         for shard in &delta.settled {
             self.previous.remove(shard);
         }

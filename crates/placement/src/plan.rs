@@ -1,4 +1,4 @@
-//! Redraws the map after nodes have joined, left, died, returned, or been drained.
+//! Redraws the map after nodes have joined, left, died, returned, or been drained, or the preferences have changed.
 //!
 //! The plan gives no node a replica beyond its limit, keeps racks apart as far as that allows, and
 //! ends with every node within 8% of its share. It lets a node have up to half as many neighbours
@@ -8,15 +8,20 @@
 //! Every search has a budget of steps. Once that is spent, missing replicas are placed in one greedy
 //! pass and the rest stay where they are. That may cost balance and neighbours, and nothing else.
 
-use flotilla_types::NodeId;
+use flotilla_types::{NodeId, ShardId};
 
 use crate::balance::{Balancer, band};
 use crate::budget::Budget;
 use crate::layout::{Layout, Rule};
 use crate::shares::{Capacities, Shares};
-use crate::{ClusterMap, Delta, NodeInfo, NodeState, REPLICAS, leaders};
+use crate::{
+    ClusterMap, Delta, Measures, NodeInfo, NodeState, REPLICAS, Replicas, Weight, leaders,
+    rebalance,
+};
 
-const TOLERANCE: f64 = 0.08;
+pub(crate) const TOLERANCE: f64 = 0.08;
+/// Of its share. It is far outside the tolerance, so that free space which comes and goes moves nothing.
+const SPARE_BELOW: f64 = 0.8;
 /// A hundred million steps take about a second. These are enough to grow from 3 nodes to 300.
 const STEPS: Steps = Steps { repair: 200_000_000, balance: 1_500_000_000 };
 
@@ -27,7 +32,7 @@ struct Steps {
 }
 
 /// Each shard's seats, with the directory last.
-type Placement = Vec<Vec<usize>>;
+pub(crate) type Placement = Vec<Vec<usize>>;
 
 /// [`Planner::plan`], for disks that can hold anything.
 pub fn plan(map: &ClusterMap, changed: Vec<NodeInfo>) -> Delta {
@@ -45,13 +50,14 @@ pub struct Planner {
 #[derive(PartialEq)]
 struct Basis {
     moves_version: u64,
-    holders: Vec<(NodeId, String)>,
+    holders: Vec<(NodeId, String, Weight)>,
 }
 
 impl Basis {
     fn of(map: &ClusterMap) -> Basis {
-        let holders = map.nodes.iter().filter(|node| node.state.holds_replicas());
-        let holders = holders.map(|node| (node.id, node.rack.clone())).collect();
+        let holders = map.nodes.iter().zip(&map.roles).filter(|(_, role)| role.has_voters);
+        let holders =
+            holders.map(|(node, role)| (node.id, node.rack.clone(), role.weight)).collect();
         Basis { moves_version: map.moves_version, holders }
     }
 }
@@ -77,38 +83,66 @@ impl Planner {
     /// # Panics
     /// If new seats are not numbered on from [`ClusterMap::next_node_id`].
     pub fn plan(&mut self, map: &ClusterMap, changed: Vec<NodeInfo>) -> Delta {
-        let next = with_seats(map, &changed);
+        self.complete(map, Delta { nodes: changed, ..map.next_delta() })
+    }
+
+    /// The same for a `change` of seats, preferences or both.
+    pub fn complete(&mut self, map: &ClusterMap, change: Delta) -> Delta {
+        let next = changed(map, &change);
         match Basis::of(map) == Basis::of(&next) {
-            true => delta(map, &next, changed, current_placement(map)),
-            false => self.replan(map, changed),
+            true => with_targets(&next, change, current_placement(map)),
+            false => self.replan(map, change),
         }
     }
 
-    /// Like [`plan`](Planner::plan), but moves replicas even if the same nodes are to hold them,
+    /// Like [`complete`](Planner::complete), but moves replicas even if the same nodes are to hold them,
     /// as when their disks have more room than before.
-    pub fn replan(&mut self, map: &ClusterMap, changed: Vec<NodeInfo>) -> Delta {
-        let next = with_seats(map, &changed);
+    pub fn replan(&mut self, map: &ClusterMap, change: Delta) -> Delta {
+        let next = changed(map, &change);
         let basis = (Basis::of(&next), drained_together(&next));
         self.last.take_if(|(last, _)| *last != basis);
         let (_, placement) =
             self.last.get_or_insert_with(|| (basis, place(&next, &self.capacities, STEPS)));
-        delta(map, &next, changed, placement.clone())
+        with_targets(&next, change, placement.clone())
+    }
+
+    /// Evens out bytes by moving at most `most_shards`, and then load by choosing other leaders.
+    /// If no node stores too much, it fills any that [lacks replicas](Planner::has_spare_node).
+    pub fn rebalance(&self, map: &ClusterMap, measures: &Measures, most_shards: usize) -> Delta {
+        let by_number = || self.has_spare_node(map).then(|| place(map, &self.capacities, STEPS));
+        let placement =
+            rebalance::even_out_bytes(map, &self.capacities, measures, most_shards, by_number);
+        let mut targets = leaders::rank(&map.roles, placement, &map.targets);
+        rebalance::even_out_load(map, measures, &mut targets);
+        Delta { targets: differing(map, targets), ..map.next_delta() }
+    }
+
+    /// Whether some node has far fewer replicas than its share, as when its disk was full and no longer is.
+    pub fn has_spare_node(&self, map: &ClusterMap) -> bool {
+        let shards = map.shard_count() as usize;
+        let shares = Shares::new(&map.nodes, &map.roles, shards, &self.capacities);
+        let is_short = |(held, share): (u32, f64)| f64::from(held + 1) < SPARE_BELOW * share;
+        map.survey().iter().map(|it| it.replicas).zip(shares.share).any(is_short)
     }
 }
 
-fn with_seats(map: &ClusterMap, changed: &[NodeInfo]) -> ClusterMap {
-    let (mut next, nodes) = (map.clone(), changed.to_vec());
-    next.apply(&Delta { nodes, ..map.next_delta() }).expect("new seats are numbered in order");
+/// The map with the seats and the preferences of `change`, and its old targets.
+fn changed(map: &ClusterMap, change: &Delta) -> ClusterMap {
+    let mut next = map.clone();
+    next.apply(change).expect("new seats are numbered in order");
     next
 }
 
-fn delta(map: &ClusterMap, next: &ClusterMap, nodes: Vec<NodeInfo>, placement: Placement) -> Delta {
-    let targets = map.shards().zip(leaders::rank(&next.nodes, placement, &map.targets));
-    let targets = targets.filter(|(shard, target)| map.replicas(*shard) != &**target).collect();
-    Delta { nodes, targets, ..map.next_delta() }
+fn with_targets(next: &ClusterMap, change: Delta, placement: Placement) -> Delta {
+    let targets = leaders::rank(&next.roles, placement, &next.targets);
+    Delta { targets: differing(next, targets), ..change }
 }
 
-fn current_placement(map: &ClusterMap) -> Placement {
+fn differing(map: &ClusterMap, targets: Vec<Replicas>) -> Vec<(ShardId, Replicas)> {
+    map.shards().zip(targets).filter(|(shard, target)| map.replicas(*shard) != &**target).collect()
+}
+
+pub(crate) fn current_placement(map: &ClusterMap) -> Placement {
     let seats = |target: &[NodeId]| target.iter().map(|node| node.0 as usize - 1).collect();
     map.targets.iter().map(|target| seats(target)).collect()
 }
@@ -117,9 +151,9 @@ fn place(map: &ClusterMap, capacities: &Capacities, steps: Steps) -> Placement {
     let (wanted, shards) = (map.max_neighbours, map.shard_count() as usize);
     let limits = [wanted, wanted.saturating_add(wanted / 4), wanted.saturating_add(wanted / 2)];
     let current = current_placement(map);
-    let mut layout = Layout::new(Shares::new(&map.nodes, shards, capacities), shards);
+    let mut layout = Layout::new(Shares::new(&map.nodes, &map.roles, shards, capacities), shards);
     for (shard, nodes) in current.iter().enumerate() {
-        let holds = |&node: &usize| map.nodes[node].state.holds_replicas();
+        let holds = |&node: &usize| map.roles[node].has_voters;
         layout.put(shard, nodes.iter().copied().filter(holds).collect());
     }
     let (repair_budget, balance_budget) = (Budget::new(steps.repair), Budget::new(steps.balance));
@@ -273,13 +307,14 @@ mod tests {
     fn a_plan_that_runs_out_of_steps_at_any_point_still_places_every_replica() {
         let nodes = (1..=30).map(|id| node(id, Active)).collect();
         let map = crate::found(ClusterId(1), nodes, 900, 8).unwrap();
-        let changed = vec![node(3, Dead), node(6, Dead), node(9, Dead), node(31, Active)];
-        let next = with_seats(&map, &changed);
+        let nodes = vec![node(3, Dead), node(6, Dead), node(9, Dead), node(31, Active)];
+        let change = Delta { nodes, ..map.next_delta() };
+        let next = changed(&map, &change);
         let capacities: Capacities = (1..=31).map(|id| (NodeId(id), 135)).collect();
         for steps in [0, 100, 1000, 10_000, 100_000] {
             let placement = place(&next, &capacities, Steps { repair: steps, balance: steps });
             let mut planned = map.clone();
-            planned.apply(&delta(&map, &next, changed.clone(), placement)).unwrap();
+            planned.apply(&with_targets(&next, change.clone(), placement)).unwrap();
             assert_eq!((planned.unplaced(), planned.crowded()), (0, 0), "{steps} steps");
             assert!(planned.survey().iter().all(|node| node.replicas <= 135), "{steps} steps");
         }
@@ -297,7 +332,8 @@ mod tests {
         let pairs: Vec<_> = pairs.filter(|&(a, b)| !share_a_shard(&founded, a, b)).collect();
         assert!(!pairs.is_empty());
         for (a, b) in pairs {
-            let drained = with_seats(&founded, &[node(a, Drained), node(b, Drained)]);
+            let nodes = vec![node(a, Drained), node(b, Drained)];
+            let drained = changed(&founded, &Delta { nodes, ..founded.next_delta() });
             for gone in (1..=9).filter(|id| ![a, b].contains(id)) {
                 for state in [Dead, Leaving] {
                     let mut map = drained.clone();

@@ -104,8 +104,8 @@ fn assert_within_limits(before: &ClusterMap, map: &ClusterMap, capacities: &Capa
     }
     if capacities.is_empty() && count >= 3 {
         assert_eq!(map.unplaced(), 0);
-        let racks_can_stay_apart =
-            map.shard_count() <= 500 || skews(map.nodes()).into_iter().all(|skew| skew <= 1.8);
+        let racks_can_stay_apart = map.shard_count() <= 500
+            || skews(map.nodes(), map.preferences()).into_iter().all(|skew| skew <= 1.8);
         assert!(map.crowded() == 0 || !racks_can_stay_apart, "{} crowded", map.crowded());
     }
 }
@@ -262,7 +262,7 @@ fn when_most_of_a_zone_dies_replicas_go_only_where_there_is_room() {
     commit(&mut map, delta);
     assert_eq!((most_replicas(&map), map.unplaced()), (480, 12_000 - 23 * 480));
 
-    let delta = planner(600).replan(&map, Vec::new());
+    let delta = planner(600).replan(&map, map.next_delta());
     commit(&mut map, delta);
     assert_eq!((most_replicas(&map), map.unplaced(), map.crowded()), (600, 0, 4000 - 3 * 600));
 

@@ -38,7 +38,7 @@ impl Need {
             (
                 "flotilla.v1.Admin",
                 "ChangeNodes" | "ConfirmMaxAges" | "Purge" | "GiveUpDamage" | "FinalizeUpgrade"
-                | "Hold" | "Release",
+                | "Hold" | "Release" | "Rebalance" | "SetRacks",
             )
             | ("flotilla.v1.Backup", "Export" | "ExportSince" | "Completed" | "Import") => {
                 Role::Admin

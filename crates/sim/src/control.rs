@@ -5,7 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_multiraft::Input;
-use flotilla_placement::{ClusterMap, DEFAULT_NEIGHBOURS, Delta, NodeInfo, NodeState, found, plan};
+use flotilla_placement::{
+    Capacities, ClusterMap, DEFAULT_NEIGHBOURS, Delta, NodeInfo, NodeState, Planner, Preferences,
+    found, plan,
+};
 use flotilla_types::{ClusterId, EpochStart, FormatVersion, MaxAgeRule, NodeId, ShardId};
 
 use crate::coverage::Rare;
@@ -67,6 +70,17 @@ impl Sim {
             self.set_state(node, state);
         }
         enough_hold && one_leads
+    }
+
+    /// As `flotilla racks --lead` and `--then` do.
+    pub fn rank_racks(&mut self, ranks: &[&[&str]]) {
+        let ranks = ranks.iter().map(|racks| racks.iter().map(|&it| it.into()).collect()).collect();
+        self.prefer(Preferences { ranks, ..self.map.preferences().clone() });
+    }
+
+    pub(crate) fn prefer(&mut self, preferences: Preferences) {
+        let change = Delta { preferences: Some(preferences), ..self.map.next_delta() };
+        self.publish(Planner::new(Capacities::new()).complete(&self.map, change));
     }
 
     /// The final check does not know of these, and would take what they expire for lost.

@@ -11,6 +11,8 @@ pub mod inspect;
 pub mod local;
 pub mod node;
 pub mod purge;
+pub mod racks;
+pub mod rebalance;
 pub mod recover;
 pub mod retire;
 mod safeguards;

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use flotilla_node::{Config, Options};
+use flotilla_placement::Weight;
 
 use crate::exit::Failure;
 use crate::options::{parse_addr, parse_path};
@@ -44,6 +45,9 @@ pub struct Args {
     /// Join even as the first node of a rack that will be given more than its share of replicas
     #[arg(long, requires = "rack")]
     new_rack: bool,
+    /// Its share of replicas and leaders is in proportion to this, from 0.1 to 100 [default: the one that it has, or 1]
+    #[arg(long)]
+    weight: Option<Weight>,
     /// The address that serves the console, /metrics, /healthz, /readyz and /stoppable
     #[arg(long, value_name = "ADDR")]
     http: Option<String>,
@@ -69,6 +73,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         join,
         rack,
         new_rack,
+        weight,
         http,
         config,
         certs,
@@ -89,6 +94,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         join,
         rack,
         new_rack,
+        weight,
         http,
         certs,
         insecure,

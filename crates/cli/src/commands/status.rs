@@ -96,6 +96,7 @@ fn summary(status: &ClusterStatus) -> String {
     if status.max_ages_unconfirmed {
         text += &format!("\n{}", flotilla_control::UNCONFIRMED);
     }
+    text += &super::racks::summary(status);
     text += &super::hold::summary(status);
     text += &super::safeguards::summary(status);
     text += &format!("\n{}", super::upgrade::summary(status));
@@ -145,6 +146,8 @@ fn notes(node: &NodeStatus, build: Option<String>) -> String {
             format!("runs on a disk of another history ({name}): empty it if that was given up")
         }),
         node.about_to_stop.then(|| "about to stop".into()),
+        // A node of release 0.3 gives no weights.
+        (![0.0, 1.0].contains(&node.weight)).then(|| format!("weight {}", node.weight)),
         node.disk_full.then(|| "disk nearly full".into()),
         node.disk_stalled.then(|| "disk stalled".into()),
         node.disk_damaged.then(|| "disk damaged".into()),

@@ -6,7 +6,9 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use flotilla_placement::{ClusterMap, Delta, Naming, NodeInfo, NodeState, Planner};
+use flotilla_placement::{
+    ClusterMap, Delta, Naming, NodeInfo, NodeState, Planner, Preferences, Weight,
+};
 use flotilla_proto::v1::SetMaxAgesRequest;
 use flotilla_proto::v1::change_nodes_request::Action;
 use flotilla_types::{
@@ -17,11 +19,11 @@ use tonic::Status;
 
 use crate::ballot::{TOO_OLD_TO_RECOVER, outbid};
 use crate::capacity::ReplicaSize;
-use crate::new_rack::{Arrivals, seat_for};
+use crate::new_rack::{Arrivals, seat_for, weight_of};
 use crate::rule_changes::RuleChanges;
 use crate::survey::{Survey, is_outage};
 use crate::wire::{self, change::Kind};
-use crate::{hold, max_ages, names, refill, upgrade};
+use crate::{hold, max_ages, names, racks, rebalance, refill, upgrade};
 
 /// A refusal carries its reason. It is `Aborted` if time will cure it, so that callers ask again.
 type Verdict = Result<(), Status>;
@@ -49,7 +51,9 @@ fn may_move_replicas(map: &ClusterMap, change: &Kind) -> bool {
         Kind::Silent(id) | Kind::Undialable(id) => holds(id),
         Kind::Emptied(emptied) => holds(&emptied.node),
         Kind::Join(_) | Kind::Returned(_) | Kind::Lost(_) | Kind::Replan(_) => true,
+        Kind::Weight(_) | Kind::Rebalance(_) => true,
         Kind::Settled(_)
+        | Kind::Racks(_)
         | Kind::Epoch(_)
         | Kind::MaxAges(_)
         | Kind::ConfirmedMaxAges(_)
@@ -95,11 +99,13 @@ pub(crate) fn decide(
         map,
         survey,
         planner,
-        arrivals: Arrivals::new(map.nodes(), newcomers),
+        arrivals: Arrivals::new(map.nodes(), map.preferences(), newcomers),
         nodes: map.nodes().to_vec(),
         settled: BTreeSet::new(),
         holders: Vec::new(),
+        preferences: map.preferences().clone(),
         replan: false,
+        measured: None,
         format: map.format(),
         epoch: map.epoch(),
         max_ages: map.max_ages().clone(),
@@ -124,7 +130,9 @@ struct Draft<'a> {
     nodes: Vec<NodeInfo>,
     settled: BTreeSet<ShardId>,
     holders: Vec<(ShardId, NodeId)>,
+    preferences: Preferences,
     replan: bool,
+    measured: Option<wire::Rebalance>,
     format: FormatVersion,
     epoch: Epoch,
     /// At the next version once any change has been accepted, even one that altered no rule: that
@@ -145,6 +153,15 @@ impl Draft<'_> {
         match change {
             Kind::Join(newcomer) => return self.seat(&newcomer),
             Kind::Replan(_) => self.replan = true,
+            Kind::Weight(weight) => return self.set_weight(weight),
+            Kind::Rebalance(measured) => {
+                rebalance::check(self.map, self.survey, &measured)?;
+                self.measured = Some(measured);
+            }
+            Kind::Racks(request) => {
+                self.check_format("setting racks")?;
+                self.preferences = racks::amend(&self.preferences, &self.nodes, request)?;
+            }
             Kind::Operator(request) => {
                 let before = self.nodes.clone();
                 if let Err(refusal) = self.obey(&request) {
@@ -240,6 +257,21 @@ impl Draft<'_> {
         found.ok_or_else(|| refusal(format!("there is no node {id}")))
     }
 
+    fn check_format(&self, what: &str) -> Verdict {
+        match self.format >= FormatVersion::V7 {
+            true => Ok(()),
+            false => Err(refusal(format!("{what} needs format 7. Finalize the upgrade first"))),
+        }
+    }
+
+    fn set_weight(&mut self, wire::NodeWeight { node, hundredths }: wire::NodeWeight) -> Verdict {
+        self.check_format("a weight")?;
+        let weight = Weight::from_hundredths(hundredths).map_err(|it| refusal(it.to_string()))?;
+        let node = self.node(NodeId(node))?.id;
+        self.preferences.set_weight(node, weight);
+        Ok(())
+    }
+
     fn seat(&mut self, newcomer: &wire::Newcomer) -> Verdict {
         let has_seat = |it: &NodeInfo| it.addr == newcomer.addr && it.state != NodeState::Removed;
         if self.nodes.iter().any(has_seat) {
@@ -249,6 +281,9 @@ impl Draft<'_> {
         self.arrivals.check(&self.nodes, newcomer).map_err(refusal)?;
         let id = NodeId(self.nodes.len() as u32 + 1);
         self.nodes.push(seat_for(newcomer, id));
+        if self.format >= FormatVersion::V7 {
+            self.preferences.set_weight(id, weight_of(newcomer));
+        }
         if let Some(disk) = newcomer.disk {
             self.planner.set_capacity(id, ReplicaSize::estimate(self.survey).capacity(disk));
         }
@@ -306,9 +341,7 @@ impl Draft<'_> {
     fn add_holders(&mut self, wire::Holders { replicas }: &wire::Holders) -> Verdict {
         let holders =
             Vec::from_iter(replicas.iter().map(|it| (ShardId(it.shard), NodeId(it.node))));
-        if self.format < FormatVersion::V7 {
-            return Err(refusal("no recovery has begun"));
-        }
+        self.check_format("a recovery")?;
         for &(shard, node) in &holders {
             if self.map.replicas(shard).is_empty() {
                 return Err(refusal(format!("there is no shard {shard}")));
@@ -323,12 +356,17 @@ impl Draft<'_> {
 
     fn finish(self, random: u64) -> Option<(Delta, ClusterMap)> {
         let map = self.map;
-        let changed: Vec<_> =
-            self.nodes.into_iter().filter(|n| map.node(n.id) != Some(n)).collect();
-        let mut delta = match (self.replan, changed.is_empty()) {
-            (true, _) => self.planner.replan(map, changed),
-            (false, false) => self.planner.plan(map, changed),
-            (false, true) => map.next_delta(),
+        let change = Delta {
+            nodes: self.nodes.into_iter().filter(|n| map.node(n.id) != Some(n)).collect(),
+            preferences: Some(self.preferences).filter(|it| it != map.preferences()),
+            ..map.next_delta()
+        };
+        // Measurements that came together with another change are dropped. They will be taken again.
+        let mut delta = match self.measured {
+            _ if self.replan => self.planner.replan(map, change),
+            _ if change != map.next_delta() => self.planner.complete(map, change),
+            Some(measured) => rebalance::plan_round(map, self.survey, self.planner, measured),
+            None => change,
         };
         delta.format = self.format;
         if self.epoch > map.epoch() {

@@ -70,7 +70,12 @@ impl Draft<'_> {
                 "{remaining} live nodes would remain, and each shard needs {needed}; add a node first"
             )));
         }
-        let fits = have_room(&self.nodes, self.map.shard_count(), self.planner.capacities());
+        let fits = have_room(
+            &self.nodes,
+            &self.preferences,
+            self.map.shard_count(),
+            self.planner.capacities(),
+        );
         if !leaving.is_empty() && !fits {
             return Err(refusal("the other nodes' disks have too little room; add a node first"));
         }

@@ -292,7 +292,7 @@ fn dead_nodes_that_a_shard_still_needs_show_their_replicas_and_are_not_decommiss
 
 /// Nodes 1 to 4 each have 45 replicas of 100 bytes.
 fn four_disks(free_bytes: u64) -> Survey {
-    let disk = Some(wire::DiskUsage { data_bytes: 4500, free_bytes });
+    let disk = Some(wire::DiskUsage { data_bytes: 4500, free_bytes, short_bytes: 0 });
     let report = wire::NodeReport { replicas: 45, disk, ..Default::default() };
     Survey { reports: (1..=4).map(|id| (NodeId(id), report.clone())).collect() }
 }

@@ -11,7 +11,7 @@ use tonic::{Request, Response, Status};
 use super::Reply;
 use crate::max_ages::HistoryLimit;
 use crate::wire::change::Kind;
-use crate::{Control, LocalNode, controller, hold, max_ages, survey, upgrade};
+use crate::{Control, LocalNode, controller, hold, max_ages, racks, rebalance, survey, upgrade};
 
 /// Enough to remove every rule, and set as many others.
 const MAX_AGES_REQUEST_BYTES: usize = 4 * limits::MAX_AGE_RULE_BYTES;
@@ -89,6 +89,21 @@ impl<L: LocalNode> v1::admin_server::Admin for Control<L> {
         self.admit_change(&request)?;
         controller::submit(&self.0, Kind::Release(request.into_inner())).await?;
         Ok(Response::new(v1::ReleaseReply {}))
+    }
+
+    async fn rebalance(&self, request: Request<v1::RebalanceRequest>) -> Reply<v1::RebalanceReply> {
+        self.admit_change(&request)?;
+        rebalance::watch::on_request(&self.0, request.get_ref().dry_run).await.map(Response::new)
+    }
+
+    async fn set_racks(
+        &self,
+        request: Request<v1::SetRacksRequest>,
+    ) -> Reply<v1::ChangeNodesReply> {
+        self.admit_change(&request)?;
+        racks::check_names(request.get_ref())?;
+        let map_version = controller::submit(&self.0, Kind::Racks(request.into_inner())).await?;
+        Ok(Response::new(v1::ChangeNodesReply { map_version }))
     }
 
     async fn set_max_ages(

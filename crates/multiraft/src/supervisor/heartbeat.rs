@@ -3,7 +3,6 @@
 use std::hash::BuildHasher;
 use std::time::Duration;
 
-use flotilla_placement::NodeState;
 use flotilla_types::{Moment, NodeId, ShardId};
 
 use super::Supervisor;
@@ -40,9 +39,8 @@ impl Supervisor {
         self.entry_window.widen_if_roomy(counters.cached_bytes as usize);
         if let Some(map) = &self.map {
             let leads_directory = self.desks.of(ShardId::DIRECTORY).last.leads_directory;
-            let active = map.nodes().iter().filter(|node| node.state == NodeState::Active).count();
             self.vitals.leaders = counters.leaders - u64::from(leads_directory);
-            self.vitals.even_share = f64::from(map.shard_count()) / active.max(1) as f64;
+            self.vitals.even_share = map.role(self.me.node).share_of_leaders(map.shard_count());
         }
         let seconds = (counters.leaders / ROUTINE_TICKS_PER_S).clamp(1, 10);
         self.vitals.routine_tick = Duration::from_secs(seconds);

@@ -4,7 +4,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_placement::ClusterMap;
+use flotilla_placement::{ClusterMap, Role};
 use flotilla_shard::View;
 use flotilla_types::{
     BatchNo, Epoch, EpochStart, FormatVersion, Moment, NodeId, ShardId, WallTime,
@@ -114,7 +114,7 @@ pub struct Facts {
     pub trouble: Option<Reason>,
     /// Why its leader capacity was last cut.
     pub cut_for: Reason,
-    /// How many shards each node would lead, were they spread evenly.
+    /// How many shards this node would lead, were they spread by weight.
     pub even_share: f64,
 }
 
@@ -202,6 +202,14 @@ impl Env<'_> {
 
     pub fn epoch_start(&self) -> EpochStart {
         self.map.map(|map| map.epoch_start()).unwrap_or_default()
+    }
+
+    pub fn role(&self, node: NodeId) -> Role {
+        self.map.map(|map| map.role(node)).unwrap_or_default()
+    }
+
+    pub fn share_of_leaders(&self, role: Role) -> f64 {
+        role.share_of_leaders(self.map.map_or(1, ClusterMap::shard_count))
     }
 
     /// Where the map wants `shard`, in order of preference for leadership.

@@ -14,7 +14,7 @@ use flotilla_placement::ClusterMap;
 use flotilla_proto::internal::v1::{Activity, DiskUsage};
 use flotilla_proto::v1;
 use flotilla_proto::v1::PartitionLoad;
-use flotilla_shard::{Command, Engine};
+use flotilla_shard::{Command, Engine, SlotRange};
 use flotilla_types::{Answer, Error, MaxAgeRules, NodeId, Query, ShardId, Write, Written};
 use tonic::Status;
 
@@ -196,11 +196,23 @@ impl LocalNode for Local {
         crate::give_up::run(&self.0, engine, &replicas.ok_or_else(starting)?, request).await
     }
 
+    async fn shard_bytes(&self) -> Option<Vec<(ShardId, u64)>> {
+        let mut replicas = self.shard_reports(self.held_shards().await?).await?;
+        replicas.retain(|(_, it)| it.stopped.is_none() && !it.quarantined);
+        let view = self.1.engine.get()?.view();
+        let size = move |(shard, ShardReport { slot, tokens, .. })| {
+            (shard, SlotRange { slot, tokens }.stored_bytes(&*view))
+        };
+        tokio::task::spawn_blocking(|| replicas.into_iter().map(size).collect()).await.ok()
+    }
+
     fn disk_usage(&self) -> Option<DiskUsage> {
         let Storage { disk, engine, reserve_bytes, .. } = &self.1;
+        let free_bytes = disk.free_bytes().ok()?;
         Some(DiskUsage {
             data_bytes: engine.get().map_or(0, |engine| engine.stats().disk_bytes),
-            free_bytes: disk.free_bytes().ok()?.saturating_sub(*reserve_bytes),
+            free_bytes: free_bytes.saturating_sub(*reserve_bytes),
+            short_bytes: reserve_bytes.saturating_sub(free_bytes),
         })
     }
 

@@ -80,6 +80,7 @@ pub struct Options {
     pub join: Vec<String>,
     pub rack: String,
     pub new_rack: bool,
+    pub weight: Option<flotilla_placement::Weight>,
     pub http: Option<String>,
     /// The directory of certificates and users. Without it, anyone who can connect is trusted.
     pub certs: Option<PathBuf>,
@@ -147,6 +148,7 @@ async fn serve(options: Options, pause: Arc<Pause>) -> Result<(), Failure> {
         join,
         rack,
         new_rack,
+        weight,
         config,
         ..
     } = options;
@@ -185,7 +187,9 @@ async fn serve(options: Options, pause: Arc<Pause>) -> Result<(), Failure> {
         join,
         rack: rack.clone(),
         new_rack,
+        weight,
         dead_after: config.dead_after,
+        rebalance_above_bytes: config.rebalance_above.as_u64(),
         refill_bytes_per_s: config.refill_bytes_per_s(),
         max_age_history_bytes: config.max_age_history.as_u64() as usize,
         dialer: dialer.clone(),

@@ -28,6 +28,7 @@ mod overload;
 mod pieces;
 mod progress;
 mod purges;
+mod ranks;
 mod reboots;
 mod recover;
 mod regressions;

@@ -226,7 +226,6 @@ pub fn choose_leader(
             && !lead.followers.needs().any(|to| lead.followers.is_copying_to(to)),
         others_can_commit: group.membership.has_quorum(|it| has_stayed(it, env) && can_commit(it)),
         others_can_elect: can_elect_without(group, group.id, env),
-        even_share: env.even_share,
     };
     match choose(&facts, &as_voter(group, group.membership.get(group.id)?, env), &others) {
         Choice::Stay if group.stopped.is_some() => {
@@ -314,8 +313,11 @@ pub fn as_voter(group: Group, member: &Member, env: &Env) -> Voter {
     // By another map the successor may be the one in the way, or take us for its own successor.
     let is_wanted = place.is_some() && heartbeat.map_version == env.map_version();
     let is_leaving = member.role == MemberRole::Outgoing;
+    let role = env.role(member.id.node);
     Voter {
         place,
+        rank: role.rank,
+        even_share: env.share_of_leaders(role),
         capacity: heartbeat.capacity,
         takes_writes,
         can_stand_in: is_well && (!heartbeat.health.disk_critical || is_full(group, env)),
@@ -337,10 +339,11 @@ pub fn as_voter(group: Group, member: &Member, env: &Env) -> Voter {
 
 /// Whether a later tick may choose otherwise, though nothing brings a review.
 pub fn may_transfer_later(group: Group, env: &Env) -> bool {
-    let preferred = env.target(group.shard).first();
-    let peer = preferred.and_then(|&node| env.peers.up(node));
+    let own_rank = env.role(env.me.node).rank;
+    let is_better = |&(place, &node): &(usize, _)| place == 0 || env.role(node).rank < own_rank;
+    let better = env.target(group.shard).iter().enumerate().filter(is_better);
     !env.heartbeat.capacity.covers(group.shard)
-        || peer.is_some_and(|it| {
-            it.heartbeat.health.is_willing() && it.heartbeat.capacity > Capacity::NONE
-        })
+        || better
+            .filter_map(|(_, &node)| env.peers.up(node))
+            .any(|it| it.heartbeat.health.is_willing() && it.heartbeat.capacity > Capacity::NONE)
 }

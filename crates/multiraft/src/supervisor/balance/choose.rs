@@ -2,6 +2,7 @@
 //!
 //! The map deals preferred leaders out evenly, so following it balances by count, with no coordination.
 //! A shard is led elsewhere while that node's capacity does not cover it, or if it is hot and that node busy.
+//! But only trouble takes it to a rack of a worse rank, and it comes back from there whatever the load.
 
 use std::time::Duration;
 
@@ -33,8 +34,6 @@ pub struct Group {
     /// Whether the other voters are a majority, counting those that make progress, and those that are prompt.
     pub others_can_commit: bool,
     pub others_can_elect: bool,
-    /// How many shards each node would lead, were they spread evenly.
-    pub even_share: f64,
 }
 
 /// A voter that has caught up, and what its node says of itself.
@@ -42,6 +41,10 @@ pub struct Group {
 pub struct Voter {
     /// In the map's order of preference. `None` if the map does not want it.
     pub place: Option<usize>,
+    /// Of its rack. 0 is the best.
+    pub rank: usize,
+    /// How many shards its node would lead, were they spread by weight.
+    pub even_share: f64,
     pub capacity: Capacity,
     /// Its disk has room, and has not fallen behind. It may be slow, or drained.
     pub takes_writes: bool,
@@ -73,6 +76,7 @@ impl Voter {
         (
             self.is_ailing,
             !self.is_fit,
+            self.rank,
             !self.capacity.covers(shard),
             !self.is_willing,
             self.place.unwrap_or(usize::MAX),
@@ -135,31 +139,38 @@ pub fn choose(group: &Group, me: &Voter, others: &[Voter]) -> Choice {
         return Choice::Stay;
     }
 
-    let can_take = |it: &Voter| {
-        it.is_willing && it.is_steady && it.capacity.covers(group.shard) && would_keep_it(it)
-    };
+    let is_ready = |it: &Voter| it.is_willing && it.is_steady && would_keep_it(it);
+    let outranks = |it: &Voter| it.rank < me.rank && is_ready(it) && it.capacity > Capacity::NONE;
+    let can_take =
+        |it: &Voter| it.rank <= me.rank && is_ready(it) && it.capacity.covers(group.shard);
     // A shard that is much of a node's load would take the slowness with it.
     let must_go = !me.capacity.covers(group.shard) && group.load < BUSY_LOAD.max(me.load / 4);
-    let is_crowded = |it: &Voter| it.leaders as f64 >= 1.75 * group.even_share.max(2.0);
+    let is_crowded = |it: &Voter| it.leaders as f64 >= 1.75 * it.even_share.max(2.0);
     let is_slower = |it: &Voter| !me.commit.is_zero() && it.commit > me.commit * 2;
     let is_hot = me.load >= BUSY_LOAD && group.load * 50 >= me.load;
     // Load moves leaders only while each node stays within a tenth of an even share, or one.
-    let is_even = |leaders: u64| {
-        (leaders as f64 - group.even_share).abs() <= (group.even_share / 10.0).max(1.0)
+    let is_even = |it: &Voter, more: f64| {
+        (it.leaders as f64 + more - it.even_share).abs() <= (it.even_share / 10.0).max(1.0)
     };
+    // Loads and counts are compared as if this node had the other's weight.
+    let as_if = |it: &Voter, mine: u64| (mine as f64 * (it.even_share / me.even_share)) as u64;
     // Each limit for going back is short of its twin for shedding, so a shard stays where it went.
     let may_return = |it: &Voter| {
         let load = it.load + group.load;
-        let has_room =
-            load < BUSY_LOAD * 4 / 5 || group.load * 100 < load || load * 100 <= me.load * 115;
-        has_room || (me.leaders > it.leaders && !(is_even(me.leaders) && is_even(it.leaders)))
+        let has_room = load < BUSY_LOAD * 4 / 5
+            || group.load * 100 < load
+            || load * 100 <= as_if(it, me.load) * 115;
+        has_room || (as_if(it, me.leaders) > it.leaders && !(is_even(me, 0.0) && is_even(it, 0.0)))
     };
     let is_far_lighter = |it: &Voter| {
-        (it.load + group.load) * 130 < me.load * 100
-            && is_even(it.leaders + 1)
-            && is_even(me.leaders.saturating_sub(1))
+        (it.load + group.load) * 130 < as_if(it, me.load) * 100
+            && is_even(it, 1.0)
+            && is_even(me, -1.0)
     };
-    best(group.cut_for, &|it| must_go && can_take(it) && !is_crowded(it) && !is_slower(it))
+    best(Reason::Preferred, &outranks)
+        .or_else(|| {
+            best(group.cut_for, &|it| must_go && can_take(it) && !is_crowded(it) && !is_slower(it))
+        })
         .or_else(|| {
             best(Reason::Preferred, &|it| it.place == Some(0) && can_take(it) && may_return(it))
         })

@@ -26,7 +26,6 @@ impl Case {
             is_steady: true,
             others_can_commit: true,
             others_can_elect: true,
-            even_share: 100.0,
         };
         let [me, b, c] = [0, 1, 2].map(|place| Voter {
             place: Some(place),
@@ -39,6 +38,7 @@ impl Case {
             commit: Duration::from_millis(20),
             load: 10_000,
             leaders: 100,
+            even_share: 100.0,
             ..Voter::default()
         });
         Case { group, me, others: [b, c] }
@@ -104,6 +104,14 @@ fn each_case_has_one_leader_and_one_reason() {
         ("hot, among nodes that lead many", |it| _ = it.hot().both(|it| it.leaders = 110), Stay),
         ("a shed shard stays away", |it| it.away().group.load = 3000, Stay),
         ("unless the count is off", |it| { it.away().group.load = 3000; it.me.leaders = 111 }, Transfer(0, Preferred)),
+        ("hot, beside a node of thrice the weight", |it| _ = it.hot().both(|it| (it.load, it.leaders, it.even_share) = (60_000, 300, 300.0)), Transfer(0, HotShard)),
+        ("cut, beside worse ranks", |it| _ = it.cut().both(|it| it.rank = 1), Stay),
+        ("cut, beside one", |it| it.cut().others[0].rank = 1, Transfer(1, SlowCommits)),
+        ("hot, beside worse ranks", |it| _ = it.hot().both(|it| it.rank = 1), Stay),
+        ("in trouble beside them", |it| _ = it.with(DiskFull).both(|it| it.rank = 1), Transfer(0, DiskFull)),
+        ("the better rank first, though it is cut", |it| { it.with(Retiring).others[0].rank = 1; it.others[1].capacity = Capacity(1) }, Transfer(1, Retiring)),
+        ("back to a better rank, however busy", |it| { it.me.rank = 1; it.hot().both(|it| (it.load, it.capacity) = (90_000, Capacity(1))); }, Transfer(0, Preferred)),
+        ("but not to one in trouble", |it| { it.me.rank = 1; it.both(|it| it.capacity = Capacity::NONE); }, Stay),
         ("retiring", |it| _ = it.with(Retiring).both(|it| it.is_willing = false), Transfer(0, Retiring)),
         ("to the willing first", |it| it.with(Retiring).others[0].is_willing = false, Transfer(1, Retiring)),
         ("not to one that would return it", |it| _ = it.with(DiskFull).both(|it| it.place = None), Stay),

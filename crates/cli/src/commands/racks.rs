@@ -1,0 +1,88 @@
+//! `flotilla racks`: what each rack is for.
+
+use std::collections::BTreeMap;
+
+use comfy_table::{Table, presets};
+use flotilla_proto::v1::set_racks_request::Ranks;
+use flotilla_proto::v1::{ClusterStatus, NodeStatus, Racks, SetRacksRequest};
+use serde_json::json;
+
+use crate::ClientOptions;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Lead shards in these racks, and elsewhere only while their nodes there cannot
+    #[arg(long, value_name = "RACK,...", value_parser = parse_racks)]
+    lead: Option<Racks>,
+
+    /// The racks that rank next. It can be repeated. Racks that are not named rank last
+    #[arg(long, value_name = "RACK,...", value_parser = parse_racks, requires = "lead")]
+    then: Vec<Racks>,
+
+    /// Let every rack lead alike
+    #[arg(long, conflicts_with = "lead")]
+    no_ranks: bool,
+
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+fn parse_racks(text: &str) -> Result<Racks, String> {
+    let names = Vec::from_iter(text.split(',').map(String::from));
+    names
+        .iter()
+        .all(|name| !name.is_empty())
+        .then_some(Racks { names })
+        .ok_or_else(|| "a rack's name is empty".into())
+}
+
+pub async fn run(Args { lead, then, no_ranks, client }: Args) -> anyhow::Result<()> {
+    let ranks = (lead.is_some() || no_ranks)
+        .then(|| Ranks { racks: lead.into_iter().chain(then).collect() });
+    let request = SetRacksRequest { ranks, change_id: 0 };
+    if request == SetRacksRequest::default() {
+        return show(&client, &client.admin().status().await?);
+    }
+    let mut lines = Vec::new();
+    lines.extend(request.ranks.as_ref().map(|it| ranks_in_words(&it.racks)));
+    let version = client.admin().set_racks(request).await?;
+    client.print_done(&json!({ "map_version": version }), lines.join("\n"))
+}
+
+fn show(client: &ClientOptions, status: &ClusterStatus) -> anyhow::Result<()> {
+    let mut racks = BTreeMap::<_, Vec<&NodeStatus>>::new();
+    status.nodes.iter().for_each(|node| racks.entry(&node.rack).or_default().push(node));
+    let (mut table, mut rows) = (Table::new(), Vec::new());
+    table.load_style(presets::NOTHING).set_header(["RACK", "RANK", "NODES", "REPLICAS", "LEADERS"]);
+    for (rack, nodes) in racks {
+        let rank = 1 + status.ranks.iter().take_while(|it| !it.names.contains(rack)).count();
+        let sum = |of: fn(&NodeStatus) -> u32| nodes.iter().map(|node| of(node)).sum::<u32>();
+        let (nodes, replicas, leaders) = (sum(|_| 1), sum(|it| it.replicas), sum(|it| it.leaders));
+        table.add_row([
+            rack.clone(),
+            rank.to_string(),
+            nodes.to_string(),
+            replicas.to_string(),
+            leaders.to_string(),
+        ]);
+        rows.push(json!({ "rack": rack, "rank": rank, "nodes": nodes, "replicas": replicas, "leaders": leaders }));
+    }
+    client.print(&json!({ "racks": rows }), table.trim_fmt())
+}
+
+fn ranks_in_words(ranks: &[Racks]) -> String {
+    if ranks.is_empty() {
+        return "every rack leads alike".into();
+    }
+    let ranks = Vec::from_iter(ranks.iter().map(|racks| racks.names.join(",")));
+    format!("leaders belong in racks {}", ranks.join(", and then "))
+}
+
+/// For `status`.
+pub fn summary(status: &ClusterStatus) -> String {
+    if status.ranks.is_empty() {
+        String::new()
+    } else {
+        format!("\n{}", ranks_in_words(&status.ranks))
+    }
+}
