@@ -118,7 +118,7 @@ impl Walker<'_> {
             }
             record.check(&log.prefix)?;
             // A restore brings others, whose edits no consumer has to make.
-            if record.kind == RecordKind::Data {
+            if record.kind == RecordKind::Data && record.position <= self.until {
                 self.push(parts, Kind::Record(record.times.wall), record.shown, record.value);
             }
         }
@@ -134,7 +134,7 @@ impl Walker<'_> {
         }
         loop {
             let room = self.walk.request.page_bytes.saturating_sub(self.bytes);
-            let StoredPage { records, more, trimmed_before } =
+            let StoredPage { records, mut more, trimmed_before } =
                 self.read(&log, from, room / RECORD_BYTES + 2)?;
             trimmed_before.into_iter().for_each(|mark| self.tell_if_missed(parts, mark, mark));
             // The marker of an edit may be among what has expired.
@@ -143,6 +143,10 @@ impl Walker<'_> {
             }
             for (Record { position, time, kind, value }, places) in records {
                 let Places { own, target: edited } = places;
+                if own > self.until {
+                    more = false;
+                    break;
+                }
                 if self.is_full() && from > start {
                     let before = Place::of(prefix, parts.partition.token);
                     return Ok(Some(before.within_log(own)));

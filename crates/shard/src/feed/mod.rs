@@ -18,7 +18,7 @@ use flotilla_types::feed::{Change, GroupView, Kind};
 use flotilla_types::{Error, PackedChanges, ShardTime};
 
 use self::changed::Recent;
-use self::position::{LastPage, Part};
+use self::position::{LastPage, Part, Place};
 pub use self::position::{Point, Position};
 use self::walker::{Search, Walker};
 use crate::header::Header;
@@ -160,6 +160,9 @@ impl Walk {
             }
             position.rest.remove(0);
         }
+        if self.request.position.rest.len() > 1 {
+            self.walk_ahead(&mut walker, &mut position.rest)?;
+        }
         position.rest.shrink_to_fit();
         if let (Some(sweep), Some(since)) = (&mut position.sweep, position.swept)
             && position.rest.is_empty()
@@ -170,5 +173,31 @@ impl Walk {
             }
         }
         Ok(Page { changes: walker.changes, position, read_bytes: walker.read_bytes })
+    }
+
+    /// Adds half a page of the last part, which a consumer whose walks are always cut short would never reach.
+    /// What it covers joins the part before, so it has no records newer than that part's counter.
+    fn walk_ahead(&self, walker: &mut Walker, rest: &mut Vec<Part>) -> Result<(), EngineError> {
+        // The marks tell a group what it has missed, by the counters of the parts that are left.
+        let awaits_marks = |it: &Part| it.from < Place::before(Space::Items, 0u32);
+        if self.request.group.is_some() && rest.first().is_some_and(awaits_marks) {
+            return Ok(());
+        }
+        let (until, last) = match &mut rest[..] {
+            [.., before, last] if before.through > last.through => (before.through, last),
+            [last] => (u64::MAX, last),
+            _ => return Ok(()),
+        };
+        let mut ahead = Walker::new(self);
+        ahead.changes = std::mem::take(&mut walker.changes);
+        (ahead.until, ahead.bytes) = (until, self.request.page_bytes / 2);
+        let search = Search::Changes { since: last.through, removals: true };
+        match ahead.walk(search, &last.from, None)? {
+            Some(stop) => last.from = stop,
+            None => _ = rest.pop(),
+        }
+        walker.changes = ahead.changes;
+        walker.read_bytes += ahead.read_bytes;
+        Ok(())
     }
 }

@@ -50,6 +50,8 @@ pub(super) struct Walker<'a> {
     pub bytes: usize,
     pub read_bytes: usize,
     pub sieve: Sieve,
+    /// Records that are stored beyond this are left for a later page.
+    pub until: u64,
     /// No older record is of interest to the scan that is under way, so old runs need not be read.
     least_position: u64,
 }
@@ -63,6 +65,7 @@ impl<'a> Walker<'a> {
             bytes: 0,
             read_bytes: 0,
             sieve,
+            until: u64::MAX,
             least_position: 0,
         }
     }

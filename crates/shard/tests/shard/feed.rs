@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_known_issue::known_issue;
 use flotilla_shard::feed::{Page, PageRequest, Position};
 use flotilla_shard::*;
 use flotilla_types::feed::{Kind, Mirror};
@@ -120,7 +119,6 @@ fn walks_that_are_cut_short_reach_the_records_behind_quiet_keys() {
 }
 
 #[test]
-#[known_issue("slow-feed-stays-at-busy-keys", fails_with = "the record never comes")]
 fn walks_that_are_cut_short_reach_the_records_behind_a_page_of_keys_that_are_overwritten() {
     assert_a_record_comes_to_walks_of_one_page(10);
 }
