@@ -114,7 +114,7 @@ impl History {
 
     pub fn failed(&mut self, no: WriteNo, error: &Error, began: Tick, ended: Tick) {
         if is_decision(error) {
-            self.decided(no, Err(error.clone()), ended);
+            self.decided(no, Err(error.clone().plain()), ended);
         } else if *error != Error::Interrupted {
             // An expired id leaves earlier attempts unknown, but this one must not have run.
             self.writes[no.0].attempts.retain(|attempt| *attempt != began);
@@ -133,6 +133,11 @@ pub(crate) fn is_decision(error: &Error) -> bool {
     use Error::*;
     matches!(
         error,
-        GuardFailed { .. } | NotACounter | CounterOverflow | NoSuchRecord | TimeOutOfOrder
+        GuardFailed { .. }
+            | NotACounter
+            | CounterOverflow
+            | NoSuchRecord
+            | TimeOutOfOrder
+            | AtStep { .. }
     )
 }
