@@ -35,3 +35,8 @@ Java holds a client by a number, so a call that races with `close` finds nothing
 |---|---|---|
 | Node | 19,000 to 25,000 | 35 to 39 µs |
 | JVM | 20,000 to 28,000 | 18 to 24 µs |
+
+## Groups in both bindings
+
+The Rust member acknowledges whichever batch it holds. But jobs run in any order, so an acknowledgement that a caller had not waited for could have run after its next request, and covered a batch that nobody had seen.
+So each batch has a number, and a word about an earlier one does nothing. On the JVM a member is no `Flow.Publisher`, since a subscriber that requested two batches would give up the first.

@@ -18,7 +18,7 @@ export interface FeedOptions {
 
 /** It says what was so at one moment, so applying it twice does no harm. */
 export interface Change {
-  kind: "put" | "deleted" | "keysDropped" | "keysKept" | "record" | "replaced" | "erased" | "trimmed" | "partitionDropped" | "reset";
+  kind: "put" | "deleted" | "keysDropped" | "keysKept" | "record" | "replaced" | "erased" | "trimmed" | "partitionDropped" | "reset" | "missed";
   partition: Buffer;
   /** The partition's. Keep it with each key and record. */
   token: number;

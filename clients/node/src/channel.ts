@@ -45,13 +45,15 @@ export class Channel {
     if (signal?.aborted) throw new FlotillaError({ reason: "ABORTED", message: "the call was aborted", cause: signal.reason });
   }
 
-  /** Opens a subscription or a feed, and yields its batches until the caller leaves. */
-  async *batches<T extends Outcome["type"]>(work: Work, signal?: AbortSignal): AsyncGenerator<Outcome & { type: T }, never> {
+  /** Opens a subscription, a feed or a member, and yields its batches until the caller leaves. */
+  async *batches<T extends Outcome["type"]>(work: Work, signal?: AbortSignal): AsyncGenerator<Outcome & { type: T; source: number }, never> {
     const { source } = await this.run<"Opened">(work, signal);
     this.#sources.add(source);
     try {
-      for (;;) yield await this.run<T>({ type: "Next", source }, signal);
+      for (;;) yield { ...(await this.run<T>({ type: "Next", source }, signal)), source };
     } finally {
+      // If that fails, releasing it hands its slices on too.
+      if (work.type === "Join") await this.run({ type: "Leave", source }, signal).catch(() => {});
       this.#sources.delete(source);
       this.#binding?.release(source);
     }

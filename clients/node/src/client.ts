@@ -2,7 +2,8 @@ import { Batch } from "./batch";
 import { type ChangeBatch, type FeedOptions, Progress } from "./changes";
 import { Channel } from "./channel";
 import { FlotillaError } from "./errors";
-import type { Asked, Work } from "./native";
+import type { Group, GroupBatch, GroupOptions } from "./groups";
+import type { Asked, Outcome, Work, Writing } from "./native";
 import { type Answer, type KeyRange, type LogRange, type Query, toAnswer, toAsked } from "./queries";
 import type { Effect, Followed, Item, KeyPage, LogPage, Watched } from "./results";
 import { type Data, count, data, invalid, optional, unsigned } from "./values";
@@ -17,6 +18,14 @@ export interface CallOptions {
 
 export interface WriteOptions extends CallOptions {
   /** A UUIDv7, or the `requestId` of an error. Writes with the same id take effect at most once. */
+  requestId?: string;
+}
+
+/** One of many. */
+export interface Write {
+  partition: Data;
+  batch: Batch;
+  /** As in `WriteOptions`. */
   requestId?: string;
 }
 
@@ -68,10 +77,13 @@ export class Client {
 
   /** Applies a batch, all or nothing, and gives the effect of each of its writes. */
   async write(partition: Data, batch: Batch, { requestId, signal }: WriteOptions = {}): Promise<Effect[]> {
-    if (!(batch instanceof Batch)) throw invalid("a write takes a Batch");
-    const [guards, mutations] = [[...batch.guards], [...batch.mutations]];
-    const work: Work = { type: "Write", partition: data("partition", partition), guards, mutations, requestId };
-    return (await this.#channel.run<"Written">(work, signal)).effects;
+    return (await this.#channel.run<"Written">({ type: "Write", write: writing({ partition, batch, requestId }) }, signal)).effects;
+  }
+
+  /** Concurrent batches for any partitions, with their outcomes in order. Each is applied by itself, and gives its own error in its place. */
+  async writeMany(writes: readonly Write[], { signal }: CallOptions = {}): Promise<(Effect[] | FlotillaError)[]> {
+    const { outcomes } = await this.#channel.run<"Many">({ type: "WriteMany", writes: writes.map(writing) }, signal);
+    return outcomes.map((it) => (it.type === "Failed" ? new FlotillaError(it.failure) : (it as Outcome & { type: "Written" }).effects));
   }
 
   /** Gives the key's new version. With `ifVersion` it fails as GUARD_FAILED unless the key is at that version, or `ABSENT`. */
@@ -218,6 +230,36 @@ export class Client {
     const progress = new Progress();
     for await (const batch of this.#channel.batches<"Changes">(work, signal)) yield progress.pass(batch);
   }
+
+  /** A member's share of the group's changes. A batch, if only an empty one, comes about every second. Ending the loop leaves the group. It throws as `follow` does. */
+  async *group(group: string, { prefix = "", log, fromNow = false, batchBytes = 0, member = "", signal }: GroupOptions = {}): AsyncGenerator<GroupBatch, void> {
+    const scope = { prefix: data("prefix", prefix), log: optional(log, (it) => data("log", it)) };
+    const work: Work = { type: "Join", group, ...scope, fromNow, batchBytes: count("size of a batch", batchBytes), member };
+    for await (const { source, batch, changes } of this.#channel.batches<"Work">(work, signal)) {
+      const tell = async (type: "Acknowledge" | "Renew") => (await this.#channel.run<"Flag">({ type, source, batch }, signal)).value;
+      yield { changes, acknowledge: () => tell("Acknowledge"), renew: () => tell("Renew") };
+    }
+  }
+
+  /** In order of name. */
+  async groups({ signal }: CallOptions = {}): Promise<Group[]> {
+    return (await this.#channel.run<"Groups">({ type: "Groups" }, signal)).groups;
+  }
+
+  /** Has the group start again, from the beginning or from now. Its members join again by themselves. */
+  async resetGroup(group: string, { fromNow = false, signal }: CallOptions & { fromNow?: boolean } = {}): Promise<void> {
+    await this.#channel.run({ type: "ResetGroup", group, fromNow }, signal);
+  }
+
+  /** Gives whether it existed. It fails as INVALID while the group has members. */
+  async deleteGroup(group: string, { signal }: CallOptions = {}): Promise<boolean> {
+    return (await this.#channel.run<"Flag">({ type: "DeleteGroup", group }, signal)).value;
+  }
+}
+
+function writing({ partition, batch, requestId }: Write): Writing {
+  if (!(batch instanceof Batch)) throw invalid("a write takes a Batch");
+  return { partition: data("partition", partition), guards: [...batch.guards], mutations: [...batch.mutations], requestId };
 }
 
 function guarded(key: Data, { ifVersion }: { ifVersion?: bigint }): Batch {

@@ -18,6 +18,8 @@ export class FlotillaError extends Error {
   declare readonly requestId?: string;
   /** For GUARD_FAILED: the first guard that failed, counted from 0. */
   declare readonly guard?: number;
+  /** Of one of many writes: the guard or write of its batch that failed, if one did. The guards are counted first, from 0. */
+  declare readonly step?: number;
   /** For GUARD_FAILED: that key's version, which is 0n if it is absent, or that log's end. */
   declare readonly version?: bigint;
   /** For OVERLOADED: what was full, such as "requests". */

@@ -10,3 +10,5 @@ export type { Reason } from "./errors";
 export type { Answer, KeyRange, LogRange, Query } from "./queries";
 export type * from "./results";
 export type { Data } from "./values";
+export type { Write } from "./client";
+export type { Group, GroupBatch, GroupOptions } from "./groups";

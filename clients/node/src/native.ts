@@ -4,6 +4,7 @@ import { createRequire } from "node:module";
 
 import type { Change } from "./changes";
 import type { Failure } from "./errors";
+import type { Group } from "./groups";
 import type { Effect, Followed, Item, LogPage, Watched } from "./results";
 import type { Sent } from "./values";
 
@@ -33,15 +34,28 @@ export type Asked =
   | { type: "ListLogs"; partition: Sent; cursor?: Sent }
   | { type: "ListPartitions"; prefix: Sent; cursor?: Sent };
 
+export interface Writing {
+  partition: Sent;
+  guards: Check[];
+  mutations: Mutation[];
+  requestId?: string;
+}
+
 export type Work =
   | { type: "Connect"; addrs: string[]; settings: { timeoutMs: number; tlsCa?: string; tlsCert?: string; tlsKey?: string; token?: string } }
-  | { type: "Write"; partition: Sent; guards: Check[]; mutations: Mutation[]; requestId?: string }
+  | { type: "Write"; write: Writing }
+  | { type: "WriteMany"; writes: Writing[] }
   | { type: "Read"; query: Asked }
   | { type: "ReadMany"; queries: Asked[] }
   | { type: "Follow"; partition: Sent; log: Sent; from: bigint; edits: boolean }
   | { type: "Watch"; partition: Sent; key: Sent; isPrefix: boolean }
   | { type: "Feed"; cursor?: Sent; prefix: Sent; slice: number; slices: number; awaitsExpiry: boolean }
-  | { type: "Next"; source: number };
+  | { type: "Next" | "Leave"; source: number }
+  | { type: "Join"; group: string; prefix: Sent; log?: Sent; fromNow: boolean; batchBytes: number; member: string }
+  | { type: "Acknowledge" | "Renew"; source: number; batch: number }
+  | { type: "Groups" }
+  | { type: "ResetGroup"; group: string; fromNow: boolean }
+  | { type: "DeleteGroup"; group: string };
 
 export type Outcome =
   | { type: "Failed"; failure: Failure }
@@ -53,6 +67,9 @@ export type Outcome =
   | { type: "Names"; names: Buffer[]; next?: Buffer | null }
   | { type: "Many"; outcomes: Outcome[] }
   | { type: "Events"; events: (Followed | Watched)[] }
+  | { type: "Work"; batch: number; changes: Change[] }
+  | { type: "Flag"; value: boolean }
+  | { type: "Groups"; groups: Group[] }
   | { type: "Changes"; changes: Change[]; moved: { shard: number; cursor: Buffer }[]; shardsBehind: number; wholeCursor?: Buffer | null };
 
 export interface Job {

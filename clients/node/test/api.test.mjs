@@ -165,3 +165,36 @@ test("a buffer or a batch that is changed after a call is sent as it was", async
   assert.equal((await Promise.all(calls))[1].length, 1);
   assert.deepEqual([...(await client.get("reuse", "k")).value], [1]);
 });
+
+test("each of many writes is applied by itself, and one that fails says at which step", async () => {
+  await client.put("fan/2", "count", "soon");
+  const batch = new Batch().ifBelow("at", 1).put("at", "1").increment("count");
+  const [first, second] = await client.writeMany(["fan/1", "fan/2"].map((partition) => ({ partition, batch })));
+  assert.deepEqual([first[1].counter, second.reason, second.step], [1n, "NOT_A_COUNTER", 2]);
+});
+
+test("a group gives again what was not acknowledged, and takes no word about an earlier batch", async () => {
+  await client.append("push/1", "m", "before");
+  const member = client.group("push", { prefix: "push/", log: "m", fromNow: true, member: "ann" });
+  const records = (batch) => texts(batch.changes.filter((it) => it.kind === "record").map((it) => it.value));
+  const nextWithRecords = async (from) => {
+    for (;;) {
+      const { value } = await from.next();
+      if (records(value).length > 0) return value;
+      await value.acknowledge();
+    }
+  };
+  await (await member.next()).value.acknowledge();
+  await client.append("push/1", "m", "after");
+  const [first, again] = [await nextWithRecords(member), await nextWithRecords(member)];
+  assert.deepEqual([records(first), records(again)], [["after"], ["after"]]);
+  assert.deepEqual([await first.acknowledge(), await again.renew(), await again.acknowledge()], [false, true, true]);
+  const [{ name, prefix, log, members }] = await client.groups();
+  assert.deepEqual(texts([name, prefix, log, members[0].name]), ["push", "push/", "m", "ann"]);
+  await assert.rejects(client.deleteGroup("push"), { reason: "INVALID" });
+
+  await client.resetGroup("push");
+  assert.deepEqual(records(await nextWithRecords(member)), ["before", "after"]);
+  await member.return();
+  assert.deepEqual([await client.deleteGroup("push"), await client.deleteGroup("push")], [true, false]);
+});

@@ -3,7 +3,7 @@
 use flotilla_client::{Error, RequestId};
 use flotilla_proto::v1;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Failure {
     /// One of store.proto's, or `CANNOT_CONNECT`, `ABORTED`, `CLOSED` or `INTERNAL`.
     pub reason: &'static str,
@@ -11,6 +11,8 @@ pub struct Failure {
     pub outcome_unknown: bool,
     pub request_id: Option<RequestId>,
     pub guard: Option<u32>,
+    /// Of one of many writes.
+    pub step: Option<u32>,
     pub version: Option<u64>,
     pub limit: Option<&'static str>,
     pub resume_from: Option<u64>,

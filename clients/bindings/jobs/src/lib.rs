@@ -12,7 +12,8 @@ use std::collections::HashMap;
 use std::panic::AssertUnwindSafe;
 use std::sync::{Arc, LazyLock};
 
-use flotilla_client::{Answer, Client, Error, Event, Query, Written};
+use flotilla_client::feed::Change;
+use flotilla_client::{Answer, Client, Error, Event, FailedWrite, Group, Query, Written};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::runtime::Runtime;
@@ -23,7 +24,7 @@ pub use crate::connect::Settings;
 pub use crate::failure::Failure;
 pub use crate::sources::FeedBatch;
 use crate::sources::Source;
-pub use crate::task::{Task, scan};
+pub use crate::task::{Task, Word, scan, write};
 
 /// All the clients of a process share it. Two threads outrun what calls them.
 pub static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
@@ -47,6 +48,10 @@ pub enum Outcome {
     /// An [`Event::Ended`] among them is a [foreign position](Error::ForeignPosition), after which the follow goes on.
     Events(Vec<Event>),
     Changes(FeedBatch),
+    /// A member's batch, with its number.
+    Work(u32, Vec<Change>),
+    Flag(bool),
+    Groups(Vec<Group>),
 }
 
 /// It holds no more than one for each job under way, and ends once the runner is dropped and every job has ended.
@@ -133,8 +138,14 @@ impl Shared {
             },
             () = stop.cancelled() => self.why_stopped().in_doubt(),
         };
-        let id = if let Task::Write(write, _) = task { Some(write.id) } else { None };
-        Outcome::Failed(failure.of(id))
+        let failed = |id| Outcome::Failed(failure.clone().of(id));
+        match task {
+            Task::Write((write, _)) => failed(Some(write.id)),
+            Task::WriteMany(all) => {
+                Outcome::Many(all.iter().map(|it| failed(Some(it.id))).collect())
+            }
+            _ => failed(None),
+        }
     }
 
     fn why_stopped(&self) -> Failure {
@@ -159,10 +170,22 @@ impl Shared {
             );
             Outcome::Opened
         };
+        let source = |id: &u32| self.sources.lock().get(id).cloned();
+        let ended = || Failure::local("CLOSED", "the client or the member is closed");
         Ok(match task {
             Task::Connect(..) => Outcome::Opened,
-            Task::Write(write, true) => Outcome::Written(client.write_or_redate(write).await?),
-            Task::Write(write, false) => Outcome::Written(client.write(write.clone()).await?),
+            Task::Write((write, true)) => Outcome::Written(client.write_or_redate(write).await?),
+            Task::Write((write, false)) => Outcome::Written(client.write(write.clone()).await?),
+            Task::WriteMany(writes) => {
+                let outcomes = Box::pin(client.write_many(writes.clone())).await.into_iter();
+                let each = outcomes.zip(writes).map(|(outcome, write)| match outcome {
+                    Ok(written) => Outcome::Written(written),
+                    Err(FailedWrite { error, step }) => {
+                        Outcome::Failed(Failure { step, ..Failure::from(error).of(Some(write.id)) })
+                    }
+                });
+                Outcome::Many(each.collect())
+            }
             Task::Read(Query::Get { partition, key }) => {
                 Outcome::Answer(Answer::Item(client.get(partition.clone(), key.clone()).await?))
             }
@@ -174,11 +197,17 @@ impl Shared {
             }
             Task::Subscribe(wanted) => open(Source::events(client.subscribe(wanted.clone()))),
             Task::Feed(wanted) => open(Source::feed(client.changes(wanted.clone()))),
-            Task::Next(source) => {
-                let source =
-                    self.sources.lock().get(source).cloned().ok_or_else(|| self.why_stopped())?;
-                source.lock().await.next().await?
+            Task::Next(id) => Box::pin(source(id).ok_or_else(ended)?.lock().await.next()).await?,
+            Task::Join(name, wanted) => open(Source::member(client.group(&*name, wanted.clone()))),
+            Task::Tell(id, word) => Outcome::Flag(
+                Box::pin(source(id).ok_or_else(ended)?.lock().await.tell(*word)).await,
+            ),
+            Task::Groups => Outcome::Groups(Box::pin(client.groups()).await?),
+            Task::ResetGroup(name, from_now) => {
+                Box::pin(client.reset_group(&*name, *from_now)).await?;
+                Outcome::Flag(true)
             }
+            Task::DeleteGroup(name) => Outcome::Flag(Box::pin(client.delete_group(&*name)).await?),
         })
     }
 }

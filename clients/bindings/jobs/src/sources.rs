@@ -1,10 +1,10 @@
-//! Subscriptions and feeds. The language asks for each batch, so one that is not read takes no more.
+//! Subscriptions, feeds and members of groups. The language asks for each batch, so one that is not read takes no more.
 
 use flotilla_client::feed::Change;
-use flotilla_client::{Changes, Error, Event, Subscriber};
+use flotilla_client::{Changes, Error, Event, Member, Subscriber};
 use futures::FutureExt;
 
-use crate::Outcome;
+use crate::{Outcome, Word};
 
 /// A batch ends with the event that takes it to either.
 const BATCH_EVENTS: usize = 256;
@@ -15,6 +15,8 @@ pub enum Source {
     Events(Subscriber, Option<Error>),
     /// With how many shards' cursors it has given since its last whole one, if it has given any.
     Feed(Box<Changes>, Option<usize>),
+    /// With the number of its last batch.
+    Member(Box<Member>, u32),
 }
 
 /// Cursors that are joined make a cursor. So a batch's is the last whole one, and then all that has moved since.
@@ -36,10 +38,31 @@ impl Source {
         Source::Feed(changes.into(), None)
     }
 
+    pub fn member(member: Member) -> Source {
+        Source::Member(member.into(), 0)
+    }
+
+    /// Returns whether the member still had that batch, and its lease.
+    pub async fn tell(&mut self, word: Word) -> bool {
+        let Source::Member(member, last) = self else { return false };
+        match word {
+            Word::Acknowledge(batch) => batch == *last && member.acknowledge().await,
+            Word::Renew(batch) => batch == *last && member.renew().await,
+            Word::Leave => {
+                member.leave().await;
+                true
+            }
+        }
+    }
+
     pub async fn next(&mut self) -> Result<Outcome, Error> {
         match self {
             Source::Events(subscriber, failure) => next_events(subscriber, failure).await,
             Source::Feed(feed, steps) => next_changes(feed, steps).await,
+            Source::Member(member, last) => {
+                *last = last.wrapping_add(1);
+                Ok(Outcome::Work(*last, member.next().await?))
+            }
         }
     }
 }

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use flotilla_client::{
-    Error, FeedCursor, FeedOptions, Guard, Mutation, Query, RequestId, Slice, Subscription, Target,
-    Write,
+    Error, FeedCursor, FeedOptions, GroupOptions, Guard, Mutation, Query, RequestId, Slice,
+    Subscription, Target, Write,
 };
 use flotilla_proto::prefix_end;
 
@@ -12,26 +12,44 @@ use crate::Settings;
 pub enum Task {
     Connect(Vec<String>, Settings),
     /// With whether its id was made here, and so may be replaced.
-    Write(Write, bool),
+    Write((Write, bool)),
+    WriteMany(Vec<Write>),
     Read(Query),
     ReadMany(Vec<Query>),
     Subscribe(Subscription),
     Feed(FeedOptions),
     /// The next batch of the source that this job opened.
     Next(u32),
+    /// Opens a source that is a member of this group.
+    Join(String, GroupOptions),
+    /// To the member that this job opened.
+    Tell(u32, Word),
+    Groups,
+    /// With whether it is to start from now.
+    ResetGroup(String, bool),
+    DeleteGroup(String),
+}
+
+/// Jobs may run in any order, so a word about a batch has its number. It is void once a later batch has been taken.
+#[derive(Clone, Copy)]
+pub enum Word {
+    Acknowledge(u32),
+    Renew(u32),
+    Leave,
+}
+
+/// A write, and whether its id was made here.
+pub fn write(
+    given: Option<RequestId>,
+    partition: Bytes,
+    guards: Vec<Guard>,
+    mutations: Vec<Mutation>,
+) -> (Write, bool) {
+    let id = given.unwrap_or_else(RequestId::generate);
+    (Write { id, partition, guards, mutations: mutations.into() }, given.is_none())
 }
 
 impl Task {
-    pub fn write(
-        given: Option<RequestId>,
-        partition: Bytes,
-        guards: Vec<Guard>,
-        mutations: Vec<Mutation>,
-    ) -> Task {
-        let id = given.unwrap_or_else(RequestId::generate);
-        Task::Write(Write { id, partition, guards, mutations: mutations.into() }, given.is_none())
-    }
-
     pub fn follow(partition: Bytes, log: Bytes, from: u64, edits: bool) -> Task {
         let log = Subscription::log(partition, log, from);
         Task::Subscribe(Subscription { target: Target::Log { edits }, ..log })

@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
-use flotilla_client::{Condition, Error, Guard, LogRange, Mutation, Query, RequestId, WallTime};
-use flotilla_jobs::{Settings, Task};
+use flotilla_client::{
+    Condition, Error, GroupOptions, Guard, LogRange, Mutation, Query, RequestId, WallTime, Write,
+};
+use flotilla_jobs::{Settings, Task, Word};
 
 struct Job(Bytes);
 
@@ -16,12 +18,7 @@ pub fn decode(bytes: Bytes) -> Result<Task, Error> {
     let job = &mut Job(bytes);
     let task = match job.byte()? {
         0 => Task::Connect(vec![job.text()?], job.settings()?),
-        1 => Task::write(
-            job.optional(|it| RequestId::from_slice(&it.blob()?))?,
-            job.blob()?,
-            job.list(Job::guard)?,
-            job.list(Job::mutation)?,
-        ),
+        1 => Task::Write(job.write()?),
         2 => Task::Read(job.query()?),
         3 => Task::ReadMany(job.list(Job::query)?),
         4 => Task::follow(job.blob()?, job.blob()?, job.long()?, job.flag()?),
@@ -33,6 +30,14 @@ pub fn decode(bytes: Bytes) -> Result<Task, Error> {
             job.flag()?,
         )?,
         7 => Task::Next(job.int()?),
+        8 => Task::WriteMany(job.list(|it| Ok(it.write()?.0))?),
+        9 => Task::Join(job.text()?, job.group_options()?),
+        10 => Task::Tell(job.int()?, Word::Acknowledge(job.int()?)),
+        11 => Task::Tell(job.int()?, Word::Renew(job.int()?)),
+        12 => Task::Tell(job.int()?, Word::Leave),
+        13 => Task::Groups,
+        14 => Task::ResetGroup(job.text()?, job.flag()?),
+        15 => Task::DeleteGroup(job.text()?),
         tag => return Err(malformed(tag)),
     };
     job.0.is_empty().then_some(task).ok_or_else(|| malformed(()))
@@ -86,6 +91,26 @@ impl Job {
             tls_key: self.optional(Job::text)?,
             token: self.optional(Job::text)?,
         })
+    }
+
+    fn group_options(&mut self) -> Result<GroupOptions, Error> {
+        Ok(GroupOptions {
+            prefix: self.blob()?,
+            log: self.optional(Job::blob)?,
+            from_now: self.flag()?,
+            batch_bytes: self.int()?,
+            member: self.text()?,
+        })
+    }
+
+    fn write(&mut self) -> Result<(Write, bool), Error> {
+        let id = self.optional(|it| RequestId::from_slice(&it.blob()?))?;
+        Ok(flotilla_jobs::write(
+            id,
+            self.blob()?,
+            self.list(Job::guard)?,
+            self.list(Job::mutation)?,
+        ))
     }
 
     fn guard(&mut self) -> Result<Guard, Error> {

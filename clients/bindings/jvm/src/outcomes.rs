@@ -2,7 +2,7 @@
 
 use bytes::BufMut;
 use flotilla_client::feed::{Change, Kept, Kind};
-use flotilla_client::{Answer, Error, Event, Item, Record, RecordKind};
+use flotilla_client::{Answer, Error, Event, Group, GroupDefinition, Item, Record, RecordKind};
 use flotilla_jobs::{Failure, FeedBatch, Outcome};
 
 struct Out<'a>(&'a mut Vec<u8>);
@@ -82,6 +82,9 @@ impl Out<'_> {
                 .list(moved, |out, (shard, cursor)| out.int(shard).blob(cursor))
                 .int(shards_behind)
                 .optional(whole_cursor, Out::blob),
+            Outcome::Work(number, changes) => self.int(number).list(changes, Out::change),
+            Outcome::Flag(value) => self.byte(value),
+            Outcome::Groups(all) => self.list(all, Out::group),
         }
     }
 
@@ -89,9 +92,18 @@ impl Out<'_> {
         (self.blob(it.reason).blob(it.message).byte(it.outcome_unknown))
             .optional(it.request_id.map(|id| id.0), Out::blob)
             .optional(it.guard, Out::int)
+            .optional(it.step, Out::int)
             .optional(it.version, Out::long)
             .optional(it.limit, Out::blob)
             .optional(it.resume_from, Out::long)
+    }
+
+    fn group(&mut self, Group { name, definition, members, lag_ms }: Group) -> &mut Self {
+        let GroupDefinition { prefix, log, .. } = definition.unwrap_or_default();
+        self.blob(name).blob(prefix).optional(log, Out::blob).long(lag_ms);
+        self.list(members, |out, it| {
+            out.blob(it.name).int(it.node).list(it.slices, Out::int).byte(it.busy)
+        })
     }
 
     fn item(&mut self, item: Item) -> &mut Self {

@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_client::{self as client, Condition, Error, Guard, LogRange, RequestId, WallTime};
-use flotilla_jobs::Task;
+use flotilla_client::{
+    self as client, Condition, Error, GroupOptions, Guard, LogRange, RequestId, WallTime,
+};
+use flotilla_jobs::{Task, Word};
 use napi::Either;
 use napi::bindgen_prelude::{BigInt, Buffer};
 use napi_derive::napi;
@@ -34,10 +36,10 @@ pub enum Work {
         settings: Settings,
     },
     Write {
-        partition: Data,
-        guards: Vec<Check>,
-        mutations: Vec<Mutation>,
-        request_id: Option<String>,
+        write: Write,
+    },
+    WriteMany {
+        writes: Vec<Write>,
     },
     Read {
         query: Query,
@@ -66,6 +68,41 @@ pub enum Work {
     Next {
         source: u32,
     },
+    Join {
+        group: String,
+        prefix: Data,
+        log: Option<Data>,
+        from_now: bool,
+        batch_bytes: u32,
+        member: String,
+    },
+    Acknowledge {
+        source: u32,
+        batch: u32,
+    },
+    Renew {
+        source: u32,
+        batch: u32,
+    },
+    Leave {
+        source: u32,
+    },
+    Groups {},
+    ResetGroup {
+        group: String,
+        from_now: bool,
+    },
+    DeleteGroup {
+        group: String,
+    },
+}
+
+#[napi(object, object_to_js = false)]
+pub struct Write {
+    pub partition: Data,
+    pub guards: Vec<Check>,
+    pub mutations: Vec<Mutation>,
+    pub request_id: Option<String>,
 }
 
 #[napi(object_to_js = false)]
@@ -164,14 +201,10 @@ impl Work {
                     flotilla_jobs::Settings { timeout, tls_ca, tls_cert, tls_key, token },
                 )
             }
-            Work::Write { partition, guards, mutations, request_id } => {
-                let unusable = |_| Error::Invalid("a request id is a UUIDv7, as text".into());
-                Task::write(
-                    request_id.map(|it| it.parse::<RequestId>()).transpose().map_err(unusable)?,
-                    bytes(partition),
-                    guards.into_iter().map(Guard::from).collect(),
-                    mutations.into_iter().map(client::Mutation::from).collect(),
-                )
+            Work::Write { write } => Task::Write(write.convert()?),
+            Work::WriteMany { writes } => {
+                let all = writes.into_iter().map(|it| Ok(it.convert()?.0));
+                Task::WriteMany(all.collect::<Result<_, Error>>()?)
             }
             Work::Read { query } => Task::Read(query.into()),
             Work::ReadMany { queries } => {
@@ -187,7 +220,29 @@ impl Work {
                 Task::feed(cursor.map(bytes), bytes(prefix), (slice, slices), awaits_expiry)?
             }
             Work::Next { source } => Task::Next(source),
+            Work::Join { group, prefix, log, from_now, batch_bytes, member } => {
+                let (prefix, log) = (bytes(prefix), log.map(bytes));
+                Task::Join(group, GroupOptions { prefix, log, from_now, batch_bytes, member })
+            }
+            Work::Acknowledge { source, batch } => Task::Tell(source, Word::Acknowledge(batch)),
+            Work::Renew { source, batch } => Task::Tell(source, Word::Renew(batch)),
+            Work::Leave { source } => Task::Tell(source, Word::Leave),
+            Work::Groups {} => Task::Groups,
+            Work::ResetGroup { group, from_now } => Task::ResetGroup(group, from_now),
+            Work::DeleteGroup { group } => Task::DeleteGroup(group),
         })
+    }
+}
+
+impl Write {
+    fn convert(self) -> Result<(client::Write, bool), Error> {
+        let unusable = |_| Error::Invalid("a request id is a UUIDv7, as text".into());
+        Ok(flotilla_jobs::write(
+            self.request_id.map(|it| it.parse::<RequestId>()).transpose().map_err(unusable)?,
+            bytes(self.partition),
+            self.guards.into_iter().map(Guard::from).collect(),
+            self.mutations.into_iter().map(client::Mutation::from).collect(),
+        ))
     }
 }
 

@@ -6,7 +6,7 @@ use flotilla_jobs::{self as jobs, FeedBatch};
 use napi::bindgen_prelude::{Buffer, Either3};
 use napi_derive::napi;
 
-use crate::sources::{Change, Moved, Notice, to_change, to_event};
+use crate::sources::{Change, Group, Moved, Notice, to_change, to_event, to_group};
 
 #[napi(object, object_from_js = false)]
 pub struct Ended {
@@ -54,6 +54,16 @@ pub enum Outcome {
         shards_behind: u32,
         whole_cursor: Option<Buffer>,
     },
+    Work {
+        batch: u32,
+        changes: Vec<Change>,
+    },
+    Flag {
+        value: bool,
+    },
+    Groups {
+        groups: Vec<Group>,
+    },
 }
 
 #[napi(object, object_from_js = false)]
@@ -94,6 +104,7 @@ pub struct Failure {
     pub outcome_unknown: bool,
     pub request_id: Option<String>,
     pub guard: Option<u32>,
+    pub step: Option<u32>,
     pub version: Option<u64>,
     pub limit: Option<&'static str>,
     pub resume_from: Option<u64>,
@@ -105,10 +116,21 @@ pub fn buffer(bytes: Bytes) -> Buffer {
 
 impl From<jobs::Failure> for Failure {
     fn from(failure: jobs::Failure) -> Failure {
-        let jobs::Failure { reason, outcome_unknown, guard, version, limit, resume_from, .. } =
-            failure;
+        let jobs::Failure {
+            reason, outcome_unknown, guard, step, version, limit, resume_from, ..
+        } = failure;
         let (message, request_id) = (failure.message, failure.request_id.map(|it| it.to_string()));
-        Failure { reason, message, outcome_unknown, request_id, guard, version, limit, resume_from }
+        Failure {
+            reason,
+            message,
+            outcome_unknown,
+            request_id,
+            guard,
+            step,
+            version,
+            limit,
+            resume_from,
+        }
     }
 }
 
@@ -124,6 +146,13 @@ impl Outcome {
             }
             jobs::Outcome::Events(all) => {
                 Outcome::Events { events: all.into_iter().map(to_event).collect() }
+            }
+            jobs::Outcome::Work(batch, all) => {
+                Outcome::Work { batch, changes: all.into_iter().map(to_change).collect() }
+            }
+            jobs::Outcome::Flag(value) => Outcome::Flag { value },
+            jobs::Outcome::Groups(all) => {
+                Outcome::Groups { groups: all.into_iter().map(to_group).collect() }
             }
             jobs::Outcome::Changes(FeedBatch { changes, moved, shards_behind, whole_cursor }) => {
                 let shard =

@@ -1,7 +1,7 @@
-//! The events of subscriptions and the changes of feeds, as JavaScript gets them.
+//! The events of subscriptions, the changes of feeds, and groups, as JavaScript gets them.
 
 use flotilla_client::feed::{self, Kind};
-use flotilla_client::{Error, Event};
+use flotilla_client::{self as client, Error, Event, GroupDefinition, GroupMember};
 use napi::bindgen_prelude::{Buffer, Either3};
 use napi_derive::napi;
 
@@ -44,6 +44,30 @@ pub struct Scope {
 pub struct Moved {
     pub shard: u32,
     pub cursor: Buffer,
+}
+
+#[napi(object, object_from_js = false)]
+pub struct Group {
+    pub name: String,
+    pub prefix: Buffer,
+    pub log: Option<Buffer>,
+    pub lag_ms: f64,
+    pub members: Vec<Member>,
+}
+
+#[napi(object, object_from_js = false)]
+pub struct Member {
+    pub name: String,
+    pub node: u32,
+    pub slices: Vec<u32>,
+    pub busy: bool,
+}
+
+pub fn to_group(client::Group { name, definition, members, lag_ms }: client::Group) -> Group {
+    let GroupDefinition { prefix, log, .. } = definition.unwrap_or_default();
+    let member = |GroupMember { name, node, slices, busy }| Member { name, node, slices, busy };
+    let members = members.into_iter().map(member).collect();
+    Group { name, prefix: buffer(prefix), log: log.map(buffer), lag_ms: lag_ms as f64, members }
 }
 
 pub fn to_event(event: Event) -> Either3<Record, KeyItem, Notice> {

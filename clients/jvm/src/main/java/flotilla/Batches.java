@@ -59,11 +59,9 @@ record Batches<T>(Channel channel, Supplier<Source<T>> sources) implements Flow.
     }
 
     @Override
-    @SuppressWarnings("FutureReturnValueIgnored") // The subscriber has been told of any failure.
     public void release() {
-      Channel.Call<Boolean> source = opening;
-      if (source != null) {
-        source.whenComplete((opened, failure) -> channel.release(source));
+      if (opening != null) {
+        channel.release(opening);
       }
     }
   }

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param scope only for {@code KEYS_KEPT} and {@code RESET}, which name no partition
  */
 public record Change(Kind kind, Bytes partition, long token, Bytes name, long version, Bytes value, @Nullable Instant time, @Nullable Scope scope) {
-  /** docs/using/changes.md says what to do for each. */
-  public enum Kind { PUT, DELETED, KEYS_DROPPED, KEYS_KEPT, RECORD, REPLACED, ERASED, TRIMMED, PARTITION_DROPPED, RESET }
+  /** docs/using/changes.md says what to do for each. Only a member of a group gets the last. */
+  public enum Kind { PUT, DELETED, KEYS_DROPPED, KEYS_KEPT, RECORD, REPLACED, ERASED, TRIMMED, PARTITION_DROPPED, RESET, MISSED }
 
   /**
    * A range of tokens, both ends included, and within those a range of keys.

@@ -61,16 +61,18 @@ final class Channel {
     return submit(job, new Call<>(read, false));
   }
 
-  /** Opens a subscription or a feed, which must be released once this has ended, however it ends. */
+  /** Opens a subscription, a feed or a member, which must be released, even if this fails. */
   Call<Boolean> open(Job job) {
     return submit(job, new Call<>(outcome -> true, true));
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // Whoever uses the source is told of any failure.
   void release(Call<?> source) {
-    if (calls.get(source.id) == source) {
-      Native.release(handle, source.id);
-      calls.remove(source.id);
-    }
+    source.whenComplete((opened, failure) -> {
+      if (calls.remove(source.id, source)) {
+        Native.release(handle, source.id);
+      }
+    });
   }
 
   void close() {

@@ -2,13 +2,14 @@ package flotilla;
 
 import flotilla.Job.Work;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Flow;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,7 +85,19 @@ public final class Client implements AutoCloseable {
   }
 
   private static Job writing(Bytes partition, Batch batch, @Nullable UUID requestId) {
-    return batch.appendTo(new Job().tag(Work.WRITE).id(requestId).blob(partition));
+    return new Write(partition, batch, requestId).appendTo(new Job().tag(Work.WRITE));
+  }
+
+  /** Concurrent batches for any partitions. Each is applied by itself, and has effects or a failure of its own, in order. */
+  public List<CompletableFuture<List<Effect>>> writeMany(List<Write> writes) {
+    Job job = new Job().tag(Work.WRITE_MANY).count(writes.size());
+    writes.forEach(write -> write.appendTo(job));
+    return many(job, Collections.<Function<Outcome, List<Effect>>>nCopies(writes.size(), Outcome::effects));
+  }
+
+  private <T> List<CompletableFuture<T>> many(Job job, List<Function<Outcome, T>> readers) {
+    CompletableFuture<List<Outcome>> outcomes = channel.run(job, it -> it.list(Outcome::framed));
+    return IntStream.range(0, readers.size()).mapToObj(at -> outcomes.thenApply(it -> it.get(at).unwrap(readers.get(at)))).toList();
   }
 
   private CompletableFuture<Long> writeOne(String partition, Batch batch, Function<Effect, Long> result) {
@@ -124,16 +137,9 @@ public final class Client implements AutoCloseable {
 
   /** Reads of any partitions, which are sent together. Each is linearizable by itself, and has an answer or a failure of its own, in order. */
   public <T> List<CompletableFuture<T>> readMany(List<? extends Query<? extends T>> queries) {
-    List<Query<? extends T>> all = List.copyOf(queries);
-    Job job = new Job().tag(Work.READ_MANY).count(all.size());
-    all.forEach(query -> query.appendTo(job));
-    CompletableFuture<List<Outcome>> outcomes = channel.run(job, it -> it.list(Outcome::framed));
-    List<CompletableFuture<T>> answers = new ArrayList<>();
-    for (Query<? extends T> query : all) {
-      int at = answers.size();
-      answers.add(outcomes.thenApply(it -> it.get(at).<T>unwrap(query::answer)));
-    }
-    return List.copyOf(answers);
+    Job job = new Job().tag(Work.READ_MANY).count(queries.size());
+    queries.forEach(query -> query.appendTo(job));
+    return many(job, queries.stream().<Function<Outcome, T>>map(query -> query::answer).toList());
   }
 
   /** The keys of the range, up to its limit. Each page of them comes from one moment. */
@@ -193,5 +199,25 @@ public final class Client implements AutoCloseable {
   /** All that the cluster holds, and then each change. A batch, if only an empty one, comes about every second. */
   public Flow.Publisher<ChangeBatch> changes(FeedOptions options) {
     return Batches.opened(channel, options.appendTo(new Job().tag(Work.FEED)), ChangeBatch::reader);
+  }
+
+  /** A member of the group, which joins when it is first asked for a batch. */
+  public Member group(String name, GroupOptions options) {
+    return new Member(channel, options.appendTo(new Job().tag(Work.JOIN).blob(Bytes.of(name))));
+  }
+
+  /** In order of name. */
+  public CompletableFuture<List<Group>> groups() {
+    return channel.run(new Job().tag(Work.GROUPS), outcome -> outcome.list(Outcome::group));
+  }
+
+  /** Has the group start again, from the beginning or from now. Its members join again by themselves. */
+  public CompletableFuture<?> resetGroup(String name, boolean fromNow) {
+    return channel.run(new Job().tag(Work.RESET_GROUP).blob(Bytes.of(name)).flag(fromNow), Outcome::flag);
+  }
+
+  /** Gives whether it existed. It fails as {@code INVALID} while the group has members. */
+  public CompletableFuture<Boolean> deleteGroup(String name) {
+    return channel.run(new Job().tag(Work.DELETE_GROUP).blob(Bytes.of(name)), Outcome::flag);
   }
 }

@@ -11,6 +11,7 @@ public final class FlotillaException extends RuntimeException {
   private boolean isOutcomeUnknown;
   private @Nullable UUID requestId;
   private @Nullable Integer guard;
+  private @Nullable Integer step;
   private @Nullable Long version;
   private @Nullable String limit;
   private @Nullable Long resumeFrom;
@@ -25,6 +26,7 @@ public final class FlotillaException extends RuntimeException {
     isOutcomeUnknown = failure.flag();
     requestId = failure.optional(it -> it.framed().id());
     guard = failure.optional(Outcome::count);
+    step = failure.optional(Outcome::count);
     version = failure.optional(Outcome::number);
     limit = failure.optional(it -> it.blob().toString());
     resumeFrom = failure.optional(Outcome::number);
@@ -53,6 +55,11 @@ public final class FlotillaException extends RuntimeException {
   /** For {@code GUARD_FAILED}: the first guard that failed, counted from 0. */
   public @Nullable Integer getGuard() {
     return guard;
+  }
+
+  /** Of one of many writes: the guard or write of its batch that failed, if one did. The guards are counted first, from 0. */
+  public @Nullable Integer getStep() {
+    return step;
   }
 
   /** For {@code GUARD_FAILED}: that key's version, which is 0 if it is absent, or that log's end. */

@@ -1,6 +1,7 @@
 package flotilla;
 
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -121,6 +122,14 @@ final class Outcome {
       case 7 -> new Watched.CaughtUp();
       default -> throw new IllegalStateException("the native library is of another build");
     };
+  }
+
+  Group group() {
+    return new Group(blob().toString(), blob(), optional(Outcome::blob), Duration.ofMillis(number()), list(Outcome::share));
+  }
+
+  private Group.Share share() {
+    return new Group.Share(blob().toString(), count(), list(Outcome::count), flag());
   }
 
   Change change() {

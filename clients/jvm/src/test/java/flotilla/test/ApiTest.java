@@ -14,13 +14,17 @@ import flotilla.Effect;
 import flotilla.FeedOptions;
 import flotilla.FlotillaException;
 import flotilla.Followed;
+import flotilla.Group;
+import flotilla.GroupOptions;
 import flotilla.Item;
 import flotilla.KeyPage;
 import flotilla.LogPage;
 import flotilla.LogRecord;
+import flotilla.Member;
 import flotilla.Query;
 import flotilla.Reason;
 import flotilla.Watched;
+import flotilla.Write;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -205,6 +209,48 @@ class ApiTest extends WithCluster {
     Stream<Change> gone = Stream.concat(puts(first), puts(later)).filter(put -> scopes.stream().anyMatch(it -> it.removes(put.token(), put.name(), put.version())));
     assertEquals(List.of("feed/17 old"), gone.map(it -> it.partition() + " " + it.name()).toList());
     fails(Reason.INVALID, false, Inbox.all(client.changes(new FeedOptions().cursor(Bytes.of("nonsense")))));
+  }
+
+  @Test
+  void eachOfManyWritesIsAppliedByItselfAndOneThatFailsSaysAtWhichStep() {
+    client.put("fan/2", "count", "soon").join();
+    Batch batch = new Batch().ifBelow("at", 1).put("at", "1").increment("count", 1);
+    List<CompletableFuture<List<Effect>>> outcomes = client.writeMany(List.of(new Write("fan/1", batch), new Write("fan/2", batch)));
+    assertEquals(1, outcomes.get(0).join().get(1).counter());
+    assertEquals(2, fails(Reason.NOT_A_COUNTER, false, outcomes.get(1)).getStep());
+  }
+
+  private static List<String> records(Member.Work work) {
+    return work.changes().stream().filter(it -> it.kind() == Change.Kind.RECORD).map(it -> it.value().toString()).toList();
+  }
+
+  private static Member.Work nextWithRecords(Member member) {
+    Member.Work work = member.next().join();
+    for (; records(work).isEmpty(); work = member.next().join()) {
+      work.acknowledge().join();
+    }
+    return work;
+  }
+
+  @Test
+  void aGroupGivesAgainWhatWasNotAcknowledgedAndTakesNoWordAboutAnEarlierBatch() {
+    client.append("push/1", "m", "before").join();
+    try (Member member = client.group("push", new GroupOptions().prefix("push/").log("m").fromNow().member("ann"))) {
+      member.next().join().acknowledge().join();
+      client.append("push/1", "m", "after").join();
+      Member.Work first = nextWithRecords(member);
+      Member.Work again = nextWithRecords(member);
+      assertEquals(List.of(List.of("after"), List.of("after")), List.of(records(first), records(again)));
+      assertEquals(List.of(false, true, true), List.of(first.acknowledge().join(), again.renew().join(), again.acknowledge().join()));
+      Group group = client.groups().join().get(0);
+      assertEquals("push push/ m ann", group.name() + " " + group.prefix() + " " + group.log() + " " + group.members().get(0).name());
+      fails(Reason.INVALID, false, client.deleteGroup("push"));
+
+      client.resetGroup("push", false).join();
+      assertEquals(List.of("before", "after"), records(nextWithRecords(member)));
+      member.leave().join();
+    }
+    assertEquals(List.of(true, false), List.of(client.deleteGroup("push").join(), client.deleteGroup("push").join()));
   }
 
   @Test
