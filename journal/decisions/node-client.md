@@ -30,3 +30,16 @@ One process with 1,000 appends of 100 bytes in flight made 29,000, 41,000 and 40
 The aim was 100,000, so that is a miss until it is measured on cores of its own. We have not profiled it. The Rust client alone takes about 2 µs for a call, so the cost is in the conversions, the task for each job and the promises.
 
 **Not done.** One package holds one platform's addon, and only Linux on x86-64 is tested. [The JVM client](jvm-client.md) now shares its runner of jobs.
+
+## Bytes in place of objects
+
+A profile showed three fifths of the CPU on JavaScript's thread, much of it looking up each field of each job by its name. So jobs and outcomes now cross in the bytes that the JVM client uses, and the addon has no types of its own.
+These are of `benchmarks/bindings/run.sh` under `perf`, once each, on two cores that the nodes shared, with a load average of 50 to 70.
+
+| Change | The client's CPU for a write | Of that, on JavaScript's thread |
+|---|---|---|
+| Objects | 44 µs | 59% |
+| Bytes | 43 µs | About 55% |
+| Bytes, and the next batch of outcomes waits until JavaScript has taken the last | 25 µs | 44% |
+
+The wrong guess was that bytes would be enough. The task that carries outcomes woke for each one, so nearly every batch had a single outcome, and so did the batch of jobs that it caused. We did not try waiting with objects.

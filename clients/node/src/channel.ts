@@ -1,7 +1,9 @@
 /** Carries one client's jobs to the addon, a tick's worth at a time, and their outcomes back. */
 
+import { Outcomes } from "./decode";
+import { Jobs } from "./encode";
 import { FlotillaError } from "./errors";
-import { Binding, type Ended, type Job, type Outcome, type Work } from "./native";
+import { Binding, type Outcome, type Work } from "./native";
 import { invalid } from "./values";
 
 interface Waiter {
@@ -12,8 +14,8 @@ interface Waiter {
 
 export class Channel {
   /** It is let go once the client is closed and idle, since it holds this in turn. */
-  #binding: Binding | undefined = new Binding((ended) => this.#onEnded(ended));
-  #unsent: Job[] = [];
+  #binding: Binding | undefined = new Binding((outcomes) => this.#onEnded(outcomes));
+  #unsent = new Jobs();
   #waiters = new Map<number, Waiter>();
   #sources = new Set<number>();
   /** One listener serves all the jobs that share a signal, or Node would warn of a leak. */
@@ -30,11 +32,12 @@ export class Channel {
       this.check(signal);
       do this.#lastId = (this.#lastId + 1) >>> 0;
       while (this.#waiters.has(this.#lastId) || this.#sources.has(this.#lastId));
-      const id = this.#lastId;
+      const [id, isFirst] = [this.#lastId, this.#unsent.isEmpty];
+      this.#unsent.add(id, Boolean(signal), work);
       if (signal) this.#listen(signal).add(id);
       if (this.#waiters.size === 0) this.#alive.ref();
       this.#waiters.set(id, { resolve: resolve as Waiter["resolve"], reject, signal });
-      if (this.#unsent.push({ id, mayAbort: Boolean(signal), work }) === 1) process.nextTick(() => this.#flush());
+      if (isFirst) process.nextTick(() => this.#flush());
     });
   }
 
@@ -68,7 +71,7 @@ export class Channel {
         this.#binding = undefined;
         resolve();
       };
-      this.#onEnded([]);
+      this.#onEnded(Buffer.alloc(0));
     }));
   }
 
@@ -94,34 +97,18 @@ export class Channel {
   }
 
   #flush(): void {
-    const jobs = this.#unsent;
-    this.#unsent = [];
-    try {
-      if (jobs.length > 0) this.#binding?.submit(jobs);
-    } catch {
-      // It has begun none of them. One of a wrong type must not fail the others.
-      jobs.forEach((job) => this.#submitAlone(job));
-    }
+    if (!this.#unsent.isEmpty) this.#binding?.submit(this.#unsent.take());
   }
 
-  #submitAlone(job: Job): void {
-    try {
-      this.#binding?.submit([job]);
-    } catch (error) {
-      const failure = { reason: "INVALID", message: `not applied: ${String(error)}` } as const;
-      this.#onEnded([{ id: job.id, outcome: { type: "Failed", failure } }]);
-    }
-  }
-
-  #onEnded(ended: Ended[]): void {
-    for (const { id, outcome } of ended) {
+  #onEnded(outcomes: Buffer): void {
+    new Outcomes(outcomes).forEach((id, outcome) => {
       const waiter = this.#waiters.get(id)!;
       this.#waiters.delete(id);
       if (waiter.signal) this.#unlisten(waiter.signal, id);
       if (outcome.type !== "Failed") waiter.resolve(outcome);
       else if (outcome.failure.reason !== "ABORTED") waiter.reject(new FlotillaError(outcome.failure));
       else waiter.reject(new FlotillaError({ ...outcome.failure, cause: waiter.signal?.reason }));
-    }
+    });
     if (this.#waiters.size === 0) {
       this.#alive.unref();
       this.#onIdle?.();

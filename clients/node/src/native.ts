@@ -1,4 +1,4 @@
-/** The addon's interface, which clients/bindings/node defines. */
+/** Jobs, their outcomes, and the addon's interface, which clients/bindings/node defines. */
 
 import { createRequire } from "node:module";
 
@@ -61,36 +61,25 @@ export type Outcome =
   | { type: "Failed"; failure: Failure }
   | { type: "Opened"; source: number }
   | { type: "Written"; effects: Effect[] }
-  | { type: "Item"; item?: Item | null }
-  | { type: "Keys"; items: Item[]; next?: Buffer | null }
+  | { type: "Item"; item?: Item }
+  | { type: "Keys"; items: Item[]; next?: Buffer }
   | ({ type: "Log" } & LogPage)
-  | { type: "Names"; names: Buffer[]; next?: Buffer | null }
+  | { type: "Names"; names: Buffer[]; next?: Buffer }
   | { type: "Many"; outcomes: Outcome[] }
   | { type: "Events"; events: (Followed | Watched)[] }
   | { type: "Work"; batch: number; changes: Change[] }
   | { type: "Flag"; value: boolean }
   | { type: "Groups"; groups: Group[] }
-  | { type: "Changes"; changes: Change[]; moved: { shard: number; cursor: Buffer }[]; shardsBehind: number; wholeCursor?: Buffer | null };
-
-export interface Job {
-  id: number;
-  mayAbort: boolean;
-  work: Work;
-}
-
-export interface Ended {
-  id: number;
-  outcome: Outcome;
-}
+  | { type: "Changes"; changes: Change[]; moved: { shard: number; cursor: Buffer }[]; shardsBehind: number; wholeCursor?: Buffer };
 
 export interface Binding {
-  submit(jobs: Job[]): void;
+  submit(jobs: Buffer): void;
   abort(id: number): void;
   release(source: number): void;
   close(): void;
 }
 
-function load(): { Binding: new (listener: (ended: Ended[]) => void) => Binding } {
+function load(): { Binding: new (listener: (outcomes: Buffer) => void) => Binding } {
   const platform = `${process.platform}-${process.arch}`;
   try {
     return createRequire(__filename)(`./${platform}.node`) as ReturnType<typeof load>;

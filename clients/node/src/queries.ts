@@ -59,8 +59,8 @@ export function toAsked(query: Query): Asked {
 }
 
 export function toAnswer(outcome: Outcome): Item | undefined | LogPage | KeyPage {
-  if (outcome.type === "Item") return outcome.item ?? undefined;
-  if (outcome.type === "Keys") return { items: outcome.items, next: outcome.next ?? undefined };
+  if (outcome.type === "Item") return outcome.item;
+  if (outcome.type === "Keys") return { items: outcome.items, next: outcome.next };
   const { records, trimmedBefore, more, end } = outcome as Outcome & { type: "Log" };
   return { records, trimmedBefore, more, end };
 }

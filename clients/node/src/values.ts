@@ -8,9 +8,10 @@ export type Sent = string | Buffer;
 
 export const invalid = (message: string) => new FlotillaError({ reason: "INVALID", message: `not applied: ${message}` });
 
-/** Bytes are copied, since they are sent only at the end of the tick. */
+/** Bytes are copied, since a batch may be sent much later. */
 export function data(what: string, value: Data): Sent {
-  if (typeof value === "string") return value;
+  if (typeof value === "string" && value.isWellFormed()) return value;
+  if (typeof value === "string") throw invalid(`the ${what} has half of a surrogate pair, and would become another`);
   if (value instanceof Uint8Array) return Buffer.from(value);
   throw invalid(`the ${what} must be a string or a Uint8Array`);
 }

@@ -145,7 +145,7 @@ test("a feed goes on from the cursor of any batch, and tells what was deleted me
 
 test("what cannot be sent as it was meant is refused, and fails no other call of its tick", async () => {
   const refused = [
-    client.put("bad", "k", 7), client.put("bad", undefined, ""), client.put("bad", "k", "", { ttlMs: -1 }), client.put("bad", "k", "", { ttlMs: 0 }),
+    client.put("bad", "\ud83d", ""), client.put("bad", "k", 7), client.put("bad", undefined, ""), client.put("bad", "k", "", { ttlMs: -1 }), client.put("bad", "k", "", { ttlMs: 0 }),
     client.put("bad", "k", "", { ifVersion: 2n ** 64n }), client.trim("bad", "m", 2 ** 53 + 2), client.trim("bad", "m", -1n),
     client.increment("bad", "k", 1.5), client.increment("bad", "k", 2n ** 63n), client.setMaxAge("bad", "m", NaN),
     client.put("bad", "k", Buffer.alloc(2 << 20)), client.write("bad", new Batch()), client.write("bad", {}),

@@ -1,4 +1,4 @@
-//! Runs another language's calls on the Rust client. Each binding only converts to and from these types.
+//! Runs another language's calls on the Rust client. Each binding only carries [their bytes](wire).
 //!
 //! The language hands over *jobs*, each with an id that no job under way or open source has, and every job ends in
 //! exactly one outcome. Nothing here waits on the language's threads, or calls into it.
@@ -7,11 +7,13 @@ mod connect;
 mod failure;
 mod sources;
 mod task;
+mod wire;
 
 use std::collections::HashMap;
 use std::panic::AssertUnwindSafe;
 use std::sync::{Arc, LazyLock};
 
+use bytes::Bytes;
 use flotilla_client::feed::Change;
 use flotilla_client::{Answer, Client, Error, Event, FailedWrite, Group, Query, Written};
 use futures::FutureExt;
@@ -20,11 +22,12 @@ use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
-pub use crate::connect::Settings;
-pub use crate::failure::Failure;
-pub use crate::sources::FeedBatch;
-use crate::sources::Source;
-pub use crate::task::{Task, Word, scan, write};
+use crate::failure::Failure;
+use crate::sources::{FeedBatch, Source};
+use crate::task::{Task, Word};
+
+/// A batch of outcomes ends with the one that takes it past this, so that it holds no event loop for long.
+const BATCH_BYTES: usize = 32 << 10;
 
 /// All the clients of a process share it. Two threads outrun what calls them.
 pub static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
@@ -37,7 +40,7 @@ pub static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
         .expect("no thread can be started")
 });
 
-pub enum Outcome {
+enum Outcome {
     Failed(Failure),
     /// The client has connected, or a source is open under the job's id.
     Opened,
@@ -55,7 +58,24 @@ pub enum Outcome {
 }
 
 /// It holds no more than one for each job under way, and ends once the runner is dropped and every job has ended.
-pub type Outcomes = mpsc::UnboundedReceiver<(u32, Outcome)>;
+pub struct Outcomes(mpsc::UnboundedReceiver<(u32, Outcome)>);
+
+impl Outcomes {
+    /// Waits for at least one.
+    pub async fn next(&mut self) -> Option<Vec<u8>> {
+        let (mut batch, mut next) = (Vec::new(), Some(self.0.recv().await?));
+        while let Some((id, outcome)) = next {
+            wire::outcomes::encode(&mut batch, id, outcome);
+            next = (batch.len() < BATCH_BYTES).then(|| self.0.try_recv().ok()).flatten();
+        }
+        Some(batch)
+    }
+
+    /// The same, for a thread of the language's own.
+    pub fn blocking_next(&mut self) -> Option<Vec<u8>> {
+        futures::executor::block_on(self.next())
+    }
+}
 
 /// One client. Dropping it closes that.
 pub struct Runner(Arc<Shared>);
@@ -75,22 +95,24 @@ impl Runner {
     pub fn new() -> (Runner, Outcomes) {
         let (ended, outcomes) = mpsc::unbounded_channel();
         let (client, sources, aborts, closed) = Default::default();
-        (Runner(Arc::new(Shared { client, sources, aborts, closed, ended })), outcomes)
+        (Runner(Arc::new(Shared { client, sources, aborts, closed, ended })), Outcomes(outcomes))
     }
 
-    /// A job that could not be understood fails with that error.
-    pub fn submit(&self, id: u32, may_abort: bool, task: Result<Task, Error>) {
-        let shared = self.0.clone();
-        let stop = if may_abort { shared.closed.child_token() } else { shared.closed.clone() };
-        if may_abort {
-            shared.aborts.lock().insert(id, stop.clone());
-        }
-        RUNTIME.spawn(async move {
-            let outcome = shared.run(id, task, stop).await;
+    /// Each has its id, whether it may be aborted, and its bytes.
+    pub fn submit(&self, jobs: impl IntoIterator<Item = (u32, bool, Bytes)>) {
+        let Runner(shared) = self;
+        let mut jobs = Vec::from_iter(jobs.into_iter().map(|(id, may_abort, job)| {
+            let stop = if may_abort { shared.closed.child_token() } else { shared.closed.clone() };
             if may_abort {
-                shared.aborts.lock().remove(&id);
+                shared.aborts.lock().insert(id, stop.clone());
             }
-            _ = shared.ended.send((id, outcome));
+            (id, may_abort, job, stop)
+        }));
+        let (Some(last), shared) = (jobs.pop(), shared.clone()) else { return };
+        // The caller's thread starts only one task, since it may be an event loop.
+        RUNTIME.spawn(async move {
+            jobs.into_iter().for_each(|job| _ = tokio::spawn(shared.clone().finish(job)));
+            shared.finish(last).await;
         });
     }
 
@@ -121,6 +143,17 @@ impl Drop for Runner {
 }
 
 impl Shared {
+    async fn finish(
+        self: Arc<Self>,
+        (id, may_abort, job, stop): (u32, bool, Bytes, CancellationToken),
+    ) {
+        let outcome = self.run(id, wire::jobs::decode(job), stop).await;
+        if may_abort {
+            self.aborts.lock().remove(&id);
+        }
+        _ = self.ended.send((id, outcome));
+    }
+
     async fn run(&self, id: u32, task: Result<Task, Error>, stop: CancellationToken) -> Outcome {
         let mut task = match task {
             Ok(task) => task,

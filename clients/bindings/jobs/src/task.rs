@@ -7,7 +7,7 @@ use flotilla_client::{
 };
 use flotilla_proto::prefix_end;
 
-use crate::Settings;
+use crate::connect::Settings;
 
 pub enum Task {
     Connect(Vec<String>, Settings),

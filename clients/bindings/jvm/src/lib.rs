@@ -3,12 +3,6 @@
 //! A [job](flotilla_jobs) crosses as one array of bytes, and a thread of the JVM's own takes outcomes in batches. So no
 //! thread of Rust's ever enters the JVM. Java holds a client by a number and never by a pointer, so no order of calls
 //! can reach freed memory, and a panic becomes an exception.
-//!
-//! Both sides come from one build, so the bytes have no version. Numbers are big-endian, a blob is its length in 32 bits
-//! and then its bytes, a list is its length and then its items, and an optional value follows a flag of one byte.
-
-mod jobs;
-mod outcomes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,9 +15,6 @@ use jni::objects::{JByteArray, JClass};
 use jni::sys::{jboolean, jint, jlong};
 use jni::{Env, EnvUnowned};
 use parking_lot::{Mutex, RwLock};
-
-/// A batch of outcomes ends with the one that takes it past this.
-const BATCH_BYTES: usize = 256 << 10;
 
 static LAST_HANDLE: AtomicI64 = AtomicI64::new(0);
 /// Until each is closed.
@@ -62,8 +53,8 @@ extern "system" fn Java_flotilla_Native_submit(
     job: JByteArray,
 ) -> jboolean {
     guarded(env, |env| {
-        let task = jobs::decode(env.convert_byte_array(&job)?.into());
-        Ok(with_runner(handle, |runner| runner.submit(id as u32, true, task)))
+        let job = env.convert_byte_array(&job)?.into();
+        Ok(with_runner(handle, |runner| runner.submit([(id as u32, true, job)])))
     })
 }
 
@@ -76,20 +67,11 @@ extern "system" fn Java_flotilla_Native_take<'local>(
 ) -> JByteArray<'local> {
     guarded(env, |env| {
         let queue = OUTCOMES.lock().get(&handle).cloned();
-        let mut queue = queue.as_ref().map(|it| it.lock());
-        let (mut out, mut next) = (Vec::new(), queue.as_mut().and_then(|it| it.blocking_recv()));
-        while let Some((id, outcome)) = next {
-            outcomes::encode(&mut out, id, outcome);
-            next = queue
-                .as_mut()
-                .filter(|_| out.len() < BATCH_BYTES)
-                .and_then(|it| it.try_recv().ok());
-        }
-        if out.is_empty() {
+        let Some(batch) = queue.and_then(|it| it.lock().blocking_next()) else {
             OUTCOMES.lock().remove(&handle);
             return Ok(JByteArray::default());
-        }
-        env.byte_array_from_slice(&out)
+        };
+        env.byte_array_from_slice(&batch)
     })
 }
 

@@ -3,23 +3,15 @@
 //! JavaScript hands over [jobs](flotilla_jobs) in batches, and their outcomes go back in batches too. Nothing here waits on
 //! JavaScript's thread, or keeps its event loop alive.
 
-mod jobs;
-mod outcomes;
-mod sources;
-
+use bytes::{Buf, Bytes};
 use flotilla_jobs::{RUNTIME, Runner};
 use napi::Status;
-use napi::threadsafe_function::{ThreadsafeFunction, ThreadsafeFunctionCallMode};
+use napi::bindgen_prelude::Buffer;
+use napi::threadsafe_function::ThreadsafeFunction;
 use napi_derive::napi;
 
-use crate::jobs::Job;
-use crate::outcomes::{Ended, Outcome};
-
-/// So that one batch does not hold the event loop for long.
-const OUTCOMES_AT_ONCE: usize = 1024;
-
 /// It is weak, so it does not keep the event loop alive.
-type Listener = ThreadsafeFunction<Vec<Ended>, (), Vec<Ended>, Status, false, true>;
+type Listener = ThreadsafeFunction<Buffer, (), Buffer, Status, false, true>;
 
 /// It closes when it is collected, or its worker thread ends.
 #[napi]
@@ -31,22 +23,24 @@ impl Binding {
     pub fn new(listener: Listener) -> Binding {
         let (runner, mut outcomes) = Runner::new();
         RUNTIME.spawn(async move {
-            let mut batch = Vec::new();
-            while outcomes.recv_many(&mut batch, OUTCOMES_AT_ONCE).await > 0 {
-                let ended =
-                    batch.drain(..).map(|(id, it)| Ended { id, outcome: Outcome::of(id, it) });
-                listener.call(ended.collect(), ThreadsafeFunctionCallMode::NonBlocking);
+            // Outcomes gather while JavaScript is busy with the last batch.
+            while let Some(batch) = outcomes.next().await {
+                _ = listener.call_async(batch.into()).await;
             }
         });
         Binding(runner)
     }
 
-    /// If it throws, it has begun none of them.
+    /// For each job: its id, a flag that says whether it may be aborted, and the job as a blob.
     #[napi(catch_unwind)]
-    pub fn submit(&self, jobs: Vec<Job>) {
-        for Job { id, may_abort, work } in jobs {
-            self.0.submit(id, may_abort, work.into_task());
-        }
+    pub fn submit(&self, mut jobs: &[u8]) {
+        self.0.submit(std::iter::from_fn(|| {
+            let (id, may_abort, length) =
+                (jobs.try_get_u32().ok()?, jobs.get_u8() != 0, jobs.get_u32());
+            // A copy of its own, since a follow keeps its job's bytes for as long as it lasts.
+            let job: Bytes = jobs.copy_to_bytes(length as usize);
+            Some((id, may_abort, job))
+        }));
     }
 
     #[napi(catch_unwind)]

@@ -39,7 +39,7 @@ public final class Client implements AutoCloseable {
 
   @SuppressWarnings("FutureReturnValueIgnored") // The caller gets the failure.
   public static CompletableFuture<Client> connect(String address, Options options) {
-    Job job = options.appendTo(new Job().tag(Work.CONNECT).blob(Bytes.of(address)));
+    Job job = options.appendTo(new Job().tag(Work.CONNECT).count(1).blob(Bytes.of(address)));
     try {
       Native.load();
     } catch (FlotillaException failure) {

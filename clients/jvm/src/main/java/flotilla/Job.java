@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** Writes a job, or a part of one, as {@code clients/bindings/jvm/src/jobs.rs} reads it. It refuses what would be wrapped or rounded down. */
+/** Writes a job, or a part of one, as {@code clients/bindings/jobs/src/wire/jobs.rs} reads it. It refuses what would be wrapped or rounded down. */
 final class Job {
   enum Work { CONNECT, WRITE, READ, READ_MANY, FOLLOW, WATCH, FEED, NEXT, WRITE_MANY, JOIN, ACKNOWLEDGE, RENEW, LEAVE, GROUPS, RESET_GROUP, DELETE_GROUP }
 

@@ -11,8 +11,9 @@ import java.util.UUID;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Reads what {@code clients/bindings/jvm/src/outcomes.rs} has written. */
+/** Reads what {@code clients/bindings/jobs/src/wire/outcomes.rs} has written. */
 final class Outcome {
+  private static final byte FAILED = 0;
   private static final LogRecord.Kind[] RECORD_KINDS = LogRecord.Kind.values();
   private static final Change.Kind[] CHANGE_KINDS = Change.Kind.values();
 
@@ -36,6 +37,10 @@ final class Outcome {
 
   long number() {
     return in.getLong();
+  }
+
+  private long numberOrZero() {
+    return flag() ? number() : 0;
   }
 
   Bytes blob() {
@@ -67,7 +72,7 @@ final class Outcome {
 
   /** Reads a whole outcome, and throws it if it is a failure. */
   <T extends @Nullable Object> T unwrap(Function<Outcome, T> read) {
-    if (flag()) {
+    if (in.get() == FAILED) {
       throw new FlotillaException(this);
     }
     return read.apply(this);
@@ -82,7 +87,7 @@ final class Outcome {
   }
 
   List<Effect> effects() {
-    return list(it -> new Effect(number(), number()));
+    return list(it -> new Effect(number(), numberOrZero()));
   }
 
   Item item() {
@@ -98,7 +103,7 @@ final class Outcome {
   }
 
   LogRecord logRecord() {
-    return new LogRecord(RECORD_KINDS[in.get()], number(), blob(), time(), number());
+    return new LogRecord(RECORD_KINDS[in.get()], number(), blob(), time(), numberOrZero());
   }
 
   LogPage logPage() {

@@ -1,9 +1,10 @@
-//! Writes what the class `flotilla.Outcome` reads. Java knows what each job asked, so only a flag says whether it failed.
+//! Writes what Java's `flotilla.Outcome` and Node's `decode.ts` read.
 
 use bytes::BufMut;
 use flotilla_client::feed::{Change, Kept, Kind};
 use flotilla_client::{Answer, Error, Event, Group, GroupDefinition, Item, Record, RecordKind};
-use flotilla_jobs::{Failure, FeedBatch, Outcome};
+
+use crate::{Failure, FeedBatch, Outcome};
 
 struct Out<'a>(&'a mut Vec<u8>);
 
@@ -57,12 +58,26 @@ impl Out<'_> {
     }
 
     fn outcome(&mut self, outcome: Outcome) -> &mut Self {
-        self.byte(matches!(outcome, Outcome::Failed(_)));
+        self.byte(match outcome {
+            Outcome::Failed(_) => 0,
+            Outcome::Opened => 1,
+            Outcome::Written(_) => 2,
+            Outcome::Answer(Answer::Item(_)) => 3,
+            Outcome::Answer(Answer::Scan(_)) => 4,
+            Outcome::Answer(Answer::Log(_)) => 5,
+            Outcome::Answer(Answer::Names(_)) => 6,
+            Outcome::Many(_) => 7,
+            Outcome::Events(_) => 8,
+            Outcome::Changes(_) => 9,
+            Outcome::Work(..) => 10,
+            Outcome::Flag(_) => 11,
+            Outcome::Groups(_) => 12,
+        });
         match outcome {
             Outcome::Failed(failure) => self.failure(failure),
             Outcome::Opened => self,
             Outcome::Written(written) => self.list(written.effects, |out, it| {
-                out.long(it.version).long(it.counter.unwrap_or(0) as u64)
+                out.long(it.version).optional(it.counter.map(|it| it as u64), Out::long)
             }),
             Outcome::Answer(Answer::Item(item)) => self.optional(item, Out::item),
             Outcome::Answer(Answer::Scan(page)) => {
@@ -117,7 +132,7 @@ impl Out<'_> {
             RecordKind::Erasure(_) => 2,
             RecordKind::Replacement(_) => 3,
         };
-        self.byte(tag).long(position).blob(value).long(time.0).long(kind.target().unwrap_or(0))
+        self.byte(tag).long(position).blob(value).long(time.0).optional(kind.target(), Out::long)
     }
 
     fn event(&mut self, event: Event) -> &mut Self {

@@ -1,4 +1,4 @@
-//! Reads what the class `flotilla.Job` has written. Each tag is the ordinal of one of its enums.
+//! Reads what Java's `flotilla.Job` and Node's `encode.ts` have written.
 
 use std::time::Duration;
 
@@ -6,18 +6,20 @@ use bytes::{Buf, Bytes};
 use flotilla_client::{
     Condition, Error, GroupOptions, Guard, LogRange, Mutation, Query, RequestId, WallTime, Write,
 };
-use flotilla_jobs::{Settings, Task, Word};
+
+use crate::connect::Settings;
+use crate::task::{self, Task, Word};
 
 struct Job(Bytes);
 
 fn malformed<T>(_: T) -> Error {
-    Error::Invalid("the native library is of another build than the classes that call it".into())
+    Error::Invalid("the native library is of another build than the code that calls it".into())
 }
 
 pub fn decode(bytes: Bytes) -> Result<Task, Error> {
     let job = &mut Job(bytes);
     let task = match job.byte()? {
-        0 => Task::Connect(vec![job.text()?], job.settings()?),
+        0 => Task::Connect(job.list(Job::text)?, job.settings()?),
         1 => Task::Write(job.write()?),
         2 => Task::Read(job.query()?),
         3 => Task::ReadMany(job.list(Job::query)?),
@@ -60,7 +62,7 @@ impl Job {
         self.0.try_get_u64().map_err(malformed)
     }
 
-    /// Java's longest stands for the longest that there is.
+    /// The longest signed number stands for the longest that there is.
     fn duration(&mut self) -> Result<Duration, Error> {
         let ms = self.long()?;
         Ok(Duration::from_millis(if ms == i64::MAX as u64 { u64::MAX } else { ms }))
@@ -105,12 +107,7 @@ impl Job {
 
     fn write(&mut self) -> Result<(Write, bool), Error> {
         let id = self.optional(|it| RequestId::from_slice(&it.blob()?))?;
-        Ok(flotilla_jobs::write(
-            id,
-            self.blob()?,
-            self.list(Job::guard)?,
-            self.list(Job::mutation)?,
-        ))
+        Ok(task::write(id, self.blob()?, self.list(Job::guard)?, self.list(Job::mutation)?))
     }
 
     fn guard(&mut self) -> Result<Guard, Error> {
@@ -154,7 +151,7 @@ impl Job {
             0 => Query::Get { partition, key: self.blob()? },
             1 => {
                 let (prefix, range) = (self.blob()?, (self.blob()?, self.optional(Job::blob)?));
-                flotilla_jobs::scan(partition, prefix, range, self.flag()?, self.int()?)
+                task::scan(partition, prefix, range, self.flag()?, self.int()?)
             }
             2 => {
                 let (log, range) = (self.blob()?, self.log_range()?);
