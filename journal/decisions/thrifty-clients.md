@@ -48,6 +48,8 @@ A client does not wait if the node has answered all its calls, or if eight are r
 | 50,000 | No | 29; 25; 37 | 63; 52; 73 | 96; 95; 91 | 6.2; 6.2; 6.0 |
 | | Yes | 24; 16; 21 | 53; 38; 52 | 95; 90; 92 | 5.9; 5.2; 5.8 |
 
+With the timer's real rule, and six runs at 30,000 writes/s, gathering took the median p99 [from 29 ms to 19](pacing.md), though the ranges overlap. At 42,000 it took the packets of a write and its reads from 7.0-7.6 to 5.4-6.5.
+
 **A wrong guess.** We expected four calls to a packet, and half the node's cost. But three quarters of a socket's cost is sending, and a full node already sends each connection one packet in a round. Gathering saves it only reads.
 It shortens the queue at a node that is full, and does little before that. To share more, the node would have to hold its replies for longer.
 
@@ -61,7 +63,7 @@ It shortens the queue at a node that is full, and does little before that. To sh
   If that call is a write and no other node can serve it, its outcome is unknown, where it would have been known as not applied.
 - **The Go client has fixed windows,** since grpc-go otherwise answers nearly every reply with a ping.
 
-A thousand TLS clients, each with three connections and all on one thread of the generator, were connected after 21 to 23 s. With P-256 certificates alone that took 10 to 13 s.
+A thousand TLS clients, each with three connections and all on one thread of the generator, were connected after 21 to 23 s. With P-256 certificates alone that took 10 to 13 s. With X25519 too, on eight threads, it took 3.2 to 3.9 s.
 
 **Backoff is not enough by itself.** Of 1,000 Go clients that started together on two cores, 456 wrote, against 290 to 420 before. With pauses three times as long, 643 did, and we did not keep that.
 The node still pushed out connections that were nearly done, and only the node can mend that.
