@@ -160,20 +160,32 @@ func (l *link) checkSilence(now time.Time, mayJudge bool) {
 	}
 }
 
+// pauseForACrowd follows a connection that was refused or hung up on. A node that is down does that at once.
+// One that took long has a crowd at its door, which only gets in if it thins out.
+func pauseForACrowd(took time.Duration) time.Duration {
+	return backoff(1, 4*took+time.Millisecond, 2*time.Second)
+}
+
 // run is a goroutine.
 func (l *link) run() {
 	for failures := 1; l.ctx.Err() == nil; failures++ {
 		ctx, hangUp := context.WithCancelCause(l.ctx)
 		l.client.locked(func() { l.hangUp, l.asked, l.silenceLimit = hangUp, time.Now(), hangUpAfter })
+		dialled := time.Now()
 		hangUp(l.receive(ctx))
+		var wasTurnedAway bool
 		l.client.locked(func() {
 			if l.store != nil {
 				failures = 1
 			}
+			wasTurnedAway = l.store == nil && context.Cause(ctx) != errSilent
 			l.store, l.inFlight = nil, 0
 			l.distrustBulk()
 			l.lose(context.Cause(ctx))
 		})
+		if wasTurnedAway {
+			sleep(l.ctx, pauseForACrowd(time.Since(dialled)))
+		}
 		sleep(l.ctx, backoff(failures, 20*time.Millisecond, 100*time.Millisecond))
 		select {
 		case <-time.After(backoff(failures-1, 20*time.Millisecond, time.Second)):

@@ -192,6 +192,9 @@ func (c *Client) keepRoutesFresh() {
 		})
 		first, failure := c.fetchRoutes(c.ctx, source, open)
 		if failure != nil {
+			if took := time.Since(began); took < fetchLimit {
+				sleep(c.ctx, pauseForACrowd(took))
+			}
 			continue
 		}
 		if fresh, err := c.orBetter(c.ctx, first, others); err == nil {

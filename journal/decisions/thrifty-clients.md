@@ -66,7 +66,12 @@ It shortens the queue at a node that is full, and does little before that. To sh
 A thousand TLS clients, each with three connections and all on one thread of the generator, were connected after 21 to 23 s. With P-256 certificates alone that took 10 to 13 s. With X25519 too, on eight threads, it took 3.2 to 3.9 s.
 
 **Backoff is not enough by itself.** Of 1,000 Go clients that started together on two cores, 456 wrote, against 290 to 420 before. With pauses three times as long, 643 did, and we did not keep that.
-The node still pushed out connections that were nearly done, and only the node can mend that.
+The node still pushed out connections that were nearly done.
+
+It now leaves a crowd in its backlog, but only for 3 s. On a machine with over twice as many runnable threads as cores, the Go clients were slower than that, and 42, 291 and once all 1,000 wrote.
+Counting their failures showed that the askers were no longer the storm. The *links* were: one that is wanted dials again within 100 ms, and 2,000 a second were hung up on, each after half a second.
+So a link that is refused or hung up on before its first answer now pauses for four times as long as that took, up to 2 s. A node that is down refuses at once, and is dialled as often as before.
+With that, 872 and 422 wrote, and the crowd still does not reliably get in. Longer limits on each attempt made it worse, at 85. Forbidding grpc-go's own redials changed little, at 883 and 601, and was not kept.
 
 **Cheap handshakes uncovered a hole.** A stranger's handshakes are limited by the CPU that their steps take. With X25519 the steps cost less than accepting and closing the connection, and strangers took a third of a core.
 Any stranger could have offered X25519 before. Each handshake is now also charged 250 µs for its connection.

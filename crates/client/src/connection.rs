@@ -13,7 +13,7 @@ use flotilla_types::NodeId;
 use futures::future::{FusedFuture, FutureExt, poll_fn};
 use h2::RecvStream;
 use tokio::sync::{Notify, mpsc};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tonic::codegen::http::HeaderMap;
 use tonic::transport::Endpoint;
 use tonic::{Code, Status};
@@ -32,6 +32,7 @@ const STEPS: u32 = 4;
 const MIN_REDIAL_PAUSE: Duration = Duration::from_millis(20);
 /// The longest pause while calls are waiting for the node.
 const HURRIED_REDIAL_PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_PAUSE_FOR_A_CROWD: Duration = Duration::from_secs(2);
 const MAX_REDIAL_PAUSE: Duration = Duration::from_secs(1);
 
 static NEXT_ID: AtomicU32 = AtomicU32::new(1);
@@ -90,11 +91,19 @@ impl Connection {
     pub async fn run(self) {
         let mut failures = 0;
         loop {
+            let dialled = Instant::now();
+            failures += 1;
             let Err(cause) = self.serve(&mut failures).await;
+            let was_turned_away = failures > 0 && cause != NO_ANSWER;
             if self.events.send(Event::Closed(self.node, cause)).await.is_err() {
                 return;
             }
-            failures += 1;
+            if was_turned_away {
+                // A node that is down refuses at once. One that took long has a crowd at its door,
+                // which only gets in if it thins out.
+                sleep(backoff(1, 4 * dialled.elapsed(), LONGEST_PAUSE_FOR_A_CROWD)).await;
+            }
+            failures = failures.max(1);
             sleep(backoff(failures, MIN_REDIAL_PAUSE, HURRIED_REDIAL_PAUSE)).await;
             let pause = backoff(failures - 1, MIN_REDIAL_PAUSE, MAX_REDIAL_PAUSE);
             let _ = timeout(pause, self.signals.wanted.notified()).await;
