@@ -210,6 +210,8 @@ type ChangesReply struct {
 	// Both as in `StreamReply`. A node that does not say its version does not say its epoch either.
 	RoutesVersion uint64 `protobuf:"varint,4,opt,name=routes_version,json=routesVersion,proto3" json:"routes_version,omitempty"`
 	Epoch         uint32 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Some shard has had no leader that serves it for longer than an election takes.
+	LacksALeader  bool `protobuf:"varint,6,opt,name=lacks_a_leader,json=lacksALeader,proto3" json:"lacks_a_leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,6 +279,13 @@ func (x *ChangesReply) GetEpoch() uint32 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *ChangesReply) GetLacksALeader() bool {
+	if x != nil {
+		return x.LacksALeader
+	}
+	return false
 }
 
 // How far a consumer has got. It may be stored, and used on any node at any later time.
@@ -756,13 +765,14 @@ const file_flotilla_v1_feed_proto_rawDesc = "" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05slice\x18\x03 \x01(\rR\x05slice\x12\x16\n" +
 	"\x06slices\x18\x04 \x01(\rR\x06slices\x12#\n" +
-	"\rawaits_expiry\x18\x05 \x01(\bR\fawaitsExpiry\"\xd0\x01\n" +
+	"\rawaits_expiry\x18\x05 \x01(\bR\fawaitsExpiry\"\xf6\x01\n" +
 	"\fChangesReply\x12-\n" +
 	"\achanges\x18\x01 \x03(\v2\x13.flotilla.v1.ChangeR\achanges\x12/\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x17.flotilla.v1.FeedCursorR\x06cursor\x12#\n" +
 	"\rshards_behind\x18\x03 \x01(\rR\fshardsBehind\x12%\n" +
 	"\x0eroutes_version\x18\x04 \x01(\x04R\rroutesVersion\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\rR\x05epoch\"\xbb\x01\n" +
+	"\x05epoch\x18\x05 \x01(\rR\x05epoch\x12$\n" +
+	"\x0elacks_a_leader\x18\x06 \x01(\bR\flacksALeader\"\xbb\x01\n" +
 	"\n" +
 	"FeedCursor\x12\x1d\n" +
 	"\n" +

@@ -14,4 +14,6 @@
 
 **A regression on the way.** The first fix counted from a shard's first loss until a reply named it. In a long copy a shard waits its turn at its new leader, so a rolling restart ended the command (an independent test, SE3). Now only refusals under 1.5 s apart count. `a_shard_that_waits_its_turn_between_restarts_is_not_missing_but_one_that_is_always_refused_is` tests that.
 
-**What it leaves.** When the command cannot reach the leaders and a node forwards for it, the replies do not say which shards are behind. Other shards' changes then still keep it waiting, and so they do beside nodes that are silent rather than gone. That is open, as `once-waits-beside-writes`.
+**What it left** was `once-waits-beside-writes`. When a node forwarded for the command, its replies did not say that a shard had no leader, so other shards' changes kept the command waiting. They now say so, in `lacks_a_leader`, and `..._while_a_node_forwards_for_it` tests that beside dead and frozen nodes. A node of an older release does not.
+
+The marked test, of frozen nodes with no balancer, had failed only sometimes. It passed in 20 traced runs, none of which had a node forward. There the command needed 9 of the test's 15 s: 2.5 to give up a silent node, 3 to seek a leader, and its timeout. So those failures were probably a slow machine's, or runs in which a node did forward. We did not see one, and the test now waits longer.

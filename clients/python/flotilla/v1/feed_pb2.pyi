@@ -56,18 +56,20 @@ class ChangeScope(_message.Message):
     def __init__(self, first_token: _Optional[int] = ..., last_token: _Optional[int] = ..., start_key: _Optional[bytes] = ..., end_key: _Optional[bytes] = ..., versions: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class ChangesReply(_message.Message):
-    __slots__ = ["changes", "cursor", "epoch", "routes_version", "shards_behind"]
+    __slots__ = ["changes", "cursor", "epoch", "lacks_a_leader", "routes_version", "shards_behind"]
     CHANGES_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
+    LACKS_A_LEADER_FIELD_NUMBER: _ClassVar[int]
     ROUTES_VERSION_FIELD_NUMBER: _ClassVar[int]
     SHARDS_BEHIND_FIELD_NUMBER: _ClassVar[int]
     changes: _containers.RepeatedCompositeFieldContainer[Change]
     cursor: FeedCursor
     epoch: int
+    lacks_a_leader: bool
     routes_version: int
     shards_behind: int
-    def __init__(self, changes: _Optional[_Iterable[_Union[Change, _Mapping]]] = ..., cursor: _Optional[_Union[FeedCursor, _Mapping]] = ..., shards_behind: _Optional[int] = ..., routes_version: _Optional[int] = ..., epoch: _Optional[int] = ...) -> None: ...
+    def __init__(self, changes: _Optional[_Iterable[_Union[Change, _Mapping]]] = ..., cursor: _Optional[_Union[FeedCursor, _Mapping]] = ..., shards_behind: _Optional[int] = ..., routes_version: _Optional[int] = ..., epoch: _Optional[int] = ..., lacks_a_leader: bool = ...) -> None: ...
 
 class ChangesRequest(_message.Message):
     __slots__ = ["awaits_expiry", "cursor", "prefix", "slice", "slices"]

@@ -288,7 +288,7 @@ async fn as_many_feeds_as_a_node_takes_hold_back_no_writer_though_none_is_read()
 }
 
 /// Leads to the first node, and spoils each address that it advertises.
-async fn balancer(cluster: &Cluster) -> String {
+pub async fn balancer(cluster: &Cluster) -> String {
     let (listener, addrs) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), cluster.addrs());
     let own = listener.local_addr().unwrap().to_string();
     let relay = async |client: TcpStream, addrs: Vec<String>| {

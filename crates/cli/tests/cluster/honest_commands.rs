@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use flotilla_client::{Options, Routes};
-use flotilla_known_issue::known_issue;
 use rustix::process::Signal;
 use serde_json::json;
 use tokio::process::Command;
 
+use crate::changes::balancer;
 use crate::harness::{BINARY, Cluster, Outcome, PATIENCE, finish, run, run_into_a_closed_pipe};
 
 /// Runs `script` in a shell, where `f` is the command. With `on_a_terminal`, its output goes to one.
@@ -226,24 +226,38 @@ async fn changes_once_fails_if_its_reader_has_gone() {
 
 #[tokio::test]
 async fn changes_once_fails_beside_a_shard_with_no_majority_while_another_is_written() {
-    changes_once_fails_while_written(|cluster, node| cluster.kill([node]), PATIENCE).await;
+    changes_once_fails_while_written(|cluster, node| cluster.kill([node]), false).await;
 }
 
 #[tokio::test]
-#[known_issue("once-waits-beside-writes", fails_with = "it is still waiting", sometimes)]
-async fn changes_once_fails_beside_a_shard_whose_majority_is_frozen_while_another_is_written() {
-    let freeze = |cluster: &mut Cluster, node| cluster.signal(node, Signal::STOP);
-    changes_once_fails_while_written(freeze, Duration::from_secs(15)).await;
+async fn changes_once_fails_beside_a_shard_with_no_majority_while_a_node_forwards_for_it() {
+    changes_once_fails_while_written(|cluster, node| cluster.kill([node]), true).await;
 }
 
-async fn changes_once_fails_while_written(fail: fn(&mut Cluster, usize), within: Duration) {
+#[tokio::test]
+async fn changes_once_fails_beside_a_shard_whose_majority_is_frozen_while_another_is_written() {
+    let freeze = |cluster: &mut Cluster, node| cluster.signal(node, Signal::STOP);
+    changes_once_fails_while_written(freeze, false).await;
+}
+
+#[tokio::test]
+async fn changes_once_fails_beside_a_shard_whose_majority_is_frozen_while_a_node_forwards_for_it() {
+    let freeze = |cluster: &mut Cluster, node| cluster.signal(node, Signal::STOP);
+    changes_once_fails_while_written(freeze, true).await;
+}
+
+async fn changes_once_fails_while_written(fail: fn(&mut Cluster, usize), is_forwarded: bool) {
     let mut cluster = Cluster::stopped(5, "");
     cluster.found(5, 12).await;
     cluster.await_whole().await;
     let client = &cluster.client().await;
     let routes = Routes::discover(&cluster.addrs(), &Options::default()).await.unwrap();
     let replicas = |room: &str| routes.replicas(routes.shard_of(room.as_bytes()));
-    let doomed = &replicas("lobby")[..2];
+    // A balancer leads to the first node.
+    let mut doomed = replicas("lobby").to_vec();
+    doomed.retain(|&it| !is_forwarded || routes.addr(it) != Some(&cluster.addr(0)));
+    let doomed = &doomed[..2];
+    let addrs = if is_forwarded { balancer(&cluster).await } else { cluster.addrs().join(",") };
     let mut rooms = (0..1000).map(|it| format!("room-{it}"));
     let live = rooms.find(|room| !doomed.iter().all(|it| replicas(room).contains(it))).unwrap();
     let is_doomed = |addr: String| doomed.iter().any(|&it| routes.addr(it) == Some(&addr));
@@ -256,8 +270,10 @@ async fn changes_once_fails_while_written(fail: fn(&mut Cluster, usize), within:
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
     };
+    // It asks a node to forward only after 3 s.
+    let line = format!("changes --once --timeout 6s --addr {addrs}");
     tokio::select! {
-        once = tokio::time::timeout(within, cluster.run("changes --once --timeout 3s")) => {
+        once = tokio::time::timeout(PATIENCE / 2, run(&line)) => {
             let once = once.expect("it is still waiting");
             assert!(once.status == Some(1) && once.stderr.contains("want of a leader"), "{once:?}")
         }

@@ -74,6 +74,8 @@ pub struct Changes {
     unheard_ticks: u32,
     last_error: Error,
     shards_behind: u32,
+    /// Until so many more ticks, a source's word that a shard has no leader stands, though that source has ended.
+    missing_ticks: u32,
 }
 
 /// What outlasts a source.
@@ -136,6 +138,7 @@ impl Changes {
             unheard_ticks: 0,
             last_error: NO_LEADER,
             shards_behind: u32::MAX,
+            missing_ticks: 0,
         }
     }
 
@@ -170,11 +173,10 @@ impl Changes {
         &self.feed.cursor
     }
 
-    /// Whether it has been looking for a shard's leader for longer than an election takes. It cannot tell
-    /// while a node forwards for it.
+    /// Whether it has been looking for a shard's leader for longer than an election takes.
     #[doc(hidden)]
     pub fn lacks_a_leader(&self) -> bool {
-        matches!(&self.source, Source::Leaders(leaders) if leaders.is_any_missing())
+        self.missing_ticks > 0
     }
 
     /// A batch, if only an empty one, comes about every second. It fails if the feed is refused, or no node
@@ -212,11 +214,13 @@ impl Changes {
                 match ready!(call.poll(context)).and_then(|it: (_, ChangesReply)| {
                     self.feed.hear(call.node, it.1.routes_version, it.1.epoch).map(|()| it)
                 }) {
-                    Ok((changes, ChangesReply { cursor, shards_behind, .. })) => ChangeBatch {
-                        changes,
-                        moved: cursor.unwrap_or_default().shards,
-                        shards_behind,
-                    },
+                    Ok((changes, ChangesReply { cursor, shards_behind, lacks_a_leader, .. })) => {
+                        if lacks_a_leader {
+                            self.missing_ticks = HEARTBEAT_TICKS * 2;
+                        }
+                        let moved = cursor.unwrap_or_default().shards;
+                        ChangeBatch { changes, moved, shards_behind }
+                    }
                     Err(error) => {
                         let error = self.feed.weigh(call.node, error);
                         self.source = Source::Leaders(Leaders::new(&self.feed, false).into());
@@ -261,6 +265,10 @@ impl Changes {
             return Ok(());
         }
         self.unheard_ticks += 1;
+        self.missing_ticks = match &self.source {
+            Source::Leaders(leaders) if leaders.is_any_missing() => 1,
+            _ => self.missing_ticks.saturating_sub(1),
+        };
         match &mut self.source {
             Source::Leaders(leaders) if self.may_relay && leaders.are_out_of_reach() => {
                 self.relay()

@@ -59,6 +59,7 @@ impl Front {
                 shards_behind,
                 routes_version,
                 epoch,
+                lacks_a_leader: feed.lacks_a_leader(),
             };
             Poll::Ready(Some(Ok((changes, rest))))
         }))
