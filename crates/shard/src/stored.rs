@@ -65,29 +65,7 @@ pub(crate) fn with_drops(
     }
     let mut most = MARKS_AT_A_TIME.start;
     while !left.is_empty() {
-        let (mut part, mut drops) = (left.clone(), Drops::default());
-        view.scan(
-            &(keys::drop_of(&left.start)..keys::drop_of(&left.end)),
-            direction,
-            &mut |mark, version| {
-                let Parts { partition, name, .. } = Parts::of(mark)?;
-                let (prefix, has_room) = (partition.item(name), drops.len() < most);
-                match direction {
-                    _ if has_room => {}
-                    Direction::Forward => part.end = prefix.clone(),
-                    Direction::Backward => part.start = prefix.clone(),
-                }
-                drops.insert(prefix, values::number(version)?);
-                Ok(has_room)
-            },
-        )?;
-        // A mark of any shorter prefix lies before the part.
-        if keys::group(&part.start).len() + 1 < part.start.len() {
-            let first = Parts::of(&part.start[..part.start.len() - 1])?;
-            marks_over(view, first, |name, version| {
-                drops.insert(first.partition.item(name), version)
-            })?;
-        }
+        let (part, drops) = first_drops(view, &left, direction, most)?;
         if !visit(&part, &drops)? {
             break;
         }
@@ -98,6 +76,37 @@ pub(crate) fn with_drops(
         most = MARKS_AT_A_TIME.end.min(4 * most);
     }
     Ok(())
+}
+
+/// The first part of a range of one partition's items, which has about so many marks at `most`, and all that reach into it.
+pub(crate) fn first_drops(
+    view: &dyn View,
+    left: &Range<Key>,
+    direction: Direction,
+    most: usize,
+) -> Result<(Range<Key>, Drops), EngineError> {
+    let (mut part, mut drops) = (left.clone(), Drops::default());
+    view.scan(
+        &(keys::drop_of(&left.start)..keys::drop_of(&left.end)),
+        direction,
+        &mut |mark, version| {
+            let Parts { partition, name, .. } = Parts::of(mark)?;
+            let (prefix, has_room) = (partition.item(name), drops.len() < most);
+            match direction {
+                _ if has_room => {}
+                Direction::Forward => part.end = prefix.clone(),
+                Direction::Backward => part.start = prefix.clone(),
+            }
+            drops.insert(prefix, values::number(version)?);
+            Ok(has_room)
+        },
+    )?;
+    // A mark of any shorter prefix lies before the part.
+    if keys::group(&part.start).len() + 1 < part.start.len() {
+        let first = Parts::of(&part.start[..part.start.len() - 1])?;
+        marks_over(view, first, |name, version| drops.insert(first.partition.item(name), version))?;
+    }
+    Ok((part, drops))
 }
 
 pub(crate) fn log_state(

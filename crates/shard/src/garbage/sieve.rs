@@ -3,6 +3,7 @@
 //! Headers and marks lie in spaces of their own, in the same order as what they condemn. So they are
 //! read ahead in batches, and a partition with no mark costs no read at all.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use flotilla_types::codec::{Decoder, Malformed};
@@ -20,6 +21,7 @@ use crate::{Direction, EngineError, Slot, View, stored};
 
 /// A mark stays if more items than this would have to be read to show that it hides none.
 const ITEMS_READ_FOR_A_MARK: usize = 4096;
+const MARKS_AT_A_TIME: usize = 128;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Verdict<'a> {
@@ -39,9 +41,10 @@ pub(crate) struct Sieve {
     /// The replicas in one slot, or why they could not be read.
     slot: Option<(Slot, Result<(), EngineError>)>,
     owners: Vec<Owner>,
-    /// The last partitions' marks, each with the key that it was looked for under.
+    /// The last partition's mark, with the key that it was looked for under.
     logs_dropped: (Key, u64),
-    drops: (Key, Drops),
+    /// Some items' keys, and the marks that reach them.
+    drops: (Range<Key>, Drops),
     log: LogGarbage,
     rewritten: Builder,
 }
@@ -184,7 +187,7 @@ impl Sieve {
                 if expiry <= time {
                     return Ok(Verdict::Delete);
                 }
-                version < last_drop && self.drops(partition, view)?.hide(key, version)
+                version < last_drop && self.drops(partition, key, view)?.hide(key, version)
             }
             Kind::Log => {
                 let version = LogState::decode(value)?.version;
@@ -285,16 +288,32 @@ impl Sieve {
         Ok(self.logs_dropped.1)
     }
 
-    fn drops(&mut self, partition: Partition, view: &dyn View) -> Result<&Drops, EngineError> {
-        let (marks, (known, drops)) = (stored::drop_marks(partition), &mut self.drops);
-        if *known != marks.start {
-            known.clear();
+    /// A survey judges one item at a time, so of many marks it reads only the nearest.
+    fn drops(
+        &mut self,
+        partition: Partition,
+        item: &[u8],
+        view: &dyn View,
+    ) -> Result<&Drops, EngineError> {
+        let (known, drops) = &mut self.drops;
+        if (&known.start[..]..&known.end[..]).contains(&item) {
+            return Ok(drops);
+        }
+        let (all, marks) =
+            (keys::starting_with(partition.item(&[])), stored::drop_marks(partition));
+        let is_new = !known.start.starts_with(&all.start);
+        *known = Range::default();
+        if is_new && self.marks.holds(&marks, view)? {
             drops.clear();
-            self.marks.scan(marks.clone(), view, |mark, version| {
+            self.marks.scan(marks, view, |mark, version| {
                 drops.insert(partition.item(Parts::of(mark)?.name), values::number(version)?);
                 Ok(())
             })?;
-            *known = marks.start;
+            *known = all;
+        } else {
+            let rest = Key::from_slice(item)..all.end;
+            (*known, *drops) =
+                stored::first_drops(view, &rest, Direction::Forward, MARKS_AT_A_TIME)?;
         }
         Ok(drops)
     }

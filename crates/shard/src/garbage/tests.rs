@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -144,4 +145,43 @@ fn no_pack_is_joined_across_a_record_in_another_run() {
     };
     let packs = Vec::from_iter(Run::merged(&runs).of_kind(Kind::Pack).map(positions));
     assert_eq!(packs, [&[5, 4][..], &[3], &[2], &[1]]);
+}
+
+/// A survey does that for each of its samples.
+#[test]
+fn judging_one_item_reads_few_of_its_partitions_marks() {
+    #[derive(Debug)]
+    struct Counting(Run, AtomicUsize);
+
+    impl View for Counting {
+        fn get(&self, key: &[u8]) -> Result<Option<Bytes>, EngineError> {
+            self.0.get(key)
+        }
+
+        fn scan(
+            &self,
+            keys: &Range<Key>,
+            way: Direction,
+            visit: &mut Visitor,
+        ) -> Result<(), EngineError> {
+            self.0.scan(keys, way, &mut |key, value| {
+                self.1.fetch_add(1, Relaxed);
+                visit(key, value)
+            })
+        }
+
+        fn approximate_bytes(&self, _: &Range<Key>) -> u64 {
+            0
+        }
+    }
+
+    let mut shard = Shard::new(Slot(1));
+    write(&mut shard, Mutation::Put { key: "1500/key".into(), value: "old".into() });
+    let older = checkpoint(&mut shard);
+    (0..3000)
+        .for_each(|it| write(&mut shard, Mutation::DropKeys { prefix: format!("{it}/").into() }));
+    let view = Counting(Run::merged(&[older.clone(), checkpoint(&mut shard)]), 0.into());
+    let (key, value) = older.of_kind(Kind::Item).next().unwrap();
+    assert_eq!(Sieve::default().judge(key, value.as_ref().unwrap(), &view), Ok(Verdict::Drop));
+    assert!(view.1.load(Relaxed) < 200, "{:?}", view.1);
 }

@@ -28,9 +28,11 @@ use crate::{Access, Direction, EngineError, SlotRange, View, pack, stored};
 /// small partitions.
 const PAGE_STEPS: usize = 1 << 16;
 const SEEK_STEPS: usize = 16;
-/// So many keys from catalogues count as one toward a seek.
-const CATALOGUED_PER_STEP: usize = 16;
-/// The partitions that one scan finds. It seeks past one that has more keys than a seek is worth.
+/// A seek opens every run again, and each may have a key of any partition. So it is worth passing over this
+/// much of one partition first, with each key counted as at least [`KEY_BYTES`].
+const BYTES_BEFORE_SEEK: usize = 64 << 10;
+const KEY_BYTES: usize = 256;
+/// The partitions that one scan finds.
 const NAMES_PER_SCAN: usize = 64;
 
 #[derive(Clone, Debug)]
@@ -120,14 +122,8 @@ impl Names {
                 self.found.push_back((partition.prefix(Space::Items), name));
                 within = 0;
             }
-            // Each run's catalogue has the log, and a seek would open them all again.
-            let cost = 1 + value.len() / 1024;
-            (steps, within) = (
-                steps + cost,
-                within + if value.is_empty() { 1 } else { CATALOGUED_PER_STEP * cost },
-            );
-            has_more =
-                within > SEEK_STEPS * CATALOGUED_PER_STEP || self.found.len() == NAMES_PER_SCAN;
+            (steps, within) = (steps + 1 + value.len() / 1024, within + value.len().max(KEY_BYTES));
+            has_more = within > BYTES_BEFORE_SEEK || self.found.len() == NAMES_PER_SCAN;
             Ok(!has_more)
         })?;
         self.range.start = match self.found.back() {

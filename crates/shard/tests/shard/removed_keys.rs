@@ -162,6 +162,13 @@ fn scans_are_right_amid_mass_removals_and_checkpoints() {
                             Checkpoint { shards: vec![frozen], ..Checkpoint::default() };
                         replica.view = replica.engine.commit(checkpoint).unwrap();
                         replica.shard.checkpointed();
+                        let store = replica.engine.store();
+                        if rng.random_ratio(1, 4) {
+                            store.purge(Duration::ZERO);
+                        }
+                        while let Some(mut job) = store.next_job(replica.now - START) {
+                            while !job.step().unwrap().is_last {}
+                        }
                     }
                 },
                 _ => {
