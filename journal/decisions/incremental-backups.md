@@ -21,7 +21,7 @@ Three things would have grown with history, and not with what is new:
   its mark, which may be old. The second was that only a write that takes no version misleads. The model test refuted that at once: setting an age takes a version, and answers with the mark.
   A write whose answer has no new version is now remembered under another kind, and such ids are sent every time.
 - **Old records must be stepped over.** After 16 KiB of one log's old packs the reader seeks to the next log. Short logs are still read whole, so what is read and left out counts toward `--rate`.
-  The engine cannot yet say that a run holds nothing above a position. That would spare those reads, and is the next gain.
+  The engine cannot yet say that a run holds nothing above a position. That would spare those reads, and is the next gain. (It now can: see [landmarks](landmarks.md).)
 
 The counter names a history only if the shard came from there by writes alone. After a recovery it may have lost what the base holds, so the node then sends the shard whole, and says so.
 

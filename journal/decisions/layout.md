@@ -107,5 +107,5 @@ escaped show only when some runs are compacted without the others, which the eng
 ## Left for later
 
 - A restore takes its range from one wider shard. Merging several would need their shard times brought to one origin.
-- The first read after a large drop or a mass expiry of keys steps over what compaction has yet to remove, as it would over tombstones.
+- The first read after a large drop or a mass expiry of keys steps over what compaction has yet to remove, as it would over tombstones. (It turned out to be every read: see [removals](removals.md).)
 - The name of a dropped log or partition stays in its mark.
