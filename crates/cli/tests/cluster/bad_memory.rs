@@ -48,7 +48,8 @@ async fn flip(cluster: &mut Cluster, node: usize) -> usize {
 
 #[tokio::test]
 async fn no_call_returns_a_value_that_was_altered_in_its_leaders_memory() {
-    let mut cluster = Cluster::stopped(3, "checkpoint_interval = '1h'");
+    // If its pause cost a leader its place, nothing would read its altered copy.
+    let mut cluster = Cluster::stopped(3, "checkpoint_interval = '1h'\nsuspect_after = '30s'");
     cluster.found(3, 1).await;
     let (put, append) = (format!("put room key {TRUTH}"), format!("append room log {TRUTH}"));
     let backup = tempfile::tempdir().unwrap();
@@ -60,11 +61,9 @@ async fn no_call_returns_a_value_that_was_altered_in_its_leaders_memory() {
         (&append, "read room log", TRUTH),
         (&append, &back_up, ""),
     ];
-    let leader = cluster.leader_of("room").await;
     for (write, call, expected) in cases {
-        // Only the node that the map prefers gets the lead back, if its pause costs it that.
-        eventually("it leads again", async || cluster.leader_of("room").await == leader).await;
         cluster.run(write).await.text();
+        let leader = cluster.leader_of("room").await;
         let found = |cluster: &Cluster| {
             cluster
                 .nodes()
@@ -77,7 +76,7 @@ async fn no_call_returns_a_value_that_was_altered_in_its_leaders_memory() {
         let answer = cluster.run(call).await.text();
         assert!(answer.contains(expected) && !answer.contains("5815162342"), "{call}: {answer}");
         eventually("it is found and refilled", async || {
-            // The pause may have cost it the lead, and then it is found once that has come back.
+            // The call may not have read the copy that was altered.
             cluster.run("scan room").await.text();
             cluster.run("read room log").await.text();
             cluster.metric(leader, "flotilla_snapshots_installed_total").await > installed
