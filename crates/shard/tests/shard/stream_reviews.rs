@@ -191,19 +191,21 @@ fn replicas_agree_on_each_step_of_a_review_whatever_garbage_they_hold_and_whiche
         let mut room = Replica::in_memory();
         room.clock_error_ms = HOUR_MS;
         for log in (0..20_000).map(|number| Bytes::from(format!("{number:05}"))) {
-            room.write(Mutation::Trim { log, before: 1 });
+            let position = room.write(Mutation::Append { log: log.clone(), record: Bytes::new() });
+            room.write(Mutation::Trim { log, before: position + 1 });
         }
         room.write(Mutation::DropPartition);
         (0..300).for_each(|number| make_dated(&mut room, &format!("{:05}", 70 * number), MINUTE));
-        room.checkpoint();
         room.clock_error_ms = 0;
         room.wait(2 * MINUTE);
         room
     });
     MOVES[3](&mut rooms[1]);
-    let mut steps = 0;
+    let (mut steps, mut would_differ) = (0, false);
     while rooms[0].shard.awaits_review() {
-        let step = rooms[steps / 2 % 2].shard.next_review(FormatVersion::V7);
+        let own = rooms.each_ref().map(|room| room.shard.next_review(FormatVersion::V7));
+        would_differ |= own[0].fingerprint() != own[1].fingerprint();
+        let step = &own[steps / 2 % 2];
         let digests = rooms.each_mut().map(|room| {
             room.propose(step.clone()).unwrap();
             room.shard.snapshot(&room.view).digest().unwrap()
@@ -211,7 +213,7 @@ fn replicas_agree_on_each_step_of_a_review_whatever_garbage_they_hold_and_whiche
         assert_eq!(digests[0], digests[1], "after step {steps}");
         steps += 1;
     }
-    assert!(steps > 2);
+    assert!(steps > 2 && would_differ);
     rooms[0].wait(2 * MINUTE);
     assert!((0..300).all(|number| lives(&rooms[0], &format!("{:05}", 70 * number))));
 }
