@@ -127,6 +127,12 @@ impl Caller {
         Ok(pass)
     }
 
+    /// That of a client's certificate, if it covers any data.
+    pub fn pass_for_data(&self) -> Option<Arc<Pass>> {
+        let pass = self.admit(Need::Role(Role::Read), &mut Request::new(())).ok()??;
+        (!self.is_node() && pass.covers_data(Role::Read)).then_some(pass)
+    }
+
     pub fn is_node(&self) -> bool {
         self.peer == Peer::Node
     }

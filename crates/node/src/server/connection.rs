@@ -105,6 +105,7 @@ impl Origin {
 impl Connection {
     pub async fn serve(self, stream: Stream, rounds: &Rounds) -> io::Result<()> {
         let this = Arc::new(self);
+        this.caller.as_ref().and_then(Caller::pass_for_data).inspect(|it| this.slot.welcome(it));
         let mut renamed = Box::pin(this.front.renamed.notified());
         let renamed = async {
             loop {

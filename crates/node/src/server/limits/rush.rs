@@ -1,7 +1,7 @@
 //! Leaves newcomers in the kernel's backlog while those that were let in before them are getting through.
 //!
 //! Were a crowd let in at once, each would push out an earlier one that was nearly done, and all would try again.
-//! So only a few connections may be *under way*, which is from their arrival to their first call with credentials,
+//! So only a few connections may be *under way*, which is from their arrival until they show credentials,
 //! and one more for each that gets that far.
 //!
 //! Anyone can open connections and do nothing, and the backlog cannot tell them from the rest. So the door is held only

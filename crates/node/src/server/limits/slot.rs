@@ -1,6 +1,6 @@
 //! Finds room for one connection and its calls.
 //!
-//! A connection is [provisional](super::provisional) until its first call with credentials for some
+//! A connection is [provisional](super::provisional) until its certificate or a call shows credentials for some
 //! data, and until the node has room for it. Till then its calls for data are refused. Credentials
 //! that cover no data, such as a monitor's, count as none.
 
@@ -117,6 +117,11 @@ impl ConnectionSlot {
     /// so the limit is one that is never reached: the node runs out of room first, and says so.
     pub fn stream_limit(&self) -> u32 {
         self.node.most_calls().max(LEAST_STREAM_LIMIT).try_into().unwrap_or(u32::MAX)
+    }
+
+    /// For a client whose certificate covers some data. Its first call may be two round trips away.
+    pub fn welcome(&self, pass: &Arc<Pass>) {
+        _ = self.establish(Class::CONNECTION, Some(pass));
     }
 
     /// For a call whose credentials have been checked.
