@@ -105,7 +105,10 @@ impl Origin {
 impl Connection {
     pub async fn serve(self, stream: Stream, rounds: &Rounds) -> io::Result<()> {
         let this = Arc::new(self);
-        this.caller.as_ref().and_then(Caller::pass_for_data).inspect(|it| this.slot.welcome(it));
+        match this.caller.as_ref().map(Caller::pass_for_data) {
+            Some(None) => {}
+            pass => this.slot.welcome(pass.flatten().as_ref()),
+        }
         let mut renamed = Box::pin(this.front.renamed.notified());
         let renamed = async {
             loop {

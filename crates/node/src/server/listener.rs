@@ -114,6 +114,8 @@ impl Listener {
         let listener = Arc::new(self);
         let (rush, connections) = (Arc::<Rush>::default(), &listener.connections);
         let mut next = async || {
+            // Each has a first look before the next can push it out.
+            tokio::task::yield_now().await;
             rush.wait(|| connections.most_newcomers()).await;
             let began = Instant::now();
             let (stream, from) = door.accept(connections).await;

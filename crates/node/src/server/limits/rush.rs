@@ -5,7 +5,7 @@
 //! and one more for each that gets that far.
 //!
 //! Anyone can open connections and do nothing, and the backlog cannot tell them from the rest. So the door is held only
-//! while some get through, and for a few seconds in all. After that it stays open until the rush is over, and
+//! while some get through, and beyond a few seconds only if hundreds do in each. After that it stays open until the rush is over, and
 //! [the pool](super::provisional) chooses whom to push out. See journal/decisions/crowds-wait-in-the-backlog.md.
 
 use std::collections::BTreeMap;
@@ -20,8 +20,9 @@ use tokio::time::{Instant, timeout_at};
 const FIRST_WINDOW: usize = 32;
 /// A connection that takes longer no longer counts. If none gets through for as long, the door opens.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// Peers' links wait in the same backlog.
+/// Peers' links wait in the same backlog. So the door is held for only this long, and that much more for each that gets through.
 const LONGEST_HOLD: Duration = Duration::from_secs(3);
+const EARNED_BY_EACH: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub struct Rush {
@@ -98,6 +99,7 @@ impl Newcomer {
     pub fn get_through(&self) {
         let now = Instant::now();
         if let Some(hold) = self.rush.state.lock().hold.as_mut().filter(|it| now < it.until) {
+            hold.at_latest += EARNED_BY_EACH;
             (hold.got_through, hold.until) =
                 (hold.got_through + 1, hold.at_latest.min(now + PATIENCE));
         }
@@ -146,11 +148,11 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn strangers_hold_the_door_for_a_second_and_clients_among_them_for_three() {
+    async fn strangers_hold_the_door_for_a_second_and_clients_among_them_for_a_few() {
         let rush = Arc::default();
         assert_eq!(let_in(&rush, usize::MAX, 0).await.0, PATIENCE);
         assert_eq!(let_in(&rush, usize::MAX, 0).await.0, Duration::ZERO, "it is the same rush");
         sleep(2 * PATIENCE).await;
-        assert_eq!(let_in(&rush, 2, 100).await.0, LONGEST_HOLD);
+        assert!((LONGEST_HOLD..LONGEST_HOLD * 2).contains(&let_in(&rush, 4, 50).await.0));
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A connection is [provisional](super::provisional) until its certificate or a call shows credentials for some
 //! data, and until the node has room for it. Till then its calls for data are refused. Credentials
-//! that cover no data, such as a monitor's, count as none.
+//! that cover no data, such as a monitor's, count as none. A node that is not secured takes every client's word.
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -119,9 +119,10 @@ impl ConnectionSlot {
         self.node.most_calls().max(LEAST_STREAM_LIMIT).try_into().unwrap_or(u32::MAX)
     }
 
-    /// For a client whose certificate covers some data. Its first call may be two round trips away.
-    pub fn welcome(&self, pass: &Arc<Pass>) {
-        _ = self.establish(Class::CONNECTION, Some(pass));
+    /// For a client whose certificate covers some data, or that needs no credentials here. Its first call may be
+    /// two round trips away.
+    pub fn welcome(&self, pass: Option<&Arc<Pass>>) {
+        _ = self.establish(Class::CONNECTION, pass);
     }
 
     /// For a call whose credentials have been checked.
