@@ -101,6 +101,12 @@ where
         }
     }
 
+    /// Starts to load what a poll will need. Returns its socket and its service, for their owner to do the same.
+    pub fn prefetch(&self) -> (&T, &S) {
+        self.session.prefetch();
+        (&self.socket, &self.session.service)
+    }
+
     /// Gives the call an extra turn, if it is still a row. That may have no room. Poll the connection afterwards.
     pub fn visit_row(
         &mut self,

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
+use flotilla_types::prefetch::prefetch;
 use smallvec::SmallVec;
 
 use crate::frame::{Code, Violation};
@@ -36,10 +36,15 @@ const STATIC_TABLE: [(&str, &str); 61] = [
 /// Most names, values and blocks need no allocation.
 pub type Text = SmallVec<[u8; 128]>;
 
+/// One byte can stand for a long name, so a block could otherwise have megabytes copied. No honest one comes near this.
+const MOST_INSERTED_BYTES: usize = 64 * TABLE_BYTES;
+
+/// Its name, and then its value, lie in the decoder's text.
+#[derive(Clone, Copy)]
 struct Field {
-    name: Bytes,
-    /// Some clients put each call's timeout in the table.
-    value: SmallVec<[u8; 24]>,
+    start: u16,
+    name_bytes: u16,
+    value_bytes: u16,
 }
 
 /// Of a field, as both the table and the limit on a list of headers count it.
@@ -50,13 +55,15 @@ pub fn size(name: &[u8], value: &[u8]) -> usize {
 pub struct Decoder {
     /// Newest first.
     table: VecDeque<Field>,
+    /// Oldest first, in one piece, since a quiet connection's table has left the cache by its next call.
+    text: Vec<u8>,
     bytes: usize,
     limit_bytes: usize,
 }
 
 impl Default for Decoder {
     fn default() -> Decoder {
-        Decoder { table: VecDeque::new(), bytes: 0, limit_bytes: TABLE_BYTES }
+        Decoder { table: VecDeque::new(), text: Vec::new(), bytes: 0, limit_bytes: TABLE_BYTES }
     }
 }
 
@@ -79,9 +86,10 @@ impl Decoder {
         let input = &mut block;
         while let Some(0x20..0x40) = input.first() {
             self.limit_bytes = integer(input, 5).filter(|&bytes| bytes <= TABLE_BYTES)?;
-            self.evict();
+            self.evict(0);
         }
         let (mut name_text, mut value_text) = (Text::new(), Text::new());
+        let mut inserted_bytes = 0;
         while let Some(&first) = input.first() {
             let (is_kept, index) = match first {
                 0x80.. => {
@@ -97,39 +105,59 @@ impl Decoder {
             let value = string(input, &mut value_text)?;
             deliver(name, value);
             if is_kept {
-                // One byte can stand for a long name, so that is shared and not copied.
-                let name = self
-                    .entry(index)
-                    .map_or_else(|| Bytes::copy_from_slice(name), |it| it.name.clone());
-                self.insert(Field { name, value: value.into() });
+                inserted_bytes += size(name, value);
+                (inserted_bytes <= MOST_INSERTED_BYTES).then_some(())?;
+                self.insert(&Text::from_slice(name), value);
             }
         }
         Some(())
     }
 
+    pub fn prefetch(&self) {
+        prefetch(self.table.as_slices().0);
+        prefetch(&self.text[..self.text.len().min(512)]);
+    }
+
     #[inline]
     fn get(&self, index: usize) -> Option<(&[u8], &[u8])> {
-        match STATIC_TABLE.get(index.checked_sub(1)?) {
-            Some((name, value)) => Some((name.as_bytes(), value.as_bytes())),
-            None => self.entry(index).map(|field| (&field.name[..], &field.value[..])),
+        if let Some((name, value)) = STATIC_TABLE.get(index.checked_sub(1)?) {
+            return Some((name.as_bytes(), value.as_bytes()));
         }
+        self.table.get(index - 1 - STATIC_TABLE.len()).map(|field| field.within(&self.text))
     }
 
+    fn insert(&mut self, name: &[u8], value: &[u8]) {
+        self.evict(size(name, value));
+        if size(name, value) > self.limit_bytes {
+            return;
+        }
+        // What has been evicted is cut off once it is half of the text, so that stays within twice the table.
+        let evicted = self.table.back().map_or(self.text.len(), |oldest| oldest.start.into());
+        if 2 * evicted >= self.text.len() {
+            self.text.drain(..evicted);
+            self.table.iter_mut().for_each(|field| field.start -= evicted as u16);
+        }
+        let [start, name_bytes, value_bytes] = [&self.text, name, value].map(|it| it.len() as u16);
+        self.table.push_front(Field { start, name_bytes, value_bytes });
+        self.text.extend_from_slice(name);
+        self.text.extend_from_slice(value);
+        self.bytes += size(name, value);
+    }
+
+    /// Until there is `room`, or nothing is left.
+    fn evict(&mut self, room: usize) {
+        while let Some(oldest) = self.table.pop_back_if(|_| self.bytes + room > self.limit_bytes) {
+            let (name, value) = oldest.within(&self.text);
+            self.bytes -= size(name, value);
+        }
+    }
+}
+
+impl Field {
     #[inline]
-    fn entry(&self, index: usize) -> Option<&Field> {
-        self.table.get(index.checked_sub(1 + STATIC_TABLE.len())?)
-    }
-
-    fn insert(&mut self, field: Field) {
-        self.bytes += size(&field.name, &field.value);
-        self.table.push_front(field);
-        self.evict();
-    }
-
-    fn evict(&mut self) {
-        while let Some(oldest) = self.table.pop_back_if(|_| self.bytes > self.limit_bytes) {
-            self.bytes -= size(&oldest.name, &oldest.value);
-        }
+    fn within(self, text: &[u8]) -> (&[u8], &[u8]) {
+        let (name, rest) = text[self.start.into()..].split_at(self.name_bytes.into());
+        (name, &rest[..self.value_bytes.into()])
     }
 }
 
@@ -241,6 +269,31 @@ mod tests {
             decode(decoder, &[b"\x3f\xe1\x1f", &block[..]].concat()).unwrap();
             assert_eq!((decoder.table.len(), decoder.bytes), (fields, 32 * fields));
         }
+    }
+
+    #[test]
+    fn the_newest_entries_are_found_however_many_have_come_and_gone() {
+        let (decoder, value) =
+            (&mut Decoder::default(), |it: usize| it.to_string().repeat(it % 40));
+        decode(decoder, b"\x40\x04name\0").unwrap();
+        for number in 1..2000 {
+            // Its name is that of the newest entry.
+            let mut entry = Text::new();
+            encode(b"", value(number).as_bytes(), &mut entry);
+            decode(decoder, &[&[0x7e], &entry[2..]].concat()).unwrap();
+            let both = format!("name={} name={} ", value(number), value(number - 1));
+            assert_eq!(decode(decoder, b"\xbe\xbf"), Some(both));
+            assert!(decoder.text.len() <= 2 * TABLE_BYTES);
+        }
+    }
+
+    #[test]
+    fn a_block_cannot_have_a_long_name_copied_without_end() {
+        let (decoder, mut entry) = (&mut Decoder::default(), Text::new());
+        encode(&[b'x'; 4000], b"", &mut entry);
+        entry[0] = 0x40;
+        decode(decoder, &[&entry[..], &b"\x7e\0".repeat(50)].concat()).unwrap();
+        assert_eq!(decode(decoder, &b"\x7e\0".repeat(100)), None);
     }
 
     #[test]

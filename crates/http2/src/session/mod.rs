@@ -11,6 +11,7 @@ use std::task::{Context, Wake};
 use std::time::Duration;
 
 use bytes::Buf;
+use flotilla_types::prefetch::prefetch;
 use foldhash::HashMap;
 use tokio::time::Instant;
 
@@ -127,6 +128,11 @@ impl<S: Service> Session<S> {
             limits,
             service,
         }
+    }
+
+    pub fn prefetch(&self) {
+        prefetch(&*self.agenda);
+        self.decoder.prefetch();
     }
 
     /// Asks the client to finish its calls and go.

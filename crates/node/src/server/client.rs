@@ -9,6 +9,7 @@ use std::time::Duration;
 use flotilla_http2::{Glance, Incoming, Refusal, Service, Start, Turn};
 use flotilla_multiraft::admission::Permit;
 use flotilla_proto::status_from_error;
+use flotilla_types::prefetch::{Reach, prefetch};
 use futures::future::BoxFuture;
 use hyper::{Request, Response};
 use smallvec::SmallVec;
@@ -29,7 +30,7 @@ pub struct Client {
     connection: Arc<Connection>,
     screen: Screen,
     /// The oldest first.
-    remembered: Vec<(Signature, Arc<Terms>)>,
+    remembered: Vec<(Box<[u8]>, Arc<Terms>)>,
     /// See [`Round::follow_map`].
     map: u64,
 }
@@ -82,6 +83,23 @@ impl Client {
         Client { connection, screen, remembered: Vec::new(), map: 0 }
     }
 
+    pub fn prefetch(&self, reach: Reach) {
+        match reach {
+            Reach::Near => {
+                prefetch(&*self.connection);
+                prefetch(&self.remembered[..self.remembered.len().min(2)]);
+            }
+            Reach::Far => {
+                prefetch(&*self.connection.slot);
+                prefetch(&*self.connection.account);
+                for (signature, terms) in self.remembered.iter().take(2) {
+                    prefetch(&**signature);
+                    prefetch(&**terms);
+                }
+            }
+        }
+    }
+
     fn begin_unary(
         &mut self,
         kind: Kind,
@@ -121,7 +139,7 @@ impl Client {
         let terms = Arc::new(terms);
         if !signature.spilled() {
             self.remembered.drain(..self.remembered.len().saturating_sub(MOST_REMEMBERED - 1));
-            self.remembered.push((signature, terms.clone()));
+            self.remembered.push((signature[..].into(), terms.clone()));
         }
         terms
     }

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering::AcqRel};
 use std::task::{Context, Poll, Wake, Waker};
 
 use flotilla_http2::Turn;
+use flotilla_types::prefetch::{Reach, prefetch};
 use parking_lot::Mutex;
 use slab::Slab;
 use tokio::runtime::Handle;
@@ -112,6 +113,7 @@ impl Owner {
         self.collect_woken(context.waker());
         for _ in 0..CONNECTIONS_PER_ROUND {
             let Some(place) = self.due.pop_front() else { break };
+            self.prefetch_next();
             self.poll_connection(place);
         }
         self.round.submit();
@@ -177,6 +179,21 @@ impl Owner {
         owned.http2.visit_row(address.stream, |_, row, turn| visit(row, &mut self.round, turn));
         if !std::mem::replace(&mut owned.is_due, true) {
             self.due.push_front(place);
+        }
+    }
+
+    /// A quiet connection has left the cache by its next call. Each step needs what the one before has fetched.
+    fn prefetch_next(&self) {
+        let ahead = |places| self.connections.get(*self.due.get(places)?);
+        if let Some(owned) = ahead(2) {
+            prefetch(&*owned.http2);
+            prefetch(&*owned.bell);
+        }
+        for (owned, reach) in [(ahead(1), Reach::Near), (ahead(0), Reach::Far)] {
+            if let Some((socket, client)) = owned.map(|it| it.http2.prefetch()) {
+                socket.prefetch();
+                client.prefetch(reach);
+            }
         }
     }
 

@@ -10,6 +10,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use flotilla_security::Stream;
+use flotilla_types::prefetch::prefetch;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Sleep, sleep};
 
@@ -28,6 +29,12 @@ pub struct ReadLimited {
 impl ReadLimited {
     pub fn new(stream: Stream, slot: Arc<ConnectionSlot>) -> ReadLimited {
         ReadLimited { stream, slot: Some(slot), grace: None }
+    }
+
+    pub fn prefetch(&self) {
+        if let Stream::Right(tls) = &self.stream {
+            prefetch(&**tls);
+        }
     }
 }
 
