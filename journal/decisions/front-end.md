@@ -1,6 +1,6 @@
 # The front end passes bytes, and works in rounds
 
-Who parses a plain call is superseded by [parsing once](parsing-once.md).
+Who parses a plain call is superseded by [parsing once](parsing-once.md), and how calls reach a worker by [calls as rows](calls-as-rows.md).
 
 The design study put the front end at 7.2 us for a `chat` write and its read, and at over 20 when messages hold one or two calls.
 It blamed objects that one thread allocates and another frees, and wake-ups and system calls for each message. Its budget was 3.6 us.

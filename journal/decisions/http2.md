@@ -1,5 +1,7 @@
 # An HTTP/2 server of our own
 
+Its task for each connection, and its future for each call, are superseded by [calls as rows](calls-as-rows.md).
+
 With 1,000 separate clients each call has a frame, a read and a write to itself. The front end then cost 55 to 71 µs for a `chat` write
 and its read, in a flat profile, and [tuning it](front-end.md) had gained nothing. In hyper a call is a task of its own. Its bytes pass
 from the connection's task through `h2`'s queues to that task, and back the same way. With so many connections, nearly every object on

@@ -1,0 +1,36 @@
+# A crowd waits in the backlog
+
+It goes on from [the crowd that kept itself out](../bugs/crowd-of-clients-kept-each-other-out.md).
+
+## The problem
+
+Of 1,000 Go clients that started together beside an idle cluster with no TLS, on two shared cores, 290 to 420 ever wrote, after about 40,000 connections. A node of 512 MiB keeps 128 provisional connections, and each newcomer pushed out the oldest, which was the nearest to done.
+Backoff in the clients alone brought that to 456.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Never push out a young connection | Strangers who hold 128 idle ones, and fill the backlog with more, would delay everybody by half a minute. The backlog has no idea of addresses |
+| Wait while most connections that leave the pool have shown credentials | A stranger who closes each of its own just in time is never pushed out, and so is never noticed. Counting those as failures makes every health probe one |
+| Charge a provisional connection less than 1 MiB | Nobody has shown that a hostile one holds less, and a small node would still be short |
+| **A window that grows as connections get through, and a limit on how long the door is held** | Chosen |
+
+The window begins at 32, and each connection that shows credentials frees its place and adds one. Each also earns two [rights of way](../bugs/crowd-of-clients-kept-each-other-out.md), so in an honest crowd the newcomers that it lets in wait for no turn at the handshake.
+The door opens if none gets through for a second, or after 3 s and 5 ms for each that has. It then stays open until the rush is over, and the pool chooses by address as before.
+
+**The cost:** strangers can delay new connections by a second at the start of each flood, and a peer's new link waits behind an honest crowd.
+
+## What failed
+
+**The window alone made it worse: 43 of the 1,000 wrote,** in one run on a busy machine. The cause was not traced. The likely one is that starved clients took seconds between their first bytes and their first call,
+so the door opened on a backlog full of dials that had been given up. Three changes followed, together, after which all 1,000 wrote:
+
+- A connection gets room of its own as soon as it is known to deserve it, and not at its first call. That is at its first byte on a node that is not secured, and at the end of its handshake if its certificate covers some data.
+- The limit on holding the door grows with each that gets through. It was a fixed 3 s.
+- The listener yields after each connection, so that one whose bytes are waiting is looked at before the next can push it out.
+
+## Resuming TLS sessions
+
+Not built. A crowd that starts together has no tickets, and a node that restarts has forgotten its keys for them, so neither case that hurts would gain. Most of a handshake's cost turned out to be the curve, which has been changed.
+A resumed session would also skip the check of its certificate against the files as they are now.
