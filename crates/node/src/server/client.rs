@@ -9,6 +9,7 @@ use std::time::Duration;
 use flotilla_http2::{Glance, Incoming, Refusal, Service, Start, Turn};
 use flotilla_multiraft::admission::Permit;
 use flotilla_proto::status_from_error;
+use flotilla_security::Role;
 use flotilla_types::prefetch::{Reach, prefetch};
 use futures::future::BoxFuture;
 use hyper::{Request, Response};
@@ -137,7 +138,9 @@ impl Client {
 
     fn remember(&mut self, signature: Signature, terms: Terms) -> Arc<Terms> {
         let terms = Arc::new(terms);
-        if !signature.spilled() {
+        // Each call of a user with no data must be counted, and charged as a stranger's.
+        let has_data = terms.context.pass.as_ref().is_none_or(|it| it.covers_data(Role::Read));
+        if has_data && !signature.spilled() {
             self.remembered.drain(..self.remembered.len().saturating_sub(MOST_REMEMBERED - 1));
             self.remembered.push((signature[..].into(), terms.clone()));
         }

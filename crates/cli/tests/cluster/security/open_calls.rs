@@ -165,6 +165,10 @@ async fn a_user_who_may_see_no_data_cannot_fill_a_node_with_calls() {
         flush(&channel).await;
     }
     assert_node_serves(&secured).await;
+    // It has only a stranger's room, which is far less than a user's.
+    let writer = secured.stub(&secured.token(&secured.writer), 0);
+    let follow = async |_| writer.clone().follow(patiently(follow("chat/a"))).await.unwrap();
+    join_all((0..200).map(follow)).await;
 }
 
 #[tokio::test]
