@@ -144,6 +144,8 @@ impl Sheddable {
     pub fn of(path: &str, pass: Option<&Pass>) -> Sheddable {
         let only_reads = matches!(Need::of_grpc(path), Need::Nothing | Need::Role(Role::Read))
             && path != "/flotilla.v1.Store/Stream";
+        // A member of a group needs the right to write, but is sent only changes, which it can ask for again.
+        let only_reads = only_reads || path == "/flotilla.v1.Groups/Consume";
         if only_reads { Sheddable::Yes } else { Sheddable::for_outcomes(pass) }
     }
 
@@ -328,7 +330,8 @@ mod tests {
     #[test]
     fn every_public_methods_answers_can_be_refused_unless_they_are_outcomes_or_backups() {
         let kept = "Put Delete Increment Append Trim SetMaxAge Batch BatchIf Stream ChangeNodes SetMaxAges \
-                    ConfirmMaxAges Purge GiveUpDamage FinalizeUpgrade Hold Release Export ExportSince Completed Import";
+                    ConfirmMaxAges Purge GiveUpDamage FinalizeUpgrade Hold Release Export ExportSince Completed Import \
+                    WriteMany ResetGroup DeleteGroup Rebalance SetRacks";
         let schema: prost_types::FileDescriptorSet =
             prost::Message::decode(flotilla_proto::DESCRIPTOR_SET).unwrap();
         let public = schema.file.iter().filter(|it| it.package() == "flotilla.v1");
