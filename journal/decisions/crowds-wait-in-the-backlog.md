@@ -34,3 +34,9 @@ so the door opened on a backlog full of dials that had been given up. Three chan
 
 Not built. A crowd that starts together has no tickets, and a node that restarts has forgotten its keys for them, so neither case that hurts would gain. Most of a handshake's cost turned out to be the curve, which has been changed.
 A resumed session would also skip the check of its certificate against the files as they are now.
+
+## What is left
+
+`crowd-connects-slowly` stays, for crowds that are far away. Of 500 clients at 400 ms from a node of 128 MiB, 124 got in within 5 s, in one run on a busy machine.
+By reading, such a node has 96 under way, so it lets in 240 a second. A client gives up a dial after 2 s, so once the backlog is longer than that, it holds mostly dials that are about to be given up.
+Two things would help, and neither was built. A connection that is still in its handshake holds perhaps 200 KiB and not 1 MiB, so several times as many could be under way. And a client whose connection has been accepted by the kernel could wait longer.
