@@ -47,7 +47,7 @@ fn seeds() -> Vec<Vec<u8>> {
     let (mut cluster, mut seeds) = (Cluster::default(), Vec::new());
     for _ in 0..STEPS {
         cluster.advance(&mut |_, payload| {
-            let header = frame::header(std::slice::from_ref(&payload));
+            let header = frame::header(std::slice::from_ref(&payload), seeds.len() % 2 == 0);
             seeds.push([&opening[..], &header, &payload].concat());
             payload
         });
