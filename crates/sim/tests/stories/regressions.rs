@@ -2,6 +2,7 @@
 //!
 //! Where the bug was a race, the story is told once for each of many moments.
 
+use flotilla_multiraft::StopReason;
 use flotilla_sim::{Change, Fault, Rare, Restore, Seed, Shape, Sim, WriteNo, ms, secs};
 use flotilla_types::{Mutation, NodeId, Query, ShardId};
 
@@ -481,4 +482,28 @@ fn a_leader_and_a_lagging_follower_do_not_keep_each_other_ticking() {
     let each = (visits(sim) - before) / led;
     // A tick a second, and a few answers.
     assert!(each < 50, "{each} visits to each leader in 30 s");
+}
+
+/// Otherwise both of the other voters are needed, and one of them waits for its own lost self if it reboots.
+#[test]
+fn a_refilled_replica_replaces_its_lost_self_before_a_damaged_voter_that_is_leaving() {
+    for swaps_roles in [false, true] {
+        tell(Shape::plain(4, 1), |sim| {
+            let [leader, one, other] = cast(sim, ROOM);
+            let (damaged, emptied) = if swaps_roles { (other, one) } else { (one, other) };
+            append(sim, ROOM, "kept");
+            let newcomer = sim.nodes().into_iter().find(|it| ![leader, one, other].contains(it));
+            sim.inject(Fault::Kill(newcomer.unwrap()));
+            sim.inject(Fault::SlowCatchUp(damaged, secs(10_000)));
+            sim.spoil(damaged, ROOM, StopReason::Damaged);
+            sim.stop_replica(damaged, ROOM, StopReason::Damaged);
+            assert!(sim.change(Change::Leave(damaged)));
+            let wipe = sim.inject(Fault::Wipe(emptied));
+            sim.heal(&wipe);
+            let voters = |sim: &Sim| sim.host(leader).unwrap().shard_report(ROOM).unwrap().voters;
+            assert!(sim.run_until(ms(1) / 50, secs(10), |sim| voters(sim).len() == 4));
+            assert!(sim.run_until(ms(1) / 50, secs(10), |sim| voters(sim).len() == 3));
+            assert!(voters(sim).contains(&damaged), "{:?}", voters(sim));
+        });
+    }
 }

@@ -252,8 +252,10 @@ fn next_swap(group: Group, lead: &Leadership, doubts: &Doubts, env: &Env) -> Opt
     let voters = current.voters().count() + usize::from(promote.is_some());
     let makes_room =
         |it: &Member| promote.is_some_and(|new| share_a_rack(new.node, it.id.node, env));
-    let least_useful =
-        unwanted().min_by_key(|it| (is_complete(it), !makes_room(it))).map(|it| it.id);
+    // A damaged voter still counts toward a majority, and a lost one never will.
+    let least_useful = unwanted()
+        .min_by_key(|it| (!env.has_lost(it), is_complete(it), !makes_room(it)))
+        .map(|it| it.id);
     let demote = least_useful.filter(|_| voters > env.target(group.shard).len());
     promote.or(demote)?;
     let joint = current.entering_joint(promote, demote);
