@@ -312,6 +312,10 @@ impl Client {
     /// Use it only for an id that is new, or whose earlier calls all ended as not applied. With any other,
     /// the write could take effect twice.
     pub async fn write_or_redate(&self, write: &mut Write) -> Result<Written, Error> {
+        self.send_or_redate(write).await.map_err(Error::plain)
+    }
+
+    pub(crate) async fn send_or_redate(&self, write: &mut Write) -> Result<Written, Error> {
         let deadline = Instant::now() + self.timeout();
         let mut outcome = self.send(write.clone()).await;
         for _ in 0..MOST_NEW_IDS {
@@ -320,7 +324,7 @@ impl Client {
             let again = timeout_at(deadline, self.send(write.clone()));
             outcome = again.await.unwrap_or(Err(Error::Interrupted));
         }
-        outcome.map_err(Error::plain)
+        outcome
     }
 
     pub(crate) async fn send(&self, write: Write) -> Result<Written, Error> {

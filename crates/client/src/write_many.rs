@@ -1,12 +1,13 @@
 //! Many independent writes, which share the pipeline's messages.
 
 use flotilla_types::{Error, Write, Written};
-use futures::StreamExt;
+use futures::stream::{FuturesUnordered, StreamExt};
 
 use crate::Client;
 
-/// Far below what a client may have pending, so that no write is refused for being one of many.
 const WRITES_AT_ONCE: usize = 4096;
+/// It takes at most one such part of what a client may have pending, so that no write is refused for being one of many.
+const PARTS: usize = 8;
 
 /// One write of [`Client::write_many`].
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -24,22 +25,49 @@ impl Client {
         &self,
         writes: impl IntoIterator<Item = Write>,
     ) -> Vec<Result<Written, FailedWrite>> {
-        let send = |(index, write): (usize, Write)| async move {
-            let is_one_step = write.guards.len() + write.mutations.len() == 1;
-            let failed = |error: Error| {
-                let step = match error {
-                    Error::GuardFailed { guard: step, .. } | Error::AtStep { step, .. } => {
-                        Some(step)
-                    }
-                    _ => (is_one_step && error.is_recorded()).then_some(0),
-                };
-                FailedWrite { error: error.plain(), step }
-            };
-            (index, self.send(write).await.map_err(failed))
-        };
-        let writes = futures::stream::iter(writes).enumerate().map(send);
-        let mut outcomes: Vec<_> = writes.buffer_unordered(WRITES_AT_ONCE).collect().await;
+        let mut writes = Vec::from_iter(writes.into_iter().map(|it| (it, false)));
+        self.write_many_or_redate(&mut writes).await
+    }
+
+    /// Likewise, but each that comes with `true` is applied as by [`Client::write_or_redate`].
+    pub async fn write_many_or_redate(
+        &self,
+        writes: &mut [(Write, bool)],
+    ) -> Vec<Result<Written, FailedWrite>> {
+        let most = (self.options.max_pending_calls / PARTS).min(WRITES_AT_ONCE);
+        let most_bytes = self.options.max_pending_bytes / PARTS;
+        let (mut running, mut running_bytes) = (FuturesUnordered::new(), 0);
+        let mut outcomes = Vec::with_capacity(writes.len());
+        for (index, (write, may_redate)) in writes.iter_mut().enumerate() {
+            let bytes = write.partition.len() + write.byte_count();
+            while (running.len() >= most || running_bytes + bytes > most_bytes)
+                && let Some((outcome, bytes)) = running.next().await
+            {
+                outcomes.push(outcome);
+                running_bytes -= bytes;
+            }
+            running_bytes += bytes;
+            running.push(async move { ((index, self.write_one(write, *may_redate).await), bytes) });
+        }
+        while let Some((outcome, _)) = running.next().await {
+            outcomes.push(outcome);
+        }
         outcomes.sort_unstable_by_key(|it| it.0);
         outcomes.into_iter().map(|it| it.1).collect()
+    }
+
+    async fn write_one(&self, write: &mut Write, may_redate: bool) -> Result<Written, FailedWrite> {
+        let outcome = match may_redate {
+            true => self.send_or_redate(write).await,
+            false => self.send(write.clone()).await,
+        };
+        outcome.map_err(|error| {
+            let is_one_step = write.guards.len() + write.mutations.len() == 1;
+            let step = match error {
+                Error::GuardFailed { guard: step, .. } | Error::AtStep { step, .. } => Some(step),
+                _ => (is_one_step && error.is_recorded()).then_some(0),
+            };
+            FailedWrite { error: error.plain(), step }
+        })
     }
 }

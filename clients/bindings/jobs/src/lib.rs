@@ -175,7 +175,7 @@ impl Shared {
         match task {
             Task::Write((write, _)) => failed(Some(write.id)),
             Task::WriteMany(all) => {
-                Outcome::Many(all.iter().map(|it| failed(Some(it.id))).collect())
+                Outcome::Many(all.iter().map(|it| failed(Some(it.0.id))).collect())
             }
             _ => failed(None),
         }
@@ -210,8 +210,8 @@ impl Shared {
             Task::Write((write, true)) => Outcome::Written(client.write_or_redate(write).await?),
             Task::Write((write, false)) => Outcome::Written(client.write(write.clone()).await?),
             Task::WriteMany(writes) => {
-                let outcomes = Box::pin(client.write_many(writes.clone())).await.into_iter();
-                let each = outcomes.zip(writes).map(|(outcome, write)| match outcome {
+                let outcomes = Box::pin(client.write_many_or_redate(writes)).await.into_iter();
+                let each = outcomes.zip(writes).map(|(outcome, (write, _))| match outcome {
                     Ok(written) => Outcome::Written(written),
                     Err(FailedWrite { error, step }) => {
                         Outcome::Failed(Failure { step, ..Failure::from(error).of(Some(write.id)) })

@@ -13,7 +13,7 @@ pub enum Task {
     Connect(Vec<String>, Settings),
     /// With whether its id was made here, and so may be replaced.
     Write((Write, bool)),
-    WriteMany(Vec<Write>),
+    WriteMany(Vec<(Write, bool)>),
     Read(Query),
     ReadMany(Vec<Query>),
     Subscribe(Subscription),

@@ -143,7 +143,11 @@ async fn a_shipped_client_writes_though_every_nodes_clock_has_always_been_wrong(
         cluster.fake_clocks();
         crate::harness::faketime::set_offset(&cluster.clock_file(0), seconds);
         cluster.found(1, 1).await;
-        assert_eq!(cluster.client().await.increment("room", "count", 1).await, Ok(1));
+        let client = cluster.client().await;
+        assert_eq!(client.increment("room", "count", 1).await, Ok(1));
+        let mut writes = [true, false].map(|it| (crate::harness::append("room", "hello"), it));
+        let outcomes = client.write_many_or_redate(&mut writes).await;
+        assert!(matches!(outcomes[..], [Ok(_), Err(_)]), "{outcomes:?}");
         cluster.run("put room topic boats").await.text();
     }
 }

@@ -1,6 +1,8 @@
 //! Independent batches for many partitions go in one call, and each has its own id and outcome.
 
-use flotilla_client::{Condition, Error, FailedWrite, Guard, Mutation, RequestId, Write};
+use flotilla_client::{
+    Client, Condition, Error, FailedWrite, Guard, Mutation, Options, RequestId, Write,
+};
 use flotilla_proto::v1::store_client::StoreClient;
 use flotilla_proto::v1::{self, reply};
 use tonic::Code;
@@ -103,4 +105,17 @@ async fn a_call_past_its_limits_changes_nothing_and_a_bad_write_fails_alone() {
     let is_invalid = |it: &v1::Reply| matches!(&it.result, Some(reply::Result::Error(it)) if it.reason() == v1::error::Reason::Invalid);
     assert_eq!(Vec::from_iter(replies.iter().map(is_invalid)), [true, true, false]);
     assert_eq!(cluster.client().await.get("room", "n").await.unwrap().unwrap().value, "1");
+}
+
+#[tokio::test]
+async fn more_writes_and_bytes_than_a_client_may_have_pending_wait_their_turn() {
+    let cluster = new_cluster(1, 4).await;
+    let options =
+        Options { max_pending_calls: 100, max_pending_bytes: 1 << 20, ..Options::default() };
+    let client = Client::connect(&cluster.addrs(), options).await.unwrap();
+    for (count, bytes) in [(500, 1), (30, 200_000)] {
+        let put = [Mutation::Put { key: "key".into(), value: vec![0; bytes].into() }];
+        let outcomes = client.write_many((0..count).map(|room| batch(room, &[], &put))).await;
+        assert_eq!(outcomes.iter().filter(|it| it.is_ok()).count(), count);
+    }
 }

@@ -32,7 +32,7 @@ pub fn decode(bytes: Bytes) -> Result<Task, Error> {
             job.flag()?,
         )?,
         7 => Task::Next(job.int()?),
-        8 => Task::WriteMany(job.list(|it| Ok(it.write()?.0))?),
+        8 => Task::WriteMany(job.list(Job::write)?),
         9 => Task::Join(job.text()?, job.group_options()?),
         10 => Task::Tell(job.int()?, Word::Acknowledge(job.int()?)),
         11 => Task::Tell(job.int()?, Word::Renew(job.int()?)),
