@@ -3,7 +3,7 @@
 On a node of 36 GB, the latest ten records of a room that was not in memory took 6.9 reads and 183 µs. Under `chat-steady`, lookups went from 0.65 to 4.6 µs a write in 25 minutes.
 We wanted 2 reads and 35 µs, no drift, and no more bytes written than before. **The first and the last of those conflict while writes go on,** and the table below is the price list.
 
-Figures are from `crates/shard/examples/aging.rs`, once each. It scales a node down and runs in simulated time, so its counts repeat. Its CPU times were taken on an overloaded machine, and only show direction.
+Figures are from `crates/shard/examples/aging`, once each. It scales a node down and runs in simulated time, so its counts repeat. Its CPU times were taken on an overloaded machine, and only show direction.
 It reproduces the problem: 7.0 reads after the fill, and 8.3 once the store has grown by half.
 
 ## Why seven

@@ -26,6 +26,8 @@ pub struct Access<'a> {
     /// A scan that names no group is after the groups that there are. In a [catalogued](crate::Family::catalogued)
     /// family it may visit as little as one key of each, with an empty value.
     pub wants_only_groups: bool,
+    /// A scan is given the [outline](crate::Sealer::outline) of each sealed value in its place, and reads no chunk.
+    pub wants_outlines: bool,
     /// Counts the deletions that a scan passes over, as it does. Its visitor may add the garbage that it is given.
     /// All that it gains meanwhile goes toward the price of a compaction.
     pub removed: Option<&'a AtomicUsize>,
@@ -38,6 +40,11 @@ pub trait BlockCache: Sync {
 
     /// `block` may lie in a much larger buffer.
     fn offer(&self, id: BlockId, block: &Bytes);
+
+    /// The same for a sealed value.
+    fn offer_chunk(&self, id: BlockId, value: &Bytes) {
+        self.offer(id, value);
+    }
 }
 
 /// No other contents ever have the same.

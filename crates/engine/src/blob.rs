@@ -32,11 +32,32 @@ pub(crate) struct Blob {
     copies: SmallVec<[Extent; 1]>,
 }
 
-fn checksum(id: u64, offset: usize, contents: &[u8]) -> [u8; CHECKSUM_BYTES] {
+pub(crate) fn checksum(id: u64, offset: usize, contents: &[u8]) -> [u8; CHECKSUM_BYTES] {
     let seed = xxh3_64_with_seed(&(offset as u64).to_le_bytes(), id);
     let mut hasher = crc32fast::Hasher::new_with_initial(seed as u32);
     hasher.update(contents);
     hasher.finalize().to_le_bytes()
+}
+
+/// The contents of the block at `place`, if it is whole in what was `read` from `offset` on.
+pub(crate) fn checked(
+    id: u64,
+    place: &Range<usize>,
+    (offset, read): (usize, &Bytes),
+) -> Option<Bytes> {
+    let block = read.get(place.start - offset..place.end - offset)?;
+    let (contents, sum) = block.split_last_chunk()?;
+    (*sum == checksum(id, place.start, contents)).then(|| read.slice_ref(contents))
+}
+
+/// For a block that fails its checksum, or that the disk has refused as `unreadable`.
+pub(crate) fn bad_block(id: u64, file: &str, at: u64, unreadable: Option<Box<Damage>>) -> Error {
+    let detail = match &unreadable {
+        Some(damage) => format!("{damage}, at byte {at} of {file}"),
+        None => format!("the block at byte {at} of {file} fails its checksum"),
+    };
+    let (is_unreadable, blob) = (unreadable.is_some(), Some(id));
+    Error::Damaged(Damage { keys: None, detail, is_unreadable, blob }.into())
 }
 
 impl Drop for Blob {
@@ -75,11 +96,7 @@ impl Blob {
         (offset, read): (usize, &Bytes),
         reader: &mut Reader,
     ) -> Result<Bytes> {
-        let contents = |offset: usize, read: &Bytes| {
-            let block = read.get(range.start - offset..range.end - offset)?;
-            let (contents, sum) = block.split_last_chunk()?;
-            (*sum == checksum(self.id, range.start, contents)).then(|| read.slice_ref(contents))
-        };
+        let contents = |offset: usize, read: &Bytes| checked(self.id, &range, (offset, read));
         if let Some(contents) = contents(offset, read) {
             return Ok(contents);
         }
@@ -95,12 +112,7 @@ impl Blob {
             }
         }
         let (file, at) = (self.copies[0].file_name(), self.copies[0].offset() + range.start as u64);
-        let detail = match &unreadable {
-            Some(damage) => format!("{damage}, at byte {at} of {file}"),
-            None => format!("the block at byte {at} of {file} fails its checksum"),
-        };
-        let (is_unreadable, blob) = (unreadable.is_some(), Some(self.id));
-        Err(Error::Damaged(Damage { keys: None, detail, is_unreadable, blob }.into()))
+        Err(bad_block(self.id, &file, at, unreadable))
     }
 
     /// The contents of one block.

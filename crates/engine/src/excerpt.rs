@@ -176,7 +176,18 @@ fn living<T>(list: &Mutex<Vec<Weak<T>>>) -> Vec<Arc<T>> {
     list.lock().iter().filter_map(Weak::upgrade).collect()
 }
 
-/// The id and the size of each. One that runs share comes more than once.
+/// The id and the size of each, or the address and the size of each piece of a volume. One that runs share
+/// comes more than once.
 fn blobs(version: &Version) -> impl Iterator<Item = (u64, u64)> {
-    version.runs().flat_map(|run| run.blobs()).map(|blob| (blob.id, blob.disk_bytes()))
+    let mut pieces = Vec::new();
+    for hold in version.runs().flat_map(|run| run.holds.all()) {
+        hold.for_each_extent(|it| {
+            pieces.push((it.addresses.start, it.addresses.end - it.addresses.start))
+        });
+    }
+    version
+        .runs()
+        .flat_map(|run| run.blobs())
+        .map(|blob| (blob.id, blob.disk_bytes()))
+        .chain(pieces)
 }

@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::chunks::ChunkReader;
 use crate::key::{borrowed, intersection, owned};
 use crate::partition::{Partition, lost_with_a_block};
 use crate::run::{Filter, Probe, ReadAhead};
@@ -47,6 +48,7 @@ impl Snapshot {
     ) -> Result<Vec<Hole>> {
         let (mut holes, reader) = (Vec::new(), &mut Reader::new(&self.context.storage, None));
         reader.is_uncached = true;
+        let mut chunks = ChunkReader::default();
         for partition in &self.version.partitions[self.version.overlapping(keys.clone())] {
             for lost in partition.lost.overlapping(owned(keys.clone())) {
                 if let Error::Damaged(damage) = lost_with_a_block(lost) {
@@ -61,9 +63,13 @@ impl Snapshot {
                     ReadAhead::Growing(0),
                 );
                 loop {
-                    match cursor.advance(reader) {
-                        Ok(true) => visit(cursor.key())?,
+                    let checked = match cursor.advance(reader) {
+                        Ok(true) => visit(cursor.key()).map(|()| chunks.check(&cursor, reader))?,
                         Ok(false) => break,
+                        Err(error) => Err(error),
+                    };
+                    match checked {
+                        Ok(()) => {}
                         Err(Error::Damaged(it)) if self.context.is_given_up(&it) => {}
                         Err(Error::Damaged(it)) => holes.push(Hole::of(*it, run.filter.clone())),
                         Err(error) => return Err(error),

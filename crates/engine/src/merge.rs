@@ -5,6 +5,7 @@ use std::cmp::Ordering;
 use bytes::Bytes;
 use smallvec::SmallVec;
 
+use crate::chunks::Sealed;
 use crate::key::abbreviate;
 use crate::run::Cursor;
 use crate::storage::Reader;
@@ -58,6 +59,13 @@ impl Merge {
     #[inline]
     pub fn value(&self) -> Option<&[u8]> {
         self.cursors[self.heap[0].cursor].value()
+    }
+
+    /// The chunk that the value stands for, if it is a pointer.
+    #[inline]
+    pub fn sealed(&self) -> Result<Option<Sealed<'_>>> {
+        let cursor = &self.cursors[self.heap[0].cursor];
+        Ok(cursor.run().sealed(cursor.value())?)
     }
 
     /// The number of the cursor that the entry is from.

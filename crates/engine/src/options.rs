@@ -4,9 +4,10 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::{Result, Snapshot};
+use crate::{Fate, Result, Sealing, Snapshot};
 
-/// Any of these may change from one opening to the next, except a family's `prefix` and `group`.
+/// Any of these may change from one opening to the next, except a family's `prefix` and `group`. A family
+/// that has sealed must go on having a `sealing`.
 #[derive(Clone, Debug)]
 pub struct Options {
     pub families: Vec<Family>,
@@ -93,6 +94,8 @@ pub struct Family {
     /// Whether its groups are [listed](crate::Access::wants_only_groups). From format 7 on, segments
     /// then have catalogues of them. No key of such a family may ever be deleted singly.
     pub catalogued: bool,
+    /// If compactions are to write some of its values once, as chunks, from format 7 on.
+    pub sealing: Option<Sealing>,
 }
 
 impl Family {
@@ -110,6 +113,7 @@ impl Family {
             date: None,
             numbering: None,
             catalogued: false,
+            sealing: None,
         }
     }
 }
@@ -130,7 +134,7 @@ pub struct Numbering {
 /// Returns a prefix of the key. Given only the start of a key, it returns the same if that is within it.
 pub type Grouping = fn(&[u8]) -> &[u8];
 
-/// The date of an entry, in any unit.
+/// The date of an entry, in any unit. It is given the outline of a value that is sealed.
 pub type Dating = fn(&[u8], Option<&[u8]>) -> u64;
 
 /// Makes a rewriter, which knows what is garbage though it has been neither overwritten nor deleted.
@@ -152,6 +156,12 @@ pub trait Rewriter: Send {
             Ok(())
         });
         outcome.is_err() || !is_kept
+    }
+
+    /// Judges a sealed value by its [outline](crate::Sealer::outline), in its turn among the keys. It has just
+    /// been flushed, and must hold nothing back. Unless the value is gone, it emits nothing.
+    fn push_outline(&mut self, _key: &[u8], _outline: &[u8], _output: &mut Sink) -> Result<Fate> {
+        Ok(Fate::Unknown)
     }
 
     /// Whether every entry within `keys` that is [dated](Family::date) no later than this is garbage.

@@ -31,6 +31,8 @@ pub(crate) struct Partition {
     pub lost: RangeSet<Key>,
     /// If its runs have been seen to die young. A restart forgets it.
     pub lifetime: Option<Lifetime>,
+    /// What the last merge of its oldest run sealed, for each byte of the younger ones. A restart forgets it.
+    pub sealing_yield: Option<f64>,
     /// For each run. They are kept side by side, so that a lookup need not visit the runs.
     filters: Vec<Option<Resident>>,
     pub memo: Memo,
@@ -39,8 +41,8 @@ pub(crate) struct Partition {
 /// What is worked out once from the runs of a sealed partition, so that planning need not visit them again.
 #[derive(Debug, Default)]
 pub(crate) struct Memo {
-    /// Of its segments, of its filters, and of those on the disk.
-    sizes: OnceLock<[u64; 3]>,
+    /// Of its segments and chunks, of its filters, of those on the disk, of its stray chunks, and of its own.
+    sizes: OnceLock<[u64; 5]>,
     pub due: OnceLock<Option<Due>>,
     /// It has been found to hold nothing from before this epoch.
     clean_from: AtomicU32,
@@ -78,6 +80,7 @@ impl Partition {
         self.runs.iter().zip(&self.filters).any(|(run, seen)| is_resident(run) != seen.is_some())
     }
 
+    /// With its chunks.
     pub fn bytes(&self) -> u64 {
         self.sizes()[0]
     }
@@ -91,13 +94,25 @@ impl Partition {
         self.sizes()[2]
     }
 
-    fn sizes(&self) -> &[u64; 3] {
+    /// Of the chunks that its runs hold and no longer name.
+    pub fn stray_bytes(&self) -> u64 {
+        self.sizes()[3]
+    }
+
+    /// Of its chunks.
+    pub fn sealed_bytes(&self) -> u64 {
+        self.sizes()[4]
+    }
+
+    fn sizes(&self) -> &[u64; 5] {
         let filters = || self.runs.iter().flat_map(|run| &run.filter).map(|it| &it.blob);
         self.memo.sizes.get_or_init(|| {
             [
-                self.runs.iter().map(|run| run.bytes).sum(),
+                self.runs.iter().map(|run| run.stored_bytes()).sum(),
                 filters().map(|it| it.len as u64).sum(),
                 filters().map(|it| it.disk_bytes()).sum(),
+                self.runs.iter().map(|run| run.stray_bytes()).sum(),
+                self.runs.iter().map(|run| run.sealed_bytes).sum(),
             ]
         })
     }
@@ -105,7 +120,7 @@ impl Partition {
     /// Whether any of its bytes date from before `epoch`. Once none does, none will again.
     pub fn is_before(&self, epoch: u32) -> bool {
         let is_before = self.memo.clean_from.load(Relaxed) < epoch
-            && self.runs.iter().flat_map(|run| run.blobs()).any(|it| it.epoch() < epoch);
+            && self.runs.iter().any(|run| run.epoch() < epoch);
         if !is_before {
             self.memo.clean_from.fetch_max(epoch, Relaxed);
         }
@@ -152,6 +167,7 @@ impl Partition {
             dropped: dropped.collect(),
             lost: self.lost.iter().filter_map(clip).collect(),
             lifetime: self.lifetime,
+            sealing_yield: self.sealing_yield,
             ..Partition::new(keys.clone())
         }
     }

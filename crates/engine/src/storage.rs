@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use flotilla_disk::{AlignedBuf, PAGE_BYTES, ReadBatch};
+use flotilla_disk::{AlignedBuf, File, PAGE_BYTES, ReadBatch};
 use foldhash::HashSet;
 use foldhash::fast::FixedState;
 use parking_lot::Mutex;
@@ -207,25 +207,36 @@ impl<'a> Reader<'a> {
 
     /// `extent` is a copy of the blob with this `id`.
     pub fn read(&mut self, id: u64, extent: &Extent, range: Range<usize>) -> Result<Bytes> {
+        self.read_at(id, &extent.file, extent.offset(), range)
+    }
+
+    /// The blob or the volume with this `id` begins at `origin`. The caller keeps `range` from being freed.
+    pub fn read_at(
+        &mut self,
+        id: u64,
+        file: &Arc<dyn File>,
+        origin: u64,
+        range: Range<usize>,
+    ) -> Result<Bytes> {
         self.read_bytes += range.len() as u64;
         // A wrong length must not cost more memory than the file has bytes.
         if range.len() > LONGEST_TRUSTED_READ_BYTES
-            && extent.offset() + range.end as u64 > extent.file.metadata()?.len
+            && origin + range.end as u64 > file.metadata()?.len
         {
             return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
         }
         if let Some(batch) = &mut self.batch {
-            let offset = extent.offset() + range.start as u64;
-            return batch.read(&extent.file, id, offset, range.len()).map_err(Error::of_read);
+            let offset = origin + range.start as u64;
+            return batch.read(file, id, offset, range.len()).map_err(Error::of_read);
         }
-        let sector = extent.file.sector_bytes();
+        let sector = file.sector_bytes();
         let start = range.start / sector * sector;
         let len = range.end.next_multiple_of(sector) - start;
-        let (offset, mut buffer) = (extent.offset() + start as u64, self.storage.buffer(len));
+        let (offset, mut buffer) = (origin + start as u64, self.storage.buffer(len));
         if self.is_uncached {
-            extent.file.forget_cached(offset..offset + len as u64);
+            file.forget_cached(offset..offset + len as u64);
         }
-        extent.file.read_at(offset, &mut buffer.bytes[..len]).map_err(Error::of_read)?;
+        file.read_at(offset, &mut buffer.bytes[..len]).map_err(Error::of_read)?;
         Ok(Bytes::from_owner(buffer).slice(range.start - start..range.end - start))
     }
 }

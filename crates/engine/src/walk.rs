@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use crate::chunks::ChunkReader;
 use crate::key::{borrowed, owned};
 use crate::merge::Merge;
 use crate::partition::Candidates;
@@ -44,6 +45,7 @@ pub(crate) struct Walk {
     direction: Direction,
     reach: Reach,
     pub expected_bytes: usize,
+    pub wants_outlines: bool,
     /// No entry at another is wanted.
     pub positions: Range<u64>,
     /// Those that are left, and the one that it is in.
@@ -59,6 +61,11 @@ pub(crate) struct Walk {
     /// Whether it has gone to the disk for any run of this partition.
     has_read: bool,
     merge: Merge,
+    chunks: ChunkReader,
+    /// The value, if `merge` is at a pointer.
+    unsealed: Option<Bytes>,
+    /// It is at a pointer whose chunk has yet to be read.
+    awaits_chunk: bool,
     /// If it is in a trail: all that it has found.
     found: Vec<(Key, Option<Bytes>)>,
     /// Of all the blocks that it has opened, which `found` and `merge` may keep.
@@ -77,9 +84,10 @@ impl Trail {
         keys: Range<&[u8]>,
         direction: Direction,
         reach: Reach,
+        wants_outlines: bool,
     ) -> Option<Walk> {
         let at = self.0.iter().position(|(of, it)| {
-            (it.reach, it.direction) == (reach, direction)
+            (it.reach, it.direction, it.wants_outlines) == (reach, direction, wants_outlines)
                 && borrowed(&it.keys) == keys
                 && Arc::ptr_eq(of, version)
         })?;
@@ -95,6 +103,7 @@ impl Walk {
             direction,
             reach,
             expected_bytes: 0,
+            wants_outlines: false,
             positions: 0..u64::MAX,
             partition: 0,
             runs: Candidates::new(),
@@ -103,6 +112,9 @@ impl Walk {
             stages: 0,
             has_read: false,
             merge: Merge::new(Vec::new(), direction),
+            chunks: ChunkReader::default(),
+            unsealed: None,
+            awaits_chunk: false,
             found: Vec::new(),
             opened_bytes: 0,
         }
@@ -127,9 +139,10 @@ impl Walk {
             }
             trail.take_if(|_| self.found.len() == MOST_ENTRIES);
             if trail.is_some() {
-                self.found.push((Key::from_slice(self.merge.key()), self.merge.shared_value()));
+                let value = self.unsealed.clone().or_else(|| self.merge.shared_value());
+                self.found.push((Key::from_slice(self.merge.key()), value));
             }
-            visited = visit(self.merge.key(), self.merge.value());
+            visited = visit(self.merge.key(), self.unsealed.as_deref().or(self.merge.value()));
         }
         if let Some(windows) = reader.windows.as_mut().filter(|_| self.reach == Reach::Wide) {
             windows.keep(self.merge.cursors().map(|it| it.window().clone()));
@@ -149,6 +162,50 @@ impl Walk {
     /// Returns whether there was another entry.
     #[inline]
     fn advance(&mut self, snapshot: &Snapshot, reader: &mut Reader) -> Result<bool> {
+        self.unsealed = None;
+        while self.awaits_chunk || self.advance_in_runs(snapshot, reader)? {
+            if self.merge.sealed()?.is_none() || self.unseal(snapshot, reader)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Finds what is shown for the pointer that it is at. Returns false if that entry is not wanted.
+    fn unseal(&mut self, snapshot: &Snapshot, reader: &mut Reader) -> Result<bool> {
+        let (key, sealed) = (self.merge.key(), self.merge.sealed()?.expect("it is at a pointer"));
+        let family = snapshot.context.family(&snapshot.version.partitions[self.partition]);
+        if family.numbering.is_some_and(|it| (it.position)(key) < self.positions.start) {
+            return Ok(false);
+        }
+        self.unsealed = Some(if self.wants_outlines {
+            Bytes::copy_from_slice(sealed.pointer.outline)
+        } else if self.reach == Reach::Listing && family.catalogued {
+            Bytes::new()
+        } else {
+            // A long scan keeps its windows while it pauses.
+            let mut windows = reader.windows.take_if(|_| self.reach == Reach::Wide);
+            let chunks = match &mut windows {
+                Some(windows) => {
+                    windows.chunks.most_bytes = windows.allowance(reader.storage);
+                    &mut windows.chunks
+                }
+                None => &mut self.chunks,
+            };
+            chunks.is_in_a_group = matches!(self.reach, Reach::Group(_));
+            let value = chunks.value(key, sealed, reader);
+            if value.is_ok() && self.direction == Direction::Forward {
+                chunks.pass(sealed);
+            }
+            reader.windows = windows.or(reader.windows.take());
+            self.awaits_chunk = value.is_err();
+            value.inspect_err(|error| snapshot.note(error))?
+        });
+        Ok(true)
+    }
+
+    #[inline]
+    fn advance_in_runs(&mut self, snapshot: &Snapshot, reader: &mut Reader) -> Result<bool> {
         let version = &snapshot.version;
         while !self.merge.advance(reader).inspect_err(|error| snapshot.note(error))? {
             while self.chosen.is_empty() {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::Key;
+use crate::chunks::ChunkReader;
 use crate::storage::Storage;
 
 /// For a reader that stops a [scan](crate::Snapshot::scan) and opens another where that one ended.
@@ -15,6 +16,7 @@ use crate::storage::Storage;
 #[derive(Debug, Default)]
 pub struct Windows {
     kept: Vec<Window>,
+    pub(crate) chunks: ChunkReader,
     /// It counts among the scans that share the memory.
     share: Option<Arc<()>>,
 }

@@ -174,13 +174,15 @@ impl View for Through<'_> {
         &self,
         range: &Range<Key>,
         direction: Direction,
-        wanted @ Access { wants_only_groups, removed, .. }: Access,
+        wanted @ Access { wants_only_groups, wants_outlines, removed, .. }: Access,
         visit: &mut Visitor,
     ) -> Result<(), EngineError> {
         let Some(mut own) = self.access.try_lock() else {
             return self.view.scan_with(range, direction, wanted, visit);
         };
-        let access = Access { wants_only_groups, removed, ..own.reborrow() };
+        // An overlay was asked for them, and passes its scan on.
+        let wants_outlines = wants_outlines || own.wants_outlines;
+        let access = Access { wants_only_groups, wants_outlines, removed, ..own.reborrow() };
         self.view.scan_with(range, direction, access, visit)
     }
 

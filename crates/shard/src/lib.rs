@@ -36,6 +36,7 @@ mod log;
 mod losses;
 mod max_ages;
 mod numbers;
+mod outline;
 mod pack;
 mod past_shards;
 mod pool;

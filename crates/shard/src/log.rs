@@ -9,10 +9,11 @@ use flotilla_types::{RecordKind, ShardTime, WallTime};
 use smallvec::SmallVec;
 
 use crate::keys::{self, Key};
+use crate::outline::{self, Outline};
 use crate::pack::{self, Packed, Times};
 use crate::search::Goal;
 use crate::values::Erasure;
-use crate::{Direction, EngineError, View};
+use crate::{Access, Direction, EngineError, View};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Log<'a> {
@@ -168,11 +169,43 @@ impl Log<'_> {
     }
 
     fn first(self, start: u64) -> Result<Option<Found>, EngineError> {
+        let is_uncut = |[_, oldest]: &[Packed; 2]| oldest.position >= start;
+        let Some((key, pack)) = self.first_pack(start..u64::MAX, Direction::Backward, is_uncut)?
+        else {
+            return Ok(None);
+        };
         let mut found = None;
-        self.oldest_first(start, |record| {
-            found = Some(record.into());
-            false
-        })?;
+        for record in outline::known_records(&key, &pack)? {
+            found = Some(record?).filter(|it| it.position >= start).map(Found::from).or(found);
+        }
         Ok(found)
+    }
+
+    /// The first in `direction` of the packs whose newest records are at `positions`, and its key. Of a sealed one
+    /// it gives only the [outline](outline::known_records), if its newest and oldest records `are_enough`.
+    pub(crate) fn first_pack(
+        self,
+        positions: Range<u64>,
+        direction: Direction,
+        are_enough: impl Fn(&[Packed; 2]) -> bool,
+    ) -> Result<Option<(Key, Vec<u8>)>, EngineError> {
+        let first = |wants_outlines| {
+            let (packs, mut found) = (keys::records(self.key, positions.clone()), None);
+            let access = Access { wants_outlines, ..Access::default() };
+            let scanned = self.view.scan_with(&packs, direction, access, &mut |key, pack| {
+                found = Some((Key::from_slice(key), pack.to_vec()));
+                Ok(false)
+            });
+            scanned.map(|()| found)
+        };
+        match first(true)? {
+            Some((key, pack))
+                if outline::is_one(&pack)
+                    && !are_enough(&Outline::decode(keys::position_of(&key)?, &pack)?.ends()?) =>
+            {
+                first(false)
+            }
+            found => Ok(found),
+        }
     }
 }

@@ -19,7 +19,7 @@
 //! Invariant: no record of a log lies between two of one pack. An append is blind, so only the
 //! order of writing shows which packs are neighbours. A snapshot is written newest first, and
 //! appends oldest first, so the two [origins](Origin) are never joined. A snapshot's packs are joined
-//! only within one checkpoint.
+//! only within one checkpoint, or by a compaction of every run that seals them (`engine/runs/sealer.rs`).
 
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{Record, RecordKind, ShardTime, WallTime};
@@ -242,6 +242,13 @@ pub(crate) fn origin(pack: &[u8]) -> Origin {
     }
 }
 
+/// Whether it has data of format 3 or 4, which no pack with checksums may take in.
+#[inline]
+pub(crate) fn has_unchecked(newest: u64, pack: &[u8]) -> bool {
+    pack.first().is_some_and(|head| head & CHECKED == 0)
+        && records(newest, pack).flatten().any(Packed::is_unchecked)
+}
+
 /// Makes a pack from records that it is given newest first.
 #[derive(Debug, Default)]
 pub(crate) struct Builder {
@@ -336,10 +343,7 @@ impl Joiner {
         let is_checked = |pack: &[u8]| pack.first().is_some_and(|head| head & CHECKED != 0);
         let would_mix = match is_checked(pack) {
             true => self.pack.has_unchecked,
-            false => {
-                is_checked(&self.pack.bytes)
-                    && records(newest, pack).flatten().any(Packed::is_unchecked)
-            }
+            false => is_checked(&self.pack.bytes) && has_unchecked(newest, pack),
         };
         if newest >= self.pack.last.0 || would_mix {
             return Ok(false);

@@ -6,8 +6,8 @@
 use std::ops::Range;
 
 use crate::log::{Found, Log};
-use crate::pack::{self, Packed};
-use crate::{Direction, EngineError, keys};
+use crate::pack::Packed;
+use crate::{Direction, EngineError, keys, outline};
 
 /// The shard's landmarks guide so many guesses. They mislead in a log whose dates were imported.
 const GUESSES_BY_LANDMARKS: usize = 2;
@@ -37,7 +37,7 @@ struct Search<'a, F> {
 
 /// A pack's clocks for the engine's landmarks, in the order that [`Goal`] has them.
 pub(crate) fn clocks_of(key: &[u8], pack: &[u8]) -> [u64; 2] {
-    pack::newest(key, pack).map_or([0; 2], |it| [it.times.shard.0, it.times.wall.0])
+    outline::newest(key, pack).map_or([0; 2], |it| [it.times.shard.0, it.times.wall.0])
 }
 
 impl Goal {
@@ -130,12 +130,14 @@ impl<F: Fn(&Packed) -> bool> Search<'_, F> {
         positions: Range<u64>,
         direction: Direction,
     ) -> Result<bool, EngineError> {
-        let (Log { view, key: log }, mut is_all_old) = (self.log, true);
+        let (log, mut is_all_old) = (self.log, true);
         if positions.is_empty() {
             return Ok(true);
         }
-        view.scan(&keys::records(log, positions), direction, &mut |key, pack| {
-            for record in pack::records(keys::position_of(key)?, pack) {
+        let is_alike =
+            |[newest, oldest]: &[Packed; 2]| (self.is_old)(newest) == (self.is_old)(oldest);
+        if let Some((key, pack)) = log.first_pack(positions, direction, is_alike)? {
+            for record in outline::known_records(&key, &pack)? {
                 let record = record?;
                 let point = Some(self.goal.point(record.into()));
                 if (self.is_old)(&record) {
@@ -148,8 +150,7 @@ impl<F: Fn(&Packed) -> bool> Search<'_, F> {
                 }
                 (is_all_old, self.above, self.left.end) = (false, point, record.position);
             }
-            Ok(false)
-        })?;
+        }
         Ok(is_all_old)
     }
 }

@@ -24,6 +24,7 @@ rare_paths! {
     Gathering: "a turn ended with the batching timer running",
     Checkpoint: "a checkpoint was published",
     Compacted: "a compaction ended",
+    Sealed: "a job ended in an engine that had sealed records",
     SpaceGivenBack: "an engine gave space back",
     LogRecycled: "the oldest part of a log was recycled",
     CatchUp: "a node received catch-up traffic",

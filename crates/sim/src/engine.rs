@@ -71,7 +71,8 @@ impl State {
 
     /// With other sizes each time.
     pub fn open(&self, shape: &Shape) -> Result<SimEngine, EngineError> {
-        let mut dice = Dice::new(Seed(self.disk.salt()));
+        let salt = self.disk.salt();
+        let mut dice = Dice::new(Seed(salt));
         let mut options = RunsOptions { threads: 0, ..RunsOptions::new(dice.pick(&[0, 1 << 20])) };
         let store = &mut options.store;
         // Or large values would make thousands of partitions.
@@ -81,6 +82,11 @@ impl State {
         store.survey_interval = dice.pick(&[secs(2), secs(15)]);
         for family in &mut store.families {
             (family.block_bytes, family.fan_in) = (dice.pick(&[128, 2048]), dice.pick(&[2, 4, 8]));
+        }
+        // Chunks of a few records. Where secrets are searched for, compression must not hide them.
+        for sealing in store.families.iter_mut().flat_map(|it| &mut it.sealing) {
+            sealing.chunk_bytes = [16, 64, 256][salt as usize % 3] * unit as usize / 1024;
+            sealing.compressed = shape.erase_within.is_none();
         }
         Ok(SimEngine {
             real: RunsEngine::open(self.disk.clone(), DIRECTORY, options)?,
@@ -288,6 +294,8 @@ impl Sim {
             return self.plan_step(node, job);
         }
         drop(job);
+        let has_sealed = self.machines[node].running().engine.real.stats().sealed_bytes > 0;
+        self.coverage.hit_if(has_sealed, Rare::Sealed);
         self.machines[node].running().engine.jobs -= 1;
         self.start_background_jobs(node);
     }

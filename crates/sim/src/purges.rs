@@ -2,19 +2,23 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use flotilla_disk::{Disk, SimDisk};
 use flotilla_multiraft::{Files, Input, PurgeOrder, PurgeStatus};
-use flotilla_types::{Mutation, NodeId, ShardId};
+use flotilla_types::{Answer, LogRange, Mutation, NodeId, Query, Record, ShardId};
 use flotilla_witness::set_aside;
 
 use crate::clients::Ask;
 use crate::dice::{ms, secs};
 use crate::sim::Sim;
+use crate::workload::LOGS;
 
 /// From this seed on, the nodes of every fourth purge every few seconds.
 pub const FIRST_PURGING_SEED: u64 = 4_000_005_000_000;
 
 const SECRET_KEY: &str = "secret";
+pub(crate) const SECRET_ROOM: Bytes = Bytes::from_static(b"secrets");
+const SECRET_LOG: Bytes = Bytes::from_static(LOGS[0].as_bytes());
 /// Compression leaves its first copy in a block as it is.
 const SECRET: &[u8] = b"q7Zr!k2V#xW9m@Lp4^Tc8&Hs1*Ny6(Bd";
 
@@ -57,10 +61,14 @@ impl Sim {
 
     pub(crate) fn start_putting_secret(&mut self) {
         let shard = ShardId(self.dice.index(self.map.shard_count() as usize) as u32);
-        let value = [SECRET, &self.clients.next_serial().to_le_bytes()].concat().into();
-        let put = Mutation::Put { key: SECRET_KEY.into(), value };
-        let write = self.new_write(self.partition_in(shard), Vec::new(), vec![put]);
-        self.start_call(shard, Ask::Write(write), secs(1));
+        let value = Bytes::from([SECRET, &self.clients.next_serial().to_le_bytes()].concat());
+        let put = Mutation::Put { key: SECRET_KEY.into(), value: value.clone() };
+        let append = Mutation::Append { log: SECRET_LOG, record: value };
+        for (partition, mutation) in [(self.partition_in(shard), put), (SECRET_ROOM, append)] {
+            let (shard, write) =
+                (self.shard_of(&partition), self.new_write(partition, Vec::new(), vec![mutation]));
+            self.start_call(shard, Ask::Write(write), secs(1));
+        }
     }
 
     /// Wherever the faults have left copies of the secret, a purge must reach them. Then purges end, so
@@ -74,6 +82,7 @@ impl Sim {
             let write = self.new_write(self.partition_in(shard), Vec::new(), vec![delete]);
             self.call(write).expect("the secret is deleted");
         }
+        self.erase_secret_records(SECRET_ROOM);
         let mut nodes = self.nodes();
         nodes.retain(|&node| !self.machines[node].removed);
         let is_done = self.purge(&nodes, secs(60));
@@ -83,6 +92,23 @@ impl Sim {
             assert!(!self.files_hold(node, SECRET), "node {node} has purged, and kept the secret");
         }
         self.shape.erase_within = None;
+    }
+
+    /// One by one, so that the chunks which hold them stay.
+    fn erase_secret_records(&mut self, partition: Bytes) {
+        let range = LogRange::LATEST;
+        let query = Query::Read { partition: partition.clone(), log: SECRET_LOG, range, limit: 8 };
+        while let Answer::Log(page) = self.read(query.clone()).expect("the secret can be read")
+            && !page.records.is_empty()
+        {
+            let erase = |it: &Record| Mutation::Erase { log: SECRET_LOG, position: it.position };
+            let write = self.new_write(
+                partition.clone(),
+                Vec::new(),
+                page.records.iter().map(erase).collect(),
+            );
+            self.call(write).expect("the secret is erased");
+        }
     }
 
     /// `None` while it is down.

@@ -33,7 +33,7 @@ async fn fill(cluster: &Cluster) -> Vec<[Bytes; 2]> {
     values
 }
 
-fn find(cluster: &Cluster, secret: &[u8]) -> (PathBuf, u64) {
+pub fn find(cluster: &Cluster, secret: &[u8]) -> (PathBuf, u64) {
     find_text(cluster, &secret[8..56])
 }
 
@@ -54,7 +54,7 @@ fn spoil(cluster: &Cluster, faults: &Path, value: &[u8]) {
     fs::hard_link(file, faults.join("unreadable")).unwrap();
 }
 
-fn flip_at((file, at): (PathBuf, u64)) {
+pub fn flip_at((file, at): (PathBuf, u64)) {
     let byte = fs::read(&file).unwrap()[at as usize];
     let file = fs::OpenOptions::new().write(true).open(file).unwrap();
     file.write_all_at(&[!byte], at).and_then(|()| file.sync_all()).unwrap();
@@ -67,7 +67,7 @@ async fn list(cluster: &Cluster) -> (Vec<String>, String) {
     (named.map(String::from).collect(), json["code"].as_str().unwrap().into())
 }
 
-async fn give_up(cluster: &Cluster) -> Vec<String> {
+pub async fn give_up(cluster: &Cluster) -> Vec<String> {
     let (named, code) = list(cluster).await;
     cluster.run(&format!("purge --give-up-damage {code} --wait --timeout 60s")).await.text();
     named

@@ -15,7 +15,8 @@ use rangemap::RangeSet;
 
 use super::output::Output;
 use super::policy;
-use super::rewriting::Rewriting;
+use super::rewriting::{Inputs, Rewriting};
+use super::room::Room;
 use crate::key::{borrowed, intersection, owned};
 use crate::merge::Merge;
 use crate::partition::Partition;
@@ -31,6 +32,7 @@ pub(super) struct Compaction {
     /// Of the partition.
     keys: Range<Key>,
     inputs: Range<usize>,
+    /// With their chunks.
     input_bytes: u64,
     prepends: bool,
     /// The last checkpoint when it began.
@@ -70,15 +72,28 @@ impl Compaction {
         output.checkpoint = next.map_or(version.checkpoint, |it| it.checkpoint);
         let keys = borrowed(&partition.keys);
         let cursor = |run| partition.cursor(run, keys.clone(), Direction::Forward, ReadAhead::Full);
+        output.is_bottom = inputs.start == 0;
+        let which = match (output.is_bottom, next) {
+            (true, None) => Inputs::Every,
+            (true, Some(_)) => Inputs::Oldest,
+            (false, _) => Inputs::Other,
+        };
+        let mut rewriting =
+            Rewriting::new(shared, family, partition.lost.clone(), which, output.epoch());
+        let runs = &partition.runs[inputs.clone()];
+        // Moving chunks frees no bytes, so it must not take the room of a job that does.
+        if runs.iter().any(|run| run.sealed_bytes > 0) && !Room::measure(shared).is_scarce() {
+            rewriting.movable_bytes = runs.iter().map(|run| run.bytes).sum();
+        }
         Compaction {
             keys: partition.keys.clone(),
-            input_bytes: partition.runs[inputs.clone()].iter().map(|run| run.bytes).sum(),
+            input_bytes: runs.iter().map(|run| run.stored_bytes()).sum(),
             // Without groups, a join of partitions may yet put older neighbours beneath it.
             prepends: (inputs.start == 0 && family.group.is_some())
                 || partition.runs[inputs.clone()].iter().all(|run| run.prepends),
             began_at: version.checkpoint,
             merge: Merge::new(inputs.clone().map(cursor).collect(), Direction::Forward),
-            rewriting: Rewriting::new(family.rule, partition.lost.clone()),
+            rewriting,
             inputs,
             output,
             lost: RangeSet::new(),
@@ -112,23 +127,15 @@ impl Compaction {
 
     /// Returns how many bytes it has freed, once it has ended.
     pub fn step(&mut self, shared: &Shared, reader: &mut Reader) -> Result<Option<u64>> {
-        let is_bottom = self.inputs.start == 0;
-        let mut push = |key: &[u8], value: Option<&[u8]>| self.output.push(key, value);
-        let mut output = |key: &[u8], value: Option<&[u8]>| match value {
-            None if is_bottom => Ok(()),
-            _ => push(key, value),
-        };
-        self.rewriting.judge_by(&shared.snapshot(), shared, &mut output)?;
+        self.rewriting.judge_by(&shared.snapshot(), shared, &mut self.output)?;
         for _ in 0..STEP_ENTRIES {
             if reader.read_bytes > shared.context.options.segment_bytes as u64 / 4 {
                 break;
             }
             match self.merge.advance(reader) {
-                Ok(true) => {
-                    self.rewriting.push(self.merge.key(), self.merge.value(), &mut output)?
-                }
+                Ok(true) => self.rewriting.push(&self.merge, reader, &mut self.output)?,
                 Ok(false) => {
-                    self.rewriting.finish(shared, &mut output)?;
+                    self.rewriting.finish(shared, &mut self.output)?;
                     return self.install(shared).map(Some);
                 }
                 Err(Error::Damaged(damage)) if shared.context.is_given_up(&damage) => {}
@@ -159,7 +166,9 @@ impl Compaction {
         {
             return Err(Malformed("a key is outside its partition").into());
         }
-        let freed = self.input_bytes.saturating_sub(output.iter().map(|run| run.bytes).sum());
+        // What sealing saves was no garbage, and says nothing of how long runs live.
+        let left: u64 = output.iter().map(|run| run.stored_bytes()).sum();
+        let freed = self.input_bytes.saturating_sub(left + self.output.saved_bytes());
         let (is_cut, has_lost_keys) = (!cuts.is_empty(), !self.lost.is_empty());
         let bounds = [vec![self.keys.start.clone()], cuts, vec![self.keys.end.clone()]].concat();
         // The planner counts on partitions keeping their places while it works.
@@ -176,6 +185,12 @@ impl Compaction {
                 let (family, now) = (shared.context.family(&partition), version.checkpoint);
                 let age = now - partition.runs[self.inputs.end - 1].checkpoint;
                 partition.lifetime = policy::lifetime(partition.lifetime, age, now, family);
+            }
+            if self.output.is_bottom {
+                let sealed_bytes = output.iter().map(|run| run.sealed_bytes).sum();
+                let last =
+                    policy::sealing_yield(&partition.runs[self.inputs.clone()], sealed_bytes);
+                partition.sealing_yield = last.or(partition.sealing_yield);
             }
             partition.replace(self.inputs.clone(), output, lost, self.began_at);
             if is_cut {

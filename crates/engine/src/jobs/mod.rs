@@ -8,6 +8,7 @@ mod policy;
 mod recheck;
 mod rewriting;
 mod room;
+mod shelving;
 mod sift;
 mod signals;
 mod survey;

@@ -9,9 +9,27 @@ use crate::run::{Run, RunWriter};
 use crate::store::Context;
 use crate::{Family, Grouping, Key, Result};
 
+/// Where a job's entries go, in order.
+pub(super) trait Target {
+    /// The writer that must take `key` next, with a value of about `value_bytes`.
+    fn writer_for(&mut self, key: &[u8], value_bytes: usize) -> Result<&mut RunWriter>;
+
+    fn keeps_tombstones(&self) -> bool;
+
+    #[inline]
+    fn push(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
+        if value.is_none() && !self.keeps_tombstones() {
+            return Ok(());
+        }
+        self.writer_for(key, value.map_or(0, <[u8]>::len))?.push(key, value)
+    }
+}
+
 pub(super) struct Output {
     /// That of its runs.
     pub checkpoint: u64,
+    /// Nothing lies beneath its runs.
+    pub is_bottom: bool,
     family: Family,
     most_hashes: usize,
     /// Both are of the rests, and then of the heads. The runs are those that were full.
@@ -33,6 +51,7 @@ impl Output {
     pub fn new(context: &Context, family: Family) -> Output {
         Output {
             checkpoint: 0,
+            is_bottom: false,
             family,
             most_hashes: context.options.most_hashes(),
             writers: [(); 2].map(|()| context.run_writer(family, Purpose::Compaction)),
@@ -56,17 +75,12 @@ impl Output {
         self.writers.iter().map(RunWriter::written_bytes).sum()
     }
 
-    #[inline]
-    pub fn push(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
-        let is_head = self.divider.as_mut().is_none_or(|it| it.is_in_head(key, value));
-        if self.writers[usize::from(is_head)].is_full(self.most_hashes) {
-            self.end_runs()?;
-            // Each is loaded again once it is in use, if the budget allows.
-            self.runs.iter().flatten().flat_map(|run| &run.filter).for_each(|it| it.evict());
-            // The cut is found again as the start of a run of heads.
-            return self.writers[1].push(key, value);
-        }
-        self.writers[usize::from(is_head)].push(key, value)
+    pub fn epoch(&self) -> u32 {
+        self.writers.iter().map(RunWriter::epoch).fold(0, u32::max)
+    }
+
+    pub fn saved_bytes(&self) -> u64 {
+        self.writers.iter().map(RunWriter::saved_bytes).sum()
     }
 
     /// The runs, oldest first, and the keys at which they were cut. `prepends` is whether all their
@@ -90,15 +104,34 @@ impl Output {
     }
 }
 
+impl Target for Output {
+    #[inline]
+    fn writer_for(&mut self, key: &[u8], value_bytes: usize) -> Result<&mut RunWriter> {
+        let is_head = self.divider.as_mut().is_none_or(|it| it.is_in_head(key, value_bytes));
+        if self.writers[usize::from(is_head)].is_full(self.most_hashes) {
+            self.end_runs()?;
+            // Each is loaded again once it is in use, if the budget allows.
+            self.runs.iter().flatten().flat_map(|run| &run.filter).for_each(|it| it.evict());
+            // The cut is found again as the start of a run of heads.
+            return Ok(&mut self.writers[1]);
+        }
+        Ok(&mut self.writers[usize::from(is_head)])
+    }
+
+    fn keeps_tombstones(&self) -> bool {
+        !self.is_bottom
+    }
+}
+
 impl Divider {
     #[inline]
-    fn is_in_head(&mut self, key: &[u8], value: Option<&[u8]>) -> bool {
+    fn is_in_head(&mut self, key: &[u8], value_bytes: usize) -> bool {
         let group = (self.group_of)(key);
         if *self.group != *group {
             (self.group, self.bytes) = (Key::from_slice(group), 0);
         }
         let before = self.bytes;
-        self.bytes += value.map_or(0, <[u8]>::len);
+        self.bytes += value_bytes;
         before < self.head_bytes
     }
 }

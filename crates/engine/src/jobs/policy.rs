@@ -19,6 +19,12 @@ const MOST_PARTITIONS: u64 = 1024;
 const MOST_TOMBSTONES: usize = 256;
 /// In fan-ins. Beyond this many runs, sizes so uneven that no tier forms are compacted anyway.
 const MOST_RUNS: usize = 4;
+/// All the runs are merged for the sake of sealing once the young ones are this many, and this large beside the
+/// oldest: from the least share at a full yield, to the most at none.
+const LEAST_YOUNG_RUNS: usize = 4;
+const YOUNG_SHARES: Range<f64> = 0.5..4.0;
+/// A chunk of text is smaller than its records were inline, so no yield comes to 1.
+const FULL_YIELD: f64 = 0.6;
 
 /// Adjacent runs that should be compacted.
 #[derive(Clone, Debug, PartialEq)]
@@ -37,7 +43,9 @@ pub(super) fn due(partition: &Partition, family: &Family, options: &Options) -> 
 fn find_due(partition: &Partition, family: &Family, options: &Options) -> Option<Due> {
     let all = 0..partition.runs.len();
     let is_empty = |run: usize| partition.runs[run].segments.is_empty();
-    if let Some(run) = all.clone().find(|&run| is_empty(run)) {
+    let is_mostly_strays =
+        |run: usize| partition.runs[run].stray_bytes() > partition.runs[run].bytes;
+    if let Some(run) = all.clone().find(|&run| is_empty(run) || is_mostly_strays(run)) {
         return Some(Due { runs: run..run + 1, urgency: 1.0 });
     }
     if partition.dropped.len() > MOST_TOMBSTONES {
@@ -60,13 +68,41 @@ fn find_due(partition: &Partition, family: &Family, options: &Options) -> Option
         let urgency = growth / (f64::from(fan_in) * jitter(runs.start));
         Due { runs, urgency }
     });
-    let best = tiers.max_by(|a, b| a.urgency.total_cmp(&b.urgency))?;
+    let best = tiers
+        .chain(due_for_sealing(survivors, partition.sealing_yield))
+        .max_by(|a, b| a.urgency.total_cmp(&b.urgency))?;
     match is_crowded {
         true => {
             Some(Due { urgency: best.urgency.max(sizes.len() as f64 / most_runs as f64), ..best })
         }
         false => Some(best).filter(|best| best.urgency >= 1.0),
     }
+}
+
+/// Most logs fill a chunk only over many checkpoints, so it takes a merge with the oldest run to seal them. That
+/// rewrites what the oldest run has inline, and is worth it the sooner, the more the last such merge yielded.
+fn due_for_sealing(runs: &[Arc<Run>], last_yield: Option<f64>) -> Option<Due> {
+    runs.first().filter(|oldest| oldest.sealed_bytes > 0)?;
+    let (all_bytes, young_bytes) =
+        (runs.iter().map(|run| run.bytes).sum::<u64>(), young_bytes(runs));
+    let shortfall = FULL_YIELD / last_yield.unwrap_or(FULL_YIELD / 2.0).max(f64::EPSILON);
+    let share =
+        (YOUNG_SHARES.start * shortfall.powi(2)).clamp(YOUNG_SHARES.start, YOUNG_SHARES.end);
+    let is_due = runs.len() > LEAST_YOUNG_RUNS
+        && young_bytes as f64 >= share * (all_bytes - young_bytes) as f64;
+    is_due.then_some(Due { runs: 0..runs.len(), urgency: 1.0 })
+}
+
+/// Of a merge of the oldest `inputs`, whose output has `sealed_bytes`: how much the chunks grew, for each byte that
+/// the young runs brought. Records that are trimmed or expire as fast as they come make that nothing.
+pub(super) fn sealing_yield(inputs: &[Arc<Run>], sealed_bytes: u64) -> Option<f64> {
+    let growth = sealed_bytes.saturating_sub(inputs.iter().map(|run| run.sealed_bytes).sum());
+    Some(young_bytes(inputs)).filter(|&bytes| bytes > 0).map(|bytes| growth as f64 / bytes as f64)
+}
+
+/// In the segments of all but the oldest run. Heads were cut from an old run, and are not young.
+fn young_bytes(runs: &[Arc<Run>]) -> u64 {
+    runs.iter().skip(1).filter(|run| !run.has_heads).map(|run| run.bytes).sum()
 }
 
 /// The newest runs, if lookups have paid for merging them, and by how many bytes they have overpaid.
@@ -165,7 +201,7 @@ pub(super) fn partition_bytes(store_bytes: u64, room: Room, options: &Options) -
 pub(super) fn split(partition: &Partition) -> Option<[Partition; 2]> {
     let segments = partition.runs.iter().flat_map(|run| &run.segments);
     let mut ends: Vec<(&Key, u64)> =
-        segments.map(|it| (&it.keys.end, it.blob.disk_bytes())).collect();
+        segments.map(|it| (&it.keys.end, it.blob.disk_bytes() + it.sealed_bytes)).collect();
     ends.sort_unstable();
     let (bytes, mut before) = (partition.bytes(), 0);
     let (middle, _) = ends.into_iter().find(|(_, segment_bytes)| {

@@ -1,5 +1,6 @@
 //! Reads again what the disk once failed to return, so that an error which has passed is forgotten.
 
+use crate::chunks::ChunkReader;
 use crate::key::borrowed;
 use crate::run::{Cursor, ReadAhead};
 use crate::storage::Reader;
@@ -37,7 +38,11 @@ impl Recheck {
                 shared.context.note_mended(&self.damage);
                 return Ok(true);
             };
-            match cursor.advance(reader) {
+            let mut advanced = cursor.advance(reader);
+            if advanced == Ok(true) {
+                advanced = ChunkReader::default().check(cursor, reader).map(|()| true);
+            }
+            match advanced {
                 Ok(true) => {}
                 Ok(false) => _ = self.cursors.pop(),
                 Err(Error::Damaged(_)) => return Ok(true),

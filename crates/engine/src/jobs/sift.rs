@@ -2,6 +2,9 @@
 //!
 //! The others are dated anew, as if they had been rewritten. Every overwritten entry goes in the same
 //! step that installs the result, so no tombstone is needed afterwards.
+//!
+//! Of the chunks, it reads and rewrites only those whose outlines leave a doubt. A run that may have lost
+//! a pointer gets new holds, on just the chunks that it still names.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -9,7 +12,9 @@ use std::sync::Arc;
 
 use rangemap::RangeSet;
 
-use super::rewriting::Rewriting;
+use super::output::Target;
+use super::rewriting::{Inputs, Rewriting};
+use crate::chunks::HoldsBuilder;
 use crate::heap::Purpose;
 use crate::key::borrowed;
 use crate::merge::Merge;
@@ -38,6 +43,10 @@ pub(super) struct Sift {
     rewritten: BTreeMap<Place, Vec<Arc<Segment>>>,
     /// Of each run, with what has been rewritten of it.
     landmarks: Vec<Option<Landmarks>>,
+    /// By the number of each run that gets new holds.
+    new_holds: BTreeMap<usize, HoldsBuilder>,
+    /// Their segments that stay, and whose pointers have yet to be counted.
+    uncounted: Vec<Place>,
 }
 
 enum Stage {
@@ -47,6 +56,8 @@ enum Stage {
     Visible(Merge),
     /// The merge's first cursor is over the segment.
     Rewriting(Place, Merge),
+    /// Finds the pointers of a segment that stays, in this run.
+    Counting(usize, Merge),
     Finished,
 }
 
@@ -63,19 +74,22 @@ impl Sift {
         let family = *shared.context.family_of(start).expect("a partition has a family");
         // First, so that it dates nothing later than what it knows of garbage.
         let epoch = shared.context.storage.heap.epoch();
-        let writer = shared.context.run_writer(family, Purpose::Compaction);
+        let mut writer = shared.context.run_writer(family, Purpose::Compaction);
+        writer.backdate(epoch);
         let version = shared.version();
         let partition = &version.partitions[version.position(start)];
         Sift {
             partition: partition.clone(),
             epoch,
             stage: Stage::Hidden((0, 0)),
-            rewriting: Rewriting::new(family.rule, partition.lost.clone()),
+            rewriting: Rewriting::new(shared, family, partition.lost.clone(), Inputs::Other, epoch),
             soiled: BTreeMap::new(),
             soiled_bytes: 0,
             writer,
             rewritten: BTreeMap::new(),
             landmarks: partition.runs.iter().map(|run| run.landmarks.clone()).collect(),
+            new_holds: BTreeMap::new(),
+            uncounted: Vec::new(),
         }
     }
 
@@ -89,16 +103,13 @@ impl Sift {
             return Ok(Sifted::NeedsCompaction);
         }
         // A rewriter's snapshot would keep every run of its time from being freed, so none is kept long.
-        let (snapshot, most_bytes) = (shared.snapshot(), self.partition.bytes() / 2);
+        let snapshot = shared.snapshot();
+        let most_bytes = self.partition.runs.iter().map(|run| run.bytes).sum::<u64>() / 2;
         for _ in 0..STEP_ENTRIES {
             if reader.read_bytes > options.segment_bytes as u64 / 4 {
                 break;
             }
-            self.rewriting.judge_by(
-                &snapshot,
-                shared,
-                &mut without_tombstones(&mut self.writer),
-            )?;
+            self.rewriting.judge_by(&snapshot, shared, &mut self.writer)?;
             match self.advance(shared, reader) {
                 Err(Error::Damaged(_)) => return Ok(Sifted::NeedsCompaction),
                 outcome => outcome?,
@@ -133,13 +144,13 @@ impl Sift {
             },
             Stage::Visible(merge) => {
                 if !merge.advance(reader)? {
-                    self.finish_rewriter(shared)?;
+                    self.rewriting.finish(shared, &mut self.writer)?;
+                    self.plan_counting();
                     self.stage = self.next_rewrite();
                     return Ok(());
                 }
                 let (key, newest) = (merge.key(), merge.source());
-                let condemns = |value| self.rewriting.condemns(key, value);
-                let is_garbage = merge.value().is_none_or(condemns);
+                let is_garbage = self.rewriting.condemns(merge, reader)?;
                 let runs = merge.overwritten().chain(is_garbage.then_some(newest));
                 let places = runs.map(|run| Ok((run, partition.runs[run].segment_of(key)?)));
                 let places = places.collect::<Result<Vec<_>>>()?;
@@ -148,17 +159,26 @@ impl Sift {
             Stage::Rewriting(place, merge) => {
                 if !merge.advance(reader)? {
                     let place = *place;
-                    self.finish_rewriter(shared)?;
+                    self.rewriting.finish(shared, &mut self.writer)?;
                     let run = self.writer.finish(0)?;
                     if let Some(Run { landmarks: new, .. }) = &run {
                         let old = &mut self.landmarks[place.0];
                         *old = old.as_ref().zip(new.as_ref()).and_then(|(old, new)| old.join(new));
                     }
+                    for hold in run.iter().flat_map(|it| it.holds.all()) {
+                        self.new_holds.entry(place.0).or_default().add_hold(hold);
+                    }
                     self.rewritten.insert(place, run.map(|it| it.segments).unwrap_or_default());
                     self.stage = self.next_rewrite();
                 } else if merge.source() == 0 {
-                    let mut output = without_tombstones(&mut self.writer);
-                    self.rewriting.push(merge.key(), merge.value(), &mut output)?;
+                    self.rewriting.push(merge, reader, &mut self.writer)?;
+                }
+            }
+            Stage::Counting(run, merge) => {
+                if !merge.advance(reader)? {
+                    self.stage = self.next_rewrite();
+                } else if let Some(sealed) = merge.sealed()? {
+                    self.new_holds.entry(*run).or_default().add_chunk(merge.key(), sealed);
                 }
             }
             Stage::Finished => {}
@@ -179,23 +199,40 @@ impl Sift {
         Merge::new(runs.map(cursor).collect(), Direction::Forward)
     }
 
+    /// A run gets new holds if it has strays, or if a segment is rewritten, which may drop chunks or seal some.
+    fn plan_counting(&mut self) {
+        for (number, run) in self.partition.runs.iter().enumerate() {
+            if run.holds.has_strays
+                || self.soiled.range((number, 0)..(number + 1, 0)).next().is_some()
+            {
+                self.new_holds.insert(number, HoldsBuilder::default());
+                let with_pointers =
+                    (0..run.segments.len()).filter(|&at| run.segments[at].sealed_bytes > 0);
+                let places = with_pointers.map(|at| (number, at));
+                self.uncounted.extend(places.filter(|place| !self.soiled.contains_key(place)));
+            }
+        }
+    }
+
     fn next_rewrite(&mut self) -> Stage {
-        let Some((place @ (run, at), is_overwritten)) = self.soiled.pop_first() else {
-            return Stage::Finished;
-        };
         let runs = &self.partition.runs;
+        let Some((place @ (run, at), is_overwritten)) = self.soiled.pop_first() else {
+            let Some((run, at)) = self.uncounted.pop() else { return Stage::Finished };
+            return Stage::Counting(
+                run,
+                self.merge(run..run + 1, borrowed(&runs[run].segments[at].keys)),
+            );
+        };
         let end = if is_overwritten { runs.len() } else { run + 1 };
         Stage::Rewriting(place, self.merge(run..end, borrowed(&runs[run].segments[at].keys)))
     }
 
-    fn finish_rewriter(&mut self, shared: &Shared) -> Result<()> {
-        self.rewriting.finish(shared, &mut without_tombstones(&mut self.writer))
-    }
-
     /// Commits may have added runs meanwhile, and dropped segments, but every run has kept its place.
-    fn install(&self, shared: &Shared) {
-        let mut successors = BTreeMap::new();
+    fn install(&mut self, shared: &Shared) {
+        let new_holds = self.new_holds.iter_mut().map(|(run, it)| (*run, it.finish()));
+        let (new_holds, mut successors) = (BTreeMap::from_iter(new_holds), BTreeMap::new());
         for (number, run) in self.partition.runs.iter().enumerate() {
+            new_holds.get(&number).unwrap_or(&run.holds).redate(self.epoch);
             // It has only hashes, and those of keys that have gone do no harm.
             run.filter.iter().for_each(|filter| filter.blob.redate(self.epoch));
             for (at, segment) in run.segments.iter().enumerate() {
@@ -205,17 +242,22 @@ impl Sift {
                 }
             }
         }
-        if successors.is_empty() {
+        if new_holds.is_empty() {
             return;
         }
         let sifted = |(number, run): (usize, &Arc<Run>)| {
+            let holds = match new_holds.get(&number) {
+                None => return run.clone(),
+                Some(holds) if Arc::ptr_eq(run, &self.partition.runs[number]) => holds.clone(),
+                Some(holds) => holds.narrowed(|_| true),
+            };
             let parts =
                 run.segments.iter().map(|old| match successors.get(&(number, old.blob.id)) {
                     Some(new) => &new[..],
                     None => std::slice::from_ref(old),
                 });
             let landmarks = self.landmarks.get(number).unwrap_or(&run.landmarks).clone();
-            run.rewritten(run.keys.clone(), parts.flatten().cloned().collect(), landmarks)
+            run.rewritten(run.keys.clone(), parts.flatten().cloned().collect(), landmarks, holds)
         };
         shared.rearrange(|version, partitions| {
             let at = version.position(&self.partition.keys.start);
@@ -227,8 +269,14 @@ impl Sift {
     }
 }
 
-fn without_tombstones(writer: &mut RunWriter) -> impl FnMut(&[u8], Option<&[u8]>) -> Result<()> {
-    |key, value| value.map_or(Ok(()), |_| writer.push(key, value))
+impl Target for RunWriter {
+    fn writer_for(&mut self, _: &[u8], _: usize) -> Result<&mut RunWriter> {
+        Ok(self)
+    }
+
+    fn keeps_tombstones(&self) -> bool {
+        false
+    }
 }
 
 fn has_hidden_entries(

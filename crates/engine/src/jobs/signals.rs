@@ -66,7 +66,9 @@ impl Signals {
         let Totals { stats, data_bytes, needed_bytes } = &mut totals;
         for partition in &version.partitions {
             *data_bytes += partition.bytes();
-            *needed_bytes += partition.bytes() + partition.filter_disk_bytes();
+            *needed_bytes +=
+                partition.bytes() + partition.filter_disk_bytes() + partition.stray_bytes();
+            stats.sealed_bytes += partition.sealed_bytes();
             stats.partitions += 1;
             stats.runs += partition.runs.len();
             stats.most_runs = stats.most_runs.max(partition.runs.len());

@@ -8,12 +8,13 @@ use std::sync::Arc;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::chunks::Pointer;
 use crate::key::successor;
 use crate::partition::Partition;
-use crate::run::{BlockCursor, ReadAhead, Segment, expand};
+use crate::run::{BlockCursor, ReadAhead, Run, Segment, expand};
 use crate::storage::Reader;
 use crate::store::Shared;
-use crate::{Direction, Error, Result};
+use crate::{Direction, Error, Fate, Result};
 
 /// A few samples are taken first. Only if they show garbage are more taken, to tell where it is.
 const FIRST_SAMPLES: u64 = 6;
@@ -98,8 +99,12 @@ impl Survey {
             let is_within =
                 |find: &&Find| window.start <= find.runs.start && find.runs.end <= window.end;
             let share: f64 = self.finds.iter().filter(is_within).map(|find| find.share).sum();
-            let bytes = runs[window.clone()].iter().map(|run| run.bytes).sum::<u64>() as f64;
-            let freed = (share * bytes_per_sample).min(bytes);
+            let sum = |size: fn(&Run) -> u64| {
+                runs[window.clone()].iter().map(|it| size(it)).sum::<u64>() as f64
+            };
+            let freed = (share * bytes_per_sample).min(sum(Run::stored_bytes));
+            // The chunks that stay cost a compaction nothing.
+            let bytes = sum(Run::stored_bytes).min(freed + sum(|run| run.bytes));
             let score = freed / (bytes - freed + READ_COST * bytes);
             let harvest = Harvest { runs: window, share: freed / bytes };
             // A single find says little of a small run: it may be the only garbage there.
@@ -123,7 +128,9 @@ impl Survey {
         } else if let Some(newer) = self.next_holder(key, run, shared, reader)? {
             Find { share: 1.0, runs: run..newer + 1 }
         } else if let Some(value) = entry.value() {
-            Find { share: share_by_rule(key, value, shared)?, runs: run..run + 1 }
+            let sealed = partition.runs[run].sealed(Some(value))?;
+            let outline = sealed.map(|it| it.pointer.outline);
+            Find { share: share_by_rule(key, value, outline, shared)?, runs: run..run + 1 }
         } else {
             Find { share: 1.0, runs: 0..run + 1 }
         };
@@ -161,13 +168,10 @@ impl Survey {
 fn locate(partition: &Partition, mut offset: u64) -> Option<(usize, &Segment, usize)> {
     for (number, run) in partition.runs.iter().enumerate() {
         for segment in &run.segments {
-            let bytes = segment.blob.disk_bytes();
+            let bytes = segment.blob.disk_bytes() + segment.sealed_bytes;
             if offset < bytes {
-                return Some((
-                    number,
-                    segment,
-                    (offset * segment.index_offset as u64 / bytes) as usize,
-                ));
+                let within = u128::from(offset) * segment.index_offset as u128 / u128::from(bytes);
+                return Some((number, segment, within as usize));
             }
             offset -= bytes;
         }
@@ -182,14 +186,31 @@ fn read_entry(segment: &Segment, offset: usize, reader: &mut Reader) -> Result<B
     let block = index.count_while(|block| index.place_of(0..block + 1).end <= offset);
     let place = index.place_of(block..block + 1);
     let entries = expand(segment.blob.read(place.clone(), reader)?)?;
-    let (offset, mut entry) =
-        ((offset - place.start) * entries.len() / place.len(), BlockCursor::default());
+    // A pointer counts for its chunk too.
+    let chunk_bytes = |entry: &BlockCursor| match entry.value() {
+        Some(value) if segment.sealed_bytes > 0 && Pointer::is_one(value) => {
+            Pointer::decode(value).map(|it| it.disk_bytes() as usize)
+        }
+        _ => Ok(0),
+    };
+    let (mut entry, mut bytes, mut passed) = (BlockCursor::default(), entries.len(), 0);
+    entry.reset(entries.clone());
+    while segment.sealed_bytes > 0 && entry.advance()? {
+        bytes += chunk_bytes(&entry)?;
+    }
+    let offset = (offset - place.start) as u128 * bytes as u128 / place.len() as u128;
     entry.reset(entries);
-    while entry.advance()? && entry.offset <= offset {}
+    while entry.advance()? {
+        passed += chunk_bytes(&entry)?;
+        if entry.offset + passed > offset as usize {
+            break;
+        }
+    }
     Ok(entry)
 }
 
-fn share_by_rule(key: &[u8], value: &[u8], shared: &Shared) -> Result<f64> {
+/// A chunk counts only if its `outline` shows all of it to be garbage, since only a purge would open it.
+fn share_by_rule(key: &[u8], value: &[u8], outline: Option<&[u8]>, shared: &Shared) -> Result<f64> {
     /// About what a key takes in a block, after its shared prefix.
     const KEY_BYTES: usize = 12;
     let Some(rule) = shared.context.family_of(key).and_then(|family| family.rule) else {
@@ -200,6 +221,9 @@ fn share_by_rule(key: &[u8], value: &[u8], shared: &Shared) -> Result<f64> {
         kept += KEY_BYTES + value.map_or(0, <[u8]>::len);
         Ok(())
     };
+    if let Some(outline) = outline {
+        return Ok(f64::from(rewriter.push_outline(key, outline, &mut output)? == Fate::Gone));
+    }
     rewriter.push(key, Some(value), &mut output)?;
     rewriter.flush(&mut output)?;
     Ok((1.0 - kept as f64 / (KEY_BYTES + value.len()) as f64).max(0.0))

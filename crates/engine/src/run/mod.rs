@@ -26,6 +26,7 @@ pub(crate) use self::landmarks::Landmarks;
 pub(crate) use self::segment::Segment;
 pub(crate) use self::writer::{RunWriter, Stretch};
 use crate::blob::Blob;
+use crate::chunks::{Holds, Pointer, Sealed};
 use crate::key::{borrowed, intersection, owned};
 use crate::storage::Reader;
 use crate::{Key, Result};
@@ -47,6 +48,9 @@ pub(crate) struct Run {
     pub landmarks: Option<Landmarks>,
     /// Of its segments, on disk.
     pub bytes: u64,
+    /// Of the chunks that those name.
+    pub sealed_bytes: u64,
+    pub holds: Holds,
     /// How many lookups went to it after a newer run. A restart forgets them.
     pub detours: AtomicU64,
 }
@@ -59,6 +63,7 @@ impl Run {
         filter: Option<Arc<Filter>>,
     ) -> Run {
         let bytes = segments.iter().map(|segment| segment.blob.disk_bytes()).sum();
+        let sealed_bytes = segments.iter().map(|segment| segment.sealed_bytes).sum();
         Run {
             checkpoint,
             keys,
@@ -69,14 +74,16 @@ impl Run {
             date: None,
             landmarks: None,
             bytes,
+            sealed_bytes,
+            holds: Holds::default(),
             detours: 0.into(),
         }
     }
 
-    /// `segments` must be some of its own.
-    pub fn part(&self, keys: Range<Key>, segments: Vec<Arc<Segment>>) -> Arc<Run> {
+    /// `segments` must be some of its own, and `holds` must hold all that their pointers within `keys` name.
+    pub fn part(&self, keys: Range<Key>, segments: Vec<Arc<Segment>>, holds: Holds) -> Arc<Run> {
         let landmarks = self.landmarks.as_ref().map(|it| it.clip(borrowed(&keys)));
-        self.rewritten(keys, segments, landmarks)
+        self.rewritten(keys, segments, landmarks, holds)
     }
 
     /// The same with segments that may have other keys, and so need other `landmarks`.
@@ -85,6 +92,7 @@ impl Run {
         keys: Range<Key>,
         segments: Vec<Arc<Segment>>,
         landmarks: Option<Landmarks>,
+        holds: Holds,
     ) -> Arc<Run> {
         let part = Run::new(self.checkpoint, keys, segments, self.filter.clone());
         let share = part.bytes as f64 / self.bytes.max(1) as f64;
@@ -95,6 +103,7 @@ impl Run {
             date: self.date,
             landmarks,
             detours,
+            holds,
             ..part
         })
     }
@@ -110,20 +119,25 @@ impl Run {
             return Some(self.clone());
         }
         let segments = self.segments[self.segments_within(keys.clone())].to_vec();
-        (!segments.is_empty()).then(|| self.part(owned(keys), segments))
+        let holds = self.holds.narrowed(|held| intersection(held, keys.clone()).is_some());
+        (!segments.is_empty()).then(|| self.part(owned(keys), segments, holds))
     }
 
-    /// Lets go of the segments whose keys all lie within `range`.
+    /// Lets go of the segments and the volumes whose keys all lie within `range`.
     pub fn without(self: &Arc<Run>, range: &Range<Key>) -> Arc<Run> {
-        let is_kept = |segment: &&Arc<Segment>| {
-            intersection(borrowed(&segment.keys), borrowed(&self.keys))
+        let sticks_out = |keys: Range<&[u8]>| {
+            intersection(keys, borrowed(&self.keys))
                 .is_some_and(|own| own.start < &range.start[..] || own.end > &range.end[..])
         };
-        if self.segments[self.segments_within(borrowed(range))].iter().all(|it| is_kept(&it)) {
+        let is_kept = |segment: &&Arc<Segment>| sticks_out(borrowed(&segment.keys));
+        if self.segments[self.segments_within(borrowed(range))].iter().all(|it| is_kept(&it))
+            && !self.holds.reaches(range)
+        {
             return self.clone();
         }
-        let segments = self.segments.iter().filter(is_kept).cloned().collect();
-        self.part(self.keys.clone(), segments)
+        let segments = Vec::from_iter(self.segments.iter().filter(is_kept).cloned());
+        let holds = self.holds.narrowed(|held| !segments.is_empty() && sticks_out(held));
+        self.part(self.keys.clone(), segments, holds)
     }
 
     pub fn segments_within(&self, range: Range<&[u8]>) -> Range<usize> {
@@ -145,23 +159,43 @@ impl Run {
 
     /// Of its oldest part.
     pub fn epoch(&self) -> u32 {
-        self.blobs().map(Blob::epoch).min().unwrap_or(u32::MAX)
+        self.blobs().map(Blob::epoch).fold(self.holds.epoch(), u32::min)
     }
 
-    /// Counts the blocks that end within `range`, so the sizes of adjacent ranges add up.
+    /// The chunk that one of its visible values stands for, if that is a pointer.
+    #[inline]
+    pub fn sealed<'a>(&'a self, value: Option<&'a [u8]>) -> Result<Option<Sealed<'a>>, Malformed> {
+        let pointer = value.filter(|it| self.sealed_bytes > 0 && Pointer::is_one(it));
+        pointer.map(|it| self.holds.resolve(Pointer::decode(it)?)).transpose()
+    }
+
+    /// Of its segments and their chunks.
+    pub fn stored_bytes(&self) -> u64 {
+        self.bytes + self.sealed_bytes
+    }
+
+    /// About what it holds of chunks that are no longer its own.
+    pub fn stray_bytes(&self) -> u64 {
+        self.holds.bytes.saturating_sub(self.sealed_bytes)
+    }
+
+    /// Counts the blocks that end within `range`, so the sizes of adjacent ranges add up. Each block
+    /// counts for an even share of its segment's chunks.
     pub fn bytes_within(&self, range: Range<&[u8]>, reader: &mut Reader) -> Result<u64> {
         let mut bytes = 0;
         for segment in &self.segments[self.segments_within(range.clone())] {
             let reaches_end = range.end >= &segment.keys.end[..];
-            if reaches_end && range.start <= &segment.keys.start[..] {
-                bytes += segment.index_offset;
+            let own = if reaches_end && range.start <= &segment.keys.start[..] {
+                segment.index_offset
             } else {
                 let index = segment.index(reader)?;
                 let blocks = segment.blocks_within(&index, range.clone());
                 let end = blocks.end.saturating_sub(usize::from(!reaches_end));
-                bytes += index.place_of(blocks.start..end).len();
-            }
+                index.place_of(blocks.start..end).len()
+            };
+            let share = own as f64 / segment.index_offset.max(1) as f64;
+            bytes += own as u64 + (share * segment.sealed_bytes as f64) as u64;
         }
-        Ok(bytes as u64)
+        Ok(bytes)
     }
 }

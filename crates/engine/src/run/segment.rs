@@ -28,6 +28,8 @@ pub(crate) struct Segment {
     pub blob: Blob,
     /// Where the blocks of entries, and any catalogue, end.
     pub index_offset: usize,
+    /// Of the chunks that its pointers name.
+    pub sealed_bytes: u64,
 }
 
 impl Segment {

@@ -12,10 +12,11 @@ use super::landmarks::LandmarksBuilder;
 use super::segment::{CatalogueBuilder, IndexBuilder};
 use super::{Run, Segment};
 use crate::blob::BlobWriter;
+use crate::chunks::{ChunkWriter, Pointer, Sealed};
 use crate::heap::Purpose;
 use crate::key::{common_prefix_len, successor};
 use crate::storage::Storage;
-use crate::{Family, Key, Result};
+use crate::{Chunk, Family, Key, Result};
 
 const OUT_OF_ORDER: Malformed = Malformed("keys are out of order");
 
@@ -38,6 +39,9 @@ pub(crate) struct RunWriter {
     filter: FilterBuilder,
     landmarks: LandmarksBuilder,
     catalogue: CatalogueBuilder,
+    chunks: ChunkWriter,
+    /// Of the chunks that the open segment names.
+    sealed_bytes: u64,
 }
 
 /// Some adjacent segments that have yet to be part of a run. There is at least one.
@@ -69,6 +73,8 @@ impl RunWriter {
         RunWriter {
             family,
             segment_bytes,
+            chunks: ChunkWriter::new(storage.clone(), segment_bytes),
+            sealed_bytes: 0,
             blob: BlobWriter::new(storage, purpose),
             block: Vec::new(),
             block_check: 0,
@@ -91,11 +97,49 @@ impl RunWriter {
     }
 
     pub fn written_bytes(&self) -> u64 {
-        self.blob.written_bytes
+        self.blob.written_bytes + self.chunks.written_bytes
+    }
+
+    pub fn epoch(&self) -> u32 {
+        self.blob.epoch
+    }
+
+    /// What sealing has taken off the size of its values.
+    pub fn saved_bytes(&self) -> u64 {
+        self.chunks.saved_bytes
     }
 
     #[inline]
     pub fn push(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
+        if self.family.sealing.is_some() && value.is_some_and(Pointer::is_one) {
+            return Err(Malformed("a value would pass for a pointer").into());
+        }
+        self.push_entry(key, value, value)
+    }
+
+    /// Seals a value.
+    pub fn push_chunk(&mut self, key: &[u8], outline: &[u8], chunk: &Chunk) -> Result<()> {
+        let pointer = self.chunks.push(key, outline, chunk, self.blob.epoch)?;
+        self.push_pointer(key, pointer)
+    }
+
+    /// Keeps a chunk where it is. It must hold nothing that was garbage when the run's epoch began.
+    pub fn push_sealed(&mut self, key: &[u8], sealed: Sealed) -> Result<()> {
+        self.chunks.kept.add_chunk(key, sealed);
+        self.push_pointer(key, sealed.pointer)
+    }
+
+    fn push_pointer(&mut self, key: &[u8], pointer: Pointer) -> Result<()> {
+        let mut value = Vec::with_capacity(64);
+        pointer.encode(&mut value);
+        self.push_entry(key, Some(&value), Some(pointer.outline))?;
+        self.sealed_bytes += pointer.disk_bytes();
+        Ok(())
+    }
+
+    /// The family is `shown` the value, or the outline that stands for it.
+    #[inline]
+    fn push_entry(&mut self, key: &[u8], value: Option<&[u8]>, shown: Option<&[u8]>) -> Result<()> {
         let mut shared = common_prefix_len(key, &self.last_key);
         if key.get(shared) <= self.last_key.get(shared) {
             return Err(OUT_OF_ORDER.into());
@@ -109,9 +153,9 @@ impl RunWriter {
             self.filter.add_key(key);
         }
         if let Some(date) = self.family.date {
-            self.date = self.date.max(Some(date(key, value)));
+            self.date = self.date.max(Some(date(key, shown)));
         }
-        self.landmarks.add(key, shared, value);
+        self.landmarks.add(key, shared, shown);
         // A group that stays in one block takes one read, and a large value is not read with others.
         let limit = self.family.block_bytes * if is_new_group { 1 } else { 2 };
         if self.last_key.is_empty() {
@@ -191,7 +235,13 @@ impl RunWriter {
         self.last_key.clear();
         let segments = std::mem::take(&mut self.segments);
         let run = Run::new(checkpoint, segments[0].keys.start.clone()..end, segments, filter);
-        Ok(Some(Run { date: self.date.take(), landmarks: self.landmarks.finish(bytes), ..run }))
+        let holds = self.chunks.finish(self.blob.epoch)?;
+        Ok(Some(Run {
+            date: self.date.take(),
+            landmarks: self.landmarks.finish(bytes),
+            holds,
+            ..run
+        }))
     }
 
     /// Writes what it still holds. The run takes no more entries.
@@ -227,7 +277,8 @@ impl RunWriter {
         self.blob.push_block(&self.block);
         self.block.clear();
         let blob = self.blob.finish(self.family.mirrored)?;
-        self.segments.push(Arc::new(Segment { keys, blob, index_offset }));
+        let sealed_bytes = std::mem::take(&mut self.sealed_bytes);
+        self.segments.push(Arc::new(Segment { keys, blob, index_offset, sealed_bytes }));
         Ok(())
     }
 }

@@ -14,6 +14,14 @@ use crate::rig::*;
 use crate::workload::{Workload, serials};
 
 pub const ROOMY: u64 = 1 << 40;
+/// From this seed on, a history's store seals some of its values.
+pub const FIRST_SEALING_SEED: u64 = 1 << 20;
+
+/// Runs [some seeds](for_seeds), and half as many again whose stores seal.
+pub fn for_histories(count: u64, run: impl Fn(u64) + Sync) {
+    for_seeds(count, &run);
+    for_seeds(count.div_ceil(2), |seed| run(FIRST_SEALING_SEED + seed));
+}
 
 pub struct History {
     pub load: Workload,
@@ -66,10 +74,15 @@ impl SlowReader {
 
 /// Runs a read with or without a batch. With one it is done three times: with no trail, with one
 /// that is empty, and with the same again. All must agree.
-fn read<T: PartialEq>(batched: bool, mut read: impl FnMut(Access) -> Result<T>) -> Result<T> {
-    let (first, mut trail) = (read_with(batched, None, &mut read), Trail::default());
+/// The first takes up a trail too, after `most_trips`.
+fn read<T: PartialEq>(
+    (batched, most_trips): (bool, usize),
+    mut read: impl FnMut(Access) -> Result<T>,
+) -> Result<T> {
+    let first = read_with(batched, most_trips, &mut Trail::default(), &mut read);
+    let mut trail = Trail::default();
     for _ in 0..if batched && !matches!(first, Err(Error::Io(_))) { 2 } else { 0 } {
-        match read_with(true, Some(&mut trail), &mut read) {
+        match read_with(true, 0, &mut trail, &mut read) {
             failure @ Err(Error::Io(_)) => return failure,
             again => assert!(again.ok().as_ref() == first.as_ref().ok(), "a trail changes a read"),
         }
@@ -79,12 +92,15 @@ fn read<T: PartialEq>(batched: bool, mut read: impl FnMut(Access) -> Result<T>) 
 
 fn read_with<T>(
     batched: bool,
-    mut trail: Option<&mut Trail>,
+    mut trips_without_trail: usize,
+    trail: &mut Trail,
     mut read: impl FnMut(Access) -> Result<T>,
 ) -> Result<T> {
     let mut batch = batched.then(|| ReadBatch::new(ReadMethod::Plain));
     loop {
-        match read(Access { trail: trail.as_deref_mut(), ..batch.as_mut().into() }) {
+        let trail = (trips_without_trail == 0).then_some(&mut *trail);
+        trips_without_trail = trips_without_trail.saturating_sub(1);
+        match read(Access { trail, ..batch.as_mut().into() }) {
             Err(Error::WouldBlock) => assert!(batch.as_mut().unwrap().submit() > 0),
             outcome => return outcome,
         }
@@ -94,8 +110,9 @@ fn read_with<T>(
 impl History {
     /// Fails only if the disk does.
     pub fn new(disk: Arc<SimDisk>, seed: u64, scale: usize) -> Result<History> {
-        let mut load = Workload { rng: SmallRng::seed_from_u64(seed), values: 0, scale };
-        let rig = Rig::open_with(disk, load.options())?;
+        let seals = seed >= FIRST_SEALING_SEED;
+        let mut load = Workload { rng: SmallRng::seed_from_u64(seed), values: 0, scale, seals };
+        let rig = load.open(disk)?;
         let held = vec![(rig.store.snapshot(), Contents::new())];
         let (jobs, in_doubt, condemned) = Default::default();
         Ok(History { load, rig, jobs, held, in_doubt, condemned, is_harmed: false })
@@ -216,6 +233,8 @@ impl History {
 
     pub fn check_reads(&mut self) -> Result<()> {
         let (key, range, batched) = (self.load.key(), self.range(), self.load.rng.random());
+        // Each chunk takes a trip, so a long scan that begins again after each would take too long.
+        let batched = (batched, if self.load.seals { 16 } else { usize::MAX });
         let direction = self.load.pick(&[Direction::Forward, Direction::Backward]);
         let (snapshot, all) = &self.held[self.load.rng.random_range(0..self.held.len())];
         let present = all.range(key.clone()..).next().filter(|_| self.load.rng.random());
@@ -300,7 +319,7 @@ impl History {
     pub fn reopen(&mut self) -> Result<()> {
         self.jobs.clear();
         self.condemned.clear();
-        self.rig = Rig::open_with(self.rig.disk.clone(), self.load.options())?;
+        self.rig = self.load.open(self.rig.disk.clone())?;
         let (snapshot, (before, mut all)) = (self.rig.store.snapshot(), self.held.pop().unwrap());
         if snapshot.checkpoint() != before.checkpoint() {
             assert_eq!(snapshot.checkpoint(), before.checkpoint() + 1, "another checkpoint");

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use flotilla_disk::SimDisk;
 use rand::RngExt;
 
-use crate::history::History;
-use crate::rig::{files, for_seeds};
+use crate::history::{History, for_histories};
+use crate::rig::files;
 
 fn run(seed: u64, choices: u8) {
     let mut history = History::new(Arc::new(SimDisk::new(seed)), seed, 600).unwrap();
@@ -20,22 +20,22 @@ fn run(seed: u64, choices: u8) {
 
 #[test]
 fn every_read_is_right_and_every_purge_is_complete() {
-    for_seeds(20, |seed| run(seed, 90));
+    for_histories(20, |seed| run(seed, 90));
 }
 
 #[test]
 fn every_commit_outlasts_power_losses_failed_syncs_and_a_full_disk() {
-    for_seeds(40, |seed| run(seed, 100));
+    for_histories(40, |seed| run(seed, 100));
 }
 
 #[test]
 fn with_damage_everywhere_every_read_is_right_or_names_its_keys() {
-    for_seeds(20, |seed| run(seed, 125));
+    for_histories(20, |seed| run(seed, 125));
 }
 
 #[test]
 fn purges_go_around_bad_sectors_and_give_nothing_up() {
-    for_seeds(20, |seed| {
+    for_histories(20, |seed| {
         let disk = Arc::new(SimDisk::new(seed));
         let mut history = History::new(disk.clone(), seed, 600).unwrap();
         for _ in 0..3 {
@@ -61,7 +61,7 @@ fn purges_go_around_bad_sectors_and_give_nothing_up() {
 
 #[test]
 fn an_excerpt_shows_its_checkpoint_or_nothing_while_its_space_is_wanted() {
-    for_seeds(12, |seed| {
+    for_histories(12, |seed| {
         let disk = Arc::new(SimDisk::new(seed));
         let (mut history, mut readers) = (History::new(disk, seed, 600).unwrap(), Vec::new());
         for round in 0..300 {

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use flotilla_disk::{Disk, SimDisk};
 use flotilla_engine::{
-    Batch, Direction, Error, Family, Options, Result, Rewriter, Scan, Sink, Snapshot, Store,
+    Batch, Direction, Error, Family, Fate, Options, Result, Rewriter, Scan, Scope, Sealer, Sealing,
+    Shelf, Sink, Snapshot, Store,
 };
 
 pub type Contents = BTreeMap<Vec<u8>, Vec<u8>>;
@@ -75,8 +76,49 @@ impl Rewriter for Expiry {
         output(key, value.filter(|value| value.first().copied() >= self.0))
     }
 
+    fn push_outline(&mut self, key: &[u8], outline: &[u8], output: &mut Sink) -> Result<Fate> {
+        match *outline {
+            [expiry] if Some(expiry) >= self.0 => Ok(Fate::Kept),
+            [_] => output(key, None).map(|()| Fate::Gone),
+            _ => Ok(Fate::Unknown),
+        }
+    }
+
     fn condemns_all(&self, _: Range<&[u8]>, date: u64) -> bool {
         self.0.is_some_and(|floor| date < floor.into())
+    }
+}
+
+/// [`EXPIRING`] and [`LOGS`] seal each value of at least `chunk_bytes`, once the store is allowed to.
+pub fn with_sealing(mut options: Options, chunk_bytes: usize, compressed: bool) -> Options {
+    let sealing = Sealing { chunk_bytes, compressed, sealer: |scope| Box::new(Large(scope, None)) };
+    let families = options.families.iter_mut().filter(|it| [EXPIRING, LOGS].contains(&it.prefix));
+    families.for_each(|family| family.sealing = Some(sealing));
+    options
+}
+
+/// It holds each entry back until the next, as a sealer that joins them would.
+struct Large(Scope, Option<(Vec<u8>, Vec<u8>)>);
+
+impl Sealer for Large {
+    fn push(&mut self, key: &[u8], value: &[u8], shelf: &mut dyn Shelf) -> Result<()> {
+        self.flush(None, shelf)?;
+        self.1 = Some((key.into(), value.into()));
+        Ok(())
+    }
+
+    fn flush(&mut self, _: Option<&[u8]>, shelf: &mut dyn Shelf) -> Result<()> {
+        let Some((key, value)) = self.1.take() else { return Ok(()) };
+        if value.len() < self.0.chunk_bytes {
+            return shelf.keep_inline(&key, &value);
+        }
+        let chunk = shelf.compress(&value)?;
+        shelf.seal(&key, &self.outline(&key, &value)?, &chunk)
+    }
+
+    /// The rule must read a value of odd length to judge it.
+    fn outline(&mut self, _: &[u8], value: &[u8]) -> Result<Vec<u8>> {
+        Ok(vec![value[0]; 1 + value.len() % 2])
     }
 }
 

@@ -6,7 +6,7 @@ use flotilla_disk::{Disk, PAGE_BYTES, SimDisk, Stray};
 use flotilla_engine::{Error, Result};
 use rand::RngExt;
 
-use crate::history::{History, ROOMY};
+use crate::history::{History, ROOMY, for_histories};
 use crate::rig::*;
 
 const SCALE: usize = 240;
@@ -35,9 +35,14 @@ fn sweep(
     fault: impl Fn(&SimDisk, u64) + Sync,
     check: impl Fn(&mut History, Result<()>) + Sync,
 ) {
-    for_seeds(2, |seed| {
+    for_histories(2, |seed| {
         let disk = Arc::new(SimDisk::new(seed));
-        live_through(&mut History::new(disk.clone(), seed, SCALE).unwrap(), |_| true).unwrap();
+        let (mut history, mut has_sealed) =
+            (History::new(disk.clone(), seed, SCALE).unwrap(), false);
+        let note_chunks =
+            |it: &History| (has_sealed |= it.rig.store.stats().sealed_bytes > 0, true).1;
+        live_through(&mut history, note_chunks).unwrap();
+        assert_eq!(has_sealed, history.load.seals);
         println!("seed {seed} has {} operations", disk.operations());
         for_each("operation", 0..disk.operations(), |operation| {
             let disk = Arc::new(SimDisk::new(seed));
@@ -144,14 +149,17 @@ fn small_history(seed: u64, commits: usize) -> History {
         history.commit().unwrap();
         if commit < 6 {
             history.work().unwrap();
+        } else if commit == 7 && history.load.seals {
+            history.settle(1);
         }
     }
+    assert!(commits < 9 || history.load.seals == (history.rig.store.stats().sealed_bytes > 0));
     history
 }
 
 #[test]
 fn a_flipped_bit_in_any_byte_costs_at_most_one_segment_and_never_a_mirrored_key() {
-    for_seeds(1, |seed| {
+    for_histories(1, |seed| {
         let mut bytes = Vec::new();
         for (path, contents) in files(&small_history(seed, 9).rig.disk) {
             for (start, page) in (0..).step_by(PAGE_BYTES).zip(contents.chunks(PAGE_BYTES)) {
@@ -185,7 +193,7 @@ fn a_flipped_bit_in_any_byte_costs_at_most_one_segment_and_never_a_mirrored_key(
 
 #[test]
 fn a_file_that_is_missing_old_or_cut_short_gives_no_wrong_answer_and_no_older_checkpoint() {
-    for_seeds(4, |seed| {
+    for_histories(4, |seed| {
         for (path, bytes) in files(&small_history(seed, 12).rig.disk) {
             let older = (0..12).flat_map(|commits| files(&small_history(seed, commits).rig.disk));
             let older = older.filter(|it| it.0 == path).map(|it| it.1);

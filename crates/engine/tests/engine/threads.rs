@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::history::{floor_of, live};
+use crate::history::{FIRST_SEALING_SEED, floor_of, for_histories, live};
 use crate::rig::*;
 use crate::workload::Workload;
 
@@ -84,10 +84,15 @@ impl Race {
 #[test]
 #[ignore = "part of `make long-checks`"]
 fn every_read_and_every_restart_is_right_while_commits_and_jobs_race() {
-    for_seeds(200, |seed| {
-        let mut load = Workload { rng: SmallRng::seed_from_u64(seed), values: 0, scale: 600 };
+    for_histories(200, |seed| {
+        let mut load = Workload {
+            rng: SmallRng::seed_from_u64(seed),
+            values: 0,
+            scale: 600,
+            seals: seed >= FIRST_SEALING_SEED,
+        };
         let race = &Race {
-            rig: Rig::open_with(Arc::new(SimDisk::new(seed)), load.options()).unwrap(),
+            rig: load.open(Arc::new(SimDisk::new(seed))).unwrap(),
             expected: vec![Arc::default()].into(),
             confirmed: 0.into(),
             now_ms: 0.into(),

@@ -1,8 +1,11 @@
 //! Random options, keys and checkpoints, chosen to collide.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use flotilla_engine::Options;
+use flotilla_disk::SimDisk;
+use flotilla_engine::{Options, Result};
+use flotilla_types::FormatVersion;
 use rand::RngExt;
 use rand::rngs::SmallRng;
 
@@ -19,6 +22,8 @@ pub struct Workload {
     pub values: u32,
     /// The most changes in a checkpoint.
     pub scale: usize,
+    /// Whether its store seals some values.
+    pub seals: bool,
 }
 
 /// Which of its values `bytes` holds.
@@ -52,7 +57,24 @@ impl Workload {
                 family.date = Some(date);
             }
         }
+        if self.seals {
+            // Each chunk takes a page, so a large history seals only its longest values.
+            let chunk_bytes = if self.scale < 100 { 60 } else { self.pick(&[190, 210]) };
+            // A small one has few commits, and must still merge some.
+            options.families.iter_mut().filter(|_| self.scale < 100).for_each(|it| it.fan_in = 2);
+            return with_sealing(options, chunk_bytes, self.rng.random_ratio(1, 4));
+        }
         options
+    }
+
+    /// With other options each time.
+    pub fn open(&mut self, disk: Arc<SimDisk>) -> Result<Rig> {
+        let rig = Rig::open_with(disk, self.options())?;
+        // A node that has restarted holds chunks before it learns that it may write more.
+        if self.seals && (rig.store.stats().sealed_bytes == 0 || self.rng.random_ratio(3, 4)) {
+            rig.store.allow_format(FormatVersion::V7);
+        }
+        Ok(rig)
     }
 
     pub fn key(&mut self) -> Vec<u8> {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use flotilla_disk::{Disk, PAGE_BYTES, SimDisk};
 use flotilla_engine::{Direction, Error, Options, Result, Scan};
+use flotilla_types::FormatVersion;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::rig::*;
@@ -22,7 +23,8 @@ pub struct Sample {
 
 fn open(disk: Arc<SimDisk>) -> Result<Rig> {
     let (segment_bytes, partition_bytes) = (2 << 10, 12 << 10..=1 << 20);
-    Rig::open_with(disk, Options { segment_bytes, partition_bytes, filter_bytes: 160, ..options() })
+    let options = Options { segment_bytes, partition_bytes, filter_bytes: 160, ..options() };
+    Rig::open_with(disk, with_sealing(options, 100, true))
 }
 
 fn changes(numbers: Range<u32>) -> Changes {
@@ -36,6 +38,24 @@ pub fn sample() -> Sample {
     rig.idle(1);
     rig.commit(&[vec![PLAIN, 9]..vec![PLAIN, 40]], &changes(5..9)).unwrap();
     rig.commit(&[], &[(key(PLAIN, 1), None)].into()).unwrap();
+    let sample = sample_of(&rig);
+    assert!(sample.blocks.len() > 40, "the format has changed");
+    sample
+}
+
+/// A few chunks, and their pointers and holds.
+pub fn sealed_sample() -> Sample {
+    let mut rig = open(Arc::new(SimDisk::new(1))).unwrap();
+    rig.store.allow_format(FormatVersion::V7);
+    for number in 0..8 {
+        rig.commit(&[], &puts(LOGS, number..number + 1, &[1; 100])).unwrap();
+    }
+    rig.idle(60);
+    assert!(rig.store.stats().sealed_bytes > 0);
+    sample_of(&rig)
+}
+
+fn sample_of(rig: &Rig) -> Sample {
     let (files, mut blocks) = (files(&rig.disk), BTreeMap::<_, Vec<_>>::new());
     // After the root's magic, checksum, generation and count. Ids are handed out in order.
     let root = &files.last().unwrap().1;
@@ -54,7 +74,6 @@ pub fn sample() -> Sample {
             }
         }
     }
-    assert!(blocks.len() > 40, "the format has changed");
     Sample { files, blocks }
 }
 

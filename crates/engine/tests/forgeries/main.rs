@@ -52,3 +52,21 @@ fn a_root_of_the_last_generation_takes_no_commit() {
     let error = forge::live(forge::forge(&forge::sample(), 0, &root)).unwrap_err();
     assert!(error.to_string().contains("a root's generation is too high"), "{error}");
 }
+
+#[test]
+fn no_forged_byte_of_a_pointer_a_hold_or_a_chunk_makes_it_panic() {
+    let (sample, mut errors) = (forge::sealed_sample(), String::new());
+    for (which, copies) in (0..).zip(sample.blocks.values()) {
+        let block = &sample.files[copies[0].0].1[copies[0].1.clone()];
+        for (at, byte) in (0..block.len()).flat_map(|at| [0, 2, 0x7f, 0xff].map(|it| (at, it))) {
+            let outcome =
+                forge::live(forge::forge(&sample, which, &[&block[..at], &[byte]].concat()));
+            errors.extend(outcome.err().map(|it| it.to_string()));
+        }
+    }
+    assert!(
+        ["a chunk is not held", "a hold is outside its volume"]
+            .iter()
+            .all(|it| errors.contains(it))
+    );
+}

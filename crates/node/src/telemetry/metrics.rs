@@ -157,6 +157,7 @@ impl Exporter {
         out.add("flotilla_background_budget_bytes_per_second", "What the disk is believed to have to spare for background I/O", &own.background_budget)?;
         let engine = self.engine.get().map(|engine| engine.stats()).unwrap_or_default();
         out.gauge("flotilla_engine_bytes", "Size of the state engine on disk", engine.disk_bytes)?;
+        out.gauge("flotilla_engine_sealed_bytes", "The part of that which is sealed history", engine.sealed_bytes)?;
         out.gauge("flotilla_engine_sorted_runs", "Places that a read may have to look", engine.sorted_runs)?;
         out.gauge("flotilla_engine_merging_bytes", "What the compactions that are due or under way have to rewrite", engine.compaction_debt_bytes)?;
         out.gauge("flotilla_engine_cache_bytes", "Memory that holds the engine's filters, indexes and blocks", engine.cache_bytes)?;

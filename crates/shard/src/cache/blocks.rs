@@ -18,6 +18,8 @@ use super::table::Table;
 const PIECE_BYTES: usize = (16 << 10) - 32;
 /// A read that passes over much garbage keeps only its first blocks.
 const MOST_OFFERED_BYTES: usize = 2 << 20;
+/// A chunk that is as large as so many rows holds a single record.
+const CHUNK_IN_ROWS: usize = 4;
 
 /// The cached blocks, as one attempt at a read sees them.
 #[derive(Debug)]
@@ -98,6 +100,13 @@ impl BlockCache for Blocks<'_> {
         if block.len() >= self.least_bytes && *bytes < MOST_OFFERED_BYTES {
             *bytes += block.len();
             offered.push((id, block.clone()));
+        }
+    }
+
+    /// A chunk of small records is as large as a row may be, and yet what is wanted of it fits in one.
+    fn offer_chunk(&self, id: BlockId, value: &Bytes) {
+        if value.len() >= CHUNK_IN_ROWS * self.least_bytes {
+            self.offer(id, value);
         }
     }
 }

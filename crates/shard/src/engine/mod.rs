@@ -118,6 +118,8 @@ impl Segments {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct EngineStats {
     pub disk_bytes: u64,
+    /// The part of that which is sealed history, and is not merged again.
+    pub sealed_bytes: u64,
     /// The places that a read may have to look. Writers are slowed when they are too many.
     pub sorted_runs: u64,
     /// What the compactions that are due or under way have to rewrite.

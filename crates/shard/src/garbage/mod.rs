@@ -80,6 +80,13 @@ impl Compaction {
         verdict.is_ok_and(|it| it != Verdict::Keep)
     }
 
+    /// As [`Sieve::judge_outline`]. It keeps what it cannot judge.
+    pub fn judge_outline(&mut self, key: &[u8], outline: &[u8]) -> Option<Verdict<'_>> {
+        let verdict = self.sieve.judge_outline(key, outline, &*self.view);
+        self.has_judged_all &= verdict.is_ok();
+        verdict.unwrap_or(Some(Verdict::Keep))
+    }
+
     /// Whether the replicas of all the slots that `packs` reaches have forgotten their ids of `date`
     /// and before. A header is saved with its ids, so it covers every one that the view holds.
     pub fn has_forgotten_ids(

@@ -14,6 +14,7 @@ use crate::drops::Drops;
 use crate::header::Header;
 use crate::keys::{self, Key, Kind, Partition, Parts, Space};
 use crate::max_ages::{Expiry, MaxAges};
+use crate::outline::Outline;
 use crate::pack::{self, Builder, Packed};
 use crate::request_ids::packs;
 use crate::values::{self, LogState, StoredItem};
@@ -107,14 +108,7 @@ impl Sieve {
         else {
             return Ok(Verdict::Keep);
         };
-        let slot = keys::slot_of(key)?;
-        match &self.slot {
-            Some((current, state)) if *current == slot => state.clone()?,
-            _ => {
-                let state = self.read_owners(slot, view);
-                self.slot.insert((slot, state)).1.clone()?;
-            }
-        }
+        self.enter_slot(keys::slot_of(key)?, view)?;
         let verdict = match space {
             Space::Ids => self.judge_ids(key, value).map_err(EngineError::from),
             Space::Records => self.judge_pack(key, value, view),
@@ -126,6 +120,34 @@ impl Sieve {
         })
     }
 
+    /// The same for a sealed pack. `None` if only its records can tell, since some of them may have gone.
+    pub fn judge_outline(
+        &mut self,
+        key: &[u8],
+        outline: &[u8],
+        view: &dyn View,
+    ) -> Result<Option<Verdict<'_>>, EngineError> {
+        self.enter_slot(keys::slot_of(key)?, view)?;
+        self.enter_log(key, view)?;
+        let LogGarbage { state, expired_before, has_stub, .. } = self.log;
+        let outline = Outline::decode(keys::position_of(key)?, outline)?;
+        let [newest, oldest] = outline.ends()?;
+        if has_stub || newest.position < state.mark {
+            return Ok(Some(Verdict::Drop));
+        } else if newest.times.shard < expired_before {
+            self.log.has_stub = true;
+            self.rewritten.clear();
+            self.rewritten.push(newest, outline.origin());
+            return Ok(Some(Verdict::Replace(self.rewritten.bytes())));
+        } else if oldest.position < state.mark || oldest.times.shard < expired_before {
+            return Ok(None);
+        }
+        // An erasure lasts as long as its record, so most have been applied before.
+        let (erasures, mut applied) =
+            (self.erasures_from(oldest.position, key, view)?, outline.erased());
+        Ok(erasures.iter().all(|at| applied.any(|it| it == *at)).then_some(Verdict::Keep))
+    }
+
     /// The state of a pack's log, and the time before which its records have expired. Ask in key order.
     #[inline]
     pub fn log_of(
@@ -134,6 +156,17 @@ impl Sieve {
         view: &dyn View,
     ) -> Result<(LogState, ShardTime), EngineError> {
         self.enter_log(pack, view).map(|()| (self.log.state, self.log.expired_before))
+    }
+
+    #[inline]
+    fn enter_slot(&mut self, slot: Slot, view: &dyn View) -> Result<(), EngineError> {
+        match &self.slot {
+            Some((current, state)) if *current == slot => state.clone(),
+            _ => {
+                let state = self.read_owners(slot, view);
+                self.slot.insert((slot, state)).1.clone()
+            }
+        }
     }
 
     fn read_owners(&mut self, slot: Slot, view: &dyn View) -> Result<(), EngineError> {
@@ -230,12 +263,7 @@ impl Sieve {
         }
         let records = pack::records(newest, pack);
         let oldest = records.clone().last().ok_or(Malformed("a pack is empty"))??;
-        let mut erased = Vec::new();
-        if oldest.position <= last_erased {
-            let erasures = keys::erasures(keys::without_position(key), oldest.position..newest + 1);
-            self.marks
-                .scan(erasures, view, |key, _| keys::position_of(key).map(|p| erased.push(p)))?;
-        }
+        let erased = self.erasures_from(oldest.position, key, view)?;
         if oldest.position >= mark && oldest.times.shard >= expired_before && erased.is_empty() {
             return Ok(Verdict::Keep);
         }
@@ -251,6 +279,24 @@ impl Sieve {
             self.rewritten.push(left, pack::origin(pack));
         }
         Ok(if self.rewritten.bytes() == pack { Verdict::Keep } else { Verdict::Replace(&[]) })
+    }
+
+    /// The positions that are erased, from `oldest` to that of `pack`, whose log has been entered. Newest first.
+    #[inline]
+    fn erasures_from(
+        &mut self,
+        oldest: u64,
+        pack: &[u8],
+        view: &dyn View,
+    ) -> Result<Vec<u64>, EngineError> {
+        let mut erased = Vec::new();
+        if oldest <= self.log.state.last_erased {
+            let positions = oldest..keys::position_of(pack)? + 1;
+            let erasures = keys::erasures(keys::without_position(pack), positions);
+            self.marks
+                .scan(erasures, view, |key, _| keys::position_of(key).map(|p| erased.push(p)))?;
+        }
+        Ok(erased)
     }
 
     /// Finds out what has gone from the log of a pack or an erasure.

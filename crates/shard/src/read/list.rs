@@ -22,7 +22,7 @@ use super::Room;
 use crate::keys::{self, Key, Partition, Parts, Space};
 use crate::max_ages::Expiry;
 use crate::values::StoredItem;
-use crate::{Access, Direction, EngineError, SlotRange, View, pack, stored};
+use crate::{Access, Direction, EngineError, SlotRange, View, outline, stored};
 
 /// What one page may do, in steps from an item to the next. It is enough for a full page of
 /// small partitions.
@@ -257,9 +257,10 @@ impl<'a> Lister<'a> {
     fn next_log(&mut self, packs: &mut Range<Key>) -> Result<Option<(Bytes, bool)>, EngineError> {
         let mut first = None;
         self.steps += SEEK_STEPS;
-        self.view.scan(packs, Direction::Forward, &mut |key, pack| {
+        let access = Access { wants_outlines: true, ..Access::default() };
+        self.view.scan_with(packs, Direction::Forward, access, &mut |key, pack| {
             self.steps += pack.len() / 1024;
-            let newest = pack::newest(key, pack)?;
+            let newest = outline::newest(key, pack)?;
             first = Some((keys::log_of(key), newest.position, newest.times.shard));
             Ok(false)
         })?;

@@ -3,14 +3,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use flotilla_disk::{Disk, SimDisk};
 use flotilla_shard::{Engine, EngineError, RunsEngine, RunsOptions};
-use flotilla_types::{Answer, LogRange, Mutation, Query};
+use flotilla_types::{Answer, FormatVersion, LogRange, Mutation, Query};
 
 use crate::replica::*;
+use crate::runs::with_chunks_of;
 
 const BLOCK_BYTES: usize = 128;
 pub const REMOVED: &[u8] = b"what has been removed";
+/// The last pack of a compaction is never cut into chunks, so this one takes that place.
+pub const LATER_LOG: Mutation =
+    Mutation::Append { log: Bytes::from_static(b"the later log"), record: Bytes::new() };
 /// Above every position in the log.
 const END: u64 = 70;
 
@@ -18,18 +23,31 @@ pub struct Store {
     pub disk: Arc<SimDisk>,
     pub replica: Replica<RunsEngine>,
     now: Duration,
+    /// If it seals.
+    chunk_bytes: Option<usize>,
 }
 
 impl Store {
     pub fn open(disk: SimDisk, fan_in: u32) -> Store {
+        Store::open_sealing(disk, fan_in, None)
+    }
+
+    /// What a restart would find.
+    pub fn copy(&self, fan_in: u32) -> Store {
+        Store::open_sealing(self.disk.image(), fan_in, self.chunk_bytes)
+    }
+
+    pub fn open_sealing(disk: SimDisk, fan_in: u32, chunk_bytes: Option<usize>) -> Store {
         let mut options = RunsOptions { threads: 0, ..RunsOptions::new(4 << 20) };
         for family in &mut options.store.families {
             (family.fan_in, family.block_bytes, family.compressed) = (fan_in, BLOCK_BYTES, false);
         }
         options.store.segment_bytes = 16 << 10;
         let disk = Arc::new(disk);
+        let options = with_chunks_of(chunk_bytes.unwrap_or(0), options);
         let replica = Replica::new(RunsEngine::open(disk.clone(), "state", options).unwrap());
-        Store { disk, replica, now: Duration::ZERO }
+        chunk_bytes.inspect(|_| replica.engine.store().allow_format(FormatVersion::V7));
+        Store { disk, replica, now: Duration::ZERO, chunk_bytes }
     }
 
     /// Small records lie on both sides of large ones, and later runs remove some of what earlier ones hold.
@@ -53,6 +71,27 @@ impl Store {
         store
     }
 
+    /// The oldest records are in chunks, and one of those is erased. Two later runs are ready to be sealed.
+    fn sealed() -> Store {
+        let mut store = Store::open_sealing(SimDisk::new(0), 2, Some(100));
+        store.replica.write(LATER_LOG);
+        let erased = store.replica.write(Mutation::Append { log: LOG, record: REMOVED.into() });
+        for run in 0..5 {
+            (0..10).for_each(|_| _ = store.replica.write(append(20)));
+            if run == 4 {
+                store.replica.write(Mutation::Erase { log: LOG, position: erased });
+            }
+            store.replica.checkpoint();
+            if run == 2 {
+                // The purge wipes the blocks from before they were sealed.
+                store.run_jobs();
+                store.purge();
+            }
+        }
+        assert!(store.replica.engine.stats().sealed_bytes > 0);
+        store
+    }
+
     pub fn run_jobs(&mut self) {
         for _ in 0..20 {
             self.now += Duration::from_secs(1);
@@ -69,7 +108,7 @@ impl Store {
         assert!(!self.replica.engine.is_purging());
     }
 
-    fn heaps(&self) -> Vec<(String, Vec<u8>)> {
+    pub fn heaps(&self) -> Vec<(String, Vec<u8>)> {
         let names = self.disk.list("state").unwrap().into_iter().filter(|it| it.ends_with(".heap"));
         let read = |path: String| {
             let file = self.disk.open(&path).unwrap();
@@ -101,7 +140,7 @@ impl Store {
     fn answers(&self) -> Vec<Result<Answer, EngineError>> {
         let keys = (0..12).map(|key| key.to_string()).chain(["deleted".into()]);
         let of_items = keys.flat_map(|key| {
-            let (partition, start, limit) = (ROOM, bytes::Bytes::from(key), 2);
+            let (partition, start, limit) = (ROOM, Bytes::from(key), 2);
             [
                 Query::Get { partition: ROOM, key: start.clone() },
                 Query::Scan { partition: ROOM, start: start.clone(), end: None, limit },
@@ -121,7 +160,10 @@ impl Store {
 
 #[test]
 fn no_bad_block_changes_an_answer_whichever_job_meets_it_first() {
-    let sound = Store::filled();
+    [Store::filled(), Store::sealed()].iter().for_each(check_answers_after_each_job);
+}
+
+fn check_answers_after_each_job(sound: &Store) {
     let merge = |store: &mut Store| store.run_jobs();
     let purge = |store: &mut Store| store.purge();
     // This merge knows of the damage only from the manifest.
@@ -139,7 +181,7 @@ fn no_bad_block_changes_an_answer_whichever_job_meets_it_first() {
     let works: [(u32, &[Step]); 2] = [(2, &[merge, merge_again, purge]), (32, &[purge])];
     for (path, bit) in sound.bits() {
         for (fan_in, steps) in works {
-            let mut store = Store::open(sound.disk.image(), fan_in);
+            let mut store = sound.copy(fan_in);
             let truth = store.answers();
             store.disk.flip_bit(&path, bit);
             for step in steps {
@@ -155,9 +197,13 @@ fn no_bad_block_changes_an_answer_whichever_job_meets_it_first() {
 
 #[test]
 fn a_purge_that_a_bad_block_keeps_from_removing_something_says_so_each_time() {
-    let (sound, mut failures) = (Store::filled(), 0);
+    [Store::filled(), Store::sealed()].iter().for_each(check_what_purges_claim);
+}
+
+fn check_what_purges_claim(sound: &Store) {
+    let mut failures = 0;
     for (path, bit) in sound.bits() {
-        let mut store = Store::open(sound.disk.image(), 32);
+        let mut store = sound.copy(32);
         store.disk.flip_bit(&path, bit);
         for _ in 0..2 {
             store.purge();
@@ -196,13 +242,17 @@ fn a_bad_block_of_one_logs_marks_does_not_keep_other_logs_from_being_purged() {
 
 #[test]
 fn a_digest_finds_the_same_damage_whether_or_not_the_blocks_were_cached() {
-    let (sound, mut found) = (Store::filled(), 0);
+    [Store::filled(), Store::sealed()].iter().for_each(check_digests);
+}
+
+fn check_digests(sound: &Store) {
+    let mut found = 0;
     for (path, bit) in sound.bits() {
-        let mut warm = Store::open(sound.disk.image(), 32);
+        let mut warm = sound.copy(32);
         chunks(warm.replica.shard.snapshot(&warm.replica.view), 1 << 20);
         warm.digest().unwrap();
         warm.disk.flip_bit(&path, bit);
-        let cold = Store::open(warm.disk.image(), 32).digest();
+        let cold = warm.copy(32).digest();
         assert_eq!(warm.digest().is_err(), cold.is_err(), "bit {bit} of {path}");
         found += usize::from(cold.is_err());
     }

@@ -21,16 +21,23 @@ const SHARDS: u32 = 12;
 
 #[test]
 fn runs_agree_with_the_engine_in_memory() {
-    compare(|| {
-        let engine = Arc::new(MemEngine::new());
-        Box::new(move || engine.clone())
-    });
+    compare(FormatVersion::V6);
+}
+
+#[test]
+fn runs_that_seal_agree_with_the_engine_in_memory() {
+    compare(FormatVersion::V7);
+}
+
+fn in_memory() -> Opener {
+    let engine = Arc::new(MemEngine::new());
+    Box::new(move || engine.clone())
 }
 
 /// Opens the same engine each time.
 type Opener = Box<dyn Fn() -> Arc<dyn Engine>>;
 
-fn runs(scale: usize) -> Opener {
+fn runs(scale: usize, format: FormatVersion) -> Opener {
     let directory = tempfile::tempdir().unwrap();
     let mut options = RunsOptions { threads: 3, ..RunsOptions::new(scale << 16) };
     options.writers = Writers::new(3, 16 << 10, |work| work());
@@ -40,10 +47,14 @@ fn runs(scale: usize) -> Opener {
         (store.segment_bytes, store.file_bytes) = (scale << 12, 4 << 20);
         store.partition_bytes = (scale as u64) << 16..=1 << 30;
         store.families.iter_mut().for_each(|it| (it.fan_in, it.block_bytes) = (3, 512));
+        let sealings = store.families.iter_mut().flat_map(|it| &mut it.sealing);
+        sealings.for_each(|it| it.chunk_bytes = 600);
     }
     Box::new(move || {
         let disk = Arc::new(RealDisk::new(directory.path()).unwrap());
-        Arc::new(RunsEngine::open(disk, "state", options.clone()).unwrap())
+        let engine = RunsEngine::open(disk, "state", options.clone()).unwrap();
+        engine.store().allow_format(format);
+        Arc::new(engine)
     })
 }
 
@@ -206,14 +217,14 @@ impl Load {
     }
 }
 
-fn compare(other: impl Fn() -> Opener) {
+fn compare(format: FormatVersion) {
     let setting = |name, usual: &str| std::env::var(name).unwrap_or(usual.into());
     let (seeds, scale) = (setting("SEED_RANGE", "0..1"), setting("SCALE", "1").parse().unwrap());
     let (first, end) = seeds.split_once("..").expect("a range");
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         let (rng, stamped_at, versions) = (SmallRng::seed_from_u64(seed), [START; _], [0; _]);
         let mut load = Load { rng, scale, now: START, stamped_at, versions };
-        let (mut sides, mut sent) = ([runs(scale), other()].map(Side::new), Vec::new());
+        let (mut sides, mut sent) = ([runs(scale, format), in_memory()].map(Side::new), Vec::new());
         for _ in 0..setting("ROUNDS", "80").parse().unwrap() {
             write_and_read(&mut sides, &mut load, &mut sent);
             sides = disturb(sides, &mut load);
@@ -221,7 +232,9 @@ fn compare(other: impl Fn() -> Opener) {
         for shard in 0..SHARDS as usize {
             assert_eq!(sides[0].digest(shard), sides[1].digest(shard));
         }
-        println!("seed {seed}: {:?}", sides[0].engine.stats());
+        let stats = sides[0].engine.stats();
+        println!("seed {seed}: {stats:?}");
+        assert_eq!(stats.sealed_bytes > 0, format >= FormatVersion::V7);
     }
 }
 

@@ -23,8 +23,11 @@ fn room(number: usize) -> Bytes {
 }
 
 /// Later runs remove, in every way that there is, some of what the first holds. Returns the writes too.
-fn filled() -> (Store, Vec<Write>) {
-    let (mut store, mut writes) = (Store::open(SimDisk::new(0), 32), Vec::new());
+/// With `chunk_bytes`, the first records are sealed before that.
+fn filled(chunk_bytes: Option<usize>) -> (Store, Vec<Write>) {
+    let fan_in = if chunk_bytes.is_some() { 2 } else { 32 };
+    let (mut store, mut writes) =
+        (Store::open_sealing(SimDisk::new(0), fan_in, chunk_bytes), Vec::new());
     let replica = &mut store.replica;
     let mut write = |replica: &mut Replica<_>, number, mutation| {
         writes
@@ -49,6 +52,18 @@ fn filled() -> (Store, Vec<Write>) {
             append("a", if number % 6 < 4 { REMOVED } else { b"stays" }),
         ));
     }
+    if chunk_bytes.is_some() {
+        for _ in 0..3 {
+            store.replica.checkpoint();
+            (0..ROOMS).for_each(|number| {
+                _ = write(&mut store.replica, number, append("a", b"also stays"))
+            });
+        }
+        store.run_jobs();
+        store.purge();
+        assert!(store.replica.engine.stats().sealed_bytes >= (ROOMS as u64 / 2) << 12);
+    }
+    let replica = &mut store.replica;
     for run in 0..2 {
         replica.checkpoint();
         for (number, &first) in firsts.iter().enumerate().filter(|it| run == 0 || it.0 % 2 == 0) {
@@ -99,12 +114,20 @@ fn contents(store: &Store) -> Contents {
 
 #[test]
 fn whichever_block_is_given_up_only_what_is_named_is_lost_and_a_purge_then_leaves_nothing() {
-    let (sound, writes) = filled();
+    give_up_each_block(filled(None));
+}
+
+#[test]
+fn whichever_chunk_or_block_of_pointers_is_given_up_only_what_is_named_is_lost() {
+    give_up_each_block(filled(Some(16)));
+}
+
+fn give_up_each_block((sound, writes): (Store, Vec<Write>)) {
     let (truth, mut kinds, mut narrow) = (contents(&sound), BTreeSet::new(), 0);
     for (case, (path, bit)) in sound.bits().into_iter().enumerate() {
         for (is_unreadable, is_purged_first) in [(true, case % 2 == 0), (false, case % 2 == 1)] {
             let case = format!("bit {bit} of {path}, {is_unreadable}, {is_purged_first}");
-            let mut store = Store::open(sound.disk.image(), 32);
+            let mut store = sound.copy(32);
             match is_unreadable {
                 true => store.disk.spoil_sector(&path, bit / 8),
                 false => store.disk.flip_bit(&path, bit),
@@ -139,7 +162,7 @@ fn whichever_block_is_given_up_only_what_is_named_is_lost_and_a_purge_then_leave
             store.disk.mend_sectors();
             assert_eq!(store.find(REMOVED), None, "{case}");
 
-            let mut store = Store::open(store.disk.image(), 32);
+            let mut store = store.copy(32);
             let found = contents(&store);
             for ((partition, log, left), (.., all)) in found.iter().zip(&truth) {
                 assert!(left.is_subset(all), "{case}: {left:?} came back to {partition:?}");

@@ -35,6 +35,7 @@ mod restore;
 mod restored_logs;
 mod rival_histories;
 mod runs;
+mod sealed;
 mod space;
 mod stream_histories;
 mod stream_reviews;

@@ -8,21 +8,38 @@ use flotilla_shard::{
     Checkpoint, Direction, Engine, EngineError, Entries, RunsEngine, RunsOptions, Segments, Shard,
     Slot, View,
 };
-use flotilla_types::LogRange;
+use flotilla_types::{FormatVersion, LogRange};
 
 use crate::replica::{Replica, WINDOW, append, chunks, put, read_log};
+
+/// They are left plain, so that a search of the files finds what they hold.
+pub fn with_chunks_of(chunk_bytes: usize, mut options: RunsOptions) -> RunsOptions {
+    for sealing in options.store.families.iter_mut().flat_map(|it| &mut it.sealing) {
+        (sealing.chunk_bytes, sealing.compressed) = (chunk_bytes, false);
+    }
+    options
+}
 
 /// Runs every job that is due, after each commit.
 pub struct Compacting(RunsEngine);
 
 impl Compacting {
     pub fn new(fan_in: u32) -> Compacting {
+        Compacting::with_chunks_of(usize::MAX >> 8, fan_in)
+    }
+
+    pub fn with_chunks_of(chunk_bytes: usize, fan_in: u32) -> Compacting {
         let mut options = RunsOptions { threads: 0, ..RunsOptions::new(1 << 20) };
         (options.store.segment_bytes, options.store.partition_bytes) = (512, 16 << 10..=1 << 20);
         for family in &mut options.store.families {
             (family.fan_in, family.block_bytes) = (fan_in, 128);
         }
-        Compacting(RunsEngine::open(Arc::new(SimDisk::new(0)), "state", options).unwrap())
+        let engine = RunsEngine::open(
+            Arc::new(SimDisk::new(0)),
+            "state",
+            with_chunks_of(chunk_bytes, options),
+        );
+        Compacting(engine.inspect(|it| it.store().allow_format(FormatVersion::V7)).unwrap())
     }
 
     fn run_jobs(&self) {
@@ -127,11 +144,17 @@ fn a_checkpoint_that_waits_for_room_is_written_whole_when_there_is_some() {
 
 #[test]
 fn a_log_whose_head_is_merged_while_its_snapshot_arrives_keeps_every_record() {
-    let mut options = RunsOptions { threads: 0, ..RunsOptions::new(1 << 20) };
+    [FormatVersion::V6, FormatVersion::V7].into_iter().for_each(merge_a_head_amid_a_snapshot);
+}
+
+fn merge_a_head_amid_a_snapshot(format: FormatVersion) {
+    let options = RunsOptions { threads: 0, ..RunsOptions::new(1 << 20) };
+    let mut options = with_chunks_of(256, options);
     // One lookup pays for two small runs, and not for the large record.
     options.store.detour_bytes = 70 << 10;
     options.store.families.iter_mut().for_each(|family| family.compressed = false);
     let engine = RunsEngine::open(Arc::new(SimDisk::new(0)), "state", options).unwrap();
+    engine.store().allow_format(format);
     let (mut source, mut copy) = (Replica::in_memory(), Replica::new(Compacting(engine)));
     [10, 200_000, 3200].into_iter().for_each(|bytes| _ = source.write(append(bytes)));
     let latest = || read_log(LogRange::LATEST, 0);

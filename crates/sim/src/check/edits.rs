@@ -15,6 +15,7 @@ use flotilla_types::{
 use super::history::ReadRecord;
 use super::model::page_len;
 use crate::edits::{LEASE, ROOMS, TTL};
+use crate::purges::SECRET_ROOM;
 
 /// The partition that a query is about.
 pub(super) fn subject(query: &Query) -> &Bytes {
@@ -40,9 +41,7 @@ struct State {
 
 impl EditedRoom {
     pub fn of(partition: &[u8]) -> Option<EditedRoom> {
-        ROOMS
-            .iter()
-            .any(|room| room.as_bytes() == partition)
+        (partition == SECRET_ROOM || ROOMS.iter().any(|room| room.as_bytes() == partition))
             .then(|| EditedRoom(vec![State::default()], Vec::new()))
     }
 

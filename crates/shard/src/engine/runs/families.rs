@@ -3,12 +3,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use flotilla_engine::{Family, Numbering, Result, Rewriter, Sink};
+use flotilla_engine::{Family, Fate, Numbering, Result, Rewriter, Sink};
 use flotilla_types::WallTime;
 
+use super::sealer::SEALING;
 use super::through_store;
 use super::view::RunsView;
-use crate::garbage::Compaction;
+use crate::garbage::{Compaction, Verdict};
 use crate::keys::{self, Space};
 use crate::search;
 
@@ -53,6 +54,7 @@ pub(super) fn all() -> Vec<Family> {
                 clocks: search::clocks_of,
             }),
             catalogued: true,
+            sealing: Some(SEALING),
             ..of_shards(Space::Records)
         },
         // Usually dropped within minutes, and unread.
@@ -67,6 +69,15 @@ impl Rewriter for Compaction {
 
     fn condemns(&mut self, key: &[u8], value: &[u8]) -> bool {
         Compaction::condemns(self, key, value)
+    }
+
+    fn push_outline(&mut self, key: &[u8], outline: &[u8], output: &mut Sink) -> Result<Fate> {
+        Ok(match self.judge_outline(key, outline) {
+            None => Fate::Unknown,
+            Some(Verdict::Keep) => Fate::Kept,
+            Some(Verdict::Replace(stub)) => output(key, Some(stub)).map(|()| Fate::Gone)?,
+            Some(Verdict::Drop | Verdict::Delete) => Fate::Gone,
+        })
     }
 
     /// Only request ids are dated.

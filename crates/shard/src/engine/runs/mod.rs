@@ -1,6 +1,7 @@
 //! The engine of immutable runs, told what a shard stores. docs/internals/engine.md has its design.
 
 mod families;
+mod sealer;
 mod threads;
 mod view;
 
@@ -204,6 +205,7 @@ impl Engine for RunsEngine {
         let stats = self.store.stats();
         EngineStats {
             disk_bytes: stats.used_bytes + stats.spare_bytes,
+            sealed_bytes: stats.sealed_bytes,
             sorted_runs: stats.most_runs as u64,
             compaction_debt_bytes: stats.due_bytes,
             cache_bytes: stats.filter_bytes + stats.cache_bytes,

@@ -48,6 +48,15 @@ proptest! {
     }
 
     #[test]
+    fn a_shard_whose_records_are_sealed_behaves_like_the_reference(
+        steps in prop_oneof![history(), restored_history()],
+        (chunk_bytes, fan_in) in (8..80usize, 2..4u32),
+    ) {
+        let engine = crate::runs::Compacting::with_chunks_of(chunk_bytes, fan_in);
+        World::new(&Cached::new(engine, 64 << 10)).run(steps);
+    }
+
+    #[test]
     fn a_room_that_is_often_restored_behaves_like_the_reference(steps in restored_history()) {
         World::new(&Cached::new(crate::runs::Compacting::new(2), 64 << 10)).run(steps);
     }

@@ -4,7 +4,11 @@
 //!
 //! One thread does everything, in simulated time, so the counts of reads, runs and bytes repeat
 //! whatever the machine. The traffic is `chat`'s. The node leads a third of its shards, and only
-//! those are read. `--max-age 120` makes it `chat-steady`.
+//! those are read. `--max-age 120` makes it `chat-steady`. With `--erasures` it ends by measuring the history:
+//!
+//! `... --rooms 10000 --offset 4 --fill 2000 --skewed-fill --text FILE --seconds 0 --erasures 3000`
+
+mod history;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -19,12 +23,15 @@ use flotilla_shard::{
     Shard, Slot, Stamp, View,
 };
 use flotilla_types::{
-    LogRange, MaxAgeRule, MaxAgeRules, Mutation, Query, RequestId, TokenMap, WallTime, Write,
+    FormatVersion, LogRange, MaxAgeRule, MaxAgeRules, Mutation, Query, RequestId, TokenMap,
+    WallTime, Write,
 };
 use rand::prelude::*;
 use rand::rngs::SmallRng;
 use rand_distr::LogNormal;
 use rustix::time::{ClockId, clock_gettime};
+
+use self::history::io_counter;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -73,6 +80,15 @@ struct Args {
     /// Such merges do not keep logs' heads apart.
     #[arg(long)]
     no_heads: bool,
+    /// The format in force. History is sealed from 7 on.
+    #[arg(long, default_value_t = FormatVersion::newest().0)]
+    format: u32,
+    /// Records are JSON messages with passages of this prose, and not random bytes.
+    #[arg(long)]
+    text: Option<PathBuf>,
+    /// In the end, measures old pages, snapshots, and a purge after so many erasures.
+    #[arg(long)]
+    erasures: Option<usize>,
 }
 
 /// Of some kind of work, since the last line of the table.
@@ -107,6 +123,9 @@ struct Node {
     checkpoint_bytes: usize,
     random: SmallRng,
     noise: Bytes,
+    text: String,
+    /// For each shard.
+    last_versions: Vec<u64>,
     costs: Costs,
 }
 
@@ -126,7 +145,7 @@ fn main() -> Result<()> {
             node.report(&((node.now_ms - began_ms) / 1000).to_string());
         }
     }
-    Ok(())
+    args.erasures.map_or(Ok(()), |count| node.measure_history(&args, count))
 }
 
 impl Node {
@@ -137,6 +156,8 @@ impl Node {
         store.detour_bytes = args.detour_kib.map_or(store.detour_bytes, |kib| kib << 10);
         store.families.iter_mut().filter(|_| args.no_heads).for_each(|it| it.head_bytes = None);
         let engine = RunsEngine::open(Arc::new(disk), "state", options)?;
+        engine.store().allow_format(FormatVersion(args.format));
+        let text = args.text.iter().map(std::fs::read_to_string).collect::<Result<String, _>>()?;
         let (rows, mut random) =
             (RowCache::new(memory_bytes / 5 * 2, 1), SmallRng::seed_from_u64(1));
         let mut node = Node {
@@ -149,6 +170,8 @@ impl Node {
             buffered_bytes: 0,
             checkpoint_bytes: memory_bytes / 16,
             noise: (0..1 << 24).map(|_| random.random::<u8>()).collect(),
+            text: text.replace(|it: char| !it.is_ascii() || "\"\\\n".contains(it), " "),
+            last_versions: vec![1; args.shards as usize],
             random,
             costs: Costs::default(),
         };
@@ -165,11 +188,13 @@ impl Node {
     fn fill(&mut self, args: &Args) -> Result<()> {
         let puts = if args.fill > 0 { args.rooms * CURSORS } else { 0 };
         for number in 0..puts + args.rooms * args.fill {
-            let (room, mutation) = match (number < puts, args.skewed_fill) {
-                (true, _) => (number / CURSORS, self.put(number % CURSORS)),
-                (false, true) => (self.skewed_room(args), self.append()),
-                (false, false) => (self.random.random_range(0..args.rooms), self.append()),
+            let room = match (number < puts, args.skewed_fill) {
+                (true, _) => number / CURSORS,
+                (false, true) => self.skewed_room(args),
+                (false, false) => self.random.random_range(0..args.rooms),
             };
+            let mutation =
+                if number < puts { self.put(number % CURSORS) } else { self.append(room) };
             self.write(room, mutation)?;
             if number.is_multiple_of(args.rate * TURN_MS / 1000) {
                 self.pass_time()?;
@@ -183,7 +208,7 @@ impl Node {
         let (writes, mut lookups) = (args.rate * TURN_MS / 1000, [Vec::new(), Vec::new()]);
         for _ in 0..writes {
             let (room, cursor) = (self.skewed_room(args), self.random.random_range(0..CURSORS));
-            let mutation = if self.random.random() { self.append() } else { self.put(cursor) };
+            let mutation = if self.random.random() { self.append(room) } else { self.put(cursor) };
             self.write(room, mutation)?;
         }
         for _ in 0..writes * args.reads_per_write {
@@ -217,32 +242,35 @@ impl Node {
             self.checkpoint()?;
         }
         if is_full || self.now_ms.is_multiple_of(500) {
-            let (began, jobs) = (cpu_s(), &mut self.costs.jobs);
-            while let Some(mut job) =
-                self.engine.store().next_job(Duration::from_millis(self.now_ms))
-            {
-                loop {
-                    let step = job.step()?;
-                    jobs.written_bytes += step.written_bytes;
-                    if step.is_last {
-                        break;
-                    }
-                }
-                self.view = self.view.refreshed().unwrap_or(self.view.clone());
-            }
-            jobs.cpu_s += cpu_s() - began;
+            self.run_jobs()?;
         }
         Ok(())
     }
 
+    fn run_jobs(&mut self) -> Result<()> {
+        let (began, jobs) = (cpu_s(), &mut self.costs.jobs);
+        while let Some(mut job) = self.engine.store().next_job(Duration::from_millis(self.now_ms)) {
+            loop {
+                let step = job.step()?;
+                jobs.written_bytes += step.written_bytes;
+                if step.is_last {
+                    break;
+                }
+            }
+            self.view = self.view.refreshed().unwrap_or(self.view.clone());
+        }
+        jobs.cpu_s += cpu_s() - began;
+        Ok(())
+    }
+
     fn checkpoint(&mut self) -> Result<()> {
-        let (began, written_before) = (cpu_s(), written_bytes()?);
+        let (began, written_before) = (cpu_s(), io_counter("wchar")?);
         let shards = self.shards.iter_mut().filter_map(|(shard, _)| shard.freeze()).collect();
         self.view =
             self.rows.commit(&self.engine, Checkpoint { shards, ..Checkpoint::default() })?;
         self.shards.iter_mut().for_each(|(shard, _)| shard.checkpointed());
         self.buffered_bytes = 0;
-        self.costs.checkpoints.written_bytes += written_bytes()? - written_before;
+        self.costs.checkpoints.written_bytes += io_counter("wchar")? - written_before;
         self.costs.checkpoints.cpu_s += cpu_s() - began;
         Ok(())
     }
@@ -252,6 +280,7 @@ impl Node {
         let id = RequestId::from_parts(self.wall(), &self.random.random());
         let write = Write { id, partition, guards: Vec::new(), mutations: [mutation].into() };
         self.costs.writes += 1;
+        self.last_versions[shard] += 1;
         self.apply(shard, Command::write(&write))
     }
 
@@ -282,7 +311,10 @@ impl Node {
         (args.offset * (span.powf(self.random.random()) - 1.0)) as u64
     }
 
-    fn append(&mut self) -> Mutation {
+    fn append(&mut self, room: u64) -> Mutation {
+        if !self.text.is_empty() {
+            return Mutation::Append { log: LOG, record: self.message(room) };
+        }
         let sizes = LogNormal::new(150f64.ln(), 0.75).expect("a valid spread");
         let size = sizes.sample(&mut self.random) as usize;
         Mutation::Append { log: LOG, record: self.value(size.min(64 << 10)) }
@@ -333,11 +365,6 @@ fn look_up(batcher: &mut Batcher, lookups: Vec<((), Lookup)>, cost: &mut Cost) {
             batcher.run(lookups, |done| assert!(done.iter().all(|it| it.1.is_ok()))).reads;
         cost.cpu_s += cpu_s() - began;
     }
-}
-
-fn written_bytes() -> Result<u64> {
-    let counters = std::fs::read_to_string("/proc/self/io")?;
-    Ok(counters.lines().find_map(|line| line.strip_prefix("wchar: ")).unwrap_or("0").parse()?)
 }
 
 fn cpu_s() -> f64 {
