@@ -15,11 +15,12 @@ import far_behind
 import harness
 import leadership
 import overload
+import peak
 import restarts
 import returns
 import storage
 
-MODULES = restarts, catch_up, failover, returns, far_behind, leadership, overload, storage
+MODULES = restarts, catch_up, failover, returns, peak, far_behind, leadership, overload, storage
 DRILLS = {drill.__name__.replace("_", "-"): drill for module in MODULES for drill in module.DRILLS}
 
 
@@ -35,6 +36,9 @@ def parse_options():
     parser.add_argument("--soak", type=int, default=600, help="the seconds that the long drills take")
     parser.add_argument("--away", type=int, default=60, help="the seconds before a `return-*` drill's node returns")
     parser.add_argument("--back", type=int, default=140, help="the seconds of load after that")
+    parser.add_argument("--peak-nodes", type=int, choices=(4, 12), default=4, help="of a `peak-*` drill; twelve are in three racks")
+    parser.add_argument("--survivors-hold", type=float, help="as `--holds`, without `peak-overload`'s victims")
+    parser.add_argument("--rebuild", type=int, default=90, help="the seconds of load that `peak-destroy` allows its rebuild")
     parser.add_argument("--cores-per-node", type=int, help="default: as many as there are, up to 4")
     parser.add_argument("--no-cgroups", action="store_true", help="limit memory by `memory` alone, as data on a tmpfs needs")
     parser.add_argument("--binary", default=str(harness.ROOT / "target/release/flotilla"))

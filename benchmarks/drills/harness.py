@@ -67,6 +67,7 @@ def detail(*what):
 class Node:
     def __init__(self, cluster, number, cores):
         self.cluster, self.id, self.cores = cluster, number, cores
+        self.rack = cluster.racks and f"rack-{(number - 1) * cluster.racks // cluster.size}"
         self.ip = f"127.0.1.{number}"
         self.addr, self.http = f"{self.ip}:7400", f"{self.ip}:7401"
         self.dir = cluster.dir / f"node-{number}"
@@ -85,6 +86,7 @@ class Node:
             self.process = spawn(
                 self.cores, "node", "--data-dir", self.dir, "--listen", self.addr, "--http", self.http,
                 "--join", self.cluster.seeds, "--config", self.cluster.dir / "node.toml",
+                *(["--rack", self.rack] if self.rack else []),
                 cgroup=self.cgroup, stderr=log, env=os.environ | shim | {"RUNTIME_DIRECTORY": str(self.tmpfs)},
             )
 
@@ -145,13 +147,13 @@ class Node:
 class Cluster:
     """`config` is the nodes' TOML. The cores are divided by `room_for`, which defaults to `nodes`.
     With `disk_mb`, each node has a disk of that size to itself, in memory.
-    With `memory_cap`, each has a cgroup of that many bytes."""
+    With `memory_cap`, each has a cgroup of that many bytes. With `racks`, the nodes are divided among so many."""
 
-    def __init__(self, nodes, shards, room_for=None, disk_mb=None, memory_cap=None, **config):
+    def __init__(self, nodes, shards, room_for=None, disk_mb=None, memory_cap=None, racks=None, cores_each=None, **config):
         self.size, self.shards, self.disk_mb, self.config = nodes, shards, disk_mb, config
-        self.memory_cap, self.cgroups = memory_cap, contextlib.ExitStack()
+        self.memory_cap, self.racks, self.cgroups = memory_cap, racks, contextlib.ExitStack()
         room_for, spare = room_for or nodes, len(CORES) - max(1, min(4, len(CORES) // 4))
-        self.cores_each = options.cores_per_node or max(1, min(4, spare // room_for))
+        self.cores_each = options.cores_per_node or cores_each or max(1, min(4, spare // room_for))
         self.node_cores = CORES[:min(spare, room_for * self.cores_each)]
         self.load_cores = CORES[len(self.node_cores):][:8]
         self.seeds = ",".join(f"127.0.1.{number}:7400" for number in (1, 2, 3))
