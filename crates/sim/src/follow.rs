@@ -11,7 +11,7 @@ use bytes::Bytes;
 use flotilla_multiraft::Reply;
 use flotilla_multiraft::subscribe::{Delivery, Notice, Session, StreamId, Wish};
 use flotilla_types::{
-    Cursor, Error, Event, Limit, Moment, Mutation, NodeId, ShardId, Subscription, Target,
+    Cursor, Error, Event, Limit, Moment, Mutation, NodeId, ShardId, Start, Subscription, Target,
 };
 
 use crate::check::{Followed, Stream};
@@ -47,6 +47,8 @@ struct Subscribed {
     owed: u64,
     /// Its shard lost every replica, and with them all versions up to this one.
     lost: u64,
+    /// Its shard was rescued from a copy, which may be older than its cursor.
+    may_be_ahead: bool,
     /// The keys that it holds, and those of them that a reset has yet to confirm.
     keys: BTreeSet<Bytes>,
     unconfirmed: BTreeSet<Bytes>,
@@ -96,6 +98,7 @@ impl Sim {
                 is_live: false,
                 owed: 0,
                 lost: 0,
+                may_be_ahead: false,
                 keys,
                 unconfirmed,
             }
@@ -244,6 +247,15 @@ impl Sim {
         }
     }
 
+    pub(crate) fn tell_followers_of_rescue(&mut self, shard: ShardId) {
+        for follower in 0..self.followers.len() {
+            if self.shard_of_follower(follower) == shard {
+                let subscriptions = self.followers[follower].subscriptions.iter_mut();
+                subscriptions.for_each(|it| it.may_be_ahead = true);
+            }
+        }
+    }
+
     fn add_again(&mut self, follower: usize, at: usize) {
         let (id, shard) = (self.clients.next_serial(), self.shard_of_follower(follower));
         let Follower { subscriptions, connection, .. } = &mut self.followers[follower];
@@ -326,6 +338,12 @@ impl Sim {
                 Event::Ended(Error::Overloaded(Limit::Buffers)) if self.dice.chance(0.8) => {
                     self.coverage.hit(Rare::SlowSubscriber);
                     self.add_again(follower, at);
+                }
+                Event::Ended(error @ Error::ForeignPosition { .. })
+                    if std::mem::take(&mut subscriptions[at].may_be_ahead) =>
+                {
+                    subscriptions[at].wanted.start = Start::After(Cursor::default());
+                    return Err(error);
                 }
                 Event::Ended(error) => {
                     assert!(error.is_retryable(), "a subscription was refused: {error}");
