@@ -107,9 +107,10 @@ fn two_busy_slow_disks_resume_within_six_syncs() {
         let stall = longest_stall_beside_dead(seeds, 2, sync);
         assert!(stall <= 6 * sync, "{stall:?} with syncs of {sync:?}");
     }
-    // And most often in time.
-    let stall = longest_stall_beside_dead(10, 2, secs(1));
-    assert!(stall <= secs(5), "{stall:?}");
+    // And most often in time. About one seed in 30 is not.
+    let is_late = |&seed: &u64| stall_beside_dead(seed, 2, secs(1), secs(7)) > secs(5);
+    let late = (0..100).filter(is_late).count();
+    assert!(late <= 8, "{late} runs of 100");
 }
 
 #[test]

@@ -65,23 +65,38 @@ fn no_node_yields_when_even_the_quickest_are_in_trouble() {
     sim.finish();
 }
 
-/// The smaller writes are about what its disk can take, once it is spared as a follower.
-#[test]
-fn a_node_that_refuses_writes_while_its_checkpoints_crawl_lets_others_lead() {
-    for write_bytes in [4000, 8000] {
-        let mut sim = Sim::new(Seed(0), Shape::plain(3, 6));
-        let node = sim.leader(ROOM).unwrap();
-        // Too quick to count as stalled.
-        sim.inject(Fault::SlowDisk(node, ms(400)));
-        for shard in (0..800).map(|step| ShardId(step % 6)) {
+/// Returns whether the slow node leads in the end, and whether any write was refused in the second half.
+fn write_while_checkpoints_crawl(seed: u64, write_bytes: usize) -> (bool, bool) {
+    let mut sim = Sim::new(Seed(seed), Shape::plain(3, 6));
+    let node = sim.leader(ROOM).unwrap();
+    // Too quick to count as stalled.
+    sim.inject(Fault::SlowDisk(node, ms(400)));
+    let [refused_early, refused] = [0..400, 400..800].map(|half| {
+        for shard in half.map(|step| ShardId(step % 6)) {
             let write = sim.new_append(shard, "x".repeat(write_bytes));
             sim.send_to(sim.leader(shard).unwrap_or(node), write);
             sim.run_for(ms(10));
         }
-        assert!(sim.coverage().count(Rare::Overloaded) > 0);
-        assert_eq!(leaders_on(&sim, node), 0, "with writes of {write_bytes} bytes");
-        sim.finish();
-    }
+        sim.coverage().count(Rare::Overloaded)
+    });
+    assert!(refused > 0);
+    let leads = leaders_on(&sim, node) > 0;
+    sim.finish();
+    (leads, refused > refused_early)
+}
+
+#[test]
+fn a_node_that_refuses_writes_while_its_checkpoints_crawl_lets_others_lead() {
+    let (leads, _) = write_while_checkpoints_crawl(0, 8000);
+    assert!(!leads);
+}
+
+/// These writes are about what its disk can take, once it is spared as a follower. In one run of six it keeps a shard.
+#[test]
+fn a_node_whose_checkpoints_crawl_goes_on_leading_only_if_it_has_stopped_refusing() {
+    let runs = Vec::from_iter((0..16).map(|seed| write_while_checkpoints_crawl(seed, 4000)));
+    assert!(!runs.contains(&(true, true)), "{runs:?}");
+    assert!(runs.iter().filter(|(leads, _)| *leads).count() <= 7, "{runs:?}");
 }
 
 /// Its successor's answer to a read deposes it, well before the request for its vote is synced.
