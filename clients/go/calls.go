@@ -6,7 +6,7 @@ package flotilla
 //	        ▲ ▲ ▲     │ │ │
 //	        │ │ └─────┘ │ │  redirected
 //	        │ └── held ◄┘ │  no known leader: see search.go
-//	        └── paused ◄──┘  overloaded
+//	        └── refused ◄─┘  overloaded: see lines.go
 
 import (
 	"context"
@@ -36,7 +36,7 @@ const (
 	held   place = iota
 	queued       // This attempt cannot have reached the node.
 	sent
-	paused
+	refused // Pausing, or in its line.
 	finished
 )
 
@@ -122,7 +122,7 @@ func (c *Client) do(ctx context.Context, partition string, request *pb.Call) (_ 
 	if deadline, set := ctx.Deadline(); set && deadline.Before(k.deadline) {
 		k.deadline = deadline
 	}
-	if err := c.checkAllowance(ctx, k); err != nil {
+	if err := c.checkLine(ctx, k); err != nil {
 		return nil, false, err
 	}
 	if k.size = proto.Size(request); k.size > maxMessageBytes/2 { // No node would even read it.
@@ -133,7 +133,7 @@ func (c *Client) do(ctx context.Context, partition string, request *pb.Call) (_ 
 	if c.admit(k); c.ctx.Err() != nil {
 		c.finish(k, nil, ErrClosed)
 	} else {
-		c.route(k)
+		c.start(k)
 	}
 	c.mu.Unlock()
 	select {
@@ -187,12 +187,8 @@ func (c *Client) send(k *call, addr string) bool {
 
 func (c *Client) onReply(l *link, reply *pb.Reply, now time.Time) {
 	k, failure := c.calls[reply.Tag], reply.GetError()
-	if failure.GetLimit() == pb.Error_LIMIT_REQUESTS {
-		l.allowance.onRefusal(now)
-		c.refused = now
-		c.wasRefused.Store(true)
-	} else if k != nil && k.isWrite() {
-		l.allowance.onAnswer()
+	if k != nil && len(c.lines) > 0 {
+		c.creditLine(k, l, failure, now)
 	}
 	switch {
 	case k == nil:
@@ -224,18 +220,18 @@ func (c *Client) onFailure(k *call, l *link, failure *pb.Error, now time.Time) {
 	if failure.UsableDateMs != 0 && !wasInDoubt {
 		k.err = &misdated{k.err, failure.UsableDateMs}
 	}
-	switch overloaded := failure.Reason == pb.Error_OVERLOADED; {
+	switch {
 	case failure.Reason == pb.Error_NOT_LEADER:
 		c.redirect(k, l, c.routes.addrs[failure.Leader], now)
-	case overloaded && (k.inDoubt || c.budget.spend()): // A write in doubt pays when its pause ends.
-		c.pause(k)
+	case failure.Reason == pb.Error_OVERLOADED:
+		c.onRefusal(k, l, failure.Limit, now)
 		c.endSearch(k.shard, l.addr, now)
 	case isAboutTheName(failure) && !c.believes(failure, k.began): // This node may be the one that is out of date.
 		signal(c.staleRoutes)
 		c.onFailed(l, now)
 		c.hold(k, l.addr)
 		c.searches[k.shard].wrongName = k.err
-	case overloaded || isFinal(failure):
+	case isFinal(failure):
 		c.finish(k, nil, k.err)
 		c.endSearch(k.shard, l.addr, now)
 	default:

@@ -100,9 +100,9 @@ type Client struct {
 	informant atomic.Pointer[string]
 	// Those of the routes, by address. Likewise.
 	nodeIDs atomic.Pointer[map[string]uint32]
-	// Whether any link may be limited by its allowance. Likewise.
-	wasRefused atomic.Bool
-	// A flood of new writes queues here, so that replies do not wait for mu behind all of it.
+	// Whether any line may turn calls away. Likewise.
+	hasLateLines atomic.Bool
+	// A flood of new calls queues here, so that replies do not wait for mu behind all of it.
 	turnstile sync.Mutex
 
 	hub hub
@@ -125,7 +125,7 @@ type Client struct {
 	recovered time.Time
 	budget    budget
 	doubts    doubts
-	refused   time.Time // When a node last had no room for a call.
+	lines     map[lineID]*line
 }
 
 // Connect takes the cluster's address, NAME@HOST:PORT[,HOST:PORT...], as one string or in parts.
@@ -156,6 +156,7 @@ func Connect(ctx context.Context, addrs []string, options Options) (*Client, err
 		calls:       map[uint64]*call{},
 		searches:    map[int]*search{},
 		doubted:     map[int]time.Time{}, detours: map[int]detour{},
+		lines:  map[lineID]*line{},
 		budget: retriesPerSecond,
 	}
 	// Seeds that lose the race may still be using the other client.

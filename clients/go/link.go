@@ -59,7 +59,6 @@ type link struct {
 	outbox              []*call
 	crowd               []*call // Middling calls that found no room in the window.
 	window              window
-	allowance           allowance
 	pingIsDue           bool
 	inFlight, followers int
 	forwardingUntil     time.Time

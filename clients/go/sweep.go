@@ -31,6 +31,7 @@ func (c *Client) watch() {
 				// If this process was held up, the silence may be our own.
 				l.checkSilence(now, now.Sub(last) < 3*tick)
 			}
+			c.tendLines(now)
 			if len(c.searches) > 0 && c.isRenamed(c.routes) {
 				signal(c.staleRoutes) // The nodes that have our name may be back, and nothing else would show it.
 			}
@@ -44,6 +45,7 @@ func (c *Client) watch() {
 // sweep returns when to sweep again.
 func (c *Client) sweep(now time.Time) time.Time {
 	next := c.endSearchesForSlowLeaders(now, now.Add(min(recheckPause, c.options.Timeout)))
+	c.sweepLines()
 	maps.DeleteFunc(c.detours, func(_ int, it detour) bool { return now.Sub(it.at) >= patience })
 	maps.DeleteFunc(c.doubted, func(_ int, since time.Time) bool { return now.Sub(since) >= patience/2 })
 	for _, k := range c.calls {

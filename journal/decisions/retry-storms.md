@@ -1,5 +1,7 @@
 # Storms of retries
 
+Its allowance, and its tokens for refused calls, are superseded by [lines](lines-by-age.md).
+
 What it says of unary calls is superseded by [a storm of unary calls](unary-storms.md).
 
 ## The problem

@@ -4,7 +4,7 @@
                ▲ ▲ ▲     │ │ │
                │ │ └─────┘ │ │  redirected
                │ └── HELD ◄┘ │  no known leader
-               └── PAUSED ◄──┘  overloaded
+               └── REFUSED ◄─┘  overloaded: see lines.py
 """
 
 import asyncio
@@ -29,7 +29,7 @@ LARGE_BYTES = 128 << 10
 SCOUT_BYTES = 2 << 10
 
 # Not an Enum, whose members are slow to look up. A QUEUED attempt cannot have reached the node.
-HELD, QUEUED, SENT, PAUSED, FINISHED = range(5)
+HELD, QUEUED, SENT, REFUSED, FINISHED = range(5)
 
 
 class Method(NamedTuple):

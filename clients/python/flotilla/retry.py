@@ -1,10 +1,6 @@
 """How soon, and how often, calls are tried again."""
 
-import math
 import random
-
-# The longest that a client keeps back its own refusal of a write.
-LONGEST_HOLD = 1.0
 
 
 def backoff(retries: int, base: float, most: float) -> float:
@@ -18,9 +14,10 @@ def backoff(retries: int, base: float, most: float) -> float:
 
 
 class Budget:
-    """Limits the retries of calls that a node has refused as overloaded, or is slow to answer.
+    """Limits the retries of calls that a node is slow to answer.
 
-    Retrying everything would keep a cluster buried long after its load had dropped.
+    Retrying everything would keep a cluster buried long after its load had dropped. A call that finds
+    none left goes on waiting.
     """
 
     PER_SUCCESS = 0.1
@@ -36,37 +33,6 @@ class Budget:
     def spend(self) -> bool:
         if allowed := self.retries >= 1:
             self.retries -= 1
-        return allowed
-
-
-class Allowance:
-    """Limits the writes sent to a node that is refusing them, to a multiple of those it answers.
-
-    A caller's own retries look like new writes, so the budget would not stop them, and even a
-    refusal takes time that the node could spend on a write.
-    """
-
-    PER_ANSWER, FIRST, MOST = 3, 100, 50_000
-    OVERDRAFT = 1000  # For writes in doubt, which so go before new ones.
-    REFUSAL_LIFETIME = 1.0  # A node is taken to be overloaded for this long after a refusal.
-
-    def __init__(self) -> None:
-        self.writes, self.refusing_until = 0, -math.inf
-
-    def on_refusal(self, now: float) -> None:
-        if now >= self.refusing_until:
-            self.writes = self.FIRST
-        self.refusing_until = now + self.REFUSAL_LIFETIME
-
-    def on_answers(self, count: int) -> None:
-        """For any other replies to writes whose callers still wait."""
-        self.writes = min(self.writes + count * self.PER_ANSWER, self.MOST)
-
-    def spend(self, in_doubt: bool, now: float) -> bool:
-        if now >= self.refusing_until:
-            return True
-        if allowed := self.writes > (-self.OVERDRAFT if in_doubt else 0):
-            self.writes -= 1
         return allowed
 
 

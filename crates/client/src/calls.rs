@@ -34,8 +34,8 @@ pub enum Place {
     Sent(NodeId, Instant),
     /// Waiting for its shard's leader to be found.
     Held,
-    /// Pausing after `Overloaded`.
-    BackingOff(Limit),
+    /// Pausing, or in its line, for want of room at this limit.
+    Refused(Limit),
 }
 
 pub struct Call<T> {

@@ -434,6 +434,53 @@ async fn overload_is_not_multiplied_by_retries() {
 }
 
 #[tokio::test]
+async fn refused_calls_keep_their_timeout_and_go_before_a_new_one() {
+    let cluster = Cluster::start();
+    cluster.state().refusal = Some(Error::Overloaded(Limit::Requests));
+    let client = cluster.client(PATIENT).await;
+    let new = async {
+        tokio::time::sleep(HASTY).await;
+        append(&client).await.unwrap()
+    };
+    let relief = async {
+        tokio::time::sleep(HASTY * 11 / 10).await;
+        cluster.state().refusal = None;
+    };
+    let (old, new, ()) = tokio::join!(append_many(&client, 1000), new, relief);
+    let earlier = old.into_iter().map(Result::unwrap).filter(|&position| position < new).count();
+    assert!(earlier >= 900, "only {earlier} went first");
+    assert!(cluster.state().calls.len() < 2500);
+}
+
+#[tokio::test]
+async fn once_calls_have_waited_for_long_new_ones_are_turned_away() {
+    let cluster = Cluster::start();
+    cluster.state().refusal = Some(Error::Overloaded(Limit::Copyset));
+    let client = cluster.client(16 * HASTY).await;
+    let new = async {
+        tokio::time::sleep(3 * HASTY).await;
+        assert_eq!(append(&client).await, Err(Error::Overloaded(Limit::Client)));
+        cluster.state().refusal = None;
+    };
+    let (old, ()) = tokio::join!(append_many(&client, 1000), new);
+    assert!(old.iter().all(Result::is_ok));
+}
+
+#[tokio::test]
+async fn calls_that_wait_in_line_for_a_node_that_falls_silent_go_to_its_successor() {
+    let cluster = Cluster::start();
+    cluster.state().refusal = Some(Error::Overloaded(Limit::Requests));
+    let client = cluster.client(PATIENT).await;
+    let failover = async {
+        tokio::time::sleep(HASTY / 2).await;
+        let mut state = cluster.state();
+        (state.silent, state.leader, state.refusal) = (1, 2, None);
+    };
+    let (results, ()) = tokio::join!(append_many(&client, 2000), failover);
+    assert!(results.iter().all(Result::is_ok));
+}
+
+#[tokio::test]
 async fn a_shard_that_moved_is_found_through_newer_routes() {
     let cluster = Cluster::start();
     cluster.state().replicas = vec![1, 0, 0];

@@ -6,9 +6,10 @@
 //!              ▲ ▲ ▲      │ │ │
 //!              │ │ └──────┘ │ │  redirected
 //!              │ └── Held ◄─┘ │  no known leader (see `search`)
-//!              └─ BackingOff ◄┘  overloaded
+//!              └─── Refused ◄─┘  overloaded (see `lines`)
 //! ```
 
+mod lines;
 mod nodes;
 mod search;
 mod sweep;
@@ -24,6 +25,7 @@ use foldhash::HashMap;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Sleep, sleep_until};
 
+use self::lines::{Line, LineId};
 pub(crate) use self::nodes::Nodes;
 use self::search::Search;
 use self::sweep::Detour;
@@ -32,15 +34,13 @@ use crate::connection::Event;
 use crate::encode::encode_call;
 use crate::known::Known;
 use crate::options::LONGEST_TIMEOUT;
-use crate::retry::{Budget, Doubts, backoff};
+use crate::retry::{Budget, Doubts};
 use crate::{ConnectError, Options, Routes};
 
 /// How often deadlines and silence are checked.
 const TICK: Duration = Duration::from_millis(50);
 /// A call follows this many hints without a pause.
 const FREE_REDIRECTS: u8 = 2;
-const MIN_OVERLOAD_PAUSE: Duration = Duration::from_millis(20);
-const MAX_OVERLOAD_PAUSE: Duration = Duration::from_millis(500);
 const RESERVE_PARTS: usize = 8;
 /// When it is full, connections stop reading.
 const EVENT_QUEUE: usize = 1024;
@@ -67,6 +67,7 @@ pub struct Pipeline<T> {
     detours: HashMap<ShardId, Detour>,
     /// When a long search last succeeded, which gives the others hope.
     recovered: Instant,
+    lines: HashMap<LineId, Line>,
     budget: Budget,
     doubts: Doubts,
     timers: BinaryHeap<Reverse<(Instant, Timer)>>,
@@ -110,6 +111,7 @@ impl<T> Pipeline<T> {
             doubted: HashMap::default(),
             detours: HashMap::default(),
             recovered: now,
+            lines: HashMap::default(),
             budget: Budget::new(),
             doubts: Doubts::default(),
             timers: BinaryHeap::new(),
@@ -139,15 +141,14 @@ impl<T> Pipeline<T> {
         let (now, partition) = (Instant::now(), request.token());
         let shard = self.routes().tokens().shard_at(partition);
         let full = !self.has_room_for(shard) || self.nodes.is_leader_swamped(shard, now);
-        let full = full
-            || matches!(&request, Request::Write(write) if !self.may_send_write(shard, Some(write.id), now));
         let room = if full { Err(Error::Overloaded(Limit::Client)) } else { Ok(()) };
         if let Err(error) = request.validate().and(request.check_sendable()).and(room) {
             self.finished.push(Completion { token, result: Err(error) });
             return;
         }
+        let is_write = matches!(request, Request::Write(_));
         let tag = self.insert(request, Some(token), partition, shard, now + self.options.timeout);
-        self.route(tag, shard, now);
+        self.start(tag, shard, is_write, now);
     }
 
     /// Submits a read that costs next to nothing, and that only `shard`'s leader can answer. It lists the
@@ -259,31 +260,6 @@ impl<T> Pipeline<T> {
         }
     }
 
-    /// Pays for a new write, or for another attempt at one that is in doubt. What a client has saved in
-    /// its budget carries it through a short stall.
-    fn may_send_write(&mut self, shard: ShardId, new: Option<RequestId>, now: Instant) -> bool {
-        let in_doubt = || new.is_none_or(|id| self.doubts.contains(id));
-        let leader = self.nodes.leader(shard, now);
-        let link = self.nodes.link(leader).filter(|link| link.is_answering());
-        link.is_none_or(|link| link.allowance.try_spend(in_doubt, now)) || self.budget.try_spend()
-    }
-
-    fn pause(&mut self, tag: Tag, failures: u32, now: Instant) {
-        let pause = backoff(failures, MIN_OVERLOAD_PAUSE, MAX_OVERLOAD_PAUSE);
-        self.timers.push(Reverse((now + pause, Timer::Retry(tag))));
-    }
-
-    /// A write in doubt is never failed for want of an allowance: it waits.
-    fn resume(&mut self, tag: Tag, now: Instant) {
-        let Some(call) = self.calls.get(tag) else { return };
-        let (shard, failures) = (call.shard, call.failures + 1);
-        if !call.in_doubt || self.may_send_write(shard, None, now) {
-            return self.route(tag, shard, now);
-        }
-        self.calls.get(tag).expect("it is still there").failures = failures;
-        self.pause(tag, failures, now);
-    }
-
     /// False if `node` is lost or unknown.
     fn send(&mut self, tag: Tag, node: NodeId, now: Instant) -> bool {
         let queued = self.nodes.enqueue(node, tag, now);
@@ -338,19 +314,8 @@ impl<T> Pipeline<T> {
         {
             link.on_served(Tag(success), now);
         }
-        self.update_allowance(node, &replies, now);
+        self.credit_lines(node, &replies, now);
         replies.into_iter().for_each(|reply| self.on_reply(node, reply, now));
-    }
-
-    fn update_allowance(&mut self, node: NodeId, replies: &[Outcome], now: Instant) {
-        let Some(link) = self.nodes.link(node) else { return };
-        for (tag, result) in replies {
-            if matches!(result, Err(Error::Overloaded(Limit::Requests))) {
-                link.allowance.on_refusal(now);
-            } else if self.calls.get(Tag(*tag)).is_some_and(|call| call.is_write) {
-                link.allowance.on_answer();
-            }
-        }
     }
 
     fn on_reply(&mut self, node: NodeId, (tag, result): Outcome, now: Instant) {
@@ -388,19 +353,17 @@ impl<T> Pipeline<T> {
         };
         call.failures += 1;
         call.in_doubt |= call.is_write && error.is_outcome_unknown();
-        let (shard, failures, began) = (call.shard, call.failures, call.began);
+        let (shard, began) = (call.shard, call.began);
         if matches!(error, Error::Overloaded(limit) if limit.is_node_wide()) {
             self.nodes.on_overloaded(node, now);
         }
         match error {
             Error::NotLeader { leader } => self.redirect(tag, node, leader, now),
-            // A write in doubt pays when its pause ends.
-            Error::Overloaded(limit) if call.in_doubt || self.budget.try_spend() => {
-                call.place = Place::BackingOff(limit);
-                self.pause(tag, failures, now);
+            Error::Overloaded(limit) => {
+                self.on_refusal(tag, node, limit, now);
                 self.end_search(shard, node, now);
             }
-            error if error.is_retryable() && !matches!(error, Error::Overloaded(_)) => {
+            error if error.is_retryable() => {
                 if call.is_large()
                     && let Some(link) = self.nodes.link(node)
                 {
@@ -490,7 +453,7 @@ impl<T> Pipeline<T> {
             self.timers.pop();
             match timer {
                 Timer::Scout(shard) => self.send_scout(shard, now),
-                Timer::Retry(tag) => self.resume(tag, now),
+                Timer::Retry(tag) => self.end_pause(tag, now),
             }
         }
     }
@@ -503,6 +466,7 @@ impl<T> Pipeline<T> {
         for node in self.nodes.find_silent(punctual, now) {
             self.evacuate(node, now);
         }
+        self.tend_lines(now);
         // The nodes that have our name may be back, and nothing else would show it.
         if !self.searches.is_empty() && self.routes().are_renamed() {
             self.nodes.refresh(None, now);

@@ -52,6 +52,7 @@ impl<T> Pipeline<T> {
             due <= now
         });
         self.next_sweep = next_sweep;
+        self.sweep_lines(now);
         self.doubted.retain(|_, since| now < *since + PATIENCE / 2);
         self.detours.retain(|_, it| now < it.at + PATIENCE);
 
@@ -167,7 +168,7 @@ impl<T> Pipeline<T> {
         let (lack, wrong_name) =
             search.map(|it| (it.lack_of_quorum.clone(), it.wrong_name.clone())).unwrap_or_default();
         let error = match (self.nodes.why_unreachable(shard), call.place, lack) {
-            (_, Place::BackingOff(limit), _) => Error::Overloaded(limit),
+            (_, Place::Refused(limit), _) => Error::Overloaded(limit),
             (_, _, Some(error @ Error::Unconfirmed { .. })) => error,
             _ if let Some(error) = wrong_name => error,
             (Some(tried), ..) => Error::Unreachable { tried: tried.into(), in_doubt: false },
