@@ -6,6 +6,7 @@
 
 - [A busy watch silenced a follow on the same forwarded stream](a-busy-watch-silenced-a-follow.md)
 - [A change of rules took effect twice, or was called refused, or never got through](a-change-of-rules-ran-twice.md)
+- [A move left two of three voters in one rack](a-move-demoted-the-wrong-rack.md)
 - [A copy began again and again, and never ended](a-copy-began-again-and-again.md)
 - [A leader that was full of connections kept new clients out](a-full-leader-keeps-new-clients-out.md)
 - [A header made every node report bad memory](a-header-reported-bad-memory.md)

@@ -1,5 +1,7 @@
 # What a node's return really costs
 
+Superseded in part: a node now has [one repair budget](repair-budget.md).
+
 The causes that remained here were [taken up later](failures-and-returns.md#the-return).
 
 With 40,000 shards, a node's return took p99 to between 36 and 147 ms for as long as its catch-up lasted. We blamed the scan of the WAL, which was not paced.

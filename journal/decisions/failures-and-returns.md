@@ -1,5 +1,7 @@
 # A failure and a return at 70% of the full rate
 
+Superseded in part: [a resync](resync-by-lists.md) no longer waits for a review.
+
 The target is `chat` on 40,000 shards at 70% of the full rate: 94,500 writes/s on three nodes of two cores and 2.5 GiB. One node falls silent, and returns a minute later
 with its disk or without. No shard may stall for over 1 s, no call may be refused, and only the window of the failure may miss 25 ms.
 The drills are `return-with-disk` and `return-emptied`.

@@ -14,6 +14,7 @@ mod map;
 mod plan;
 mod preferences;
 mod rebalance;
+mod settling;
 mod shares;
 mod survey;
 

@@ -1,7 +1,7 @@
 //! Everything that one peer lacks from the groups that we lead, and the order of sending it.
 //!
-//! Groups that can catch up from the WAL share one scan of it. Others are sent [`Snapshots`]. The
-//! shards most at risk go first. Nothing here takes time in proportion to the shards that wait.
+//! Groups that can catch up from the WAL share one scan of it. Others are sent [`Snapshots`], for which
+//! [`Moves`] wait their turn. The shards most at risk go first. Nothing here takes time in proportion to the shards that wait.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -10,8 +10,9 @@ use std::time::Duration;
 use flotilla_shard::{SnapshotReader, View};
 use flotilla_types::{BatchNo, Moment, NodeId, ShardId};
 
-use super::budget::{Budget, Strain};
+use super::budget::{Budget, Claim, Pace};
 use super::log::LogFeed;
+use super::moves::Moves;
 use super::read::{CatchUpRead, CatchUpReadDone};
 use super::scan::Change;
 use super::snapshots::{Needs, Snapshots};
@@ -30,15 +31,21 @@ const INSTALL_TIME: Duration = Duration::from_secs(10);
 /// How long writes wait behind another shard's snapshot, before that is given up. Time for a rebase.
 const QUEUING_TIME: Duration = Duration::from_secs(1);
 const MOST_VAIN_WAITS: u8 = 16;
-/// What a sender reads while nothing holds it back. The receiver's budget is the one to be set.
-const MOST_BYTES_PER_S: u64 = 1 << 30;
+/// Of the sender's CPU: to capture and read a snapshot, apart from its bytes, and for a move's changes of membership.
+const SNAPSHOT_COST: Duration = Duration::from_micros(20);
+const MOVE_COST: Duration = Duration::from_micros(150);
+/// Any budget buys this many moves their turn, so that their snapshots share a batch.
+const MOVES_TOGETHER: usize = 8;
 
+#[derive(Default)]
 pub struct Feed {
     pub stream: Stream,
     tasks: Tasks,
     log: LogFeed,
     snapshots: Snapshots,
-    snapshot_budget: Budget,
+    moves: Moves,
+    /// Moves are charged to it too.
+    snapshot_pace: Pace,
     /// How fast the peer must receive if the catch-up is to end.
     floor_bytes_per_s: u64,
     announced: Option<Urgency>,
@@ -57,9 +64,9 @@ pub struct Reach<'a, 'w> {
 
 /// How the sender stands, at a heartbeat.
 #[derive(Clone, Copy)]
-pub struct Surroundings {
-    pub strain: Strain,
-    pub is_reviewing: bool,
+pub struct Surroundings<'a> {
+    pub budget: &'a Budget,
+    pub replicas: u64,
     pub wal_bytes_per_s: u64,
     /// The most that the WAL can hold.
     pub wal_cap_bytes: u64,
@@ -71,9 +78,10 @@ struct Tasks {
     /// How many of each urgency are fed from the log, and by snapshot.
     from_log: [usize; 3],
     by_snapshot: [usize; 3],
+    /// The same, of the snapshots that are still to be sent.
+    unsent: [usize; 3],
     bytes: u64,
-    /// The snapshots that writes wait for, and that are still to be sent.
-    awaited: usize,
+    /// Since when writes have waited for one of those.
     awaited_since: Option<Moment>,
     /// Whether a snapshot has been given up for them since then.
     has_displaced: bool,
@@ -107,10 +115,12 @@ impl Task {
         }
     }
 
+    fn is_unsent_snapshot(&self) -> bool {
+        self.kind() == Kind::Snapshot && !matches!(self.stage, Stage::Installing { .. })
+    }
+
     fn is_awaited_snapshot(&self) -> bool {
-        self.kind() == Kind::Snapshot
-            && self.need.urgency == Urgency::Stalled
-            && !matches!(self.stage, Stage::Installing { .. })
+        self.is_unsent_snapshot() && self.need.urgency == Urgency::Stalled
     }
 
     fn fail(&self, shard: ShardId, log_gone: bool, desks: &mut Desks) {
@@ -122,7 +132,7 @@ impl Tasks {
     fn insert(&mut self, shard: ShardId, task: Task) {
         self.remove(shard, task.kind());
         *self.count_of(&task) += 1;
-        self.awaited += usize::from(task.is_awaited_snapshot());
+        self.unsent[task.need.urgency as usize] += usize::from(task.is_unsent_snapshot());
         self.bytes += task.need.bytes;
         self.by_shard.insert((shard, task.kind()), task);
     }
@@ -134,7 +144,7 @@ impl Tasks {
     fn remove(&mut self, shard: ShardId, kind: Kind) -> Option<Task> {
         let task = self.by_shard.remove(&(shard, kind))?;
         *self.count_of(&task) -= 1;
-        self.awaited -= usize::from(task.is_awaited_snapshot());
+        self.unsent[task.need.urgency as usize] -= usize::from(task.is_unsent_snapshot());
         self.bytes -= task.need.bytes;
         Some(task)
     }
@@ -149,13 +159,15 @@ impl Tasks {
         most_urgent(self.from_log)
     }
 
-    fn urgency(&self) -> Option<Urgency> {
-        self.log_urgency().max(most_urgent(self.by_snapshot))
+    /// The snapshots that are still to be sent, and at least so urgent.
+    fn unsent_from(&self, urgency: Urgency) -> usize {
+        self.unsent[urgency as usize..].iter().sum()
     }
 
     fn note_waiting(&mut self, now: Moment) {
-        self.awaited_since = (self.awaited > 0).then(|| self.awaited_since.unwrap_or(now));
-        if self.awaited == 0 && std::mem::take(&mut self.has_displaced) {
+        let is_awaited = self.unsent_from(Urgency::Stalled) > 0;
+        self.awaited_since = is_awaited.then(|| self.awaited_since.unwrap_or(now));
+        if !is_awaited && std::mem::take(&mut self.has_displaced) {
             self.vain_waits = MOST_VAIN_WAITS.min(self.vain_waits + 1);
         }
     }
@@ -179,45 +191,36 @@ fn most_urgent(counts: [usize; 3]) -> Option<Urgency> {
 }
 
 impl Feed {
-    pub fn new(config: &Config) -> Feed {
-        let budget = || Budget::new(config.catch_up_bytes_per_s.map(|_| MOST_BYTES_PER_S));
-        Feed {
-            stream: Stream::default(),
-            tasks: Tasks::default(),
-            log: LogFeed::new(budget()),
-            snapshots: Snapshots::default(),
-            snapshot_budget: budget(),
-            floor_bytes_per_s: 0,
-            announced: None,
-            repacking: Vec::new(),
-        }
+    pub fn is_active(&self) -> bool {
+        self.shards_left() > 0 || !self.stream.is_drained()
     }
 
-    pub fn is_active(&self) -> bool {
-        !self.tasks.by_shard.is_empty() || !self.stream.is_drained()
+    fn shards_left(&self) -> u64 {
+        (self.tasks.by_shard.len() + self.moves.len()) as u64
+    }
+
+    fn snapshot_urgency(&self) -> Option<Urgency> {
+        most_urgent(self.tasks.by_snapshot).max(self.moves.urgency())
     }
 
     /// As the peer was last told.
     pub fn want(&self) -> Option<Want> {
         Some(Want {
             urgency: self.announced?,
-            shards: self.tasks.by_shard.len() as u64,
-            bytes: self.tasks.bytes,
+            shards: self.shards_left(),
+            bytes: self.tasks.bytes + self.moves.len() as u64 * self.snapshots.usual_bytes(),
             floor_bytes_per_s: self.floor_bytes_per_s,
         })
     }
 
-    pub fn wake_at(&self) -> Moment {
+    pub fn wake_at(&self, config: &Config) -> Moment {
         if self.stream.credit_bytes() == 0 {
             return Moment::NEVER;
         }
         let scan_at = if self.may_scan() { self.log.ready_at() } else { Moment::NEVER };
-        let repaid_at = self.snapshot_budget.repaid_at();
-        scan_at.min(if self.is_snapshots_turn() && repaid_at > Moment(0) {
-            repaid_at
-        } else {
-            Moment::NEVER
-        })
+        let repaid_at = self.snapshot_pace.repaid_at();
+        let has_more = self.is_snapshots_turn() || self.room_for_moves(config) > 0;
+        scan_at.min(if has_more && repaid_at > Moment(0) { repaid_at } else { Moment::NEVER })
     }
 
     /// Equals share the credit, or the log that some need could expire behind others' snapshots.
@@ -228,6 +231,36 @@ impl Feed {
 
     fn is_snapshots_turn(&self) -> bool {
         self.snapshots.urgency().is_some_and(|it| Some(it) >= self.tasks.log_urgency())
+    }
+
+    /// How many could begin, and find their snapshots among the next to be sent.
+    fn room_for_moves(&self, config: &Config) -> usize {
+        let Some(urgency) = self.moves.next_urgency() else { return 0 };
+        let ahead = self.moves.called() + self.tasks.unsent_from(urgency);
+        self.snapshots.appetite(config.chunk_bytes()).saturating_sub(ahead)
+    }
+
+    /// The shard's leader would add a learner on the peer, or no longer would.
+    pub fn update_move(&mut self, shard: ShardId, urgency: Option<Urgency>) {
+        self.moves.update(shard, urgency);
+    }
+
+    /// Gives as many moves their turn as there is room and budget for.
+    pub fn begin_moves(
+        &mut self,
+        peer: NodeId,
+        now: Moment,
+        budget: &Budget,
+        desks: &mut Desks,
+        config: &Config,
+    ) {
+        while self.room_for_moves(config) > 0 && self.snapshot_pace.available(now) > 0 {
+            let count = self.room_for_moves(config).min(MOVES_TOGETHER);
+            for shard in std::iter::from_fn(|| self.moves.call_next(now)).take(count) {
+                self.snapshot_pace.spend(budget.price_of(MOVE_COST));
+                desks.post(shard, Event::TurnToMove(peer));
+            }
+        }
     }
 
     pub fn update(&mut self, shard: ShardId, to: ReplicaId, notice: Notice) {
@@ -255,7 +288,10 @@ impl Feed {
             (Source::Snapshot(_), Some(known)) if known.stage != Stage::Queued => {
                 (task.need.bytes, task.stage) = (known.need.bytes, known.stage)
             }
-            (Source::Snapshot(slot), _) => self.snapshots.queue(shard, slot, urgency),
+            (Source::Snapshot(slot), _) => {
+                self.moves.on_snapshot_asked(shard);
+                self.snapshots.queue(shard, slot, urgency)
+            }
         }
         self.tasks.insert(shard, task);
     }
@@ -276,6 +312,15 @@ impl Feed {
         self.tasks.by_shard.iter().for_each(|(&(shard, _), task)| task.fail(shard, false, desks));
     }
 
+    /// What its scan and its snapshots ask of the node's budget.
+    pub fn claims(&mut self, now: Moment) -> impl Iterator<Item = Claim> + use<> {
+        let claim = |urgency: Option<Urgency>, pace: &mut Pace, is_for_snapshots| {
+            Some(Claim { urgency: urgency?, is_used: pace.is_used(now), is_for_snapshots })
+        };
+        let scan = claim(self.tasks.log_urgency(), &mut self.log.pace, false);
+        scan.into_iter().chain(claim(self.snapshot_urgency(), &mut self.snapshot_pace, true))
+    }
+
     /// Sets the pace. Returns whether to tell the peer of our [want](Self::want): on every heartbeat, and
     /// at once when it becomes more urgent.
     pub fn pace(
@@ -285,37 +330,35 @@ impl Feed {
         node: Surroundings,
         desks: &mut Desks,
     ) -> bool {
-        if !is_heartbeat && self.tasks.urgency() <= self.announced {
+        let for_snapshots = most_urgent(self.tasks.by_snapshot).max(self.moves.next_urgency());
+        if !is_heartbeat && self.tasks.log_urgency().max(for_snapshots) <= self.announced {
             return false;
         }
         self.tasks.fail_lost_snapshots(now, desks);
         self.tasks.note_waiting(now);
-        self.announced = self.tasks.urgency();
-        let is_stalled = self.announced == Some(Urgency::Stalled);
-        let strain = if is_stalled { Strain::Irrelevant } else { node.strain };
-        self.floor_bytes_per_s = 0;
-        if self.tasks.log_urgency().is_some() {
-            self.log.wait_for_more(node.is_reviewing && !is_stalled, now);
-            self.floor_bytes_per_s += self.log.on_heartbeat(strain, node.wal_bytes_per_s, now);
-        } else {
+        self.moves.forget_unused_turns(now);
+        self.announced = self.tasks.log_urgency().max(self.snapshot_urgency());
+        let share = node.budget.share(self.announced.unwrap_or_default());
+        if self.tasks.log_urgency().is_none() {
             self.log.reset();
         }
-        if most_urgent(self.tasks.by_snapshot).is_some() {
-            let floor = self.snapshot_floor(node);
-            self.snapshot_budget.is_for_snapshots = true;
-            self.snapshot_budget.adjust(strain, floor, now);
-            self.floor_bytes_per_s += floor;
-        } else {
-            self.snapshot_budget.restart();
-        }
+        let for_log = self.log.set_pace(share, node.wal_bytes_per_s, now);
+        let for_snapshots = self.snapshot_floor(node);
+        self.snapshot_pace.set_rate(share.map(|it| it + for_snapshots), now);
+        self.floor_bytes_per_s = self.tasks.log_urgency().map_or(0, |_| for_log) + for_snapshots;
         true
     }
 
     /// Snapshots must outrun the growth of the shards that wait for one. And each must arrive before
     /// a third of the WAL has been written over, so that the entries which follow it are still there.
     fn snapshot_floor(&self, node: Surroundings) -> u64 {
+        let shards = self.tasks.by_snapshot.iter().sum::<usize>() + self.moves.len();
+        if shards == 0 {
+            return 0;
+        }
+        let share_of_growth = shards as f64 / node.replicas.max(1) as f64;
         let wal_turns = self.snapshots.largest_bytes() as f64 / node.wal_cap_bytes.max(1) as f64;
-        (node.wal_bytes_per_s as f64 * (3.0 * wal_turns).max(0.5)) as u64
+        (node.wal_bytes_per_s as f64 * (3.0 * wal_turns).max(share_of_growth)) as u64
     }
 
     /// Call until it returns `None`. `head` is the last batch synced.
@@ -337,10 +380,10 @@ impl Feed {
         self.is_snapshots_turn().then_some(())?;
         let seals = self.stream.seals();
         let needs = &mut SnapshotTasks { tasks: &mut self.tasks, reach, now, seals };
-        let available = self.snapshot_budget.available(now);
+        let available = self.snapshot_pace.available(now);
         let reading =
             self.snapshots.next_read(&self.stream, available, config.chunk_bytes(), needs)?;
-        self.snapshot_budget.spend(reading.max_bytes + reading.setup_bytes);
+        self.snapshot_pace.spend(reading.max_bytes);
         Some(CatchUpRead::Snapshots(reading))
     }
 
@@ -350,6 +393,7 @@ impl Feed {
         done: CatchUpReadDone,
         peer: NodeId,
         now: Moment,
+        budget: &Budget,
         reach: &mut Reach,
     ) -> usize {
         match done {
@@ -365,10 +409,12 @@ impl Feed {
                 0
             }
             CatchUpReadDone::Snapshots(done) => {
-                self.snapshot_budget.refund(done.unused_bytes);
+                self.snapshot_pace.refund(done.unused_bytes);
                 let seals = self.stream.seals();
                 let needs = &mut SnapshotTasks { tasks: &mut self.tasks, reach, now, seals };
-                self.snapshots.on_read_done(done, &mut self.stream, needs)
+                let count = self.snapshots.on_read_done(done, &mut self.stream, needs);
+                self.snapshot_pace.spend(count * budget.price_of(SNAPSHOT_COST));
+                count
             }
         }
     }
@@ -424,7 +470,7 @@ impl Needs for SnapshotTasks<'_, '_, '_> {
 
     fn displace(&mut self, shard: ShardId) -> bool {
         let queuing_time = QUEUING_TIME * (1 << self.tasks.vain_waits);
-        let is_in_the_way = self.tasks.awaited > 0
+        let is_in_the_way = self.tasks.unsent_from(Urgency::Stalled) > 0
             && self.tasks.awaited_since.is_some_and(|since| since + queuing_time <= self.now)
             && self.tasks.get(shard, Kind::Snapshot).is_some_and(|it| !it.is_awaited_snapshot());
         if is_in_the_way {

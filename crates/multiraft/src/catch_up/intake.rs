@@ -9,7 +9,7 @@ use flotilla_types::codec::{Decoder, Malformed};
 use flotilla_types::{Moment, NodeId};
 
 use super::arrivals::{Arrivals, Staged};
-use super::budget::{Budget, Strain};
+use super::budget::{Budget, Claim, Pace};
 use crate::api::report::CatchUpReport;
 use crate::format::counter;
 use crate::format::frame::{
@@ -32,10 +32,12 @@ const WANT_LIFETIME: Duration = Duration::from_millis(600);
 const INSTALL_GAP: Duration = Duration::from_millis(1);
 const INSTALL_SPREAD: Duration = Duration::from_millis(400);
 const STAGING_LIFETIME: Duration = Duration::from_secs(5);
+/// Of the receiver's CPU: to take in a snapshot apart from its bytes, and for the changes of membership that usually follow.
+const SNAPSHOT_COST: Duration = Duration::from_micros(100);
 
 pub struct Intake {
     me: Identity,
-    budget: Budget,
+    pace: Pace,
     max_credit_bytes: u64,
     senders: Map<NodeId, Sender>,
     pub arrivals: Arrivals,
@@ -87,7 +89,7 @@ impl Intake {
     pub fn new(me: Identity, config: &Config) -> Intake {
         Intake {
             me,
-            budget: Budget::new(config.catch_up_bytes_per_s),
+            pace: Pace::default(),
             max_credit_bytes: max_credit_bytes(false, config),
             senders: Map::default(),
             arrivals: Arrivals::new(config),
@@ -179,14 +181,7 @@ impl Intake {
         Ok(())
     }
 
-    pub fn on_heartbeat(
-        &mut self,
-        now: Moment,
-        awake: Moment,
-        heartbeat_interval: Duration,
-        strain: Strain,
-        peers: &Peers,
-    ) {
+    pub fn on_heartbeat(&mut self, awake: Moment, heartbeat_interval: Duration, peers: &Peers) {
         for (&peer, sender) in &mut self.senders {
             // A sender that was paused carries on where it stopped, so its snapshot must be kept.
             let is_sending = std::mem::take(&mut sender.sent_since_heartbeat);
@@ -200,17 +195,28 @@ impl Intake {
                 sender.abandon_snapshots(&mut self.arrivals);
             }
         }
-        match Want::sum(self.wants()) {
-            None => self.budget.restart(),
-            Some(Want { urgency, floor_bytes_per_s, .. }) => {
-                let strain = if urgency == Urgency::Stalled { Strain::Irrelevant } else { strain };
-                self.budget.is_for_snapshots = self.arrivals.unsaved_bytes() > 0;
-                self.budget.adjust(strain, floor_bytes_per_s, now);
-            }
-        }
         let rate = std::mem::take(&mut self.received.since_heartbeat) as f64
             / heartbeat_interval.as_secs_f64();
         self.received.bytes_per_s += (rate - self.received.bytes_per_s) / 8.0;
+    }
+
+    /// What its senders' streams ask of the node's budget.
+    pub fn claims(&mut self, now: Moment) -> impl Iterator<Item = Claim> {
+        let (is_used, is_for_snapshots) =
+            (self.pace.is_used(now), self.arrivals.unsaved_bytes() > 0);
+        self.wants().map(move |Want { urgency, .. }| Claim { urgency, is_used, is_for_snapshots })
+    }
+
+    /// Takes the shares of all its senders, within the operator's limit. Their floors overrule both.
+    pub fn set_pace(&mut self, budget: &Budget, now: Moment, config: &Config) {
+        let Some(Want { floor_bytes_per_s, .. }) = Want::sum(self.wants()) else { return };
+        let shares: Option<u64> = self.wants().map(|it| budget.share(it.urgency)).sum();
+        let rate = shares.zip(config.catch_up_bytes_per_s);
+        self.pace.set_rate(rate.map(|(shares, most)| shares.min(most) + floor_bytes_per_s), now);
+    }
+
+    pub fn charge_for_snapshot(&mut self, budget: &Budget) {
+        self.pace.spend(budget.price_of(SNAPSHOT_COST));
     }
 
     /// Shares out the budget among the senders whose need is most urgent, and sends new grants.
@@ -225,9 +231,9 @@ impl Intake {
             self.next_grant_at =
                 if self.is_active() { now + GRANT_INTERVAL } else { Moment::NEVER };
             if let Some(least) = room_for.filter(|_| self.arrivals.has_room()) {
-                let available = self.budget.available(now);
+                let available = self.pace.available(now);
                 let granted = self.share_out(available as u64, least);
-                self.budget.spend(granted as usize);
+                self.pace.spend(granted as usize);
             }
         }
         for (&peer, sender) in &mut self.senders {
@@ -356,6 +362,7 @@ mod tests {
     use flotilla_types::{Incarnation, ShardId};
 
     use super::*;
+    use crate::catch_up::Strain;
     use crate::catch_up::stream::Stream;
     use crate::format::frame::LiveHeader;
     use crate::replica::raft::entries::EntryId;
@@ -367,9 +374,11 @@ mod tests {
         let (me, peer) = (Identity { node: NodeId(1), incarnation: Incarnation(1) }, NodeId(2));
         let mut intake = Intake::new(me, &Config::default());
         intake.begin_session(peer, 0);
+        let mut budget = Budget::new(&Config::default());
         for now in (1..=200).map(|step| Moment(0) + GRANT_INTERVAL * step) {
             intake.on_want(peer, Want { urgency, ..Want::default() }, now, now);
-            intake.on_heartbeat(now, now, GRANT_INTERVAL, Strain::Present, &Peers::default());
+            budget.adjust(Strain::Present, intake.claims(now));
+            intake.set_pace(&budget, now, &Config::default());
             intake.grant(now, Some(Urgency::Spare), |_, _| {});
             let sender = intake.senders.get_mut(&peer).unwrap();
             sender.received_bytes = sender.grant.limit_bytes;
@@ -441,7 +450,7 @@ mod tests {
         first_frame.push(1);
         assert_eq!(intake.accept(peer, &mut Decoder(&first_frame)), Ok(true));
         let later = Moment(0) + 2 * STAGING_LIFETIME;
-        intake.on_heartbeat(later, later, GRANT_INTERVAL, Strain::Absent, &peers);
+        intake.on_heartbeat(later, GRANT_INTERVAL, &peers);
         assert_eq!(intake.senders[&peer].excused_at, later);
     }
 

@@ -31,8 +31,14 @@ impl IoUrgency {
     /// Given all that the node is sending, and all that it is receiving if snapshots are among that.
     ///
     /// A neighbour's writes wait for a sender's syncs, since the third replica is the one that lags.
-    /// They do not wait for a receiver's.
-    pub fn of(sending: Option<Want>, receiving: Option<Want>, clients: Clients) -> IoUrgency {
+    /// They do not wait for a receiver's. A receiver's own clients do, and its checkpoints would hurry too, and
+    /// take their cores. So it presses only once the snapshots `are_held_up`.
+    pub fn of(
+        sending: Option<Want>,
+        receiving: Option<Want>,
+        are_held_up: bool,
+        clients: Clients,
+    ) -> IoUrgency {
         let of = |want: Option<Want>, is_waited_for: bool, otherwise| match want {
             None => 0.0,
             Some(want) if is_pressing(want) || !is_waited_for => 1.0,
@@ -40,7 +46,7 @@ impl IoUrgency {
         };
         IoUrgency {
             reading: of(sending, clients.here || clients.nearby, 0.0),
-            writing: of(receiving, clients.here, WHILE_SERVING),
+            writing: of(receiving, clients.here, if are_held_up { WHILE_SERVING } else { 0.0 }),
         }
     }
 }
@@ -67,8 +73,11 @@ mod tests {
             (stalled, true, true, 1.0, 1.0),
             (want(Urgency::AtRisk, 100 << 20), true, true, 1.0, 1.0),
         ] {
-            let given = IoUrgency::of(want, want, Clients { here, nearby });
+            let given = IoUrgency::of(want, want, true, Clients { here, nearby });
             assert_eq!(given, IoUrgency { reading, writing });
         }
+        let while_serving =
+            IoUrgency::of(None, at_risk, false, Clients { here: true, nearby: true });
+        assert_eq!(while_serving, IoUrgency::default());
     }
 }

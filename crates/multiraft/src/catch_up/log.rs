@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use flotilla_types::{BatchNo, Moment, ShardId};
 
-use super::budget::{Budget, Strain};
+use super::budget::Pace;
 use super::scan::{Change, Outcome, Scan, ScanStep, ScanStepDone};
 use crate::Config;
 
 /// A pause after reaching the head of the WAL, for acknowledgements to arrive.
 const REST: Duration = Duration::from_millis(10);
-/// The longest that a scan waits for more shards before it sets out.
-const GATHERING_TIME: Duration = Duration::from_secs(10);
+/// The cursor goes at least this many times as fast as the WAL's head, so a catch-up takes half as long as the absence did.
+const LEAST_PACE: u64 = 3;
 const MAX_READ_BYTES: usize = 4 << 20;
 /// Both hosts deal with what a step sends in one turn.
 const MAX_SENT_CHUNKS: usize = 4;
@@ -21,20 +21,20 @@ pub struct LogFeed {
     scan: Option<Box<Scan>>,
     changes: Vec<(ShardId, Change)>,
     /// Of the bytes read, whether or not they are wanted.
-    budget: Budget,
+    pub pace: Pace,
     /// The share of them that has lately been wanted.
     found_share: f64,
     rest_until: Moment,
-    /// When the first of the present shards came.
-    began_at: Option<Moment>,
+}
+
+impl Default for LogFeed {
+    fn default() -> LogFeed {
+        let (scan, changes, pace) = (Some(Box::default()), Vec::new(), Pace::default());
+        LogFeed { scan, changes, pace, found_share: 1.0, rest_until: Moment(0) }
+    }
 }
 
 impl LogFeed {
-    pub fn new(budget: Budget) -> LogFeed {
-        let (scan, changes) = (Some(Box::default()), Vec::new());
-        LogFeed { scan, changes, budget, found_share: 1.0, rest_until: Moment(0), began_at: None }
-    }
-
     pub fn change(&mut self, shard: ShardId, change: Change) {
         self.changes.push((shard, change));
     }
@@ -43,28 +43,19 @@ impl LogFeed {
     pub fn reset(&mut self) {
         if let Some(scan) = self.scan.as_mut().filter(|_| !self.changes.is_empty()) {
             (**scan, self.changes) = Default::default();
-            self.budget.restart();
-            (self.found_share, self.began_at) = (1.0, None);
+            self.found_share = 1.0;
         }
     }
 
-    /// The cursor goes at twice the pace of the WAL's head or more, so a catch-up takes no longer than
-    /// the absence did. Returns how fast the peer must receive for that.
-    pub fn on_heartbeat(&mut self, strain: Strain, wal_bytes_per_s: u64, now: Moment) -> u64 {
-        let floor = 2 * wal_bytes_per_s;
-        self.budget.adjust(strain, floor, now);
+    /// Takes its `share` of the budget. Returns how fast the peer must receive to keep up with the floor.
+    pub fn set_pace(&mut self, share: Option<u64>, wal_bytes_per_s: u64, now: Moment) -> u64 {
+        let floor = LEAST_PACE * wal_bytes_per_s;
+        self.pace.set_rate(share.map(|it| it + floor), now);
         (floor as f64 * self.found_share) as u64
     }
 
-    /// Call on every heartbeat. While a review is still finding shards, the scan would only go back for them.
-    pub fn wait_for_more(&mut self, are_coming: bool, now: Moment) {
-        let until = *self.began_at.get_or_insert(now) + GATHERING_TIME;
-        self.rest_until =
-            if are_coming { until.max(self.rest_until) } else { self.rest_until.min(now) };
-    }
-
     pub fn ready_at(&self) -> Moment {
-        self.scan.as_ref().map_or(Moment::NEVER, |_| self.rest_until.max(self.budget.repaid_at()))
+        self.scan.as_ref().map_or(Moment::NEVER, |_| self.rest_until.max(self.pace.repaid_at()))
     }
 
     pub fn next_step(
@@ -75,7 +66,7 @@ impl LogFeed {
         config: &Config,
     ) -> Option<ScanStep> {
         let scan = (self.ready_at() <= now).then(|| self.scan.take())??;
-        let (chunk_bytes, available) = (config.chunk_bytes(), self.budget.available(now));
+        let (chunk_bytes, available) = (config.chunk_bytes(), self.pace.available(now));
         Some(ScanStep {
             scan,
             changes: std::mem::take(&mut self.changes),
@@ -91,7 +82,7 @@ impl LogFeed {
     pub fn on_step_done(&mut self, done: ScanStepDone, now: Moment) -> Outcome {
         let ScanStepDone { scan, mut outcome } = done;
         self.scan = Some(scan);
-        self.budget.spend(outcome.read_bytes.max(outcome.cost_bytes));
+        self.pace.spend(outcome.read_bytes.max(outcome.cost_bytes));
         if outcome.read_bytes > 0 {
             let share = outcome.found_bytes as f64 / outcome.read_bytes as f64;
             self.found_share += (share - self.found_share) / 8.0;
@@ -114,15 +105,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_strained_sender_makes_up_for_a_minute_of_absence_within_a_minute() {
+    fn a_strained_sender_makes_up_for_a_minute_of_absence_within_half_a_minute() {
         const WAL_BYTES_PER_S: u64 = 30 << 20;
-        let (mut feed, mut read_bytes) = (LogFeed::new(Budget::new(Some(1 << 30))), 0);
-        for now in (1..=6000).map(|step| Moment(0) + REST * step) {
-            feed.on_heartbeat(Strain::Present, WAL_BYTES_PER_S, now);
-            let available = feed.budget.available(now);
-            feed.budget.spend(available);
+        let (mut feed, mut read_bytes) = (LogFeed::default(), 0);
+        for now in (1..=3001).map(|step| Moment(0) + REST * step) {
+            feed.set_pace(Some(0), WAL_BYTES_PER_S, now);
+            let available = feed.pace.available(now);
+            feed.pace.spend(available);
             read_bytes += available as u64;
         }
-        assert!(read_bytes >= 120 * WAL_BYTES_PER_S);
+        assert!(read_bytes >= 90 * WAL_BYTES_PER_S);
     }
 }

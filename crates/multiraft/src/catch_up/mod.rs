@@ -7,8 +7,8 @@
 //!        ── multi-appends, snapshots ─────(bulk)──► replicas, Arrivals
 //! ```
 //!
-//! Each end slows down for its own clients: the sender in what it reads, and the receiver in what it
-//! grants to all its senders together. Neither goes below the floor at which the catch-up ends.
+//! Each node has one [`Budget`], for its own clients' sake, which all that it reads for its peers and all that it
+//! grants them share. No stream goes below the floor at which it ends.
 
 mod arrivals;
 mod budget;
@@ -16,6 +16,7 @@ mod feed;
 mod intake;
 mod io_urgency;
 mod log;
+mod moves;
 mod read;
 mod scan;
 mod snapshots;
@@ -25,7 +26,7 @@ use flotilla_shard::Slot;
 use flotilla_types::BatchNo;
 
 pub use self::arrivals::{Writing, WritingDone};
-pub use self::budget::Strain;
+pub use self::budget::{Budget, Strain};
 pub use self::feed::{Feed, Reach, Surroundings};
 pub use self::intake::{Intake, MAX_SNAPSHOT_CREDIT_BYTES};
 pub use self::io_urgency::{Clients, IoUrgency};

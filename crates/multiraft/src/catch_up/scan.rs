@@ -24,7 +24,10 @@ use crate::{JobError, Map};
 const HELD_BYTES_PER_SHARD: usize = 2 << 10;
 const APPEND_HEADER_BYTES: usize = 16;
 /// Ending a shard's catch-up takes a few visits, which cost about as much as scanning this much.
-const ENDING_BYTES: usize = 8 << 10;
+const ENDING_BYTES: usize = 2 << 10;
+/// A second pass delays the end of the whole catch-up. So the cursor goes back for any shard, while the way back is
+/// at most one part in this many of what is left.
+const EARLY_PARTS: u64 = 4;
 /// A busy shard ends in the second round at the head, since the first only has its entries cached.
 const ENDING_ROUNDS: u32 = 4;
 
@@ -157,7 +160,7 @@ impl Scan {
     }
 
     /// Only the most urgent are served. Those of them that the cursor has passed wait for it to reach
-    /// the head, unless going back now would save them more time than it costs the others.
+    /// the head, unless it has barely set out, or going back would save them more time than it costs the others.
     fn place_cursor(&mut self, head: BatchNo) {
         let urgency = self.members.values().map(|member| member.urgency).max();
         let (mut behind, mut ahead, mut oldest) = (0, 0, BatchNo(u64::MAX));
@@ -170,10 +173,11 @@ impl Scan {
                 oldest = oldest.min(member.batch);
             }
         }
-        let saved = behind * u128::from(head.0.saturating_sub(self.cursor.0));
-        let cost = ahead * u128::from(self.cursor.0.saturating_sub(oldest.0));
+        let (left, back) =
+            (head.0.saturating_sub(self.cursor.0), self.cursor.0.saturating_sub(oldest.0));
+        let is_worth_it = behind * left >= ahead * back || left >= EARLY_PARTS * back;
         let is_done = self.rounds_at_head >= ENDING_ROUNDS && self.held.is_empty();
-        if urgency.is_some() && oldest != self.cursor && (saved >= cost || is_done) {
+        if urgency.is_some() && oldest != self.cursor && (is_worth_it || is_done) {
             (self.cursor, self.is_at_head, self.rounds_at_head) = (oldest, false, 0);
         }
         self.has_waiting = false;

@@ -26,12 +26,8 @@ const UNHINDERED_READS: u32 = 8;
 const SNAPSHOTS_PER_BATCH: u64 = 256;
 /// Of other workers' shards, in the search for one batch.
 const MOST_PASSED_OVER: usize = 1024;
-/// Any budget buys this many, if they fit in a read.
-const LEAST_AFFORDABLE: usize = 8;
 /// A job reads up to this many, since the next waits for a turn of the host.
 const CHUNKS_PER_READ: usize = 4;
-/// A new replica sets off four changes of membership, which cost about as much as sending this much.
-const SETUP_BYTES: usize = 32 << 10;
 
 #[derive(Default)]
 pub struct Snapshots {
@@ -74,8 +70,6 @@ pub struct Reading {
     lane: u8,
     unread: VecDeque<Outgoing>,
     pub max_bytes: usize,
-    /// For the budget, beyond those.
-    pub setup_bytes: usize,
 }
 
 pub struct ReadingDone {
@@ -143,6 +137,22 @@ impl Snapshots {
         self.batches.iter().map(|batch| batch.largest_bytes).sum::<u64>().max(self.last_bytes)
     }
 
+    /// The likely size of each that has yet to be asked for.
+    pub fn usual_bytes(&self) -> u64 {
+        self.usual_bytes.unwrap_or(0)
+    }
+
+    /// How many it takes to fill every lane, with the next batch ready.
+    pub fn appetite(&self, chunk_bytes: usize) -> usize {
+        (LANES + 1) * self.batch_size(CHUNKS_PER_READ * chunk_bytes)
+    }
+
+    /// Aims a little low, so that one job can usually read all of it.
+    fn batch_size(&self, bytes: usize) -> usize {
+        let count = self.usual_bytes.map_or(1, |usual| bytes as u64 * 7 / 8 / usual.max(1));
+        count.clamp(1, SNAPSHOTS_PER_BATCH) as usize
+    }
+
     pub fn next_read(
         &mut self,
         stream: &Stream,
@@ -154,7 +164,7 @@ impl Snapshots {
         let most_bytes = CHUNKS_PER_READ * chunk_bytes;
         let size = |credit: usize| credit.min(budget_bytes).clamp(chunk_bytes, most_bytes);
         let reserved_bytes = self.batches.iter().map(|it| it.reserved_bytes).sum();
-        let (credit, mut setup_bytes) = (stream.credit_bytes().saturating_sub(reserved_bytes), 0);
+        let credit = stream.credit_bytes().saturating_sub(reserved_bytes);
         let place = match self.batches.iter().position(|batch| batch.unread.is_some()) {
             idle if credit == 0 || budget_bytes == 0 => {
                 self.is_hindered |= idle == Some(0);
@@ -169,8 +179,7 @@ impl Snapshots {
                 if self.batches.len() >= if may_overlap { LANES } else { 1 } {
                     return None;
                 }
-                let batch = self.begin_batch(size(credit), budget_bytes / SETUP_BYTES, needs)?;
-                setup_bytes = SETUP_BYTES * batch.unread.as_ref().map_or(0, VecDeque::len);
+                let batch = self.begin_batch(size(credit), needs)?;
                 self.batches.push_back(batch);
                 self.batches.len() - 1
             }
@@ -184,18 +193,11 @@ impl Snapshots {
         batch.reserved_bytes = size(credit);
         let unread = batch.unread.take().expect("it has no job");
         let Batch { number, lane, reserved_bytes, .. } = *batch;
-        Some(Reading { batch: number, lane, unread, max_bytes: reserved_bytes, setup_bytes })
+        Some(Reading { batch: number, lane, unread, max_bytes: reserved_bytes })
     }
 
-    /// Aims a little low, so that one job can usually read all of it.
-    fn begin_batch(
-        &mut self,
-        bytes: usize,
-        affordable: usize,
-        needs: &mut impl Needs,
-    ) -> Option<Batch> {
-        let count = self.usual_bytes.map_or(1, |usual| bytes as u64 * 7 / 8 / usual.max(1));
-        let count = count.min(affordable.max(LEAST_AFFORDABLE) as u64);
+    fn begin_batch(&mut self, bytes: usize, needs: &mut impl Needs) -> Option<Batch> {
+        let count = self.batch_size(bytes);
         let (number, mut unread) = (self.batches_begun, VecDeque::new());
         let mut most_urgent = None;
         let &(.., first) = self.queued.first()?;
@@ -205,7 +207,7 @@ impl Snapshots {
         }
         // Other workers' shards keep their places, and none that is less urgent passes them.
         let (mut others, mut most_urgent_other) = (Vec::new(), None);
-        while (unread.len() as u64) < count.clamp(1, SNAPSHOTS_PER_BATCH)
+        while unread.len() < count
             && others.len() < MOST_PASSED_OVER
             && let Some(queued @ (Reverse(urgency), _, shard)) = self.queued.pop_first()
         {

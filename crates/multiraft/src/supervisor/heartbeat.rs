@@ -34,8 +34,10 @@ impl Supervisor {
         self.measure_capacity(counters, awake);
         self.vitals.majority_pressure =
             of_majority(self.vitals.slowing_pressure(), self.peers.pressures());
-        let strain = self.vitals.traffic.strain;
-        self.intake.on_heartbeat(now, awake, self.config.heartbeat_interval, strain, &self.peers);
+        self.intake.on_heartbeat(awake, self.config.heartbeat_interval, &self.peers);
+        let sending = self.sessions.values_mut().flat_map(|it| it.feed.claims(now));
+        self.repair_budget
+            .adjust(self.vitals.traffic.strain, sending.chain(self.intake.claims(now)));
         self.entry_window.widen_if_roomy(counters.cached_bytes as usize);
         if let Some(map) = &self.map {
             let leads_directory = self.desks.of(ShardId::DIRECTORY).last.leads_directory;

@@ -119,7 +119,8 @@ impl Supervisor {
                 {
                     let (desks, view) = (&mut self.desks, &self.view);
                     let reach = &mut Reach { desks, workers: &mut [], view, caught_up };
-                    let sent = session.feed.on_read_done(done, peer, self.vitals.now.moment, reach);
+                    let (now, budget) = (self.vitals.now.moment, &self.repair_budget);
+                    let sent = session.feed.on_read_done(done, peer, now, budget, reach);
                     self.counters.snapshots_sent += sent as u64;
                 }
             }
@@ -170,8 +171,8 @@ impl Supervisor {
             self.desks.iter_mut().for_each(|desk| desk.errands.push(Errand::Found(map.clone())));
         }
         self.checkpointer.format = map.format();
+        self.needs_review |= self.map.as_ref().is_none_or(|known| !map.only_settles(known));
         self.map = Some(map);
-        self.needs_review = true;
         self.neighbour_search.is_due = true;
     }
 }

@@ -62,7 +62,7 @@ use self::stoppable::StoppableCheck;
 use self::syncs::Syncs;
 use self::vitals::Vitals;
 use crate::api::report::Counters;
-use crate::catch_up::Intake;
+use crate::catch_up::{Budget, Intake};
 use crate::format::frame::Settled;
 use crate::replica::raft::entries::LogSpan;
 use crate::worker::env::{Env, Facts};
@@ -105,6 +105,8 @@ pub struct Supervisor {
     sessions: Map<NodeId, Session>,
     sessions_begun: u64,
     intake: Intake,
+    /// For the feeds of all sessions, and the intake.
+    repair_budget: Budget,
     checkpointer: Checkpointer,
     syncs: Syncs,
     view: Arc<dyn View>,
@@ -150,6 +152,7 @@ impl Supervisor {
             recovered;
         Supervisor {
             intake: Intake::new(me, &config),
+            repair_budget: Budget::new(&config),
             vitals: Vitals::new(now, config.heartbeat_interval),
             entry_window: EntryWindow::new(config.entry_cache_bytes),
             config: Arc::new(config),

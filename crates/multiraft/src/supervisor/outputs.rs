@@ -105,6 +105,10 @@ impl Supervisor {
     }
 
     fn collect_needs(&mut self, worker: &mut Worker) {
+        // A session's beginning brings a review, at which each leader asks again.
+        for (shard, node, urgency) in worker.replicas.out.notes.moves.drain(..) {
+            self.sessions.entry(node).and_modify(|it| it.feed.update_move(shard, urgency));
+        }
         for (shard, to, notice) in worker.replicas.out.notes.needs.drain(..) {
             match (self.sessions.get_mut(&to.node), notice) {
                 (Some(session), _) => session.feed.update(shard, to, notice),
@@ -216,8 +220,8 @@ impl Supervisor {
         let now = self.vitals.now.moment;
         let (vitals, config) = (&self.vitals, &self.config);
         let node = Surroundings {
-            strain: vitals.traffic.strain,
-            is_reviewing: self.is_reviewing(),
+            budget: &self.repair_budget,
+            replicas: self.desks.total(|it| it.replicas) as u64,
             wal_bytes_per_s: vitals.traffic.wal_bytes_per_s,
             wal_cap_bytes: vitals.storage.wal_cap_bytes,
         };
@@ -229,6 +233,7 @@ impl Supervisor {
             while let Some(read) = feed.next_read(now, self.syncs.synced, reach, config) {
                 out.jobs.push(Job::catch_up(peer, *number, read, config.chunk_bytes()));
             }
+            feed.begin_moves(peer, now, node.budget, reach.desks, config);
             let send = |parts| out.frames.push(Frame::new(peer, Channel::Bulk, parts));
             feed.stream.take_frames(now, send);
         }
@@ -241,6 +246,7 @@ impl Supervisor {
             || is_slow && self.syncs.unsynced_bytes >= SLOW_CATCH_UP_BYTES;
         let room_for =
             self.least_urgency_for_disk().filter(|_| is_keeping_up && is_applying && !holds_back);
+        self.intake.set_pace(&self.repair_budget, now, &self.config);
         self.intake.set_slow(is_slow, &self.config);
         self.intake.grant(now, room_for, |peer, grant| {
             if let Some(session) = self.sessions.get_mut(&peer) {

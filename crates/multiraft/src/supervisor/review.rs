@@ -3,6 +3,8 @@
 //! If clients may be waiting for that, it goes as fast as turns allow. When a node returns they are
 //! not, and its visits, with the messages that those set off, would only be in the way. So it is spread out.
 //! When just one node fails they wait only for the shards that it led. Those go first, and the rest is spread out too.
+//!
+//! A [resync](super::link) waits for no review. It begins here as soon as it is due.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -40,6 +42,8 @@ pub struct Reviews {
     /// The peers that were lively as it began.
     lively: Vec<NodeId>,
     began_at: Moment,
+    /// Since it began.
+    resynced: Vec<NodeId>,
 }
 
 /// How far one worker is with the review.
@@ -65,8 +69,20 @@ impl ReviewPace {
 
 impl Supervisor {
     pub(super) fn tend_review(&mut self) {
+        self.begin_resyncs();
         self.begin_review_if_due();
         self.reviews.is_slow = self.is_reviewing() && self.can_review_wait();
+    }
+
+    fn begin_resyncs(&mut self) {
+        for (&peer, session) in &mut self.sessions {
+            if session.link.take_resync(self.vitals.now.moment) {
+                self.desks.post_to_all(|| Mail::Resync(peer));
+                if !self.reviews.resynced.contains(&peer) {
+                    self.reviews.resynced.push(peer);
+                }
+            }
+        }
     }
 
     pub(super) fn is_reviewing(&self) -> bool {
@@ -106,16 +122,11 @@ impl Supervisor {
         }
     }
 
-    /// When the next may begin.
+    /// When the next review or resync may begin.
     pub(super) fn review_due_at(&self) -> Moment {
-        match self.is_reviewing() {
-            true => Moment::NEVER,
-            false if self.needs_review || self.peers.has_changed() => Moment(0),
-            false => self.resync_due_at(),
+        if !self.is_reviewing() && (self.needs_review || self.peers.has_changed()) {
+            return Moment(0);
         }
-    }
-
-    fn resync_due_at(&self) -> Moment {
         self.sessions.values().map(|it| it.link.resync_due()).min().unwrap_or(Moment::NEVER)
     }
 
@@ -129,12 +140,7 @@ impl Supervisor {
         // After a loss, replicas that lack a leader are electing one, and have missed nothing.
         let is_for_loss = self.reviews.is_only_for_loss;
         let is_behind = |it: &Heartbeat| it.lacks_leaders && !is_for_loss || it.health.catching_up;
-        let am_behind = is_behind(&self.own_heartbeat());
-        let may_have_missed = |node: &NodeId| {
-            self.reviews.current.resync.contains(node)
-                || self.sessions.get(node).is_some_and(|it| it.link.resync_due() < Moment::NEVER)
-        };
-        let mut behind = usize::from(am_behind);
+        let mut behind = usize::from(is_behind(&self.own_heartbeat()));
         for node in &self.neighbours {
             if is_for_loss && !self.peers.is_lively(*node) {
                 behind += 1;
@@ -145,8 +151,7 @@ impl Supervisor {
                 .up(*node)
                 .filter(|it| it.progress == Progress::Prompt && is_well(&it.heartbeat));
             let Some(peer) = peer else { return false };
-            behind +=
-                usize::from(is_behind(&peer.heartbeat) || (!am_behind && may_have_missed(node)));
+            behind += usize::from(is_behind(&peer.heartbeat));
         }
         behind <= 1
             && self.neighbours.len() >= 2
@@ -167,10 +172,7 @@ impl Supervisor {
             return;
         }
         self.reviews.is_urgent &= self.needs_review;
-        let sessions = self.sessions.iter_mut();
-        let mut resync: Vec<_> =
-            sessions.filter_map(|(&peer, it)| it.link.take_resync(now).then_some(peer)).collect();
-        let has_own_cause = std::mem::take(&mut self.needs_review) || !resync.is_empty();
+        let has_own_cause = std::mem::take(&mut self.needs_review);
         if !self.peers.take_changed() && !has_own_cause {
             return;
         }
@@ -181,17 +183,17 @@ impl Supervisor {
             !has_own_cause && if is_restart { self.reviews.is_only_for_loss } else { follows_loss };
         // Its leaders are about to step down, and their reads would go on waiting, and fill the node.
         let is_cut_off = self.vitals.meter.links_stalled;
-        let answers =
-            |peer| !is_cut_off && !resync.contains(&peer) && self.peers.up(peer).is_some();
+        let answers = |peer| !is_cut_off && self.peers.up(peer).is_some();
         let unanswering = self.sessions.keys().copied().filter(|&peer| !answers(peer)).collect();
+        let mut resynced = std::mem::take(&mut self.reviews.resynced);
         if is_restart {
-            resync.extend(&self.reviews.current.resync);
-            resync.sort_unstable();
-            resync.dedup();
+            resynced.extend(&self.reviews.current.resynced);
+            resynced.sort_unstable();
+            resynced.dedup();
         } else {
             self.reviews.began_at = now;
         }
-        self.reviews.current = Arc::new(Review { resync, unanswering, follows_loss });
+        self.reviews.current = Arc::new(Review { resynced, unanswering, follows_loss });
         for desk in self.desks.iter_mut() {
             desk.mail.push(Mail::Review(self.reviews.current.clone()));
             desk.review = ReviewPace::Posted;

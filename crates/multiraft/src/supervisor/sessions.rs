@@ -46,7 +46,7 @@ impl Supervisor {
     pub(super) fn begin_session(&mut self, peer: NodeId, incarnation: Incarnation) {
         self.sessions_begun += 1;
         let number = self.sessions_begun;
-        let (link, feed) = (Link::default(), Feed::new(&self.config));
+        let (link, feed) = (Link::default(), Feed::default());
         let (pieces, joiner) = (Pieces::new(&self.config), Joiner::default());
         self.sessions.insert(
             peer,
@@ -143,6 +143,7 @@ impl Supervisor {
                 outcome =
                     outcome.and(self.intake.on_snapshot_section(peer, tag, section, new_slot));
                 if tag == SNAPSHOT_BEGIN {
+                    self.intake.charge_for_snapshot(&self.repair_budget);
                     self.on_snapshot_begun(peer);
                 }
             }

@@ -72,7 +72,8 @@ impl Supervisor {
         let sending = Want::sum(self.sessions.values().filter_map(|session| session.feed.want()));
         let here = self.vitals.traffic.requests_per_s > 0;
         let clients = Clients { here, nearby: self.peers.any_has_load() };
-        let urgency = IoUrgency::of(sending, self.intake.snapshot_want(), clients);
+        let are_held_up = self.intake.arrivals.is_held_up(self.vitals.now.moment);
+        let urgency = IoUrgency::of(sending, self.intake.snapshot_want(), are_held_up, clients);
         let is_restoring = self.vitals.now.moment < self.intake.restoring_until;
         if is_restoring { IoUrgency { writing: 1.0, ..urgency } } else { urgency }
     }

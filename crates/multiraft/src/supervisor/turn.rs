@@ -110,7 +110,9 @@ impl Supervisor {
         out.release = self.release.take().or(out.release);
         self.collect(workers, out);
         let testimony = self.gate.check.testimony();
-        let is_awaited = self.vitals.health.catching_up || self.vitals.health.disk_low;
+        // A hurried checkpoint takes a core from the node's clients, which is more than a repair's budget.
+        let may_hurry = self.vitals.traffic.requests_per_s == 0 || self.intake.is_awaited();
+        let is_awaited = self.vitals.health.catching_up && may_hurry || self.vitals.health.disk_low;
         self.checkpointer.advance(
             &self.syncs,
             testimony,
@@ -155,7 +157,7 @@ impl Supervisor {
 
     /// When the node's own timers need a turn, of any workers or of none.
     pub fn next_own_turn(&self) -> Moment {
-        let feeds = self.sessions.values().map(|it| it.feed.wake_at());
+        let feeds = self.sessions.values().map(|it| it.feed.wake_at(&self.config));
         let has_unhurried = self.sessions.values().any(|it| !it.link.unhurried.is_empty());
         let own = [
             (has_unhurried || self.batching.is_holding()).then(|| self.batching.fires_at()),

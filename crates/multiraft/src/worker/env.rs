@@ -120,8 +120,8 @@ pub struct Facts {
 
 #[derive(Default)]
 pub struct Review {
-    /// Peers that must be told where each shared group stands.
-    pub resync: Vec<NodeId>,
+    /// Peers that have been resynced since the last review began, and so may have restarted.
+    pub resynced: Vec<NodeId>,
     /// Peers whose confirmations of reads may never come.
     pub unanswering: Vec<NodeId>,
     /// A peer has ceased to be lively since the last review began.

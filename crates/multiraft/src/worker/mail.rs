@@ -28,6 +28,8 @@ pub enum Mail {
     /// Entries that the peer lacks, from the WAL.
     Scanned(NodeId, Vec<Scanned>),
     SessionEnded(NodeId),
+    /// The peer must be told where each shared group stands.
+    Resync(NodeId),
     Review(Arc<Review>),
     Event(ShardId, Box<Event>),
     Birth(Box<Birth>),
@@ -68,6 +70,10 @@ impl Worker {
             Mail::SessionEnded(peer) => {
                 sender.end_session(peer, replicas);
                 receiver.end_session(peer);
+            }
+            Mail::Resync(peer) => {
+                sender.abandon_reads(peer, replicas);
+                replicas.owe_resync(peer);
             }
             Mail::Review(review) => {
                 review.unanswering.iter().for_each(|&peer| sender.abandon_reads(peer, replicas));

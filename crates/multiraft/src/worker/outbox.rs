@@ -8,6 +8,7 @@ use flotilla_types::{Error, Moment, NodeId, ShardId};
 use crate::api::report::Counters;
 use crate::catch_up::Notice;
 use crate::format::batch::Records;
+use crate::format::frame::Urgency;
 use crate::format::message::ReplicaStatus;
 use crate::replica::LastWrites;
 use crate::replica::pool::Pool;
@@ -68,6 +69,8 @@ pub struct Notes {
     pub jobs: Vec<Job>,
     /// What followers now need from catch-up, or `None` when they no longer do.
     pub needs: Vec<(ShardId, ReplicaId, Notice)>,
+    /// The nodes on which leaders would add a learner, or `None` when they no longer would.
+    pub moves: Vec<(ShardId, NodeId, Option<Urgency>)>,
     /// Other members' answers, for the check of whether this node is stoppable.
     pub statuses: Vec<(ShardId, ReplicaId, ReplicaStatus)>,
     /// Shards of which another member has just read all its state.

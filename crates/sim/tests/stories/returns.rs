@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use flotilla_multiraft::Counters;
-use flotilla_sim::{Change, Fault, Seed, Shape, Sim, ms, secs};
+use flotilla_sim::{Change, Fault, Quality, Seed, Shape, Sim, ms, secs};
 use flotilla_types::{NodeId, ShardId};
 
 use crate::disks::bounce;
@@ -192,4 +192,77 @@ fn a_handover_is_not_reported_once_the_successor_is_down() {
         sim.run_for(ms(50));
         assert!(!is_accounted_for(sim, leader, ROOM));
     });
+}
+
+const MANY_SHARDS: u32 = 3000;
+
+fn visits(sim: &Sim, nodes: &[NodeId]) -> u64 {
+    nodes.iter().map(|&node| sim.host(node).unwrap().counters().visits).sum()
+}
+
+fn shards_with_learners(sim: &Sim) -> usize {
+    let has_learner = |&shard: &ShardId| {
+        let report = sim.leader(shard).and_then(|it| sim.host(it)?.shard_report(shard));
+        report.is_some_and(|it| it.learners.iter().any(|&node| sim.host(node).is_some()))
+    };
+    sim.map().shards().filter(has_learner).count()
+}
+
+#[test]
+fn a_lost_frame_costs_no_visit_to_the_shards_that_it_did_not_concern() {
+    let sim = &mut Sim::new(Seed(0), Shape::plain(3, MANY_SHARDS).with_checkpoints_of(16 << 20));
+    sim.run_for(secs(2));
+    let nodes @ [leader, ..] = cast(sim, ROOM);
+    let before = visits(sim, &nodes);
+    let lossy = Quality { loss: 1.0, ..Shape::plain(3, 1).network };
+    let loss = sim.inject(Fault::BadNetwork(leader, lossy));
+    let write = sim.new_append(ROOM, "lost at first");
+    sim.send_to(leader, write);
+    sim.run_for(ms(10));
+    sim.heal(&loss);
+    sim.run_for(secs(1));
+    assert!(sim.is_acknowledged(write));
+    let visits = visits(sim, &nodes) - before;
+    assert!(visits < u64::from(MANY_SHARDS) / 10, "{visits} visits");
+    sim.finish();
+}
+
+#[test]
+fn a_returned_node_is_fed_before_its_peers_have_reviewed_their_shards() {
+    let mut shape = Shape::plain(3, MANY_SHARDS).with_checkpoints_of(16 << 20);
+    (shape.config.entry_cache_bytes, shape.config.review_stride) = (0, 16);
+    let sim = &mut Sim::new(Seed(0), shape);
+    let [returner, a, b] = cast(sim, ROOM);
+    let absence = sim.inject(Fault::Kill(returner));
+    sim.run_for(secs(3));
+    (0..MANY_SHARDS).map(ShardId).step_by(10).for_each(|shard| append_many(sim, shard, 2));
+    read_for(sim, [a, b], 100, secs(1));
+    sim.heal(&absence);
+    let began = sim.now();
+    let fed = |sim: &Sim| sim.host(returner).map_or(0, |it| it.counters().catch_up_bytes_received);
+    while fed(sim) == 0 {
+        read_for(sim, [a, b], 100, ms(10));
+    }
+    assert!(sim.now() - began <= ms(500), "{:?}", sim.now() - began);
+}
+
+#[test]
+fn a_rebuild_adds_a_learner_only_when_its_snapshot_is_among_the_next() {
+    let sim = &mut Sim::new(Seed(0), Shape::plain(4, 800).with_checkpoints_of(256 << 10));
+    (0..800).for_each(|shard| append(sim, ShardId(shard), &"x".repeat(20_000)));
+    let [dead, ..] = cast(sim, ROOM);
+    let survivors = Vec::from_iter(sim.nodes().into_iter().filter(|&it| it != dead));
+    let delays = survivors.iter().map(|&it| sim.inject(Fault::SlowCatchUp(it, secs(10))));
+    let delays = Vec::from_iter(delays);
+    sim.inject(Fault::PowerLoss(dead));
+    sim.run_for(secs(2));
+    let before = visits(sim, &survivors);
+    assert!(sim.change(Change::Dead(dead)));
+    sim.run_for(secs(3));
+    let waiting = shards_with_learners(sim);
+    delays.iter().for_each(|it| sim.heal(it));
+    sim.wait_until_settled();
+    let each = (visits(sim, &survivors) - before) / 600;
+    assert!(waiting <= 250, "{waiting} of 600 learners wait for a snapshot");
+    assert!(each <= 70, "{each} visits for each move");
 }

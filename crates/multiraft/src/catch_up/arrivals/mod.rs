@@ -266,6 +266,12 @@ impl Arrivals {
         memory_bytes < self.limits.memory_bytes && self.unsaved_bytes() < self.limits.disk_bytes
     }
 
+    /// Whether much has piled up, or some has long waited for a commit.
+    pub fn is_held_up(&self, now: Moment) -> bool {
+        2 * self.unsaved_bytes() >= self.limits.memory_bytes
+            || self.adopt_by <= now - LONGEST_UNADOPTED
+    }
+
     /// At half of either limit it is. The other half is for what arrives meanwhile.
     pub fn is_commit_due(&self, now: Moment) -> bool {
         self.horizon == Saved::No

@@ -48,7 +48,7 @@ impl Chores<'_> {
         let (uncounted, group) = self.leader.uncounted();
         let uncounted = uncounted.read(group, env);
         let is_much = |interval| uncounted >= interval / PARTS_AT_A_RETURN;
-        if group.others().any(|member| review.resync.contains(&member.id.node))
+        if group.others().any(|member| review.resynced.contains(&member.id.node))
             && (uncounted >= MAX_UNCOUNTED_AT_A_RETURN
                 || group.state.count_interval().is_some_and(is_much))
             && group.state.chores_due().is_some()

@@ -164,7 +164,7 @@ impl Election {
     }
 
     /// A copy of what a candidate has asked, since that or its answer may have been lost.
-    pub(super) fn vote_request(&self, group: Group) -> Option<Body> {
+    pub fn vote_request(&self, group: Group) -> Option<Body> {
         let is_handed = self.handed_term == group.consensus.term();
         let ballot = if is_handed { Ballot::Handover } else { Ballot::Election };
         let (last, commit) = (group.consensus.last(), EntryId::default());

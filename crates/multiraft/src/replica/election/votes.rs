@@ -19,20 +19,6 @@ impl Replica {
             self.as_candidate(|election, me| election.stand_aside(me.group(), env, out));
             return;
         }
-        if let Some(review) = env.review {
-            for member in self.others().filter(|member| review.resync.contains(&member.id.node)) {
-                self.tell(member.id, Body::NotLeading, out);
-                self.tell_if_continuous(member.id, env, out);
-                // Until its vote is synced, the first request has not left.
-                if member.votes()
-                    && self.is_all_durable(env)
-                    && let Some(election) = self.role.election()
-                    && let Some(request) = election.vote_request(self.group())
-                {
-                    self.send(member.id, request, env, out);
-                }
-            }
-        }
         // Nearly every follower is content, and needs no `Election`.
         let is_content = |leader| reason_to_replace(self.group(), leader, env).is_none();
         if !self.consensus.leader().is_some_and(is_content) {

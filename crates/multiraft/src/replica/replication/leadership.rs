@@ -134,7 +134,12 @@ impl Leadership {
 }
 
 impl Replica {
-    pub(in crate::replica) fn wind_up(&mut self, lead: Leadership, env: &Env, out: &mut Outbox) {
+    pub(in crate::replica) fn wind_up(
+        &mut self,
+        mut lead: Leadership,
+        env: &Env,
+        out: &mut Outbox,
+    ) {
         self.as_candidate(|election, me| {
             election.take_over_timer(lead.ask_if_removed_at);
             // Any answer from the successor may have deposed us, and arrive before its request for our vote.
@@ -150,6 +155,7 @@ impl Replica {
                 .needs
                 .extend([Kind::Log, Kind::Snapshot].map(|it| (self.shard, id, Notice::Ended(it))));
         }
+        lead.reconfiguration.withdraw(self.shard, out);
         self.waiting.restart_clock(env.now);
         for ClientRead { ticket, query, deadline } in lead.reads.into_unanswered() {
             let (shard, operation) = (self.shard, Operation::Read(query));
@@ -176,7 +182,7 @@ impl Replica {
     ) -> Option<Reason> {
         self.leap_numbers(lead, env);
         if let Some(review) = env.review {
-            self.resync_followers(lead, review, env, out);
+            self.ping_idle_followers(lead, env, out);
             self.chores(lead).count_time_for_returners(review, env);
             if env.health.retiring {
                 self.chores(lead).count_time_before_leaving(env);
@@ -208,7 +214,7 @@ impl Replica {
             self.chores(lead).follow_epoch(env);
             self.chores(lead).follow_max_ages(env, out);
             self.propose_waiting(lead, env, out);
-            self.reconfigure(lead, env);
+            self.reconfigure(lead, env, out);
         } else if lead.transfer.is_none() {
             self.promote_last_donor(lead, env);
         }
@@ -235,8 +241,10 @@ impl Replica {
             self.expire_requests(lead, env, out),
             lead.followers.settle(self.group(), was_busy, env, out),
             may_transfer_later(self.group(), env),
-            // A learner that is being fed will be heard from.
-            lead.reconfiguration.is_pending() && lead.followers.lags().len() == 0,
+            // A learner that is being fed will be heard from, and a move is told of its turn.
+            lead.reconfiguration.is_pending()
+                && !lead.reconfiguration.awaits_turn()
+                && lead.followers.lags().len() == 0,
             self.stopped.is_some(),
             newer_max_ages(self.group(), env).is_some(),
         ];

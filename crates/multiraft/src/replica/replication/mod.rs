@@ -9,6 +9,7 @@ mod lagging;
 pub mod leadership;
 mod newborn;
 pub mod reconfigure;
+mod resync;
 
 use self::leadership::Leadership;
 use super::Replica;
@@ -19,7 +20,7 @@ use crate::replica::raft::Standing;
 use crate::replica::raft::entries::EntryId;
 use crate::replica::raft::membership::ReplicaId;
 use crate::replica::replication::followers::streaming::takes_entries;
-use crate::worker::env::{Env, Review};
+use crate::worker::env::Env;
 use crate::worker::outbox::Outbox;
 
 impl Replica {
@@ -200,29 +201,13 @@ impl Replica {
         self.rebase_if_stalled(lead, env, out);
     }
 
-    pub(super) fn resync_followers(
-        &mut self,
-        lead: &Leadership,
-        review: &Review,
-        env: &Env,
-        out: &mut Outbox,
-    ) {
-        let open_round = lead.reads.open_round();
-        for member in self.membership.members.iter().filter(|member| member.id != self.id) {
-            if !env.is_up(member) {
-                continue;
-            }
-            let may_have_missed = review.resync.contains(&member.id.node);
-            if may_have_missed {
-                self.consensus.forget_expected_commit(member.id);
-            }
-            let is_idle = !self.consensus.follower(member.id).streaming
-                && !lead.followers.is_lagging(member.id);
-            if may_have_missed || is_idle {
+    /// Some may have been left out for their nodes' health, which has changed.
+    pub(super) fn ping_idle_followers(&self, lead: &Leadership, env: &Env, out: &mut Outbox) {
+        for member in self.others().filter(|member| env.is_up(member)) {
+            if !self.consensus.follower(member.id).streaming
+                && !lead.followers.is_lagging(member.id)
+            {
                 self.group().ping(member.id, out);
-            }
-            if let Some(round) = open_round.filter(|_| may_have_missed) {
-                self.tell(member.id, Body::ReadIndex { round }, out);
             }
         }
     }

@@ -70,7 +70,9 @@ impl Replica {
     }
 
     pub(super) fn tend_newborns(&mut self, lead: &mut Leadership, env: &Env, out: &mut Outbox) {
-        lead.newborns.0.retain(|it| self.may_be_unborn(it.id));
+        // One whose entry is not yet applied is no member yet.
+        let is_coming = |it: &Newborn| it.id.serial >= self.membership.next_serial();
+        lead.newborns.0.retain(|it| is_coming(it) || self.may_be_unborn(it.id));
         for at in (0..lead.newborns.0.len()).rev() {
             let Newborn { id, linked_at: then, awaits_snapshot, .. } = lead.newborns.0[at];
             if then != linked_at(id, env) {

@@ -3,10 +3,13 @@
 //! Each step is chosen afresh from the committed membership, so any leader can carry on from any
 //! point: add a learner, wait until it has caught up, swap it for a voter through a joint
 //! configuration, and remove the learner that the old voter has become.
+//!
+//! The first step waits for the shard's [turn](crate::catch_up), unless the shard is down to one copy.
 
-use flotilla_types::NodeId;
+use flotilla_types::{NodeId, ShardId};
 
 use super::leadership::Leadership;
+use crate::format::frame::Urgency;
 use crate::format::run::EntryKind;
 use crate::replica::Replica;
 use crate::replica::group::Group;
@@ -14,6 +17,7 @@ use crate::replica::log_only::doubts::Doubts;
 use crate::replica::raft::membership::{Member, MemberRole, Membership, ReplicaId};
 use crate::replica::raft::numbers::LogIndex;
 use crate::worker::env::Env;
+use crate::worker::outbox::Outbox;
 
 pub struct Reconfiguration {
     /// The members may differ from what the map asks for.
@@ -25,6 +29,16 @@ pub struct Reconfiguration {
     roll_call: Option<LogIndex>,
     /// The learners that this leader has added or doubted. An earlier one may have rebased any other.
     vetted: Vec<ReplicaId>,
+    /// Where it waits to add a learner.
+    turn: Option<(NodeId, Turn)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Turn {
+    Asked(Urgency),
+    /// The session on which it was asked for may have ended.
+    InDoubt,
+    Come,
 }
 
 impl Default for Reconfiguration {
@@ -34,6 +48,7 @@ impl Default for Reconfiguration {
             growth_index: LogIndex::ZERO,
             roll_call: None,
             vetted: Vec::new(),
+            turn: None,
         }
     }
 }
@@ -46,6 +61,43 @@ impl Reconfiguration {
     /// The map, or what is known of the members, has changed.
     pub fn reconsider(&mut self) {
         self.misplaced = true;
+        if let Some((_, turn @ Turn::Asked(_))) = &mut self.turn {
+            *turn = Turn::InDoubt;
+        }
+    }
+
+    /// Whether nothing is left to do until the feed calls.
+    pub fn awaits_turn(&self) -> bool {
+        matches!(self.turn, Some((_, Turn::Asked(_))))
+    }
+
+    pub fn on_turn(&mut self, node: NodeId) {
+        if let Some((_, turn)) = self.turn.as_mut().filter(|it| it.0 == node) {
+            *turn = Turn::Come;
+        }
+    }
+
+    pub fn withdraw(&mut self, shard: ShardId, out: &mut Outbox) {
+        out.notes.moves.extend(self.turn.take().map(|(node, _)| (shard, node, None)));
+    }
+
+    /// Returns whether the learner may be added now. If not, its turn has been asked for.
+    fn take_turn(
+        &mut self,
+        shard: ShardId,
+        node: NodeId,
+        urgency: Urgency,
+        out: &mut Outbox,
+    ) -> bool {
+        if self.turn.take_if(|it| *it == (node, Turn::Come)).is_some() {
+            return true;
+        }
+        if self.turn != Some((node, Turn::Asked(urgency))) {
+            self.withdraw(shard, out);
+            self.turn = Some((node, Turn::Asked(urgency)));
+            out.notes.moves.push((shard, node, Some(urgency)));
+        }
+        false
     }
 
     pub fn on_adopted(&mut self, last: &Membership, next: &Membership) {
@@ -61,7 +113,12 @@ impl Reconfiguration {
 }
 
 impl Replica {
-    pub(in crate::replica) fn reconfigure(&mut self, lead: &mut Leadership, env: &Env) {
+    pub(in crate::replica) fn reconfigure(
+        &mut self,
+        lead: &mut Leadership,
+        env: &Env,
+        out: &mut Outbox,
+    ) {
         if lead.reconfiguration.growth_index == LogIndex::MAX {
             // The commit index is logged only with entries. Without one more, a restart would go back to
             // the joint step, and need the old voters.
@@ -79,7 +136,8 @@ impl Replica {
         let unwanted =
             self.membership.learners().find(|it| !is_wanted(self.group(), it, env)).copied();
         lead.reconfiguration.roll_call.take_if(|_| unwanted.is_none());
-        if let Some(mut next) = next_membership(self.group(), lead, &self.doubts, env) {
+        let next = next_membership(self.group(), lead, &self.doubts, env);
+        if let Some(mut next) = self.in_its_turn(next, lead, env, out) {
             lead.reconfiguration.roll_call = None;
             let added = next.learners().filter(|it| self.membership.get(it.id).is_none());
             for learner in added {
@@ -93,6 +151,27 @@ impl Replica {
         {
             self.consensus.propose(EntryKind::Command, &[[]]);
             lead.reconfiguration.roll_call = Some(self.consensus.last().index);
+        }
+    }
+
+    /// Holds back a step that adds a learner, until its turn has come.
+    fn in_its_turn(
+        &self,
+        next: Option<Membership>,
+        lead: &mut Leadership,
+        env: &Env,
+        out: &mut Outbox,
+    ) -> Option<Membership> {
+        let is_new = |it: &&Member| self.membership.get(it.id).is_none();
+        let node = next.as_ref().and_then(|it| Some(it.learners().find(is_new)?.id.node));
+        match node.and_then(|node| Some((node, urgency_of_move(self.group(), lead, env)?))) {
+            Some((node, urgency)) => {
+                next.filter(|_| lead.reconfiguration.take_turn(self.shard, node, urgency, out))
+            }
+            None => {
+                lead.reconfiguration.withdraw(self.shard, out);
+                next
+            }
         }
     }
 
@@ -125,6 +204,20 @@ impl Replica {
             self.doubts.doubt(id, self.consensus.commit());
             lead.reconfiguration.vetted.push(id);
         }
+    }
+}
+
+/// `None` if it must not wait at all: it is down to one copy, or is the directory. A voter that only lags counts as a
+/// copy, or an overload would set all moves off at once.
+fn urgency_of_move(group: Group, lead: &Leadership, env: &Env) -> Option<Urgency> {
+    let is_copy = |it: &&Member| {
+        env.is_up(it) && !group.is_discarded(it) && lead.followers.stopped(it.id).is_none()
+    };
+    match group.membership.voters().filter(is_copy).count() {
+        _ if group.shard == ShardId::DIRECTORY => None,
+        0 | 1 => None,
+        copies if copies < env.target(group.shard).len() => Some(Urgency::AtRisk),
+        _ => Some(Urgency::Spare),
     }
 }
 
@@ -250,11 +343,22 @@ fn next_swap(group: Group, lead: &Leadership, doubts: &Doubts, env: &Env) -> Opt
     };
     let promote = current.learners().find(|it| is_ready(it) && !would_crowd(it)).map(|it| it.id);
     let voters = current.voters().count() + usize::from(promote.is_some());
-    let makes_room =
-        |it: &Member| promote.is_some_and(|new| share_a_rack(new.node, it.id.node, env));
+    let makes_room = |it: &Member| {
+        let mut others = current.voters().map(|it| it.id).chain(promote);
+        others.any(|other| other != it.id && share_a_rack(other.node, it.id.node, env))
+    };
+    // Just after an election, one may merely have yet to answer.
+    let is_useful = |it: &Member| {
+        is_complete(it)
+            || env.health_of(it).is_some_and(|it| !it.disk_stalled && !it.catching_up)
+                && group.consensus.follower(it.id).matched == LogIndex::ZERO
+                && lead.followers.stopped(it.id).is_none()
+                && !lead.followers.is_lagging(it.id)
+                && !group.is_discarded(it)
+    };
     // A damaged voter still counts toward a majority, and a lost one never will.
     let least_useful = unwanted()
-        .min_by_key(|it| (!env.has_lost(it), is_complete(it), !makes_room(it)))
+        .min_by_key(|it| (!env.has_lost(it), is_useful(it), !makes_room(it)))
         .map(|it| it.id);
     let demote = least_useful.filter(|_| voters > env.target(group.shard).len());
     promote.or(demote)?;

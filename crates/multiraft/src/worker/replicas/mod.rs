@@ -9,6 +9,7 @@ mod departed;
 mod fast_path;
 mod member_nodes;
 mod prefetch;
+mod resync;
 mod saving;
 mod seat;
 mod table;
@@ -24,6 +25,7 @@ use self::departed::Departed;
 use self::fast_path::Ready;
 use self::member_nodes::MemberNodes;
 pub use self::prefetch::for_each_prefetched;
+use self::resync::Resync;
 use self::saving::Changes;
 use self::table::Table;
 use crate::format::division::Stripes;
@@ -44,6 +46,7 @@ pub struct Replicas {
     reviewed_until: Option<usize>,
     /// The same for the search for replicas that have lost their leader.
     searched_until: Option<usize>,
+    resync: Resync,
     tombstones: Map<ShardId, Tombstone>,
     departed: Departed,
     member_nodes: MemberNodes,
@@ -125,6 +128,7 @@ impl Replicas {
             && self.after_messages.is_empty()
             && self.births.is_empty()
             && self.searched_until.is_none()
+            && !self.resync.is_due()
             && self.out.list_queue.is_empty()
             && !self.changes.has_work();
         if is_idle { self.agenda.wake_at().min(self.departed.wake_at()) } else { Moment(0) }
@@ -146,6 +150,7 @@ impl Replicas {
         self.expire_departed(env);
         self.find_leaderless(env);
         self.make_visits(env);
+        self.continue_resync(env);
         self.continue_review(review, review_stride, env);
         self.continue_lists(env);
     }
@@ -240,10 +245,25 @@ impl Replicas {
         let mut by_shard: Vec<_> = visits.chunk_by(|a, b| a.0 == b.0).collect();
         let need = |visit: &&[(ShardId, u32)]| (visit[0].0, Need::Visit);
         for_each_prefetched(self, env, &mut by_shard, need, |replicas, visit| {
-            replicas.visit(visit, env)
+            if !replicas.take_if_no_news(visit, env) {
+                replicas.visit(visit, env)
+            }
         });
         self.events.clear();
         self.events.shrink_to(512);
+    }
+
+    /// Returns whether all that has come for a replica is one message, which has needed no visit.
+    fn take_if_no_news(&mut self, visit: &[(ShardId, u32)], env: &Env) -> bool {
+        let &[(shard, index)] = visit else { return false };
+        let event = self.events.get(index as usize).and_then(Option::as_ref);
+        let (Some(Event::Message(message, _)), Some(seat)) = (event, self.seats.get_mut(shard))
+        else {
+            return false;
+        };
+        let is_taken = seat.replica.take_if_no_news(message, env, &mut self.out);
+        seat.recount_cache(&mut self.out.counters);
+        is_taken
     }
 
     fn visit(&mut self, visit: &[(ShardId, u32)], env: &Env) {
