@@ -32,6 +32,8 @@ There was one run of each, on a shared machine with a load of 60 to 70 on 32 cor
 | Before | 1,597,000 | 1,199,000 | 6.9 s |
 | With lines | 180,000 | 307,000 | 2.8 s |
 
+[The drills](../runs/the-peak-on-one-machine.md) have later figures from an idle machine.
+
 ## Tests
 
 In the Rust client's `routing`: `refused_calls_keep_their_timeout_and_go_before_a_new_one`, `once_calls_have_waited_for_long_new_ones_are_turned_away`, `calls_that_wait_in_line_for_a_node_that_falls_silent_go_to_its_successor`, and the older `overload_is_not_multiplied_by_retries`.

@@ -27,6 +27,8 @@ In the simulator, a lost frame among 3,000 idle shards costs under 200 visits on
 - A node's return still causes one review, since its health has changed. That pings its idle followers a second time.
 - The scan serves one peer. Two that return together each have their own.
 
+[The drills](../runs/the-peak-on-one-machine.md) have later figures from an idle machine.
+
 ## Tests
 
 In `returns`: `a_lost_frame_costs_no_visit_to_the_shards_that_it_did_not_concern` and `a_returned_node_is_fed_before_its_peers_have_reviewed_their_shards`. The drills are `peak-freeze` and `peak-kill`.
