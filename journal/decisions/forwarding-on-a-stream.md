@@ -36,4 +36,12 @@ The preferred leader in the map is not used as a first guess. After a failover, 
 
 **One thing was given up.** A cancellation is not passed on. The call keeps its room on both nodes until the leader answers, so cancelling cannot be used to exceed a share, and its deadline still ends it.
 
+## A wrong guess: that a short request has a short answer
+
+Only long *requests* were kept off the stream at first. An independent test then limited the leaders' links to 100 Mbit/s, and had 200 gets of 1 MiB in flight through one node. Another connection's small put waited 4.7 s behind their answers and failed,
+where it had waited at most 1.05 s before. Calls of their own take turns on a connection, and a stream's replies do not.
+
+Taking turns within the stream would be HTTP/2 written again. So the leader drops an answer of over 32 KiB, and the first node asks again by a call of its own. That reads it twice, so the connection's next 32 reads skip the stream.
+The limit is not the tray's 8 KiB, since a page of fifty messages is over that.
+
 The figures are in [calls as rows](calls-as-rows.md#figures).

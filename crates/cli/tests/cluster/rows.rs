@@ -95,3 +95,28 @@ async fn a_write_with_no_id_takes_effect_once_though_the_stream_to_its_leader_br
     tokio::join!(join_all((0..200).map(write)), fail);
     assert_eq!(add(0).await, count.get());
 }
+
+/// On the stream, every other caller's reply would wait behind it.
+#[tokio::test]
+async fn a_long_answer_is_fetched_by_a_call_of_its_own_and_seldom_read_twice() {
+    let cluster = Cluster::start().await;
+    let entry = (cluster.leader_of("lobby").await + 1) % 3;
+    let (mut stub, value) = (stub(&cluster, entry).await, vec![7; 100_000]);
+    let get = |key: &'static str| {
+        patiently(v1::GetRequest { partition: "lobby".into(), key: key.into() })
+    };
+    let (partition, key) = ("lobby".into(), "long".into());
+    let put = v1::PutRequest { partition, key, value: value.clone().into(), ..Default::default() };
+    stub.put(patiently(put)).await.unwrap();
+    eventually("calls are forwarded on a stream", async || {
+        stub.get(get("none")).await.unwrap();
+        cluster.metric(entry, ON_STREAMS).await > 0
+    })
+    .await;
+
+    let before = cluster.metric(entry, ON_STREAMS).await;
+    for _ in 0..20 {
+        assert!(stub.get(get("long")).await.unwrap().into_inner().value == value);
+    }
+    assert!(cluster.metric(entry, ON_STREAMS).await <= before + 1);
+}

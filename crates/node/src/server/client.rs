@@ -162,7 +162,7 @@ impl Client {
             false => front.context_of(&headers, origin.clone()),
         };
         match context {
-            Ok((context, _)) => Ok((Terms { context, is_forwarded }, permit)),
+            Ok((context, _)) => Ok((Terms::new(context, is_forwarded), permit)),
             Err(error) => Err(origin.refuse(status_from_error(error).into_http(), sheddable)),
         }
     }

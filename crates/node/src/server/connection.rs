@@ -198,7 +198,7 @@ impl Connection {
     /// For a call whose headers are those of one that has passed [the checks](Self::check).
     pub fn admit_again(
         &self,
-        Terms { context, is_forwarded }: &Terms,
+        Terms { context, is_forwarded, .. }: &Terms,
     ) -> Result<Permit, BoxFuture<'static, Response<Answer>>> {
         let permit = match is_forwarded {
             true => self.slot.admit_relayed(context.payer.as_ref()),

@@ -21,7 +21,7 @@ mod shedding;
 mod stream;
 mod unary;
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 use std::task::{self, Poll};
 
@@ -71,9 +71,15 @@ pub struct Terms {
     pub context: Context,
     /// Another node has spent work on it already.
     pub is_forwarded: bool,
+    /// So many more of its reads are taken to have answers that are too long to be relayed.
+    long_reads: AtomicU8,
 }
 
 impl Terms {
+    pub fn new(context: Context, is_forwarded: bool) -> Terms {
+        Terms { context, is_forwarded, long_reads: AtomicU8::new(0) }
+    }
+
     pub fn is_revoked(&self) -> bool {
         self.context.pass.as_deref().is_some_and(Pass::is_revoked)
     }

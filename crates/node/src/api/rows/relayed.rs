@@ -1,10 +1,14 @@
 //! The calls that another node [passes on](super::relays), as their leader takes them.
 //!
 //! Each is admitted as the unary call that it was, and takes the room of its own user. The first node has authorised it.
+//!
+//! The replies of all users leave in one line, so a long answer would hold up everybody's. It is not sent. In its place this
+//! node names itself as the leader, and the first node asks again by a call of its own, which takes turns on the link.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
+use flotilla_multiraft::Reply;
 use flotilla_multiraft::admission::{Load, Permit};
 use flotilla_proto::PlainMessage;
 use flotilla_security::Pass;
@@ -23,6 +27,8 @@ use crate::api::{Context, time_allowed};
 use crate::driver::{Mailbox, Parcel};
 use crate::os::clock;
 use crate::server::connection::Connection;
+
+const LONGEST_ANSWER_BYTES: usize = 32 << 10;
 
 pub struct Relayed {
     connection: Arc<Connection>,
@@ -88,7 +94,7 @@ impl Relayed {
         // Only a decoded call may need more than the right to write, and those are not relayed.
         let pass = stream.context.pass.as_ref().map(|_| Pass::of_any_writer());
         let context = Context { account, buffers, payer, pass, ..stream.context.clone() };
-        let terms = Arc::new(Terms { context, is_forwarded: true });
+        let terms = Arc::new(Terms::new(context, true));
         self.users.insert(user.into(), terms.clone());
         terms
     }
@@ -127,6 +133,9 @@ impl Relayed {
         self.replies.extend(replies, count);
         // Only a peer that uses a tag twice can leave the mailbox empty.
         if let Some(reply) = (count == 0).then(|| mailbox.take_reply()).flatten() {
+            let leader = round.membership.as_ref().map(|it| it.node);
+            let is_long = reply.answer_bytes() > LONGEST_ANSWER_BYTES;
+            let reply = if is_long { Reply::Failed(Error::NotLeader { leader }) } else { reply };
             let (mut charge, before) = (terms.context.buffers.permit(), self.replies.byte_count());
             self.replies.push(tag, reply);
             charge.resize(Load::bytes(self.replies.byte_count() - before));

@@ -5,6 +5,7 @@
 //! So is an answer that is an error, or that has no room to leave at once.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -33,6 +34,8 @@ use crate::server::limits::buffers::{ARRIVAL_LIMIT, FREE_BYTES, Sheddable, grow,
 
 /// The search follows as many without a pause.
 const MOST_HINTS: u8 = 2;
+/// After an answer that was too long to be relayed, so many reads go straight to the search, so that few are made twice.
+const LONG_READS: u8 = 32;
 
 /// What a call's own headers say.
 pub struct Opening {
@@ -188,14 +191,20 @@ impl Unary {
             (Some(node), Some(message)) if node == us => {
                 round.ask_host(message, context, self.deadline(), turn.stream).map(Stage::Here)
             }
-            (Some(node), _) => self.relay(node, round, turn),
-            (None, _) => {
+            (Some(node), _) if self.may_relay() => self.relay(node, round, turn),
+            _ => {
                 drop(message);
                 return self.search(None, round, turn);
             }
         };
         drop(message);
         self.wait(first.expect("it was asked"), outcome, round, turn)
+    }
+
+    fn may_relay(&self) -> bool {
+        let count_down = |left: u8| left.checked_sub(1);
+        self.opening.kind.is_write()
+            || self.terms.long_reads.fetch_update(Relaxed, Relaxed, count_down).is_err()
     }
 
     fn relay(&self, node: NodeId, round: &mut Round, turn: &Turn) -> Result<Stage, Error> {
@@ -292,6 +301,10 @@ impl Unary {
         }
         let membership = round.membership.as_ref().ok_or(error.clone())?;
         let attempt = match error {
+            Error::NotLeader { leader: Some(node) } if node == asked => {
+                self.terms.long_reads.store(LONG_READS, Relaxed);
+                None
+            }
             _ if self.hints >= MOST_HINTS => None,
             Error::NotLeader { leader: Some(node) } if node == membership.node => {
                 let message = PlainMessage::of_one(self.opening.kind.field(), 0, &self.request);
@@ -304,7 +317,7 @@ impl Unary {
                 ))
             }
             Error::NotLeader { leader: Some(node) }
-                if round.relays.is_open(node, &membership.map) =>
+                if round.relays.is_open(node, &membership.map) && self.may_relay() =>
             {
                 Some((node, self.relay(node, round, turn)))
             }
