@@ -43,4 +43,36 @@ A timer wheel for the thread would keep an entry for each call until its deadlin
 
 ## Figures
 
-To be measured.
+**The targets have not been measured:** 50,000 writes/s on streams, 45,000 by unary calls and 35,000 to any node, on three quiet nodes of two cores. Nor has the gain from more threads, since the nodes below have one core.
+
+These are **measured**, on a machine with about three times as many runnable threads as cores, where every miss of the cache is dear. They compare only with each other.
+Three nodes of one core, 400 shards, data in memory, no LTO, and one core for the generator. The µs are the front end's CPU on all nodes, for a write and its reads. "Before" is `9d3bc897`, which also lacks the encoding of pages as they are read.
+
+| Load | Front end before, µs | With rows | Write p50 and p99 before, ms | With rows |
+|---|---|---|---|---|
+| `crowd` on streams, 6,000 writes/s, once | 136 | 127 | 3.1, 13 | 2.9, 13 |
+| By unary calls, once | 196 | 153 | 3.4, 11 | 3.3, 16 |
+| To any node, once, with [forwarding on a stream](forwarding-on-a-stream.md) | 390 | 200 | 31, 171 | 4.6, 14 |
+| `chat`, 40,000 writes/s, twice | 5.6; 5.4 | 5.6; 5.7 | 6.9, 14; 8.1, 44 | 6.5, 18; 7.1, 34 |
+| `chat` at 300 writes/s, so lone calls, twice | 258; 215 | 212; 255 | 0.65, 5.0; 0.61, 5.5 | 0.60, 6.1; 0.69, 6.1 |
+| The same by unary calls, twice | 360; 409 | 218; 313 | 0.91, 6.0; 0.92, 6.1 | 0.57, 5.1; 0.80, 4.2 |
+
+So a unary call gains a fifth, a forwarded one half, and a stream's call little. **That is far less than the prototype's halving on streams, which I had expected.**
+At this rate a connection has a call every 125 ms and a round holds few, so waking and TCP's lone acknowledgements are much of the cost: there were 15 segments for a write's four calls. The generator's one core allowed no rate near capacity.
+
+### What is left
+
+A profile of the front end, by unary calls at an offered 11,000 writes/s, had 40% in the kernel, 10% in TLS, 7% in Tokio and 6% in copies. No function of ours was over 2.2%.
+Many that do almost nothing, such as reading one flag, had 0.5% each, so the rest is misses of the cache: by reading, a call touches about 90 lines that belong to its connection.
+
+Keeping HPACK's table in one piece, and fetching the next three connections ahead of their turns, took 124 and 130 µs to 124 and 116, with 500 clients at 7,000 writes/s. That is within this machine's noise.
+Next would be TLS with no buffers of its own, and fewer objects for each connection.
+
+## How it is checked
+
+- h2spec passes 144 of its 145 cases against a small server whose calls are all rows, and the same with futures. The other takes 16 KiB for our largest frame. It cannot reach a node's own rows, since it sends no gRPC.
+- Half of the `http2` fuzzer's calls are now rows. It ran for four minutes.
+- The tests of limits, storms and credentials passed unchanged.
+
+**One hole was opened and closed.** A connection also remembered the terms of a user who may see no data, whose later calls then got a user's room and not a stranger's.
+`a_user_who_may_see_no_data_cannot_fill_a_node_with_calls` passed all the same, since a sixteenth of the room was left. It now asks for more than that.
