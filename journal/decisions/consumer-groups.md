@@ -26,6 +26,19 @@ Slices move only between batches, and a member that is busy keeps its own. So a 
 One message to a room of 500 is 500 batches for as many partitions. `WriteMany` takes them in one call, and the node runs each as if it had come alone, so it adds no rule about order, atomicity or rights.
 The step at which a batch failed travels in a field of its own. Adding it to each variant of the Rust `Error` would have broken every caller's `match`.
 
+## Figures
+
+Measured three times on a 32-core virtual machine, built without LTO. The two benchmarks ran side by side on different cores, and the host disturbed the third run. Each had three nodes of two cores.
+
+| Goal | Result | |
+|---|---|---|
+| A million deliveries are exact while workers and nodes are killed and paused | Exact each time, with 3 faults and 12 to 27 messages repeated. A shared machine's slower run had 10 faults, and was exact too | Met |
+| A message reaches 500 members within 100 ms at p99, at 50,000 deliveries/s | p50 21, 21 and 23 ms. p99 275, 256 and 183 ms. 58 to 60 µs of the nodes' CPU a delivery | **Missed** |
+| A group costs `chat` under 5% more than a plain feed, at 110,000 writes/s on 40,000 shards | 38.7, 38.3 and 40.6 µs a write, against 41.1, 38.7 and 39.3 | Met, within the noise |
+
+The first two are `benchmarks/groups/run.py`, with and without `--faults`. The third is `benchmarks/changes/run.py live`, with `feed` and `feed --group`.
+We have not traced the tail. The nodes were half busy, and a run has 2,000 messages, so one stall of a third of a second is enough to set its p99. The script has no warm-up.
+
 ## Limits that we accepted
 
 - A slice's cursor is saved whole. With 40,000 busy shards that is about 1.4 MB a second for each group, by arithmetic.
