@@ -15,7 +15,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, RngExt, SeedableRng};
 
 use crate::batches::run_together;
-use crate::replica::{Outcome, START, chunks, request_id};
+use crate::replica::{Outcome, START, request_id};
 
 const SHARDS: u32 = 12;
 
@@ -95,7 +95,20 @@ impl Side {
     }
 
     fn digest(&mut self, shard: usize) -> u128 {
-        self.shards[shard].snapshot(&self.view).digest().unwrap()
+        self.copy(shard, SnapshotReader::digest)
+    }
+
+    /// A purge that is late withdraws a reader's first try, and never its second.
+    fn copy<T>(
+        &mut self,
+        shard: usize,
+        read: impl Fn(SnapshotReader) -> Result<T, EngineError>,
+    ) -> T {
+        let mut attempt = || read(self.shards[shard].snapshot(&self.view));
+        match attempt() {
+            Err(EngineError::Withdrawn) => attempt().unwrap(),
+            outcome => outcome.unwrap(),
+        }
     }
 
     fn checkpoint(&mut self) {
@@ -123,7 +136,10 @@ impl Side {
         let old = self.shards[shard].slot();
         self.shards[shard] = Shard::new(Slot(old.0 + SHARDS));
         self.dropped.push(old.into());
-        let chunks = chunks(other.shards[shard].snapshot(&other.view), chunk_bytes);
+        let chunks = other.copy(shard, |mut reader| {
+            std::iter::from_fn(|| reader.next_chunk(chunk_bytes).transpose())
+                .collect::<Result<Vec<_>, _>>()
+        });
         for part in chunks.chunks(chunks.len().div_ceil(4)) {
             part.iter().for_each(|it| self.shards[shard].install(it, &*self.engine).unwrap());
             self.checkpoint();
