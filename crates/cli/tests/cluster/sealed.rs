@@ -1,8 +1,9 @@
-//! Real nodes whose history is sealed: it is purged, refilled and backed up as any other records are.
+//! Real nodes whose history is sealed: it is purged, refilled, backed up and given up as any other records are.
 
 use bytes::Bytes;
 use flotilla_types::LogRange;
 
+use crate::bad_sectors::{find, flip_at, give_up};
 use crate::harness::{Cluster, eventually};
 use crate::purge::{holders, secret};
 
@@ -68,4 +69,24 @@ async fn an_erased_record_leaves_its_chunk_and_the_rest_outlast_a_crash_a_refill
     let restored = Cluster::start().await;
     restored.run(&format!("restore {}/whole", backup.path().display())).await.text();
     assert!(read_all(&restored).await == records);
+}
+
+#[tokio::test]
+async fn a_lone_node_that_gives_up_a_bad_chunk_loses_only_the_records_in_it() {
+    let mut cluster = Cluster::stopped(1, CONFIG);
+    cluster.found(1, 4).await;
+    let records = fill(&cluster).await;
+    let (position, erased) = &records[EARLY];
+    cluster.client().await.erase("room", "log", *position).await.unwrap();
+    flip_at(find(&cluster, &records[EARLY].1[64..]));
+    cluster.run("purge --wait --timeout 5s").await.fails(1, "`flotilla purge --list-damage` shows");
+
+    assert!(give_up(&cluster).await.iter().all(|named| named == "room"));
+    assert_eq!(holders(&cluster, erased), [0; 0]);
+    let left = read_all(&cluster).await;
+    let first_lost = left.iter().zip(&records).take_while(|(a, b)| a == b).count();
+    let lost = first_lost..first_lost + records.len() - left.len();
+    assert!(
+        lost.contains(&EARLY) && lost.len() < EARLY && left[first_lost..] == records[lost.end..]
+    );
 }
