@@ -15,6 +15,7 @@ const EXAMPLES: &[(&str, &[&str])] = &[
     ("follow", &["lobby messages --latest 10", "lobby messages --from 120 --json"]),
     ("changes", &["--cursor feed.cursor --json", "--prefix chat/ --slice 1/4 --once"]),
     ("watch", &["lobby topic", "lobby --prefix online/ --json"]),
+    ("groups", &["--json", "push --reset --from-now"]),
     ("trim", &["lobby messages --before 120"]),
     ("erase", &["lobby messages 120"]),
     ("replace", &["lobby messages 120 'ada: hello, all'"]),

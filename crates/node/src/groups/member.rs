@@ -119,7 +119,12 @@ pub async fn serve(
 
 /// `None` once the worker has ended its side of the call, or has gone.
 async fn next(requests: &mut Messages) -> Result<Option<Kind>, Error> {
-    let Ok(Some(message)) = requests.next().await else { return Ok(None) };
+    let message = match requests.next().await {
+        Ok(Some(message)) => message,
+        Ok(None) => return Ok(None),
+        // This node's own refusal, as when it has no room for the request.
+        Err(status) => return flotilla_proto::error_from_status(&status).map_or(Ok(None), Err),
+    };
     let kind = v1::ConsumeRequest::decode(message).ok().and_then(|it| it.kind);
     kind.map(Some).ok_or_else(|| Error::Invalid("a request is of no known kind".into()))
 }
