@@ -40,4 +40,5 @@ Each was a switch in the later build, in the same runs.
 **The shorter turn was not kept.** It gains perhaps 0.1 s in a failover, and loses 0.7 s in a restart. A turn's requests stay bounded by 2 MiB.
 
 **Where a restart goes.** On a shared machine, 0.55 s was replay, 0.6 s applying, and 2.2 s elections. With one core for each node, doing those at the same time would gain nothing.
-But each pre-vote was asked for about 1.75 times, since retries and rivals' turns came due while the first request was still queued. The longer wait is meant to prevent that.
+But each pre-vote was asked for about 1.75 times, since retries and rivals' turns came due while the first request was still queued. **The wait of 25 µs was kept,** which prevents that and meets the target.
+With it, a killed node's shards stalled for 0.64, 0.32 and 0.32 s, so a failover is no slower. It changes nothing on a node with under 1,600 replicas.

@@ -47,6 +47,7 @@ impl Supervisor {
         let seconds = (counters.leaders / ROUTINE_TICKS_PER_S).clamp(1, 10);
         self.vitals.routine_tick = Duration::from_secs(seconds);
         self.vitals.lacks_leaders = counters.leaderless > 0;
+        self.vitals.leaderless = counters.leaderless as u32;
         if self.may_neighbour_be_behind() {
             self.retention.hold();
         }

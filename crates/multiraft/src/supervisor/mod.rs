@@ -281,6 +281,7 @@ impl Supervisor {
             trouble: self.vitals.meter.trouble,
             cut_for: self.vitals.meter.controller.reason,
             even_share: self.vitals.even_share,
+            leaderless: self.vitals.leaderless,
         }
     }
 

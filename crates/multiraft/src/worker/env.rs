@@ -116,6 +116,8 @@ pub struct Facts {
     pub cut_for: Reason,
     /// How many shards this node would lead, were they spread by weight.
     pub even_share: f64,
+    /// How many of the node's replicas had no leader at the last heartbeat.
+    pub leaderless: u32,
 }
 
 #[derive(Default)]

@@ -20,6 +20,9 @@ use crate::worker::outbox::Outbox;
 
 /// For each shard that a node leads. When it fails, the answer queues behind those for all the others.
 const RETRY_PER_LEADER: Duration = Duration::from_micros(10);
+/// For each replica of the node that has no leader. After a restart of all, a request queues behind all of theirs,
+/// and a retry or a rival would only lengthen that queue.
+const WAIT_PER_LEADERLESS: Duration = Duration::from_micros(25);
 const LONGEST_RETRY: Duration = Duration::from_millis(800);
 
 impl Election {
@@ -86,7 +89,9 @@ impl Election {
         if self.ballot_of.is_some_and(|it| env.peers.up(it.node).is_none()) {
             self.give_up_on_ballot(env.now);
         }
-        let due = *self.campaign_at.get_or_insert_with(|| env.now + STAGGER * rank(group, env));
+        let queued = (WAIT_PER_LEADERLESS * env.leaderless).min(LONGEST_RETRY);
+        let stagger = STAGGER.max(queued);
+        let due = *self.campaign_at.get_or_insert_with(|| env.now + stagger * rank(group, env));
         if due > env.now {
             return;
         }
@@ -109,7 +114,7 @@ impl Election {
         if standing != Standing::PreCandidate {
             self.pre_candidate_since = env.now;
         }
-        let first = FIRST_RETRY.max(RETRY_PER_LEADER.mul_f64(env.even_share));
+        let first = FIRST_RETRY.max(RETRY_PER_LEADER.mul_f64(env.even_share)).max(queued);
         let pause = (first * (1 << self.tries.min(5))).min(LONGEST_RETRY);
         self.campaign_at = Some(env.now + pause + group.jitter(pause / 2, env));
         self.tries = self.tries.saturating_add(1);
