@@ -95,6 +95,7 @@ sim: tools
 	cargo run $(CARGO_FLAGS) --package flotilla-sim -- run --first 4000050000000 --seeds $(or $(SEEDS),3000)
 	cargo run $(CARGO_FLAGS) --package flotilla-sim -- run --first 4000080000000 --seeds $(or $(SEEDS),3000)
 	cargo run $(CARGO_FLAGS) --package flotilla-sim -- run --first 4000062000000 --seeds $(or $(SEEDS),3000)
+	cargo run $(CARGO_FLAGS) --package flotilla-sim -- run --first 4000170000000 --seeds $(or $(SEEDS),3000)
 
 # Plants known bugs in a copy of the tree, and fails unless the simulator or a named test catches each.
 planted: tools target/venv/installed

@@ -31,6 +31,19 @@ tests:
           - { labels: '{alertname="FlotillaPeersUnreachable"}', value: 1 }
           - { labels: '{alertname="FlotillaShardsLeaderless"}', value: 1 }
 
+  - name: a standby region that stays behind raises an alarm, and one that soon catches up does not
+    interval: 1m
+    input_series:
+      - *serving
+      - { series: 'flotilla_standbys_behind{job="flotilla", instance="a"}', values: 0 90 0x3 90x5 }
+    promql_expr_test:
+      - expr: max by (alertname) (max_over_time(ALERTS{alertstate="firing"}[5m]))
+        eval_time: 5m
+        exp_samples: []
+      - expr: max by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{ labels: '{alertname="FlotillaStandbyBehind"}', value: 1 }]
+
   - name: a rebooted node that waits for an absent one names it, and the way out
     interval: 1m
     input_series:

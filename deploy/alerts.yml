@@ -40,6 +40,13 @@ groups:
         annotations:
           summary: "{{ $value }} shards would not survive another failure."
 
+      - alert: FlotillaStandbyBehind
+        expr: sum(flotilla_standbys_behind{job="flotilla"}) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} shards would lose more than their latest writes with the home region."
+
       - alert: FlotillaDiskFilling
         expr: predict_linear(flotilla_disk_free_bytes{job="flotilla"}[1h], 6 * 3600) < 0
         for: 30m

@@ -14,6 +14,7 @@ const PRINTED_AS_JSON: &[&str] = &[
     ".flotilla.v1.Leadership",
     ".flotilla.v1.Location",
     ".flotilla.v1.Racks",
+    ".flotilla.v1.Standby",
     ".flotilla.v1.RebalanceReply",
     ".flotilla.v1.NodeBalance",
     ".flotilla.v1.PlannedMove",

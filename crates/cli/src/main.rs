@@ -43,7 +43,7 @@ enum Command {
     Resume(commands::retire::Args),
     /// Move every replica off nodes, and remove them for good
     Decommission(commands::retire::Args),
-    /// Show or set which racks should lead
+    /// Show or set which racks should lead, and which are the standby region
     Racks(commands::racks::Args),
     /// Even out what the nodes store and serve now, or show how that would be done
     Rebalance(commands::rebalance::Args),
@@ -61,6 +61,8 @@ enum Command {
     Vouch(commands::vouch::Args),
     /// Bring back shards that have lost their majority for good; may lose writes
     Recover(commands::recover::Args),
+    /// Make the standby region the cluster, once the home region is lost; loses its latest writes
+    Promote(commands::promote::Args),
     /// Make the certificates, users and tokens of a secured cluster
     #[command(subcommand, after_help = commands::cert::EXAMPLE)]
     Cert(commands::cert::Command),
@@ -142,6 +144,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Purge(args) => block_on(commands::purge::run(args)),
         Command::Vouch(args) => block_on(commands::vouch::run(args)),
         Command::Recover(args) => block_on(commands::recover::run(args)),
+        Command::Promote(args) => block_on(commands::promote::run(args)),
         Command::Decommission(args) => block_on(commands::retire::run(Action::Decommission, args)),
         Command::Cert(command) => commands::cert::run(command),
         Command::Backup(args) => block_on(commands::backup::backup(args)),

@@ -12,6 +12,10 @@ pub(crate) fn disk_bytes(disk: DiskUsage) -> u64 {
     disk.data_bytes.saturating_add(disk.free_bytes).saturating_sub(disk.short_bytes)
 }
 
+pub(crate) fn is_filling(disk: DiskUsage) -> bool {
+    disk.data_bytes as f64 > FILL * disk_bytes(disk) as f64
+}
+
 /// The size of a replica on disk.
 #[derive(Clone, Copy)]
 pub(crate) struct ReplicaSize(f64);

@@ -42,10 +42,10 @@ pub(crate) async fn dial<L>(node: &Shared<L>, caller: &wire::Newcomer) -> Result
     )))
 }
 
-/// Has a few other members, chosen at random, dial this node until one succeeds.
+/// Has a few other members that hold voters, chosen at random, dial this node until one succeeds.
 pub(crate) async fn check_self<L: LocalNode>(node: &Shared<L>) -> Reachability {
     let Membership { node: me, map } = node.member();
-    let others = map.nodes().iter().filter(|seat| seat.id != me && seat.state.holds_replicas());
+    let others = map.nodes().iter().filter(|seat| seat.id != me && map.role(seat.id).has_voters);
     let asked = others.sample(&mut rand::rng(), MEMBERS_ASKED);
     let mut found = Reachability::Unknown;
     for seat in asked {

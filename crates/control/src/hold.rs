@@ -32,6 +32,7 @@ pub(crate) fn check_turn(map: &ClusterMap, change: &Kind, now: WallTime) -> Resu
         Kind::Join(newcomer) => map.node_at(&newcomer.addr).is_none(),
         Kind::Returned(_) | Kind::Replan(_) => true,
         Kind::Weight(_) => true,
+        Kind::Racks(request) => request.standby.is_some(),
         Kind::Rebalance(measured) => !measured.is_urgent,
         Kind::Operator(request) => match request.action() {
             Action::Decommission => true,
@@ -49,7 +50,7 @@ pub(crate) fn check_turn(map: &ClusterMap, change: &Kind, now: WallTime) -> Resu
         left.as_secs().div_ceil(60)
     );
     Err(match change {
-        Kind::Operator(_) => Status::failed_precondition(reason),
+        Kind::Operator(_) | Kind::Racks(_) => Status::failed_precondition(reason),
         _ => Status::aborted(reason),
     })
 }

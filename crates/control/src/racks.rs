@@ -14,7 +14,7 @@ const MOST_RACKS: usize = 1000;
 /// So that a request which could never be granted takes no room in the controller's queue.
 pub(crate) fn check_names(request: &SetRacksRequest) -> Result<(), Status> {
     let ranks = || request.ranks.iter().flat_map(|it| &it.racks);
-    let names = Vec::from_iter(ranks().flat_map(|it| &it.names));
+    let names = Vec::from_iter(ranks().chain(&request.standby).flat_map(|it| &it.names));
     let problem = if names.len() > MOST_RACKS {
         format!("at most {MOST_RACKS} racks can be named")
     } else if names.iter().any(|name| !(1..=MAX_NAME_BYTES).contains(&name.len())) {
@@ -45,7 +45,27 @@ pub(crate) fn amend(
             return Err(Status::failed_precondition(problem));
         }
     }
+    if let Some(standby) = request.standby {
+        next.standby = standby.names.into_iter().collect();
+        check_regions(preferences, &next, nodes)?;
+    }
     Ok(next)
+}
+
+/// A misspelt list must not put voters in the far region. So a rack with nodes leaves it only if the regions change places.
+fn check_regions(now: &Preferences, next: &Preferences, nodes: &[NodeInfo]) -> Result<(), Status> {
+    let changes =
+        Vec::from_iter(nodes.iter().zip(now.roles(nodes).into_iter().zip(next.roles(nodes))));
+    let stays_home = changes.iter().find(|(_, (now, next))| now.has_voters && next.has_voters);
+    let comes_home = changes.iter().find(|(_, (now, next))| now.has_standbys && next.has_voters);
+    match stays_home.zip(comes_home) {
+        None => Ok(()),
+        Some(((home, _), (far, _))) => Err(Status::failed_precondition(format!(
+            "voters would be in both regions, on node {} in rack {:?} and on node {} in rack {:?}. To have the regions \
+             change places, name every rack that has voters now. To give up a standby rack, decommission its nodes first",
+            home.id, home.rack, far.id, far.rack
+        ))),
+    }
 }
 
 pub(crate) fn to_wire(racks: &BTreeSet<String>) -> Racks {

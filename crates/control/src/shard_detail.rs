@@ -34,7 +34,7 @@ impl<L> Control<L> {
     pub async fn shard_detail(&self, shard: ShardId) -> Option<ShardDetail> {
         let map = self.0.in_good_standing().filter(|it| shard.0 < it.map.shard_count())?.map;
         self.0.locate_limiter.acquire(survey::LOCATE_COST).await;
-        let holders = BTreeSet::from_iter(map.possible_holders(shard));
+        let holders = BTreeSet::from_iter(map.all_holders(shard));
         let ask = |&node| survey::ask_about(&self.0.settings.dialer, &map, node, shard);
         let answers = join_all(Vec::from_iter(holders.iter().map(ask))).await;
         let latest_term = answers.iter().flatten().flatten().map(|report| report.term).max();

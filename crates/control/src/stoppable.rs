@@ -93,7 +93,7 @@ impl<'a> Plans<'a> {
 
     /// A dead node that runs again is about to be given shards, and nothing says which.
     fn check_return(&self) -> Result<(), String> {
-        let mut holders = self.map.nodes().iter().filter(|it| it.state.holds_replicas());
+        let mut holders = self.map.nodes().iter().filter(|it| self.map.role(it.id).has_voters);
         match holders.find(|it| it.state == NodeState::Drained || !self.survey.is_up(it.id)) {
             None => Ok(()),
             Some(other) => Err(format!(

@@ -36,9 +36,15 @@ pub(crate) const LOCATE_COST: Duration = Duration::from_millis(10);
 /// When more than one node in this many has failed, it is an outage to wait out, not a death to mend.
 const OUTAGE_ONE_IN: usize = 4;
 
-pub(crate) fn is_outage(map: &ClusterMap, failed_nodes: usize) -> bool {
-    let holders = map.nodes().iter().filter(|node| node.state.holds_replicas());
-    failed_nodes > (holders.count() / OUTAGE_ONE_IN).max(1)
+/// Each region is judged by itself: `failed_nodes` are of the one that `node` is in.
+pub(crate) fn is_outage(map: &ClusterMap, node: NodeId, failed_nodes: usize) -> bool {
+    failed_nodes > (holders_beside(map, node).count() / OUTAGE_ONE_IN).max(1)
+}
+
+/// The nodes of the same region as `node` that are meant to hold replicas.
+pub(crate) fn holders_beside(map: &ClusterMap, node: NodeId) -> impl Iterator<Item = NodeId> {
+    let holders = map.nodes().iter().filter(|it| it.state.holds_replicas()).map(|it| it.id);
+    holders.filter(move |&it| map.role(it).is_far == map.role(node).is_far)
 }
 
 /// How long a survey of so many nodes waits for each.
@@ -244,6 +250,7 @@ impl Survey {
             stalls: tally(self.reports.values().flat_map(|it| it.stalls.clone())),
             held_for_ms: hold::time_left(map, WallTime::now()).map(|it| it.as_millis() as u64),
             ranks: map.preferences().ranks.iter().map(racks::to_wire).collect(),
+            standby: self.standby(map),
             unplaced: map.unplaced(),
             crowded: map.crowded(),
             restoring: self
@@ -257,6 +264,17 @@ impl Survey {
             directory_leader: leaders.get(&ShardId::DIRECTORY).map(|node| node.0),
             nodes: present(map).map(node_status).collect(),
         }
+    }
+
+    /// The map may have yet to hear from the leaders, and they may not all have answered.
+    fn standby(&self, map: &ClusterMap) -> Option<v1::Standby> {
+        let racks = Vec::from_iter(map.preferences().standby.iter().cloned());
+        let by_map = map.shards().filter(|&it| map.lacks_far_copy(it)).count() as u32;
+        let by_leaders =
+            self.reports.values().map(|it| it.standbys_behind).fold(0, u32::saturating_add);
+        let lag_ms = self.reports.values().map(|it| it.standby_lag_ms).max().unwrap_or(0);
+        let shards_behind = by_map.max(by_leaders).min(map.shard_count());
+        (!racks.is_empty()).then_some(v1::Standby { racks, shards_behind, lag_ms })
     }
 
     fn node_status(
@@ -364,6 +382,9 @@ pub(crate) async fn own_report<L: LocalNode>(
     Some(wire::NodeReport {
         id: me.0,
         incarnation: Some(node.incarnation.0),
+        standbys_behind: report.standbys.behind,
+        standby_lag_ms: report.standbys.lag.as_millis() as u64,
+        alone_for_ms: peers.iter().map(|peer| peer.silent_for.as_millis() as u64).min(),
         release: node.settings.build.release.into(),
         commit: node.settings.build.commit.into(),
         newest_format: FormatVersion::newest().0,

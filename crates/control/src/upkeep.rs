@@ -1,6 +1,6 @@
 //! What each node tells the controller of its own accord, so that the controller need not poll:
 //! moves that have finished, neighbours that seem gone for good, that it cannot be dialled or has
-//! lost its replicas, its own return or new weight, and shards that wait for room.
+//! lost its replicas, its own return or new weight, shards that wait for room, and far copies that lag.
 //!
 //! It also invites the nodes that it misses, in case they know nobody to ask.
 //!
@@ -9,6 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use flotilla_multiraft::Report;
 use flotilla_placement::{ClusterMap, NodeInfo, NodeState};
 use flotilla_types::{FormatVersion, NodeId, ShardId};
 use futures::future::join_all;
@@ -19,7 +20,7 @@ use crate::control::Shared;
 use crate::dial::{Client, call, is_refusal};
 use crate::dial_back::{self, Reachability};
 use crate::wire::change::Kind;
-use crate::{LocalNode, Membership, controller, rebalance, spread, survey, wire};
+use crate::{LocalNode, Membership, capacity, controller, rebalance, spread, survey, wire};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A refusal, as in an outage, costs the controller a survey, so silence is reported less often.
@@ -39,6 +40,7 @@ pub(crate) async fn run<L: LocalNode>(node: &Shared<L>) {
         report_lack_of_room(node),
         rebalance::watch::run(node, LOOK_EVERY.max(node.settings.dead_after / CHECKS)),
         report_weight(node),
+        report_far_copies(node),
         report_empty_disk(node),
         invite_the_missing(node),
         invite_the_removed(node)
@@ -142,6 +144,25 @@ async fn report_reachability<L: LocalNode>(node: &Shared<L>) {
     }
 }
 
+/// The map takes this to the standby region, which could not tell by itself that it has missed anything.
+async fn report_far_copies<L: LocalNode>(node: &Shared<L>) {
+    loop {
+        node.rest(SILENCE_EVERY).await;
+        if node.member().map.preferences().standby.is_empty() {
+            continue;
+        }
+        let Some(Report { map_version, standbys, .. }) = node.local.report().await else {
+            continue;
+        };
+        let [fell_behind, caught_up] = [standbys.fell_behind, standbys.caught_up]
+            .map(|it| Vec::from_iter(it.iter().map(|it| it.0)));
+        if !fell_behind.is_empty() || !caught_up.is_empty() {
+            tell(node, Kind::FarCopies(wire::FarCopies { map_version, fell_behind, caught_up }))
+                .await;
+        }
+    }
+}
+
 async fn report_weight<L: LocalNode>(node: &Shared<L>) {
     let Some(weight) = node.settings.weight else { return };
     loop {
@@ -177,11 +198,15 @@ async fn report_empty_disk<L: LocalNode>(node: &Shared<L>) {
     }
 }
 
-/// One node speaks for the cluster: the one that should lead the directory.
+/// One node speaks for the cluster: the one that should lead the directory. A far node speaks for its own disk, so that
+/// rebalancing at home need not wait for its answer.
 async fn report_lack_of_room<L: LocalNode>(node: &Shared<L>) {
     loop {
         node.rest(LOOK_EVERY.max(node.settings.dead_after / CHECKS)).await;
         let Membership { node: me, map } = node.member();
+        if map.role(me).has_standbys && node.local.disk_usage().is_some_and(capacity::is_filling) {
+            tell(node, Kind::Replan(wire::Empty {})).await;
+        }
         if map.replicas(ShardId::DIRECTORY)[0] != me {
             continue;
         }
@@ -198,7 +223,7 @@ async fn report_lack_of_room<L: LocalNode>(node: &Shared<L>) {
                 "no node has room for these shards' replicas: add nodes or disk"
             );
         }
-        if unplaced + crowded > 0 {
+        if unplaced + crowded > 0 || map.has_unplaced_standbys() {
             tell(node, Kind::Replan(wire::Empty {})).await;
         }
     }

@@ -10,6 +10,7 @@
 //!          list(name) place list(shard place)       names, that of the last move, that of each shard's last rescue
 //!          list(version time disks)                 the hold, if there is one. From format 7
 //!          list(prefs)                              unless there are none. From format 7
+//!          list(id) list(shard)                     standbys, 0 for none, and those that are behind. From format 7
 //! delta  = format:u8(5) version epoch
 //!          list(node) list(shard ids) list(shard)   nodes, targets, settled
 //!          list(token) list(rules)                  splits, maximum ages if they change, and then any new proposal
@@ -18,7 +19,8 @@
 //!          list(time disks)                         when the hold ends, if that changes. From format 7
 //!          list(shard id)                           holders that a recovery adds. From format 7
 //!          list(prefs)                              if they change. From format 7
-//! prefs  = list(id hundredths) list(racks)           weights, and ranks from the best
+//!          list(shard id) list(shard) list(shard)   standbys, 0 for none; fell behind; caught up. From format 7
+//! prefs  = list(id hundredths) list(racks) racks     weights, ranks from the best, and the standby region
 //! racks  = list(blob)
 //! disks  = list(id incarnation:u64)
 //! name   = blob
@@ -87,6 +89,10 @@ impl ClusterMap {
             });
             let preferences = Some(&self.preferences).filter(|&it| *it != Preferences::default());
             put_list(&mut out, preferences, put_preferences);
+            put_list(&mut out, &self.standbys, |out, node| {
+                out.varint(node.unwrap_or_default().0.into())
+            });
+            put_list(&mut out, &self.behind, put_shard);
         }
         out
     }
@@ -128,10 +134,17 @@ impl ClusterMap {
             hold: optional_from_7(input, format_of(bytes), hold)?,
             preferences: optional_from_7(input, format_of(bytes), preferences)?.unwrap_or_default(),
             roles: Vec::new(),
+            standbys: list_from_7(input, format_of(bytes), standby)?,
+            behind: list_from_7(input, format_of(bytes), shard)?.into_iter().collect(),
         };
         map.roles = map.preferences.roles(&map.nodes);
-        let named = map.targets.iter().flat_map(|target| target.iter());
+        let named = map
+            .targets
+            .iter()
+            .flat_map(|target| target.iter())
+            .chain(map.standbys.iter().flatten());
         let consistent = input.is_empty()
+            && [0, map.targets.len()].contains(&map.standbys.len())
             && map.epochs.is_sorted_by(|earlier, later| earlier.epoch() < later.epoch())
             && map.nodes.iter().zip(1..).all(|(node, id)| node.id == NodeId(id))
             && named.chain(map.previous.values().flatten()).all(|&id| map.node(id).is_some());
@@ -149,7 +162,7 @@ impl Delta {
             out.varint(shard.0.into());
             put_ids(out, target);
         });
-        put_list(&mut out, &self.settled, |out, shard| out.varint(shard.0.into()));
+        put_list(&mut out, &self.settled, put_shard);
         put_tokens(&mut out, &self.splits);
         assert!(self.max_ages.is_some() || self.proposed_max_ages.is_none());
         put_rules(&mut out, self.version, self.max_ages.iter().chain(&self.proposed_max_ages));
@@ -171,6 +184,12 @@ impl Delta {
                 out.varint(node.0.into());
             });
             put_list(&mut out, &self.preferences, put_preferences);
+            put_list(&mut out, &self.standbys, |out, (shard, node)| {
+                put_shard(out, shard);
+                out.varint(node.unwrap_or_default().0.into());
+            });
+            put_list(&mut out, &self.fell_behind, put_shard);
+            put_list(&mut out, &self.caught_up, put_shard);
         }
         out
     }
@@ -205,6 +224,9 @@ impl Delta {
             held_disks: held.map(|it| it.1).unwrap_or_default(),
             holders: list_from_7(input, format_of(bytes), |it| Ok((shard(it)?, node_id(it)?)))?,
             preferences: optional_from_7(input, format_of(bytes), preferences)?,
+            standbys: list_from_7(input, format_of(bytes), |it| Ok((shard(it)?, standby(it)?)))?,
+            fell_behind: list_from_7(input, format_of(bytes), shard)?,
+            caught_up: list_from_7(input, format_of(bytes), shard)?,
         };
         input.is_empty().then_some(delta).ok_or(Malformed("bytes follow the delta"))
     }
@@ -218,6 +240,10 @@ pub(crate) fn put_list<T>(
     let items = items.into_iter();
     out.varint(items.len() as u64);
     items.for_each(|item| put(out, item));
+}
+
+fn put_shard(out: &mut Vec<u8>, shard: &ShardId) {
+    out.varint(shard.0.into());
 }
 
 fn put_ids(out: &mut Vec<u8>, nodes: &[NodeId]) {
@@ -263,6 +289,7 @@ fn put_preferences(out: &mut Vec<u8>, preferences: &Preferences) {
         out.varint(weight.hundredths().into());
     });
     put_list(out, &preferences.ranks, put_racks);
+    put_racks(out, &preferences.standby);
 }
 
 fn put_racks(out: &mut Vec<u8>, racks: &BTreeSet<String>) {
@@ -345,6 +372,7 @@ fn preferences(input: &mut Decoder) -> Result<Preferences, Malformed> {
     Ok(Preferences {
         weights: list(input, |input| Ok((node_id(input)?, weight(input)?)))?,
         ranks: list(input, |input| list(input, text))?,
+        standby: list(input, text)?,
     })
 }
 
@@ -362,6 +390,10 @@ fn time(input: &mut Decoder) -> Result<WallTime, Malformed> {
 
 fn token(input: &mut Decoder) -> Result<Token, Malformed> {
     input.varint32().map(Token)
+}
+
+fn standby(input: &mut Decoder) -> Result<Option<NodeId>, Malformed> {
+    Ok(Some(NodeId(input.varint32()?)).filter(|node| node.0 != 0))
 }
 
 fn node_id(input: &mut Decoder) -> Result<NodeId, Malformed> {

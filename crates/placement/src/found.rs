@@ -84,6 +84,8 @@ pub fn found_with(
         lineage: Default::default(),
         preferences,
         roles,
+        standbys: Vec::new(),
+        behind: Default::default(),
     })
 }
 

@@ -16,6 +16,7 @@ mod preferences;
 mod rebalance;
 mod settling;
 mod shares;
+mod standby;
 mod survey;
 
 pub use format::format_of;

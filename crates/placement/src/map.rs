@@ -3,7 +3,7 @@
 //! The map holds targets. Each group's leader drives its own membership to its target, so a stale
 //! map costs time and never a right answer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Deref;
 
@@ -138,6 +138,10 @@ pub struct ClusterMap {
     pub(crate) preferences: Preferences,
     /// By seat. They follow from `nodes` and `preferences`.
     pub(crate) roles: Vec<Role>,
+    /// Indexed as `targets` is. It is empty while no shard has a standby.
+    pub(crate) standbys: Vec<Option<NodeId>>,
+    /// Of the shards that have one, those whose far copy is missing or well behind, as their leaders last said.
+    pub(crate) behind: BTreeSet<ShardId>,
 }
 
 /// What changes between one version of the map and the next.
@@ -175,6 +179,11 @@ pub struct Delta {
     pub naming: Option<Naming>,
     /// All of them, if any changes. None before format 7.
     pub preferences: Option<Preferences>,
+    /// Shards that get another standby, or none. None before format 7.
+    pub standbys: Vec<(ShardId, Option<NodeId>)>,
+    /// Shards whose far copies have fallen behind, and those whose have caught up. None before format 7.
+    pub fell_behind: Vec<ShardId>,
+    pub caught_up: Vec<ShardId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -362,6 +371,23 @@ impl ClusterMap {
         self.replicas(shard).iter().chain(self.previous_replicas(shard)).copied()
     }
 
+    /// The node of the standby region that should have a learner of the shard.
+    #[inline]
+    pub fn standby(&self, shard: ShardId) -> Option<NodeId> {
+        *self.standbys.get(self.index(shard)?)?
+    }
+
+    /// Its [possible holders](ClusterMap::possible_holders), and its standby.
+    pub fn all_holders(&self, shard: ShardId) -> impl Iterator<Item = NodeId> {
+        self.possible_holders(shard).chain(self.standby(shard))
+    }
+
+    /// Whether there is a standby region, and it lacks a copy of the shard that is about up to date.
+    pub fn lacks_far_copy(&self, shard: ShardId) -> bool {
+        !self.preferences.standby.is_empty()
+            && (self.standby(shard).is_none() || self.behind.contains(&shard))
+    }
+
     /// The shards whose move is not yet confirmed.
     pub fn moving(&self) -> impl ExactSizeIterator<Item = ShardId> {
         self.previous.keys().copied()
@@ -446,6 +472,7 @@ impl ClusterMap {
                 }
             }
         }
+        self.change_standbys(delta);
         delta.holders.iter().for_each(|&(shard, node)| self.add_holder(shard, node));
         if let Some(until) = delta.held_until {
             let disks = delta.held_disks.clone();
@@ -454,6 +481,29 @@ impl ClusterMap {
             self.hold = (until != WallTime(0)).then_some(Hold { since, until, disks });
         }
         Ok(())
+    }
+
+    /// A standby that is replaced stays in the map until its shard has settled, as a voter does.
+    fn change_standbys(&mut self, delta: &Delta) {
+        delta.caught_up.iter().for_each(|shard| _ = self.behind.remove(shard));
+        let fell_behind =
+            Vec::from_iter(delta.fell_behind.iter().filter(|&&it| self.standby(it).is_some()));
+        self.behind.extend(fell_behind);
+        for &(shard, node) in &delta.standbys {
+            let index = self.index(shard).expect("the delta was checked");
+            self.standbys.resize(self.targets.len(), None);
+            match std::mem::replace(&mut self.standbys[index], node) {
+                Some(old) => self.add_holder(shard, old),
+                None => _ = self.behind.insert(shard),
+            }
+            if node.is_none() {
+                self.behind.remove(&shard);
+            }
+            self.moves_version = delta.version;
+        }
+        if self.standbys.iter().all(Option::is_none) {
+            self.standbys.clear();
+        }
     }
 
     fn raise_format(&mut self, format: FormatVersion) {
@@ -468,6 +518,10 @@ impl ClusterMap {
         for (child, &token) in (self.shard_count()..).map(ShardId).zip(splits) {
             let parent = self.tokens.shard_at(token);
             self.targets.insert(child.0 as usize, self.targets[parent.0 as usize]);
+            if let Some(&standby) = self.standbys.get(parent.0 as usize) {
+                self.standbys.insert(child.0 as usize, standby);
+                self.behind.extend(self.behind.contains(&parent).then_some(child));
+            }
             self.lineage.split(parent, child);
             if let Some(previous) = self.previous.get(&parent) {
                 self.previous.insert(child, previous.clone());
@@ -495,7 +549,11 @@ impl ClusterMap {
         };
         let is_seated =
             |&(shard, node): &(_, NodeId)| self.index(shard).is_some() && node.0 <= seats;
-        let is_ours = delta.targets.iter().all(known) && delta.holders.iter().all(is_seated);
+        let is_placed =
+            |&(shard, node): &(_, Option<_>)| is_seated(&(shard, node.unwrap_or_default()));
+        let is_ours = delta.targets.iter().all(known)
+            && delta.holders.iter().all(is_seated)
+            && delta.standbys.iter().all(is_placed);
         is_ours.then_some(()).ok_or(DeltaError::Foreign)
     }
 

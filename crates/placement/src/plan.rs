@@ -16,7 +16,7 @@ use crate::layout::{Layout, Rule};
 use crate::shares::{Capacities, Shares};
 use crate::{
     ClusterMap, Delta, Measures, NodeInfo, NodeState, REPLICAS, Replicas, Weight, leaders,
-    rebalance,
+    rebalance, standby,
 };
 
 pub(crate) const TOLERANCE: f64 = 0.08;
@@ -50,14 +50,17 @@ pub struct Planner {
 #[derive(PartialEq)]
 struct Basis {
     moves_version: u64,
-    holders: Vec<(NodeId, String, Weight)>,
+    /// Each with its rack, its weight, and whether it is in the standby region.
+    holders: Vec<(NodeId, String, Weight, bool)>,
 }
 
 impl Basis {
     fn of(map: &ClusterMap) -> Basis {
-        let holders = map.nodes.iter().zip(&map.roles).filter(|(_, role)| role.has_voters);
         let holders =
-            holders.map(|(node, role)| (node.id, node.rack.clone(), role.weight)).collect();
+            map.nodes.iter().zip(&map.roles).filter(|(node, _)| node.state.holds_replicas());
+        let holders = holders
+            .map(|(node, role)| (node.id, node.rack.clone(), role.weight, role.is_far))
+            .collect();
         Basis { moves_version: map.moves_version, holders }
     }
 }
@@ -89,7 +92,9 @@ impl Planner {
     /// The same for a `change` of seats, preferences or both.
     pub fn complete(&mut self, map: &ClusterMap, change: Delta) -> Delta {
         let next = changed(map, &change);
-        match Basis::of(map) == Basis::of(&next) {
+        // With no other node to take them, a far node's standbys depend on why it holds none.
+        let is_far = |node: &NodeInfo| next.role(node.id).is_far && !node.state.holds_replicas();
+        match Basis::of(map) == Basis::of(&next) && !change.nodes.iter().any(is_far) {
             true => with_targets(&next, change, current_placement(map)),
             false => self.replan(map, change),
         }
@@ -103,7 +108,8 @@ impl Planner {
         self.last.take_if(|(last, _)| *last != basis);
         let (_, placement) =
             self.last.get_or_insert_with(|| (basis, place(&next, &self.capacities, STEPS)));
-        with_targets(&next, change, placement.clone())
+        let standbys = standby::changes(&next, placement, &self.capacities);
+        Delta { standbys, ..with_targets(&next, change, placement.clone()) }
     }
 
     /// Evens out bytes by moving at most `most_shards`, and then load by choosing other leaders.
@@ -154,7 +160,10 @@ fn place(map: &ClusterMap, capacities: &Capacities, steps: Steps) -> Placement {
     let mut layout = Layout::new(Shares::new(&map.nodes, &map.roles, shards, capacities), shards);
     for (shard, nodes) in current.iter().enumerate() {
         let holds = |&node: &usize| map.roles[node].has_voters;
-        layout.put(shard, nodes.iter().copied().filter(holds).collect());
+        // If the regions have changed places, the standby has the data already.
+        let standby = map.standbys.get(shard).copied().flatten().map(|node| node.0 as usize - 1);
+        let nodes = nodes.iter().copied().chain(standby.filter(|it| !nodes.contains(it)));
+        layout.put(shard, nodes.filter(holds).take(REPLICAS).collect());
     }
     let (repair_budget, balance_budget) = (Budget::new(steps.repair), Budget::new(steps.balance));
     repair(&mut layout, limits, &repair_budget);

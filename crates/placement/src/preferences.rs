@@ -60,6 +60,8 @@ pub struct Preferences {
     pub weights: BTreeMap<NodeId, Weight>,
     /// The racks that should lead, best first. Any other rack ranks after the last of these.
     pub ranks: Vec<BTreeSet<String>>,
+    /// The racks of the standby region. Their nodes have no voters, and each shard has one learner among them.
+    pub standby: BTreeSet<String>,
 }
 
 impl Preferences {
@@ -72,15 +74,27 @@ impl Preferences {
         self.weights.extend((weight != Weight::default()).then_some((node, weight)));
     }
 
+    /// Once only the standby region is left, it is the cluster. The ranks were of the racks that are lost.
+    pub fn after_loss(&self, nodes: &[NodeInfo]) -> Preferences {
+        let roles = self.roles(nodes);
+        match roles.iter().any(|it| it.has_standbys) && !roles.iter().any(|it| it.has_voters) {
+            true => Preferences { weights: self.weights.clone(), ..Preferences::default() },
+            false => self.clone(),
+        }
+    }
+
     /// One for each of `nodes`.
-    pub(crate) fn roles(&self, nodes: &[NodeInfo]) -> Vec<Role> {
+    pub fn roles(&self, nodes: &[NodeInfo]) -> Vec<Role> {
         let role = |node: &NodeInfo| {
             let rank = self.ranks.iter().position(|racks| racks.contains(&node.rack));
+            let is_far = self.standby.contains(&node.rack);
             Role {
                 weight: self.weight(node.id),
                 rank: rank.unwrap_or(self.ranks.len()),
-                has_voters: node.state.holds_replicas(),
-                may_lead: node.state == NodeState::Active,
+                is_far,
+                has_voters: !is_far && node.state.holds_replicas(),
+                has_standbys: is_far && node.state.holds_replicas(),
+                may_lead: !is_far && node.state == NodeState::Active,
                 rivals_weight: 0,
             }
         };
@@ -100,8 +114,11 @@ pub struct Role {
     pub weight: Weight,
     /// 0 is the best.
     pub rank: usize,
-    /// It is meant to hold its share of the voters.
+    /// Its rack is in the standby region.
+    pub is_far: bool,
+    /// It is meant to hold its share of the voters, or of the standbys.
     pub has_voters: bool,
+    pub has_standbys: bool,
     pub may_lead: bool,
     /// In hundredths, of all the nodes that may lead and whose rank is no worse.
     rivals_weight: u64,

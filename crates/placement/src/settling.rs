@@ -29,6 +29,8 @@ impl ClusterMap {
             reached,
             lineage,
             preferences,
+            standbys,
+            behind,
             roles
         )
     }

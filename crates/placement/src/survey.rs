@@ -7,7 +7,7 @@ use flotilla_types::{NodeId, ShardId};
 use crate::shares::rack_numbers;
 use crate::{ClusterMap, REPLICAS};
 
-/// A node's part in the map's targets. The directory brings neighbours, but is not counted.
+/// A node's part in the map's targets and standbys. The directory brings neighbours, but is not counted.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct NodeSurvey {
     pub replicas: u32,
@@ -22,10 +22,11 @@ impl ClusterMap {
         for (shard, target) in self.shards().zip(&self.targets) {
             let counted = u32::from(shard != ShardId::DIRECTORY);
             survey[target[0].0 as usize - 1].preferred_leaders += counted;
-            for node in target.iter() {
+            let nodes = || target.iter().copied().chain(self.standby(shard));
+            for node in nodes() {
                 let entry = &mut survey[node.0 as usize - 1];
                 entry.replicas += counted;
-                entry.neighbours.extend(target.iter().filter(|&other| other != node));
+                entry.neighbours.extend(nodes().filter(|&other| other != node));
             }
         }
         survey
@@ -34,8 +35,8 @@ impl ClusterMap {
     /// The shards that lack a replica, or keep one on a node that is dead, leaving or removed,
     /// because no other node can take it. The directory is not counted.
     pub fn unplaced(&self) -> u32 {
-        let holders = self.nodes.iter().filter(|node| node.state.holds_replicas()).count();
-        let holds = |node: &NodeId| self.nodes[node.0 as usize - 1].state.holds_replicas();
+        let holders = self.roles.iter().filter(|role| role.has_voters).count();
+        let holds = |node: &NodeId| self.role(*node).has_voters;
         self.count_shards(|target| {
             target.len() < holders.min(REPLICAS) || !target.iter().all(holds)
         })
@@ -47,7 +48,7 @@ impl ClusterMap {
         let racks = rack_numbers(&self.nodes);
         let rack_of = |node: &NodeId| {
             let seat = node.0 as usize - 1;
-            self.nodes[seat].state.holds_replicas().then_some(racks[seat])
+            self.roles[seat].has_voters.then_some(racks[seat])
         };
         let in_use: BTreeSet<_> = self.nodes.iter().filter_map(|node| rack_of(&node.id)).collect();
         let per_rack = REPLICAS.div_ceil(in_use.len().max(1));
@@ -55,6 +56,13 @@ impl ClusterMap {
             let racks = || target.iter().filter_map(rack_of);
             racks().any(|rack| racks().filter(|&other| other == rack).count() > per_rack)
         })
+    }
+
+    /// Whether some shard has no standby, or one on a node that is dead or leaving, though there are nodes to hold them.
+    pub fn has_unplaced_standbys(&self) -> bool {
+        let is_placed =
+            |shard| self.standby(shard).is_some_and(|node| self.role(node).has_standbys);
+        self.roles.iter().any(|role| role.has_standbys) && !self.shards().all(is_placed)
     }
 
     fn count_shards(&self, test: impl Fn(&[NodeId]) -> bool) -> u32 {

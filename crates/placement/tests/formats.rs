@@ -175,8 +175,8 @@ fn a_hold_is_stored_with_its_disks() {
     let held_disks = [(NodeId(2), Incarnation(7))].into();
     let delta = Delta { held_until: Some(WallTime(9)), held_disks, ..map.next_delta() };
     map.apply(&delta).unwrap();
-    assert!(delta.encode().ends_with(b"\x01\x09\x01\x02\x07\0\0\0\0\0\0\0\0\0"));
-    assert!(map.encode().ends_with(b"\x01\x03\x09\x01\x02\x07\0\0\0\0\0\0\0\0"));
+    assert!(delta.encode().ends_with(b"\x01\x09\x01\x02\x07\0\0\0\0\0\0\0\0\0\0\0\0"));
+    assert!(map.encode().ends_with(b"\x01\x03\x09\x01\x02\x07\0\0\0\0\0\0\0\0\0\0"));
     assert_eq!(Delta::decode(&delta.encode()), Ok(delta));
     assert_eq!(ClusterMap::decode(&map.encode()), Ok(map));
 }
@@ -187,7 +187,7 @@ fn a_holder_that_a_recovery_adds_follows_the_target_that_had_settled() {
         (ClusterMap::decode(MAP).unwrap().with_format(FormatVersion::V7), ShardId(0));
     let delta =
         Delta { settled: vec![shard], holders: vec![(shard, NodeId(3))], ..map.next_delta() };
-    assert!(delta.encode().ends_with(&[1, 0, 3, 0]));
+    assert!(delta.encode().ends_with(&[1, 0, 3, 0, 0, 0, 0]));
     map.apply(&Delta::decode(&delta.encode()).unwrap()).unwrap();
     assert_eq!(map.previous_replicas(shard), [2, 1, 3].map(NodeId));
     assert_eq!((map.settled_replicas(shard), map.moves_version()), (map.replicas(shard), 3));
@@ -199,24 +199,31 @@ fn a_map_of_format_7_records_its_names_and_the_shards_that_were_rescued_under_ea
     let mut map = ClusterMap::decode(MAP).unwrap();
     let naming = Some(Naming { name: "ab".parse().unwrap(), rescued: vec![ShardId(1)] });
     let delta = Delta { format: FormatVersion::V7, naming, ..map.next_delta() };
-    assert!(delta.encode().ends_with(b"\x01\x02ab\x01\x01\x00\x00\x00"));
+    assert!(delta.encode().ends_with(b"\x01\x02ab\x01\x01\0\0\0\0\0\0"));
     assert_eq!(Delta::decode(&delta.encode()).unwrap(), delta);
     map.apply(&delta).unwrap();
     map.rename_for_move("c".parse().unwrap());
-    assert!(map.encode().ends_with(b"\x02\x02ab\x01c\x01\x01\x01\x00\x00\x00"));
+    assert!(map.encode().ends_with(b"\x02\x02ab\x01c\x01\x01\x01\0\0\0\0\0"));
     assert_eq!(ClusterMap::decode(&map.encode()).unwrap(), map);
 }
 
 #[test]
-fn a_map_of_format_7_records_weights_and_ranks() {
-    let mut map = ClusterMap::decode(MAP).unwrap().with_format(FormatVersion::V7);
+fn a_map_of_format_7_records_weights_ranks_and_standbys() {
+    let (mut map, shard) =
+        (ClusterMap::decode(MAP).unwrap().with_format(FormatVersion::V7), ShardId(0));
     let weights = [(NodeId(2), "0.5".parse().unwrap())].into();
-    let preferences = Some(Preferences { weights, ranks: vec![["r".into()].into()] });
-    let delta = Delta { preferences, ..map.next_delta() };
+    let (ranks, standby) = (vec![["r".into()].into()], ["s".into()].into());
+    let preferences = Some(Preferences { weights, ranks, standby });
+    let delta = Delta { preferences, standbys: vec![(shard, Some(NodeId(3)))], ..map.next_delta() };
     map.apply(&Delta::decode(&delta.encode()).unwrap()).unwrap();
-    for bytes in [delta.encode(), map.encode()] {
-        assert!(bytes.ends_with(b"\x01\x01\x02\x32\x01\x01\x01r"), "{bytes:?}");
-    }
+    let preferences = &b"\x01\x01\x02\x32\x01\x01\x01r\x01\x01s"[..];
+    assert!(delta.encode().ends_with(&[preferences, &[1, 0, 3, 0, 0]].concat()));
+    assert!(map.encode().ends_with(&[preferences, &[2, 3, 0, 1, 0]].concat()));
     assert_eq!([1, 2].map(|id| map.role(NodeId(id)).rank), [0, 1]);
-    assert_eq!(ClusterMap::decode(&map.encode()), Ok(map));
+    assert_eq!(ClusterMap::decode(&map.encode()).as_ref(), Ok(&map));
+
+    let delta = Delta { fell_behind: vec![ShardId(5)], caught_up: vec![shard], ..map.next_delta() };
+    assert!(delta.encode().ends_with(&[0, 1, 5, 1, 0]) && map.lacks_far_copy(shard));
+    map.apply(&Delta::decode(&delta.encode()).unwrap()).unwrap();
+    assert!(!map.lacks_far_copy(shard));
 }

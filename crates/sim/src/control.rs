@@ -50,10 +50,7 @@ impl Sim {
     pub fn change(&mut self, change: Change) -> bool {
         let (node, state) = match change {
             Change::Join => {
-                let machine = Machine::new(self.map.next_node_id(), &self.shape, &mut self.dice);
-                let seat = seat(&self.shape, &machine);
-                self.machines.nodes.push(machine);
-                self.publish(plan(&self.map, vec![seat]));
+                self.join(None);
                 return true;
             }
             Change::Leave(node) => (node, NodeState::Leaving),
@@ -61,15 +58,25 @@ impl Sim {
             Change::Drain(node) => (node, NodeState::Drained),
             Change::Resume(node) => (node, NodeState::Active),
         };
-        let others = || self.map.nodes().iter().filter(|info| info.id != node);
-        let enough_hold = state.holds_replicas()
-            || others().filter(|info| info.state.holds_replicas()).count() >= 3;
-        let one_leads =
-            state == NodeState::Active || others().any(|info| info.state == NodeState::Active);
+        let others =
+            || self.map.nodes().iter().filter(|it| it.id != node).map(|it| self.map.role(it.id));
+        let enough_hold =
+            state.holds_replicas() || others().filter(|it| it.has_voters).count() >= 3;
+        let one_leads = state == NodeState::Active || others().any(|it| it.may_lead);
         if enough_hold && one_leads {
             self.set_state(node, state);
         }
         enough_hold && one_leads
+    }
+
+    /// With no `rack`, the node is in the one that the shape deals it.
+    pub(crate) fn join(&mut self, rack: Option<&str>) -> NodeId {
+        let machine = Machine::new(self.map.next_node_id(), &self.shape, &mut self.dice);
+        let mut seat = seat(&self.shape, &machine);
+        rack.inspect(|&rack| seat.rack = rack.into());
+        self.machines.nodes.push(machine);
+        self.publish(plan(&self.map, vec![seat.clone()]));
+        seat.id
     }
 
     /// As `flotilla racks --lead` and `--then` do.
@@ -129,14 +136,15 @@ impl Sim {
         self.publish(plan(&self.map, vec![NodeInfo { state, ..seat }]));
     }
 
-    fn publish(&mut self, delta: Delta) {
+    pub(crate) fn publish(&mut self, delta: Delta) {
         let states: Vec<_> = delta.nodes.iter().map(|info| (info.id, info.state)).collect();
         trace!(
             self,
             Story,
-            "MAP {}: {states:?} {:?} settled {:?}",
+            "MAP {}: {states:?} {:?} standbys {:?} settled {:?}",
             delta.version,
             delta.targets,
+            delta.standbys,
             delta.settled
         );
         let is_moving = |(shard, _): &(_, _)| !self.map.previous_replicas(*shard).is_empty();
@@ -199,8 +207,11 @@ impl Sim {
             self.coverage.add(Rare::ShardMoved, settled.len() as u64);
             self.publish(Delta { settled, ..self.map.next_delta() });
         }
+        self.record_far_copies();
         for node in self.nodes_in(NodeState::Leaving) {
-            if self.map.moving().len() == 0 && self.map.shards_on(node).next().is_none() {
+            let is_named =
+                self.map.shards().any(|it| self.map.all_holders(it).any(|it| it == node));
+            if self.map.moving().len() == 0 && !is_named {
                 self.set_state(node, NodeState::Removed);
                 self.machines[node].removed = true;
                 self.end(node, Ending::Exit);

@@ -10,6 +10,7 @@ pub mod init;
 pub mod inspect;
 pub mod local;
 pub mod node;
+pub mod promote;
 pub mod purge;
 pub mod racks;
 pub mod rebalance;

@@ -21,6 +21,21 @@ pub struct Args {
     #[arg(long, value_name = "NODE,...", value_delimiter = ',')]
     lost: Vec<u32>,
 
+    /// The disks are a set of snapshots. Refuse unless each shard has every write from before the first
+    #[arg(long)]
+    snapshots: bool,
+
+    /// The disks have gone back in time, so every shard refuses clients that lack the new name. --snapshots implies it
+    #[arg(long)]
+    went_back: bool,
+
+    #[command(flatten)]
+    consent: Consent,
+}
+
+/// What `promote` takes too.
+#[derive(clap::Args)]
+pub(super) struct Consent {
     /// Only say what would be done, and what may be lost
     #[arg(long, conflicts_with = "accept_data_loss")]
     dry_run: bool,
@@ -29,17 +44,9 @@ pub struct Args {
     #[arg(long)]
     accept_data_loss: bool,
 
-    /// Also let these shards begin empty, or from before a move. Any other such shard stops the run
+    /// Also let these shards begin empty, from before a move, or from a standby that is behind. Any other such shard stops the run
     #[arg(long, value_name = "SHARD,...", value_delimiter = ',')]
     accept_loss_of: Vec<u32>,
-
-    /// The disks are a set of snapshots. Refuse unless each shard has every write from before the first
-    #[arg(long)]
-    snapshots: bool,
-
-    /// The disks have gone back in time, so every shard refuses clients that lack the new name. --snapshots implies it
-    #[arg(long)]
-    went_back: bool,
 
     /// Also rescue a shard whose later entries another node holds, but has failed to hand over within
     /// the timeout. The writes in them are lost
@@ -56,27 +63,37 @@ pub struct Args {
     epoch: u16,
 
     #[command(flatten)]
-    client: ClientOptions,
+    pub client: ClientOptions,
 }
 
-pub async fn run(args: Args) -> anyhow::Result<()> {
-    if !args.dry_run && !args.accept_data_loss {
-        let advice =
-            "recover can lose acknowledged writes: pass --dry-run, and then --accept-data-loss";
-        return Err(Failure::Usage(advice.into()).into());
+impl Consent {
+    pub fn check(&self, command: &str) -> Result<(), Failure> {
+        let advice = format!(
+            "{command} can lose acknowledged writes: pass --dry-run, and then --accept-data-loss"
+        );
+        (self.dry_run || self.accept_data_loss).then_some(()).ok_or(Failure::Usage(advice))
     }
-    let lost = args.lost.into_iter().map(NodeId).collect();
-    let mut recovery = Recovery::plan(&args.client.dialer(), &args.client.addr, lost).await?;
+}
+
+pub async fn run(Args { lost, snapshots, went_back, consent }: Args) -> anyhow::Result<()> {
+    consent.check("recover")?;
+    let lost = lost.into_iter().map(NodeId).collect();
+    let mut recovery = Recovery::plan(&consent.client.dialer(), &consent.client.addr, lost).await?;
+    recovery.gaps.must_be_whole = snapshots;
+    recovery.has_gone_back = went_back || snapshots;
+    carry_out(recovery, consent).await
+}
+
+/// Or in a dry run only describes it.
+pub(super) async fn carry_out(mut recovery: Recovery, args: Consent) -> anyhow::Result<()> {
     let old_name = recovery.address().name;
     recovery.may_abandon_loans = args.abandon_later_entries;
     recovery.gaps.named = args.accept_loss_of.into_iter().map(ShardId).collect();
-    recovery.gaps.must_be_whole = args.snapshots;
     recovery.find_gaps().await?;
     match recovery.gaps.check_named() {
         Err(refusal) if args.dry_run => say!("the real run will be refused: {refusal}"),
         verdict => verdict?,
     }
-    recovery.has_gone_back = args.went_back || args.snapshots;
     let finalizes_upgrade = recovery.finalizes_upgrade();
     if finalizes_upgrade {
         say!(
@@ -121,6 +138,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             Gap::Empty => "empty",
             Gap::BeforeMove => "before-a-move",
             Gap::Unproved => "unproved",
+            Gap::Behind => "behind",
         };
         json!({ "shard": shard, "why": why })
     });
@@ -236,6 +254,10 @@ fn describe_doubts(recovery: &Recovery, text: &mut String) -> std::fmt::Result {
             Some(Gap::Unproved) => writeln!(
                 text,
                 "shard {shard} has sound snapshots of too few of its disks: writes from before the first may be lost"
+            )?,
+            Some(Gap::Behind) => writeln!(
+                text,
+                "shard {shard} has only its standby, which was behind or is unsound: it lacks more than the latest writes"
             )?,
             Some(Gap::Empty) | None => {}
         }

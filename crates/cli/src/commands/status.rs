@@ -57,7 +57,10 @@ pub async fn locate(LocateArgs { partition, client }: LocateArgs) -> anyhow::Res
         None => text += ", and has no leader",
     }
     if !location.learners.is_empty() {
-        text += &format!("; it is being copied to {:?}", location.learners);
+        text += &format!(
+            "; nodes {:?} have learners, which are being filled or are its standby",
+            location.learners
+        );
     }
     client.print(&location, text)
 }

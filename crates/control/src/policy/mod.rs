@@ -21,9 +21,9 @@ use crate::ballot::{TOO_OLD_TO_RECOVER, outbid};
 use crate::capacity::ReplicaSize;
 use crate::new_rack::{Arrivals, seat_for, weight_of};
 use crate::rule_changes::RuleChanges;
-use crate::survey::{Survey, is_outage};
+use crate::survey::{Survey, holders_beside, is_outage};
 use crate::wire::{self, change::Kind};
-use crate::{hold, max_ages, names, racks, rebalance, refill, upgrade};
+use crate::{hold, max_ages, names, rebalance, refill, upgrade};
 
 /// A refusal carries its reason. It is `Aborted` if time will cure it, so that callers ask again.
 type Verdict = Result<(), Status>;
@@ -52,8 +52,9 @@ fn may_move_replicas(map: &ClusterMap, change: &Kind) -> bool {
         Kind::Emptied(emptied) => holds(&emptied.node),
         Kind::Join(_) | Kind::Returned(_) | Kind::Lost(_) | Kind::Replan(_) => true,
         Kind::Weight(_) | Kind::Rebalance(_) => true,
+        Kind::Racks(request) => request.standby.is_some(),
         Kind::Settled(_)
-        | Kind::Racks(_)
+        | Kind::FarCopies(_)
         | Kind::Epoch(_)
         | Kind::MaxAges(_)
         | Kind::ConfirmedMaxAges(_)
@@ -103,6 +104,7 @@ pub(crate) fn decide(
         nodes: map.nodes().to_vec(),
         settled: BTreeSet::new(),
         holders: Vec::new(),
+        is_behind: BTreeMap::new(),
         preferences: map.preferences().clone(),
         replan: false,
         measured: None,
@@ -130,6 +132,8 @@ struct Draft<'a> {
     nodes: Vec<NodeInfo>,
     settled: BTreeSet<ShardId>,
     holders: Vec<(ShardId, NodeId)>,
+    /// Of far copies.
+    is_behind: BTreeMap<ShardId, bool>,
     preferences: Preferences,
     replan: bool,
     measured: Option<wire::Rebalance>,
@@ -158,9 +162,15 @@ impl Draft<'_> {
                 rebalance::check(self.map, self.survey, &measured)?;
                 self.measured = Some(measured);
             }
-            Kind::Racks(request) => {
-                self.check_format("setting racks")?;
-                self.preferences = racks::amend(&self.preferences, &self.nodes, request)?;
+            Kind::Racks(request) => return self.set_racks(request),
+            Kind::FarCopies(news) if news.map_version < self.map.moves_version() => {}
+            Kind::FarCopies(wire::FarCopies { fell_behind, caught_up, .. }) => {
+                let news = [(fell_behind, true), (caught_up, false)].into_iter();
+                self.is_behind.extend(
+                    news.flat_map(|(shards, is)| {
+                        shards.into_iter().map(move |it| (ShardId(it), is))
+                    }),
+                );
             }
             Kind::Operator(request) => {
                 let before = self.nodes.clone();
@@ -302,9 +312,8 @@ impl Draft<'_> {
         if !self.node(id)?.state.holds_replicas() {
             return Ok(());
         }
-        let holders = self.map.nodes().iter().filter(|node| node.state.holds_replicas());
-        let down = holders.filter(|node| !self.survey.is_up(node.id)).count();
-        if is_outage(self.map, down) {
+        let down = holders_beside(self.map, id).filter(|&node| !self.survey.is_up(node)).count();
+        if is_outage(self.map, id, down) {
             return Err(refusal(format!("{down} nodes are down, which looks like an outage")));
         }
         self.node(id)?.state = NodeState::Dead;
@@ -331,6 +340,7 @@ impl Draft<'_> {
         }
         let lost = self.nodes.iter_mut().filter(|node| lost.contains(&node.id.0));
         lost.for_each(|node| node.state = NodeState::Removed);
+        self.preferences = self.preferences.after_loss(&self.nodes);
         self.epoch = self.epoch.plus(1);
         let marked = upgrade::format_after_loss(&self.nodes, self.survey);
         self.format = self.format.max(marked.unwrap_or_default()).max(FormatVersion::V7);
@@ -377,6 +387,11 @@ impl Draft<'_> {
         delta.backup = self.backup;
         (delta.held_until, delta.held_disks) = (self.held_until, self.held_disks);
         delta.holders = self.holders;
+        for (shard, is_behind) in self.is_behind {
+            if map.standby(shard).is_some() && map.lacks_far_copy(shard) != is_behind {
+                if is_behind { &mut delta.fell_behind } else { &mut delta.caught_up }.push(shard);
+            }
+        }
         delta.naming = self.naming;
         delta.settled = self.settled.into_iter().collect();
         if delta == map.next_delta() {
@@ -399,7 +414,7 @@ fn departed(map: &ClusterMap) -> Vec<NodeInfo> {
     let mut leaving: Vec<_> =
         map.nodes().iter().filter(|n| n.state == NodeState::Leaving).collect();
     for shard in map.shards() {
-        leaving.retain(|node| map.possible_holders(shard).all(|holder| holder != node.id));
+        leaving.retain(|node| map.all_holders(shard).all(|holder| holder != node.id));
     }
     leaving.into_iter().map(|node| NodeInfo { state: NodeState::Removed, ..node.clone() }).collect()
 }

@@ -1,14 +1,15 @@
-//! Whether an operator may drain, resume or decommission nodes.
+//! Whether an operator may drain, resume or decommission nodes, or change what racks are for.
 
 use std::collections::BTreeSet;
 
-use flotilla_placement::{NodeState, have_room};
-use flotilla_proto::v1::ChangeNodesRequest;
+use flotilla_placement::{NodeState, Preferences, have_room};
 use flotilla_proto::v1::change_nodes_request::Action;
+use flotilla_proto::v1::{ChangeNodesRequest, SetRacksRequest};
 use flotilla_types::{NodeId, ShardId};
 use tonic::Status;
 
 use super::{Draft, Verdict, refusal};
+use crate::racks;
 
 impl Draft<'_> {
     pub(super) fn obey(&mut self, request: &ChangeNodesRequest) -> Verdict {
@@ -40,6 +41,38 @@ impl Draft<'_> {
         }
     }
 
+    pub(super) fn set_racks(&mut self, request: SetRacksRequest) -> Verdict {
+        self.check_format("setting racks")?;
+        let next = racks::amend(&self.preferences, &self.nodes, request)?;
+        if next
+            .roles(&self.nodes)
+            .iter()
+            .zip(self.preferences.roles(&self.nodes))
+            .any(|(next, now)| now.has_voters && !next.has_voters)
+        {
+            self.check_room_for_voters(&next)?;
+        }
+        self.preferences = next;
+        Ok(())
+    }
+
+    fn check_room_for_voters(&self, preferences: &Preferences) -> Verdict {
+        let (needed, roles) =
+            (self.map.replicas(ShardId::DIRECTORY).len(), preferences.roles(&self.nodes));
+        let holders = self.nodes.iter().zip(roles).filter(|(_, role)| role.has_voters);
+        let remaining = holders.filter(|(node, _)| self.survey.is_up(node.id)).count();
+        if remaining < needed {
+            return Err(refusal(format!(
+                "{remaining} live nodes would remain, and each shard needs {needed}; add a node first"
+            )));
+        }
+        match have_room(&self.nodes, preferences, self.map.shard_count(), self.planner.capacities())
+        {
+            true => Ok(()),
+            false => Err(refusal("the other nodes' disks have too little room; add a node first")),
+        }
+    }
+
     /// A drained node is about to be stopped, so each of its shards must be able to do without it
     /// and without every other drained node.
     fn check_drain(&self, drained: &BTreeSet<NodeId>) -> Verdict {
@@ -61,23 +94,8 @@ impl Draft<'_> {
     /// A leaving node serves until it is replaced, so its shards need only a majority now, and
     /// somewhere to go.
     fn check_decommission(&self, leaving: &BTreeSet<NodeId>) -> Verdict {
-        let needed = self.map.replicas(ShardId::DIRECTORY).len();
-        let remaining =
-            self.nodes.iter().filter(|n| n.state.holds_replicas() && self.survey.is_up(n.id));
-        let remaining = remaining.count();
-        if !leaving.is_empty() && remaining < needed {
-            return Err(refusal(format!(
-                "{remaining} live nodes would remain, and each shard needs {needed}; add a node first"
-            )));
-        }
-        let fits = have_room(
-            &self.nodes,
-            &self.preferences,
-            self.map.shard_count(),
-            self.planner.capacities(),
-        );
-        if !leaving.is_empty() && !fits {
-            return Err(refusal("the other nodes' disks have too little room; add a node first"));
+        if leaving.iter().any(|&node| !self.map.role(node).is_far) {
+            self.check_room_for_voters(&self.preferences)?;
         }
         let (leaders, is_up) = (self.survey.leaders(), |id| self.survey.is_up(id));
         self.shards_touching(leaving).try_for_each(|shard| {

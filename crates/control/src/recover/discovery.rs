@@ -144,7 +144,7 @@ pub(crate) async fn find_replicas(
 }
 
 fn is_left_behind(map: &ClusterMap, shard: ShardId, copy: &Remnant) -> bool {
-    copy.quarantined && map.possible_holders(shard).all(|node| node != copy.node)
+    copy.quarantined && map.all_holders(shard).all(|node| node != copy.node)
 }
 
 /// A copy that a running node keeps from before a move competes only with its like, and with members that are

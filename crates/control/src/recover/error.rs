@@ -69,6 +69,16 @@ pub enum RecoverError {
          --abandon-later-entries, which loses those writes"
     )]
     Unsaved { shards: usize, shard: ShardId, node: NodeId, why: String },
+    #[error(
+        "the cluster has no standby region with a node left in it. If a `promote` was interrupted, finish it with \
+         `flotilla recover --accept-data-loss`"
+    )]
+    NoStandby,
+    #[error(
+        "node {0} of the home region is alive. To move a region that still runs, use `flotilla racks --standby`, which \
+         loses nothing. If the rest of it is lost, switch that node off, or give only those up with `flotilla recover`"
+    )]
+    HomeIsAlive(NodeId),
     #[error(transparent)]
     Gaps(#[from] GapError),
     #[error("{0}; it is safe to run this again")]

@@ -83,6 +83,8 @@ pub struct Recovery {
     pub unsaved: Unsaved,
     /// Shards that would lose more than their latest writes, and those that may.
     pub gaps: Gaps,
+    /// The longest that any node which is left had heard no neighbour, when the plan was first made.
+    pub alone_for: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,10 +107,44 @@ impl Recovery {
         lost: BTreeSet<NodeId>,
     ) -> Result<Recovery, RecoverError> {
         let informed = best_informed(dialer, dialer.name(), addrs, !lost.is_empty()).await?;
+        Recovery::plan_from(dialer, newest_map(dialer, informed, None).await?, lost).await
+    }
+
+    /// The same where every node outside the standby region is lost too, so that region becomes the cluster.
+    pub async fn plan_promotion(
+        dialer: &Dialer,
+        addrs: &[String],
+        mut lost: BTreeSet<NodeId>,
+    ) -> Result<Recovery, RecoverError> {
+        let informed = best_informed(dialer, dialer.name(), addrs, true).await?;
         let (map, survey) = newest_map(dialer, informed, None).await?;
+        let is_standby = |&node: &NodeId| map.role(node).has_standbys && !lost.contains(&node);
+        if !present(&map).map(|seat| seat.id).any(|node| is_standby(&node)) {
+            return Err(RecoverError::NoStandby);
+        }
+        lost.extend(present(&map).map(|seat| seat.id).filter(|&node| !map.role(node).is_far));
+        if let Some(&node) = lost.iter().find(|&&it| {
+            !map.role(it).is_far && (survey.is_up(it) || survey.is_heard_by_a_neighbour(it))
+        }) {
+            return Err(RecoverError::HomeIsAlive(node));
+        }
+        Recovery::plan_from(dialer, (map, survey), lost).await
+    }
+
+    async fn plan_from(
+        dialer: &Dialer,
+        (map, survey): (ClusterMap, Survey),
+        lost: BTreeSet<NodeId>,
+    ) -> Result<Recovery, RecoverError> {
         check_lost(&map, &survey, &lost)?;
         check_silent(dialer, &map, &lost).await?;
-        Recovery::look(dialer, (map, survey), lost, None).await
+        let alone_for = survey
+            .reports
+            .values()
+            .filter_map(|it| it.alone_for_ms)
+            .max()
+            .map(Duration::from_millis);
+        Ok(Recovery { alone_for, ..Recovery::look(dialer, (map, survey), lost, None).await? })
     }
 
     async fn look(
@@ -136,6 +172,7 @@ impl Recovery {
             keeper: None,
             unsaved: Unsaved::new(),
             gaps: Gaps::default(),
+            alone_for: None,
         };
         recovery.check_all_answer(&survey)?;
         remains.iter().try_for_each(|(&shard, remains)| recovery.judge(shard, remains, &survey))?;
@@ -234,6 +271,7 @@ impl Recovery {
         *self = Recovery {
             may_abandon_loans: self.may_abandon_loans,
             has_gone_back: self.has_gone_back,
+            alone_for: self.alone_for,
             gaps: std::mem::take(&mut self.gaps),
             keeper: self.keeper.take(),
             ..plan

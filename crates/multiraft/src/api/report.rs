@@ -160,6 +160,19 @@ pub struct Report {
     pub condition: Condition,
     /// The silent peers that replicas here wait to be confirmed by.
     pub waits_for: Vec<AwaitedPeer>,
+    pub standbys: StandbyReport,
+}
+
+/// How the far copies of the shards that a node leads stand, if there is a standby region.
+#[derive(Clone, Debug, Default)]
+pub struct StandbyReport {
+    /// The longest that any has been behind.
+    pub lag: Duration,
+    /// How many are missing or well behind.
+    pub behind: u32,
+    /// What the map has yet to record.
+    pub fell_behind: Vec<ShardId>,
+    pub caught_up: Vec<ShardId>,
 }
 
 /// What ails the node as a whole.

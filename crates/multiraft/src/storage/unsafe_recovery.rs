@@ -261,7 +261,8 @@ impl Remains {
         let usable = || fit().filter(|it| !fit().any(|other| it.is_outlived_by(other)));
         let committed = usable().map(|it| it.committed.min(it.last_usable().1)).max()?;
         let complete = usable().filter(|it| it.last_usable().1 >= committed);
-        let best = complete.max_by_key(|it| (it.last_usable(), !it.quarantined))?;
+        let best = complete
+            .max_by_key(|it| (it.last_usable(), !it.quarantined, it.votes_in(&it.membership)))?;
         Some(Survivor {
             node: best.node,
             last_term: best.last_usable().0,

@@ -108,7 +108,7 @@ impl Supervisor {
         heartbeats.sort_by_key(|&(writes, micros)| micros / writes);
         // With a node down, some shards wait for their one follower. Those writes end in bursts, and
         // are not this node's fault.
-        if self.neighbours.iter().any(|&node| self.peers.up(node).is_none()) {
+        if self.peers.is_any_down(&self.neighbours) {
             heartbeats.truncate(heartbeats.len().div_ceil(2));
         }
         let (writes, micros) =

@@ -170,6 +170,8 @@ impl Supervisor {
             self.is_founder = true;
             self.desks.iter_mut().for_each(|desk| desk.errands.push(Errand::Found(map.clone())));
         }
+        let is_far = |&node: &_| map.role(node).is_far && !map.role(self.me.node).is_far;
+        self.peers.set_far(map.nodes().iter().map(|node| node.id).filter(is_far));
         self.checkpointer.format = map.format();
         self.needs_review |= self.map.as_ref().is_none_or(|known| !map.only_settles(known));
         self.map = Some(map);

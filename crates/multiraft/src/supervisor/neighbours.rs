@@ -22,6 +22,11 @@ impl Supervisor {
         self.neighbours.clone()
     }
 
+    /// Those that a shard may wait for, which leaves out the standby region.
+    pub(super) fn near_neighbours(&self) -> impl Iterator<Item = &NodeId> {
+        self.neighbours.iter().filter(|&&node| !self.peers.is_far(node))
+    }
+
     pub(super) fn begin_search_if_due(&mut self) {
         let search = &mut self.neighbour_search;
         if self.map.is_some() && search.awaited.is_empty() && std::mem::take(&mut search.is_due) {
@@ -42,9 +47,9 @@ impl Supervisor {
         let is_gone = |node| map.node(node).is_some_and(|it| it.state == NodeState::Removed);
         let found: Vec<_> =
             nodes.into_iter().filter(|&it| it != self.me.node && !is_gone(it)).collect();
-        self.await_witnesses(&found);
         let has_changed = found != self.neighbours;
         self.neighbours = found;
+        self.await_witnesses(&Vec::from_iter(self.near_neighbours().copied()));
         has_changed
     }
 }

@@ -61,6 +61,9 @@ pub struct Peers {
     is_any_overdue: bool,
     /// When the last of all peers' `silences` ended.
     silence_ended: Moment,
+    /// The nodes of the standby region, sorted, unless this is one. Nothing waits for them, so they do not count
+    /// when a node compares itself with its neighbours, or asks whether one is missing.
+    far: Arc<[NodeId]>,
 }
 
 #[derive(Clone, Debug)]
@@ -182,6 +185,22 @@ impl LargeFrames {
 }
 
 impl Peers {
+    pub fn set_far(&mut self, nodes: impl Iterator<Item = NodeId>) {
+        self.far = nodes.collect();
+    }
+
+    pub fn is_far(&self, node: NodeId) -> bool {
+        self.far.binary_search(&node).is_ok()
+    }
+
+    pub fn is_any_down(&self, neighbours: &[NodeId]) -> bool {
+        neighbours.iter().any(|&node| !self.is_far(node) && self.up(node).is_none())
+    }
+
+    fn near(&self) -> impl Iterator<Item = (NodeId, &Peer)> {
+        self.peers.iter().map(|(&node, peer)| (node, peer)).filter(|&(node, _)| !self.is_far(node))
+    }
+
     pub fn up(&self, node: NodeId) -> Option<&Peer> {
         self.peers.get(&node).filter(|peer| peer.up_since.is_some())
     }
@@ -451,14 +470,14 @@ impl Peers {
         };
         // If the last leader was replaced for the same reason, each retry of the write would depose the next.
         // But if that was a while ago its link may have been mended, so one more leader is tried.
-        let is_best_there_is = |peers: &Map<NodeId, Peer>| {
-            let others = || peers.iter().filter(|(id, _)| **id != node).map(|(_, peer)| peer);
+        let is_best_there_is = |peers: &Peers| {
+            let others = || peers.near().filter(|&(id, _)| id != node).map(|(_, peer)| peer);
             let as_slow = || others().map(|it| &it.large_frames).filter(is_as_slow);
             as_slow().any(|it| it.were_slow_since(began_at - FRESH_TIME))
                 || as_slow().count() + usize::from(is_slow_again) >= 2
                 || others().all(|it| it.up_since.is_none())
         };
-        let is_excused = took <= short || took <= LONGEST_EXCUSE && is_best_there_is(&self.peers);
+        let is_excused = took <= short || took <= LONGEST_EXCUSE && is_best_there_is(self);
         let peer = self.peers.get_mut(&node)?;
         if took > short {
             peer.large_frames.slow_at = Some(awake);
@@ -475,7 +494,7 @@ impl Peers {
         suspect_after: Duration,
         neighbours: &[NodeId],
     ) -> Duration {
-        let is_any_down = neighbours.iter().any(|&node| self.up(node).is_none());
+        let is_any_down = self.is_any_down(neighbours);
         let longest_gap = suspect_after * if is_any_down { 6 } else { 2 };
         let mut soonest = suspect_after;
         for peer in self.peers.values_mut().filter(|peer| peer.heard) {
@@ -504,10 +523,12 @@ impl Peers {
                 && awake - it.echoed + it.echo_excused < idle_echo + config.suspect_after / 2
         };
         let is_any_clear = self.peers.values().any(is_clear);
-        for peer in self.peers.values_mut().filter(|peer| peer.heard) {
+        for (node, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.heard) {
             peer.lag = (awake - peer.echoed).saturating_sub(idle_echo + peer.large_frames.excused);
             // One that does not hear us is down, and its lag grows for as long as that lasts.
-            lags.extend(peer.hears_us.then_some(peer.lag));
+            lags.extend(
+                (peer.hears_us && self.far.binary_search(node).is_err()).then_some(peer.lag),
+            );
             // To a node whose own link is narrow, every link seems so. Only the senders know better.
             if is_any_clear {
                 peer.lag += peer.echo_excused.saturating_sub(2 * config.suspect_after);
@@ -541,8 +562,9 @@ impl Peers {
         lags.get(lags.len().saturating_sub(1) / 2).copied().unwrap_or_default()
     }
 
+    /// Not those of the standby region.
     pub fn all_heard(&self) -> impl Iterator<Item = &Peer> {
-        self.peers.values().filter(|peer| peer.heard)
+        self.near().map(|(_, peer)| peer).filter(|peer| peer.heard)
     }
 
     /// Whether any that is up has requests from clients.
@@ -550,9 +572,9 @@ impl Peers {
         self.peers.values().any(|peer| peer.up_since.is_some() && peer.heartbeat.load > 0)
     }
 
-    /// Of those that are up.
+    /// Of those that are up, and near.
     pub fn pressures(&self) -> impl Iterator<Item = f64> {
-        let up = self.peers.values().filter(|peer| peer.up_since.is_some());
+        let up = self.all_heard().filter(|peer| peer.up_since.is_some());
         up.map(|peer| f64::from(peer.heartbeat.pressure) / 100.0)
     }
 

@@ -141,7 +141,7 @@ impl Supervisor {
         let is_for_loss = self.reviews.is_only_for_loss;
         let is_behind = |it: &Heartbeat| it.lacks_leaders && !is_for_loss || it.health.catching_up;
         let mut behind = usize::from(is_behind(&self.own_heartbeat()));
-        for node in &self.neighbours {
+        for node in self.near_neighbours() {
             if is_for_loss && !self.peers.is_lively(*node) {
                 behind += 1;
                 continue;

@@ -220,6 +220,15 @@ impl Env<'_> {
         self.map.filter(known).map_or(&[], |map| map.replicas(shard))
     }
 
+    pub fn standby(&self, shard: ShardId) -> Option<NodeId> {
+        self.map?.standby(shard)
+    }
+
+    /// Whether the map wants a replica of `shard` on this node, be it a voter or the standby.
+    pub fn is_wanted_here(&self, shard: ShardId) -> bool {
+        self.target(shard).contains(&self.me.node) || self.standby(shard) == Some(self.me.node)
+    }
+
     /// Clients know only where a shard is going. Until it arrives, they must be told where it was.
     pub fn likely_holder(&self, shard: ShardId) -> Option<NodeId> {
         let (target, is_other) = (self.target(shard), |node: &NodeId| *node != self.me.node);

@@ -50,9 +50,9 @@ impl Worker {
         self.replicas.member_nodes().for_each(&mut add);
         let shards = env.map.into_iter().flat_map(|map| map.shards());
         for shard in shards.filter(|&shard| self.replicas.stripes().contains(shard)) {
-            let target = env.target(shard);
-            if target.contains(&env.me.node) || self.replicas.holds(shard) {
-                add(target);
+            if env.is_wanted_here(shard) || self.replicas.holds(shard) {
+                add(env.target(shard));
+                add(env.standby(shard).as_slice());
             }
         }
         nodes.into_keys().collect()

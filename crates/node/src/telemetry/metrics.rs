@@ -114,6 +114,8 @@ impl Exporter {
         let Ok(Some(report)) = Handle::current().block_on(ask) else { return Ok(()) };
         let hottest = report.loads.iter().map(|&(_, load)| load).max().unwrap_or(0);
         out.gauge("flotilla_under_replicated", "Shards led here with a voter missing, down, stopped or catching up", report.under_replicated.len() as u64)?;
+        out.gauge("flotilla_standbys_behind", "Shards led here whose copy in the standby region is missing, or over 5 s behind", report.standbys.behind.into())?;
+        out.gauge("flotilla_standby_lag_milliseconds", "The longest that such a copy has been behind", report.standbys.lag.as_millis() as u64)?;
         out.gauge("flotilla_hottest_shard_requests_per_second", "The load of the busiest shard led here", hottest)
     }
 

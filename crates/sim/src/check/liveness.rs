@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use flotilla_multiraft::StopReason;
-use flotilla_placement::NodeState;
 use flotilla_types::{Moment, NodeId, Query, ShardId};
 
 use super::WriteNo;
@@ -295,14 +294,15 @@ impl Sim {
         if !self.map.previous_replicas(shard).is_empty() {
             return Some("it is still moving");
         }
-        target.iter().find_map(|node| {
-            match self.host(**node).and_then(|host| host.shard_report(shard)) {
+        let standby = self.map.standby(shard);
+        target.iter().copied().chain(&standby).find_map(|node| {
+            match self.host(*node).and_then(|host| host.shard_report(shard)) {
                 None => Some("a replica is missing"),
                 Some(replica) if replica.quarantined => Some("a replica is in quarantine"),
                 Some(replica)
                     if replica.voters.len() != target.len()
                         || BTreeSet::from_iter(&replica.voters) != target
-                        || !replica.learners.is_empty() =>
+                        || replica.learners != standby.as_slice() =>
                 {
                     Some("its members are not the map's")
                 }
@@ -322,11 +322,11 @@ impl Sim {
 
     fn untidy(&self, shard: ShardId) -> Option<&'static str> {
         let target = self.map.replicas(shard);
-        let may_lead = |node: &&NodeId| {
-            self.map.node(**node).is_some_and(|info| info.state == NodeState::Active)
-        };
-        if self.replicas(shard).any(|(node, _)| !target.contains(&node)) {
+        let may_lead = |node: &&NodeId| self.map.role(**node).may_lead;
+        if self.replicas(shard).any(|(node, _)| self.map.all_holders(shard).all(|it| it != node)) {
             Some("a removed replica lingers")
+        } else if self.map.standby(shard).is_some() && self.map.lacks_far_copy(shard) {
+            Some("the map says that its standby is behind")
         } else if target
             .iter()
             .find(may_lead)

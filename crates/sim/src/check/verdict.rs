@@ -98,7 +98,7 @@ impl Sim {
         let partitions: BTreeSet<Bytes> =
             self.history.writes.iter().map(|record| record.write.partition.clone()).collect();
         for partition in partitions {
-            for node in self.map.replicas(self.shard_of(&partition)).to_vec() {
+            for node in Vec::from_iter(self.map.all_holders(self.shard_of(&partition))) {
                 let mut from = Some(Bytes::new());
                 while let Some(start) = from {
                     let scan =

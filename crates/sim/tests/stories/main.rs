@@ -43,6 +43,7 @@ mod slow_disks;
 mod slow_leaders;
 mod slow_nodes;
 mod sole_voter;
+mod standby;
 mod stoppable;
 mod stopped;
 mod storage;

@@ -6,7 +6,8 @@ use std::ops::Range;
 use flotilla_known_issue::known_issue;
 use flotilla_sim::{
     CROWDED_SEEDS, Detail, FEEDING_SEEDS, FIRST_EDITING_SEED, FIRST_SEED_WITH_LOOPS,
-    REDATING_SEEDS, SEEDS_WITH_PIECES, Seed, UPGRADING_SEEDS, run_seed, run_seed_with_output,
+    REDATING_SEEDS, SEEDS_WITH_PIECES, SEEDS_WITH_REGIONS, Seed, UPGRADING_SEEDS, run_seed,
+    run_seed_with_output,
 };
 
 #[test]
@@ -19,11 +20,22 @@ fn no_seed_breaks_a_promise_before_or_while_an_upgrade_is_finalized() {
     run_seeds(UPGRADING_SEEDS.start..UPGRADING_SEEDS.start + 100);
 }
 
+#[test]
+fn no_seed_breaks_a_promise_beside_a_standby_region() {
+    run_seeds(SEEDS_WITH_REGIONS.start..SEEDS_WITH_REGIONS.start + 100);
+}
+
 /// `make quick` runs this one.
 #[test]
 fn a_few_seeds_of_each_family_break_no_promise() {
-    let families =
-        [CROWDED_SEEDS, FEEDING_SEEDS, REDATING_SEEDS, SEEDS_WITH_PIECES, UPGRADING_SEEDS];
+    let families = [
+        CROWDED_SEEDS,
+        FEEDING_SEEDS,
+        REDATING_SEEDS,
+        SEEDS_WITH_PIECES,
+        SEEDS_WITH_REGIONS,
+        UPGRADING_SEEDS,
+    ];
     let firsts = families.map(|it| it.start).into_iter();
     std::thread::scope(|scope| {
         for first in firsts.chain([0, FIRST_EDITING_SEED, FIRST_SEED_WITH_LOOPS]) {

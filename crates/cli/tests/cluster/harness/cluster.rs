@@ -472,7 +472,8 @@ impl Cluster {
             format!(" --timeout {PATIENCE:?}")
         };
         let mut command = flotilla(&format!("{line} --addr {}{timeout}", self.address()));
-        if line.starts_with("recover") {
+        let is_recovery = line.starts_with("recover") || line.starts_with("promote");
+        if is_recovery {
             command.current_dir(&self.dir);
         }
         if self.secured {
@@ -480,7 +481,7 @@ impl Cluster {
             command.envs(names.into_iter().zip(self.admin_files()));
         }
         let outcome = super::finish(command).await;
-        if line.starts_with("recover") && !line.contains("--dry-run") {
+        if is_recovery && !line.contains("--dry-run") {
             outcome.printed_name().inspect(|&name| self.set_name(Some(name)));
         }
         outcome
@@ -495,8 +496,13 @@ impl Cluster {
 
     /// Runs a client command of the next release, on a cluster that is not secured.
     pub async fn run_successor(&self, line: &str) -> Outcome {
+        self.run_successor_at(0, line).await
+    }
+
+    pub async fn run_successor_at(&self, node: usize, line: &str) -> Outcome {
         let mut command = successor();
-        command.args(format!("{line} --addr {} --timeout {PATIENCE:?}", self.addr(0)).split(' '));
+        command
+            .args(format!("{line} --addr {} --timeout {PATIENCE:?}", self.addr(node)).split(' '));
         super::finish(command.into()).await
     }
 

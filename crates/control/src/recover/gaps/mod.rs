@@ -9,7 +9,8 @@
 //! forgotten what it acknowledged has no vote: one that was emptied, salvaged short or restored in part, or that has
 //! deleted the replica.
 //!
-//! A copy that is not whole is the usual survivor of a lost majority. It needs naming only if a move has overtaken it.
+//! A copy that is not whole is the usual survivor of a lost majority. It needs naming only if a move has overtaken it,
+//! or if it is a standby that was known to be behind.
 
 #[cfg(test)]
 mod tests;
@@ -36,6 +37,8 @@ pub enum Gap {
     BeforeMove,
     /// In a set of snapshots, too few of its voters' disks show that the best copy is whole, or it is unsound itself.
     Unproved,
+    /// Only the standby is left, and it had yet to catch up or is unsound.
+    Behind,
 }
 
 /// What the operator allows, and what the latest look has found.
@@ -46,6 +49,21 @@ pub struct Gaps {
     /// The disks are a set of snapshots, so every other shard must be whole.
     pub must_be_whole: bool,
     pub found: BTreeMap<ShardId, Gap>,
+    far_copies: FarCopies,
+}
+
+/// What the maps of this run have said of the standby region. Once that is promoted, the map says no more of it.
+#[derive(Clone, Debug, Default)]
+struct FarCopies {
+    nodes: BTreeSet<NodeId>,
+    behind: BTreeSet<ShardId>,
+}
+
+impl FarCopies {
+    fn note(&mut self, map: &ClusterMap) {
+        self.nodes.extend(map.nodes().iter().map(|it| it.id).filter(|&node| map.role(node).is_far));
+        self.behind.extend(map.shards().filter(|&shard| map.lacks_far_copy(shard)));
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -104,6 +122,7 @@ impl Recovery {
             }
         }
         gaps.found.clear();
+        gaps.far_copies.note(map);
         for &Rescue { shard, survivor, .. } in rescues {
             let copy_on = |node| {
                 let copy = disks.get(&node).and_then(|disk| disk.copies.get(&shard.0));
@@ -112,7 +131,8 @@ impl Recovery {
                 copy.ok_or_else(|| RecoverError::Interrupted(silence()))
             };
             let best = survivor.map(|it| copy_on(it.node)).transpose()?;
-            let gap = Evidence { map, shard, disks: &disks }.gap(best);
+            let gap =
+                Evidence { map, shard, disks: &disks, far_copies: &gaps.far_copies }.gap(best);
             let gap = gap.filter(|&gap| gap != Gap::Unproved || gaps.must_be_whole);
             gaps.found.extend(gap.map(|gap| (shard, gap)));
         }
@@ -143,6 +163,7 @@ struct Evidence<'a> {
     map: &'a ClusterMap,
     shard: ShardId,
     disks: &'a Disks,
+    far_copies: &'a FarCopies,
 }
 
 impl Evidence<'_> {
@@ -152,7 +173,27 @@ impl Evidence<'_> {
             // An election proves only the log.
             return (best.damaged || best.diverged).then_some(Gap::Unproved);
         }
+        if self.is_standby(best) && self.is_behind(best) {
+            return Some(Gap::Behind);
+        }
         Some(if self.is_overtaken(best) { Gap::BeforeMove } else { Gap::Unproved })
+    }
+
+    fn is_standby(&self, copy: &Remnant) -> bool {
+        self.far_copies.nodes.contains(&copy.node)
+            && copy.membership.voters().all(|voter| voter.id.node != copy.node)
+            && self.map.all_holders(self.shard).any(|node| node == copy.node)
+    }
+
+    /// A standby that is better than a voter's copy lacks no more than that one does.
+    fn is_behind(&self, standby: &Remnant) -> bool {
+        let is_left = |voter: &Member| {
+            self.disks.get(&voter.id.node).is_some_and(|it| it.copies.contains_key(&self.shard.0))
+        };
+        let is_unsound =
+            standby.damaged || standby.diverged || standby.last_usable() < standby.last();
+        (is_unsound || self.far_copies.behind.contains(&self.shard))
+            && !standby.membership.voters().any(is_left)
     }
 
     fn would_vote(&self, voter: &Member, best: &Remnant) -> bool {
@@ -181,7 +222,8 @@ impl Evidence<'_> {
             self.is_removed(voter) || is_map_as_new && !settled.contains(&voter.id.node)
         };
         let votes = best.membership.voters().any(|voter| voter.id.node == best.node);
-        let is_on_its_way_out = !votes && !map.replicas(shard).contains(&best.node);
+        let is_on_its_way_out =
+            !votes && !map.replicas(shard).contains(&best.node) && !self.is_standby(best);
         is_on_its_way_out || best.membership.voters().any(has_left)
     }
 }

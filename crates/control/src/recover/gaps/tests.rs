@@ -159,7 +159,13 @@ impl Model {
         }
         let remains = Remains(set.values().flat_map(|it| it.copies.values().cloned()).collect());
         let best = remains.survivor().and_then(|it| remains.on(it.node));
-        let gap = Evidence { map: &self.maps[newest], shard: SHARD, disks: &set }.gap(best);
+        let gap = Evidence {
+            map: &self.maps[newest],
+            shard: SHARD,
+            disks: &set,
+            far_copies: &FarCopies::default(),
+        }
+        .gap(best);
         (gap, best.is_some_and(|it| it.last_index >= acknowledged))
     }
 }
@@ -201,8 +207,13 @@ fn moved_away() -> (Model, Vec<NodeId>) {
 
 fn verdict(model: &Model) -> Option<Gap> {
     let copies = model.disks.values().flat_map(|it| it.copies.values());
-    Evidence { map: model.maps.last().unwrap(), shard: SHARD, disks: &model.disks }
-        .gap(copies.max_by_key(|it| (it.last(), it.committed)))
+    Evidence {
+        map: model.maps.last().unwrap(),
+        shard: SHARD,
+        disks: &model.disks,
+        far_copies: &FarCopies::default(),
+    }
+    .gap(copies.max_by_key(|it| (it.last(), it.committed)))
 }
 
 #[test]

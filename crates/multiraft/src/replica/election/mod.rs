@@ -121,7 +121,7 @@ impl Election {
 /// answer a removed replica with `Removed`.
 pub fn ask_if_removed(group: Group, next_at: &mut Option<Moment>, env: &Env, out: &mut Outbox) {
     let target = env.target(group.shard);
-    if target.is_empty() || target.contains(&env.me.node) {
+    if target.is_empty() || env.is_wanted_here(group.shard) {
         *next_at = None;
     } else if next_at.is_none_or(|due| due <= env.now) {
         *next_at = Some(env.now + ORPHAN_INTERVAL);

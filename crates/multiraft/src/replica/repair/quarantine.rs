@@ -51,7 +51,7 @@ impl Replica {
         out: &mut Outbox,
     ) {
         if message.body == Body::Removed {
-            let awaits_snapshot = env.target(self.shard).contains(&env.me.node);
+            let awaits_snapshot = env.is_wanted_here(self.shard);
             if message.to == self.id && !awaits_snapshot {
                 self.participation.remove();
             }

@@ -10,6 +10,7 @@ use flotilla_types::{Error, Moment, ShardId};
 use super::followers::Followers;
 use super::newborn::Newborns;
 use super::reconfigure::Reconfiguration;
+use super::standby::{self, FarLag};
 use crate::catch_up::{Kind, Notice};
 use crate::format::message::Body;
 use crate::replica::Replica;
@@ -64,6 +65,7 @@ pub struct Leadership {
     pub succession: Succession,
     pub reconfiguration: Reconfiguration,
     pub newborns: Newborns,
+    pub far_lag: FarLag,
     pub numbering: Numbering,
     pub chores: ChoresDone,
     /// Requests a second, between the last two ticks.
@@ -90,6 +92,7 @@ impl Leadership {
             succession: Succession::new(now),
             reconfiguration: Reconfiguration::default(),
             newborns: Newborns::default(),
+            far_lag: FarLag::default(),
             numbering: Numbering::default(),
             chores: ChoresDone::default(),
             list_wait: ListWait::default(),
@@ -227,6 +230,7 @@ impl Replica {
         let was_busy = std::mem::take(&mut lead.proposed);
         lead.next_tick.0 = Moment::NEVER;
         lead.succession.on_tick(self.group(), env);
+        standby::on_tick(self.group(), lead, env);
 
         ask_if_removed(self.group(), &mut lead.ask_if_removed_at, env, out);
         self.rebase_the_outrun(lead, env, out);

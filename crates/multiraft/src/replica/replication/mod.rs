@@ -10,6 +10,7 @@ pub mod leadership;
 mod newborn;
 pub mod reconfigure;
 mod resync;
+pub mod standby;
 
 use self::leadership::Leadership;
 use super::Replica;

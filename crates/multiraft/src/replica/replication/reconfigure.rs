@@ -2,13 +2,15 @@
 //!
 //! Each step is chosen afresh from the committed membership, so any leader can carry on from any
 //! point: add a learner, wait until it has caught up, swap it for a voter through a joint
-//! configuration, and remove the learner that the old voter has become.
+//! configuration, and remove the learner that the old voter has become. Last of all it adds any
+//! [standby](super::standby), so no move at home waits for the other region.
 //!
 //! The first step waits for the shard's [turn](crate::catch_up), unless the shard is down to one copy.
 
 use flotilla_types::{NodeId, ShardId};
 
 use super::leadership::Leadership;
+use super::standby::{self, is_standby};
 use crate::format::frame::Urgency;
 use crate::format::run::EntryKind;
 use crate::replica::Replica;
@@ -131,10 +133,11 @@ impl Replica {
         {
             return;
         }
-        lead.reconfiguration.misplaced = !is_placed(self.group(), env);
+        lead.reconfiguration.misplaced =
+            !is_placed(self.group(), env) || standby::missing(self.group(), env).is_some();
         self.doubt_inherited_learners(lead, env);
         let unwanted =
-            self.membership.learners().find(|it| !is_wanted(self.group(), it, env)).copied();
+            self.membership.learners().find(|it| !is_kept(self.group(), lead, it, env)).copied();
         lead.reconfiguration.roll_call.take_if(|_| unwanted.is_none());
         let next = next_membership(self.group(), lead, &self.doubts, env);
         if let Some(mut next) = self.in_its_turn(next, lead, env, out) {
@@ -184,7 +187,10 @@ impl Replica {
             return;
         }
         self.doubt_inherited_learners(lead, env);
-        let is_ready = |it: &&Member| may_promote(self.group(), lead, &self.doubts, it, env);
+        let is_ready = |it: &&Member| {
+            !is_standby(self.group(), it, env)
+                && may_promote(self.group(), lead, &self.doubts, it, env)
+        };
         let Some(donor) = self.membership.learners().find(is_ready) else { return };
         let joint = self.membership.entering_joint(Some(donor.id), None);
         if joint.has_quorum(|member| self.group().is_sound(member, env)) {
@@ -221,13 +227,15 @@ fn urgency_of_move(group: Group, lead: &Leadership, env: &Env) -> Option<Urgency
     }
 }
 
-/// Whether the group is exactly where the map wants it.
+/// Whether the group is exactly where the map wants it. It may still lack its standby.
 pub fn is_placed(group: Group, env: &Env) -> bool {
-    let members = &group.membership.members;
-    members.len() == env.target(group.shard).len()
-        && members
-            .iter()
-            .all(|member| member.role == MemberRole::Voter && is_wanted(group, member, env))
+    let is_in_place = |member: &Member| match member.role {
+        MemberRole::Voter => is_wanted(group, member, env),
+        MemberRole::Learner => is_standby(group, member, env),
+        MemberRole::Incoming | MemberRole::Outgoing => false,
+    };
+    group.membership.voters().count() == env.target(group.shard).len()
+        && group.membership.members.iter().all(is_in_place)
 }
 
 /// Whether the group could move on if only this replica did not lead it.
@@ -250,6 +258,10 @@ fn is_wanted(group: Group, member: &Member, env: &Env) -> bool {
         && !group.is_discarded(member)
 }
 
+fn is_kept(group: Group, lead: &Leadership, learner: &Member, env: &Env) -> bool {
+    is_wanted(group, learner, env) || standby::must_stay(group, lead, learner, env)
+}
+
 fn next_membership(
     group: Group,
     lead: &Leadership,
@@ -266,15 +278,16 @@ fn next_membership(
         return None;
     }
     let is_spare =
-        |it: &&Member| !is_wanted(group, it, env) && !may_be_needed(group, lead, it, env);
+        |it: &&Member| !is_kept(group, lead, it, env) && !may_be_needed(group, lead, it, env);
     if let Some(learner) = current.learners().find(is_spare) {
         return Some(current.without_learner(learner.id));
     }
     next_swap(group, lead, doubts, env).or_else(|| {
         let holds =
             |node| current.members.iter().any(|it| it.id.node == node && is_wanted(group, it, env));
-        let mut lacking = env.target(group.shard).iter().filter(|&&node| !holds(node));
-        lacking.find_map(|&node| Some(current.with_learner(node, env.peers.up(node)?.incarnation)))
+        let voters = env.target(group.shard).iter().copied().filter(|&node| !holds(node));
+        let mut lacking = voters.chain(standby::missing(group, env));
+        lacking.find_map(|node| Some(current.with_learner(node, env.peers.up(node)?.incarnation)))
     })
 }
 

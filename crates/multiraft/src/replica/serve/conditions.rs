@@ -135,5 +135,5 @@ pub fn is_full(group: Group, env: &Env) -> bool {
 /// Of a shard that lacks room. All its members are then sent what it accepts, however full.
 pub fn has_spent_half_of_reserve(group: Group, env: &Env) -> bool {
     let has_spent = |member: &Member| env.health_of(member).is_some_and(|it| it.disk_very_low);
-    group.membership.members.iter().any(has_spent)
+    group.membership.members.iter().any(|it| has_spent(it) && !env.peers.is_far(it.id.node))
 }

@@ -131,7 +131,13 @@ impl Restore<'_> {
         };
         let report = host.ask(host.workers().owner(shard), report).await.flatten();
         let report = report.ok_or(Error::NotLeader { leader: None })?;
-        let (nodes, step) = ([report.voters, report.learners].concat(), &step);
+        // A standby that is out of reach would add its silence to every chunk. It is sent a snapshot later.
+        let (map, peers) = (self.front.membership()?.map, host.status().unwrap_or_default().peers);
+        let is_out_of_reach = |&node: &NodeId| {
+            map.role(node).is_far && !peers.iter().any(|it| it.node == node && it.up)
+        };
+        let learners = report.learners.into_iter().filter(|node| !is_out_of_reach(node));
+        let (nodes, step) = (report.voters.into_iter().chain(learners), &step);
         let mut asked = FuturesUnordered::new();
         for node in nodes {
             asked.push(async move {

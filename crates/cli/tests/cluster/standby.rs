@@ -1,0 +1,254 @@
+//! A standby region keeps a copy of every shard, and `promote` makes it the cluster.
+
+use std::ops::Range;
+
+use rustix::process::Signal;
+
+use crate::harness::{Cluster, Load, eventually};
+use crate::placement::await_figures;
+
+const HOME: Range<usize> = 0..3;
+const FAR: Range<usize> = 3..6;
+const SHARDS: u32 = 8;
+
+/// The far nodes have yet to start. Three more can replace those at home.
+async fn found(config: &str) -> Cluster {
+    let mut cluster = Cluster::stopped(9, &format!("memory = '256 MiB'\n{config}"));
+    for (node, rack) in "abcxyzabc".chars().enumerate() {
+        cluster.set_flags(node, &format!("--rack {rack}"));
+    }
+    cluster.found(3, SHARDS).await;
+    cluster.run("racks --standby x,y,z").await.text();
+    cluster
+}
+
+async fn start(cluster: &mut Cluster, nodes: Range<usize>) {
+    let before = cluster.status().await.nodes.len();
+    for (node, seats) in nodes.zip(before + 1..) {
+        cluster.restart(node);
+        eventually("it has joined", async || cluster.status().await.nodes.len() == seats).await;
+    }
+}
+
+async fn await_far_copies(cluster: &Cluster) {
+    eventually("no far copy is behind", async || {
+        let status = cluster.status().await;
+        let is_settled = status
+            .nodes
+            .iter()
+            .all(|it| it.replicas == it.target_replicas && it.map_version == status.map_version);
+        is_settled && status.moving == 0 && status.standby.unwrap().shards_behind == 0
+    })
+    .await;
+}
+
+async fn with_standby(config: &str) -> Cluster {
+    let mut cluster = found(config).await;
+    start(&mut cluster, FAR).await;
+    await_far_copies(&cluster).await;
+    cluster
+}
+
+/// A purge ends only once every replica has applied all that was committed when it began.
+async fn lose_home_once_all_has_arrived(cluster: &mut Cluster) {
+    cluster.run("purge --wait").await.text();
+    cluster.kill(HOME);
+}
+
+#[tokio::test]
+async fn a_region_is_promoted_and_the_cluster_fails_back_with_every_write_that_had_arrived() {
+    let mut cluster = with_standby("").await;
+    cluster.run("max-age --prefix old/ messages 30days").await.text();
+    let load = Load::start(&cluster, 200).await;
+    load.progress(20).await;
+    let known = load.stop().await;
+    assert!(cluster.status().await.nodes[FAR].iter().all(|it| it.leaders == 0 && it.replicas > 0));
+    cluster.run("promote").await.fails(2, "--accept-data-loss");
+    cluster.run("promote --accept-data-loss").await.fails(1, "of the home region is alive");
+
+    let old_name = cluster.name_of(0);
+    lose_home_once_all_has_arrived(&mut cluster).await;
+    let dry_run = cluster.run("promote --dry-run").await;
+    assert!(dry_run.stderr.contains("only cut off goes on acknowledging"), "{dry_run:?}");
+    assert_eq!(cluster.status().await.leaderless, SHARDS);
+    cluster.run("promote --accept-data-loss").await.text();
+    assert_ne!(cluster.name(), old_name);
+    known.verify(&cluster).await;
+    cluster.run("promote --accept-data-loss").await.fails(1, "no standby region");
+    cluster.run("max-age --confirm").await.text();
+    await_figures(&cluster, |it| it.replicas, &[SHARDS; 3]).await;
+
+    cluster.run("racks --standby a,b,c").await.text();
+    cluster.set_join(&cluster.addrs()[FAR]);
+    start(&mut cluster, 6..9).await;
+    await_far_copies(&cluster).await;
+    known.verify(&cluster).await;
+    cluster.run("put lobby key far").await.text();
+    cluster.run("racks --standby x,y").await.fails(1, "voters would be in both regions");
+    cluster.run("racks --standby x,y,z").await.text();
+    await_far_copies(&cluster).await;
+    let nodes = cluster.status().await.nodes;
+    assert!(
+        nodes[..3].iter().all(|it| it.leaders == 0)
+            && nodes[3..].iter().all(|it| it.replicas == SHARDS)
+    );
+    cluster.kill(FAR);
+    known.verify(&cluster).await;
+    assert_eq!(cluster.run("get lobby key").await.text().trim(), "far");
+}
+
+#[tokio::test]
+async fn regions_change_places_under_load_and_no_call_fails() {
+    let cluster = with_standby("").await;
+    let load = Load::start(&cluster, 200).await;
+    for (standby, home) in [("a,b,c", FAR), ("x,y,z", HOME)] {
+        cluster.run(&format!("racks --standby {standby}")).await.text();
+        eventually("it has moved", async || {
+            let status = cluster.status().await;
+            status.moving == 0
+                && status.nodes[home.clone()].iter().map(|it| it.leaders).sum::<u32>() == SHARDS
+        })
+        .await;
+        load.progress(5).await;
+    }
+    load.stop().await.verify(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_far_region_that_is_away_is_shown_as_behind_and_holds_up_nothing_but_a_purge() {
+    let mut cluster = with_standby("dead_after = '2s'").await;
+    FAR.for_each(|node| cluster.signal(node, Signal::STOP));
+    let load = Load::start(&cluster, 200).await;
+    eventually("the lag shows", async || {
+        let standby = cluster.status().await.standby.unwrap();
+        standby.lag_ms > 5000 && standby.shards_behind > 0
+    })
+    .await;
+    let mut behind = 0;
+    for node in HOME {
+        behind += cluster.metric(node, "flotilla_standbys_behind").await;
+    }
+    let status = cluster.status().await;
+    assert!(
+        behind > 0
+            && status.under_replicated == 0
+            && status.nodes.iter().all(|it| it.state == "active")
+    );
+    assert!(cluster.run("status").await.text().contains("no purge ends"));
+    assert!(cluster.http_get(0, "/stoppable").await.contains(" 200 "));
+    load.progress(5).await;
+    let known = load.stop().await;
+
+    FAR.for_each(|node| cluster.signal(node, Signal::CONT));
+    await_far_copies(&cluster).await;
+    lose_home_once_all_has_arrived(&mut cluster).await;
+    cluster.run("promote --accept-data-loss").await.text();
+    known.verify(&cluster).await;
+}
+
+#[tokio::test]
+async fn promote_refuses_a_copy_that_is_behind_until_its_shard_is_named() {
+    let mut cluster = with_standby("").await;
+    cluster.run("put lobby key kept").await.text();
+    cluster.run("purge --wait").await.text();
+    let shard = cluster.admin().locate("lobby".into()).await.unwrap().shard;
+    cluster.kill(FAR);
+    let client = cluster.client().await;
+    for key in 0..40 {
+        client
+            .put(
+                "lobby",
+                key.to_string(),
+                Vec::from_iter((0..100_000).map(|_| rand::random::<u8>())),
+            )
+            .await
+            .unwrap();
+    }
+    let is_recorded = |node| {
+        crate::recover::map_of(&cluster, node).lacks_far_copy(flotilla_types::ShardId(shard))
+    };
+    eventually("the map says so", async || is_recorded(0)).await;
+    // It takes a minute to catch up.
+    cluster.configure("memory = '256 MiB'\ncatch_up_rate = '64 KiB'");
+    FAR.for_each(|node| cluster.restart(node));
+    eventually("the far nodes know", async || {
+        FAR.into_iter().all(|node| {
+            crate::recover::map_of(&cluster, node).lacks_far_copy(flotilla_types::ShardId(shard))
+        })
+    })
+    .await;
+    cluster.kill(HOME);
+
+    let plan = cluster.run("promote --dry-run --json").await.json();
+    let gaps = plan["gaps"].as_array().unwrap();
+    assert!(gaps.iter().any(|it| it["shard"] == shard && it["why"] == "behind"), "{gaps:?}");
+    cluster.run("promote --accept-data-loss").await.fails(1, "add --accept-loss-of");
+    assert_eq!(cluster.status().await.leaderless, SHARDS);
+    let named =
+        String::from_iter(gaps.iter().map(|it| format!(" --accept-loss-of {}", it["shard"])));
+    cluster.run(&format!("promote --accept-data-loss{named}")).await.text();
+    assert_eq!(cluster.run("get lobby key").await.text().trim(), "kept");
+}
+
+#[tokio::test]
+async fn promote_refuses_shards_that_have_yet_to_get_a_far_copy() {
+    let mut cluster = found("catch_up_rate = '64 KiB'").await;
+    let client = cluster.client().await;
+    for key in 0..40 {
+        client
+            .put(
+                "lobby",
+                key.to_string(),
+                Vec::from_iter((0..100_000).map(|_| rand::random::<u8>())),
+            )
+            .await
+            .unwrap();
+    }
+    start(&mut cluster, 3..4).await;
+    eventually("it runs", async || cluster.status().await.nodes[3].up).await;
+    cluster.kill(HOME);
+    cluster.run("promote --accept-data-loss").await.fails(1, "add --accept-loss-of");
+}
+
+#[tokio::test]
+async fn far_copies_follow_a_restore_expiry_a_purge_and_a_rolling_upgrade_and_feeds_and_backups_go_on_after_a_promotion()
+ {
+    let (source, folder) =
+        (Cluster::start().await, tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
+    let path = |name: &str| folder.path().join(name).display().to_string();
+    source.run("put lobby restored yes").await.text();
+    source.run(&format!("backup {}", path("first"))).await.text();
+    drop(source);
+
+    let mut cluster = with_standby("").await;
+    cluster.run(&format!("restore {}", path("first"))).await.text();
+    let changes = format!("changes --once --json --cursor {}", path("cursor"));
+    assert!(cluster.run(&changes).await.text().contains("restored"));
+    cluster.run("max-age lobby brief 1s").await.text();
+    cluster.run("append lobby brief q7Zr-k2V-xW9m-Lp4").await.text();
+    eventually("it expires", async || {
+        !cluster.run("read lobby brief").await.text().contains("q7Zr")
+    })
+    .await;
+    cluster.run("purge --wait").await.text();
+    cluster.shell("! grep -rq q7Zr-k2V-xW9m-Lp4 node-[345]").await;
+
+    let load = Load::start(&cluster, 200).await;
+    for node in FAR.chain(HOME) {
+        cluster.stop(node).await;
+        cluster.set_successor(node, true);
+        cluster.restart(node);
+        cluster.await_whole().await;
+    }
+    cluster.run("upgrade --finalize").await.text();
+    let known = load.stop().await;
+    await_far_copies(&cluster).await;
+    lose_home_once_all_has_arrived(&mut cluster).await;
+    let promoted = cluster.run_successor_at(3, "promote --accept-data-loss").await;
+    cluster.set_name(promoted.printed_name());
+    known.verify(&cluster).await;
+    assert_eq!(cluster.run("get lobby restored").await.text().trim(), "yes");
+    assert!(!cluster.run("read lobby brief").await.text().contains("q7Zr"));
+    assert!(cluster.run(&changes).await.text().contains("reset"));
+    cluster.run(&format!("backup {}", path("second"))).await.text();
+}

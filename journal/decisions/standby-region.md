@@ -1,0 +1,50 @@
+# The standby region
+
+## The problem
+
+A cluster that lost its region had only its backups: hours to restore, and everything since the last one gone.
+Stretching the three voters, two near and one far, does not help. It loses its majority with the near region, and once one near node is down every write of that node's shards waits for the far link.
+
+## The options
+
+| Option | Why not, or why |
+|---|---|
+| A second cluster that follows the first one's feed | It needs its own catch-up, snapshots, retention and upgrades, and a second map to keep in step |
+| Five voters in three regions | Every write waits for a far link, the traffic doubles, and the proofs about three voters are open again |
+| **One learner of each shard in the far region, which is never promoted** | Chosen. Catch-up, snapshots, expiry, purges and the scrub are the ones that we have |
+
+## The rule
+
+Nothing at home may wait for the far region.
+
+- A standby never votes, even when it has the only other copy. It is added after a shard's voters have settled, so no move waits for it.
+- Far peers are left out of what a leader concludes about itself: the medians of its links, stalls, and the wait for a witness. Otherwise a bad far link looks like a sick leader.
+- An outage is judged for each region. A cut link is not the death of a third of the cluster, and must not stop repairs at home.
+- When a standby changes node, the old one stays until the new one is complete. The map names it as an earlier holder for that long, which is the lesson of [the rescue onto a leaving node](../bugs/rescued-onto-a-leaving-node.md).
+
+`promote` is `recover` with every home node lost, so it has that command's plan, gaps and guards. Between equal copies it prefers a voter's.
+
+The far side cannot know what it has missed. So leaders report a standby that is more than five seconds behind, the map records it until the lag is under one second, and `promote` refuses such shards unless told otherwise. A link that is cut whole stops the map as well: then only the operator knows for how long it was cut.
+
+Failing back has no mechanism of its own. The old home joins as the standby region, and the two then change roles by ordinary moves, which lose nothing.
+
+## Measured
+
+One run: nine home nodes and three far ones, 60 ms apart, with 40,000 nearly empty shards and `chat` at 500 requests a second. All twelve nodes, the load and the relay shared three cores of an overloaded machine.
+
+| What | Result |
+|---|---|
+| Making all 40,000 far copies | 14 s |
+| Catching up after a cut of about 13 s | 11 s |
+| From killing home to the first write after `promote` | 36 s |
+| Acknowledged writes lost | 8 of 1,699, the oldest from 24 ms before the cut |
+| Median write: no standby, with one, link cut, a home node dead | 4, 12, 10 and 10 ms, with no errors |
+
+The medians are well under the round trip, but that run cannot say what a standby costs, since the far nodes took their time from the same cores. In the simulator no write waits for the far link.
+
+## Limits
+
+- A far node that has rebooted waits for every home voter of a shard before it trusts its copy.
+- The scrub compares a standby only while it is complete.
+- No purge ends while the link is cut, since the far copy still has the data.
+- Standbys are shared by number and weight, not by size.
