@@ -58,7 +58,7 @@ The test is `writes_resume_though_only_a_leader_with_slow_reads_has_the_current_
 ## The only current state is damaged
 
 In seed 960014866 one replica was cut off at entry 96. The leader ran out of space at 185, and the other follower's data was damaged. Its WAL began at 151.
-The two that were left elected it, and the one that was behind became log-only, but nobody could fill its gap. Seed 77310027 told the same story, with entries 234 to 241.
+The two that were left elected it, and the one that was behind became log-only, but nobody could fill its gap. Seed 77310027 told the same story, with entries 234 to 241. So did 4000062710178: one replica was cut off, the next was log-only from entry 145, and the leader's data was damaged.
 
 Entries 97 to 150 were in no log in reach, and what they did was only in the damaged state. So no fix is possible while the third is away, if a committed entry needs what is damaged.
 A replica also stops for a bad block that no entry needs, if it has a leader to refill it, and stays stopped when that leader goes. It could then serve its other keys, which was not tried.

@@ -47,7 +47,7 @@ Four more had lost an assertion or a case, and have it again.
 
 ## Not traced
 
-- Simulator seeds 77001281 (not back on the fast path) and 4000062740116 (a stall beside slow reads) failed on `f9259670`, and 4000062710178 (a stall) on `3e2f565a`. The first two pass now, but only because they tell other stories.
+- Simulator seeds 77001281 (not back on the fast path) and 4000062740116 (a stall beside slow reads) failed on `f9259670`. They pass now, but only because they tell other stories. A third, 4000062710178, has since been traced to [a known stall](../bugs/writes-wait-for-a-catch-up.md#the-only-current-state-is-damaged).
 - `a_drain_does_not_take_silence_for_leading_nothing` and `a_leader_that_missed_a_raise_during_a_restore_expires_nothing` each failed once on an overloaded machine, and did not repeat.
 - The checker's `in-turn-snapshots` stalled for 7.0 and 8.9 s after a power cut, in two runs of two on a busy machine. It was not compared with 0.3. Its `recover-faults` does not know of names yet, so that data was not read back.
 - One run of giving up damage left two values in the files after a purge. It did not repeat, and they may only have been lost, and not removed.
