@@ -76,7 +76,7 @@ func (x TopRequest_Order) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TopRequest_Order.Descriptor instead.
 func (TopRequest_Order) EnumDescriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{10, 0}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{17, 0}
 }
 
 type DamageLoss_Kind int32
@@ -140,7 +140,7 @@ func (x DamageLoss_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DamageLoss_Kind.Descriptor instead.
 func (DamageLoss_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{17, 0}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{24, 0}
 }
 
 type ChangeNodesRequest_Action int32
@@ -195,7 +195,7 @@ func (x ChangeNodesRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeNodesRequest_Action.Descriptor instead.
 func (ChangeNodesRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{22, 0}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{29, 0}
 }
 
 type StatusRequest struct {
@@ -271,7 +271,11 @@ type ClusterStatus struct {
 	// Of this history. It comes before the `@` in the cluster's address. Empty until format 7 is in force.
 	Name string `protobuf:"bytes,140,opt,name=name,proto3" json:"name,omitempty"`
 	// What to give clients: the name, and a few of the nodes.
-	Address       string `protobuf:"bytes,141,opt,name=address,proto3" json:"address,omitempty"`
+	Address string `protobuf:"bytes,141,opt,name=address,proto3" json:"address,omitempty"`
+	// As in SetRacksRequest.
+	Ranks []*Racks `protobuf:"bytes,170,rep,name=ranks,proto3" json:"ranks,omitempty"`
+	// Unset if there is no standby region.
+	Standby       *Standby `protobuf:"bytes,171,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -432,6 +436,20 @@ func (x *ClusterStatus) GetAddress() string {
 	return ""
 }
 
+func (x *ClusterStatus) GetRanks() []*Racks {
+	if x != nil {
+		return x.Ranks
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetStandby() *Standby {
+	if x != nil {
+		return x.Standby
+	}
+	return nil
+}
+
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -497,6 +515,8 @@ type NodeStatus struct {
 	OtherName *string `protobuf:"bytes,160,opt,name=other_name,json=otherName,proto3,oneof" json:"other_name,omitempty"`
 	// Unset if it did not answer, or runs release 0.3.
 	Safeguards *Safeguards `protobuf:"bytes,150,opt,name=safeguards,proto3" json:"safeguards,omitempty"`
+	// Its share of replicas and leaders is in proportion to this.
+	Weight float64 `protobuf:"fixed64,170,opt,name=weight,proto3" json:"weight,omitempty"`
 	// It has reserved its stop or is making it, so no node that shares a shard with it is stoppable.
 	AboutToStop   bool `protobuf:"varint,151,opt,name=about_to_stop,json=aboutToStop,proto3" json:"about_to_stop,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -790,6 +810,13 @@ func (x *NodeStatus) GetSafeguards() *Safeguards {
 		return x.Safeguards
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetWeight() float64 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetAboutToStop() bool {
@@ -1087,6 +1114,457 @@ func (*ReleaseReply) Descriptor() ([]byte, []int) {
 	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
+type Racks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Racks) Reset() {
+	*x = Racks{}
+	mi := &file_flotilla_v1_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Racks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Racks) ProtoMessage() {}
+
+func (x *Racks) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Racks.ProtoReflect.Descriptor instead.
+func (*Racks) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Racks) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+type Standby struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Racks []string               `protobuf:"bytes,1,rep,name=racks,proto3" json:"racks,omitempty"`
+	// Shards whose copy there is missing, or is over 5 s behind. `flotilla promote` refuses them unless they are named.
+	ShardsBehind uint32 `protobuf:"varint,2,opt,name=shards_behind,json=shardsBehind,proto3" json:"shards_behind,omitempty"`
+	// The longest that any shard's copy there has been behind, as far as the leaders that answered have seen.
+	LagMs         uint64 `protobuf:"varint,3,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Standby) Reset() {
+	*x = Standby{}
+	mi := &file_flotilla_v1_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standby) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standby) ProtoMessage() {}
+
+func (x *Standby) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standby.ProtoReflect.Descriptor instead.
+func (*Standby) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Standby) GetRacks() []string {
+	if x != nil {
+		return x.Racks
+	}
+	return nil
+}
+
+func (x *Standby) GetShardsBehind() uint32 {
+	if x != nil {
+		return x.ShardsBehind
+	}
+	return 0
+}
+
+func (x *Standby) GetLagMs() uint64 {
+	if x != nil {
+		return x.LagMs
+	}
+	return 0
+}
+
+// What is unset stays as it is.
+type SetRacksRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A shard is led in the best rank in which it has a fit voter.
+	Ranks *SetRacksRequest_Ranks `protobuf:"bytes,1,opt,name=ranks,proto3" json:"ranks,omitempty"`
+	// The standby region. Its nodes have no voters, and each shard has one learner among them.
+	Standby *Racks `protobuf:"bytes,2,opt,name=standby,proto3" json:"standby,omitempty"`
+	// As in ChangeNodesRequest.
+	ChangeId      uint64 `protobuf:"fixed64,3,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetRacksRequest) Reset() {
+	*x = SetRacksRequest{}
+	mi := &file_flotilla_v1_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetRacksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetRacksRequest) ProtoMessage() {}
+
+func (x *SetRacksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetRacksRequest.ProtoReflect.Descriptor instead.
+func (*SetRacksRequest) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SetRacksRequest) GetRanks() *SetRacksRequest_Ranks {
+	if x != nil {
+		return x.Ranks
+	}
+	return nil
+}
+
+func (x *SetRacksRequest) GetStandby() *Racks {
+	if x != nil {
+		return x.Standby
+	}
+	return nil
+}
+
+func (x *SetRacksRequest) GetChangeId() uint64 {
+	if x != nil {
+		return x.ChangeId
+	}
+	return 0
+}
+
+type RebalanceRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only say what would be done. Otherwise the first round of moves is begun.
+	DryRun        bool `protobuf:"varint,1,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RebalanceRequest) Reset() {
+	*x = RebalanceRequest{}
+	mi := &file_flotilla_v1_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RebalanceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RebalanceRequest) ProtoMessage() {}
+
+func (x *RebalanceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RebalanceRequest.ProtoReflect.Descriptor instead.
+func (*RebalanceRequest) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RebalanceRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+// The whole plan, which may take several rounds.
+type RebalanceReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nodes []*NodeBalance         `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Moves []*PlannedMove         `protobuf:"bytes,2,rep,name=moves,proto3" json:"moves,omitempty"`
+	// The shards that keep their nodes, and get another preferred leader.
+	NewLeaders    uint32 `protobuf:"varint,3,opt,name=new_leaders,json=newLeaders,proto3" json:"new_leaders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RebalanceReply) Reset() {
+	*x = RebalanceReply{}
+	mi := &file_flotilla_v1_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RebalanceReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RebalanceReply) ProtoMessage() {}
+
+func (x *RebalanceReply) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RebalanceReply.ProtoReflect.Descriptor instead.
+func (*RebalanceReply) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RebalanceReply) GetNodes() []*NodeBalance {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *RebalanceReply) GetMoves() []*PlannedMove {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
+func (x *RebalanceReply) GetNewLeaders() uint32 {
+	if x != nil {
+		return x.NewLeaders
+	}
+	return 0
+}
+
+// The figures are of the map's targets and preferred leaders, so moves that are under way count as done.
+type NodeBalance struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Weight float64                `protobuf:"fixed64,2,opt,name=weight,proto3" json:"weight,omitempty"`
+	// Estimates of what its replicas take, before and after the plan.
+	Bytes        uint64 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	PlannedBytes uint64 `protobuf:"varint,4,opt,name=planned_bytes,json=plannedBytes,proto3" json:"planned_bytes,omitempty"`
+	// By weight, as far as racks and disks allow.
+	ShareBytes uint64 `protobuf:"varint,5,opt,name=share_bytes,json=shareBytes,proto3" json:"share_bytes,omitempty"`
+	// Requests a second, of the shards that it leads.
+	Load          uint64 `protobuf:"varint,6,opt,name=load,proto3" json:"load,omitempty"`
+	PlannedLoad   uint64 `protobuf:"varint,7,opt,name=planned_load,json=plannedLoad,proto3" json:"planned_load,omitempty"`
+	ShareLoad     uint64 `protobuf:"varint,8,opt,name=share_load,json=shareLoad,proto3" json:"share_load,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeBalance) Reset() {
+	*x = NodeBalance{}
+	mi := &file_flotilla_v1_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeBalance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeBalance) ProtoMessage() {}
+
+func (x *NodeBalance) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeBalance.ProtoReflect.Descriptor instead.
+func (*NodeBalance) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *NodeBalance) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *NodeBalance) GetWeight() float64 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
+func (x *NodeBalance) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *NodeBalance) GetPlannedBytes() uint64 {
+	if x != nil {
+		return x.PlannedBytes
+	}
+	return 0
+}
+
+func (x *NodeBalance) GetShareBytes() uint64 {
+	if x != nil {
+		return x.ShareBytes
+	}
+	return 0
+}
+
+func (x *NodeBalance) GetLoad() uint64 {
+	if x != nil {
+		return x.Load
+	}
+	return 0
+}
+
+func (x *NodeBalance) GetPlannedLoad() uint64 {
+	if x != nil {
+		return x.PlannedLoad
+	}
+	return 0
+}
+
+func (x *NodeBalance) GetShareLoad() uint64 {
+	if x != nil {
+		return x.ShareLoad
+	}
+	return 0
+}
+
+type PlannedMove struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Of one replica.
+	Bytes uint64 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// The nodes that lose a replica, and those that gain one.
+	From          []uint32 `protobuf:"varint,3,rep,packed,name=from,proto3" json:"from,omitempty"`
+	To            []uint32 `protobuf:"varint,4,rep,packed,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlannedMove) Reset() {
+	*x = PlannedMove{}
+	mi := &file_flotilla_v1_admin_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlannedMove) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlannedMove) ProtoMessage() {}
+
+func (x *PlannedMove) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_admin_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlannedMove.ProtoReflect.Descriptor instead.
+func (*PlannedMove) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *PlannedMove) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *PlannedMove) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *PlannedMove) GetFrom() []uint32 {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *PlannedMove) GetTo() []uint32 {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
 type FinalizeUpgradeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1095,7 +1573,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[8]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1585,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[8]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1598,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 type FinalizeUpgradeReply struct {
@@ -1133,7 +1611,7 @@ type FinalizeUpgradeReply struct {
 
 func (x *FinalizeUpgradeReply) Reset() {
 	*x = FinalizeUpgradeReply{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[9]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1623,7 @@ func (x *FinalizeUpgradeReply) String() string {
 func (*FinalizeUpgradeReply) ProtoMessage() {}
 
 func (x *FinalizeUpgradeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[9]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1636,7 @@ func (x *FinalizeUpgradeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeReply.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeReply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FinalizeUpgradeReply) GetFormat() uint32 {
@@ -1181,7 +1659,7 @@ type TopRequest struct {
 
 func (x *TopRequest) Reset() {
 	*x = TopRequest{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[10]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1671,7 @@ func (x *TopRequest) String() string {
 func (*TopRequest) ProtoMessage() {}
 
 func (x *TopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[10]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1684,7 @@ func (x *TopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopRequest.ProtoReflect.Descriptor instead.
 func (*TopRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TopRequest) GetOrder() TopRequest_Order {
@@ -1242,7 +1720,7 @@ type TopReply struct {
 
 func (x *TopReply) Reset() {
 	*x = TopReply{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[11]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1732,7 @@ func (x *TopReply) String() string {
 func (*TopReply) ProtoMessage() {}
 
 func (x *TopReply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[11]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1745,7 @@ func (x *TopReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopReply.ProtoReflect.Descriptor instead.
 func (*TopReply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TopReply) GetPartitions() []*PartitionLoad {
@@ -1300,7 +1778,7 @@ type PartitionLoad struct {
 
 func (x *PartitionLoad) Reset() {
 	*x = PartitionLoad{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[12]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1790,7 @@ func (x *PartitionLoad) String() string {
 func (*PartitionLoad) ProtoMessage() {}
 
 func (x *PartitionLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[12]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1803,7 @@ func (x *PartitionLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionLoad.ProtoReflect.Descriptor instead.
 func (*PartitionLoad) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PartitionLoad) GetPartition() []byte {
@@ -1380,7 +1858,7 @@ type PurgeRequest struct {
 
 func (x *PurgeRequest) Reset() {
 	*x = PurgeRequest{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[13]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1870,7 @@ func (x *PurgeRequest) String() string {
 func (*PurgeRequest) ProtoMessage() {}
 
 func (x *PurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[13]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1883,7 @@ func (x *PurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeRequest.ProtoReflect.Descriptor instead.
 func (*PurgeRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PurgeRequest) GetTickets() map[uint32]uint64 {
@@ -1428,7 +1906,7 @@ type PurgeReply struct {
 
 func (x *PurgeReply) Reset() {
 	*x = PurgeReply{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[14]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1918,7 @@ func (x *PurgeReply) String() string {
 func (*PurgeReply) ProtoMessage() {}
 
 func (x *PurgeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[14]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1931,7 @@ func (x *PurgeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeReply.ProtoReflect.Descriptor instead.
 func (*PurgeReply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PurgeReply) GetTickets() map[uint32]uint64 {
@@ -1489,7 +1967,7 @@ type GiveUpDamageRequest struct {
 
 func (x *GiveUpDamageRequest) Reset() {
 	*x = GiveUpDamageRequest{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[15]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1979,7 @@ func (x *GiveUpDamageRequest) String() string {
 func (*GiveUpDamageRequest) ProtoMessage() {}
 
 func (x *GiveUpDamageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[15]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1992,7 @@ func (x *GiveUpDamageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveUpDamageRequest.ProtoReflect.Descriptor instead.
 func (*GiveUpDamageRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GiveUpDamageRequest) GetCode() string {
@@ -1546,7 +2024,7 @@ type GiveUpDamageReply struct {
 
 func (x *GiveUpDamageReply) Reset() {
 	*x = GiveUpDamageReply{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[16]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +2036,7 @@ func (x *GiveUpDamageReply) String() string {
 func (*GiveUpDamageReply) ProtoMessage() {}
 
 func (x *GiveUpDamageReply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[16]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +2049,7 @@ func (x *GiveUpDamageReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveUpDamageReply.ProtoReflect.Descriptor instead.
 func (*GiveUpDamageReply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GiveUpDamageReply) GetPlaces() []string {
@@ -1621,7 +2099,7 @@ type DamageLoss struct {
 
 func (x *DamageLoss) Reset() {
 	*x = DamageLoss{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[17]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +2111,7 @@ func (x *DamageLoss) String() string {
 func (*DamageLoss) ProtoMessage() {}
 
 func (x *DamageLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[17]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +2124,7 @@ func (x *DamageLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DamageLoss.ProtoReflect.Descriptor instead.
 func (*DamageLoss) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DamageLoss) GetKind() DamageLoss_Kind {
@@ -1690,7 +2168,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[18]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +2180,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[18]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +2193,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Leadership) GetCapacitySixteenths() uint32 {
@@ -1753,7 +2231,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[19]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +2243,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[19]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +2256,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CatchUp) GetShardsLeft() uint64 {
@@ -1818,7 +2296,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[20]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +2308,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[20]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +2321,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LocateRequest) GetPartition() []byte {
@@ -1861,7 +2339,7 @@ type Location struct {
 	Term   uint64  `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	// The leader's voters, or without a leader the map's target.
 	Replicas []uint32 `protobuf:"varint,4,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
-	// Replicas that are being filled, and do not vote yet.
+	// Replicas that do not vote: those that are being filled, and any standby.
 	Learners      []uint32 `protobuf:"varint,5,rep,packed,name=learners,proto3" json:"learners,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1869,7 +2347,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[21]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +2359,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[21]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +2372,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Location) GetShard() uint32 {
@@ -1946,7 +2424,7 @@ type ChangeNodesRequest struct {
 
 func (x *ChangeNodesRequest) Reset() {
 	*x = ChangeNodesRequest{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[22]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1958,7 +2436,7 @@ func (x *ChangeNodesRequest) String() string {
 func (*ChangeNodesRequest) ProtoMessage() {}
 
 func (x *ChangeNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[22]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1971,7 +2449,7 @@ func (x *ChangeNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodesRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodesRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ChangeNodesRequest) GetAction() ChangeNodesRequest_Action {
@@ -2005,7 +2483,7 @@ type ChangeNodesReply struct {
 
 func (x *ChangeNodesReply) Reset() {
 	*x = ChangeNodesReply{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[23]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2495,7 @@ func (x *ChangeNodesReply) String() string {
 func (*ChangeNodesReply) ProtoMessage() {}
 
 func (x *ChangeNodesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[23]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2508,7 @@ func (x *ChangeNodesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodesReply.ProtoReflect.Descriptor instead.
 func (*ChangeNodesReply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ChangeNodesReply) GetMapVersion() uint64 {
@@ -2056,7 +2534,7 @@ type MaxAgeRule struct {
 
 func (x *MaxAgeRule) Reset() {
 	*x = MaxAgeRule{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[24]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2546,7 @@ func (x *MaxAgeRule) String() string {
 func (*MaxAgeRule) ProtoMessage() {}
 
 func (x *MaxAgeRule) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[24]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2559,7 @@ func (x *MaxAgeRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaxAgeRule.ProtoReflect.Descriptor instead.
 func (*MaxAgeRule) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *MaxAgeRule) GetPrefix() []byte {
@@ -2122,7 +2600,7 @@ type SetMaxAgesRequest struct {
 
 func (x *SetMaxAgesRequest) Reset() {
 	*x = SetMaxAgesRequest{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[25]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +2612,7 @@ func (x *SetMaxAgesRequest) String() string {
 func (*SetMaxAgesRequest) ProtoMessage() {}
 
 func (x *SetMaxAgesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[25]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2625,7 @@ func (x *SetMaxAgesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaxAgesRequest.ProtoReflect.Descriptor instead.
 func (*SetMaxAgesRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SetMaxAgesRequest) GetRules() []*MaxAgeRule {
@@ -2181,7 +2659,7 @@ type SetMaxAgesReply struct {
 
 func (x *SetMaxAgesReply) Reset() {
 	*x = SetMaxAgesReply{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[26]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2193,7 +2671,7 @@ func (x *SetMaxAgesReply) String() string {
 func (*SetMaxAgesReply) ProtoMessage() {}
 
 func (x *SetMaxAgesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[26]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2206,7 +2684,7 @@ func (x *SetMaxAgesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaxAgesReply.ProtoReflect.Descriptor instead.
 func (*SetMaxAgesReply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SetMaxAgesReply) GetMapVersion() uint64 {
@@ -2224,7 +2702,7 @@ type MaxAgesRequest struct {
 
 func (x *MaxAgesRequest) Reset() {
 	*x = MaxAgesRequest{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[27]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2714,7 @@ func (x *MaxAgesRequest) String() string {
 func (*MaxAgesRequest) ProtoMessage() {}
 
 func (x *MaxAgesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[27]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2727,7 @@ func (x *MaxAgesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaxAgesRequest.ProtoReflect.Descriptor instead.
 func (*MaxAgesRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 type MaxAgesReply struct {
@@ -2271,7 +2749,7 @@ type MaxAgesReply struct {
 
 func (x *MaxAgesReply) Reset() {
 	*x = MaxAgesReply{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[28]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2283,7 +2761,7 @@ func (x *MaxAgesReply) String() string {
 func (*MaxAgesReply) ProtoMessage() {}
 
 func (x *MaxAgesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[28]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2296,7 +2774,7 @@ func (x *MaxAgesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaxAgesReply.ProtoReflect.Descriptor instead.
 func (*MaxAgesReply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *MaxAgesReply) GetVersion() uint64 {
@@ -2341,12 +2819,57 @@ func (x *MaxAgesReply) GetProposed() []*MaxAgeRule {
 	return nil
 }
 
+type SetRacksRequest_Ranks struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The best first. Any other rack ranks after the last of these.
+	Racks         []*Racks `protobuf:"bytes,1,rep,name=racks,proto3" json:"racks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetRacksRequest_Ranks) Reset() {
+	*x = SetRacksRequest_Ranks{}
+	mi := &file_flotilla_v1_admin_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetRacksRequest_Ranks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetRacksRequest_Ranks) ProtoMessage() {}
+
+func (x *SetRacksRequest_Ranks) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_admin_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetRacksRequest_Ranks.ProtoReflect.Descriptor instead.
+func (*SetRacksRequest_Ranks) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{10, 0}
+}
+
+func (x *SetRacksRequest_Ranks) GetRacks() []*Racks {
+	if x != nil {
+		return x.Racks
+	}
+	return nil
+}
+
 var File_flotilla_v1_admin_proto protoreflect.FileDescriptor
 
 const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x17flotilla/v1/admin.proto\x12\vflotilla.v1\"\x0f\n" +
-	"\rStatusRequest\"\x80\x06\n" +
+	"\rStatusRequest\"\xdc\x06\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -2369,13 +2892,15 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\x06stalls\x18\x82\x01 \x03(\v2&.flotilla.v1.ClusterStatus.StallsEntryR\x06stalls\x12$\n" +
 	"\vheld_for_ms\x18\x96\x01 \x01(\x04H\x02R\theldForMs\x88\x01\x01\x12\x13\n" +
 	"\x04name\x18\x8c\x01 \x01(\tR\x04name\x12\x19\n" +
-	"\aaddress\x18\x8d\x01 \x01(\tR\aaddress\x1a9\n" +
+	"\aaddress\x18\x8d\x01 \x01(\tR\aaddress\x12)\n" +
+	"\x05ranks\x18\xaa\x01 \x03(\v2\x12.flotilla.v1.RacksR\x05ranks\x12/\n" +
+	"\astandby\x18\xab\x01 \x01(\v2\x14.flotilla.v1.StandbyR\astandby\x1a9\n" +
 	"\vStallsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B\x13\n" +
 	"\x11_directory_leaderB\x14\n" +
 	"\x12_purged_through_msB\x0e\n" +
-	"\f_held_for_ms\"\xd6\n" +
+	"\f_held_for_ms\"\xef\n" +
 	"\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
@@ -2427,7 +2952,8 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"other_name\x18\xa0\x01 \x01(\tH\x01R\totherName\x88\x01\x01\x128\n" +
 	"\n" +
 	"safeguards\x18\x96\x01 \x01(\v2\x17.flotilla.v1.SafeguardsR\n" +
-	"safeguards\x12#\n" +
+	"safeguards\x12\x17\n" +
+	"\x06weight\x18\xaa\x01 \x01(\x01R\x06weight\x12#\n" +
 	"\rabout_to_stop\x18\x97\x01 \x01(\bR\vaboutToStopB\x14\n" +
 	"\x12_purged_through_msB\r\n" +
 	"\v_other_name\"\xc4\x01\n" +
@@ -2450,7 +2976,42 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\x06ticket\x18\x01 \x01(\x04R\x06ticket\x12\x18\n" +
 	"\aabandon\x18\x02 \x01(\bR\aabandon\x12\x1b\n" +
 	"\tchange_id\x18\x03 \x01(\x06R\bchangeId\"\x0e\n" +
-	"\fReleaseReply\"\x18\n" +
+	"\fReleaseReply\"\x1d\n" +
+	"\x05Racks\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"[\n" +
+	"\aStandby\x12\x14\n" +
+	"\x05racks\x18\x01 \x03(\tR\x05racks\x12#\n" +
+	"\rshards_behind\x18\x02 \x01(\rR\fshardsBehind\x12\x15\n" +
+	"\x06lag_ms\x18\x03 \x01(\x04R\x05lagMs\"\xc9\x01\n" +
+	"\x0fSetRacksRequest\x128\n" +
+	"\x05ranks\x18\x01 \x01(\v2\".flotilla.v1.SetRacksRequest.RanksR\x05ranks\x12,\n" +
+	"\astandby\x18\x02 \x01(\v2\x12.flotilla.v1.RacksR\astandby\x12\x1b\n" +
+	"\tchange_id\x18\x03 \x01(\x06R\bchangeId\x1a1\n" +
+	"\x05Ranks\x12(\n" +
+	"\x05racks\x18\x01 \x03(\v2\x12.flotilla.v1.RacksR\x05racks\"+\n" +
+	"\x10RebalanceRequest\x12\x17\n" +
+	"\adry_run\x18\x01 \x01(\bR\x06dryRun\"\x91\x01\n" +
+	"\x0eRebalanceReply\x12.\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x18.flotilla.v1.NodeBalanceR\x05nodes\x12.\n" +
+	"\x05moves\x18\x02 \x03(\v2\x18.flotilla.v1.PlannedMoveR\x05moves\x12\x1f\n" +
+	"\vnew_leaders\x18\x03 \x01(\rR\n" +
+	"newLeaders\"\xe7\x01\n" +
+	"\vNodeBalance\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
+	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12#\n" +
+	"\rplanned_bytes\x18\x04 \x01(\x04R\fplannedBytes\x12\x1f\n" +
+	"\vshare_bytes\x18\x05 \x01(\x04R\n" +
+	"shareBytes\x12\x12\n" +
+	"\x04load\x18\x06 \x01(\x04R\x04load\x12!\n" +
+	"\fplanned_load\x18\a \x01(\x04R\vplannedLoad\x12\x1d\n" +
+	"\n" +
+	"share_load\x18\b \x01(\x04R\tshareLoad\"]\n" +
+	"\vPlannedMove\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x12\n" +
+	"\x04from\x18\x03 \x03(\rR\x04from\x12\x0e\n" +
+	"\x02to\x18\x04 \x03(\rR\x02to\"\x18\n" +
 	"\x16FinalizeUpgradeRequest\".\n" +
 	"\x14FinalizeUpgradeReply\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\"\xaa\x01\n" +
@@ -2582,7 +3143,7 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\vmap_version\x18\x04 \x01(\x04R\n" +
 	"mapVersion\x12 \n" +
 	"\vunconfirmed\x18\x05 \x01(\bR\vunconfirmed\x123\n" +
-	"\bproposed\x18\x06 \x03(\v2\x17.flotilla.v1.MaxAgeRuleR\bproposed2\xd2\x06\n" +
+	"\bproposed\x18\x06 \x03(\v2\x17.flotilla.v1.MaxAgeRuleR\bproposed2\xe4\a\n" +
 	"\x05Admin\x12@\n" +
 	"\x06Status\x12\x1a.flotilla.v1.StatusRequest\x1a\x1a.flotilla.v1.ClusterStatus\x12;\n" +
 	"\x06Locate\x12\x1a.flotilla.v1.LocateRequest\x1a\x15.flotilla.v1.Location\x12M\n" +
@@ -2596,7 +3157,9 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\x03Top\x12\x17.flotilla.v1.TopRequest\x1a\x15.flotilla.v1.TopReply\x12Y\n" +
 	"\x0fFinalizeUpgrade\x12#.flotilla.v1.FinalizeUpgradeRequest\x1a!.flotilla.v1.FinalizeUpgradeReply\x128\n" +
 	"\x04Hold\x12\x18.flotilla.v1.HoldRequest\x1a\x16.flotilla.v1.HoldReply\x12A\n" +
-	"\aRelease\x12\x1b.flotilla.v1.ReleaseRequest\x1a\x19.flotilla.v1.ReleaseReplyb\x06proto3"
+	"\aRelease\x12\x1b.flotilla.v1.ReleaseRequest\x1a\x19.flotilla.v1.ReleaseReply\x12G\n" +
+	"\tRebalance\x12\x1d.flotilla.v1.RebalanceRequest\x1a\x1b.flotilla.v1.RebalanceReply\x12G\n" +
+	"\bSetRacks\x12\x1c.flotilla.v1.SetRacksRequest\x1a\x1d.flotilla.v1.ChangeNodesReplyb\x06proto3"
 
 var (
 	file_flotilla_v1_admin_proto_rawDescOnce sync.Once
@@ -2611,7 +3174,7 @@ func file_flotilla_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_flotilla_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_flotilla_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_flotilla_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_flotilla_v1_admin_proto_goTypes = []any{
 	(TopRequest_Order)(0),          // 0: flotilla.v1.TopRequest.Order
 	(DamageLoss_Kind)(0),           // 1: flotilla.v1.DamageLoss.Kind
@@ -2624,80 +3187,99 @@ var file_flotilla_v1_admin_proto_goTypes = []any{
 	(*HoldReply)(nil),              // 8: flotilla.v1.HoldReply
 	(*ReleaseRequest)(nil),         // 9: flotilla.v1.ReleaseRequest
 	(*ReleaseReply)(nil),           // 10: flotilla.v1.ReleaseReply
-	(*FinalizeUpgradeRequest)(nil), // 11: flotilla.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeReply)(nil),   // 12: flotilla.v1.FinalizeUpgradeReply
-	(*TopRequest)(nil),             // 13: flotilla.v1.TopRequest
-	(*TopReply)(nil),               // 14: flotilla.v1.TopReply
-	(*PartitionLoad)(nil),          // 15: flotilla.v1.PartitionLoad
-	(*PurgeRequest)(nil),           // 16: flotilla.v1.PurgeRequest
-	(*PurgeReply)(nil),             // 17: flotilla.v1.PurgeReply
-	(*GiveUpDamageRequest)(nil),    // 18: flotilla.v1.GiveUpDamageRequest
-	(*GiveUpDamageReply)(nil),      // 19: flotilla.v1.GiveUpDamageReply
-	(*DamageLoss)(nil),             // 20: flotilla.v1.DamageLoss
-	(*Leadership)(nil),             // 21: flotilla.v1.Leadership
-	(*CatchUp)(nil),                // 22: flotilla.v1.CatchUp
-	(*LocateRequest)(nil),          // 23: flotilla.v1.LocateRequest
-	(*Location)(nil),               // 24: flotilla.v1.Location
-	(*ChangeNodesRequest)(nil),     // 25: flotilla.v1.ChangeNodesRequest
-	(*ChangeNodesReply)(nil),       // 26: flotilla.v1.ChangeNodesReply
-	(*MaxAgeRule)(nil),             // 27: flotilla.v1.MaxAgeRule
-	(*SetMaxAgesRequest)(nil),      // 28: flotilla.v1.SetMaxAgesRequest
-	(*SetMaxAgesReply)(nil),        // 29: flotilla.v1.SetMaxAgesReply
-	(*MaxAgesRequest)(nil),         // 30: flotilla.v1.MaxAgesRequest
-	(*MaxAgesReply)(nil),           // 31: flotilla.v1.MaxAgesReply
-	nil,                            // 32: flotilla.v1.ClusterStatus.StallsEntry
-	nil,                            // 33: flotilla.v1.PurgeRequest.TicketsEntry
-	nil,                            // 34: flotilla.v1.PurgeReply.TicketsEntry
-	nil,                            // 35: flotilla.v1.PurgeReply.WaitingForEntry
-	nil,                            // 36: flotilla.v1.Leadership.ChangesEntry
+	(*Racks)(nil),                  // 11: flotilla.v1.Racks
+	(*Standby)(nil),                // 12: flotilla.v1.Standby
+	(*SetRacksRequest)(nil),        // 13: flotilla.v1.SetRacksRequest
+	(*RebalanceRequest)(nil),       // 14: flotilla.v1.RebalanceRequest
+	(*RebalanceReply)(nil),         // 15: flotilla.v1.RebalanceReply
+	(*NodeBalance)(nil),            // 16: flotilla.v1.NodeBalance
+	(*PlannedMove)(nil),            // 17: flotilla.v1.PlannedMove
+	(*FinalizeUpgradeRequest)(nil), // 18: flotilla.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeReply)(nil),   // 19: flotilla.v1.FinalizeUpgradeReply
+	(*TopRequest)(nil),             // 20: flotilla.v1.TopRequest
+	(*TopReply)(nil),               // 21: flotilla.v1.TopReply
+	(*PartitionLoad)(nil),          // 22: flotilla.v1.PartitionLoad
+	(*PurgeRequest)(nil),           // 23: flotilla.v1.PurgeRequest
+	(*PurgeReply)(nil),             // 24: flotilla.v1.PurgeReply
+	(*GiveUpDamageRequest)(nil),    // 25: flotilla.v1.GiveUpDamageRequest
+	(*GiveUpDamageReply)(nil),      // 26: flotilla.v1.GiveUpDamageReply
+	(*DamageLoss)(nil),             // 27: flotilla.v1.DamageLoss
+	(*Leadership)(nil),             // 28: flotilla.v1.Leadership
+	(*CatchUp)(nil),                // 29: flotilla.v1.CatchUp
+	(*LocateRequest)(nil),          // 30: flotilla.v1.LocateRequest
+	(*Location)(nil),               // 31: flotilla.v1.Location
+	(*ChangeNodesRequest)(nil),     // 32: flotilla.v1.ChangeNodesRequest
+	(*ChangeNodesReply)(nil),       // 33: flotilla.v1.ChangeNodesReply
+	(*MaxAgeRule)(nil),             // 34: flotilla.v1.MaxAgeRule
+	(*SetMaxAgesRequest)(nil),      // 35: flotilla.v1.SetMaxAgesRequest
+	(*SetMaxAgesReply)(nil),        // 36: flotilla.v1.SetMaxAgesReply
+	(*MaxAgesRequest)(nil),         // 37: flotilla.v1.MaxAgesRequest
+	(*MaxAgesReply)(nil),           // 38: flotilla.v1.MaxAgesReply
+	nil,                            // 39: flotilla.v1.ClusterStatus.StallsEntry
+	(*SetRacksRequest_Ranks)(nil),  // 40: flotilla.v1.SetRacksRequest.Ranks
+	nil,                            // 41: flotilla.v1.PurgeRequest.TicketsEntry
+	nil,                            // 42: flotilla.v1.PurgeReply.TicketsEntry
+	nil,                            // 43: flotilla.v1.PurgeReply.WaitingForEntry
+	nil,                            // 44: flotilla.v1.Leadership.ChangesEntry
 }
 var file_flotilla_v1_admin_proto_depIdxs = []int32{
 	5,  // 0: flotilla.v1.ClusterStatus.nodes:type_name -> flotilla.v1.NodeStatus
-	32, // 1: flotilla.v1.ClusterStatus.stalls:type_name -> flotilla.v1.ClusterStatus.StallsEntry
-	22, // 2: flotilla.v1.NodeStatus.catch_up:type_name -> flotilla.v1.CatchUp
-	21, // 3: flotilla.v1.NodeStatus.leadership:type_name -> flotilla.v1.Leadership
-	6,  // 4: flotilla.v1.NodeStatus.safeguards:type_name -> flotilla.v1.Safeguards
-	0,  // 5: flotilla.v1.TopRequest.order:type_name -> flotilla.v1.TopRequest.Order
-	15, // 6: flotilla.v1.TopReply.partitions:type_name -> flotilla.v1.PartitionLoad
-	33, // 7: flotilla.v1.PurgeRequest.tickets:type_name -> flotilla.v1.PurgeRequest.TicketsEntry
-	34, // 8: flotilla.v1.PurgeReply.tickets:type_name -> flotilla.v1.PurgeReply.TicketsEntry
-	35, // 9: flotilla.v1.PurgeReply.waiting_for:type_name -> flotilla.v1.PurgeReply.WaitingForEntry
-	20, // 10: flotilla.v1.GiveUpDamageReply.losses:type_name -> flotilla.v1.DamageLoss
-	1,  // 11: flotilla.v1.DamageLoss.kind:type_name -> flotilla.v1.DamageLoss.Kind
-	36, // 12: flotilla.v1.Leadership.changes:type_name -> flotilla.v1.Leadership.ChangesEntry
-	2,  // 13: flotilla.v1.ChangeNodesRequest.action:type_name -> flotilla.v1.ChangeNodesRequest.Action
-	27, // 14: flotilla.v1.SetMaxAgesRequest.rules:type_name -> flotilla.v1.MaxAgeRule
-	27, // 15: flotilla.v1.MaxAgesReply.rules:type_name -> flotilla.v1.MaxAgeRule
-	27, // 16: flotilla.v1.MaxAgesReply.proposed:type_name -> flotilla.v1.MaxAgeRule
-	3,  // 17: flotilla.v1.Admin.Status:input_type -> flotilla.v1.StatusRequest
-	23, // 18: flotilla.v1.Admin.Locate:input_type -> flotilla.v1.LocateRequest
-	25, // 19: flotilla.v1.Admin.ChangeNodes:input_type -> flotilla.v1.ChangeNodesRequest
-	28, // 20: flotilla.v1.Admin.SetMaxAges:input_type -> flotilla.v1.SetMaxAgesRequest
-	28, // 21: flotilla.v1.Admin.ConfirmMaxAges:input_type -> flotilla.v1.SetMaxAgesRequest
-	30, // 22: flotilla.v1.Admin.MaxAges:input_type -> flotilla.v1.MaxAgesRequest
-	16, // 23: flotilla.v1.Admin.Purge:input_type -> flotilla.v1.PurgeRequest
-	18, // 24: flotilla.v1.Admin.GiveUpDamage:input_type -> flotilla.v1.GiveUpDamageRequest
-	13, // 25: flotilla.v1.Admin.Top:input_type -> flotilla.v1.TopRequest
-	11, // 26: flotilla.v1.Admin.FinalizeUpgrade:input_type -> flotilla.v1.FinalizeUpgradeRequest
-	7,  // 27: flotilla.v1.Admin.Hold:input_type -> flotilla.v1.HoldRequest
-	9,  // 28: flotilla.v1.Admin.Release:input_type -> flotilla.v1.ReleaseRequest
-	4,  // 29: flotilla.v1.Admin.Status:output_type -> flotilla.v1.ClusterStatus
-	24, // 30: flotilla.v1.Admin.Locate:output_type -> flotilla.v1.Location
-	26, // 31: flotilla.v1.Admin.ChangeNodes:output_type -> flotilla.v1.ChangeNodesReply
-	29, // 32: flotilla.v1.Admin.SetMaxAges:output_type -> flotilla.v1.SetMaxAgesReply
-	29, // 33: flotilla.v1.Admin.ConfirmMaxAges:output_type -> flotilla.v1.SetMaxAgesReply
-	31, // 34: flotilla.v1.Admin.MaxAges:output_type -> flotilla.v1.MaxAgesReply
-	17, // 35: flotilla.v1.Admin.Purge:output_type -> flotilla.v1.PurgeReply
-	19, // 36: flotilla.v1.Admin.GiveUpDamage:output_type -> flotilla.v1.GiveUpDamageReply
-	14, // 37: flotilla.v1.Admin.Top:output_type -> flotilla.v1.TopReply
-	12, // 38: flotilla.v1.Admin.FinalizeUpgrade:output_type -> flotilla.v1.FinalizeUpgradeReply
-	8,  // 39: flotilla.v1.Admin.Hold:output_type -> flotilla.v1.HoldReply
-	10, // 40: flotilla.v1.Admin.Release:output_type -> flotilla.v1.ReleaseReply
-	29, // [29:41] is the sub-list for method output_type
-	17, // [17:29] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	39, // 1: flotilla.v1.ClusterStatus.stalls:type_name -> flotilla.v1.ClusterStatus.StallsEntry
+	11, // 2: flotilla.v1.ClusterStatus.ranks:type_name -> flotilla.v1.Racks
+	12, // 3: flotilla.v1.ClusterStatus.standby:type_name -> flotilla.v1.Standby
+	29, // 4: flotilla.v1.NodeStatus.catch_up:type_name -> flotilla.v1.CatchUp
+	28, // 5: flotilla.v1.NodeStatus.leadership:type_name -> flotilla.v1.Leadership
+	6,  // 6: flotilla.v1.NodeStatus.safeguards:type_name -> flotilla.v1.Safeguards
+	40, // 7: flotilla.v1.SetRacksRequest.ranks:type_name -> flotilla.v1.SetRacksRequest.Ranks
+	11, // 8: flotilla.v1.SetRacksRequest.standby:type_name -> flotilla.v1.Racks
+	16, // 9: flotilla.v1.RebalanceReply.nodes:type_name -> flotilla.v1.NodeBalance
+	17, // 10: flotilla.v1.RebalanceReply.moves:type_name -> flotilla.v1.PlannedMove
+	0,  // 11: flotilla.v1.TopRequest.order:type_name -> flotilla.v1.TopRequest.Order
+	22, // 12: flotilla.v1.TopReply.partitions:type_name -> flotilla.v1.PartitionLoad
+	41, // 13: flotilla.v1.PurgeRequest.tickets:type_name -> flotilla.v1.PurgeRequest.TicketsEntry
+	42, // 14: flotilla.v1.PurgeReply.tickets:type_name -> flotilla.v1.PurgeReply.TicketsEntry
+	43, // 15: flotilla.v1.PurgeReply.waiting_for:type_name -> flotilla.v1.PurgeReply.WaitingForEntry
+	27, // 16: flotilla.v1.GiveUpDamageReply.losses:type_name -> flotilla.v1.DamageLoss
+	1,  // 17: flotilla.v1.DamageLoss.kind:type_name -> flotilla.v1.DamageLoss.Kind
+	44, // 18: flotilla.v1.Leadership.changes:type_name -> flotilla.v1.Leadership.ChangesEntry
+	2,  // 19: flotilla.v1.ChangeNodesRequest.action:type_name -> flotilla.v1.ChangeNodesRequest.Action
+	34, // 20: flotilla.v1.SetMaxAgesRequest.rules:type_name -> flotilla.v1.MaxAgeRule
+	34, // 21: flotilla.v1.MaxAgesReply.rules:type_name -> flotilla.v1.MaxAgeRule
+	34, // 22: flotilla.v1.MaxAgesReply.proposed:type_name -> flotilla.v1.MaxAgeRule
+	11, // 23: flotilla.v1.SetRacksRequest.Ranks.racks:type_name -> flotilla.v1.Racks
+	3,  // 24: flotilla.v1.Admin.Status:input_type -> flotilla.v1.StatusRequest
+	30, // 25: flotilla.v1.Admin.Locate:input_type -> flotilla.v1.LocateRequest
+	32, // 26: flotilla.v1.Admin.ChangeNodes:input_type -> flotilla.v1.ChangeNodesRequest
+	35, // 27: flotilla.v1.Admin.SetMaxAges:input_type -> flotilla.v1.SetMaxAgesRequest
+	35, // 28: flotilla.v1.Admin.ConfirmMaxAges:input_type -> flotilla.v1.SetMaxAgesRequest
+	37, // 29: flotilla.v1.Admin.MaxAges:input_type -> flotilla.v1.MaxAgesRequest
+	23, // 30: flotilla.v1.Admin.Purge:input_type -> flotilla.v1.PurgeRequest
+	25, // 31: flotilla.v1.Admin.GiveUpDamage:input_type -> flotilla.v1.GiveUpDamageRequest
+	20, // 32: flotilla.v1.Admin.Top:input_type -> flotilla.v1.TopRequest
+	18, // 33: flotilla.v1.Admin.FinalizeUpgrade:input_type -> flotilla.v1.FinalizeUpgradeRequest
+	7,  // 34: flotilla.v1.Admin.Hold:input_type -> flotilla.v1.HoldRequest
+	9,  // 35: flotilla.v1.Admin.Release:input_type -> flotilla.v1.ReleaseRequest
+	14, // 36: flotilla.v1.Admin.Rebalance:input_type -> flotilla.v1.RebalanceRequest
+	13, // 37: flotilla.v1.Admin.SetRacks:input_type -> flotilla.v1.SetRacksRequest
+	4,  // 38: flotilla.v1.Admin.Status:output_type -> flotilla.v1.ClusterStatus
+	31, // 39: flotilla.v1.Admin.Locate:output_type -> flotilla.v1.Location
+	33, // 40: flotilla.v1.Admin.ChangeNodes:output_type -> flotilla.v1.ChangeNodesReply
+	36, // 41: flotilla.v1.Admin.SetMaxAges:output_type -> flotilla.v1.SetMaxAgesReply
+	36, // 42: flotilla.v1.Admin.ConfirmMaxAges:output_type -> flotilla.v1.SetMaxAgesReply
+	38, // 43: flotilla.v1.Admin.MaxAges:output_type -> flotilla.v1.MaxAgesReply
+	24, // 44: flotilla.v1.Admin.Purge:output_type -> flotilla.v1.PurgeReply
+	26, // 45: flotilla.v1.Admin.GiveUpDamage:output_type -> flotilla.v1.GiveUpDamageReply
+	21, // 46: flotilla.v1.Admin.Top:output_type -> flotilla.v1.TopReply
+	19, // 47: flotilla.v1.Admin.FinalizeUpgrade:output_type -> flotilla.v1.FinalizeUpgradeReply
+	8,  // 48: flotilla.v1.Admin.Hold:output_type -> flotilla.v1.HoldReply
+	10, // 49: flotilla.v1.Admin.Release:output_type -> flotilla.v1.ReleaseReply
+	15, // 50: flotilla.v1.Admin.Rebalance:output_type -> flotilla.v1.RebalanceReply
+	33, // 51: flotilla.v1.Admin.SetRacks:output_type -> flotilla.v1.ChangeNodesReply
+	38, // [38:52] is the sub-list for method output_type
+	24, // [24:38] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_flotilla_v1_admin_proto_init() }
@@ -2708,18 +3290,18 @@ func file_flotilla_v1_admin_proto_init() {
 	file_flotilla_v1_admin_proto_msgTypes[1].OneofWrappers = []any{}
 	file_flotilla_v1_admin_proto_msgTypes[2].OneofWrappers = []any{}
 	file_flotilla_v1_admin_proto_msgTypes[5].OneofWrappers = []any{}
-	file_flotilla_v1_admin_proto_msgTypes[18].OneofWrappers = []any{}
-	file_flotilla_v1_admin_proto_msgTypes[19].OneofWrappers = []any{}
-	file_flotilla_v1_admin_proto_msgTypes[21].OneofWrappers = []any{}
-	file_flotilla_v1_admin_proto_msgTypes[24].OneofWrappers = []any{}
 	file_flotilla_v1_admin_proto_msgTypes[25].OneofWrappers = []any{}
+	file_flotilla_v1_admin_proto_msgTypes[26].OneofWrappers = []any{}
+	file_flotilla_v1_admin_proto_msgTypes[28].OneofWrappers = []any{}
+	file_flotilla_v1_admin_proto_msgTypes[31].OneofWrappers = []any{}
+	file_flotilla_v1_admin_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_flotilla_v1_admin_proto_rawDesc), len(file_flotilla_v1_admin_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   34,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

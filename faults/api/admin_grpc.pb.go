@@ -36,6 +36,8 @@ const (
 	Admin_FinalizeUpgrade_FullMethodName = "/flotilla.v1.Admin/FinalizeUpgrade"
 	Admin_Hold_FullMethodName            = "/flotilla.v1.Admin/Hold"
 	Admin_Release_FullMethodName         = "/flotilla.v1.Admin/Release"
+	Admin_Rebalance_FullMethodName       = "/flotilla.v1.Admin/Rebalance"
+	Admin_SetRacks_FullMethodName        = "/flotilla.v1.Admin/SetRacks"
 )
 
 // AdminClient is the client API for Admin service.
@@ -74,6 +76,11 @@ type AdminClient interface {
 	// Ends the hold. It is refused if any replica has moved since the ticket was given, or two of a shard's disks have
 	// been replaced. It needs the admin role.
 	Release(ctx context.Context, in *ReleaseRequest, opts ...grpc.CallOption) (*ReleaseReply, error)
+	// Measures every shard, and plans how to even out what the nodes store and serve. The cluster does that by itself
+	// too. It needs the admin role, format 7, and an answer from every node that holds replicas.
+	Rebalance(ctx context.Context, in *RebalanceRequest, opts ...grpc.CallOption) (*RebalanceReply, error)
+	// Says which racks should lead, and which are the standby region. `Status` shows the setting. It needs the admin role, and format 7.
+	SetRacks(ctx context.Context, in *SetRacksRequest, opts ...grpc.CallOption) (*ChangeNodesReply, error)
 }
 
 type adminClient struct {
@@ -204,6 +211,26 @@ func (c *adminClient) Release(ctx context.Context, in *ReleaseRequest, opts ...g
 	return out, nil
 }
 
+func (c *adminClient) Rebalance(ctx context.Context, in *RebalanceRequest, opts ...grpc.CallOption) (*RebalanceReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RebalanceReply)
+	err := c.cc.Invoke(ctx, Admin_Rebalance_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) SetRacks(ctx context.Context, in *SetRacksRequest, opts ...grpc.CallOption) (*ChangeNodesReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ChangeNodesReply)
+	err := c.cc.Invoke(ctx, Admin_SetRacks_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -240,6 +267,11 @@ type AdminServer interface {
 	// Ends the hold. It is refused if any replica has moved since the ticket was given, or two of a shard's disks have
 	// been replaced. It needs the admin role.
 	Release(context.Context, *ReleaseRequest) (*ReleaseReply, error)
+	// Measures every shard, and plans how to even out what the nodes store and serve. The cluster does that by itself
+	// too. It needs the admin role, format 7, and an answer from every node that holds replicas.
+	Rebalance(context.Context, *RebalanceRequest) (*RebalanceReply, error)
+	// Says which racks should lead, and which are the standby region. `Status` shows the setting. It needs the admin role, and format 7.
+	SetRacks(context.Context, *SetRacksRequest) (*ChangeNodesReply, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -285,6 +317,12 @@ func (UnimplementedAdminServer) Hold(context.Context, *HoldRequest) (*HoldReply,
 }
 func (UnimplementedAdminServer) Release(context.Context, *ReleaseRequest) (*ReleaseReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Release not implemented")
+}
+func (UnimplementedAdminServer) Rebalance(context.Context, *RebalanceRequest) (*RebalanceReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Rebalance not implemented")
+}
+func (UnimplementedAdminServer) SetRacks(context.Context, *SetRacksRequest) (*ChangeNodesReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetRacks not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -523,6 +561,42 @@ func _Admin_Release_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_Rebalance_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RebalanceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Rebalance(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Rebalance_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Rebalance(ctx, req.(*RebalanceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_SetRacks_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetRacksRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).SetRacks(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_SetRacks_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).SetRacks(ctx, req.(*SetRacksRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -577,6 +651,14 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Release",
 			Handler:    _Admin_Release_Handler,
+		},
+		{
+			MethodName: "Rebalance",
+			Handler:    _Admin_Rebalance_Handler,
+		},
+		{
+			MethodName: "SetRacks",
+			Handler:    _Admin_SetRacks_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
