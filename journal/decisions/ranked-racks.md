@@ -24,3 +24,7 @@ So the choice of leader now tells trouble from load. Trouble is whatever makes a
 - A node's even share of leaders was the number of shards over the number of nodes. With two of three racks leading, every near node would have seemed crowded, and none could have shed to another. It is now by weight, among the nodes of the same rank or better.
 
 Ranks move no replica. Forcing one into the best rank would overfill a small rack, and with three racks every shard has one there anyway.
+
+## Measured
+
+One run of the same shape, with 400 shards and `chat` at 500 requests a second, on a busy machine. The writes' p99 was 123 ms with no ranks, 7.5 ms with the near racks ranked first, and 7.7 ms with the far node drained. It had given up its last shard 3 s after the command.
