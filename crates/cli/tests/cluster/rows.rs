@@ -6,6 +6,7 @@ use std::time::Duration;
 use flotilla_proto::v1;
 use flotilla_proto::v1::store_client::StoreClient;
 use futures::future::join_all;
+use rustix::process::Signal;
 use tokio::time::{sleep, timeout};
 use tonic::transport::Channel;
 
@@ -119,4 +120,34 @@ async fn a_long_answer_is_fetched_by_a_call_of_its_own_and_seldom_read_twice() {
         assert!(stub.get(get("long")).await.unwrap().into_inner().value == value);
     }
     assert!(cluster.metric(entry, ON_STREAMS).await <= before + 1);
+}
+
+/// Later connections take the places of those that have left, and give their calls the same ids.
+#[tokio::test]
+async fn the_reply_to_a_caller_who_has_hung_up_reaches_no_later_one() {
+    let mut cluster = Cluster::with_config("suspect_after = '30s'").await;
+    let leader = cluster.leader_of("lobby").await;
+    let entry = (leader + 1) % 3;
+    cluster.run("put lobby secret theirs").await.text();
+    let get = async |mut stub: StoreClient<Channel>, key: &'static str| {
+        let get = v1::GetRequest { partition: "lobby".into(), key: key.into() };
+        stub.get(patiently(get)).await.unwrap().into_inner().found
+    };
+    let crowd = async |cluster: &Cluster| join_all((0..16).map(|_| stub(cluster, entry))).await;
+    eventually("calls are forwarded on a stream", async || {
+        join_all(crowd(&cluster).await.into_iter().map(|it| get(it, "none"))).await;
+        cluster.metric(entry, ON_STREAMS).await > 32
+    })
+    .await;
+
+    cluster.signal(leader, Signal::STOP);
+    let leaving = join_all(crowd(&cluster).await.into_iter().map(|it| get(it, "secret")));
+    assert!(timeout(Duration::from_millis(100), leaving).await.is_err());
+    sleep(Duration::from_millis(100)).await;
+    let later = join_all(crowd(&cluster).await.into_iter().map(|it| get(it, "none")));
+    let resume = async {
+        sleep(Duration::from_millis(100)).await;
+        cluster.signal(leader, Signal::CONT);
+    };
+    assert_eq!(tokio::join!(later, resume).0, [false; 16]);
 }
