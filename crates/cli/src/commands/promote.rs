@@ -26,7 +26,10 @@ pub async fn run(Args { lost, consent }: Args) -> anyhow::Result<()> {
             let time = humantime::format_duration(Duration::from_secs(time.as_secs() + 1));
             format!("The standby region has not heard from home for up to {time}")
         }
-        None => "The standby region has not heard from home since its nodes started".into(),
+        None => {
+            "A far node has not heard from home since it started, so it cannot say for how long"
+                .into()
+        }
     };
     say!(
         "{since}. A promotion loses every write that was acknowledged there and had not arrived by then. A home region \

@@ -252,3 +252,21 @@ async fn far_copies_follow_a_restore_expiry_a_purge_and_a_rolling_upgrade_and_fe
     assert!(cluster.run(&changes).await.text().contains("reset"));
     cluster.run(&format!("backup {}", path("second"))).await.text();
 }
+
+#[tokio::test]
+async fn promote_says_for_how_long_home_has_been_silent_though_far_nodes_hear_each_other() {
+    let mut cluster = with_standby("").await;
+    cluster.kill(HOME);
+    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+    let said = cluster.run("promote --dry-run").await.stderr;
+    let (_, time) = said.split_once("from home for up to ").expect(&said);
+    let time = humantime::parse_duration(time.split_once('.').unwrap().0).unwrap();
+    assert!(time.as_secs() >= 5, "{said}");
+
+    cluster.kill(FAR.start..FAR.start + 1);
+    cluster.restart(FAR.start);
+    eventually("it says that it cannot tell", async || {
+        cluster.run("promote --dry-run").await.stderr.contains("since it started")
+    })
+    .await;
+}

@@ -83,7 +83,8 @@ pub struct Recovery {
     pub unsaved: Unsaved,
     /// Shards that would lose more than their latest writes, and those that may.
     pub gaps: Gaps,
-    /// The longest that any node which is left had heard no neighbour, when the plan was first made.
+    /// The longest that any node which is left had not heard from home, when the plan was first made. `None` if one
+    /// has not since it started.
     pub alone_for: Option<Duration>,
 }
 
@@ -141,8 +142,7 @@ impl Recovery {
         let alone_for = survey
             .reports
             .values()
-            .filter_map(|it| it.alone_for_ms)
-            .max()
+            .try_fold(0, |longest, it| Some(it.alone_for_ms?.max(longest)))
             .map(Duration::from_millis);
         Ok(Recovery { alone_for, ..Recovery::look(dialer, (map, survey), lost, None).await? })
     }
