@@ -8,6 +8,7 @@ mod chain;
 mod digest;
 mod export;
 mod import;
+mod key;
 mod leaders;
 mod manifest;
 mod pace;
@@ -29,6 +30,7 @@ use flotilla_control::{Admin, AdminError};
 use flotilla_types::{ClusterId, Epoch, ShardId, Token, WallTime};
 use futures::stream::{self, StreamExt, TryStreamExt};
 pub use import::restore;
+pub use key::Key;
 pub use partition::{Moved, Partition, Positions, RestoredPartition};
 pub use place::Place;
 
@@ -127,6 +129,17 @@ pub enum Error {
     /// Waiting would not have helped.
     #[error("shard {0}: {1}")]
     Refused(ShardId, String),
+    #[error("cannot use {}, which must hold keys as `flotilla cert backup-key` or age-keygen prints them: {}", .0.display(), .1)]
+    KeyFile(std::path::PathBuf, std::io::Error),
+    #[error("the backup's {0} is encrypted. Name its key with --key-file")]
+    NeedsKey(String),
+    #[error("the backup's {0} was encrypted with another key, or its first bytes are damaged")]
+    OtherKey(String),
+    #[error(
+        "the backup's {0} is not encrypted. Leave --key-file out if it never was, and give an encrypted \
+         backup a place of its own"
+    )]
+    NotEncrypted(String),
     #[error("{0} is not empty. Give each backup a place of its own")]
     NotEmpty(String),
     #[error(

@@ -11,6 +11,8 @@
 //!
 //! The [digests](crate::digest) are one for each copy, of 32 bytes. Release 0.3 writes none, and ignores them.
 //!
+//! An [encrypted](crate::key) backup has the same contents. Release 0.3 finds it unreadable.
+//!
 //! Formats 3 and 4 have no increments and no compression. A copy ends with its hash, its file is
 //! `shard-N`, and a manifest ends with its copies.
 //!
@@ -25,6 +27,7 @@ use flotilla_types::{
     ClusterId, Epoch, MaxAgeRule, MaxAgeRules, ShardId, Token, TokenRange, WallTime,
 };
 
+use crate::key::{self, Unopened};
 use crate::place::Folder;
 use crate::{Digest, Error};
 
@@ -244,14 +247,32 @@ impl Receipt {
     }
 }
 
-/// With the digest of its bytes.
+/// A manifest or a receipt, as `folder` stores it.
+pub(crate) fn stored(folder: &Folder, plain: Vec<u8>) -> Result<Vec<u8>, Error> {
+    Ok(folder.key().map(|key| key.seal(&plain)).transpose()?.unwrap_or(plain))
+}
+
+/// With the digest of its plain bytes.
 async fn read<T>(
     folder: &Folder,
     file: &str,
     decode: fn(&mut Decoder, u8) -> Result<T, Malformed>,
 ) -> Result<Option<(T, Digest)>, Error> {
     let Some(bytes) = folder.read(file).await? else { return Ok(None) };
-    let damaged = || Error::Damaged(format!("{} is unreadable", folder.name(file)));
+    let name = folder.name(file);
+    let damaged = || Error::Damaged(format!("{name} is unreadable"));
+    let bytes = match (folder.key(), key::is_sealed(&bytes)) {
+        (None, false) => bytes,
+        (None, true) => return Err(Error::NeedsKey(name)),
+        (Some(_), false) if checked_contents(&bytes).is_some() => {
+            return Err(Error::NotEncrypted(name));
+        }
+        (Some(key), _) => match key.open(&bytes) {
+            Ok(plain) => plain.into(),
+            Err(Unopened::OtherKey) => return Err(Error::OtherKey(name)),
+            Err(Unopened::Damaged) => return Err(damaged()),
+        },
+    };
     match checked_contents(&bytes).and_then(<[u8]>::split_first).ok_or_else(damaged)? {
         (&format @ OLDEST_FORMAT..=FORMAT, fields) => {
             let decoded = decode(&mut Decoder(fields), format).map_err(|_| damaged())?;

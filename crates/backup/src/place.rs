@@ -19,7 +19,7 @@ use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 
 use crate::manifest::{MANIFEST, is_work_of_a_run};
-use crate::{Error, aside};
+use crate::{Error, Key, aside};
 
 /// S3 takes 10,000 parts, of at least 5 MiB.
 const PART_BYTES: usize = 16 << 20;
@@ -32,6 +32,7 @@ pub struct Place {
     /// As the user gave it.
     name: PathBuf,
     is_local: bool,
+    key: Option<Arc<Key>>,
 }
 
 /// The part of a place that holds the base, or one increment.
@@ -78,7 +79,12 @@ impl Place {
                 }
             };
         let root = root.map_err(object_store::Error::from)?;
-        Ok(Place { store, root, name: name.into(), is_local })
+        Ok(Place { store, root, name: name.into(), is_local, key: None })
+    }
+
+    /// All that is written is then encrypted, and all that is read must be.
+    pub fn with_key(self, key: Option<Key>) -> Place {
+        Place { key: key.map(Arc::new), ..self }
     }
 
     pub(crate) fn folder(&self, increment: u32) -> Folder {
@@ -212,6 +218,10 @@ impl Folder {
             0 => file.into(),
             number => format!("increment-{number}/{file}"),
         }
+    }
+
+    pub fn key(&self) -> Option<Arc<Key>> {
+        self.place.key.clone()
     }
 
     fn path(&self, file: &str) -> Path {

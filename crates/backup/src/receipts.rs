@@ -12,7 +12,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-use crate::manifest::{MANIFEST, Manifest, RECEIPT, Receipt, ShardCopy, is_work_of_a_run};
+use crate::manifest::{MANIFEST, Manifest, RECEIPT, Receipt, ShardCopy, is_work_of_a_run, stored};
 use crate::place::{Folder, Lock};
 use crate::{Error, Warning};
 
@@ -59,7 +59,7 @@ impl<'a> Receipts<'a> {
                 let receipt = self.unsaved.replace(self.blank.clone());
                 if !receipt.copies.is_empty() {
                     let file = format!("{RECEIPT}{:016x}-{serial}", self.run);
-                    self.folder.write(&file, receipt.encode()).await?;
+                    self.folder.write(&file, stored(self.folder, receipt.encode())?).await?;
                 }
                 if is_last {
                     break;
@@ -148,7 +148,7 @@ pub fn manifest(
 /// Writes the manifest, unless another run has. Then it removes what the one that was written does not need.
 pub async fn complete(folder: &Folder, manifest: &Manifest, lock: &Lock) -> Result<(), Error> {
     manifest.check_readable()?;
-    folder.write_first(MANIFEST, manifest.encode(), lock).await?;
+    folder.write_first(MANIFEST, stored(folder, manifest.encode())?, lock).await?;
     let written = Manifest::read(folder).await?.ok_or(Error::Incomplete)?;
     let needed: HashSet<_> =
         (0..).zip(&written.copies).map(|(shard, it)| it.file(ShardId(shard))).collect();

@@ -1,5 +1,7 @@
 //! Writes and reads one shard's file. Both check each chunk as a restore will, on a thread of the pool.
 
+use std::sync::Arc;
+
 use bytes::{Buf, Bytes, BytesMut};
 use flotilla_shard::{MAX_CHUNK_BYTES, check_chunk};
 use flotilla_types::codec::Malformed;
@@ -11,7 +13,7 @@ use xxhash_rust::xxh3::Xxh3;
 use crate::digest::Digester;
 use crate::manifest::{ShardCopy, Summary};
 use crate::place::Folder;
-use crate::{Digest, Error, aside};
+use crate::{Digest, Error, Key, aside};
 
 const COMPRESSION_LEVEL: i32 = 1;
 const LENGTH_BYTES: usize = size_of::<u32>();
@@ -38,19 +40,30 @@ impl Tally {
 pub struct FileWriter {
     name: String,
     out: BufWriter,
+    key: Option<Arc<Key>>,
     tally: Tally,
 }
 
 impl FileWriter {
     pub fn new(folder: &Folder, file: &str) -> FileWriter {
-        FileWriter { name: folder.name(file), out: folder.writer(file), tally: Tally::default() }
+        FileWriter {
+            name: folder.name(file),
+            out: folder.writer(file),
+            key: folder.key(),
+            tally: Tally::default(),
+        }
     }
 
     pub async fn push(&mut self, chunk: Bytes) -> Result<(), Error> {
-        let number = self.tally.summary.chunks;
+        let (number, key) = (self.tally.summary.chunks, self.key.clone());
         let compress = move || {
             check_chunk(&chunk, number)?;
-            Ok(zstd::bulk::compress(&chunk, COMPRESSION_LEVEL).map(|it| (Digest::of(&it), it)))
+            let frame =
+                zstd::bulk::compress(&chunk, COMPRESSION_LEVEL).and_then(|frame| match key {
+                    Some(key) => key.seal(&frame),
+                    None => Ok(frame),
+                });
+            Ok(frame.map(|it| (Digest::of(&it), it)))
         };
         let (digest, frame) = aside(compress).await.map_err(|it| holds(&self.name, it))??;
         self.tally.add(&frame, digest);
@@ -130,8 +143,12 @@ impl FileReader {
     pub async fn next_chunk(&mut self) -> Result<Option<Bytes>, Error> {
         let number = self.tally.summary.chunks;
         let Some(frame) = self.next_frame().await? else { return Ok(None) };
-        let is_compressed = self.copy.is_compressed();
+        let (is_compressed, key) = (self.copy.is_compressed(), self.folder.key());
         let open = move || {
+            let frame = match key.map(|key| key.open(&frame)) {
+                Some(plain) => plain.or(Err(Malformed("a chunk that cannot be decrypted")))?.into(),
+                None => frame,
+            };
             let chunk = match is_compressed.then(|| zstd::bulk::decompress(&frame, MAX_CHUNK_BYTES))
             {
                 Some(chunk) => chunk.or(Err(Malformed("a chunk cannot be decompressed")))?.into(),

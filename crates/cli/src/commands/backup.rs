@@ -35,6 +35,10 @@ pub struct Common {
     #[arg(value_name = "DIR|URL", value_parser = parse_path)]
     place: PathBuf,
 
+    /// The backup is encrypted with the key in this file, which `flotilla cert backup-key` makes
+    #[arg(long, value_name = "FILE", value_parser = parse_path)]
+    key_file: Option<PathBuf>,
+
     /// The most that this process copies in a second, before compression
     #[arg(long, default_value = "64MiB", value_name = "SIZE", value_parser = parse_rate)]
     rate: ByteSize,
@@ -104,7 +108,7 @@ pub struct RestoreArgs {
 pub async fn backup(Args { incremental, slice, digest, common }: Args) -> anyhow::Result<()> {
     // Only their owner may read a backup's files.
     rustix::process::umask(Mode::RWXG | Mode::RWXO);
-    let (place, progress) = (Place::new(&common.place)?, show_progress());
+    let (place, progress) = (common.place()?, show_progress());
     let scope = Scope { is_incremental: incremental, slice: slice.unwrap_or(Slice::WHOLE), digest };
     let report = flotilla_backup::back_up(&place, scope, &common.settings(&progress)).await?;
     drop(progress);
@@ -113,7 +117,7 @@ pub async fn backup(Args { incremental, slice, digest, common }: Args) -> anyhow
 
 pub async fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     let RestoreArgs { verify_only, increment, epoch, ref common, .. } = args;
-    let chain = Chain::open(&Place::new(&common.place)?, increment).await?;
+    let chain = Chain::open(&common.place()?, increment).await?;
     args.digest.map_or(Ok(()), |digest| chain.require(digest))?;
     if let Some(name) = &args.partition {
         return restore_partition(&chain, name.as_bytes(), &args).await;
@@ -210,6 +214,11 @@ impl MapFile<'_> {
 }
 
 impl Common {
+    fn place(&self) -> Result<Place, Error> {
+        let key = self.key_file.as_deref().map(flotilla_backup::Key::load).transpose()?;
+        Ok(Place::new(&self.place)?.with_key(key))
+    }
+
     fn settings<'a>(&'a self, progress: &'a dyn Fn(Progress)) -> Settings<'a> {
         let client = self.client.client_options();
         let (bytes_per_s, warn) = (self.rate.as_u64(), &|it| say!("warning: {it}"));

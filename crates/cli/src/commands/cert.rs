@@ -49,6 +49,8 @@ pub enum Command {
     },
     /// Print a new token for a user. Only its hash is kept
     Token(UserArgs),
+    /// Print a new key for `backup --key-file`. Nothing keeps a copy, and a backup cannot be restored without it
+    BackupKey,
     /// Remove a user, and so shut out all of its tokens and certificates
     Revoke {
         name: String,
@@ -103,6 +105,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             let (certificate, key) = client_files(dir, name);
             say!("use --tls-cert {} --tls-key {}", certificate.display(), key.display());
         }
+        Command::BackupKey => println!("{}", flotilla_backup::Key::generate()),
         Command::Token(user) => println!("{}", user.enrol(User::add_token)?.reveal()),
         Command::Revoke { name, home: Home { dir } } => {
             let unknown = || Failure::NotFound("there is no such user".into());

@@ -1,0 +1,72 @@
+//! A backup under a key shows nothing without it, and restores as any other with it.
+
+use std::fs;
+
+use crate::backup::{files_named, new_cluster, new_directory, noise};
+use crate::harness::{read_all, run};
+
+#[tokio::test]
+async fn an_encrypted_backup_shows_no_text_and_restores_only_with_one_of_its_keys() {
+    let (parent, directory) = new_directory();
+    let (old, new) = tokio::join!(new_cluster(1, 4), new_cluster(1, 4));
+    let [first, second, wrong, both] =
+        ["first", "second", "wrong", "both"].map(|it| parent.path().join(it));
+    for file in [&first, &second, &wrong] {
+        fs::write(file, run("cert backup-key").await.text()).unwrap();
+    }
+    fs::write(&both, [&first, &second].map(|it| fs::read(it).unwrap()).concat()).unwrap();
+    let with = |command: &str, key: &std::path::Path| {
+        format!("{command} {} --key-file {}", directory.display(), key.display())
+    };
+    let without = |command: &str| format!("{command} {}", directory.display());
+
+    // Compression would leave these as they are.
+    let (client, secret) = (old.client().await, noise(3000));
+    old.run("max-age --prefix mergers/ 30days").await.text();
+    client.append("room", "messages", secret.clone()).await.unwrap();
+    old.run(&with("backup --slice 1/2", &both)).await.text();
+    old.run(&without("backup --slice 2/2")).await.fails(1, "is encrypted");
+    old.run(&with("backup --slice 2/2", &wrong)).await.fails(1, "another key");
+    old.run(&with("backup --slice 2/2", &both)).await.text();
+    client.append("room", "messages", secret.clone()).await.unwrap();
+    old.run(&without("backup --incremental")).await.fails(1, "is encrypted");
+    let digest =
+        old.run(&with("backup --incremental --json", &both)).await.json()["digest"].clone();
+    for file in
+        [directory.clone(), directory.join("increment-1")].iter().flat_map(|it| files_named(it, ""))
+    {
+        let bytes = if file.is_dir() { continue } else { fs::read(&file).unwrap() };
+        let shows = |text: &[u8]| bytes.windows(text.len()).any(|it| it == text);
+        assert!(!shows(&secret[100..116]) && !shows(b"mergers/"), "{file:?}");
+    }
+
+    new.run(&without("restore")).await.fails(1, "--key-file");
+    new.run(&with("restore", &wrong)).await.fails(1, "another key");
+    new.run(&with("restore", &parent.path().join("absent"))).await.fails(1, "absent");
+    let restore = format!("restore --digest {}", digest.as_str().unwrap());
+    new.run(&with(&restore, &second)).await.text();
+    assert_eq!(read_all(&new.client().await, "room").await, read_all(&client, "room").await);
+    let room = old.run(&with("restore --partition room --as copy --json", &first)).await.json();
+    assert_eq!(room["records"], 2);
+
+    let largest = files_named(&directory, "shard")
+        .into_iter()
+        .max_by_key(|it| it.metadata().unwrap().len())
+        .unwrap();
+    let mut bytes = fs::read(&largest).unwrap();
+    *bytes.iter_mut().nth_back(100).unwrap() ^= 1;
+    fs::write(&largest, bytes).unwrap();
+    run(&with("restore --verify-only", &first)).await.fails(1, "cannot be decrypted");
+}
+
+#[tokio::test]
+async fn a_key_takes_no_plain_backup_for_an_encrypted_one() {
+    let ((parent, directory), cluster) = (new_directory(), new_cluster(1, 1).await);
+    let key = parent.path().join("key");
+    fs::write(&key, run("cert backup-key").await.text()).unwrap();
+    cluster.run(&format!("backup {}", directory.display())).await.text();
+    for command in ["backup --incremental", "restore --verify-only"] {
+        let line = format!("{command} {} --key-file {}", directory.display(), key.display());
+        cluster.run(&line).await.fails(1, "is not encrypted");
+    }
+}
