@@ -38,10 +38,12 @@ final class Channel {
 
     @Override
     public boolean cancel(boolean mayInterruptIfRunning) {
+      // First, or the outcome of the abort could complete it instead.
+      boolean isCancelled = super.cancel(mayInterruptIfRunning);
       if (calls.get(id) == this) {
         Native.abort(handle, id);
       }
-      return super.cancel(mayInterruptIfRunning);
+      return isCancelled;
     }
 
     int id() {

@@ -88,6 +88,12 @@ class FailuresTest extends WithCluster {
   }
 
   @Test
+  void aCallThatIsUnderWayIsAlwaysCancelled() throws Exception {
+    cluster.pause(cluster.pids());
+    assertTrue(IntStream.range(0, 20_000).allMatch(at -> client.get("cancel", "k").cancel(false)));
+  }
+
+  @Test
   void connectingFailsWithTheAddressOrWithWhatIsWrongWithIt() throws Exception {
     cluster.pause(cluster.pids());
     Future<Client> silent = Client.connect(cluster.address(), new Options().timeout(Duration.ofMillis(300)));
