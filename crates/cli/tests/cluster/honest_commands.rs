@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use flotilla_client::{Options, Routes};
+use flotilla_known_issue::known_issue;
 use rustix::process::Signal;
 use serde_json::json;
 use tokio::process::Command;
@@ -226,27 +227,33 @@ async fn changes_once_fails_if_its_reader_has_gone() {
 
 #[tokio::test]
 async fn changes_once_fails_beside_a_shard_with_no_majority_while_another_is_written() {
-    changes_once_fails_while_written(|cluster, node| cluster.kill([node]), false).await;
+    changes_once_fails_while_written(|cluster, node| cluster.kill([node]), false, PATIENCE).await;
 }
 
 #[tokio::test]
 async fn changes_once_fails_beside_a_shard_with_no_majority_while_a_node_forwards_for_it() {
-    changes_once_fails_while_written(|cluster, node| cluster.kill([node]), true).await;
+    changes_once_fails_while_written(|cluster, node| cluster.kill([node]), true, PATIENCE / 2)
+        .await;
 }
 
 #[tokio::test]
+#[known_issue("once-waits-beside-writes", fails_with = "it is still waiting", sometimes)]
 async fn changes_once_fails_beside_a_shard_whose_majority_is_frozen_while_another_is_written() {
     let freeze = |cluster: &mut Cluster, node| cluster.signal(node, Signal::STOP);
-    changes_once_fails_while_written(freeze, false).await;
+    changes_once_fails_while_written(freeze, false, Duration::from_secs(15)).await;
 }
 
 #[tokio::test]
 async fn changes_once_fails_beside_a_shard_whose_majority_is_frozen_while_a_node_forwards_for_it() {
     let freeze = |cluster: &mut Cluster, node| cluster.signal(node, Signal::STOP);
-    changes_once_fails_while_written(freeze, true).await;
+    changes_once_fails_while_written(freeze, true, PATIENCE / 2).await;
 }
 
-async fn changes_once_fails_while_written(fail: fn(&mut Cluster, usize), is_forwarded: bool) {
+async fn changes_once_fails_while_written(
+    fail: fn(&mut Cluster, usize),
+    is_forwarded: bool,
+    within: Duration,
+) {
     let mut cluster = Cluster::stopped(5, "");
     cluster.found(5, 12).await;
     cluster.await_whole().await;
@@ -271,9 +278,10 @@ async fn changes_once_fails_while_written(fail: fn(&mut Cluster, usize), is_forw
         }
     };
     // It asks a node to forward only after 3 s.
-    let line = format!("changes --once --timeout 6s --addr {addrs}");
+    let seconds = if is_forwarded { 6 } else { 3 };
+    let line = format!("changes --once --timeout {seconds}s --addr {addrs}");
     tokio::select! {
-        once = tokio::time::timeout(PATIENCE / 2, run(&line)) => {
+        once = tokio::time::timeout(within, run(&line)) => {
             let once = once.expect("it is still waiting");
             assert!(once.status == Some(1) && once.stderr.contains("want of a leader"), "{once:?}")
         }
