@@ -190,6 +190,33 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Peers in the shapes](decisions/peers-in-the-shapes.md) | One generator drives Cassandra and JetStream from our workload files | |
 | [Release 0.3 in each shape](runs/baseline-of-the-shapes.md) | None: the baseline, the rooflines and where the time goes | |
 | [First attacks on format 7](runs/first-attacks-on-format-7.md) | None: what independent tests found, and what came of each find | |
+| [Alerts instead of padding](decisions/alerts-instead-of-padding.md) | A link's reader is woken without padding | |
+| [Bookkeeping that does not grow with the store](decisions/bookkeeping.md) | Allocation, planning and the manifest no longer visit the whole store | |
+| [Calls as rows](decisions/calls-as-rows.md) | One task owns a thread's connections, and a plain call is a row in a table | |
+| [Consumer groups](decisions/consumer-groups.md) | Groups are guarded writes in the node that serves them | |
+| [A crowd waits in the backlog](decisions/crowds-wait-in-the-backlog.md) | New connections come through a window, and TLS sessions are not resumed | |
+| [A read encodes a log's records as it finds them](decisions/encoded-pages.md) | A read encodes a log's records as it finds them | |
+| [Encrypted backups](decisions/encrypted-backups.md) | Each frame is a file in age's format | |
+| [Forwarding on one stream to each leader](decisions/forwarding-on-a-stream.md) | Small unary calls share a stream to their leader | |
+| [The JVM client binds the Rust client too](decisions/jvm-client.md) | JNI with arrays of bytes, on the runner that Node's addon has | |
+| [Landmarks, windows and catalogues](decisions/landmarks.md) | Runs know their positions, and each scan has its own window | |
+| [Refused calls wait in line, oldest first](decisions/lines-by-age.md) | Refused calls wait in line, oldest first | |
+| [Resting later, and why nodes still do not](decisions/pacing.md) | The old rule for resting stays | |
+| [Placement follows size, load and weight](decisions/placement-by-size.md) | Placement follows size, load and weight | |
+| [A short way for plain writes](decisions/plain-writes.md) | A second parser, and no second way to apply | |
+| [Ranked racks](decisions/ranked-racks.md) | Leaders live in the racks that are ranked first | |
+| [Rationed syncs](decisions/rationed-syncs.md) | A limit on syncs that spares a lone writer | |
+| [Reboots without a person](decisions/reboots-without-a-person.md) | A node may vouch for itself, by a record that is kept off its disk | |
+| [Removals cost nothing later](decisions/removals.md) | Marks and deleted keys are indexed or remembered | |
+| [One repair budget for each node, and moves that wait their turn](decisions/repair-budget.md) | One budget for each node, and moves wait their turn | |
+| [Replies share packets by rounds, and are not kept back](decisions/replies-share-packets.md) | None: keeping replies back gained nothing over rounds | |
+| [Stops that take turns](decisions/reserved-stops.md) | A stop is reserved by the flag that a retiring node raises | |
+| [A resync is a list, and visits only the exceptions](decisions/resync-by-lists.md) | A resync visits only the exceptions | |
+| [Sealed history: a log's old records are written once](decisions/sealed-history.md) | A log's full packs are written once as compressed chunks, and only pointers are merged | |
+| [Restoring in slices](decisions/sliced-restores.md) | A slice loads its own shards, and claims them all | |
+| [The standby region](decisions/standby-region.md) | A far learner for each shard, inside the same cluster | |
+| [What hundreds of clients cost, at both ends](decisions/thrifty-clients.md) | A full node asks its clients to gather calls, and idle links are pinged seldom | |
+| [Failures at the peak, on four small nodes](runs/the-peak-on-one-machine.md) | None: measured | |
 
 [bugs/](bugs/README.md) lists the bugs that lost data, gave a wrong answer or hung, with how each was found and the test that guards it.
 [runs/](runs) has long runs and independent checks. [suspicions.md](bugs/suspicions.md) lists what reviews suspected, and what came of each.
