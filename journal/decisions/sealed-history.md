@@ -53,7 +53,7 @@ An extent is free when its last `Arc` is dropped. That one rule makes snapshots,
 | **Holds for each run, on pages** | Chosen. A compaction knows exactly what its output names. The manifest has about 90 bytes for each MiB, as it had for a segment |
 
 The price is the *stray*: a run that is clipped, or loses a range, holds pages that it no longer names. That would be harmless but for purges, which date what they find clean. Dating a whole hold would have let a stray with an erased record be freed later with a new date, and never be wiped.
-So a run knows that it may have strays, a purge counts its pointers first, and `Holds::redate` asserts it. The planted bug `engine-forgets-stray-chunks` shows that the histories catch the mistake.
+So a run knows that it may have strays, a purge counts its pointers first, and `Holds::redate` asserts it. The planted bug `engine-forgets-stray-chunks` makes that mistake.
 
 ## Pages of their own
 
@@ -80,7 +80,10 @@ Sealing in the usual tiers is not enough. A quiet room fills a chunk only over h
 | **The share from what the last such merge yielded** | Chosen. Growth of the chunks for each young byte is about 0.7 where history is kept, and nothing where it is not |
 | A fan-in of 6 among the young runs as well | The latest 50 took 5.15 reads where they took 4.94, which is the phase of the merges. Dropped |
 
-Checkpoints never seal. That keeps Zstandard off the path that writers wait for, and records that die young are never compressed.
+Checkpoints seal no new records. That keeps Zstandard off the path that writers wait for, and records that die young are never compressed.
+
+**A wrong guess:** at first they sealed nothing at all, on the view that a refill or a restore would be sealed by later merges. No merge came, since runs that arrive side by side form no tier. A store of 186 MiB was refilled at 317 MiB, and could not be restored onto a disk like its own.
+Merging sooner would still need the room first. But a snapshot sends each chunk as one large pack, so the receiver now seals such a pack as it writes it, with no joining or cutting. It compresses to the same pages as it did at the sender.
 
 ## Erasures that have been applied
 

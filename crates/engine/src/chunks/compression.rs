@@ -45,6 +45,12 @@ impl Chunk {
 #[derive(Default)]
 pub(crate) struct Press(Option<Compressor<'static>>);
 
+impl std::fmt::Debug for Press {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Press").finish_non_exhaustive()
+    }
+}
+
 impl Press {
     pub fn compress(&mut self, value: &[u8], may_compress: bool) -> Result<Chunk> {
         let mut contents = Vec::with_capacity(value.len() + 1);

@@ -7,8 +7,8 @@
 //! hold      the pages of one volume that one run's pointers name
 //! ```
 //!
-//! Only compactions and purges seal, and a family's [`Sealer`] says what. Readers are given the value,
-//! and never the pointer.
+//! Compactions and purges seal what a family's [`Sealer`] says. Batches and loads seal only the values that
+//! [come ready](Sealing::ready). Readers are given the value, and never the pointer.
 //!
 //! Invariant: a run holds every page that its visible pointers name. It may hold more, once it has been
 //! clipped or has lost a range of keys, until it is next compacted or purged.
@@ -41,7 +41,13 @@ pub struct Sealing {
     pub compressed: bool,
     /// Makes the sealer for one job.
     pub sealer: fn(Scope) -> Box<dyn Sealer>,
+    /// A batch or a load asks this of each value of about a chunk's size, and seals it as it is. So a copy of
+    /// what another store had sealed takes no more room than it did there.
+    pub ready: Outlining,
 }
+
+/// The [outline](Sealer::outline) of a key's value, if that is to be sealed.
+pub type Outlining = fn(&[u8], &[u8]) -> Option<Vec<u8>>;
 
 /// What a sealer is told of its job.
 #[derive(Clone, Copy, Debug)]

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use flotilla_disk::{AlignedBuf, PAGE_BYTES};
 use rangemap::RangeSet;
 
-use super::{Chunk, Hold, Holds, Pointer, Sealed};
+use super::{Chunk, Hold, Holds, Pointer, Press, Sealed, Sealing};
 use crate::blob::checksum;
 use crate::heap::Purpose;
 use crate::key::successor;
@@ -67,6 +67,8 @@ impl HoldsBuilder {
 pub(crate) struct ChunkWriter {
     storage: Arc<Storage>,
     volume_bytes: usize,
+    purpose: Purpose,
+    press: Press,
     /// The volume that is being filled: its id, and the keys of its chunks.
     open: Option<(u64, Range<Key>)>,
     pages: AlignedBuf,
@@ -77,9 +79,41 @@ pub(crate) struct ChunkWriter {
 }
 
 impl ChunkWriter {
-    pub fn new(storage: Arc<Storage>, volume_bytes: usize) -> ChunkWriter {
-        let (open, pages, kept, written_bytes, saved_bytes) = Default::default();
-        ChunkWriter { storage, volume_bytes, open, pages, kept, written_bytes, saved_bytes }
+    pub fn new(storage: Arc<Storage>, volume_bytes: usize, purpose: Purpose) -> ChunkWriter {
+        let (press, open, pages, kept, written_bytes, saved_bytes) = Default::default();
+        ChunkWriter {
+            storage,
+            volume_bytes,
+            purpose,
+            press,
+            open,
+            pages,
+            kept,
+            written_bytes,
+            saved_bytes,
+        }
+    }
+
+    /// The outline and the chunk of a value that a batch or a load is to seal. It must take no more room so.
+    #[inline]
+    pub fn if_ready(
+        &mut self,
+        sealing: &Sealing,
+        key: &[u8],
+        value: &[u8],
+    ) -> Result<Option<(Vec<u8>, Chunk)>> {
+        if self.purpose != Purpose::Checkpoint || value.len() < sealing.chunk_bytes / 4 * 3 {
+            return Ok(None);
+        }
+        let Some(outline) = (sealing.ready)(key, value) else { return Ok(None) };
+        let chunk = self.press.compress(value, sealing.compressed)?;
+        let padded = chunk.stored_bytes().next_multiple_of(PAGE_BYTES.min(sealing.chunk_bytes));
+        Ok((padded <= value.len() + value.len() / 7).then_some((outline, chunk)))
+    }
+
+    /// Takes over the chunks that another writer has written for the same run.
+    pub fn adopt(&mut self, holds: &Holds) {
+        holds.all().iter().for_each(|hold| self.kept.add_hold(hold));
     }
 
     /// Keys must come in order. `epoch` is that of the run.
@@ -105,17 +139,20 @@ impl ChunkWriter {
         Ok(Pointer { volume: *id, page: (offset / PAGE_BYTES) as u32, len, outline })
     }
 
-    /// The run has found that none of its chunks holds what was garbage when `epoch` began. Starts afresh.
+    /// Starts afresh. A job has found that none of its chunks holds what was garbage when `epoch` began.
+    /// A batch has judged nothing, so the chunks that it adopts stay as old as they are.
     pub fn finish(&mut self, epoch: u32) -> Result<Holds> {
         self.end_volume(epoch)?;
         let holds = self.kept.finish();
-        holds.redate(epoch);
+        if self.purpose == Purpose::Compaction {
+            holds.redate(epoch);
+        }
         Ok(holds)
     }
 
-    fn end_volume(&mut self, epoch: u32) -> Result<()> {
+    pub fn end_volume(&mut self, epoch: u32) -> Result<()> {
         let Some((id, keys)) = self.open.take() else { return Ok(()) };
-        let extent = self.storage.heap.write(&self.pages, Purpose::Compaction, epoch)?;
+        let extent = self.storage.heap.write(&self.pages, self.purpose, epoch)?;
         self.written_bytes += self.pages.len() as u64;
         self.pages.clear();
         self.kept.add_hold(&Hold::whole(id, extent, keys));

@@ -12,7 +12,7 @@ use super::landmarks::LandmarksBuilder;
 use super::segment::{CatalogueBuilder, IndexBuilder};
 use super::{Run, Segment};
 use crate::blob::BlobWriter;
-use crate::chunks::{ChunkWriter, Pointer, Sealed};
+use crate::chunks::{ChunkWriter, Holds, Pointer, Sealed};
 use crate::heap::Purpose;
 use crate::key::{common_prefix_len, successor};
 use crate::storage::Storage;
@@ -51,6 +51,7 @@ pub(crate) struct Stretch {
     filter: FilterBuilder,
     landmarks: LandmarksBuilder,
     date: Option<u64>,
+    holds: Holds,
 }
 
 impl Stretch {
@@ -73,7 +74,7 @@ impl RunWriter {
         RunWriter {
             family,
             segment_bytes,
-            chunks: ChunkWriter::new(storage.clone(), segment_bytes),
+            chunks: ChunkWriter::new(storage.clone(), segment_bytes, purpose),
             sealed_bytes: 0,
             blob: BlobWriter::new(storage, purpose),
             block: Vec::new(),
@@ -111,8 +112,12 @@ impl RunWriter {
 
     #[inline]
     pub fn push(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
-        if self.family.sealing.is_some() && value.is_some_and(Pointer::is_one) {
-            return Err(Malformed("a value would pass for a pointer").into());
+        if let Some((sealing, value)) = self.family.sealing.as_ref().zip(value) {
+            if Pointer::is_one(value) {
+                return Err(Malformed("a value would pass for a pointer").into());
+            } else if let Some((outline, chunk)) = self.chunks.if_ready(sealing, key, value)? {
+                return self.push_chunk(key, &outline, &chunk);
+            }
         }
         self.push_entry(key, value, value)
     }
@@ -184,6 +189,7 @@ impl RunWriter {
     /// Makes one run of what `before` has been given, and then its own. Neither may be empty.
     pub fn prepend(&mut self, mut before: RunWriter) -> Result<()> {
         before.end_segment()?;
+        self.chunks.adopt(&before.chunks.finish(before.blob.epoch)?);
         self.segments.splice(..0, before.segments);
         self.filter.absorb(&before.filter);
         self.landmarks.absorb(&before.landmarks);
@@ -196,6 +202,7 @@ impl RunWriter {
     pub fn into_stretch(mut self) -> Result<Stretch> {
         self.end_segment()?;
         Ok(Stretch {
+            holds: self.chunks.finish(self.blob.epoch)?,
             segments: self.segments,
             filter: self.filter,
             landmarks: self.landmarks,
@@ -206,6 +213,7 @@ impl RunWriter {
     /// For a run that is made only of stretches, in order.
     pub fn append(&mut self, stretch: &Stretch) {
         self.segments.extend_from_slice(&stretch.segments);
+        self.chunks.adopt(&stretch.holds);
         self.filter.absorb(&stretch.filter);
         self.landmarks.absorb(&stretch.landmarks);
         self.date = self.date.max(stretch.date);
@@ -246,6 +254,7 @@ impl RunWriter {
 
     /// Writes what it still holds. The run takes no more entries.
     pub fn end_segment(&mut self) -> Result<()> {
+        self.chunks.end_volume(self.blob.epoch)?;
         if self.block.is_empty() {
             Ok(())
         } else {

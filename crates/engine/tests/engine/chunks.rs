@@ -208,3 +208,21 @@ fn a_value_that_would_pass_for_a_pointer_is_refused() {
     assert!(matches!(rig.commit(&[], &puts(LOGS, 0..1, &[255; 20])), Err(Error::Malformed(_))));
     rig.commit(&[], &puts(PLAIN, 0..1, &[255; 20])).unwrap();
 }
+
+#[test]
+fn a_chunk_that_was_loaded_before_a_purge_began_is_judged_by_that_purge() {
+    let mut rig = open(Arc::new(SimDisk::new(1)));
+    let (mut load, mut secret) = (rig.store.load(), [&[0][..], SECRET].concat());
+    // It comes ready, and must be read to be judged.
+    secret.resize(7 * 569, 1);
+    load.put(&key(EXPIRING, 7), Some(&secret)).unwrap();
+    let segments = load.finish().unwrap();
+    rig.set_floor(1);
+    rig.store.purge(Duration::ZERO);
+    let mut batch = rig.store.batch();
+    batch.adopt([&segments]).and_then(|()| batch.commit()).unwrap();
+    drop(segments);
+    assert_eq!((rig.store.stats().sealed_bytes, rig.find(SECRET).len()), (PAGE_BYTES as u64, 1));
+    rig.idle(30);
+    assert!(!rig.store.is_purging() && rig.find(SECRET).is_empty());
+}

@@ -89,9 +89,17 @@ impl Rewriter for Expiry {
     }
 }
 
+/// Batches and loads seal the values of such lengths.
+const READY_IF_MULTIPLE_OF: usize = 7;
+
 /// [`EXPIRING`] and [`LOGS`] seal each value of at least `chunk_bytes`, once the store is allowed to.
 pub fn with_sealing(mut options: Options, chunk_bytes: usize, compressed: bool) -> Options {
-    let sealing = Sealing { chunk_bytes, compressed, sealer: |scope| Box::new(Large(scope, None)) };
+    let sealing = Sealing {
+        chunk_bytes,
+        compressed,
+        sealer: |scope| Box::new(Large(scope, None)),
+        ready: |_, value| value.len().is_multiple_of(READY_IF_MULTIPLE_OF).then(|| outline(value)),
+    };
     let families = options.families.iter_mut().filter(|it| [EXPIRING, LOGS].contains(&it.prefix));
     families.for_each(|family| family.sealing = Some(sealing));
     options
@@ -116,10 +124,14 @@ impl Sealer for Large {
         shelf.seal(&key, &self.outline(&key, &value)?, &chunk)
     }
 
-    /// The rule must read a value of odd length to judge it.
     fn outline(&mut self, _: &[u8], value: &[u8]) -> Result<Vec<u8>> {
-        Ok(vec![value[0]; 1 + value.len() % 2])
+        Ok(outline(value))
     }
+}
+
+/// The rule must read a value of odd length to judge it.
+fn outline(value: &[u8]) -> Vec<u8> {
+    vec![value[0]; 1 + value.len() % 2]
 }
 
 pub struct Rig {

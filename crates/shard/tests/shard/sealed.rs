@@ -161,13 +161,32 @@ fn records_of_old_formats_are_sealed_apart_from_those_with_checksums() {
     assert_eq!(store.digest(), twin.shard.snapshot(&twin.view).digest());
 }
 
-/// With the sizes that a node has, and more merges. It saves a checkpoint with `format` in force after each 500 records.
-fn history_of(format: FormatVersion, mut record: impl FnMut() -> Vec<u8>) -> (u64, u64, u64) {
+/// With the sizes that a node has, and more merges.
+fn node() -> Replica<RunsEngine> {
     let mut options = RunsOptions { threads: 0, ..RunsOptions::new(1 << 20) };
     options.store.families.iter_mut().for_each(|family| family.fan_in = 3);
-    let mut replica =
-        Replica::new(RunsEngine::open(Arc::new(SimDisk::new(0)), "state", options).unwrap());
-    let mut value_bytes = 0;
+    Replica::new(RunsEngine::open(Arc::new(SimDisk::new(0)), "state", options).unwrap())
+}
+
+/// The bytes that its records take, and how many of those are sealed.
+fn sizes(replica: &Replica<RunsEngine>) -> (u64, u64) {
+    let records = [6][..].into()..[7][..].into();
+    (replica.engine.view().approximate_bytes(&records), replica.engine.stats().sealed_bytes)
+}
+
+/// The bytes of its values, and then its [`sizes`].
+fn history_of(format: FormatVersion, record: impl FnMut() -> Vec<u8>) -> (u64, u64, u64) {
+    let (replica, value_bytes) = filled(format, record);
+    let (stored, sealed) = sizes(&replica);
+    (value_bytes, stored, sealed)
+}
+
+/// It saves a checkpoint with `format` in force after each 500 records. Returns the bytes of their values too.
+fn filled(
+    format: FormatVersion,
+    mut record: impl FnMut() -> Vec<u8>,
+) -> (Replica<RunsEngine>, u64) {
+    let (mut replica, mut value_bytes) = (node(), 0);
     for second in 0..40 {
         for _ in 0..500 {
             let record = Bytes::from(record());
@@ -182,12 +201,33 @@ fn history_of(format: FormatVersion, mut record: impl FnMut() -> Vec<u8>) -> (u6
             while !job.step().unwrap().is_last {}
         }
     }
-    let records = [6][..].into()..[7][..].into();
-    (
-        value_bytes,
-        replica.engine.view().approximate_bytes(&records),
-        replica.engine.stats().sealed_bytes,
-    )
+    (replica, value_bytes)
+}
+
+#[test]
+fn a_refill_and_a_restore_take_no_more_room_than_their_source_before_any_job_has_run() {
+    let mut rng = SmallRng::seed_from_u64(1);
+    let hex = || Vec::from_iter((0..200).map(|_| b"0123456789abcdef"[rng.random_range(0..16)]));
+    let (mut source, _) = filled(FormatVersion::V7, hex);
+    let (all, (stored, sealed)) =
+        (chunks(source.shard.snapshot(&source.view), 256 << 10), sizes(&source));
+    let oldest = || read_log(LogRange::From(0), 0);
+    type Copy = fn(&mut Replica<RunsEngine>, &[Bytes]);
+    let ways: [Copy; 2] = [|it, all| it.install(all).unwrap(), Replica::restore];
+    for (way, format) in ways.into_iter().flat_map(|it| [6, 7].map(|format| (it, format))) {
+        let mut copy = node();
+        copy.engine.store().allow_format(FormatVersion(format));
+        way(&mut copy, &all);
+        let (copy_stored, copy_sealed) = sizes(&copy);
+        assert!(copy.read(oldest()) == source.read(oldest()));
+        match format {
+            6 => assert_eq!(copy_sealed, 0),
+            _ => assert!(
+                copy_sealed > sealed / 10 * 9 && copy_stored < stored / 20 * 21,
+                "{copy_stored} for {stored}, with {copy_sealed} for {sealed} sealed"
+            ),
+        }
+    }
 }
 
 #[test]

@@ -22,6 +22,10 @@ pub(super) const SEALING: Sealing = Sealing {
     chunk_bytes: 2 * PAGE_BYTES,
     compressed: true,
     sealer: |scope| Box::new(PackSealer::new(scope)),
+    // So large a pack of a snapshot or a backup was a chunk where it came from, or is one large record.
+    ready: |key, pack| {
+        (pack::origin(pack) == Origin::Installed).then(|| outline_of(key, pack).ok())?
+    },
 };
 
 /// These three are multiples of what a chunk is to take on the disk. The first is the most that is joined.
@@ -107,10 +111,13 @@ impl Sealer for PackSealer {
     }
 
     fn outline(&mut self, key: &[u8], pack: &[u8]) -> Result<Vec<u8>> {
-        let records: Vec<_> =
-            pack::records(keys::position_of(key)?, pack).collect::<Result<_, _>>()?;
-        Ok(outline::encode(&records, pack::origin(pack)))
+        outline_of(key, pack)
     }
+}
+
+fn outline_of(key: &[u8], pack: &[u8]) -> Result<Vec<u8>> {
+    let records: Vec<_> = pack::records(keys::position_of(key)?, pack).collect::<Result<_, _>>()?;
+    Ok(outline::encode(&records, pack::origin(pack)))
 }
 
 impl PackSealer {
