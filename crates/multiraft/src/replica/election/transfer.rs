@@ -153,9 +153,11 @@ impl Replica {
             self.tell(to, Body::TimeoutNow, out);
             out.counters.leader_changes.count(transfer.reason);
             transfer.told = true;
-            // An entry that is proposed while it syncs its vote would cost it the election.
+            // An entry that is proposed before its request arrives would cost it the election. That takes its sync and a
+            // round trip, as a commit does.
             let successor = self.membership.get(to).and_then(|it| env.heartbeat_of(it));
-            let wait = successor.map_or(Duration::ZERO, |it| it.wait.min(TRANSFER_TIME));
+            let wait = successor
+                .map_or(Duration::ZERO, |it| it.wait.max(env.heartbeat.commit).min(TRANSFER_TIME));
             transfer.abandon_at = transfer.abandon_at.max(env.now + TRANSFER_TIME + 2 * wait);
             let (at, was_under_replicated) =
                 (env.now, is_under_replicated(self.group(), lead, env));
