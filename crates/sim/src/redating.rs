@@ -50,6 +50,8 @@ impl Sim {
                 self.coverage.hit(Rare::Redated);
                 return true;
             }
+            // It ends the call. A new id would make a new write, which may have another outcome.
+            Error::ForeignPosition { .. } => {}
             _ if error.is_outcome_unknown() || error.is_recorded() => {}
             _ => *in_doubt -= 1,
         }
