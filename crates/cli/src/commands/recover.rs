@@ -257,7 +257,7 @@ fn describe_doubts(recovery: &Recovery, text: &mut String) -> std::fmt::Result {
             )?,
             Some(Gap::Behind) => writeln!(
                 text,
-                "shard {shard} has only its standby, which was behind or is unsound: it lacks more than the latest writes"
+                "shard {shard} has only its standby, which was behind, was moving or is unsound: it may lack more than the latest writes"
             )?,
             Some(Gap::Empty) | None => {}
         }

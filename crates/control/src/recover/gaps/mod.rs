@@ -37,7 +37,7 @@ pub enum Gap {
     BeforeMove,
     /// In a set of snapshots, too few of its voters' disks show that the best copy is whole, or it is unsound itself.
     Unproved,
-    /// Only the standby is left, and it had yet to catch up or is unsound.
+    /// Only the standby is left, and it had yet to catch up, was being replaced or is unsound.
     Behind,
 }
 
@@ -62,7 +62,11 @@ struct FarCopies {
 impl FarCopies {
     fn note(&mut self, map: &ClusterMap) {
         self.nodes.extend(map.nodes().iter().map(|it| it.id).filter(|&node| map.role(node).is_far));
-        self.behind.extend(map.shards().filter(|&shard| map.lacks_far_copy(shard)));
+        // A leader vouches for its best far copy. While a standby is replaced, the map does not say which that is,
+        // and the other may be one that a node has kept from long ago.
+        let is_replaced =
+            |shard| map.previous_replicas(shard).iter().any(|&node| map.role(node).is_far);
+        self.behind.extend(map.shards().filter(|&it| map.lacks_far_copy(it) || is_replaced(it)));
     }
 }
 

@@ -3,7 +3,8 @@
 use std::sync::LazyLock;
 
 use flotilla_multiraft::{Membership, Remains};
-use flotilla_placement::Delta;
+use flotilla_placement::{Delta, NodeInfo, Preferences};
+use flotilla_types::FormatVersion;
 use rand::rngs::StdRng;
 use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
@@ -273,4 +274,32 @@ fn a_copy_from_before_a_move_needs_naming_though_the_shard_is_on_its_way_back_to
         model.change_map(|delta| delta.targets = vec![(SHARD, target.iter().copied().collect())]);
         assert_eq!(verdict(&model), Some(Gap::BeforeMove));
     }
+}
+
+#[test]
+fn a_far_copy_counts_as_behind_until_the_standby_that_it_replaces_has_gone() {
+    let mut map = crate::fixtures::map(1, 3).with_format(FormatVersion::V7);
+    let far = [4, 5].map(|id| NodeInfo {
+        id: NodeId(id),
+        addr: format!("node-{id}"),
+        rack: "far".into(),
+        ..map.nodes()[0].clone()
+    });
+    let mut is_behind_after = |change: &dyn Fn(&mut Delta)| {
+        let mut delta = map.next_delta();
+        change(&mut delta);
+        map.apply(&delta).unwrap();
+        let mut far_copies = FarCopies::default();
+        far_copies.note(&map);
+        far_copies.behind.contains(&SHARD)
+    };
+    assert!(is_behind_after(&|delta| {
+        delta.nodes = far.to_vec();
+        delta.preferences =
+            Some(Preferences { standby: ["far".into()].into(), ..Preferences::default() });
+        delta.standbys = vec![(SHARD, Some(NodeId(5)))];
+    }));
+    assert!(!is_behind_after(&|delta| delta.caught_up = vec![SHARD]));
+    assert!(is_behind_after(&|delta| delta.standbys = vec![(SHARD, Some(NodeId(4)))]));
+    assert!(!is_behind_after(&|delta| delta.settled = vec![SHARD]));
 }
