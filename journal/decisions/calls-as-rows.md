@@ -43,7 +43,8 @@ A timer wheel for the thread would keep an entry for each call until its deadlin
 
 ## Figures
 
-**The targets have not been measured:** 50,000 writes/s on streams, 45,000 by unary calls and 35,000 to any node, on three quiet nodes of two cores. Nor has the gain from more threads, since the nodes below have one core.
+**The targets were missed.** On a quiet machine, [the whole build](../runs/shapes-with-rows.md) held 25,600 writes/s on streams, 18,400 by unary calls and 28,000 to any node, against 50,000, 45,000 and 35,000.
+The gain from more threads has not been measured by itself, since the nodes below have one core.
 
 These are **measured**, on a machine with about three times as many runnable threads as cores, where every miss of the cache is dear. They compare only with each other.
 Three nodes of one core, 400 shards, data in memory, no LTO, and one core for the generator. The µs are the front end's CPU on all nodes, for a write and its reads. "Before" is `9d3bc897`, which also lacks the encoding of pages as they are read.
