@@ -217,6 +217,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [The standby region](decisions/standby-region.md) | A far learner for each shard, inside the same cluster | |
 | [What hundreds of clients cost, at both ends](decisions/thrifty-clients.md) | A full node asks its clients to gather calls, and idle links are pinged seldom | |
 | [Failures at the peak, on four small nodes](runs/the-peak-on-one-machine.md) | None: measured | |
+| [The shapes, with calls as rows](runs/shapes-with-rows.md) | None: measured | |
 
 [bugs/](bugs/README.md) lists the bugs that lost data, gave a wrong answer or hung, with how each was found and the test that guards it.
 [runs/](runs) has long runs and independent checks. [suspicions.md](bugs/suspicions.md) lists what reviews suspected, and what came of each.

@@ -48,3 +48,8 @@ The medians are well under the round trip, but that run cannot say what a standb
 - The scrub compares a standby only while it is complete.
 - No purge ends while the link is cut, since the far copy still has the data.
 - Standbys are shared by number and weight, not by size.
+
+## What attacks on `promote` found
+
+- **It took an old copy without naming its shard.** A far node came back after `dead_after` with the copies that it had kept, and the map gave it its shards again. Home and the other far node were lost before it was refilled. Eight shards went on from those copies, and 14 rooms read as absent. The leader had vouched for its best far copy, which was the other node's. Refusing a copy in quarantine would not do, since a recovery's own fence reads as a quarantine. So a shard now counts as behind while the map has an earlier far holder for it, whichever copy is left. The same script then had to name all eight.
+- **Open: a far disk with no byte free cannot store the map,** so it never records that it is behind. With one far node and a lag of 30 s, `promote` named no shard and said 7 s. With 8 MiB free it refuses. Asking whether the disk is full now would not be enough, since it may have room again by then. Room that is set aside for the map is the likely fix, and has not been tried.
