@@ -30,6 +30,34 @@ enum Error {
     Damaged(String),
     Format(u8),
     Untiled(Token),
+    NeedsKey(String),
+    NotEncrypted(String),
+    OtherKey(String),
+}
+
+/// No folder here has a key, since a cipher would turn away every changed byte before a decoder saw it.
+mod key {
+    pub enum Key {}
+
+    #[expect(dead_code)]
+    pub enum Unopened {
+        OtherKey,
+        Damaged,
+    }
+
+    pub fn is_sealed(_: &[u8]) -> bool {
+        false
+    }
+
+    impl Key {
+        pub fn seal(&self, _: &[u8]) -> Result<Vec<u8>, super::Error> {
+            match *self {}
+        }
+
+        pub fn open(&self, _: &[u8]) -> Result<Vec<u8>, Unopened> {
+            match *self {}
+        }
+    }
 }
 
 mod place {
@@ -39,6 +67,10 @@ mod place {
     impl Folder {
         pub async fn read(&self, _: &str) -> Result<Option<Vec<u8>>, super::Error> {
             Ok(Some(self.0.clone()))
+        }
+
+        pub fn key(&self) -> Option<&super::key::Key> {
+            None
         }
 
         pub fn name(&self, file: &str) -> String {
