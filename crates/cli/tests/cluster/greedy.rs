@@ -440,10 +440,18 @@ async fn assert_connections_leave_some_of(limit: u64) {
     let files = Rlimit { current: Some(limit), maximum: Some(limit) };
     prlimit(Some(cluster.pid(0)), Resource::Nofile, files).unwrap();
     let mut idle = fill_with_connections(&cluster, 0).await;
+    // The node counts its own files anew from time to time. Each that it has closed since makes room for a client.
+    // Under a high limit the clients' share does not depend on that count.
+    let mut may_still_get_in = if limit < 1000 { 4 } else { 0 };
     while idle.len() < limit as usize / 5 * 4 {
         let mut late = stub(endpoint(&cluster, 0)).await;
-        let refusal = late.routes(v1::RoutesRequest::default()).await.unwrap_err();
-        assert_eq!(error_from_status(&refusal), Some(Error::Overloaded(Limit::Connections)));
+        match late.routes(v1::RoutesRequest::default()).await {
+            Ok(_) if may_still_get_in > 0 => may_still_get_in -= 1,
+            answer => assert_eq!(
+                error_from_status(&answer.unwrap_err()),
+                Some(Error::Overloaded(Limit::Connections))
+            ),
+        }
         idle.push(late);
     }
     // Nor together with those of the other port.
