@@ -170,15 +170,10 @@ impl Position {
         }
     }
 
-    /// Records up to here are not missed if they go before a walk from `through` reaches them. Either the consumer
-    /// has had them, or they are older than the consumer.
-    fn has_had(&self, through: u64) -> u64 {
-        if through > 0 { through } else { self.swept.map_or(0, |it| it.counter) }
-    }
-
-    /// Whether records below `mark` may be among those that the walk has yet to give.
+    /// Whether records below `mark` may be among those that the walk has yet to give. A walk from the beginning
+    /// awaits every record that its log has ever had.
     pub(super) fn may_await(&self, mark: u64) -> bool {
-        self.rest.iter().any(|it| mark > self.has_had(it.through) + 1)
+        self.rest.iter().any(|it| mark > it.through + 1)
     }
 
     /// Whether a change that is reported as it happens may remove records which were left to the walk.

@@ -85,7 +85,12 @@ impl<'a> Walker<'a> {
                 (_, Space::Items) if request.group.as_ref().is_some_and(|it| it.log.is_some()) => {
                     continue;
                 }
-                (Search::Changes { removals: false, .. }, Space::Marks) => continue,
+                // A group has nothing to remove then, but the marks also say what it has missed.
+                (Search::Changes { removals: false, .. }, Space::Marks)
+                    if request.group.is_none() =>
+                {
+                    continue;
+                }
                 (Search::Changes { since, removals: true }, Space::Items) => {
                     let has_deletes = changed.as_ref().is_none_or(|it| it.has_deletes);
                     // A key that was overwritten may have expired too, and have left no trace of either.
