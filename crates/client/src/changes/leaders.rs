@@ -56,6 +56,8 @@ pub(super) struct Leaders {
     /// The last tick at which one had been refused for longer than an election takes.
     sought_in_vain_at: Option<u32>,
     has_unreachable_leader: bool,
+    /// Those that the pipeline last said were out of its reach.
+    out: Vec<NodeId>,
 }
 
 /// The ticks at which a shard was lost.
@@ -119,6 +121,7 @@ impl Leaders {
             unserved: HashMap::default(),
             sought_in_vain_at: None,
             has_unreachable_leader: false,
+            out: Vec::new(),
         }
     }
 
@@ -137,6 +140,16 @@ impl Leaders {
     /// Whether another node had better forward. One that does so already can always reach itself.
     pub fn are_out_of_reach(&self) -> bool {
         self.has_unreachable_leader || (!self.is_forwarding && self.is_long_ago(self.heard_at))
+    }
+
+    /// Whether a call to `node` would probably only wait to be given up.
+    pub fn has_lost(&self, node: NodeId) -> bool {
+        self.failing.contains_key(&node) || self.out.contains(&node)
+    }
+
+    /// Those that it has a call to, and has not lost.
+    pub fn reached(&self) -> impl Iterator<Item = NodeId> {
+        self.calls.iter().map(|it| it.node).filter(|&it| !self.has_lost(it))
     }
 
     pub fn tick(&mut self, feed: &mut Feed) {
@@ -170,6 +183,7 @@ impl Leaders {
         if let Some(Poll::Ready(reach)) = self.reach.as_mut().map(|it| it.poll_unpin(context)) {
             self.reach = None;
             self.on_reach(&reach, feed);
+            self.out = reach.out;
             // Nodes that have no leader to name are heard only by the pipeline.
             if reach.answering > 0 {
                 self.heard_at = self.ticks;

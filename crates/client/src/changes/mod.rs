@@ -271,7 +271,11 @@ impl Changes {
         };
         match &mut self.source {
             Source::Leaders(leaders) if self.may_relay && leaders.are_out_of_reach() => {
-                self.relay()
+                let routes = &self.feed.routes;
+                let mut seeds = Vec::from_iter(routes.seeds());
+                seeds.extend(routes.nodes().map(|it| it.0).take(usize::from(seeds.is_empty())));
+                let relays = relays_among(seeds, leaders.reached(), |it| leaders.has_lost(it));
+                self.relay(relays[self.relays % relays.len()])
             }
             Source::Leaders(leaders) if leaders.are_out_of_reach() => {
                 let is_full = matches!(self.last_error, Error::Overloaded(_));
@@ -287,11 +291,8 @@ impl Changes {
         Ok(())
     }
 
-    /// Through each of the user's addresses in turn.
-    fn relay(&mut self) {
-        let Feed { routes, wanted, cursor, .. } = &self.feed;
-        let mut nodes = Vec::from_iter(routes.seeds());
-        nodes.extend(routes.nodes().map(|it| it.0).take(usize::from(nodes.is_empty())));
+    fn relay(&mut self, node: NodeId) {
+        let Feed { wanted, cursor, .. } = &self.feed;
         let request = ChangesRequest {
             cursor: Some(
                 cursor.with_shards(self.feed.shards().map(|it| self.feed.position(it)).collect()),
@@ -301,7 +302,6 @@ impl Changes {
             slices: wanted.slice.count() as u32,
             awaits_expiry: wanted.awaits_expiry,
         };
-        let node = nodes[self.relays % nodes.len()];
         let call = Call::open(
             &self.feed.client,
             None,
@@ -311,6 +311,16 @@ impl Changes {
         );
         (self.source, self.relays) = (Source::Relay(call), self.relays + 1);
     }
+}
+
+/// The nodes that take turns to forward a feed. The user's own addresses come first, since no others may be in reach.
+fn relays_among(
+    seeds: Vec<NodeId>,
+    reached: impl Iterator<Item = NodeId>,
+    is_lost: impl Fn(NodeId) -> bool,
+) -> Vec<NodeId> {
+    let hopeful = Vec::from_iter(seeds.iter().copied().filter(|&it| !is_lost(it)));
+    [hopeful, reached.collect()].into_iter().find(|it| !it.is_empty()).unwrap_or(seeds)
 }
 
 impl Feed {
@@ -373,5 +383,22 @@ impl Client {
             let task = async move { client.refresh_routes(&addr).await };
             *refresh = Some(AbortOnDropHandle::new(tokio::spawn(task)));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_feed_that_is_cut_from_a_leader_does_not_ask_that_node_to_forward() {
+        let relays = |seeds: &[u32], reached: &[u32]| {
+            let [seeds, reached] = [seeds, reached].map(|it| it.iter().copied().map(NodeId));
+            let relays = relays_among(seeds.collect(), reached, |it| it == NodeId(1));
+            Vec::from_iter(relays.into_iter().map(|it| it.0))
+        };
+        assert_eq!(relays(&[1, 2, 3], &[2, 3, 4]), [2, 3]);
+        assert_eq!(relays(&[1], &[2, 3]), [2, 3]);
+        assert_eq!(relays(&[1], &[]), [1]);
     }
 }
