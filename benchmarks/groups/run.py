@@ -14,11 +14,13 @@ import signal
 import subprocess
 import tempfile
 import time
+from collections import Counter
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
 MEMBERS = 500
+GOAL_MS = 100
 # Longer than a worker may keep a batch.
 PAUSE_S = 8
 
@@ -28,10 +30,14 @@ def cpu_seconds(pids: list[int]) -> float:
     return sum(int(it[11]) + int(it[12]) for it in fields) / os.sysconf("SC_CLK_TCK")
 
 
+def percentile(values: list[float], percent: int) -> float:
+    return round(sorted(values)[min(len(values) * percent // 100, len(values) - 1)], 1)
+
+
 class Run:
     def __init__(self, options: argparse.Namespace, stack: ExitStack):
         self.options, self.stack = options, stack
-        self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="target")))
+        self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=options.dir)))
         listing = self.folder / "cluster/cluster.json"
         flags = [f"--dir={listing.parent}", f"--shards={options.shards}", f"--cpus={options.node_cpus}", f"--port={options.port}"]
         self.start([options.flotilla, "local", *flags], signal.SIGTERM)
@@ -98,8 +104,14 @@ class Run:
         self.await_group(time.monotonic())
         cpu_us = None if faults else round(1e6 * (cpu_seconds(pids) - cpu_before) / options.deliveries, 1)
         exact = int(subprocess.run(self.program("check"), stdout=subprocess.PIPE, check=True).stdout)
-        delays = sorted(int(it) / 1000 for it in (self.folder / "delays").read_text().split())
-        quantiles = {f"p{it}_ms": round(delays[min(len(delays) * it // 100, len(delays) - 1)], 1) for it in (50, 99, 100)}
+        times = [[int(it) / 1000 for it in line.split()] for line in (self.folder / "delays").read_text().splitlines()]
+        delays = [done - posted for posted, _, done in times]
+        first = min(posted for posted, _, _ in times)
+        quantiles = {f"p{it}_ms": percentile(delays, it) for it in (50, 99, 100)} | {
+            "feed_p50_p99_ms": [percentile([received - posted for posted, received, _ in times], it) for it in (50, 99)],
+            "writes_p50_p99_ms": [percentile([done - received for _, received, done in times], it) for it in (50, 99)],
+            "late_by_second": Counter(int(posted - first) // 1000 for posted, _, done in sorted(times) if done - posted > GOAL_MS and not faults),
+        }
         repeats = len(delays) - exact // MEMBERS
         return {"rate": options.rate, "exact_deliveries": exact, "faults": faults, "repeats": repeats, "cpu_us_per_delivery": cpu_us} | quantiles
 
@@ -108,6 +120,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     numbers = {"rate": 50_000, "deliveries": 1_000_000, "workers": 4, "shards": 390, "port": 7400}
     texts = {"node-cpus": "0-5", "client-cpus": "6-11", "flotilla": "target/release/flotilla", "program": "target/release/examples/fan_out"}
+    texts["dir"] = "target"
     for name, default in (numbers | texts).items():
         parser.add_argument(f"--{name}", type=type(default), default=default)
     parser.add_argument("--faults", action="store_true")

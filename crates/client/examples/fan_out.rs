@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! fan_out ADDR,... join                  makes the rooms
-//! fan_out ADDR,... work                  prints how many microseconds each message took from its post to its last delivery
+//! fan_out ADDR,... work                  prints when each message was posted, came in a batch and had reached everyone, in µs
 //! fan_out ADDR,... post COUNT PER_S      posts to the rooms, of which a few are far busier than the rest
 //! fan_out ADDR,... check                 compares every index with the rooms, and prints how many deliveries they hold
 //! ```
@@ -107,6 +107,7 @@ async fn work(client: &Client) -> Result<(), Failure> {
 }
 
 async fn deliver(client: &Client, room: Bytes, queue: Vec<(u64, Bytes)>) -> Result<(), Failure> {
+    let received = now_us();
     let members = client.scan_prefix(room.clone(), "user/").await?;
     let [at, active, unread] =
         ["/at", "/active", "/unread"].map(|it| Bytes::from([&room, it.as_bytes()].concat()));
@@ -136,7 +137,7 @@ async fn deliver(client: &Client, room: Bytes, queue: Vec<(u64, Bytes)>) -> Resu
                 sleep(Duration::from_millis(20)).await;
             }
         }
-        println!("{}", now_us() - str::from_utf8(&posted)?.parse::<u128>()?);
+        println!("{} {received} {}", str::from_utf8(&posted)?, now_us());
     }
     Ok(())
 }
