@@ -14,7 +14,8 @@ mod credentials;
 pub mod examples;
 pub mod exit;
 mod options;
-pub mod process_one;
+mod output;
+pub mod signals;
 pub mod terminal;
 
 pub use options::ClientOptions;

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use anyhow::Context;
 use clap::error::ErrorKind;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
-use flotilla::{block_on, commands, examples, exit};
+use flotilla::{block_on, commands, examples, exit, signals};
 use flotilla_proto::v1::change_nodes_request::Action;
 
 #[global_allocator]
@@ -120,7 +120,9 @@ fn run(command: Command) -> anyhow::Result<()> {
         // These handle signals themselves.
         Command::Node(_) | Command::Local(_) | Command::Gateway(_) => {}
         Command::Data(commands::data::Command::Changes(_)) => {}
-        _ => flotilla::process_one::end_on_signals()?,
+        Command::Data(_) => signals::end_between_lines()?,
+        _ if signals::is_first_process() => signals::end_between_lines()?,
+        _ => {}
     }
     match command {
         // Its client sends batches on a second thread, while it makes the next.

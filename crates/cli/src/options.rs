@@ -1,6 +1,5 @@
 //! The options of every command that talks to a cluster.
 
-use std::io::Write;
 use std::time::{Duration, Instant};
 
 use flotilla_client::{Client, Dialer, Options, Routes};
@@ -83,9 +82,8 @@ impl ClientOptions {
         text: impl std::fmt::Display,
     ) -> anyhow::Result<()> {
         let line = if self.json { serde_json::to_string(value)? } else { text.to_string() };
-        let mut stdout = std::io::stdout();
-        let line = crate::terminal::disarmed(line, &stdout);
-        Ok(writeln!(stdout, "{line}")?)
+        let line = crate::terminal::disarmed(line, &std::io::stdout()) + "\n";
+        Ok(crate::output::print(line.as_bytes())?)
     }
 
     /// As [`Self::print`], for a change that has been made. It never fails, since a script would

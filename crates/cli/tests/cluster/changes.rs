@@ -18,6 +18,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 use tonic::{Code, Status, Streaming};
 
+use crate::backup::new_cluster;
 use crate::greedy::{MEMORY, endpoint};
 use crate::harness::{Cluster, PATIENCE, eventually, flotilla};
 
@@ -419,4 +420,36 @@ async fn a_position_that_damage_has_emptied_brings_a_reset() {
     cursor.shards.insert(0, Default::default());
     std::fs::write(&file, prost::Message::encode_to_vec(&cursor)).unwrap();
     assert!(cluster.run(&line).await.text().starts_with("reset"));
+}
+
+#[tokio::test]
+async fn a_command_that_is_stopped_finishes_its_line() {
+    let cluster = new_cluster(1, 1).await;
+    let client = cluster.client().await;
+    for (room, count, bytes) in [("short", 300, 1000), ("long", 3, 300_000)] {
+        let value = Bytes::from("a".repeat(bytes) + ".");
+        for number in 0..count {
+            let put = client.put(room, number.to_string(), value.clone());
+            tokio::try_join!(put, client.append(room, "log", value.clone())).unwrap();
+        }
+        let lines = [
+            format!("changes --prefix {room}"),
+            format!("changes --prefix {room} --group {room}"),
+            format!("follow {room} log"),
+            format!("watch {room} --prefix="),
+            format!("read {room} log"),
+        ];
+        let stop = async |line: &String| {
+            let mut command = flotilla(&format!("{line} --addr {}", cluster.addr(0)));
+            let mut child = command.stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+            let (mut pipe, mut printed) = (child.stdout.take().unwrap(), vec![0; 10_000]);
+            pipe.read_exact(&mut printed).await.unwrap();
+            kill_process(Pid::from_raw(child.id().unwrap() as i32).unwrap(), Signal::TERM).unwrap();
+            // The pipe stays full while the signal is handled.
+            sleep(Duration::from_millis(200)).await;
+            pipe.read_to_end(&mut printed).await.unwrap();
+            assert!(printed.ends_with(b".\n"), "`{line}` has torn a line");
+        };
+        futures::future::join_all(lines.iter().map(stop)).await;
+    }
 }

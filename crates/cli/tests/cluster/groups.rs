@@ -13,7 +13,7 @@ use flotilla_proto::v1::{self, ConsumeReply};
 use futures::channel::mpsc::{UnboundedSender, unbounded};
 use futures::future::join_all;
 use rustix::process::{Pid, Signal, kill_process};
-use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
@@ -312,6 +312,90 @@ async fn a_group_from_now_gets_just_the_later_records_of_its_log_and_is_told_of_
     let missed = BTreeMap::from_iter(missed.map(|it| (it.partition.clone(), it.version)));
     assert_eq!(Vec::from_iter(missed.keys()), ["chat/dropped", "chat/expired", "chat/trimmed"]);
     assert!((0..3).all(|at| missed[&Bytes::from(rooms[at].clone())] > unseen[at]));
+}
+
+#[tokio::test]
+async fn a_group_from_the_beginning_is_told_of_records_that_go_before_its_first_pass_has_reached_them()
+ {
+    let cluster = new_cluster(1, 1).await;
+    let client = cluster.client().await;
+    let rooms = Vec::from_iter((0..ROOMS).map(|room| format!("chat/{room}")));
+    let mut unseen = BTreeMap::new();
+    for room in &rooms {
+        let position = client.append(room.clone(), "messages", vec![b'a'; 2000]).await.unwrap();
+        unseen.insert(Bytes::from(room.clone()), position);
+    }
+    // One has acknowledged nothing when they go, and the other is amid its first pass.
+    let options = GroupOptions { batch_bytes: 4096, ..messages() };
+    let names = ["unbegun", "amid"];
+    let mut members = names.map(|name| client.group(name, options.clone()));
+    next_changes(&mut members[0]).await;
+    let given = [Vec::new(), next_changes(&mut members[1]).await];
+    assert!(members[1].acknowledge().await);
+    for member in &mut members {
+        member.leave().await;
+    }
+    for (number, (room, position)) in unseen.iter().enumerate() {
+        match number % 3 {
+            0 => _ = client.trim(room.clone(), "messages", position + 1).await.unwrap(),
+            1 => _ = cluster.run(&format!("drop {}", room.escape_ascii())).await.text(),
+            _ => {
+                let age = Some(Duration::from_millis(1));
+                client.set_max_age(room.clone(), "messages", age).await.unwrap();
+            }
+        }
+    }
+    for room in &rooms {
+        let latest = || client.read(room.clone(), "messages", LogRange::LATEST, 1);
+        eventually("it has gone", async || latest().await.unwrap().records.is_empty()).await;
+    }
+    client.append("chat/whole", "messages", "behind").await.unwrap();
+    for ((member, mut changes), name) in members.iter_mut().zip(given).zip(names) {
+        let since = std::time::Instant::now();
+        let drain = async {
+            loop {
+                changes.extend(next_changes(member).await);
+                member.acknowledge().await;
+            }
+        };
+        let caught_up = eventually("it has caught up", async || {
+            let groups = client.groups().await.unwrap();
+            groups
+                .iter()
+                .any(|it| it.name == name && since.elapsed().as_millis() > it.lag_ms.into())
+        });
+        tokio::select! { () = caught_up => {}, never = drain => never }
+        let untold = unseen.iter().filter(|&(room, &position)| {
+            !changes.iter().filter(|it| it.partition == room).any(|it| match it.kind {
+                Kind::Record(_) => it.version == position,
+                Kind::Missed => it.version > position,
+                _ => false,
+            })
+        });
+        assert_eq!(Vec::from_iter(untold), [], "{name}");
+        assert!(changes.iter().all(|it| it.kind != Kind::Missed || it.partition != "chat/whole"));
+    }
+}
+
+#[tokio::test]
+async fn the_command_keeps_its_lease_for_as_long_as_a_slow_pipe_is_taking_its_batch() {
+    let cluster = new_cluster(1, 1).await;
+    let client = cluster.client().await;
+    client.append("chat/a", "messages", vec![b'a'; 1 << 18]).await.unwrap();
+    let mut command =
+        flotilla(&format!("changes --group push --log messages --addr {}", cluster.addr(0)));
+    let mut command = command.stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let mut pipe = command.stdout.take().unwrap();
+    // Longer than a batch may be kept.
+    for _ in 0..16 {
+        pipe.read_exact(&mut [0; 4096]).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+    client.append("chat/a", "messages", "last").await.unwrap();
+    let mut lines = BufReader::new(pipe).lines();
+    let mut next = async || timeout(PATIENCE, lines.next_line()).await.unwrap().unwrap().unwrap();
+    next().await;
+    assert!(next().await.ends_with("\tlast"), "the batch has come again");
 }
 
 #[tokio::test]

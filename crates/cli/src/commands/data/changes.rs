@@ -3,22 +3,29 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use bytes::Bytes;
 use flotilla_client::feed::{Change, Kind};
-use flotilla_client::{ChangeBatch, Changes, FeedCursor, FeedOptions, GroupOptions};
+use flotilla_client::{ChangeBatch, Changes, FeedCursor, FeedOptions, GroupOptions, Member};
 use flotilla_types::{Slice, TokenRange};
 use serde_json::{Value, json};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::timeout;
 
 use super::raw;
 use super::show::{line_of, set_bytes};
 use crate::options::parse_path;
-use crate::{ClientOptions, terminal};
+use crate::{ClientOptions, output, terminal};
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+const RENEW_INTERVAL: Duration = Duration::from_secs(1);
+/// What one renewal gives a member.
+const RENEWAL: Duration = Duration::from_secs(6);
+/// With the last renewal, a reader that stops for good keeps its slices for under 10 s.
+const LEAST_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -75,6 +82,7 @@ impl Args {
             _ = interrupt.recv() => stopped(),
             _ = terminate.recv() => stopped(),
         };
+        output::stop();
         // A reader that has gone may not have read all that was printed.
         if outcome.as_ref().err().is_none_or(|it| !it.is::<io::Error>()) {
             self.save(&mut printed)?;
@@ -98,12 +106,12 @@ impl Args {
         let (mut interrupt, mut terminate) =
             (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         let print_all = async {
+            let mut patience = LEAST_PATIENCE;
             loop {
                 let changes = member.next().await?;
                 if !changes.is_empty() {
-                    print_elsewhere(changes, self.options.json).await?;
-                    sync_output()?;
-                    member.acknowledge().await;
+                    let longest_pause = self.print_renewing(changes, &mut member, patience).await?;
+                    patience = next_patience(patience, longest_pause, member.acknowledge().await);
                 }
             }
         };
@@ -112,8 +120,32 @@ impl Args {
             _ = interrupt.recv() => Ok(()),
             _ = terminate.recv() => Ok(()),
         };
+        output::stop();
         member.leave().await;
         outcome
+    }
+
+    /// Renews the member's lease until its reader has paused for longer than `patience`. Returns the longest pause.
+    async fn print_renewing(
+        &self,
+        changes: Vec<Change>,
+        member: &mut Member,
+        patience: Duration,
+    ) -> anyhow::Result<Duration> {
+        let is_json = self.options.json;
+        let mut printing =
+            pin!(elsewhere(move || print(&changes, is_json).and_then(|()| output::sync())));
+        let mut longest_pause = Duration::ZERO;
+        loop {
+            if let Ok(printed) = timeout(RENEW_INTERVAL, &mut printing).await {
+                return printed.map(|()| longest_pause);
+            }
+            let pause = output::blocked_for();
+            longest_pause = longest_pause.max(pause);
+            if pause <= patience {
+                member.renew().await;
+            }
+        }
     }
 
     async fn print_all(&self, feed: &mut Changes, printed: &mut Printed) -> anyhow::Result<()> {
@@ -137,7 +169,8 @@ impl Args {
                 say!("note: {complaint}");
                 unserved_for = Duration::ZERO;
             }
-            print_elsewhere(batch.changes, self.options.json).await?;
+            let (changes, is_json) = (batch.changes, self.options.json);
+            elsewhere(move || print(&changes, is_json)).await?;
             printed.is_saved &= batch.moved.is_empty();
             let moved =
                 batch.moved.keys().map(|&shard| (shard, feed.cursor().shards[&shard].clone()));
@@ -153,7 +186,7 @@ impl Args {
 
     fn save(&self, printed: &mut Printed) -> anyhow::Result<()> {
         let Some(path) = self.cursor.as_ref().filter(|_| !printed.is_saved) else { return Ok(()) };
-        sync_output()?;
+        output::sync()?;
         let write = || -> io::Result<File> {
             let folder = path.parent().filter(|it| *it != Path::new("")).unwrap_or(Path::new("."));
             let mut file = tempfile::NamedTempFile::new_in(folder)?;
@@ -190,30 +223,28 @@ fn load(path: &Path) -> anyhow::Result<Option<FeedCursor>> {
     cursor.map(Some).with_context(|| format!("cannot read a cursor from {}", path.display()))
 }
 
+/// A reader that takes a whole buffer of lines and then works on them looks like one that has stopped. So it is
+/// allowed twice its longest recent pause, or it could lose every batch, and get each again for ever.
+fn next_patience(last: Duration, longest_pause: Duration, was_acknowledged: bool) -> Duration {
+    let remembered = if was_acknowledged { last / 2 } else { last };
+    (2 * longest_pause).saturating_sub(RENEWAL).max(remembered).max(LEAST_PATIENCE)
+}
+
 /// On another thread, so that a reader that has stopped keeps no signal waiting.
-async fn print_elsewhere(changes: Vec<Change>, is_json: bool) -> anyhow::Result<()> {
+async fn elsewhere(write: impl FnOnce() -> io::Result<()> + Send + 'static) -> anyhow::Result<()> {
     let (done, written) = tokio::sync::oneshot::channel();
-    std::thread::spawn(move || done.send(print(&changes, is_json)));
+    std::thread::spawn(move || done.send(write()));
     Ok(written.await??)
 }
 
-/// If the output is a file, it must outlast a power loss that the cursor does. Nothing else can be synced.
-fn sync_output() -> anyhow::Result<()> {
-    if rustix::fs::FileType::from_raw_mode(rustix::fs::fstat(io::stdout())?.st_mode).is_file() {
-        rustix::fs::fdatasync(io::stdout()).map_err(io::Error::from)?;
-    }
-    Ok(())
-}
-
 fn print(changes: &[Change], is_json: bool) -> io::Result<()> {
-    let mut stdout = io::stdout().lock();
     let lines = if is_json {
         let lines = changes.iter().map(|it| to_json(it).to_string() + "\n").collect();
-        terminal::disarmed(lines, &stdout).into_bytes()
+        terminal::disarmed(lines, &io::stdout()).into_bytes()
     } else {
         Vec::from_iter(changes.iter().map(to_text)).concat()
     };
-    stdout.write_all(&lines).and_then(|()| stdout.flush())
+    output::print(&lines)
 }
 
 /// Its name, what its number is called, whether it has a value, and its tokens.
@@ -276,6 +307,20 @@ mod tests {
     use flotilla_types::Token;
 
     use super::*;
+
+    #[test]
+    fn a_reader_that_pauses_for_long_loses_one_batch_and_is_soon_forgotten_once_it_is_quick() {
+        for pause in [8, 9, 30, 3600].map(Duration::from_secs) {
+            // Both a pause and the patience are looked at only once in an interval.
+            let keeps_lease = |patience| pause < patience - RENEW_INTERVAL + RENEWAL;
+            assert!(!keeps_lease(LEAST_PATIENCE));
+            let mut patience = next_patience(LEAST_PATIENCE, pause - RENEW_INTERVAL, false);
+            assert!(keeps_lease(patience));
+            assert!(keeps_lease(next_patience(patience, pause - RENEW_INTERVAL, true)));
+            (0..12).for_each(|_| patience = next_patience(patience, Duration::ZERO, true));
+            assert_eq!(patience, LEAST_PATIENCE);
+        }
+    }
 
     #[test]
     fn a_sweep_is_served_though_no_position_moves() {

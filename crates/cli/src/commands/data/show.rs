@@ -9,7 +9,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use flotilla_types::{Item, LogPage, Record, RecordKind};
 use serde_json::{Value, json};
 
-use crate::terminal;
+use crate::{output, terminal};
 
 pub fn item_json(item: &Item) -> Value {
     let mut object = json!({ "version": item.version });
@@ -68,7 +68,7 @@ pub fn print_value(value: &[u8]) -> anyhow::Result<()> {
 }
 
 pub fn print_line(columns: &[&[u8]]) -> anyhow::Result<()> {
-    Ok(io::stdout().write_all(&line_of(columns))?)
+    Ok(output::print(&line_of(columns))?)
 }
 
 pub fn line_of(columns: &[&[u8]]) -> Vec<u8> {

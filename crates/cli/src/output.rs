@@ -1,0 +1,92 @@
+//! Standard output, in whole lines. A command that is told to stop first finishes the line that it is in, since
+//! half a record can pass for a whole one.
+//!
+//! Lines go out in pieces that a pipe takes whole or not at all. So even SIGKILL leaves no short line torn there,
+//! and each piece shows that the reader is still reading.
+
+use std::io::{self, Write};
+use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use rustix::fs::{FileType, fdatasync, fstat};
+
+/// Linux's `PIPE_BUF`.
+const PIECE_BYTES: usize = 4096;
+/// A command that is stopping waits this long for its reader to take a piece.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+struct State {
+    is_stopping: bool,
+    is_amid_line: bool,
+    /// When the write or sync that is under way began.
+    offered_at: Option<Instant>,
+}
+
+static STATE: Mutex<State> =
+    Mutex::new(State { is_stopping: false, is_amid_line: false, offered_at: None });
+static CHANGED: Condvar = Condvar::new();
+
+fn state() -> MutexGuard<'static, State> {
+    STATE.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// After [`stop`] it never returns, unless it has no more than its present line to print.
+pub fn print(lines: &[u8]) -> io::Result<()> {
+    let mut stdout = io::stdout().lock();
+    for piece in pieces(lines) {
+        let mut allowed = CHANGED
+            .wait_while(state(), |it| it.is_stopping && !it.is_amid_line)
+            .unwrap_or_else(PoisonError::into_inner);
+        allowed.offered_at = Some(Instant::now());
+        drop(allowed);
+        let written = stdout.write_all(piece).and_then(|()| stdout.flush());
+        let mut state = state();
+        (state.offered_at, state.is_amid_line) = (None, written.is_ok() && !piece.ends_with(b"\n"));
+        CHANGED.notify_all();
+        written?;
+    }
+    Ok(())
+}
+
+/// If the output is a file, makes it outlast a power loss. Nothing else can be synced.
+pub fn sync() -> io::Result<()> {
+    if !FileType::from_raw_mode(fstat(io::stdout())?.st_mode).is_file() {
+        return Ok(());
+    }
+    state().offered_at = Some(Instant::now());
+    let synced = fdatasync(io::stdout());
+    state().offered_at = None;
+    CHANGED.notify_all();
+    Ok(synced?)
+}
+
+/// For how long the reader or the disk has kept the output waiting.
+pub fn blocked_for() -> Duration {
+    state().offered_at.map_or(Duration::ZERO, |it| it.elapsed())
+}
+
+/// Lets no more lines begin, and waits for the present one to end, for as long as the reader is taking it.
+pub fn stop() {
+    let mut state = state();
+    state.is_stopping = true;
+    while state.offered_at.is_some() || state.is_amid_line {
+        let wait;
+        (state, wait) =
+            CHANGED.wait_timeout(state, PATIENCE).unwrap_or_else(PoisonError::into_inner);
+        if wait.timed_out() {
+            break;
+        }
+    }
+    if state.is_amid_line {
+        say!("warning: the last line is cut short, since its reader had stopped reading");
+    }
+}
+
+/// Each ends with a line, or has no line's end in it.
+fn pieces(mut lines: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let most = &lines[..lines.len().min(PIECE_BYTES)];
+        let end = most.iter().rposition(|&it| it == b'\n').map_or(most.len(), |it| it + 1);
+        lines.split_off(..end).filter(|it| !it.is_empty())
+    })
+}
