@@ -52,4 +52,15 @@ The medians are well under the round trip, but that run cannot say what a standb
 ## What attacks on `promote` found
 
 - **It took an old copy without naming its shard.** A far node came back after `dead_after` with the copies that it had kept, and the map gave it its shards again. Home and the other far node were lost before it was refilled. Eight shards went on from those copies, and 14 rooms read as absent. The leader had vouched for its best far copy, which was the other node's. Refusing a copy in quarantine would not do, since a recovery's own fence reads as a quarantine. So a shard now counts as behind while the map has an earlier far holder for it, whichever copy is left. The same script then had to name all eight.
-- **Open: a far disk with no byte free cannot store the map,** so it never records that it is behind. With one far node and a lag of 30 s, `promote` named no shard and said 7 s. With 8 MiB free it refuses. Asking whether the disk is full now would not be enough, since it may have room again by then. Room that is set aside for the map is the likely fix, and has not been tried.
+- **A far disk with no byte free could not store the map,** so it never recorded that it was behind. With one far node and a lag of 30 s, `promote` named no shard and said 7 s. The mistake was to take the lack of a record for evidence, and to count the time from the last heartbeat. The same mistake had three more forms: a disk that hangs, a link that heals for a moment just before home is lost, and a far node that hears only one home node, which is itself cut off.
+
+  | Option | Why not, or why |
+  |---|---|
+  | Ask whether the disk is full now | It may have room again by then |
+  | Set room aside for the map | My first guess. It mends only the full disk, and not on a file system that copies on write |
+  | Count from the date of each copy's last command | An idle shard would always seem hours behind |
+  | **Count from the last moment at which the node heard most of home and had stored its newest map** | Chosen. One rule covers all four (`control/in_touch.rs`) |
+
+  A node also stores a map that it has only heard as soon as its disk allows. Before, it needed a live neighbour to fetch it from again. So once the disk has room, `promote` names the shards too.
+- **It counted the silence of any neighbour,** and far nodes that heard each other said that home had just been heard. Only home's nodes count.
+- **A change of places forgot which copies were behind,** so a recovery in the middle of it would have taken them unnamed. This was found by reading. The change is now refused while a settled shard is behind.

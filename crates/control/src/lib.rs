@@ -19,6 +19,7 @@ mod dispensable;
 mod format_mark;
 mod former_cluster;
 mod hold;
+mod in_touch;
 mod init;
 mod join;
 mod local;

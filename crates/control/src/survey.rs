@@ -379,14 +379,13 @@ pub(crate) async fn own_report<L: LocalNode>(
         peers.map(|peer| peer.node().0).collect()
     };
     let stalled = report.stalled.iter().filter(|(shard, _)| *shard != ShardId::DIRECTORY);
-    let map = node.seat.membership()?.map;
-    let at_home = peers.iter().filter(|peer| !map.role(peer.node).is_far);
+    let in_touch_at = *node.in_touch_at.lock();
     Some(wire::NodeReport {
         id: me.0,
         incarnation: Some(node.incarnation.0),
         standbys_behind: report.standbys.behind,
         standby_lag_ms: report.standbys.lag.as_millis() as u64,
-        alone_for_ms: at_home.map(|peer| peer.silent_for.as_millis() as u64).min(),
+        alone_for_ms: in_touch_at.map(|it| it.elapsed().as_millis() as u64),
         release: node.settings.build.release.into(),
         commit: node.settings.build.commit.into(),
         newest_format: FormatVersion::newest().0,

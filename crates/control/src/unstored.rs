@@ -1,5 +1,6 @@
 //! A node whose disk hangs, or is full, can store no map. It goes on following the map in memory, so that it
 //! still routes calls rightly, and knows when it has been removed. Its replicas go only by a stored map.
+//! It stores what it has heard once the disk allows, even if no node that told it is left.
 
 use std::time::Duration;
 
@@ -10,8 +11,24 @@ use crate::{Membership, spread};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
+const STORE_EVERY: Duration = Duration::from_secs(1);
 
 pub(crate) async fn run<L>(node: &Shared<L>) {
+    tokio::join!(follow(node), store(node));
+}
+
+/// Apart from [`follow`], since it waits for the disk.
+async fn store<L>(node: &Shared<L>) {
+    loop {
+        node.rest(STORE_EVERY).await;
+        let Some(Membership { map, .. }) = node.seat.heard.borrow().clone() else { continue };
+        if map.version() > node.member().map.version() {
+            node.change_seat(move |seat| seat.advance(Some((*map).clone()), Vec::new())).await.ok();
+        }
+    }
+}
+
+async fn follow<L>(node: &Shared<L>) {
     let mut was_behind = false;
     loop {
         node.rest(LOOK_EVERY).await;

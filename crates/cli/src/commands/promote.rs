@@ -24,10 +24,10 @@ pub async fn run(Args { lost, consent }: Args) -> anyhow::Result<()> {
     let since = match recovery.alone_for {
         Some(time) => {
             let time = humantime::format_duration(Duration::from_secs(time.as_secs() + 1));
-            format!("The standby region has not heard from home for up to {time}")
+            format!("The standby region has been out of touch with home for up to {time}")
         }
         None => {
-            "A far node has not heard from home since it started, so it cannot say for how long"
+            "A far node has been out of touch with home since it started, so it cannot say for how long"
                 .into()
         }
     };

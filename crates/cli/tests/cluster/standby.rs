@@ -1,11 +1,15 @@
 //! A standby region keeps a copy of every shard, and `promote` makes it the cluster.
 
 use std::ops::Range;
+use std::time::{Duration, Instant};
 
+use flotilla_types::ShardId;
 use rustix::process::Signal;
 
+use crate::backup::obstruct_maps;
 use crate::harness::{Cluster, Load, eventually};
 use crate::placement::await_figures;
+use crate::recover::map_of;
 
 const HOME: Range<usize> = 0..3;
 const FAR: Range<usize> = 3..6;
@@ -53,6 +57,39 @@ async fn with_standby(config: &str) -> Cluster {
 async fn lose_home_once_all_has_arrived(cluster: &mut Cluster) {
     cluster.run("purge --wait").await.text();
     cluster.kill(HOME);
+}
+
+/// At 64 KiB a second it takes a minute to copy.
+async fn fill_lobby(cluster: &Cluster) {
+    let client = cluster.client().await;
+    for key in 0..40 {
+        let value = Vec::from_iter((0..100_000).map(|_| rand::random::<u8>()));
+        client.put("lobby", key.to_string(), value).await.unwrap();
+    }
+}
+
+/// Kills the `far` nodes, which will be slow to catch up with the lobby. Returns its shard, once home has recorded that.
+async fn leave_behind(cluster: &mut Cluster, far: Range<usize>) -> u32 {
+    let shard = cluster.admin().locate("lobby".into()).await.unwrap().shard;
+    cluster.kill(far);
+    fill_lobby(cluster).await;
+    eventually("the map says so", async || {
+        HOME.into_iter().all(|node| map_of(cluster, node).lacks_far_copy(ShardId(shard)))
+    })
+    .await;
+    cluster.configure("memory = '256 MiB'\ncatch_up_rate = '64 KiB'");
+    shard
+}
+
+async fn await_unsaved_map(cluster: &Cluster, node: usize) {
+    let has_tried = async || cluster.log_text(node).contains("the map could not be saved");
+    eventually("it has heard the map", has_tried).await;
+}
+
+async fn time_out_of_touch(cluster: &Cluster) -> Duration {
+    let said = cluster.run("promote --dry-run").await.stderr;
+    let (_, time) = said.split_once("with home for up to ").expect(&said);
+    humantime::parse_duration(time.split_once('.').unwrap().0).unwrap()
 }
 
 #[tokio::test]
@@ -151,32 +188,13 @@ async fn promote_refuses_a_copy_that_is_behind_until_its_shard_is_named() {
     let mut cluster = with_standby("").await;
     cluster.run("put lobby key kept").await.text();
     cluster.run("purge --wait").await.text();
-    let shard = cluster.admin().locate("lobby".into()).await.unwrap().shard;
-    cluster.kill(FAR);
-    let client = cluster.client().await;
-    for key in 0..40 {
-        client
-            .put(
-                "lobby",
-                key.to_string(),
-                Vec::from_iter((0..100_000).map(|_| rand::random::<u8>())),
-            )
-            .await
-            .unwrap();
-    }
-    let is_recorded = |node| {
-        crate::recover::map_of(&cluster, node).lacks_far_copy(flotilla_types::ShardId(shard))
-    };
-    eventually("the map says so", async || is_recorded(0)).await;
-    // It takes a minute to catch up.
-    cluster.configure("memory = '256 MiB'\ncatch_up_rate = '64 KiB'");
+    let shard = leave_behind(&mut cluster, FAR).await;
     FAR.for_each(|node| cluster.restart(node));
     eventually("the far nodes know", async || {
-        FAR.into_iter().all(|node| {
-            crate::recover::map_of(&cluster, node).lacks_far_copy(flotilla_types::ShardId(shard))
-        })
+        FAR.into_iter().all(|node| map_of(&cluster, node).lacks_far_copy(ShardId(shard)))
     })
     .await;
+    cluster.run("racks --standby a,b,c").await.fails(1, "the standby region is behind");
     cluster.kill(HOME);
 
     let plan = cluster.run("promote --dry-run --json").await.json();
@@ -193,17 +211,7 @@ async fn promote_refuses_a_copy_that_is_behind_until_its_shard_is_named() {
 #[tokio::test]
 async fn promote_refuses_shards_that_have_yet_to_get_a_far_copy() {
     let mut cluster = found("catch_up_rate = '64 KiB'").await;
-    let client = cluster.client().await;
-    for key in 0..40 {
-        client
-            .put(
-                "lobby",
-                key.to_string(),
-                Vec::from_iter((0..100_000).map(|_| rand::random::<u8>())),
-            )
-            .await
-            .unwrap();
-    }
+    fill_lobby(&cluster).await;
     start(&mut cluster, 3..4).await;
     eventually("it runs", async || cluster.status().await.nodes[3].up).await;
     cluster.kill(HOME);
@@ -257,11 +265,8 @@ async fn far_copies_follow_a_restore_expiry_a_purge_and_a_rolling_upgrade_and_fe
 async fn promote_says_for_how_long_home_has_been_silent_though_far_nodes_hear_each_other() {
     let mut cluster = with_standby("").await;
     cluster.kill(HOME);
-    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
-    let said = cluster.run("promote --dry-run").await.stderr;
-    let (_, time) = said.split_once("from home for up to ").expect(&said);
-    let time = humantime::parse_duration(time.split_once('.').unwrap().0).unwrap();
-    assert!(time.as_secs() >= 5, "{said}");
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    assert!(time_out_of_touch(&cluster).await >= Duration::from_secs(5));
 
     cluster.kill(FAR.start..FAR.start + 1);
     cluster.restart(FAR.start);
@@ -269,4 +274,55 @@ async fn promote_says_for_how_long_home_has_been_silent_though_far_nodes_hear_ea
         cluster.run("promote --dry-run").await.stderr.contains("since it started")
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_far_node_that_could_not_store_that_it_is_behind_does_not_pass_for_current() {
+    let mut cluster = found("").await;
+    start(&mut cluster, 3..4).await;
+    await_far_copies(&cluster).await;
+    let shard = leave_behind(&mut cluster, 3..4).await;
+    let obstacle = obstruct_maps(&cluster, 3);
+    cluster.restart(3);
+    await_unsaved_map(&cluster, 3).await;
+    cluster.kill(HOME);
+    let said = cluster.run("promote --dry-run").await.stderr;
+    assert!(said.contains("since it started"), "{said}");
+
+    std::fs::remove_dir(obstacle).unwrap();
+    eventually("it names the shard", async || {
+        let plan = cluster.run("promote --dry-run --json").await.json();
+        plan["gaps"].as_array().unwrap().iter().any(|it| it["shard"] == shard)
+    })
+    .await;
+    cluster.run("promote --accept-data-loss").await.fails(1, "add --accept-loss-of");
+}
+
+#[tokio::test]
+async fn promote_counts_its_loss_from_the_last_map_that_a_far_node_could_store() {
+    let mut cluster = with_standby("").await;
+    obstruct_maps(&cluster, FAR.start);
+    cluster.run("racks --lead a,b").await.text();
+    await_unsaved_map(&cluster, FAR.start).await;
+    let since = Instant::now();
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    let unstored_for = since.elapsed();
+    cluster.kill(HOME);
+    // The command itself waits 2.5 s for news.
+    assert!(time_out_of_touch(&cluster).await >= unstored_for + Duration::from_secs(2));
+}
+
+#[tokio::test]
+async fn a_node_at_home_is_decommissioned_while_the_far_region_is_away() {
+    let mut cluster = with_standby("").await;
+    start(&mut cluster, 6..7).await;
+    await_far_copies(&cluster).await;
+    FAR.for_each(|node| cluster.signal(node, Signal::STOP));
+    let load = Load::start(&cluster, 200).await;
+    cluster.run(&format!("decommission {} --patience 30s", cluster.addr(0))).await.text();
+    cluster.await_removal(0).await;
+    let known = load.stop().await;
+    FAR.for_each(|node| cluster.signal(node, Signal::CONT));
+    await_far_copies(&cluster).await;
+    known.verify(&cluster).await;
 }

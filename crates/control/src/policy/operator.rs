@@ -44,16 +44,30 @@ impl Draft<'_> {
     pub(super) fn set_racks(&mut self, request: SetRacksRequest) -> Verdict {
         self.check_format("setting racks")?;
         let next = racks::amend(&self.preferences, &self.nodes, request)?;
-        if next
-            .roles(&self.nodes)
-            .iter()
-            .zip(self.preferences.roles(&self.nodes))
-            .any(|(next, now)| now.has_voters && !next.has_voters)
-        {
+        let [now, then] = [&self.preferences, &next].map(|it| it.roles(&self.nodes));
+        let changes = || now.iter().zip(&then);
+        if changes().any(|(now, then)| now.has_voters && !then.has_voters) {
             self.check_room_for_voters(&next)?;
+        }
+        if changes().any(|(now, then)| now.has_standbys && then.has_voters) {
+            self.check_far_copies_keep_up()?;
         }
         self.preferences = next;
         Ok(())
+    }
+
+    /// Once the regions have changed places, the map no longer says that these copies are behind, and a recovery would
+    /// take them unnamed. A shard that is still moving does not count, so that a change of places can be taken back.
+    fn check_far_copies_keep_up(&self) -> Verdict {
+        let is_behind = |&shard: &ShardId| {
+            self.map.lacks_far_copy(shard) && self.map.previous_replicas(shard).is_empty()
+        };
+        match self.map.shards().filter(is_behind).count() {
+            0 => Ok(()),
+            shards => Err(refusal(format!(
+                "the standby region is behind with {shards} shards; wait until `flotilla status` says that none is"
+            ))),
+        }
     }
 
     fn check_room_for_voters(&self, preferences: &Preferences) -> Verdict {
