@@ -49,6 +49,8 @@ type Cluster struct {
 	options  Options
 	recorder *history.Recorder
 	machines []*Node
+	far      []*Node // Made when they are first asked for.
+	subnet   string
 	name     atomic.Value // A string.
 	memory   string       // On a tmpfs, with a folder for each machine.
 }
@@ -61,15 +63,11 @@ func New(options Options, recorder *history.Recorder) (*Cluster, error) {
 		return c, err
 	}
 	// Outside a sandbox, this keeps runs that share a machine apart.
-	subnet := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(250))
+	c.subnet = fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(250))
 	for i := 1; i <= options.Nodes+1; i++ {
-		node, err := c.newNode("n"+strconv.Itoa(i), subnet+strconv.Itoa(i))
+		node, err := c.newNode(i)
 		if err != nil {
 			return c, err
-		}
-		node.dice = rand.New(rand.NewPCG(options.Seed, uint64(i)))
-		if options.RackSize > 0 {
-			node.rack = "rack" + strconv.Itoa((i-1)/options.RackSize)
 		}
 		c.machines = append(c.machines, node)
 	}
@@ -100,9 +98,27 @@ func (c *Cluster) Found() error {
 	return err
 }
 
-func (c *Cluster) newNode(name, ip string) (*Node, error) {
+// FarMachines returns three further machines, for a standby region.
+func (c *Cluster) FarMachines() ([]*Node, error) {
+	for len(c.far) < 3 {
+		node, err := c.newNode(len(c.machines) + len(c.far) + 1)
+		if err != nil {
+			return nil, err
+		}
+		c.far = append(c.far, node)
+	}
+	return slices.Clone(c.far), nil
+}
+
+// newNode makes the machine with this number, counted from 1.
+func (c *Cluster) newNode(number int) (*Node, error) {
+	name, ip := "n"+strconv.Itoa(number), c.subnet+strconv.Itoa(number)
 	home := filepath.Join(c.options.Dir, ScratchDir, name)
 	n := &Node{Name: name, IP: ip, Addr: ip + ":" + port, DataDir: filepath.Join(home, "data"), cluster: c}
+	n.dice = rand.New(rand.NewPCG(c.options.Seed, uint64(number)))
+	if c.options.RackSize > 0 {
+		n.rack = "rack" + strconv.Itoa((number-1)/c.options.RackSize)
+	}
 	err := errors.Join(os.MkdirAll(home, 0o755), os.MkdirAll(n.stampDir(), 0o755), n.LoseMemory())
 	if err != nil || !c.options.Rigged {
 		return n, err
@@ -158,8 +174,13 @@ func (c *Cluster) Name() string {
 func (c *Cluster) SetName(name string) { c.name.Store(name) }
 
 // Recover runs `flotilla recover`, and gives later commands the name that it prints.
-func (c *Cluster) Recover(flags ...string) error {
-	said, err := c.Command(append([]string{"recover", "--accept-data-loss", "--json"}, flags...)...)
+func (c *Cluster) Recover(flags ...string) error { return c.rename("recover", flags...) }
+
+// Promote does the same with `flotilla promote`.
+func (c *Cluster) Promote() error { return c.rename("promote") }
+
+func (c *Cluster) rename(command string, flags ...string) error {
+	said, err := c.Command(append([]string{command, "--accept-data-loss", "--json"}, flags...)...)
 	if err != nil {
 		return err
 	}
@@ -187,13 +208,14 @@ func (c *Cluster) FoundTwin() (*Cluster, error) {
 // Close kills every node, and removes their disks.
 func (c *Cluster) Close() error {
 	var errs []error
-	for _, node := range c.machines {
+	machines := slices.Concat(c.machines, c.far)
+	for _, node := range machines {
 		for _, volume := range node.Disks() {
 			volume.SetHealth(disk.Health{})
 		}
 		node.Kill()
 	}
-	for _, node := range c.machines {
+	for _, node := range machines {
 		for _, volume := range node.Disks() {
 			errs = append(errs, volume.Close())
 		}

@@ -26,6 +26,7 @@ type Node struct {
 	Join           []string
 	Settings       string       // Added to the cluster's configuration from the next start.
 	Advertise      string       // If set, the address that it claims from the next start.
+	Flags          []string     // Added to its command line from the next start.
 	IsSuccessor    bool         // From the next start, the binary claims the next format.
 	Disk           *disk.Volume // Nil unless the cluster is rigged.
 
@@ -47,6 +48,9 @@ type process struct {
 }
 
 func (n *Node) String() string { return n.Name }
+
+// Rack is empty unless the cluster has racks.
+func (n *Node) Rack() string { return n.rack }
 
 // Running reports whether the node has a process, even a paused one.
 func (n *Node) Running() bool { return !n.AwaitExit(0) }
@@ -78,6 +82,7 @@ func (n *Node) Start() error {
 	if n.rack != "" {
 		cmd.Args = append(cmd.Args, "--rack", n.rack)
 	}
+	cmd.Args = append(cmd.Args, n.Flags...)
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.Env = append(os.Environ(), "RUST_BACKTRACE=1", "CACHE_DIRECTORY="+n.cacheDir(), "RUNTIME_DIRECTORY="+n.memoryDir())
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}

@@ -85,7 +85,7 @@ func (r *round) chooseShape(dir string, seed uint64) {
 	r.shape = cluster.Options{
 		Binary: r.binary, Dir: dir, Nodes: cmp.Or(r.nodes, nodes), Shards: cmp.Or(r.shards, shards), Rigged: r.network != nil,
 		Config: fmt.Sprintf(nodeConfig, r.memory, logMiB, idWindow, nemesis.DeadAfter), StampDirs: r.stampDirs,
-		Loops: r.loops, Seed: seed,
+		Loops: r.loops, Seed: seed, RackSize: r.rackSize,
 	}
 	if r.eraseWithin > 0 {
 		r.shape.Config += fmt.Sprintf("erase_within = \"%v\"\n", r.eraseWithin)

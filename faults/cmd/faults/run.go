@@ -31,6 +31,7 @@ type campaign struct {
 	eraseWithin     time.Duration
 	nodes, shards   int
 	gateways        int
+	rackSize        int
 	keep, keepGoing bool
 	healsLate       bool
 	tellsLate       bool
@@ -81,6 +82,7 @@ func parseCampaign(args []string) (*campaign, error) {
 	flags.IntVar(&c.shards, "shards", 0, "0 lets each round's seed choose")
 	flags.IntVar(&c.gateways, "gateways", 0, "how many HTTP gateways to run, with producers and readers of streams")
 	flags.StringVar(&c.memory, "memory", "256 MiB", "of each node")
+	flags.IntVar(&c.rackSize, "rack-size", 0, "nodes in each rack; with 0 they name none")
 	flags.BoolVar(&c.stampDirs, "stamp-dir", false, "give each node a stamp_dir, on a disk of its own")
 	flags.DurationVar(&c.eraseWithin, "erase-within", 0, "the nodes' erase_within, so that faults meet purges; 0 leaves the default")
 	flags.BoolVar(&c.keepGoing, "keep-going", false, "go on after a round that does not pass")
