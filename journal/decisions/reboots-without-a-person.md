@@ -24,3 +24,18 @@ and vouches only if some replica then waits for a peer that cannot answer. A rol
 The stamp is synced after the log, so a write waits for two syncs in a row. Syncing both at once was worked through on paper, and fails.
 A power loss can then leave the stamp one batch ahead of the log. That is also exactly what a rollback to just before an acknowledged batch leaves, so the node could prove nothing, and under load that would be a common result of a power loss.
 It would work if the stamp held the last batch itself, so that the log could be completed from it. That writes every byte twice, and changes the log's recovery, so it is left for when somebody measures that it pays.
+
+## What an attack on it found
+
+**One damaged disk lost an acknowledged write.** Node 3 was down for the write. Nodes 1 and 2 lost power, two pages of node 2's last group were damaged, and nodes 2 and 3 started. The group passed for a torn write, since the stamp in the data directory is not synced. Node 2 vouched for itself, and the old value was served for good. I had taken "never restored" to mean "has all that it synced".
+
+| Option | Verdict |
+|---|---|
+| Call it one more way of lying about a sync, in the manual | The two look the same from inside, but the operator's word was only about copies. A warning is no fix |
+| Tell flipped bits from unwritten pages by the parity's remainder | A guess, which fails for pages that are mostly zeros |
+| Sync the stamp in the data directory | That is the price of `stamp_dir`, which the setting is meant to avoid |
+| **Any trace of a partial last group voids the record** | Built. The record is deleted before recovery wipes the trace, so a second start cannot forget it |
+
+The price is that an honest power loss which tears a write in two or more pages, and spares its header, brings back the wait for that node. How often real disks do that was not measured. A last group that vanishes whole, or whose header is hit as well as a second page, leaves no trace, and stays among the setting's assumptions.
+
+**The record outlived a return to release 0.3,** which does not know to delete it, and then covered a disk that had been restored meanwhile. None is now made or honoured until the data directory needs format 7.

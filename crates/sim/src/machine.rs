@@ -340,7 +340,11 @@ impl Sim {
         let mut recovery = Recovery::begin(config, identity, self.dice.bits(), engine.view())?;
         let from = recovery.replay_from();
         let must_reach = recovery.must_reach().max(custody.must_reach());
-        let reach = Reach { must_reach, last_acknowledged: custody.last_acknowledged(&stamps) };
+        let reach = Reach {
+            must_reach,
+            last_acknowledged: custody.last_acknowledged(&stamps),
+            on_partial_group: &|| Ok(()),
+        };
         let (disk, options, lifts_cap) = (data.disk.clone(), self.shape.log, recovery.lifts_cap());
         self.check_cap_at_start(node, lifts_cap);
         let replay = |no, payload| recovery.replay(no, payload, &OneCore);

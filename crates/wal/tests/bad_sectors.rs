@@ -77,7 +77,11 @@ fn a_spare_that_cannot_be_read_is_replaced_only_if_the_rest_is_known_to_hold_eve
     for ((path, at), known) in pages.iter().flat_map(|it| [(it, 5), (it, 6), (it, 7)]) {
         let disk = Arc::new(sound.image());
         disk.spoil_sector(path, *at);
-        let reach = Reach { must_reach: BatchNo(6), last_acknowledged: Some(BatchNo(known)) };
+        let reach = Reach {
+            must_reach: BatchNo(6),
+            last_acknowledged: Some(BatchNo(known)),
+            on_partial_group: &|| Ok(()),
+        };
         match Wal::open_for(None, disk.clone(), SMALL, false, BatchNo(1), reach, |_, _| {}) {
             Ok(mut wal) => {
                 assert_eq!((known, wal.last()), (6, BatchNo(6)), "byte {at} of {path}");

@@ -99,3 +99,42 @@ async fn a_declared_node_that_knows_its_disk_to_be_old_loses_no_write() {
     cluster.restart(0);
     assert_eq!(cluster.run("get lobby topic").await.text().trim(), "later");
 }
+
+#[tokio::test]
+async fn a_declared_node_whose_last_write_is_damaged_waits_and_loses_nothing() {
+    let mut cluster = declared().await;
+    cluster.kill([2]);
+    cluster.run("put lobby other key").await.text();
+    // The stamp in the data directory is never synced, so a power loss takes its last changes.
+    cluster.shell("cp node-1/stamp stamp-before").await;
+    let later = "later-".repeat(2000);
+    cluster.client().await.put("lobby", "topic", later.clone()).await.unwrap();
+    cluster.cut_power([1, 0]);
+    cluster.shell("cp stamp-before node-1/stamp").await;
+    let mut copies = 0;
+    for segment in std::fs::read_dir(cluster.data_dir(1).join("wal")).unwrap() {
+        let path = segment.unwrap().path();
+        let mut bytes = std::fs::read(&path).unwrap();
+        if let Some(at) = bytes.windows(later.len()).position(|it| it == later.as_bytes()) {
+            [at + 10, at + 5000].into_iter().for_each(|at| bytes[at] ^= 1);
+            std::fs::write(&path, bytes).unwrap();
+            copies += 1;
+        }
+    }
+    assert_eq!(copies, 1);
+
+    // The first start wipes the damaged write, so the second must go by what that one found.
+    cluster.restart(2);
+    for _ in 0..2 {
+        cluster.restart(1);
+        eventually("it runs", async || {
+            cluster.status().await.nodes.iter().filter(|it| it.up).count() == 2
+        })
+        .await;
+        assert_eq!(cluster.run("get lobby topic --timeout 4s").await.status, Some(1));
+        cluster.cut_power([1]);
+    }
+    assert!(!cluster.log_text(1).contains(VOUCHES));
+    (0..2).for_each(|node| cluster.restart(node));
+    assert_eq!(cluster.run("get lobby topic").await.text().trim(), later);
+}

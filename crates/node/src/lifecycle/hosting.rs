@@ -145,8 +145,10 @@ impl Node {
             Subject::new(map.cluster(), me, &ThisMachine::read(), self.data_dir.disk.root());
         let (subject, declaration) =
             (subject.map_err(Failure::Declaration)?, &self.local.1.declaration);
-        declaration.review(&subject).map_err(Failure::Declaration)?;
-        runtime.spawn(declaration.clone().keep(subject, self.local.clone()));
+        let custody = self.data_dir.custody.clone();
+        let format = move || custody.lock().format();
+        declaration.review(&subject, format()).map_err(Failure::Declaration)?;
+        runtime.spawn(declaration.clone().keep(subject, format, self.local.clone()));
         self.data_dir.put_back_strays();
         memory_stamp::remove_left_behind(&seat.addr).map_err(Failure::Stamp)?;
         self.rows.get_or_init(|| host.row_cache().clone());
@@ -232,7 +234,8 @@ impl Node {
         let (owner, from) = (Some(identity.incarnation), recovery.replay_from());
         let must_reach = recovery.must_reach().max(self.data_dir.must_reach);
         let last_acknowledged = self.data_dir.custody.lock().last_acknowledged(stamps);
-        let reach = Reach { must_reach, last_acknowledged };
+        let on_partial_group = &|| self.local.1.declaration.void();
+        let reach = Reach { must_reach, last_acknowledged, on_partial_group };
         let (disk, lifts_cap) = (self.data_dir.disk.clone(), recovery.lifts_cap());
         let replay = |number, payload| recovery.replay(number, payload, &ThreadForEach);
         let mut wal =

@@ -8,6 +8,10 @@
 //! A configuration may be copied anywhere, so the setting alone counts for nothing. The node writes this *declaration*
 //! only while its disk is known to be current. A later start that finds the very same one may vouch for itself. Any
 //! other start deletes it, and is judged as if the setting were off. Deleting the file is always safe.
+//!
+//! The word is about copies, and not about damage. So a start that finds part of a group at the end of the log deletes
+//! the declaration too, since that group may have been acknowledged. None is made or honoured in a data directory that
+//! release 0.3 could run on, since that release would not delete it.
 
 use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
@@ -19,7 +23,7 @@ use std::time::Duration;
 use flotilla_control::LocalNode;
 use flotilla_disk::{Disk, RealDisk, claim_folder, private_folder, read_checked, write_atomic};
 use flotilla_multiraft::Identity;
-use flotilla_types::ClusterId;
+use flotilla_types::{ClusterId, FormatVersion};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -73,13 +77,19 @@ impl Declaration {
     }
 
     /// Call before the node takes part in anything. From then on, the disk of a void declaration is an old one.
-    pub fn review(&self, subject: &Subject) -> io::Result<()> {
-        // No declaration is ever taken from a folder that cannot be claimed.
-        let Ok(()) = claim_folder(&self.folder) else { return Ok(()) };
-        if self.may_stand && self.is_of(subject) {
+    pub fn review(&self, subject: &Subject, format: FormatVersion) -> io::Result<()> {
+        let may_stand = self.may_stand && format >= FormatVersion::V7;
+        if may_stand && claim_folder(&self.folder).is_ok() && self.is_of(subject) {
             self.is_in_force.store(true, Relaxed);
             return Ok(());
         }
+        self.void()
+    }
+
+    /// Durably, until the disk is next known to be current.
+    pub fn void(&self) -> io::Result<()> {
+        // No declaration is ever taken from a folder that cannot be claimed.
+        let Ok(()) = claim_folder(&self.folder) else { return Ok(()) };
         let disk = RealDisk::new(&self.folder)?;
         match disk.remove(&self.name) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
@@ -95,7 +105,10 @@ impl Declaration {
     }
 
     /// Call only once the disk is known to be current.
-    fn make(&self, subject: &Subject) -> io::Result<()> {
+    fn make(&self, subject: &Subject, format: FormatVersion) -> io::Result<()> {
+        if format < FormatVersion::V7 {
+            return Ok(());
+        }
         let made = claim_folder(&self.folder).and_then(|()| match self.is_of(subject) {
             true => Ok(()),
             false => write_atomic(&RealDisk::new(&self.folder)?, &self.name, &subject.0),
@@ -105,15 +118,21 @@ impl Declaration {
     }
 
     /// Vouches for this start if that is needed, and then keeps the declaration for the next.
-    pub async fn keep(self: Arc<Self>, subject: Subject, local: Local) -> Option<()> {
+    /// `format` is the one that the data directory needs by now.
+    pub async fn keep(
+        self: Arc<Self>,
+        subject: Subject,
+        format: impl Fn() -> FormatVersion + Send + Sync + 'static,
+        local: Local,
+    ) -> Option<()> {
         if !self.is_set {
             return None;
         }
         self.await_current_disk(&local).await;
-        let mut has_failed = false;
+        let (format, mut has_failed) = (Arc::new(format), false);
         loop {
-            let (this, subject) = (self.clone(), subject.clone());
-            let made = spawn_blocking(move || this.make(&subject)).await.ok()?;
+            let (this, subject, format) = (self.clone(), subject.clone(), format.clone());
+            let made = spawn_blocking(move || this.make(&subject, format())).await.ok()?;
             if let Some(error) = made.as_ref().err().filter(|_| !has_failed) {
                 tracing::error!(
                     "cannot record `disk_never_restored` in {}: {error}. Until it can, this node waits for \
@@ -153,8 +172,9 @@ impl Declaration {
     async fn vouch(&self, local: &Local) -> Result<(), String> {
         if !self.is_in_force() {
             return Err(
-                "it has not been recorded for this node, machine and data directory. It will be \
-                        once the disk is confirmed or vouched for"
+                "it has not been recorded for this node, machine and data directory, or the log ended in part of a \
+                 write, which may have been acknowledged and then damaged. It will be recorded once the disk is \
+                 confirmed or vouched for, and format 7 is in force"
                     .into(),
             );
         }
@@ -179,7 +199,7 @@ mod tests {
         };
         let start = |subject: &Subject, is_set, has_moved| {
             let it = Declaration::new(root.path().join("cache"), "db1:7400", is_set, has_moved);
-            it.review(subject).map(|()| it).unwrap()
+            it.review(subject, FormatVersion::V7).map(|()| it).unwrap()
         };
         let usual = subject(1, 1, 1, "aa", "db1", &here);
         for (other, is_set, has_moved) in [
@@ -194,10 +214,28 @@ mod tests {
         ] {
             let first = start(&usual, true, false);
             assert!(!first.is_in_force());
-            first.make(&usual).unwrap();
+            first.make(&usual, FormatVersion::V7).unwrap();
             assert!(start(&usual, true, false).is_in_force());
             assert!(!start(&other, is_set, has_moved).is_in_force());
         }
         assert!(!start(&usual, true, false).is_in_force());
+    }
+
+    #[test]
+    fn no_declaration_is_made_or_honoured_while_release_0_3_could_run_on_the_directory() {
+        let root = tempfile::tempdir().unwrap();
+        let me = Identity { node: NodeId(1), incarnation: Incarnation(1) };
+        let machine = ThisMachine::new("aa", "db1");
+        let subject = Subject::new(ClusterId(1), me, &machine, root.path()).unwrap();
+        let start = |format| {
+            let it = Declaration::new(root.path().join("cache"), "db1:7400", true, false);
+            it.review(&subject, format).map(|()| it).unwrap()
+        };
+        start(FormatVersion::V6).make(&subject, FormatVersion::V6).unwrap();
+        assert!(!start(FormatVersion::V7).is_in_force());
+        start(FormatVersion::V7).make(&subject, FormatVersion::V7).unwrap();
+        assert!(start(FormatVersion::V7).is_in_force());
+        assert!(!start(FormatVersion::V6).is_in_force());
+        assert!(!start(FormatVersion::V7).is_in_force());
     }
 }
