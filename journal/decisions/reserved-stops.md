@@ -27,3 +27,10 @@ A node that is only about to be given a shard is not among that shard's voters, 
 A later no does not cancel a yes, since somebody else may have asked. The price is that anyone who can reach the HTTP port can make a SIGTERM wait while the node is needed. SIGINT and SIGKILL never wait.
 
 The systemd unit still kills a node 30 s after SIGTERM, since a machine that is shutting down must not hang. So its documented procedure takes the reservation first.
+
+## Moves ignored reservations
+
+An attack found that two nodes which shared no shard could both hold reservations while a decommission put shards on both. At SIGTERM each waited for the other, since a reservation that could not be renewed stood, and systemd killed both after 30 s. None of 24 rooms took a write.
+
+A decommission now treats a node that is about to stop as it does a drained one, and the rebalancer waits. A rebuild must not wait, so the standoff has to end too.
+Giving a reservation up at its first failed renewal was the simplest rule, and is wrong: a neighbour's attempt that is about to fail also raises the flag for a moment, and the rightful holder would lose its turn just as it got SIGTERM. So it is given up only after 10 s beside a neighbour that is stopping.

@@ -157,6 +157,10 @@ impl Survey {
         self.reports.contains_key(&node)
     }
 
+    pub fn is_about_to_stop(&self, node: NodeId) -> bool {
+        self.reports.get(&node).is_some_and(|report| report.about_to_stop)
+    }
+
     pub fn is_heard_by_a_neighbour(&self, node: NodeId) -> bool {
         self.reports.values().any(|report| report.neighbours_up.contains(&node.0))
     }

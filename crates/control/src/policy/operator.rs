@@ -35,7 +35,7 @@ impl Draft<'_> {
             Action::Drain => self.check_drain(&request.nodes.iter().copied().map(NodeId).collect()),
             Action::Decommission => {
                 self.check_decommission(&changed)?;
-                self.check_drained_stay_stoppable(&changed)
+                self.check_stops_stay_safe(&changed)
             }
             _ => Ok(()),
         }
@@ -122,18 +122,22 @@ impl Draft<'_> {
         })
     }
 
-    /// They were called safe to stop, so no shard may be moved to where it would need one of them.
-    fn check_drained_stay_stoppable(&mut self, leaving: &BTreeSet<NodeId>) -> Verdict {
-        let (map, nodes) = (self.map, &self.nodes);
-        let is_drained = |id: &NodeId| nodes[id.0 as usize - 1].state == NodeState::Drained;
-        if leaving.is_empty() || !nodes.iter().any(|it| is_drained(&it.id)) {
+    /// Nodes that are drained, or have reserved a stop, were called safe to stop. So no shard may be moved to where it
+    /// would need one of them.
+    fn check_stops_stay_safe(&mut self, leaving: &BTreeSet<NodeId>) -> Verdict {
+        let (map, nodes, survey) = (self.map, &self.nodes, self.survey);
+        let may_stop = |id: &NodeId| {
+            nodes[id.0 as usize - 1].state == NodeState::Drained || survey.is_about_to_stop(*id)
+        };
+        if leaving.is_empty() || !nodes.iter().any(|it| may_stop(&it.id)) {
             return Ok(());
         }
         let changed = nodes.iter().filter(|it| map.node(it.id) != Some(it)).cloned().collect();
         let targets = self.planner.plan(map, changed).targets;
-        for (shard, target) in targets.into_iter().filter(|it| it.1.iter().any(is_drained)) {
-            check_majority(shard, &target, |id| !is_drained(&id) && self.survey.is_up(id))
-                .map_err(|it| refusal(format!("{}; resume them first", it.message())))?;
+        for (shard, target) in targets.into_iter().filter(|it| it.1.iter().any(may_stop)) {
+            check_majority(shard, &target, |id| !may_stop(&id) && survey.is_up(id)).map_err(
+                |it| refusal(format!("{}; resume them first, or let them restart", it.message())),
+            )?;
         }
         Ok(())
     }
@@ -150,7 +154,9 @@ fn check_majority(shard: ShardId, nodes: &[NodeId], counts: impl Fn(NodeId) -> b
         return Ok(());
     }
     let (shard, absent) = (describe(shard), absent.join(" and "));
-    Err(refusal(format!("{shard} would have no majority, with nodes {absent} down or drained")))
+    Err(refusal(format!(
+        "{shard} would have no majority, with nodes {absent} down, drained or about to stop"
+    )))
 }
 
 fn describe(shard: ShardId) -> String {

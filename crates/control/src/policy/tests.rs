@@ -56,6 +56,16 @@ fn a_decommission_is_refused_if_only_a_drained_node_could_take_a_replica_from_be
 }
 
 #[test]
+fn a_decommission_puts_no_shard_on_two_nodes_that_are_about_to_stop() {
+    let mut map = map(1, 5);
+    let report = |id: NodeId| wire::NodeReport { about_to_stop: id.0 <= 2, ..Default::default() };
+    let survey = Survey { reports: map.nodes().iter().map(|it| (it.id, report(it.id))).collect() };
+    let refusal = change_with(&mut map, &survey, operator(Action::Decommission, &[4, 5]));
+    assert!(refusal.unwrap_err().message().contains("about to stop"));
+    change(&mut map, &[], operator(Action::Decommission, &[4, 5])).unwrap();
+}
+
+#[test]
 fn a_decommission_puts_no_shard_on_both_a_drained_node_and_one_that_is_down() {
     let (cluster, nodes) = (flotilla_types::ClusterId(1), map(1, 8).nodes().to_vec());
     let founded = flotilla_placement::found(cluster, nodes, 3, 16).unwrap();

@@ -28,6 +28,8 @@ pub(crate) fn check_calm(map: &ClusterMap, survey: &Survey) -> Result<(), Status
         "rebalancing needs format 7. Finalize the upgrade first".into()
     } else if let Some(node) = holders.find(|node| !survey.is_up(node.id)) {
         format!("nothing is rebalanced while node {} does not answer", node.id)
+    } else if let Some(node) = survey.reports.keys().find(|&&it| survey.is_about_to_stop(it)) {
+        format!("nothing is rebalanced while node {node} is about to stop")
     } else if survey.reports.values().any(|report| report.restoring > 0) {
         "nothing is rebalanced until the restore has finished".into()
     } else {
@@ -169,8 +171,9 @@ mod tests {
     }
 
     #[test]
-    fn nothing_is_rebalanced_beside_a_silent_node_or_during_a_restore_or_an_upgrade() {
-        let spoilers: [fn(&mut ClusterMap, &mut Survey); 3] = [
+    fn nothing_is_rebalanced_beside_a_silent_or_stopping_node_or_during_a_restore_or_an_upgrade() {
+        let spoilers: [fn(&mut ClusterMap, &mut Survey); 4] = [
+            |_, survey| survey.reports.get_mut(&NodeId(4)).unwrap().about_to_stop = true,
             |_, survey| _ = survey.reports.remove(&NodeId(4)),
             |_, survey| survey.reports.values_mut().for_each(|it| it.restoring = 1),
             |map, _| *map = map.clone().with_format(FormatVersion::V6),
