@@ -22,15 +22,19 @@ pub struct Agenda {
 #[derive(Default)]
 struct State {
     woken: SmallVec<[u32; 4]>,
-    /// Only while the connection sleeps.
+    /// The connection's, which never changes.
     task: Option<Waker>,
+    is_asleep: bool,
 }
 
 impl Agenda {
     /// Moves the woken calls to `queue`. Returns whether the connection itself was woken.
     pub fn collect(&self, queue: &mut VecDeque<u32>) -> bool {
-        let State { woken, task } = &mut *self.state.lock();
-        *task = None;
+        let State { woken, is_asleep, .. } = &mut *self.state.lock();
+        *is_asleep = false;
+        if woken.is_empty() {
+            return false;
+        }
         let is_connection_woken = woken.contains(&CONNECTION);
         queue.extend(woken.drain(..).filter(|&stream| stream != CONNECTION));
         is_connection_woken
@@ -39,8 +43,9 @@ impl Agenda {
     /// Returns whether nothing has been woken. If so, whatever is next wakes `task`.
     pub fn prepare_to_sleep(&self, task: &Waker) -> bool {
         let mut state = self.state.lock();
-        state.task = state.woken.is_empty().then(|| task.clone());
-        state.woken.is_empty()
+        state.task.get_or_insert_with(|| task.clone());
+        state.is_asleep = state.woken.is_empty();
+        state.is_asleep
     }
 }
 
@@ -91,7 +96,7 @@ impl Wake for Slot {
         }
         let mut state = self.agenda.state.lock();
         state.woken.push(self.stream);
-        let task = state.task.take();
+        let task = std::mem::take(&mut state.is_asleep).then(|| state.task.clone()).flatten();
         drop(state);
         task.into_iter().for_each(Waker::wake);
     }

@@ -1,22 +1,24 @@
 //! One connection: it reads, runs the calls that are due, and writes.
 
 use std::io::{self, ErrorKind};
-use std::mem::MaybeUninit;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, Wake, Waker, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use flotilla_types::prefetch::prefetch_start;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::task::coop::unconstrained;
 use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
-use crate::frame::Splitter;
+use crate::call::Call;
+use crate::frame::{Splitter, Violation};
 use crate::held::Held;
 use crate::session::Session;
-use crate::{Limits, Service, Turn};
+use crate::socket::Buffered;
+use crate::table::Table;
+use crate::{Limits, Service, Socket, Turn};
 
-const READ_BYTES: usize = 64 << 10;
 /// After this many reads or writes, the thread's other connections get their turn.
 const ROUNDS_PER_POLL: usize = 8;
 const CALLS_PER_ROUND: usize = 128;
@@ -40,27 +42,26 @@ pub async fn serve(
     service: impl Service<Shared = ()>,
     closing: impl Future<Output = ()>,
 ) -> io::Result<()> {
-    let mut connection = Connection::new(socket, limits, service, closing);
-    std::future::poll_fn(|context| connection.poll(context, &mut ())).await
+    let (mut connection, mut socket) =
+        (Connection::new(limits, service, closing), Buffered::new(socket));
+    std::future::poll_fn(|context| connection.poll(context, &mut socket, &mut ())).await
 }
 
-/// It needs Tokio's timers, and must be polled with the same waker for as long as it lasts.
-pub struct Connection<T, S: Service, C> {
-    socket: T,
+/// It needs Tokio's timers, and must be polled with the same waker and socket for as long as it lasts.
+#[repr(C)] // The seats of its calls come last.
+pub struct Connection<S: Service, C> {
     splitter: Splitter,
     /// What is left of the last read, if the session could not take it all.
     backlog: Option<Bytes>,
-    session: Session<S>,
     held: Held,
     /// TLS may hold back what it was given.
     is_flushed: bool,
     silent_ticks: u32,
+    read_at: Instant,
     /// The first read since anything was written.
     unanswered_since: Option<Instant>,
     /// The first read since one found nothing, or when that was due.
     reading_since: Option<Instant>,
-    /// The last read found nothing, so the waker will tell of the next bytes.
-    awaits_socket: bool,
     /// This and the next three wake the session's own slot.
     tick: Pin<Box<Sleep>>,
     /// For all the refusals that are held.
@@ -70,29 +71,24 @@ pub struct Connection<T, S: Service, C> {
     closing: Option<Pin<Box<C>>>,
     /// Only for a busy connection.
     due_back: Option<Pin<Box<Sleep>>>,
+    session: Session<S>,
 }
 
-impl<T, S, C> Connection<T, S, C>
-where
-    T: AsyncRead + AsyncWrite + Unpin,
-    S: Service,
-    C: Future<Output = ()>,
-{
+impl<S: Service, C: Future<Output = ()>> Connection<S, C> {
     /// Once `closing` is ready, the client is asked to leave.
-    pub fn new(socket: T, limits: Limits, service: S, closing: C) -> Self {
+    pub fn new(limits: Limits, service: S, closing: C) -> Self {
         let session = Session::new(limits, service);
         session.own_slot.wake_by_ref();
         Connection {
-            socket,
             splitter: Splitter::default(),
             backlog: None,
             session,
             held: Held::default(),
             is_flushed: true,
             silent_ticks: 0,
+            read_at: Instant::now(),
             unanswered_since: None,
             reading_since: None,
-            awaits_socket: false,
             tick: Box::pin(sleep(TICK)),
             refusals_due: None,
             alarm: None,
@@ -101,10 +97,26 @@ where
         }
     }
 
-    /// Starts to load what a poll will need. Returns its socket and its service, for their owner to do the same.
-    pub fn prefetch(&self) -> (&T, &S) {
-        self.session.prefetch();
-        (&self.socket, &self.session.service)
+    /// Starts to load the connection itself. It is the first step of loading what a poll will need.
+    #[inline]
+    pub fn prefetch_own(&self) {
+        prefetch_start(self, size_of::<Self>() - Table::<Call<S>>::SEAT_BYTES);
+    }
+
+    /// The second step. The service and [the rows](Self::first_rows) are left to the caller.
+    #[inline]
+    pub fn prefetch_calls(&self, will_read: bool) {
+        self.session.prefetch(will_read);
+    }
+
+    /// Those among the first few calls.
+    #[inline]
+    pub fn first_rows(&self) -> impl Iterator<Item = &S::Row> {
+        self.session.first_rows()
+    }
+
+    pub fn service(&self) -> &S {
+        &self.session.service
     }
 
     /// Gives the call an extra turn, if it is still a row. That may have no room. Poll the connection afterwards.
@@ -117,15 +129,10 @@ where
     }
 
     /// Ready when the client has left, or has been asked to and the calls that it had begun have ended.
-    pub fn poll(&mut self, context: &mut Context, shared: &mut S::Shared) -> Poll<io::Result<()>> {
-        self.awaits_socket = false;
-        self.poll_unwoken(context, shared)
-    }
-
-    /// The same for a connection whose waker has not been woken, so that its socket need not be asked.
-    pub fn poll_unwoken(
+    pub fn poll(
         &mut self,
         context: &mut Context,
+        socket: &mut impl Socket,
         shared: &mut S::Shared,
     ) -> Poll<io::Result<()>> {
         // Until Tokio has fired the timer, it has not looked at the socket either.
@@ -135,9 +142,9 @@ where
         let calls_before = self.session.calls_begun();
         for _ in 0..ROUNDS_PER_POLL {
             let was_behind = !self.may_read(context)?;
-            let read = match was_behind || self.awaits_socket {
+            let read = match was_behind {
                 true => Poll::Pending,
-                false => self.poll_read(context, shared)?,
+                false => self.poll_read(context, socket, shared)?,
             };
             if read == Poll::Ready(0) {
                 return Poll::Ready(Ok(()));
@@ -150,15 +157,17 @@ where
             }
             self.run_calls(context, shared);
             self.set_alarm();
-            let is_blocked = self.poll_write(context)?.is_pending();
+            let is_blocked = self.poll_write(context, socket)?.is_pending();
             let is_blocked = match read {
-                Poll::Ready(bytes) if !is_blocked => self.show_life(context, bytes)?.is_pending(),
+                Poll::Ready(bytes) if !is_blocked => {
+                    self.show_life(context, socket, bytes)?.is_pending()
+                }
                 _ => is_blocked,
             };
             // TLS may have to wait for room to say goodbye, and the timer must still be heard.
             if !is_blocked
                 && self.session.is_finished()
-                && Pin::new(&mut self.socket).poll_shutdown(context)?.is_ready()
+                && socket.poll_shutdown(context)?.is_ready()
             {
                 return Poll::Ready(Ok(()));
             }
@@ -204,65 +213,71 @@ where
     fn poll_read(
         &mut self,
         context: &mut Context,
+        socket: &mut impl Socket,
         shared: &mut S::Shared,
     ) -> Poll<io::Result<usize>> {
-        if let Some(backlog) = self.backlog.take() {
-            let rest = self.feed(context, &backlog, shared)?;
-            self.backlog = (!rest.is_empty()).then(|| backlog.slice_ref(rest));
-            return Poll::Ready(Ok(backlog.len()));
-        }
-        let mut buffer = [MaybeUninit::uninit(); READ_BYTES];
-        let mut buffer = ReadBuf::uninit(&mut buffer);
-        let reading_since = self.reading_since.take();
-        let read = Pin::new(&mut self.socket).poll_read(context, &mut buffer);
-        self.awaits_socket = read.is_pending();
-        ready!(read)?;
-        let now = Instant::now();
-        let behind = now - *self.reading_since.insert(reading_since.unwrap_or(now));
-        self.session.behind_for = behind + self.session.respite.on_read(now);
-        let rest = self.feed(context, buffer.filled(), shared)?;
-        self.backlog = (!rest.is_empty()).then(|| Bytes::copy_from_slice(rest));
-        Poll::Ready(Ok(buffer.filled().len()))
-    }
-
-    /// Returns what the session has no room for yet.
-    fn feed<'b>(
-        &mut self,
-        context: &mut Context,
-        bytes: &'b [u8],
-        shared: &mut S::Shared,
-    ) -> io::Result<&'b [u8]> {
-        self.silent_ticks = 0;
-        let session = &mut self.session;
-        let fed = self
-            .splitter
-            .feed(bytes, |frame| session.on_frame(frame, shared).map(|()| session.takes_frames()));
-        fed.map_err(|violation| {
+        let fed = if let Some(backlog) = self.backlog.take() {
+            self.feed(&backlog, shared, |rest| backlog.slice_ref(rest))
+        } else {
+            let reading_since = self.reading_since.take();
+            let bytes = ready!(socket.poll_take(context))?;
+            let now = Instant::now();
+            let behind = now - *self.reading_since.insert(reading_since.unwrap_or(now));
+            self.session.behind_for = behind + self.session.respite.on_read(now);
+            self.read_at = now;
+            self.feed(bytes, shared, Bytes::copy_from_slice)
+        };
+        Poll::Ready(fed.map_err(|violation| {
             self.session.fail(violation.0);
             // It is told why only if that takes no waiting.
-            _ = self.poll_write(context);
+            _ = self.poll_write(context, socket);
             io::Error::new(ErrorKind::InvalidData, violation)
-        })
+        }))
+    }
+
+    /// Returns how many `bytes` there were. Those that the session has no room for yet are kept.
+    fn feed(
+        &mut self,
+        bytes: &[u8],
+        shared: &mut S::Shared,
+        keep: impl FnOnce(&[u8]) -> Bytes,
+    ) -> Result<usize, Violation> {
+        self.silent_ticks = 0;
+        let session = &mut self.session;
+        let rest = self.splitter.feed(bytes, |frame| {
+            session.on_frame(frame, shared).map(|()| session.takes_frames())
+        })?;
+        self.backlog = (!rest.is_empty()).then(|| keep(rest));
+        Ok(bytes.len())
     }
 
     /// After a read that has left nothing to write.
-    fn show_life(&mut self, context: &mut Context, read_bytes: usize) -> Poll<io::Result<()>> {
-        let now = Instant::now();
+    fn show_life(
+        &mut self,
+        context: &mut Context,
+        socket: &mut impl Socket,
+        read_bytes: usize,
+    ) -> Poll<io::Result<()>> {
+        let now = self.read_at;
         if now < *self.unanswered_since.get_or_insert(now) + SIGN_OF_LIFE_AFTER
             || read_bytes < SIGN_OF_LIFE_BYTES
         {
             return Poll::Ready(Ok(()));
         }
         self.session.give_sign_of_life();
-        let written = self.poll_write(context);
+        let written = self.poll_write(context, socket);
         self.unanswered_since = Some(now);
         written
     }
 
-    fn poll_write(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+    fn poll_write(
+        &mut self,
+        context: &mut Context,
+        socket: &mut impl Socket,
+    ) -> Poll<io::Result<()>> {
         let (out, mut written) = (&mut self.session.out, 0);
         while let unsent @ [_, ..] = &out.bytes()[written..] {
-            match Pin::new(&mut self.socket).poll_write(context, unsent)? {
+            match socket.poll_write(context, unsent)? {
                 Poll::Ready(0) => return Poll::Ready(Err(ErrorKind::WriteZero.into())),
                 Poll::Ready(bytes) => written += bytes,
                 Poll::Pending => break,
@@ -276,7 +291,7 @@ where
             return Poll::Pending;
         }
         if !self.is_flushed {
-            ready!(Pin::new(&mut self.socket).poll_flush(context))?;
+            ready!(socket.poll_flush(context))?;
             self.is_flushed = true;
         }
         Poll::Ready(Ok(()))

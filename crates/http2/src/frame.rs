@@ -4,6 +4,8 @@
 //! | length: 3 | kind: 1 | flags: 1 | stream: 4 | payload |
 //! ```
 
+use std::cell::Cell;
+
 use bytes::{Buf, BufMut};
 
 pub const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
@@ -240,13 +242,18 @@ fn take<'a>(bytes: &mut &'a [u8], at_most: usize) -> &'a [u8] {
     taken
 }
 
+thread_local! {
+    /// The buffer of the last output that was sent whole. It is still in the cache for the next connection.
+    static SPARE: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
+
 /// Frames that the socket has yet to take.
 #[derive(Default)]
 pub struct Output(Vec<u8>);
 
 impl Output {
     /// Room for the few small frames that most writes hold.
-    const LEAST_BYTES: usize = 1024;
+    const LEAST_BYTES: usize = 4096;
     /// Calls are not run while this much waits.
     const FULL_BYTES: usize = 64 << 10;
 
@@ -272,7 +279,12 @@ impl Output {
     }
 
     pub fn consume(&mut self, bytes: usize) {
-        self.0 = self.0[bytes..].to_vec();
+        let rest = self.0[bytes..].to_vec();
+        let mut old = std::mem::replace(&mut self.0, rest);
+        if old.capacity() == Self::LEAST_BYTES {
+            old.clear();
+            SPARE.set(old);
+        }
     }
 
     pub fn data(&mut self, stream: u32, data: &[u8], ends: bool) {
@@ -333,6 +345,9 @@ impl Output {
 
     fn begin_frame(&mut self, kind: u8, flags: u8, stream: u32, length: usize) {
         let ([_, a, b, c], [d, e, f, g]) = ((length as u32).to_be_bytes(), stream.to_be_bytes());
+        if self.0.capacity() == 0 {
+            self.0 = SPARE.take();
+        }
         self.0.reserve((HEADER_BYTES + length).max(Self::LEAST_BYTES.saturating_sub(self.0.len())));
         self.0.extend_from_slice(&[a, b, c, kind, flags, d, e, f, g]);
     }

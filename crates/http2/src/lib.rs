@@ -33,6 +33,8 @@ mod refusals;
 mod respite;
 mod row;
 mod session;
+mod socket;
+mod table;
 mod window;
 
 use std::pin::Pin;
@@ -47,6 +49,7 @@ pub use self::head::{Block, Glance};
 pub use self::incoming::{Incoming, Reset};
 pub use self::refusals::Refusal;
 pub use self::row::Turn;
+pub use self::socket::Socket;
 
 /// Frames and header blocks, for the load generator's end of a connection.
 pub mod wire {

@@ -198,6 +198,12 @@ pub struct PlainBuilder {
 }
 
 impl PlainBuilder {
+    /// An empty one, with room for as much as this has, unless that is very much.
+    pub fn with_same_room(&self) -> PlainBuilder {
+        let bytes = Vec::with_capacity(self.bytes.len().min(16 << 10));
+        PlainBuilder { bytes, calls: SmallVec::with_capacity(self.calls.len().min(128)) }
+    }
+
     /// Makes room for a little over its share of `message`, among so many.
     pub fn expect_share_of(&mut self, message: &PlainMessage<&[u8]>, sharers: usize) {
         if message.call_count() > 2 * sharers {

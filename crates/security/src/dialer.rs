@@ -1,6 +1,6 @@
 //! The calling end of every connection: from a client, from a command, or from another node.
 //!
-//! A dialer checks that it has reached *a node of the cluster*, by [`NODE_NAME`], and not which
+//! A dialer checks that it has reached *a node of the cluster*, by [`NODE_NAME`](crate::NODE_NAME), and not which
 //! one. Nodes trust each other fully, so the host's name would add nothing but a way to fail.
 
 use std::net::{IpAddr, SocketAddr};
@@ -16,7 +16,6 @@ use parking_lot::RwLock;
 use rustls::ClientConfig;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
-use tokio_rustls::TlsConnector;
 use tokio_util::io::InspectReader;
 use tonic::body::Body;
 use tonic::codegen::http::{HeaderMap, HeaderName, HeaderValue, Request, Uri, header};
@@ -24,7 +23,7 @@ use tonic::codegen::{BoxFuture, Service, StdError};
 use tonic::transport::{self, Endpoint};
 
 use crate::files::{File, SetupError};
-use crate::{NODE_NAME, Stream, Token, names, source, tls};
+use crate::{Stream, Tls, Token, names, source, tls};
 
 const NAME_HEADER: HeaderName = HeaderName::from_static("flotilla-name");
 
@@ -197,10 +196,8 @@ impl Dialer {
 
     async fn open(&self, socket: TcpStream, protocol: &[u8]) -> io::Result<Stream> {
         let Some(config) = &self.tls else { return Ok(Stream::Left(socket)) };
-        let connector = TlsConnector::from(config.read().clone());
-        let name = NODE_NAME.try_into().expect("it is a DNS name");
-        let stream = connector.with_alpn(vec![protocol.into()]).connect(name, socket).await?;
-        Ok(Stream::Right(Box::new(stream.into())))
+        let config = config.read().clone();
+        Tls::connect(socket, config, protocol).await.map(Stream::Right)
     }
 }
 

@@ -17,6 +17,7 @@ pub mod names;
 mod policy;
 mod server;
 mod source;
+mod stream;
 mod tls;
 mod token;
 
@@ -26,8 +27,6 @@ pub use dialer::{Channel, Dialer, Liveness, root_cause};
 pub use files::{ACCESS_FILE, CA_CERT, SetupError, client_files};
 pub use policy::Need;
 pub use server::{Port, Security};
-pub use tls::{NODE_NAME, Peer, Stream, expiry, into_parts, is_link};
+pub use stream::{Records, Session, Stream, Tls, cut_short, into_parts};
+pub use tls::{NODE_NAME, Peer, expiry, is_link};
 pub use token::Token;
-
-/// The state of one TLS connection, without its socket.
-pub type Session = rustls::Connection;

@@ -9,12 +9,11 @@ use flotilla_types::Error;
 use parking_lot::{Mutex, RwLock};
 use rustls::{ClientConfig, ServerConfig};
 use tokio::net::TcpStream;
-use tokio_rustls::TlsAcceptor;
 use tonic::codegen::http::{HeaderMap, header};
 
 use crate::access::{Credential, Passes};
 use crate::files::{ACCESS_FILE, CA_CERT, File, NODE_CERT, NODE_KEY, SetupError};
-use crate::{AccessFile, Dialer, Need, Pass, Peer, Role, Stream, Token, tls};
+use crate::{AccessFile, Dialer, Need, Pass, Peer, Role, Stream, Tls, Token, tls};
 
 /// The first byte of every TLS connection.
 const HANDSHAKE_RECORD: u8 = 22;
@@ -30,7 +29,7 @@ pub struct Security {
     dir: PathBuf,
     dialer: Dialer,
     /// For each [`Port`].
-    acceptors: RwLock<[TlsAcceptor; 2]>,
+    acceptors: RwLock<[Arc<ServerConfig>; 2]>,
     passes: RwLock<Passes>,
     node_pass: Arc<Pass>,
     /// What the settings in use were made from.
@@ -103,11 +102,10 @@ impl Security {
 
     /// The caller must limit the time and the CPU that this takes.
     pub async fn accept(&self, socket: TcpStream, port: Port) -> io::Result<(Stream, Peer)> {
-        let acceptor = self.acceptors.read()[port as usize].clone();
-        let stream = acceptor.accept(socket).await?;
-        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-        let peer = certificate.map_or(Peer::Anonymous, Peer::of);
-        Ok((Stream::Right(Box::new(stream.into())), peer))
+        let config = self.acceptors.read()[port as usize].clone();
+        let stream = Tls::accept(socket, config).await?;
+        let peer = stream.certificates.first().map_or(Peer::Anonymous, Peer::of);
+        Ok((Stream::Right(stream), peer))
     }
 
     /// Returns the caller's pass, unless nothing is needed. A token counts before a certificate.
@@ -142,10 +140,11 @@ fn read_tls_files(dir: &Path) -> Result<[File; 3], SetupError> {
     Ok([read(CA_CERT)?, read(NODE_CERT)?, read(NODE_KEY)?])
 }
 
-fn configure([ca, node, key]: &[File; 3]) -> Result<([TlsAcceptor; 2], ClientConfig), SetupError> {
+fn configure(
+    [ca, node, key]: &[File; 3],
+) -> Result<([Arc<ServerConfig>; 2], ClientConfig), SetupError> {
     let http = tls::server_config(ca, node, key)?;
     let mut main = http.clone();
     main.alpn_protocols = vec![tls::GRPC.into(), tls::LINK.into()];
-    let acceptor = |config: ServerConfig| TlsAcceptor::from(Arc::new(config));
-    Ok(([main, http].map(acceptor), tls::client_config(ca, Some((node, key)))?))
+    Ok(([main, http].map(Arc::new), tls::client_config(ca, Some((node, key)))?))
 }

@@ -4,7 +4,6 @@
 //! both: it may serve, and it has the DNS name [`NODE_NAME`]. Sessions are never resumed, so every
 //! connection is judged by the files as they are now.
 
-use std::io;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -19,12 +18,10 @@ use rustls::{
     ClientConfig, DigitallySignedStruct, DistinguishedName, RootCertStore, ServerConfig,
     SignatureScheme,
 };
-use tokio::net::TcpStream;
-use tokio_rustls::TlsStream;
 use tokio_util::either::Either;
 use x509_parser::prelude::{ASN1Time, FromDer, GeneralName, X509Certificate};
 
-use crate::Session;
+use crate::Stream;
 use crate::files::{File, SetupError};
 
 /// In every node's certificate, and in no client's.
@@ -37,34 +34,15 @@ pub const LINK: &[u8] = b"flotilla-link";
 /// Of the certificates that may come after the other end's own.
 const MOST_ISSUERS: usize = 4;
 
-/// A connection, plain or encrypted.
-pub type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
-
 /// Whether an encrypted connection has asked to be a link between nodes.
 pub fn is_link(stream: &Stream) -> bool {
-    matches!(stream, Either::Right(tls) if tls.get_ref().1.alpn_protocol() == Some(LINK))
-}
-
-/// Takes a connection off the async runtime. The session may hold bytes that have not been read.
-pub fn into_parts(stream: Stream) -> io::Result<(std::net::TcpStream, Option<Box<Session>>)> {
-    let (socket, session) = match stream {
-        Either::Left(socket) => return Ok((socket.into_std()?, None)),
-        Either::Right(tls) => match *tls {
-            TlsStream::Client(tls) => widen(tls.into_inner()),
-            TlsStream::Server(tls) => widen(tls.into_inner()),
-        },
-    };
-    Ok((socket.into_std()?, Some(Box::new(session))))
-}
-
-fn widen((socket, session): (TcpStream, impl Into<Session>)) -> (TcpStream, Session) {
-    (socket, session.into())
+    matches!(stream, Either::Right(tls) if tls.protocol == LINK)
 }
 
 /// When the first of the certificates that the other end has shown expires.
 pub fn expiry(stream: &Stream) -> Option<SystemTime> {
     let Either::Right(tls) = stream else { return None };
-    ends(tls.get_ref().1.peer_certificates()?).min()
+    ends(&tls.certificates).min()
 }
 
 /// When the first of a node's certificates expires, or the last of the authorities that it trusts. While
@@ -130,6 +108,7 @@ pub fn client_config(
             .map_err(|error| mismatch(key, error))?,
     };
     config.resumption = rustls::client::Resumption::disabled();
+    config.enable_secret_extraction = true;
     Ok(config)
 }
 
@@ -164,6 +143,7 @@ pub fn server_config(ca: &File, node: &File, key: &File) -> Result<ServerConfig,
         .with_single_cert(chain, private_key(key)?)
         .map_err(|error| mismatch(key, error))?;
     config.send_tls13_tickets = 0;
+    config.enable_secret_extraction = true;
     Ok(config)
 }
 
@@ -263,10 +243,16 @@ impl ServerCertVerifier for ShortChains<WebPkiServerVerifier> {
     reason = "ring has no post-quantum key exchange; docs/operating/security.md says so"
 )]
 /// A dialer agrees on its key in the first of these groups. The library would begin with P-384, the dearest by far.
-fn provider() -> Arc<CryptoProvider> {
-    use rustls::crypto::ring::{default_provider, kx_group};
+/// It would also begin with AES-256, although these groups and our certificates have only the strength of AES-128.
+pub(crate) fn provider() -> Arc<CryptoProvider> {
+    use rustls::crypto::ring::{cipher_suite, default_provider, kx_group};
     let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
-    Arc::new(CryptoProvider { kx_groups, ..default_provider() })
+    let cipher_suites = vec![
+        cipher_suite::TLS13_AES_128_GCM_SHA256,
+        cipher_suite::TLS13_AES_256_GCM_SHA384,
+        cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
+    ];
+    Arc::new(CryptoProvider { kx_groups, cipher_suites, ..default_provider() })
 }
 
 fn roots(ca: &File) -> Result<RootCertStore, SetupError> {
@@ -297,6 +283,7 @@ mod tests {
     use std::path::{Path, PathBuf};
 
     use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+    use tokio::net::TcpStream;
 
     use super::*;
 

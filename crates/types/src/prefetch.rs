@@ -3,6 +3,8 @@
 //! With tens of thousands of shards, each one's state has left the cache before its next write.
 //! Fetching many shards' state at once costs little more than fetching one's.
 
+use std::sync::Arc;
+
 pub const CACHE_LINE: usize = 64;
 
 /// What to fetch. Each step reads only what the one before it has fetched, to learn the addresses.
@@ -26,6 +28,32 @@ pub fn prefetch_start<T: ?Sized>(value: &T, length: usize) {
     let start = std::ptr::from_ref(value).cast::<u8>();
     (0..length).step_by(CACHE_LINE).for_each(|offset| line(start.wrapping_add(offset)));
     line(start.wrapping_add(length.saturating_sub(1)));
+}
+
+/// The same for a shared value, with the counts of its owners.
+#[inline(always)]
+pub fn prefetch_shared<T>(value: &Arc<T>) {
+    prefetch_counts(Arc::as_ptr(value));
+    prefetch(&**value);
+}
+
+/// Starts loading the counts that lie before a shared value, and the start of that, to write them. It may have been dropped.
+#[inline(always)]
+pub fn prefetch_counts<T>(value: *const T) {
+    let counts = value.cast::<u8>().wrapping_sub(2 * size_of::<usize>());
+    line_to_write(counts);
+    line_to_write(counts.wrapping_add(CACHE_LINE - 1));
+}
+
+/// A line that another core has written must be taken from it, and not only copied, before this one can write it.
+#[inline(always)]
+#[allow(unsafe_code, unused_variables)]
+fn line_to_write(address: *const u8) {
+    // SAFETY: a prefetch reads nothing and cannot fault, whatever the address.
+    #[cfg(target_arch = "x86_64")]
+    unsafe {
+        std::arch::asm!("prefetchw [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
+    }
 }
 
 /// The same for the one line that has the byte at `offset`.

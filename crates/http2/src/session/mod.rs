@@ -12,7 +12,6 @@ use std::time::Duration;
 
 use bytes::Buf;
 use flotilla_types::prefetch::prefetch;
-use foldhash::HashMap;
 use tokio::time::Instant;
 
 use crate::agenda::{Agenda, CONNECTION, Slot};
@@ -22,6 +21,7 @@ use crate::head::{self, Fields, Glance, Head};
 use crate::refusals::{Progress, Refusals};
 use crate::respite::Respite;
 use crate::row::Row;
+use crate::table::Table;
 use crate::window::{self, ReceiveWindow, SendWindows};
 use crate::{Incoming, Limits, Service, Start, hpack};
 
@@ -35,9 +35,11 @@ const BYTES_PER_BLOCK: usize = 1 << 10;
 const MOST_NEW_CALLS: usize = 1024;
 /// About what each of them takes.
 const NEW_CALL_BYTES: usize = 4 << 10;
+const FEW_CALLS: u32 = 16;
 /// The ping that follows the first GOAWAY.
 const FAREWELL: &[u8; 8] = b"farewell";
 
+#[repr(C)] // The seats of its calls come last.
 pub struct Session<S: Service> {
     pub out: Output,
     pub agenda: Arc<Agenda>,
@@ -49,7 +51,6 @@ pub struct Session<S: Service> {
     pub behind_for: Duration,
     /// No row wants a turn before this.
     pub alarm: Option<Instant>,
-    calls: HashMap<u32, Call<S>>,
     /// Calls to run. Like `starved`, it may still name some that have ended.
     queue: VecDeque<u32>,
     /// Calls that wait for the connection's window.
@@ -72,6 +73,7 @@ pub struct Session<S: Service> {
     decoder: hpack::Decoder,
     limits: Limits,
     pub service: S,
+    calls: Table<Call<S>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -111,7 +113,7 @@ impl<S: Service> Session<S> {
             refusals: Refusals::default(),
             behind_for: Duration::ZERO,
             alarm: None,
-            calls: HashMap::default(),
+            calls: Table::default(),
             queue: VecDeque::new(),
             starved: VecDeque::new(),
             send_windows: SendWindows::default(),
@@ -130,9 +132,23 @@ impl<S: Service> Session<S> {
         }
     }
 
-    pub fn prefetch(&self) {
+    #[inline]
+    pub fn prefetch(&self, will_read: bool) {
+        // A client that keeps a few streams open sends no more headers.
+        let expects_call = will_read && self.calls_begun() > FEW_CALLS;
         prefetch(&*self.agenda);
-        self.decoder.prefetch();
+        self.calls.prefetch(expects_call);
+        if expects_call {
+            self.decoder.prefetch();
+        }
+    }
+
+    #[inline]
+    pub fn first_rows(&self) -> impl Iterator<Item = &S::Row> {
+        self.calls.seated().filter_map(|call| match &call.work {
+            Work::Row(row) => Some(&row.state),
+            Work::Polled(_) => None,
+        })
     }
 
     /// Asks the client to finish its calls and go.
@@ -162,7 +178,7 @@ impl<S: Service> Session<S> {
     }
 
     pub fn is_finished(&self) -> bool {
-        self.phase == Phase::Draining && self.calls.is_empty() && self.refusals.is_empty()
+        self.phase == Phase::Draining && self.calls.len() == 0 && self.refusals.is_empty()
     }
 
     /// The memory that stays taken for as long as the client likes. New calls and refusals do only behind a full output.
@@ -344,7 +360,7 @@ impl<S: Service> Session<S> {
         shared: &mut S::Shared,
     ) -> Result<(), Violation> {
         self.check_begun(stream)?;
-        let call = self.calls.get(&stream);
+        let call = self.calls.get(stream);
         if !ends || call.is_none() && stream > self.last_reset {
             return Err(Violation(Code::Protocol, "a call was begun twice, or out of order"));
         }
@@ -366,7 +382,7 @@ impl<S: Service> Session<S> {
         self.check_begun(stream)?;
         let bytes = data.len() + padding;
         self.window.charge(bytes)?;
-        let Some(call) = self.calls.get_mut(&stream) else {
+        let Some(call) = self.calls.get_mut(stream) else {
             self.window.release(bytes, CONNECTION, &mut self.out);
             if stream > self.last_reset {
                 self.reset(stream, Code::StreamClosed);
@@ -407,7 +423,7 @@ impl<S: Service> Session<S> {
             *connection += window::check_update(*connection, bytes)?;
             return Ok(());
         }
-        if let Some(call) = self.calls.get_mut(&stream) {
+        if let Some(call) = self.calls.get_mut(stream) {
             match window::check_update(*initial + call.sending.credit, bytes) {
                 Ok(bytes) => {
                     call.sending.credit += bytes;

@@ -25,7 +25,7 @@ impl<S: Service> Session<S> {
     }
 
     pub(super) fn queue_all(&mut self, mut is_wanted: impl FnMut(&mut Call<S>) -> bool) {
-        for (&stream, call) in &mut self.calls {
+        for (stream, call) in self.calls.iter_mut() {
             self.queue.extend((is_wanted(call) && call.make_due()).then_some(stream));
         }
     }
@@ -59,7 +59,7 @@ impl<S: Service> Session<S> {
             }
             let starved = self.starved.pop_front_if(|_| self.send_windows.connection > 0);
             let Some(stream) = starved.or_else(|| self.queue.pop_front()) else { break };
-            let Some(call) = self.calls.get_mut(&stream) else { continue };
+            let Some(call) = self.calls.get_mut(stream) else { continue };
             match starved {
                 Some(_) => call.is_starved = false,
                 None => call.begin_run(),
@@ -69,7 +69,7 @@ impl<S: Service> Session<S> {
     }
 
     fn run_call(&mut self, stream: u32, shared: &mut S::Shared) {
-        let call = self.calls.get_mut(&stream).expect("it was just found");
+        let call = self.calls.get_mut(stream).expect("it was just found");
         let (windows, out, mut read_bytes) = (&mut self.send_windows, &mut self.out, 0);
         let stop = match &mut call.work {
             Work::Polled(polled) => {
@@ -114,7 +114,7 @@ impl<S: Service> Session<S> {
         request: &[u8],
         visit: impl FnOnce(&mut S, &mut S::Row, &mut Turn<S>),
     ) {
-        let Some(call) = self.calls.get_mut(&stream) else { return };
+        let Some(call) = self.calls.get_mut(stream) else { return };
         let Work::Row(row) = &mut call.work else { return };
         let mut turn = Turn {
             stream,
@@ -155,7 +155,7 @@ impl<S: Service> Session<S> {
     }
 
     fn end(&mut self, stream: u32, code: Code) {
-        match (code, &self.calls[&stream].window) {
+        match (code, &self.calls.get(stream).expect("it has just run").window) {
             (Code::NoError, None) => self.remove(stream),
             _ => self.reset(stream, code),
         }
@@ -168,7 +168,7 @@ impl<S: Service> Session<S> {
     }
 
     pub(super) fn remove(&mut self, stream: u32) {
-        let Some(call) = self.calls.remove(&stream) else { return };
+        let Some(call) = self.calls.remove(stream) else { return };
         let unread_bytes = match call.work {
             Work::Row(row) => row.unread.len(),
             Work::Polled(polled) => {
@@ -181,14 +181,11 @@ impl<S: Service> Session<S> {
         };
         self.window.release(unread_bytes, CONNECTION, &mut self.out);
 
-        // Neither a burst of calls nor their cancellation may leave much behind.
+        // Cancelled calls may not leave much behind.
         let ample = 4 * self.calls.len() + 16;
-        if self.calls.capacity() > 2 * ample {
-            self.calls.shrink_to(ample / 2);
-        }
         for line in [&mut self.queue, &mut self.starved] {
             if line.len() > ample {
-                line.retain(|stream| self.calls.contains_key(stream));
+                line.retain(|&stream| self.calls.get(stream).is_some());
             }
         }
     }

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use flotilla_types::Limit;
+use flotilla_types::prefetch::prefetch_shared;
 
 /// A budget can count a terabyte, and 16 million requests.
 const BYTE_BITS: u32 = 40;
@@ -174,6 +175,11 @@ pub struct Permit {
 }
 
 impl Permit {
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch_shared(&self.budget);
+    }
+
     pub fn load(&self) -> Load {
         self.load
     }

@@ -28,6 +28,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use flotilla_types::prefetch::{Reach, prefetch_shared};
 use flotilla_types::{Error, Limit, NodeId, RequestId};
 
 pub use self::budget::{Budget, Load, Permit};
@@ -181,6 +182,15 @@ pub struct Account {
 }
 
 impl Account {
+    /// Starts to load what the admission of a request needs, and its end.
+    #[inline]
+    pub fn prefetch(self: &Arc<Self>, reach: Reach) {
+        match reach {
+            Reach::Near => prefetch_shared(self),
+            Reach::Far => prefetch_shared(&self.requests),
+        }
+    }
+
     pub fn room(&self) -> Load {
         self.requests.room()
     }
@@ -292,6 +302,11 @@ pub struct Admitted {
 }
 
 impl Admitted {
+    #[inline]
+    pub fn prefetch(&self, reach: Reach) {
+        self.account.iter().for_each(|account| account.prefetch(reach));
+    }
+
     /// Admits more.
     pub fn add(&mut self, load: Load) -> Result<(), Limit> {
         let Some(account) = &self.account else { return Ok(()) };

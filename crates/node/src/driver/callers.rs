@@ -10,6 +10,7 @@ use std::time::Instant;
 
 use flotilla_multiraft::admission::{Admitted, Charge, Ledger, OVERHEAD_BYTES};
 use flotilla_multiraft::{Reply, Request, Ticket};
+use flotilla_types::prefetch::{Reach, prefetch_counts};
 use flotilla_types::{Error, Limit, Moment, ShardId};
 use foldhash::HashMap;
 use smallvec::SmallVec;
@@ -108,6 +109,10 @@ impl Callers {
                 self.drop_calls(calls.iter().map(|call| call.tag), requester, submitted)
             }
             Submission::Plain { message, tokens, parts } => {
+                for Part { requester, .. } in &parts {
+                    prefetch_counts(requester.reply_to.as_ptr());
+                    requester.admitted.prefetch(Reach::Near);
+                }
                 let (mut all, mut cost) = (message.encoded_calls(), 0);
                 for Part { count, pass, requester } in parts {
                     let own = all.by_ref().take(count);
@@ -235,6 +240,9 @@ impl Callers {
         if entry.replies.is_empty() {
             self.touched.push(number);
             entry.replies.reserve(entry.unanswered);
+            // For `deliver`.
+            prefetch_counts(entry.mailbox.as_ptr());
+            entry.admitted.prefetch(Reach::Far);
         }
         entry.unanswered -= 1;
         self.ledger.finish(&mut entry.admitted, charge_of(ticket), &reply);
@@ -252,7 +260,8 @@ impl Callers {
         if self.dropped > 0 {
             handle.dropped.fetch_add(std::mem::take(&mut self.dropped), Relaxed);
         }
-        let (now, mut to_wake, mut post) = (Instant::now(), Vec::new(), Post::default());
+        let (now, mut to_wake, mut post) =
+            (Instant::now(), Vec::new(), Post::for_callers(self.touched.len()));
         for number in self.touched.drain(..) {
             let Some(Entry {
                 mailbox, submitted, has_waited, unanswered, replies, admitted, ..

@@ -36,13 +36,14 @@ const USUAL_REPLY_BYTES: usize = 128;
 /// A loop never waits for a client to collect: once its mailbox is full, answers
 /// become `Overloaded`. The outcome of a write is always kept.
 #[derive(Default)]
+#[repr(C)] // A usual reply needs only the start, which lies beside the counts of its owners.
 pub struct Mailbox {
-    waiting: Mutex<Waiting>,
-    is_for_stream: bool,
     /// Only for a row.
     tray: Option<(Arc<Tray>, Address)>,
     /// What has been put there since the row last sent what it had.
     tray_bytes: AtomicUsize,
+    is_for_stream: bool,
+    waiting: Mutex<Waiting>,
 }
 
 #[derive(Default)]
@@ -305,8 +306,9 @@ mod tests {
         assert_eq!(post.send().count(), 0);
 
         let (bundles, mut replies) = (tray.take(Waker::noop()), Vec::new());
-        assert!(bundles[0].parcels().map(|(_, parcel)| parcel.count).eq([10, 5, 0, 0, 0]));
-        for (_, parcel) in bundles[0].parcels() {
+        let parcels = || (0..bundles[0].addresses().count()).map(|it| bundles[0].parcel(it).1);
+        assert!(parcels().map(|parcel| parcel.count).eq([10, 5, 0, 0, 0]));
+        for parcel in parcels() {
             replies.extend(v1::StreamReply::decode(parcel.replies).unwrap().replies);
         }
         while replies.len() < 400 {

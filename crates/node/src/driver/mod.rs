@@ -45,7 +45,7 @@ use self::pools::Pools;
 use self::station::Station;
 pub use self::submission::{Call, Part, Requester, Submission, confine};
 pub use self::subscribers::{Listener, Subscriber, Wishes, new_stream_id};
-pub use self::tray::{Address, Parcel, Tray};
+pub use self::tray::{Address, Bundle, Parcel, Tray};
 pub use self::upkeep::Upkeep;
 use crate::lifecycle::failure;
 use crate::telemetry::loop_meter::MOST_LOOPS;

@@ -8,9 +8,15 @@ use std::sync::Arc;
 use std::task::Waker;
 
 use flotilla_multiraft::Reply;
+use flotilla_types::prefetch::prefetch_start;
 use parking_lot::Mutex;
 
 use crate::api::grpc::encoded_replies::EncodedReplies;
+
+/// The processor fetches the rest of a longer parcel by itself.
+const PREFETCHED_BYTES: usize = 512;
+const USUAL_PARCEL_BYTES: usize = 256;
+const MOST_EXPECTED_PARCELS: usize = 256;
 
 /// Names one call of a thread. Neither a connection's serial nor a stream's id is used twice, so a late reply finds nobody.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -57,10 +63,20 @@ impl Tray {
 }
 
 impl Bundle {
-    pub fn parcels(&self) -> impl Iterator<Item = (Address, Parcel<'_>)> {
-        self.labels.iter().map(|&Label { to, tag, count, ref bytes }| {
-            (to, Parcel { tag, count, replies: &self.replies.members()[bytes.clone()] })
-        })
+    /// Of each parcel in turn.
+    pub fn addresses(&self) -> impl Iterator<Item = Address> {
+        self.labels.iter().map(|label| label.to)
+    }
+
+    #[inline]
+    pub fn parcel(&self, number: usize) -> (Address, Parcel<'_>) {
+        let Label { to, tag, count, ref bytes } = self.labels[number];
+        (to, Parcel { tag, count, replies: &self.replies.members()[bytes.clone()] })
+    }
+
+    pub fn prefetch(&self, number: usize) {
+        let replies = self.parcel(number).1.replies;
+        prefetch_start(replies, replies.len().min(PREFETCHED_BYTES));
     }
 
     /// With no `replies`, it only says that the mailbox has some.
@@ -80,13 +96,20 @@ impl Bundle {
 
 /// The bundles that one turn is making.
 #[derive(Default)]
-pub(super) struct Post(Vec<(Arc<Tray>, Bundle)>);
+pub(super) struct Post(Vec<(Arc<Tray>, Bundle)>, usize);
 
 impl Post {
+    /// A bundle begins with room for a usual reply to each, since it would be copied as it grew.
+    pub fn for_callers(callers: usize) -> Post {
+        Post(Vec::new(), callers.min(MOST_EXPECTED_PARCELS))
+    }
+
     pub fn bundle_for(&mut self, tray: &Arc<Tray>) -> &mut Bundle {
         let place = self.0.iter().position(|(known, _)| Arc::ptr_eq(known, tray));
         let place = place.unwrap_or_else(|| {
-            self.0.push((tray.clone(), Bundle::default()));
+            let mut bundle = Bundle { labels: Vec::with_capacity(self.1), ..Bundle::default() };
+            bundle.replies.reserve(self.1 * USUAL_PARCEL_BYTES);
+            self.0.push((tray.clone(), bundle));
             self.0.len() - 1
         });
         &mut self.0[place].1

@@ -84,15 +84,18 @@ impl Client {
         Client { connection, screen, remembered: Vec::new(), map: 0 }
     }
 
+    /// Starts to load what a unary call needs, if it has made any.
+    #[inline]
     pub fn prefetch(&self, reach: Reach) {
         match reach {
+            _ if self.remembered.is_empty() => {}
             Reach::Near => {
                 prefetch(&*self.connection);
                 prefetch(&self.remembered[..self.remembered.len().min(2)]);
+                self.screen.prefetch(reach);
             }
             Reach::Far => {
-                prefetch(&*self.connection.slot);
-                prefetch(&*self.connection.account);
+                self.screen.prefetch(reach);
                 for (signature, terms) in self.remembered.iter().take(2) {
                     prefetch(&**signature);
                     prefetch(&**terms);

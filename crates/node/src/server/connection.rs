@@ -29,9 +29,10 @@ use crate::server::client::Client;
 use crate::server::grpc_rules;
 use crate::server::limits::buffers::{Arriving, Buffers, ConnectionBuffers, Leaving, Sheddable};
 use crate::server::limits::by_pass::ByPass;
-use crate::server::limits::read_limit::ReadLimited;
+use crate::server::limits::read_limit::ReadLimit;
 use crate::server::limits::slot::ConnectionSlot;
-use crate::server::rounds::{Http2, Rounds};
+use crate::server::rounds::{Http2, Rounds, Served};
+use crate::server::wire::Wire;
 
 pub const STREAM: &str = "/flotilla.v1.Store/Stream";
 const FOLLOW: &str = "/flotilla.v1.Store/Follow";
@@ -121,21 +122,21 @@ impl Connection {
         };
         let lapsed = async { Some(this.caller.as_ref()?.lapsed().await) };
         tokio::select! {
-            ended = rounds.serve(this.clone().open(stream)) => ended,
+            ended = rounds.serve(this.clone().open(stream)?) => ended,
             Some(why) = lapsed => Err(why),
             why = renamed => Err(why),
         }
     }
 
-    fn open(self: Arc<Self>, stream: Stream) -> Box<Http2> {
+    fn open(self: Arc<Self>, stream: Stream) -> io::Result<Box<Served>> {
         let limits = Limits {
             calls: self.slot.stream_limit(),
             call_window_bytes: 2 << 20,
             connection_window_bytes: 4 << 20,
         };
-        let socket = ReadLimited::new(stream, self.slot.clone());
+        let wire = Wire::new(stream, ReadLimit::new(self.slot.clone()))?;
         let closing = self.slot.closing.clone().cancelled_owned();
-        Box::new(Http2::new(socket, limits, Client::new(self), closing))
+        Ok(Box::new(Served { wire, http2: Http2::new(limits, Client::new(self), closing) }))
     }
 
     /// For a call that is not a row.

@@ -6,5 +6,7 @@ pub mod connection;
 pub mod grpc_rules;
 pub mod limits;
 pub mod listener;
+mod replies;
 mod rounds;
 pub mod threads;
+mod wire;

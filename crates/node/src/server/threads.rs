@@ -4,6 +4,7 @@
 //! ones put most of a node's work here, in the sockets. So threads are started as connections grow in number.
 //! See journal/decisions/calls-as-rows.md.
 
+use std::io;
 use std::sync::Arc;
 
 use rand::seq::IndexedRandom;
@@ -29,15 +30,26 @@ pub struct Thread {
 }
 
 impl Thread {
-    fn on(runtime: Handle, front: &Arc<Front>) -> Arc<Thread> {
-        Arc::new(Thread { rounds: Rounds::start(front.clone(), &runtime), runtime })
+    fn on(runtime: Handle, sockets: mio::Poll, front: &Arc<Front>) -> io::Result<Arc<Thread>> {
+        Ok(Arc::new(Thread { rounds: Rounds::start(front.clone(), &runtime, sockets)?, runtime }))
     }
 }
 
 impl Threads {
     /// The first is the calling one, which also runs whatever belongs to no connection.
     pub fn new(front: Arc<Front>, pause: Arc<Pause>) -> Threads {
-        Threads { started: vec![Thread::on(Handle::current(), &front)], front, pause }
+        let first = mio::Poll::new().and_then(|it| Thread::on(Handle::current(), it, &front));
+        Threads {
+            started: vec![first.expect("a node that starts has a file to spare")],
+            front,
+            pause,
+        }
+    }
+
+    fn start_another(&self) -> io::Result<Arc<Thread>> {
+        let sockets = mio::Poll::new()?;
+        let runtime: &Runtime = Box::leak(Box::new(runtime::start(self.pause.clone())?));
+        Thread::on(runtime.handle().clone(), sockets, &self.front)
     }
 
     /// One of those with the fewest connections.
@@ -45,11 +57,8 @@ impl Threads {
         let connections = |thread: &Arc<Thread>| Arc::strong_count(thread) - 1;
         let wanted = wanted(self.started.iter().map(connections).sum(), process::cores());
         if self.started.len() < wanted {
-            match runtime::start(self.pause.clone()) {
-                Ok(runtime) => {
-                    let runtime: &Runtime = Box::leak(Box::new(runtime));
-                    self.started.push(Thread::on(runtime.handle().clone(), &self.front));
-                }
+            match self.start_another() {
+                Ok(thread) => self.started.push(thread),
                 Err(error) => tracing::warn!(%error, "cannot start another thread for clients"),
             }
         }

@@ -10,7 +10,7 @@
 //! of an alert is padded. The two ends agree by the order of the stream alone, with no clock or reply.
 
 use std::collections::VecDeque;
-use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
@@ -32,6 +32,8 @@ const WAKE_BYTES: usize = 256;
 
 /// How much is encrypted ahead of the socket.
 const SEALED_BYTES: usize = 256 << 10;
+/// After a shorter write than this, the link keeps little room for the next, since a node may have hundreds.
+const KEPT_BYTES: usize = 4 << 10;
 
 /// Empty frames.
 static PADDING: LazyLock<Vec<u8>> = LazyLock::new(|| {
@@ -83,18 +85,21 @@ impl Outbox {
         true
     }
 
-    /// Moves as much into `tls` as it takes.
-    fn seal(&mut self, tls: &mut Tls) -> io::Result<()> {
-        while let Some(first) = self.pieces.front() {
+    /// Moves as much into `tls` as may wait there.
+    fn seal(&mut self, tls: &mut Tls) {
+        while let Some(first) = self.pieces.front()
+            && let room @ 1.. = SEALED_BYTES.saturating_sub(tls.unsent.len())
+        {
             let rest = self.pieces.iter().skip(1).take_while(|p| p.as_ptr() != PADDING.as_ptr());
-            let pieces = [first].into_iter().chain(rest).take(PIECES_PER_WRITE);
-            let pieces: Vec<_> = pieces.map(|piece| IoSlice::new(piece)).collect();
-            match tls.writer().write_vectored(&pieces)? {
-                0 => break,
-                length => self.consume(length),
-            }
+            let mut taken = 0;
+            let parts = [first].into_iter().chain(rest).map_while(|piece| {
+                let part = &piece[..piece.len().min(room - taken)];
+                taken += part.len();
+                (!part.is_empty()).then_some(part)
+            });
+            tls.records.seal(parts, &mut tls.unsent);
+            self.consume(taken);
         }
-        Ok(())
     }
 
     fn consume(&mut self, mut bytes: usize) {
@@ -124,7 +129,7 @@ pub struct Connection {
 
 impl Connection {
     pub fn open(
-        Established { socket, mut tls, .. }: Established,
+        Established { socket, tls, .. }: Established,
         registry: &Registry,
         token: Token,
         now: Instant,
@@ -132,9 +137,6 @@ impl Connection {
         let mut socket = TcpStream::from_std(socket);
         socket_options::set_low_water_mark(&socket, WAKE_BYTES)?;
         registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
-        if let Some(tls) = &mut tls {
-            tls.set_buffer_limit(Some(SEALED_BYTES));
-        }
         Ok(Connection {
             socket,
             tls,
@@ -165,8 +167,7 @@ impl Connection {
 
     /// What has left the outbox, and not yet this machine.
     pub fn unsent_bytes(&mut self) -> io::Result<usize> {
-        let state = self.tls.as_mut().map(|tls| tls.process_new_packets()).transpose();
-        let sealed = state.map_err(io::Error::other)?.map_or(0, |it| it.tls_bytes_to_write());
+        let sealed = self.tls.as_ref().map_or(0, |tls| tls.unsent.len());
         Ok(sealed + socket_options::unsent_bytes(&self.socket)?)
     }
 
@@ -190,7 +191,7 @@ impl Connection {
     ) -> io::Result<()> {
         if self.readable && self.tls.is_some() {
             // Frames may have come with the end of the handshake.
-            self.take_in(&[], &mut deliver)?;
+            self.take_in(&mut [], &mut deliver)?;
         }
         let mut total = 0;
         while self.readable && total < budget_bytes {
@@ -204,7 +205,7 @@ impl Connection {
                     self.readable = length == scratch.len() || self.hung_up;
                     self.last_read = now;
                     total += length;
-                    self.take_in(&scratch[..length], &mut deliver)?;
+                    self.take_in(&mut scratch[..length], &mut deliver)?;
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.readable = false,
                 Err(error) => return Err(error),
@@ -225,39 +226,38 @@ impl Connection {
     }
 
     /// Leaves nothing in the TLS session but an incomplete record.
-    fn take_in(&mut self, mut bytes: &[u8], deliver: &mut impl FnMut(Bytes)) -> io::Result<()> {
+    fn take_in(&mut self, bytes: &mut [u8], deliver: &mut impl FnMut(Bytes)) -> io::Result<()> {
         let mut feed = |plain: &[u8]| {
             let fed = self.splitter.feed(plain, &mut *deliver);
             fed.map_err(|error| io::Error::new(ErrorKind::InvalidData, error))
         };
         let Some(tls) = &mut self.tls else { return feed(bytes) };
-        loop {
-            let state = tls.process_new_packets().map_err(io::Error::other)?;
-            let (mut reader, mut unread) = (tls.reader(), state.plaintext_bytes_to_read());
-            while unread > 0 {
-                let plain = reader.fill_buf()?;
-                let length = plain.len();
-                feed(plain)?;
-                reader.consume(length);
-                unread -= length;
+        let mut fed = feed(std::mem::take(&mut tls.unread).make_contiguous());
+        tls.records.open(bytes, |plain| {
+            if fed.is_ok() {
+                fed = feed(plain);
             }
-            if bytes.is_empty() {
-                return Ok(());
-            }
-            if tls.read_tls(&mut bytes)? == 0 {
-                return Err(io::Error::new(ErrorKind::UnexpectedEof, "closed by the peer"));
-            }
+        });
+        fed?;
+        match tls.records.is_open()? {
+            true => Ok(()),
+            false => Err(io::Error::new(ErrorKind::UnexpectedEof, "closed by the peer")),
         }
     }
 
     /// Writes as much of `outbox` as the socket takes.
     pub fn write(&mut self, outbox: &mut Outbox, now: Instant) -> io::Result<()> {
         while self.writable
-            && (!outbox.is_empty() || self.tls.as_ref().is_some_and(|tls| tls.wants_write()))
+            && (!outbox.is_empty() || self.tls.as_ref().is_some_and(|tls| !tls.unsent.is_empty()))
         {
             let written = if let Some(tls) = &mut self.tls {
-                outbox.seal(tls)?;
-                tls.write_tls(&mut self.socket)
+                outbox.seal(tls);
+                self.socket.write(&tls.unsent).inspect(|&length| {
+                    tls.unsent.drain(..length);
+                    if tls.unsent.is_empty() && outbox.is_empty() && length < KEPT_BYTES {
+                        tls.unsent.shrink_to(2 * KEPT_BYTES);
+                    }
+                })
             } else {
                 let pieces: Vec<_> =
                     outbox.pieces.iter().take(PIECES_PER_WRITE).map(|p| IoSlice::new(p)).collect();

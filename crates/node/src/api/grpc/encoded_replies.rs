@@ -1,6 +1,5 @@
 //! A `StreamReply` that is encoded one reply at a time, in the buffer that HTTP/2 will send.
 
-use bytes::Bytes;
 use flotilla_multiraft::Reply;
 use flotilla_proto::wire::Sink;
 use flotilla_proto::{Response, put_page, v1};
@@ -25,6 +24,11 @@ pub struct EncodedReplies {
 }
 
 impl EncodedReplies {
+    /// They are encoded in `buffer`, which must be empty.
+    pub fn within(buffer: Vec<u8>) -> EncodedReplies {
+        EncodedReplies { bytes: buffer, count: 0 }
+    }
+
     pub fn count(&self) -> usize {
         self.count
     }
@@ -87,16 +91,16 @@ impl EncodedReplies {
     }
 
     /// The whole gRPC message with its prefix, or several if one would be too large.
-    pub fn finish(mut self, routes_version: u64, epoch: u32, gather_micros: u32) -> Bytes {
+    pub fn finish(mut self, routes_version: u64, epoch: u32, gather_micros: u32) -> Vec<u8> {
         let buffer = self.buffer();
         let common = v1::StreamReply { replies: Vec::new(), routes_version, epoch, gather_micros };
         if buffer.len() + common.encoded_len() > REPLY_BYTES {
-            return encode_in_parts(&buffer[PREFIX_BYTES..], &common.encode_to_vec());
+            return encode_in_parts(&buffer[PREFIX_BYTES..], &common.encode_to_vec()).into();
         }
         common.encode_raw(buffer);
         let length = (buffer.len() - PREFIX_BYTES) as u32;
         buffer[1..PREFIX_BYTES].copy_from_slice(&length.to_be_bytes());
-        self.bytes.into()
+        self.bytes
     }
 
     fn buffer(&mut self) -> &mut Vec<u8> {
@@ -124,7 +128,7 @@ mod tests {
     fn more_refusals_than_a_stub_takes_at_once_come_in_several_messages() {
         let (error, mut encoded) = (Error::Invalid("x".repeat(100)), EncodedReplies::default());
         encoded.push_all(0..100_000, error.clone());
-        let (mut rest, mut tags) = (encoded.finish(7, 2, 0), 0..100_000);
+        let (mut rest, mut tags) = (bytes::Bytes::from(encoded.finish(7, 2, 0)), 0..100_000);
         while !rest.is_empty() {
             let length =
                 u32::from_be_bytes(rest.split_to(PREFIX_BYTES)[1..].try_into().unwrap()) as usize;

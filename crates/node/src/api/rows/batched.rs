@@ -5,9 +5,9 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use flotilla_multiraft::admission::{Load, OVERHEAD_BYTES};
 use flotilla_proto::{PlainMessage, v1};
+use flotilla_types::prefetch::prefetch_counts;
 use flotilla_types::{Error, Limit, Moment, TokenMap};
 use tonic::Status;
 
@@ -58,10 +58,10 @@ impl Calls for Batched {
         Ok(())
     }
 
-    fn next_replies(&mut self, round: &Round) -> Option<Bytes> {
+    fn next_replies(&mut self, round: &Round) -> Option<Vec<u8>> {
         if self.pings > 0 {
             let pong = round.finish(EncodedReplies::default());
-            return Some(pong.repeat(std::mem::take(&mut self.pings)).into());
+            return Some(pong.repeat(std::mem::take(&mut self.pings)));
         }
         loop {
             if let Some(refusals) = self.refusals.take_due(clock::moment) {
@@ -102,7 +102,15 @@ impl Batched {
         }
     }
 
-    pub(super) fn on_parcel(&mut self, Parcel { count, replies, .. }: Parcel) {
+    #[inline]
+    pub(super) fn prefetch(&self) {
+        prefetch_counts(Arc::as_ptr(&self.mailbox));
+    }
+
+    pub(super) fn on_parcel(&mut self, Parcel { count, replies, .. }: Parcel, round: &mut Round) {
+        if count > 0 && self.replies.count() == 0 {
+            self.replies = EncodedReplies::within(std::mem::take(&mut round.spare_message));
+        }
         self.has_mail |= count == 0;
         self.unanswered -= count;
         self.replies.extend(replies, count);

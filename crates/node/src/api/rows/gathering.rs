@@ -94,7 +94,10 @@ impl Gathering {
         let (tokens, sheets) = (self.tokens.take(), self.sheets.iter_mut().enumerate());
         (self.bytes, self.calls) = (0, 0);
         sheets.filter(|(_, sheet)| !sheet.parts.is_empty()).map(move |(worker, sheet)| {
-            let Sheet { calls, parts, .. } = std::mem::take(sheet);
+            // The next round will be much like this one, and a buffer is copied as it grows.
+            let parts = Vec::with_capacity(sheet.parts.len());
+            let next = Sheet { calls: sheet.calls.with_same_room(), parts, loose: (0, 0) };
+            let Sheet { calls, parts, .. } = std::mem::replace(sheet, next);
             let tokens = tokens.clone().expect("it came with the first call");
             (worker, Submission::Plain { message: calls.finish(), tokens, parts })
         })

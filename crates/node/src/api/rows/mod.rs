@@ -31,6 +31,7 @@ use flotilla_http2::Block;
 use flotilla_multiraft::admission::{Admitted, Permit};
 use flotilla_proto::PlainMessage;
 use flotilla_security::Pass;
+use flotilla_types::prefetch::{Reach, prefetch};
 use flotilla_types::{Error, Moment, TokenMap};
 use hyper::header::CONTENT_TYPE;
 use hyper::{HeaderMap, StatusCode};
@@ -51,6 +52,7 @@ use crate::api::{Context, Front};
 use crate::driver::{Address, Mailbox, Parcel, Tray};
 use crate::server::client::Client;
 use crate::server::connection::Connection;
+use crate::server::limits::buffers::FREE_BYTES;
 use crate::server::limits::refusals::refuse;
 
 type Turn<'a> = flotilla_http2::Turn<'a, Client>;
@@ -107,6 +109,30 @@ impl Row {
         Row::Relayed(Box::new(Stream::new(terms, permit, Relayed::new(connection))))
     }
 
+    /// Starts to load what its next turn needs.
+    #[inline]
+    pub fn prefetch(&self, reach: Reach, will_read: bool) {
+        match (self, reach) {
+            (Row::Unary(call), _) => call.prefetch(reach),
+            (Row::Batched(stream), Reach::Near) => prefetch(&**stream),
+            (Row::Batched(stream), Reach::Far) => {
+                stream.calls.prefetch();
+                if will_read {
+                    stream.terms.context.account.prefetch(Reach::Near);
+                }
+            }
+            (Row::Relayed(_), _) => {}
+        }
+    }
+
+    /// The step after those, for a turn that will take calls.
+    #[inline]
+    pub fn prefetch_room(&self) {
+        if let Row::Batched(stream) = self {
+            stream.terms.context.account.prefetch(Reach::Far);
+        }
+    }
+
     pub fn run(&mut self, round: &mut Round, turn: &mut Turn) {
         match self {
             Row::Unary(call) => call.run(round, turn),
@@ -118,7 +144,7 @@ impl Row {
     pub fn on_parcel(&mut self, parcel: Parcel, round: &mut Round, turn: &mut Turn) {
         match self {
             Row::Unary(call) => return call.on_parcel(parcel, round, turn),
-            Row::Batched(stream) => stream.calls.on_parcel(parcel),
+            Row::Batched(stream) => stream.calls.on_parcel(parcel, round),
             Row::Relayed(stream) => stream.calls.on_parcel(parcel, round),
         }
         // By then it has every parcel that came with this one.
@@ -152,6 +178,8 @@ pub struct Round {
     relays: Relays,
     spare_mailboxes: Vec<Arc<Mailbox>>,
     spare_buffers: Vec<Vec<u8>>,
+    /// The buffer of the last message that a stream sent at once. It is still in the cache for the next stream.
+    spare_message: Vec<u8>,
 }
 
 impl Round {
@@ -169,6 +197,7 @@ impl Round {
             relays: Relays::new(front.clone()),
             spare_mailboxes: Vec::new(),
             spare_buffers: Vec::new(),
+            spare_message: Vec::new(),
             front,
         }
     }
@@ -200,7 +229,7 @@ impl Round {
     }
 
     /// Makes messages of them for a stream.
-    fn finish(&self, replies: EncodedReplies) -> Bytes {
+    fn finish(&self, replies: EncodedReplies) -> Vec<u8> {
         let map = self.membership.as_ref().map(|it| &it.map);
         let (version, epoch) = map.map_or((0, 0), |map| (map.version(), map.epoch().0.into()));
         replies.finish(version, epoch, self.front.host.gather_micros.load(Relaxed))
@@ -265,6 +294,14 @@ impl Round {
     /// Its call must have been answered.
     fn keep_mailbox(&mut self, mailbox: Arc<Mailbox>) {
         self.spare_mailboxes.extend((self.spare_mailboxes.len() < MOST_SPARE).then_some(mailbox));
+    }
+
+    /// A stream may hold it while it cannot send, so it is no larger than what each call has paid for.
+    fn keep_message(&mut self, mut message: Vec<u8>) {
+        if message.capacity() <= FREE_BYTES {
+            message.clear();
+            self.spare_message = message;
+        }
     }
 
     fn keep_buffer(&mut self, mut buffer: Vec<u8>) {

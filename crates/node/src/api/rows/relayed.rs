@@ -7,7 +7,6 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use flotilla_multiraft::Reply;
 use flotilla_multiraft::admission::{Load, Permit};
 use flotilla_proto::PlainMessage;
@@ -66,7 +65,7 @@ impl Calls for Relayed {
         Ok(())
     }
 
-    fn next_replies(&mut self, round: &Round) -> Option<Bytes> {
+    fn next_replies(&mut self, round: &Round) -> Option<Vec<u8>> {
         (self.replies.count() > 0).then(|| {
             self.charges.clear();
             round.finish(std::mem::take(&mut self.replies))

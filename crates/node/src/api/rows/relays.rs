@@ -43,6 +43,8 @@ pub const RELAY: &str = "/flotilla.internal.v1.Relay/Calls";
 const FIXED_BYTES: usize = 8 + 8 + 4 + 1 + 4;
 /// How much of the answer may arrive before it is wanted.
 const WINDOW_BYTES: u32 = 1 << 20;
+/// A round begins with room for as much as the last one sent, up to this.
+const MOST_EXPECTED_BYTES: usize = 16 << 10;
 const OPENS_WITHIN: Duration = Duration::from_secs(5);
 const REOPEN_AFTER: Duration = Duration::from_millis(500);
 const IDLE_LIFETIME: Duration = Duration::from_secs(30);
@@ -100,6 +102,8 @@ pub struct Relays {
     busy: Vec<NodeId>,
     /// By shard, where the last call that followed a hint was served.
     leaders: Vec<Option<NodeId>>,
+    /// A bit for each shard, which is set once the newest map is known to give it to this node. Unlike the map, it fits in the cache.
+    own_shards: Vec<u64>,
     last_tag: u64,
     reporter: UnboundedSender<(NodeId, Event)>,
     events: UnboundedReceiver<(NodeId, Event)>,
@@ -138,12 +142,13 @@ enum Event {
 
 impl Relays {
     pub fn new(front: Arc<Front>) -> Relays {
-        let ((reporter, events), (by_node, busy, leaders)) =
+        let ((reporter, events), (by_node, busy, leaders, own_shards)) =
             (unbounded_channel(), Default::default());
-        Relays { front, by_node, busy, leaders, last_tag: 0, reporter, events }
+        Relays { front, by_node, busy, leaders, own_shards, last_tag: 0, reporter, events }
     }
 
     pub fn follow(&mut self, map: &ClusterMap) {
+        self.own_shards.clear();
         for relay in self.by_node.values_mut() {
             relay.sender.take_if(|_| relay.history != (map.name(), map.epoch()));
         }
@@ -165,8 +170,13 @@ impl Relays {
         if let Some(node) = last.filter(|&node| node == *us || self.is_sound(node, map)) {
             return Some(node);
         }
-        let own = map.possible_holders(shard).find(|node| node == us);
-        own.or_else(|| map.possible_holders(shard).find(|&node| self.is_sound(node, map)))
+        let (word, bit) = (shard.0 as usize / 64, 1 << (shard.0 % 64));
+        self.own_shards.resize(self.own_shards.len().max(word + 1), 0);
+        if self.own_shards[word] & bit != 0 || map.possible_holders(shard).any(|node| node == *us) {
+            self.own_shards[word] |= bit;
+            return Some(*us);
+        }
+        map.possible_holders(shard).find(|&node| self.is_sound(node, map))
     }
 
     fn is_sound(&mut self, node: NodeId, map: &ClusterMap) -> bool {
@@ -231,7 +241,8 @@ impl Relays {
     pub fn flush(&mut self) {
         for node in self.busy.drain(..) {
             if let Some(Relay { sender: Some(sender), unsent, .. }) = self.by_node.get_mut(&node) {
-                _ = sender.send(std::mem::take(unsent).into());
+                let room = unsent.len().min(MOST_EXPECTED_BYTES);
+                _ = sender.send(std::mem::replace(unsent, Vec::with_capacity(room)).into());
             }
         }
     }

@@ -4,7 +4,6 @@
 //! calls that it never took. Requests are read only while replies are being sent, so a client that stops reading
 //! stops being served, and holds a bounded amount of memory.
 
-use bytes::Bytes;
 use flotilla_http2::Block;
 use flotilla_multiraft::admission::Permit;
 use flotilla_types::Moment;
@@ -28,7 +27,7 @@ pub trait Calls {
     ) -> Result<(), Status>;
 
     /// Whole messages, with their prefixes.
-    fn next_replies(&mut self, round: &Round) -> Option<Bytes>;
+    fn next_replies(&mut self, round: &Round) -> Option<Vec<u8>>;
 
     /// When there will be replies that are being held back now.
     fn due_at(&self) -> Option<Moment> {
@@ -40,13 +39,13 @@ pub trait Calls {
 
 pub struct Stream<C> {
     pub(super) calls: C,
-    terms: Terms,
+    pub(super) terms: Terms,
     _permit: Permit,
     has_begun: bool,
     /// `None` once no more are taken.
     requests: Option<Reassembly>,
     /// Why not, if a message was refused.
-    failure: Option<Status>,
+    failure: Option<Box<Status>>,
 }
 
 impl<C: Calls> Stream<C> {
@@ -65,12 +64,12 @@ impl<C: Calls> Stream<C> {
         round.follow_map();
         if let Err(failure) = self.take_requests(round, turn) {
             // What else the client sends is dropped, so that it holds no memory and no window meanwhile.
-            (self.requests, self.failure) = (None, Some(failure));
+            (self.requests, self.failure) = (None, Some(failure.into()));
         }
         while turn.has_room()
             && let Some(replies) = self.calls.next_replies(round)
         {
-            if let Err(refusal) = self.send(replies, turn) {
+            if let Err(refusal) = self.send(replies, round, turn) {
                 return turn.end(&Block::new(None, &trailers_of(&refusal)));
             }
         }
@@ -103,12 +102,17 @@ impl<C: Calls> Stream<C> {
         Ok(())
     }
 
-    fn send(&self, replies: Bytes, turn: &mut Turn) -> Result<(), Status> {
+    fn send(&self, replies: Vec<u8>, round: &mut Round, turn: &mut Turn) -> Result<(), Status> {
         let context = &self.terms.context;
         match turn.fits(replies.len()) {
-            true => turn.send_now(&[&replies]),
+            true => {
+                turn.send_now(&[&replies]);
+                round.keep_message(replies);
+            }
             false => turn.send(
-                context.buffers.weigh(replies, Sheddable::for_outcomes(context.pass.as_deref()))?,
+                context
+                    .buffers
+                    .weigh(replies.into(), Sheddable::for_outcomes(context.pass.as_deref()))?,
             ),
         }
         Ok(())

@@ -13,6 +13,7 @@ use flotilla_multiraft::Reply;
 use flotilla_multiraft::admission::Permit;
 use flotilla_proto::{PlainMessage, next_reply, status_from_error};
 use flotilla_security::Role;
+use flotilla_types::prefetch::{Reach, prefetch_shared};
 use flotilla_types::{Error, Limit, Moment, NodeId, RequestId, ShardId};
 use futures::FutureExt;
 use tonic::Status;
@@ -82,6 +83,18 @@ impl Unary {
             checksum: 0,
             shard: ShardId(0),
             hints: 0,
+        }
+    }
+
+    /// Starts to load what it lets go of when it ends.
+    #[inline]
+    pub(super) fn prefetch(&self, reach: Reach) {
+        if reach == Reach::Near {
+            prefetch_shared(&self.terms);
+            self.permit.iter().for_each(Permit::prefetch);
+            if let Stage::Here(mailbox) = &self.stage {
+                prefetch_shared(mailbox);
+            }
         }
     }
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use flotilla_http2::{Glance, Refusal};
 use flotilla_multiraft::admission::{Account, Load, Permit};
+use flotilla_types::prefetch::Reach;
 use tokio::time::Instant;
 
 use super::flood::Flood;
@@ -40,6 +41,12 @@ impl Screen {
             flood: Flood::default(),
             period_ends: Instant::now(),
         }
+    }
+
+    #[inline]
+    pub fn prefetch(&self, reach: Reach) {
+        self.slot.prefetch(reach);
+        self.account.prefetch(reach);
     }
 
     /// Only of a write that is stale, or that there is no room for.

@@ -9,6 +9,7 @@ use std::sync::{Arc, OnceLock};
 
 use flotilla_multiraft::admission::{Budget, Load, Permit};
 use flotilla_security::Pass;
+use flotilla_types::prefetch::{Reach, prefetch, prefetch_shared};
 use flotilla_types::{Error, Limit};
 use tokio_util::sync::CancellationToken;
 
@@ -68,6 +69,15 @@ impl ConnectionSlot {
             metrics,
             permit: OnceLock::new(),
             first_call: Budget::new(Limit::Connections, Load::requests(1)),
+        }
+    }
+
+    /// Starts to load what the admission of a call needs.
+    #[inline]
+    pub fn prefetch(&self, reach: Reach) {
+        match reach {
+            Reach::Near => prefetch(self),
+            Reach::Far => prefetch_shared(&self.first_call),
         }
     }
 
