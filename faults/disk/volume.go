@@ -40,8 +40,17 @@ func Mount(dir string) (*Volume, error) {
 	return v, v.mount()
 }
 
+// mount attaches the loop device in a step of its own. `mount -o loop` would first ask every loop device on the machine
+// for its file, and wait for any that belongs to a hung run.
 func (v *Volume) mount() error {
-	return shell.Run("mount", "-t", "ext4", "-o", "loop,discard,max_batch_time=0,noinit_itable,errors=remount-ro", v.driveFile, v.dir)
+	said, err := shell.Pipe("", "losetup", "--find", "--show", v.driveFile)
+	if err != nil {
+		return err
+	}
+	device := strings.TrimSpace(said)
+	err = shell.Run("mount", "-t", "ext4", "-o", "discard,max_batch_time=0,noinit_itable,errors=remount-ro", device, v.dir)
+	// A device that is in use is only marked, and goes with its mount: see losetup(8).
+	return errors.Join(err, shell.Run("losetup", "--detach", device))
 }
 
 // Boot forgets the page cache and mounts the image, as a machine with that disk would on power-up.
