@@ -1,5 +1,7 @@
 # Resting later, and why nodes still do not
 
+**Superseded** by [two threads on two cores](two-threads-on-two-cores.md), which replaced the old rule.
+
 **The problem.** `chat` at 100,000 writes/s has a p99 of 12 to 15 ms on three nodes of two cores, and the target is 6. A sync takes 0.5 ms, so most of that is waiting.
 From 55% of its CPU a node [rests between turns](periods.md), and each hop of a write then waits for a period of 1 to 2 ms. A prototype that rested only when the CPU was full had halved the median, but slowed thin nodes.
 

@@ -228,7 +228,7 @@ impl Sim {
             own.rests_until = own.rests_until.max(self.agenda.now() + busy);
         }
         let is_gathering = latest(Supervisor::takes_requests_at) > now.moment;
-        self.coverage.hit_if(supervisor.awaits_sync(), Rare::HeldFrames);
+        self.coverage.hit_if(supervisor.holds_frames(), Rare::HeldFrames);
         self.coverage.hit_if(is_gathering, Rare::Gathering);
         let others = supervisor.due().iter().filter(|&it| !own.workers.contains(it)).collect();
         self.wake_in_time(node, place);

@@ -5,11 +5,13 @@
 //! period grows with the requests in flight, and a lone request never waits.
 //!
 //! Appending, acknowledging, committing and answering happen at once, if the node can afford a turn
-//! for each. As its loop or its cores fill, or if it has many neighbours for them, it *rests* between turns,
-//! until in the end it takes only one for each firing.
+//! for each. As its loop or its cores fill, it works in *rounds* that grow longer. It *rests* until a round is over,
+//! the period is at least a round, and once rounds are long its clients are asked to gather their calls too.
+//! So a node gets cheaper as it gets busier. One with many neighbours for its cores always rests.
 //!
-//! A frame sent in that turn could not yet acknowledge what the turn has logged, and the next leaves
-//! a whole period later. So where the period is long, frames are *held* for the turn's sync.
+//! A frame sent in a resting node's turn could not yet acknowledge what the turn has logged, and the next would leave
+//! a whole period later. So the turn's sync ends the rest. Where the period is long, frames are *held* until then.
+//! See journal/decisions/two-threads-on-two-cores.md.
 
 use std::time::Duration;
 
@@ -19,11 +21,13 @@ use crate::Config;
 
 /// From this many requests in flight to that many, the period grows from nothing to its longest.
 const CROWD: [f64; 2] = [4.0, 32.0];
-/// From this share of the loop or the cores in use to that, the rest grows from nothing to the whole period.
-const BUSY: [f64; 2] = [0.55, 0.75];
-/// From this share to that, the period of a node with few neighbours doubles.
-const FULL: [f64; 2] = [0.65, 0.85];
-/// The longest period, for few neighbours and for many.
+/// From this share of the loop or the cores in use to that, a round grows from nothing to its longest.
+/// It grows with the square, since each further millisecond costs the same wait and saves less.
+const BUSY: [f64; 2] = [0.55, 0.87];
+const LONGEST_ROUND: Duration = Duration::from_micros(2250);
+/// Checkpoints come and go within a few readings, and should not swing the round.
+const READINGS_AVERAGED: f64 = 8.0;
+/// The period that its neighbours call for, if they are few and if they are many.
 const PERIOD_S: [f64; 2] = [0.001, 0.005];
 /// As the period that its neighbours call for grows from this to that, so does the rest.
 const SPARSE_S: [f64; 2] = [0.001, 0.003];
@@ -33,8 +37,9 @@ const HOLD_FROM: Duration = Duration::from_millis(3);
 const FRAMES_PER_CORE_S: f64 = 1000.0;
 /// A shorter sleep would cost more than it saves.
 const SHORTEST_WAIT: Duration = Duration::from_micros(50);
-/// The longest that a client is asked to gather its calls.
-const LONGEST_GATHERING: Duration = Duration::from_millis(4);
+/// Clients are asked to gather their calls for four times as long as a round exceeds this. Those of one connection
+/// come milliseconds apart, and they wait only once, where a write waits for about four rounds.
+const GATHER_FROM: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub struct Batching {
@@ -67,6 +72,12 @@ impl Batching {
         self.held_for.is_some()
     }
 
+    /// Whether a sync's report ends the rest. In a long period it does only for held frames, since a node
+    /// with many neighbours cannot afford a second frame to each.
+    pub fn wakes_for_sync(&self) -> bool {
+        self.is_holding() || !self.rest.is_zero() && self.period < HOLD_FROM
+    }
+
     /// Whether this turn's frames are held. They are only if the disk keeps up with the timer, so that
     /// nothing is unsynced but the batch of this very firing.
     pub fn hold(&mut self, now: Moment, fires: bool, synced: BatchNo, issued: BatchNo) -> bool {
@@ -80,20 +91,25 @@ impl Batching {
 
     /// The loop can be full while other cores idle, and on one core the rest of the process can fill it.
     pub fn on_cpu_used(&mut self, process_share: f64, loop_share: f64) {
-        self.cpu_share += (process_share.max(loop_share) - self.cpu_share) / 2.0;
+        self.cpu_share += (process_share.max(loop_share) - self.cpu_share) / READINGS_AVERAGED;
+    }
+
+    fn round(&self) -> Duration {
+        part(LONGEST_ROUND, ramp(self.cpu_share, BUSY).powi(2))
     }
 
     pub fn gathering_period(&self) -> Duration {
-        part(LONGEST_GATHERING, ramp(self.cpu_share, FULL))
+        4 * self.round().saturating_sub(GATHER_FROM)
     }
 
     pub fn fire(&mut self, now: Moment, in_flight: usize, neighbours: usize, config: &Config) {
         self.in_flight += ((in_flight as f64).min(2.0 * CROWD[1]) - self.in_flight) / 8.0;
         let affordable_s = neighbours as f64 / (FRAMES_PER_CORE_S * config.cores as f64);
-        let least_s = PERIOD_S[0] * (1.0 + ramp(self.cpu_share, FULL));
-        let longest = Duration::from_secs_f64(affordable_s.clamp(least_s, PERIOD_S[1]));
+        let for_neighbours = Duration::from_secs_f64(affordable_s.clamp(PERIOD_S[0], PERIOD_S[1]));
+        let longest = for_neighbours.max(self.round());
         self.period = part(config.batch_delay.unwrap_or(longest), ramp(self.in_flight, CROWD));
-        self.rest = part(self.period, ramp(self.cpu_share, BUSY).max(ramp(affordable_s, SPARSE_S)));
+        self.rest =
+            part(self.period, ramp(affordable_s, SPARSE_S)).max(self.round().min(self.period));
         self.fires_at = now + self.period;
     }
 }
@@ -121,13 +137,14 @@ mod tests {
         let cases = [
             ((1, 16, 1, 0.9), (0, 0)),
             ((1000, 2, 4, 0.4), (1000, 0)),
-            ((1000, 2, 4, 0.9), (2000, 2000)),
+            ((1000, 2, 4, 0.71), (1000, 562)),
+            ((1000, 2, 4, 0.95), (2250, 2250)),
             ((1000, 16, 8, 0.1), (2000, 1000)),
             ((1000, 16, 2, 0.1), (5000, 5000)),
         ];
         for ((in_flight, neighbours, cores, cpu_share), expected) in cases {
             let (mut batching, config) = (Batching::default(), Config { cores, ..<_>::default() });
-            for _ in 0..50 {
+            for _ in 0..200 {
                 batching.on_cpu_used(cpu_share, 0.0);
                 batching.fire(Moment(0), in_flight, neighbours, &config);
             }
@@ -138,8 +155,8 @@ mod tests {
     #[test]
     fn clients_are_asked_to_gather_only_while_the_cpu_is_nearly_full() {
         let mut batching = Batching::default();
-        for (cpu_share, millis) in [(0.5, 0), (0.95, 4), (0.5, 0)] {
-            (0..10).for_each(|_| batching.on_cpu_used(cpu_share, 0.0));
+        for (cpu_share, millis) in [(0.5, 0), (0.75, 0), (0.95, 5), (0.5, 0)] {
+            (0..50).for_each(|_| batching.on_cpu_used(cpu_share, 0.0));
             assert_eq!(batching.gathering_period(), Duration::from_millis(millis));
         }
     }
@@ -148,10 +165,24 @@ mod tests {
     fn a_full_loop_rests_however_idle_the_other_cores_are() {
         let (mut batching, config) = (Batching::default(), Config { cores: 8, ..<_>::default() });
         for _ in 0..50 {
-            batching.on_cpu_used(0.2, 0.9);
+            batching.on_cpu_used(0.2, 0.95);
             batching.fire(Moment(0), 1000, 2, &config);
         }
-        assert_eq!((batching.fires_at().0, batching.rests_until(Moment(0)).0), (2000, 2000));
+        assert_eq!((batching.fires_at().0, batching.rests_until(Moment(0)).0), (2250, 2250));
+    }
+
+    #[test]
+    fn a_sync_ends_a_rest_unless_that_would_double_the_frames_to_many_neighbours() {
+        for (neighbours, cpu_share, wakes) in [(2, 0.3, false), (2, 0.95, true), (16, 0.95, false)]
+        {
+            let (mut batching, config) =
+                (Batching::default(), Config { cores: 2, ..<_>::default() });
+            for _ in 0..50 {
+                batching.on_cpu_used(cpu_share, 0.0);
+                batching.fire(Moment(0), 1000, neighbours, &config);
+            }
+            assert_eq!(batching.wakes_for_sync(), wakes);
+        }
     }
 
     #[test]

@@ -209,9 +209,13 @@ impl Supervisor {
         self.batching.rests_until(desk.began_at).min(desk.fires_at)
     }
 
-    /// Whether frames are held for a sync, whose report then ends the rest early. Peers and clients
+    /// Whether a sync is under way whose report ends the rest early. Peers and clients
     /// are best left out of that turn, since what they bring would need a sync of its own.
     pub fn awaits_sync(&self) -> bool {
+        self.syncs.synced < self.syncs.issued && self.batching.wakes_for_sync()
+    }
+
+    pub fn holds_frames(&self) -> bool {
         self.batching.is_holding()
     }
 }

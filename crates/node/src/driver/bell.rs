@@ -11,7 +11,7 @@ pub enum Ring {
     Requests,
     /// It can wait while the loop rests.
     Work,
-    /// It may be the sync for which frames are held.
+    /// It may be the sync that frames are waiting for.
     Message,
 }
 

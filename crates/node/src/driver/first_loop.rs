@@ -18,6 +18,7 @@ use super::upkeep::Upkeep;
 use super::{Driver, UPKEEP_INTERVAL};
 use crate::lifecycle::failure;
 use crate::os::clock;
+use crate::os::slice::Slice;
 
 pub struct FirstLoop {
     driver: Arc<Driver>,
@@ -34,6 +35,7 @@ impl FirstLoop {
     }
 
     pub fn run(mut self) -> ! {
+        Slice::Loop.give_to_this_thread();
         let mut events = Events::with_capacity(256);
         let driver = self.driver.clone();
         driver.send(Instant::now());

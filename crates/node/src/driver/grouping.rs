@@ -2,6 +2,7 @@
 //!
 //! Each loop makes frames and batches of its own, and must be woken. So a node runs as few as
 //! keep up: it doubles them once one stays busy, and halves them once that has long been safe.
+//! It also leaves the front end its part of the cores, since threads that queue for a core cost more than they do.
 
 use std::time::Duration;
 
@@ -16,6 +17,9 @@ const FULL: f64 = 0.9;
 const CALM_FOR: Duration = Duration::from_secs(2);
 /// A loop is added only for each such share of a core that the process gets.
 const CORES_PER_LOOP: f64 = 0.25;
+/// Loops that could each have less of a core than this would take more from the front end than they add.
+const LEAST_PART_OF_A_CORE: f64 = 2.0 / 3.0;
+const READINGS_AVERAGED: f64 = 4.0;
 /// The sockets take about a thirtieth of a core for each loop.
 const MOST_WITHOUT_SOCKET_LOOP: usize = 4;
 
@@ -25,6 +29,8 @@ pub struct Grouping {
     pub workers: WorkerCount,
     /// Those that run workers.
     pub loops: usize,
+    /// The front end's threads that have [cores of their own](super::seating).
+    pub fronts: usize,
 }
 
 impl Grouping {
@@ -35,7 +41,7 @@ impl Grouping {
 
     pub fn cores_of(self, number: usize) -> CoreShare {
         let number = number.checked_sub(self.loop_of(0)).filter(|&it| it < self.loops);
-        number.map_or(CoreShare::ALL, |number| CoreShare { number, of: self.loops })
+        number.map_or(CoreShare::ALL, |number| CoreShare { number, of: self.loops + self.fronts })
     }
 
     pub fn workers_of(self, number: usize) -> WorkerSet {
@@ -47,6 +53,8 @@ impl Grouping {
 pub struct Regrouping {
     was_busy: bool,
     calm_for: Duration,
+    /// The cores that all the loops have been at work on, and all the front end's threads. Both are averaged.
+    work: [f64; 2],
 }
 
 /// A loop that mostly waits for a core looks busy too, and further loops would only wait beside it.
@@ -55,11 +63,30 @@ pub fn loops_worth_having(cores_used: f64) -> usize {
 }
 
 impl Regrouping {
+    /// The loops' part of the `cores`, if those are divided in proportion to the work of the loops and of the front end.
+    /// It is the `workers`, halved as often as need be, so that each loop has as many.
+    pub fn fair_loops(
+        &mut self,
+        loops_work: f64,
+        front_work: f64,
+        cores: usize,
+        workers: usize,
+    ) -> usize {
+        let [loops, front] = &mut self.work;
+        *loops += (loops_work - *loops) / READINGS_AVERAGED;
+        *front += (front_work - *front) / READINGS_AVERAGED;
+        let part = cores as f64 * *loops / (*loops + *front).max(f64::EPSILON);
+        let halved = |&it: &usize| (it > 1).then(|| it.div_ceil(2));
+        let mut counts = std::iter::successors(Some(workers), halved);
+        counts.find(|&it| part >= it as f64 * LEAST_PART_OF_A_CORE).unwrap_or(1)
+    }
+
     /// Returns how many loops there should be, if they have spent these `shares` of `elapsed` in turns.
+    /// More than the `most` are taken away as slowly as idle ones.
     pub fn loops_after(&mut self, shares: &[f64], most: usize, elapsed: Duration) -> usize {
         let (loops, share) = (shares.len(), shares.iter().copied().fold(0.0, f64::max));
         let if_halved = shares.iter().sum::<f64>() / loops.div_ceil(2) as f64;
-        let is_calm = share.max(if_halved) < BUSY;
+        let is_calm = share.max(if_halved) < BUSY || loops > most;
         self.calm_for = if is_calm { self.calm_for + elapsed } else { Duration::ZERO };
         let was_busy = std::mem::replace(&mut self.was_busy, share >= BUSY);
         if self.calm_for >= CALM_FOR {
@@ -67,6 +94,7 @@ impl Regrouping {
             return loops.div_ceil(2);
         }
         match share {
+            _ if loops >= most => loops,
             FULL.. => most,
             BUSY.. if was_busy => most.min(2 * loops),
             _ => loops,
@@ -81,7 +109,7 @@ mod tests {
     #[test]
     fn the_sockets_get_a_loop_of_their_own_only_beside_many_others() {
         let loops_of = |loops| {
-            let grouping = Grouping { workers: WorkerCount::new(6), loops };
+            let grouping = Grouping { workers: WorkerCount::new(6), loops, fronts: 0 };
             [0, 1, 2, 3, 4, 5].map(|worker| grouping.loop_of(worker))
         };
         assert_eq!([1, 2, 6].map(loops_of), [[0; 6], [0, 0, 0, 1, 1, 1], [1, 2, 3, 4, 5, 6]]);
@@ -90,7 +118,8 @@ mod tests {
     #[test]
     fn only_loops_with_workers_divide_the_cores() {
         let cores_of = |loops, number| {
-            let share = Grouping { workers: WorkerCount::new(8), loops }.cores_of(number);
+            let share =
+                Grouping { workers: WorkerCount::new(8), loops, fronts: 0 }.cores_of(number);
             (share.number, share.of)
         };
         assert_eq!([0, 1, 2].map(|it| cores_of(2, it)), [(0, 2), (1, 2), (0, 1)]);
@@ -100,6 +129,23 @@ mod tests {
     #[test]
     fn a_node_that_gets_little_of_the_cores_is_worth_few_loops() {
         assert_eq!([0.0, 0.4, 0.5, 1.0, 1.3, 3.0].map(loops_worth_having), [1, 1, 2, 4, 8, 16]);
+    }
+
+    #[test]
+    fn the_loops_leave_the_front_end_its_part_of_the_cores() {
+        // The work of the loops and of the front end, the cores, and the loops that there may be.
+        for (loops, front, cores, fair) in [
+            (0.9, 0.2, 2, 2),
+            (0.9, 0.7, 2, 1),
+            (3.0, 3.0, 8, 4),
+            (6.0, 2.0, 8, 8),
+            (0.0, 0.0, 8, 1),
+        ] {
+            assert_eq!(Regrouping::default().fair_loops(loops, front, cores, cores), fair);
+        }
+        let (mut regrouping, tenth) = (Regrouping::default(), Duration::from_millis(100));
+        let loops = Vec::from_iter((0..20).map(|_| regrouping.loops_after(&[0.95; 2], 1, tenth)));
+        assert_eq!(loops[18..], [2, 1]);
     }
 
     #[test]

@@ -88,6 +88,8 @@ pub struct HostHandle {
     bells: Vec<Bell>,
     workers: WorkerCount,
     loops: AtomicUsize,
+    /// As in [`Grouping`].
+    pub(super) seated_fronts: AtomicUsize,
     status: Mutex<Option<Status>>,
     /// Both follow from the status.
     alone_since: Mutex<Option<Instant>>,
@@ -116,6 +118,7 @@ impl HostHandle {
             bells: [first].into_iter().chain((0..workers.get()).map(|_| Bell::default())).collect(),
             workers,
             loops: loops.into(),
+            seated_fronts: AtomicUsize::new(0),
             status: Mutex::default(),
             alone_since: Mutex::default(),
             is_cut_off: AtomicBool::new(false),
@@ -337,7 +340,11 @@ impl HostHandle {
     }
 
     pub(super) fn grouping(&self) -> Grouping {
-        Grouping { workers: self.workers, loops: self.loops() }
+        Grouping {
+            workers: self.workers,
+            loops: self.loops(),
+            fronts: self.seated_fronts.load(Relaxed),
+        }
     }
 
     /// Every bell must then be rung, since earlier rings went by the old grouping.

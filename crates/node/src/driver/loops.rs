@@ -17,6 +17,7 @@ use super::{Driver, UPKEEP_INTERVAL};
 use crate::lifecycle::failure::{self, Failure};
 use crate::os::affinity::CoreShare;
 use crate::os::clock;
+use crate::os::slice::Slice;
 
 /// A node that can only refuse calls reads its sockets this seldom, since waking is most of their cost.
 const CUT_OFF_PAUSE: Duration = Duration::from_millis(25);
@@ -79,6 +80,7 @@ impl Loop {
 
     /// For any loop but the first. It returns once it has no workers, so that its heap can be reused.
     pub fn run(mut self) {
+        Slice::Loop.give_to_this_thread();
         let driver = self.driver.clone();
         let bell = driver.handle.bell(self.number);
         loop {

@@ -20,6 +20,7 @@ mod loops;
 mod mailbox;
 mod parts;
 pub mod pools;
+mod seating;
 mod station;
 mod submission;
 mod subscribers;

@@ -9,7 +9,9 @@ use flotilla_multiraft::Input;
 
 use super::grouping::{Regrouping, loops_worth_having};
 use super::handle::Status;
+use super::seating::Seating;
 use super::{Driver, UPKEEP_INTERVAL};
+use crate::os::affinity::CoreShare;
 use crate::os::process::{self, CpuMeter};
 use crate::os::{allocator, clock};
 use crate::server::limits::refusals::Refusals;
@@ -20,6 +22,7 @@ pub struct Upkeep {
     disk: Arc<dyn Disk>,
     /// `None` if the number of loops is fixed.
     regrouping: Option<Regrouping>,
+    seating: Seating,
     cpu: CpuMeter,
     chronicle: Chronicle,
     done_at: Instant,
@@ -32,6 +35,7 @@ impl Upkeep {
         Upkeep {
             disk,
             regrouping: loops_follow_load.then(Regrouping::default),
+            seating: Seating::default(),
             cpu: CpuMeter::start(),
             chronicle: Chronicle::default(),
             done_at: Instant::now(),
@@ -46,9 +50,8 @@ impl Upkeep {
         }
         self.done_at = now;
         let share = self.cpu.share_of(elapsed);
-        let host_share = self.weigh_loops(driver, elapsed, share * process::cores() as f64);
-        let front_awake = driver.handle.front_pause.take_time_awake();
-        driver.admission.set_front_share(front_awake.div_duration_f64(elapsed));
+        let front_work = self.weigh_front_end(driver, elapsed, share);
+        let host_share = self.weigh_loops(driver, elapsed, share, front_work);
         let mut hub = driver.hub.lock();
         hub.handle(clock::now(), Input::CpuUsed { share, host_share });
         hub.handle(clock::now(), Input::SpareMemory(allocator::spare_bytes()));
@@ -69,8 +72,26 @@ impl Upkeep {
         true
     }
 
+    /// Returns the shares of `elapsed` for which its threads have been awake, summed.
+    fn weigh_front_end(&mut self, driver: &Driver, elapsed: Duration, cpu_share: f64) -> f64 {
+        let (handle, threads) = (&driver.handle, driver.handle.front_pause.take_times_awake());
+        let awake = Vec::from_iter(threads.iter().map(|it| it.1.div_duration_f64(elapsed)));
+        driver.admission.set_front_share(awake.iter().copied().fold(0.0, f64::max));
+        let confine = |thread: usize, cores: CoreShare| cores.confine(threads[thread].0);
+        let seated =
+            self.seating.revise(cpu_share, &awake, handle.loops(), process::cores(), confine);
+        handle.seated_fronts.store(seated, Relaxed);
+        awake.iter().sum()
+    }
+
     /// Returns the share of `elapsed` that the busiest loop has spent in turns.
-    fn weigh_loops(&mut self, driver: &Arc<Driver>, elapsed: Duration, cores_used: f64) -> f64 {
+    fn weigh_loops(
+        &mut self,
+        driver: &Arc<Driver>,
+        elapsed: Duration,
+        cpu_share: f64,
+        front_work: f64,
+    ) -> f64 {
         let in_turns = driver.metrics.loops.each_ref().map(|meter| meter.in_turns());
         let before = std::mem::replace(&mut self.in_turns, in_turns);
         let grouping = driver.handle.grouping();
@@ -79,8 +100,11 @@ impl Upkeep {
         let shares = Vec::from_iter(working.map(share_of));
         let share = shares.iter().copied().fold(0.0, f64::max);
         driver.metrics.busiest_loop.set(share);
-        let most = loops_worth_having(cores_used).clamp(grouping.loops, grouping.workers.get());
+        let (cores, workers) = (process::cores(), grouping.workers.get());
+        let most = loops_worth_having(cpu_share * cores as f64).clamp(grouping.loops, workers);
         if let Some(regrouping) = &mut self.regrouping
+            && let most =
+                most.min(regrouping.fair_loops(shares.iter().sum(), front_work, cores, workers))
             && let loops = regrouping.loops_after(&shares, most, elapsed)
             && loops != grouping.loops
         {

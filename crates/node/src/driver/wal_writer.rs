@@ -22,6 +22,7 @@ use tokio::sync::oneshot;
 use super::sync_ration::SyncRation;
 use crate::driver::HostHandle;
 use crate::lifecycle::failure::{self, Failure};
+use crate::os::slice::Slice;
 use crate::telemetry::metrics::Metrics;
 
 /// Free space and the engine's debt are measured this often when idle, and ten times as often while writing.
@@ -105,6 +106,7 @@ impl Log {
 impl LogThread {
     fn run(mut self, orders: Receiver<Order>) {
         Syncer::Log.take_this_thread();
+        Slice::Log.give_to_this_thread();
         let mut measured = Instant::now();
         let mut ration = SyncRation::new(self.syncs_per_second, measured);
         loop {

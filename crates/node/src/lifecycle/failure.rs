@@ -154,8 +154,7 @@ pub fn log_failed_read(ReadFailure { shard, error, .. }: &ReadFailure) {
 /// Starts a thread that the node cannot do without.
 pub fn spawn(name: &str, body: impl FnOnce() + Send + 'static) -> std::thread::Thread {
     let spawned = std::thread::Builder::new().name(name.into()).spawn(|| {
-        // It may have inherited a loop's.
-        crate::os::affinity::CoreShare::ALL.confine_this_thread();
+        crate::os::make_this_thread_ordinary();
         body()
     });
     spawned.unwrap_or_else(|error| stop(error)).thread().clone()

@@ -1,8 +1,9 @@
-//! Keeps loops off each other's cores.
+//! Keeps loops, and the front end's busy threads, off each other's cores.
 //!
-//! Left alone, the kernel can keep two loops on one core for seconds, while a checkpoint has the other.
-//! So each loop gets an equal share of the process's cores. All other threads may use any of them.
+//! Left alone, the kernel can keep two of them on one core for seconds, while the other is idle or has a checkpoint.
+//! So each gets an equal share of the process's cores. All other threads may use any of them.
 
+use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 /// One of so many equal shares of the cores.
@@ -15,10 +16,14 @@ pub struct CoreShare {
 impl CoreShare {
     pub const ALL: CoreShare = CoreShare { number: 0, of: 1 };
 
-    /// The process's cores are those of its first thread. A refusal costs only speed.
     pub fn confine_this_thread(self) {
+        self.confine(rustix::thread::gettid());
+    }
+
+    /// The process's cores are those of its first thread. A refusal costs only speed.
+    pub fn confine(self, thread: Pid) {
         if let Ok(all) = sched_getaffinity(Some(rustix::process::getpid())) {
-            sched_setaffinity(None, &self.among(all)).ok();
+            sched_setaffinity(Some(thread), &self.among(all)).ok();
         }
     }
 

@@ -14,7 +14,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use rustix::process::Pid;
 use tokio::runtime::{Builder, Runtime};
+
+use super::slice::Slice;
 
 /// Unless the host renews it, pausing stops after this many pauses, so that an idle node sleeps.
 const PAUSES_PER_RENEWAL: u32 = 8;
@@ -29,13 +32,13 @@ const ROUNDS_PER_PERIOD: u32 = 4;
 pub fn start(pause: Arc<Pause>) -> io::Result<Runtime> {
     let deliveries_seen = AtomicU64::new(0);
     let meter = Arc::new(Mutex::new(Meter::default()));
-    pause.meters.lock().push(meter.clone());
-    let woken = meter.clone();
+    let (woken, own, meters) = (meter.clone(), meter.clone(), pause.clone());
     // Unlike a current-thread runtime, this takes a wake-up without a system call unless it is parked.
-    Builder::new_multi_thread()
+    let runtime = Builder::new_multi_thread()
         .worker_threads(1)
         .max_blocking_threads(4)
         .thread_name("front")
+        .on_thread_start(super::make_this_thread_ordinary)
         .on_thread_unpark(move || woken.lock().awake_since = Some(Instant::now()))
         .on_thread_park(move || {
             meter.lock().fall_asleep(Instant::now());
@@ -46,7 +49,13 @@ pub fn start(pause: Arc<Pause>) -> io::Result<Runtime> {
             }
         })
         .enable_all()
-        .build()
+        .build()?;
+    // A task runs on the one thread that serves connections, and not on those for blocking work.
+    runtime.spawn(async move {
+        Slice::Front.give_to_this_thread();
+        meters.meters.lock().push((rustix::thread::gettid(), own));
+    });
+    Ok(runtime)
 }
 
 /// How the loops tell the front end's threads when to work, and learn how busy they are.
@@ -54,7 +63,7 @@ pub fn start(pause: Arc<Pause>) -> io::Result<Runtime> {
 pub struct Pause {
     state: Mutex<State>,
     ended: Condvar,
-    meters: Mutex<Vec<Arc<Mutex<Meter>>>>,
+    meters: Mutex<Vec<(Pid, Arc<Mutex<Meter>>)>>,
 }
 
 /// How long one thread has been awake since that was last taken.
@@ -95,10 +104,10 @@ impl Pause {
         state.read_at = until_requests.checked_sub(longest / LEADS_PER_PERIOD).map(|it| now + it);
     }
 
-    /// How long the busiest thread has been awake since the last call.
-    pub fn take_time_awake(&self) -> Duration {
+    /// Each thread, in the order of their starts, and how long it has been awake since the last call.
+    pub fn take_times_awake(&self) -> Vec<(Pid, Duration)> {
         let (now, meters) = (Instant::now(), self.meters.lock());
-        meters.iter().map(|meter| meter.lock().take(now)).max().unwrap_or_default()
+        meters.iter().map(|(thread, meter)| (*thread, meter.lock().take(now))).collect()
     }
 
     /// Call it after waking the tasks that have replies to send.

@@ -16,6 +16,8 @@ use crate::os::process;
 use crate::os::runtime::{self, Pause};
 
 const CONNECTIONS_PER_THREAD: usize = 64;
+/// A thread that falls behind finds more calls in each connection, and serves so many in about 8 ms whatever the load.
+const MOST_CONNECTIONS_PER_THREAD: usize = 512;
 
 pub struct Threads {
     front: Arc<Front>,
@@ -71,10 +73,13 @@ impl Threads {
     }
 }
 
+/// Beyond half of the cores, threads would queue for those of the loops, so only a crowd that needs them gets more.
 /// However small the calls are, the loops and the engine need a quarter of the cores.
 fn wanted(connections: usize, cores: usize) -> usize {
     let least = (cores + 2).div_ceil(4).min(4);
-    (1 + connections / CONNECTIONS_PER_THREAD).clamp(least, (3 * cores).div_ceil(4))
+    let worthwhile = (1 + connections / CONNECTIONS_PER_THREAD).min(cores / 2);
+    let needed = 1 + connections / MOST_CONNECTIONS_PER_THREAD;
+    worthwhile.max(needed).clamp(least, (3 * cores).div_ceil(4))
 }
 
 #[cfg(test)]
@@ -83,7 +88,7 @@ mod tests {
 
     #[test]
     fn a_crowd_gets_more_threads_than_a_few_clients() {
-        let on = |cores| [4, 100, 5000].map(|connections| wanted(connections, cores));
-        assert_eq!([1, 2, 8, 32].map(on), [[1, 1, 1], [1, 2, 2], [3, 3, 6], [4, 4, 24]]);
+        let on = |cores| [4, 300, 5000].map(|connections| wanted(connections, cores));
+        assert_eq!([1, 2, 8, 32].map(on), [[1, 1, 1], [1, 1, 2], [3, 4, 6], [4, 5, 16]]);
     }
 }

@@ -14,6 +14,7 @@ use crate::driver::callers::Reader;
 use crate::driver::{HostHandle, Message};
 use crate::lifecycle::failure;
 use crate::os::clock;
+use crate::os::slice::Slice;
 use crate::telemetry::metrics::{Metrics, PoolMetrics};
 
 /// With io_uring, one thread keeps a whole batch's reads in flight.
@@ -71,6 +72,7 @@ fn batching<L: Send + 'static, T: Task + Send + 'static>(
 ) -> Pool<(L, T)> {
     let (host, metrics) = (host.clone(), metrics.clone());
     Pool::new(settings, move || {
+        Slice::Loop.give_to_this_thread();
         let (host, metrics, mut batcher) = (host.clone(), metrics.clone(), Batcher::new(method));
         Box::new(move |mut tasks| {
             sift(&host, &mut tasks);
