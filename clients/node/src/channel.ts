@@ -33,7 +33,7 @@ export class Channel {
       do this.#lastId = (this.#lastId + 1) >>> 0;
       while (this.#waiters.has(this.#lastId) || this.#sources.has(this.#lastId));
       const [id, isFirst] = [this.#lastId, this.#unsent.isEmpty];
-      this.#unsent.add(id, Boolean(signal), work);
+      this.#unsent.add(id, work);
       if (signal) this.#listen(signal).add(id);
       if (this.#waiters.size === 0) this.#alive.ref();
       this.#waiters.set(id, { resolve: resolve as Waiter["resolve"], reject, signal });

@@ -18,10 +18,10 @@ export class Jobs {
   }
 
   /** If it throws, it has added nothing. */
-  add(id: number, mayAbort: boolean, work: Work): void {
+  add(id: number, work: Work): void {
     const start = this.#at;
     try {
-      const body = this.#int(id).#flag(mayAbort).#int(0).#at;
+      const body = this.#int(id).#int(0).#at;
       this.#work(work);
       this.#bytes.writeUInt32BE(this.#at - body, body - 4);
     } catch (error) {

@@ -11,16 +11,18 @@ mod wire;
 
 use std::collections::HashMap;
 use std::panic::AssertUnwindSafe;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use flotilla_client::feed::Change;
-use flotilla_client::{Answer, Client, Error, Event, FailedWrite, Group, Query, Written};
-use futures::FutureExt;
+use flotilla_client::{Answer, Client, Event, FailedWrite, Group, Query, Written};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::runtime::Runtime;
-use tokio::sync::mpsc;
-use tokio_util::sync::CancellationToken;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::{consume_budget, unconstrained};
 
 use crate::failure::Failure;
 use crate::sources::{FeedBatch, Source};
@@ -28,6 +30,12 @@ use crate::task::{Task, Word};
 
 /// A batch of outcomes ends with the one that takes it past this, so that it holds no event loop for long.
 const BATCH_BYTES: usize = 32 << 10;
+/// The most that are begun before the next outcomes are passed on.
+const ORDERS_AT_ONCE: usize = 256;
+
+/// Jobs are made on one thread and freed on another, for which the C library's allocator takes locks.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// All the clients of a process share it. Two threads outrun what calls them.
 pub static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
@@ -48,7 +56,7 @@ enum Outcome {
     Answer(Answer),
     /// One for each part of the job, in order.
     Many(Vec<Outcome>),
-    /// An [`Event::Ended`] among them is a [foreign position](Error::ForeignPosition), after which the follow goes on.
+    /// An [`Event::Ended`] among them is a [foreign position](flotilla_client::Error::ForeignPosition), after which the follow goes on.
     Events(Vec<Event>),
     Changes(FeedBatch),
     /// A member's batch, with its number.
@@ -78,61 +86,61 @@ impl Outcomes {
 }
 
 /// One client. Dropping it closes that.
-pub struct Runner(Arc<Shared>);
+pub struct Runner {
+    shared: Arc<Shared>,
+    /// It holds no more than the language's own record of its calls.
+    orders: mpsc::UnboundedSender<Order>,
+}
 
+enum Order {
+    Run(u32, Bytes),
+    Abort(u32),
+    AbortAll,
+}
+
+/// Ends when its job is to stop.
+type Stop = oneshot::Receiver<()>;
+
+#[derive(Default)]
 struct Shared {
     /// `None` until it has connected, and once it is closed.
     client: Mutex<Option<Client>>,
     /// By the id of the job that opened each.
     sources: Mutex<HashMap<u32, Arc<tokio::sync::Mutex<Source>>>>,
-    /// By job, for those that may be aborted.
-    aborts: Mutex<HashMap<u32, CancellationToken>>,
-    closed: CancellationToken,
-    ended: mpsc::UnboundedSender<(u32, Outcome)>,
+    is_closed: AtomicBool,
 }
 
 impl Runner {
     pub fn new() -> (Runner, Outcomes) {
-        let (ended, outcomes) = mpsc::unbounded_channel();
-        let (client, sources, aborts, closed) = Default::default();
-        (Runner(Arc::new(Shared { client, sources, aborts, closed, ended })), Outcomes(outcomes))
+        let ((ended, outcomes), (orders, queue)) =
+            (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let shared = Arc::<Shared>::default();
+        RUNTIME.spawn(shared.clone().serve(queue, ended));
+        (Runner { shared, orders }, Outcomes(outcomes))
     }
 
-    /// Each has its id, whether it may be aborted, and its bytes.
-    pub fn submit(&self, jobs: impl IntoIterator<Item = (u32, bool, Bytes)>) {
-        let Runner(shared) = self;
-        let mut jobs = Vec::from_iter(jobs.into_iter().map(|(id, may_abort, job)| {
-            let stop = if may_abort { shared.closed.child_token() } else { shared.closed.clone() };
-            if may_abort {
-                shared.aborts.lock().insert(id, stop.clone());
-            }
-            (id, may_abort, job, stop)
-        }));
-        let (Some(last), shared) = (jobs.pop(), shared.clone()) else { return };
-        // The caller's thread starts only one task, since it may be an event loop.
-        RUNTIME.spawn(async move {
-            jobs.into_iter().for_each(|job| _ = tokio::spawn(shared.clone().finish(job)));
-            shared.finish(last).await;
-        });
+    pub fn submit(&self, id: u32, job: Bytes) {
+        _ = self.orders.send(Order::Run(id, job));
     }
 
     /// The job ends soon, as aborted unless it had ended already.
     pub fn abort(&self, id: u32) {
-        self.0.aborts.lock().get(&id).inspect(|it| it.cancel());
+        _ = self.orders.send(Order::Abort(id));
     }
 
     /// Ends the subscription or feed that the job `id` opened.
     pub fn release(&self, id: u32) {
         let _entered = RUNTIME.enter();
-        self.0.sources.lock().remove(&id);
+        self.shared.sources.lock().remove(&id);
     }
 
     /// Every job ends soon, and so do later ones.
     pub fn close(&self) {
         let _entered = RUNTIME.enter();
-        self.0.closed.cancel();
-        self.0.sources.lock().clear();
-        self.0.client.lock().take();
+        self.shared.is_closed.store(true, SeqCst);
+        _ = self.orders.send(Order::AbortAll);
+        self.shared.sources.lock().clear();
+        self.shared.client.lock().take();
     }
 }
 
@@ -143,23 +151,51 @@ impl Drop for Runner {
 }
 
 impl Shared {
-    async fn finish(
+    /// One task runs all of a client's jobs, since a task for each costs more than its call does.
+    async fn serve(
         self: Arc<Self>,
-        (id, may_abort, job, stop): (u32, bool, Bytes, CancellationToken),
+        mut queue: mpsc::UnboundedReceiver<Order>,
+        ended: mpsc::UnboundedSender<(u32, Outcome)>,
     ) {
-        let outcome = self.run(id, wire::jobs::decode(job), stop).await;
-        if may_abort {
-            self.aborts.lock().remove(&id);
+        let (mut running, mut stops) = (FuturesUnordered::new(), HashMap::new());
+        let mut orders = Vec::new();
+        loop {
+            tokio::select! {
+                Some((id, outcome)) = running.next() => {
+                    stops.remove(&id);
+                    _ = ended.send((id, outcome));
+                    consume_budget().await;
+                }
+                1.. = queue.recv_many(&mut orders, ORDERS_AT_ONCE) => {}
+                else => return,
+            }
+            for order in orders.drain(..) {
+                match order {
+                    Order::Run(id, job) => {
+                        let (stopper, stop) = oneshot::channel();
+                        stops.insert(id, stopper);
+                        // Out of budget, each job that is ready would be polled in vain, again and again.
+                        running
+                            .push(unconstrained(self.run(id, job, stop)).map(move |it| (id, it)));
+                    }
+                    Order::Abort(id) => _ = stops.remove(&id),
+                    Order::AbortAll => stops.clear(),
+                }
+            }
         }
-        _ = self.ended.send((id, outcome));
     }
 
-    async fn run(&self, id: u32, task: Result<Task, Error>, stop: CancellationToken) -> Outcome {
-        let mut task = match task {
-            Ok(task) => task,
-            Err(error) => return Outcome::Failed(error.into()),
+    async fn run(&self, id: u32, job: Bytes, mut stop: Stop) -> Outcome {
+        let mut task = match std::panic::catch_unwind(|| wire::jobs::decode(job)) {
+            Ok(Ok(task)) => task,
+            Ok(Err(error)) => return Outcome::Failed(error.into()),
+            Err(_) => {
+                return Outcome::Failed(Failure::local("INTERNAL", "the client has panicked"));
+            }
         };
-        if stop.is_cancelled() {
+        if self.is_closed.load(SeqCst)
+            || stop.try_recv() == Err(oneshot::error::TryRecvError::Closed)
+        {
             return Outcome::Failed(self.why_stopped());
         }
         let failure = tokio::select! {
@@ -169,7 +205,7 @@ impl Shared {
                 Ok(Err(failure)) => failure,
                 Err(_) => Failure::local("INTERNAL", "the client has panicked").in_doubt(),
             },
-            () = stop.cancelled() => self.why_stopped().in_doubt(),
+            _ = stop => self.why_stopped().in_doubt(),
         };
         let failed = |id| Outcome::Failed(failure.clone().of(id));
         match task {
@@ -182,7 +218,7 @@ impl Shared {
     }
 
     fn why_stopped(&self) -> Failure {
-        match self.closed.is_cancelled() {
+        match self.is_closed.load(SeqCst) {
             true => Failure::local("CLOSED", "the client is closed"),
             false => Failure::local("ABORTED", "the call was aborted"),
         }
@@ -198,7 +234,7 @@ impl Shared {
         let open = |source| {
             let mut sources = self.sources.lock();
             sources.extend(
-                (!self.closed.is_cancelled())
+                (!self.is_closed.load(SeqCst))
                     .then(|| (id, Arc::new(tokio::sync::Mutex::new(source)))),
             );
             Outcome::Opened

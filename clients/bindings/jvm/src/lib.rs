@@ -54,7 +54,7 @@ extern "system" fn Java_flotilla_Native_submit(
 ) -> jboolean {
     guarded(env, |env| {
         let job = env.convert_byte_array(&job)?.into();
-        Ok(with_runner(handle, |runner| runner.submit([(id as u32, true, job)])))
+        Ok(with_runner(handle, |runner| runner.submit(id as u32, job)))
     })
 }
 

@@ -3,7 +3,7 @@
 //! JavaScript hands over [jobs](flotilla_jobs) in batches, and their outcomes go back in batches too. Nothing here waits on
 //! JavaScript's thread, or keeps its event loop alive.
 
-use bytes::{Buf, Bytes};
+use bytes::Buf;
 use flotilla_jobs::{RUNTIME, Runner};
 use napi::Status;
 use napi::bindgen_prelude::Buffer;
@@ -31,16 +31,14 @@ impl Binding {
         Binding(runner)
     }
 
-    /// For each job: its id, a flag that says whether it may be aborted, and the job as a blob.
+    /// For each job: its id, and the job as a blob.
     #[napi(catch_unwind)]
     pub fn submit(&self, mut jobs: &[u8]) {
-        self.0.submit(std::iter::from_fn(|| {
-            let (id, may_abort, length) =
-                (jobs.try_get_u32().ok()?, jobs.get_u8() != 0, jobs.get_u32());
+        while let Ok(id) = jobs.try_get_u32() {
+            let length = jobs.get_u32() as usize;
             // A copy of its own, since a follow keeps its job's bytes for as long as it lasts.
-            let job: Bytes = jobs.copy_to_bytes(length as usize);
-            Some((id, may_abort, job))
-        }));
+            self.0.submit(id, jobs.copy_to_bytes(length));
+        }
     }
 
     #[napi(catch_unwind)]
