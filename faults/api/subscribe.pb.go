@@ -308,8 +308,8 @@ type Subscription_FromNow struct {
 }
 
 type Subscription_After struct {
-	// Resumes. A log gives the records after the cursor. A watch gives nothing if the node knows
-	// that nothing has changed since, and otherwise its whole state.
+	// Resumes. A log gives the records after the cursor. A watch gives what has changed since, and
+	// perhaps some keys that have not. If the node cannot tell what has gone, it gives its whole state.
 	After *Cursor `protobuf:"bytes,8,opt,name=after,proto3,oneof"`
 }
 

@@ -1,24 +1,38 @@
 //! Which partitions the latest checkpoints changed, so that a quiet subscription resumes with no read,
-//! and a feed with few.
+//! and a feed with few. Also which keys they deleted, so that a watch that resumes can be told.
 //!
 //! Each checkpoint leaves one list, in memory only. Every replica has them, since any may lead next.
 //! They can only spare a read: whatever they do not reach back to counts as changed.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use flotilla_types::{Error, LogPage, Token};
+use flotilla_types::{Error, LogPage, Target, Token};
 
 use crate::buffer::Entry;
 use crate::keys::{self, Partition};
-use crate::lifetimes::OwnLifetimes;
 use crate::values::StoredItem;
 use crate::{Shard, Slot, View};
 
 /// A counter moves further than this only by a jump, so a cursor from before may be of a lost history.
 const LONGEST_QUIET: u64 = 1 << 32;
+/// Of the deleted keys that one writer of a checkpoint keeps. More would crowd out the older lists.
+const MOST_DELETED_BYTES: usize = 256 << 10;
+/// A watch that may have missed more deletes gets its whole state.
+const MOST_MISSED_DELETES: usize = 1024;
+
+/// What a watch has to be sent, as far as memory can tell.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Lacks {
+    Nothing,
+    /// The keys whose versions are above its cursor, and the absence of any of these, which are in order.
+    Changes {
+        deleted: Vec<Bytes>,
+    },
+    State,
+}
 
 /// What one checkpoint changed.
 #[derive(Debug, Default)]
@@ -27,6 +41,9 @@ pub struct ChangeList {
     shards: Vec<Listed>,
     /// Each shard's are in order.
     tokens: Vec<Token>,
+    /// In order, as the engine has them.
+    deleted: Vec<Box<[u8]>>,
+    deleted_bytes: usize,
 }
 
 #[derive(Debug)]
@@ -36,6 +53,8 @@ struct Listed {
     counters: Range<u64>,
     tokens: Range<u32>,
     has_deletes: bool,
+    /// The list has every key that it deleted.
+    lists_deletes: bool,
 }
 
 impl ChangeList {
@@ -51,7 +70,20 @@ impl ChangeList {
         self.tokens[first..].sort_unstable();
         let (tokens, has_deletes) =
             (first as u32..self.tokens.len() as u32, entries.iter().any(|it| it.value.is_none()));
-        self.shards.push(Listed { slot, counters, tokens, has_deletes });
+        let lists_deletes = !has_deletes || self.add_deleted(entries);
+        self.shards.push(Listed { slot, counters, tokens, has_deletes, lists_deletes });
+    }
+
+    /// Returns whether they fit.
+    fn add_deleted(&mut self, entries: &[Entry]) -> bool {
+        let keys = || entries.iter().filter(|it| it.value.is_none()).map(|it| it.key);
+        let bytes = keys().map(|it| size_of::<Box<[u8]>>() + it.len()).sum::<usize>();
+        let fits = self.deleted_bytes + bytes <= MOST_DELETED_BYTES;
+        if fits {
+            self.deleted.extend(keys().map(Box::from));
+            self.deleted_bytes += bytes;
+        }
+        fits
     }
 
     /// `later` has only higher slots.
@@ -61,16 +93,23 @@ impl ChangeList {
             |it: Listed| Listed { tokens: first + it.tokens.start..first + it.tokens.end, ..it };
         self.shards.extend(later.shards.into_iter().map(moved));
         self.tokens.extend(later.tokens);
+        self.deleted.extend(later.deleted);
+        self.deleted_bytes += later.deleted_bytes;
     }
 
     pub(crate) fn finish(mut self) -> Arc<ChangeList> {
         self.shards.shrink_to_fit();
         self.tokens.shrink_to_fit();
+        self.deleted.shrink_to_fit();
+        self.deleted.sort_unstable();
         Arc::new(self)
     }
 
     fn bytes(&self) -> usize {
-        size_of::<ChangeList>() + size_of_val(&*self.shards) + size_of_val(&*self.tokens)
+        size_of::<ChangeList>()
+            + size_of_val(&*self.shards)
+            + size_of_val(&*self.tokens)
+            + self.deleted_bytes
     }
 }
 
@@ -104,20 +143,31 @@ impl ChangeLists {
         &self,
         slot: Slot,
         after: u64,
-        mut through: u64,
+        through: u64,
         mut visit: impl FnMut(&[Token], bool) -> bool,
+    ) -> bool {
+        self.cover(slot, after, through, |list, Listed { tokens, has_deletes, .. }| {
+            visit(&list.tokens[tokens.start as usize..tokens.end as usize], *has_deletes)
+        })
+    }
+
+    fn cover<'a>(
+        &'a self,
+        slot: Slot,
+        after: u64,
+        mut through: u64,
+        mut visit: impl FnMut(&'a ChangeList, &Listed) -> bool,
     ) -> bool {
         for list in &self.0 {
             if through <= after {
                 break;
             }
             let Ok(at) = list.shards.binary_search_by_key(&slot, |it| it.slot) else { continue };
-            let Listed { counters, tokens, has_deletes, .. } = &list.shards[at];
+            let listed @ Listed { counters, .. } = &list.shards[at];
             if counters.end > through {
                 continue;
             }
-            let tokens = &list.tokens[tokens.start as usize..tokens.end as usize];
-            if counters.end < through || !visit(tokens, *has_deletes) {
+            if counters.end < through || !visit(list, listed) {
                 return false;
             }
             through = counters.start;
@@ -181,30 +231,56 @@ impl Shard {
         self.header.last_restored() > version
     }
 
-    /// Whether memory shows that a key, or else each key of the partition, is as it was at `after`.
-    pub fn is_unchanged(
+    /// For a watch of a key or a prefix that has had every change up to `after`.
+    pub fn watch_lacks(
         &self,
         partition: &[u8],
-        key: Option<&Bytes>,
+        (target, name): (Target, &[u8]),
         after: Option<u64>,
         lists: &ChangeLists,
-    ) -> Result<bool, Error> {
-        let partition = self.served(partition)?;
-        let (counter, lifetimes) = (self.header.counter, self.header.lifetimes.as_deref());
+    ) -> Result<Lacks, Error> {
+        let (partition, counter) = (self.served(partition)?, self.header.counter);
         let is_recent = |&it: &u64| self.header.came_from(it) && counter - it < LONGEST_QUIET;
-        let Some(after) = after.filter(is_recent) else { return Ok(false) };
         // Expiry writes nothing.
-        if lifetimes.is_some_and(OwnLifetimes::has_ttls) {
-            return Ok(false);
-        }
+        let after = after.filter(|it| is_recent(it) && !self.header.may_have_had_ttl(name, *it));
+        let Some(after) = after else { return Ok(Lacks::State) };
+        let key = partition.item(name);
         let is_buffered_quiet = after == counter
             || self.stored_counter == counter
-            || key.is_some_and(|key| match self.buffered_item(&partition.item(key)) {
-                None => true,
-                Some(None) => false,
-                Some(Some(item)) => StoredItem::decode(item).is_ok_and(|it| it.version <= after),
-            });
-        Ok(is_buffered_quiet && self.is_stored_quiet(partition, after, lists))
+            || target == Target::Key
+                && match self.buffered_item(&key) {
+                    None => true,
+                    Some(None) => false,
+                    Some(Some(it)) => StoredItem::decode(it).is_ok_and(|it| it.version <= after),
+                };
+        if is_buffered_quiet && self.is_stored_quiet(partition, after, lists) {
+            return Ok(Lacks::Nothing);
+        } else if target == Target::Key || self.header.last_drop > after {
+            return Ok(Lacks::State);
+        }
+        let Some(deleted) = self.deleted_since(&key, after, lists) else { return Ok(Lacks::State) };
+        let name_of = |it: &[u8]| Bytes::copy_from_slice(&it[key.len() - name.len()..]);
+        Ok(Lacks::Changes { deleted: deleted.into_iter().map(name_of).collect() })
+    }
+
+    /// At least the engine's keys that begin with `prefix` and were deleted after that version, if memory has them all.
+    fn deleted_since<'a>(
+        &'a self,
+        prefix: &[u8],
+        after: u64,
+        lists: &'a ChangeLists,
+    ) -> Option<BTreeSet<&'a [u8]>> {
+        let mut deleted = BTreeSet::new();
+        for buffer in self.buffers() {
+            deleted.extend(buffer.deleted_keys()?.filter(|it| it.starts_with(prefix)));
+        }
+        let is_covered = lists.cover(self.slot, after, self.stored_counter, |list, listed| {
+            let from_prefix = &list.deleted[list.deleted.partition_point(|it| **it < *prefix)..];
+            let keys = from_prefix.iter().map(|it| &**it).take_while(|it| it.starts_with(prefix));
+            deleted.extend(keys.take(MOST_MISSED_DELETES + 1));
+            listed.lists_deletes && deleted.len() <= MOST_MISSED_DELETES
+        });
+        (is_covered && deleted.len() <= MOST_MISSED_DELETES).then_some(deleted)
     }
 
     fn served<'a>(&self, partition: &'a [u8]) -> Result<Partition<'a>, Error> {

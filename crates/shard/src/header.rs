@@ -5,7 +5,8 @@
 //! whether it has streams (4), whether the end of its idle streams (16), the time at which its rules stopped (8)
 //! and its dated streams (32) follow those, whether that end is in doubt (64), and whether the spans have skips (128).
 //! From 4 on they are of format 6. A header with parts of format 7 has bit 2 set, and in place of the spans a 0 and
-//! a second byte of that kind. It says whether spans (1), [numbers](crate::numbers) (2) and the last restored position (4) follow.
+//! a second byte of that kind. It says whether spans (1), [numbers](crate::numbers) (2), the last restored position (4)
+//! and [the names of keys with TTLs](crate::ttl_names) (8) follow.
 //! In the engine, the number of the freeze follows. So does the count of a backup's chunks that the replica
 //! holds, if a restore is under way and has taken another number.
 
@@ -22,6 +23,7 @@ use crate::restore::Origin;
 use crate::scoped_id::ScopedId;
 use crate::spans::Spans;
 use crate::stream_review::{Dated, Progress};
+use crate::ttl_names::TtlNames;
 
 /// The least that a shard skips when it has lost some history. The epoch normally takes it further,
 /// but this holds even for a shard that has used up an epoch.
@@ -464,6 +466,30 @@ impl Header {
         self.own_ages() != Lifetimes::NONE || self.has_streams()
     }
 
+    /// For a put that has just taken its version.
+    pub fn note_ttl(&mut self, key: &[u8], ttl: Duration) {
+        let notes_names = self.numbers().is_some();
+        let own = self.lifetimes.get_or_insert_default();
+        if notes_names {
+            // A stream's key is renewed with no put.
+            let end = if own.has_streams { ShardTime::NEVER } else { own.ttls_end() };
+            let others_end = own.has_ttls().then_some(end);
+            let names = own.ttl_names.get_or_insert_with(|| TtlNames::new(others_end));
+            names.note(key, self.counter, self.time);
+        }
+        own.note_ttl(ttl, self.time);
+    }
+
+    /// Whether a key that begins with `prefix` may have had a TTL at any version from `version` on.
+    pub fn may_have_had_ttl(&self, prefix: &[u8], version: u64) -> bool {
+        self.lifetimes.as_ref().is_some_and(|it| it.has_ttls())
+            && self.ttl_names().is_none_or(|it| it.may_include(prefix, version))
+    }
+
+    fn ttl_names(&self) -> Option<&TtlNames> {
+        self.lifetimes.as_ref()?.ttl_names.as_ref()
+    }
+
     /// When what is written now has certainly lasted for `ttl`. Times are rounded down.
     pub fn expiry_after(&self, ttl: Duration) -> ShardTime {
         self.time + ttl + Duration::from_millis(1)
@@ -492,7 +518,9 @@ impl Header {
         if let Some(lifetimes) = &self.lifetimes {
             lifetimes.encode(out);
         }
-        let more = u8::from(self.numbers().is_some()) << 1 | u8::from(is_restored) << 2;
+        let more = u8::from(self.numbers().is_some()) << 1
+            | u8::from(is_restored) << 2
+            | u8::from(self.ttl_names().is_some()) << 3;
         if more != 0 {
             out.extend([0, u8::from(self.spans().is_some()) | more]);
         }
@@ -504,6 +532,9 @@ impl Header {
         }
         if is_restored {
             out.varint(self.last_restored());
+        }
+        if let Some(names) = self.ttl_names() {
+            names.encode(out);
         }
         if let Some(end) = self.idle_streams_end() {
             out.varint(end.0);
@@ -550,6 +581,10 @@ impl Header {
         };
         if more & 4 != 0 {
             header.note_restored(decoder.varint()?);
+        }
+        if more & 8 != 0 {
+            header.numbers().ok_or(Malformed("a shard of format 6 notes names with TTLs"))?;
+            header.lifetimes.get_or_insert_default().ttl_names = Some(TtlNames::decode(decoder)?);
         }
         if parts & 16 != 0 {
             header.note_idle_stream(ShardTime(decoder.varint()?));

@@ -55,6 +55,7 @@ mod stored;
 mod stream_review;
 mod stream_terms;
 mod tail;
+mod ttl_names;
 mod values;
 
 pub use flotilla_engine::Access;
@@ -64,7 +65,7 @@ pub use bad_memory::flip;
 pub use batch::{Batcher, DiskReads, Finished, Task};
 pub use cache::{Blocks, CacheStats, RowCache, Rows};
 pub use change::{Change, ChangeKind, NewRecord};
-pub use change_list::{ChangeList, ChangeLists};
+pub use change_list::{ChangeList, ChangeLists, Lacks};
 pub use checkpoint::{Checkpoint, Frozen, Stored, load};
 pub use command::{Command, NUMBERS_PER_OPERATION, Stamp};
 pub use engine::memory::MemEngine;

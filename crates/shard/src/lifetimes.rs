@@ -10,6 +10,7 @@ use flotilla_types::ShardTime;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 
 use crate::stream_review::{Dated, Progress};
+use crate::ttl_names::TtlNames;
 
 /// The least time between a shard's ticks.
 pub(crate) const PAUSE: Duration = Duration::from_secs(1);
@@ -29,6 +30,8 @@ pub(crate) struct OwnLifetimes {
     puts_with_ttls: Writes,
     /// The header stores this and the rest.
     pub has_streams: bool,
+    /// From the first put with a TTL in format 7.
+    pub ttl_names: Option<TtlNames>,
     /// By then, every stream that uses renew has ended.
     pub idle_streams_end: Option<ShardTime>,
     /// Some may have been removed before their ends.

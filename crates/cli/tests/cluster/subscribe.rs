@@ -8,7 +8,7 @@ use flotilla_client::{Client, Cursor, Event, Start, Subscription, Target};
 use flotilla_proto::v1::store_client::StoreClient;
 use flotilla_proto::v1::subscriptions_client::SubscriptionsClient;
 use flotilla_proto::{MAX_MESSAGE_BYTES, error_from_status, metadata, v1};
-use flotilla_types::{ClusterId, Error, Item, Limit, RecordKind};
+use flotilla_types::{ClusterId, Error, Item, Limit, Mutation, RecordKind, RequestId, Write};
 use futures::channel::mpsc;
 use futures::{StreamExt, stream};
 use rustix::process::Signal;
@@ -315,7 +315,7 @@ async fn a_quiet_room_resumes_without_a_read_and_one_that_changed_misses_nothing
     assert_eq!(reads().await, before);
     assert_eq!(positions(&plain.catch_up(cursors[3].clone()).await.0), [missed]);
     assert_eq!(plain.catch_up(cursors[4].clone()).await.0, [Event::Absent("key".into())]);
-    assert_eq!(plain.catch_up(cursors[5].clone()).await.0, [Event::Reset]);
+    assert_eq!(plain.catch_up(cursors[5].clone()).await.0, [Event::Absent("key".into())]);
     assert!(reads().await > before);
 }
 
@@ -518,4 +518,48 @@ async fn a_watch_gets_its_state_again_after_a_recovery_that_changes_no_leader() 
     eventually("it is recovered", recover).await;
     let next = timeout(PATIENCE, watch.next()).await.expect("the watch went on as before");
     assert_eq!(next, Ok(Event::Reset));
+}
+
+#[tokio::test]
+async fn a_watch_of_many_members_gets_only_what_has_changed_when_their_leader_dies() {
+    let mut cluster = Cluster::start().await;
+    let client = cluster.client().await;
+    let member = |number: usize| Bytes::from(format!("member/{number}"));
+    for first in (0..20_000).step_by(500) {
+        let put = |number| Mutation::Put { key: member(number), value: Bytes::new() };
+        let (id, mutations) = (RequestId::generate(), (first..first + 500).map(put).collect());
+        let write = Write { id, partition: "lobby".into(), guards: Vec::new(), mutations };
+        client.write(write).await.unwrap();
+    }
+    cluster.run("put lobby online/ann here --ttl 1h").await.text();
+    let (leader, other) = leader_and_other(&cluster).await;
+    let wanted = Subscription::prefix("lobby", "member/");
+    let mut forwarded = Plain::open(&cluster, other, Via::AnyNode).await;
+    let (state, start) = forwarded.catch_up(wanted.clone()).await;
+    assert_eq!(state.len(), 1 + 20_000);
+
+    let changed = client.put("lobby", member(7), "admin").await.unwrap();
+    client.delete("lobby", member(8)).await.unwrap();
+    cluster.kill([leader]);
+    client.delete("lobby", member(19_999)).await.unwrap();
+    let last = client.put("lobby", "member/last", "").await.unwrap();
+    let missed = [
+        Event::Absent(member(19_999)),
+        item("member/7", "admin", changed),
+        Event::Absent(member(8)),
+        item("member/last", "", last),
+    ];
+    let mut resumed = client.subscribe(Subscription { start, ..wanted });
+    let mut given = [Vec::new(), Vec::new()];
+    while !matches!(given[0].last(), Some(Event::CaughtUp { .. })) {
+        given[0].push(timeout(PATIENCE, resumed.next()).await.unwrap().unwrap());
+    }
+    let has_caught_up = |it: &[Event]| it.iter().any(|it| matches!(it, Event::CaughtUp { .. }));
+    while !has_caught_up(&given[1]) || !given[1].contains(&missed[3]) {
+        given[1].push(forwarded.next().await.1);
+    }
+    for events in given {
+        assert!(events.len() < 20 && !events.contains(&Event::Reset), "{} events", events.len());
+        assert!(missed.iter().all(|it| events.contains(it)), "{events:?}");
+    }
 }

@@ -7,12 +7,14 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use flotilla_shard::Lacks;
 use flotilla_types::limits::PAGE_ITEMS;
 use flotilla_types::{
-    Answer, Cursor, Event, LogRange, Moment, Query, ShardId, Subscription, Target,
+    Answer, Cursor, Event, Item, LogRange, Moment, Query, ShardId, Start, Subscription, Target,
 };
 
 use super::backlog::EVENT_BYTES;
+use super::resumed::Resumed;
 
 /// Small enough to count as a short read, and to keep little for a client that stops reading.
 const PAGE_RECORDS: u32 = 100;
@@ -47,9 +49,22 @@ pub(super) struct StateRead {
     changed: BTreeSet<Bytes>,
     dropped: Vec<Bytes>,
     bytes: usize,
+    /// Unless it is to get its whole state.
+    resumed: Option<Resumed>,
 }
 
 impl StateRead {
+    pub fn new(lacks: Lacks, start: Start) -> StateRead {
+        let Lacks::Changes { deleted } = lacks else { return StateRead::default() };
+        let bytes = deleted.iter().map(|it| OVERHEAD_BYTES + it.len()).sum();
+        let after = start.through().expect("without a cursor it lacks its state");
+        StateRead { bytes, resumed: Some(Resumed::new(after, deleted)), ..StateRead::default() }
+    }
+
+    pub fn is_too_far_behind(&self) -> bool {
+        self.resumed.as_ref().is_some_and(Resumed::is_too_far_behind)
+    }
+
     pub fn bytes(&self) -> usize {
         self.bytes
     }
@@ -129,14 +144,19 @@ impl Joining {
     pub fn fit(&mut self, answer: &mut Answer, most_bytes: usize) {
         match answer {
             Answer::Log(page) => {
-                let sizes = page.records.iter().map(|it| it.value.len());
+                let sizes = page.records.iter().map(|it| EVENT_BYTES + it.value.len());
                 let count = self.count_that_fit(sizes, most_bytes);
                 page.more |= count < page.records.len();
                 page.records.truncate(count);
             }
             Answer::Scan(page) => {
-                let sizes = page.items.iter().map(|it| it.key.len() + it.value.len());
-                let count = self.count_that_fit(sizes, most_bytes);
+                let resumed = self.state.as_ref().and_then(|it| it.resumed.as_ref());
+                let size_of = |it: &Item| match resumed.is_none_or(|resumed| resumed.lacks(it)) {
+                    true => EVENT_BYTES + it.key.len() + it.value.len(),
+                    false => 1,
+                };
+                let sizes = Vec::from_iter(page.items.iter().map(size_of));
+                let count = self.count_that_fit(sizes.into_iter(), most_bytes);
                 page.next = page.items.drain(count..).next().map(|it| it.key).or(page.next.take());
             }
             Answer::Item(_) | Answer::Names(_) => {}
@@ -145,7 +165,7 @@ impl Joining {
 
     fn count_that_fit(&mut self, sizes: impl Iterator<Item = usize>, most_bytes: usize) -> usize {
         let (mut count, mut bytes) = (0, 0);
-        for size in sizes.map(|it| EVENT_BYTES + it) {
+        for size in sizes {
             if count > 0 && bytes + size > most_bytes {
                 break;
             }
@@ -184,9 +204,17 @@ impl Joining {
                 false
             }
             (Answer::Scan(page), Some(state)) => {
-                let unchanged = page.items.into_iter().filter(|it| state.is_unchanged(&it.key));
-                unchanged.map(Event::Item).for_each(deliver);
-                state.next = page.next;
+                state.next.clone_from(&page.next);
+                if let Some(mut resumed) = state.resumed.take() {
+                    resumed
+                        .difference(page, |key| state.is_unchanged(key))
+                        .into_iter()
+                        .for_each(deliver);
+                    state.resumed = Some(resumed);
+                } else {
+                    let unchanged = page.items.into_iter().filter(|it| state.is_unchanged(&it.key));
+                    unchanged.map(Event::Item).for_each(deliver);
+                }
                 state.next.is_some()
             }
             _ => unreachable!("an answer is of its query's kind"),

@@ -17,12 +17,14 @@ mod expiries;
 mod fan_out;
 mod joining;
 pub(crate) mod registry;
+mod resumed;
 mod session;
 mod table;
 #[cfg(test)]
 mod tests;
 mod turns;
 
+use flotilla_shard::Lacks;
 use flotilla_types::{Error, Event, ShardId, ShardTime, Subscription};
 use smallvec::SmallVec;
 
@@ -67,11 +69,11 @@ impl Wish {
 #[derive(Debug)]
 pub enum Notice {
     /// It is registered, and gets every change after `through`. A log's earlier records have come
-    /// before this. A watch that `needs_state` must read it.
+    /// before this. A watch must read what it `lacks`.
     Joined {
         id: u64,
         through: u64,
-        needs_state: bool,
+        lacks: Lacks,
     },
     /// It is not registered. A read of its log that begins now will cover `through`.
     Behind {

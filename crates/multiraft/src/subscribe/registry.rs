@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_shard::{Change, ChangeLists, Shard, View};
+use flotilla_shard::{Change, ChangeLists, Lacks, Shard, View};
 use flotilla_types::{
     Error, Event, Moment, Query, RecordKind, ShardId, ShardTime, Start, Subscription, Target,
     TokenRange,
@@ -108,7 +108,7 @@ struct Probe {
 /// Whether a new subscription can be registered.
 #[derive(Clone)]
 enum Joins {
-    Now { needs_state: bool },
+    Now(Lacks),
     Later,
     Never(Error),
 }
@@ -261,7 +261,7 @@ impl Registry {
                     {
                         let through = state.counter();
                         let notice = match joins.clone() {
-                            Joins::Now { needs_state } => {
+                            Joins::Now(lacks) => {
                                 let after = match wanted.start {
                                     Start::Now => through,
                                     start => start.position().saturating_sub(1),
@@ -271,7 +271,7 @@ impl Registry {
                                     state,
                                     sent_at,
                                 );
-                                Notice::Joined { id, through, needs_state }
+                                Notice::Joined { id, through, lacks }
                             }
                             Joins::Later => {
                                 let had = wanted.start.through().unwrap_or(0);
@@ -360,11 +360,8 @@ impl Registry {
         let Subscription { partition, name, target, start } = &alike[0].1;
         let through = state.counter();
         let Target::Log { edits } = *target else {
-            let key = (*target == Target::Key).then_some(name);
-            let is_unchanged = state.is_unchanged(partition, key, start.through(), &self.lists);
-            let joins =
-                is_unchanged.map_or_else(Joins::Never, |is| Joins::Now { needs_state: !is });
-            return (alike.len(), joins);
+            let lacks = state.watch_lacks(partition, (*target, name), start.through(), &self.lists);
+            return (alike.len(), lacks.map_or_else(Joins::Never, Joins::Now));
         };
         let after = if *start == Start::Now { through } else { start.through().unwrap_or(0) };
         let room = COPIED_BYTES_PER_TURN.saturating_sub(self.copied_bytes);
@@ -383,7 +380,7 @@ impl Registry {
             let audience = Audience::from_iter(alike[..count].iter().map(|it| it.0));
             self.streams.tell(stream, Notice::Event(audience, shard, event));
         }
-        (count, Joins::Now { needs_state: false })
+        (count, Joins::Now(Lacks::Nothing))
     }
 
     fn insert(&mut self, row: Row, state: &Shard, confirmed_at: Moment) {

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use flotilla_shard::Lacks;
 use flotilla_types::{
     Answer, Error, Event, Limit, Moment, Query, ShardId, ShardTime, Subscription, Target,
 };
@@ -17,7 +18,7 @@ use smallvec::smallvec;
 
 use super::backlog::{Backlog, Lane, TOO_SLOW, weight};
 use super::expiries::Expiries;
-use super::joining::Joining;
+use super::joining::{Joining, StateRead};
 use super::turns::Turn;
 use super::{Audience, LONGEST_WAIT, Notice, Wish};
 use crate::Map;
@@ -219,9 +220,7 @@ impl Session {
                     }
                 }
                 Notice::Edited { id, position } => self.backlog.note_edit(id, position),
-                Notice::Joined { id, through, needs_state } => {
-                    self.on_joined(id, through, needs_state, now)
-                }
+                Notice::Joined { id, through, lacks } => self.on_joined(id, through, lacks, now),
                 Notice::Behind { id, through, may_be_restored } => match self.answered(id) {
                     Joining { is_cancelled: true, .. } => self.give_up(id, None),
                     joining => {
@@ -449,11 +448,15 @@ impl Session {
         joining
     }
 
-    fn on_joined(&mut self, id: u64, through: u64, needs_state: bool, now: Moment) {
+    fn on_joined(&mut self, id: u64, through: u64, lacks: Lacks, now: Moment) {
         let joining = self.answered(id);
-        if needs_state && !joining.is_cancelled {
-            (joining.through, joining.state) = (through, Some(Box::default()));
-            if joining.wanted.target == Target::Prefix {
+        if lacks != Lacks::Nothing && !joining.is_cancelled {
+            let is_reset = lacks == Lacks::State && joining.wanted.target == Target::Prefix;
+            let state = StateRead::new(lacks, joining.wanted.start);
+            let bytes = state.bytes();
+            (joining.through, joining.state) = (through, Some(state.into()));
+            self.changed_bytes += bytes;
+            if is_reset {
                 // In this lane it comes before the watch's changes, and also before its pages.
                 self.backlog.push(Lane::Follows, smallvec![id], Event::Reset, now, 0);
             }
@@ -601,6 +604,9 @@ impl Session {
         first.fit(&mut answer, most_bytes);
         let page_items = first.page_items;
         let has_more = first.on_answer(answer, |event| page.push(event));
+        let starts_afresh =
+            has_more && first.state.as_ref().is_some_and(|it| it.is_too_far_behind());
+        page.extend(starts_afresh.then_some(Event::Reset));
         let (shard, through, start) = (first.shard, first.through, first.wanted.start);
         let (is_watch, bytes) = (first.state.is_some(), page.iter().map(weight).sum::<usize>());
         let count = (room_bytes / bytes.max(1)).clamp(1, audience.len());
@@ -634,6 +640,9 @@ impl Session {
         };
         if self.has_outgrown_room(key_bytes) {
             self.end_for_memory(id);
+        } else if starts_afresh {
+            // The reset has taken its cursor, so it is added again with none.
+            self.give_up(id, Some(TOO_SLOW));
         } else if has_more {
             self.to_read.extend(audience);
         } else if is_watch {

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use flotilla_shard::Lacks;
 use flotilla_types::{
     Answer, Error, Event, Item, Limit, LogPage, LogRange, Moment, Query, Record, ScanPage, ShardId,
-    Subscription,
+    Start, Subscription,
 };
 
 use super::{Audience, Notice, Session, Wish};
@@ -116,7 +117,7 @@ fn followers_for_which_a_shared_page_is_too_large_read_it_again() {
 #[test]
 fn a_record_waits_once_for_all_its_followers_and_those_still_owed_it_lose_it_when_it_is_edited() {
     let mut session =
-        following(&[0; 5], |id| Notice::Joined { id, through: 0, needs_state: false });
+        following(&[0; 5], |id| Notice::Joined { id, through: 0, lacks: Lacks::Nothing });
     let large = Event::Record(record(1, 400_000));
     let notice = Notice::Event(Audience::from_iter(0..5), ShardId(0), large.clone());
     session.on_notices(vec![notice], 500_000, Moment(0));
@@ -152,7 +153,7 @@ fn a_watch_whose_slow_probe_is_followed_by_a_slow_read_is_ended_in_time() {
     let mut session = Session::default();
     session.add(1, ShardId(0), Subscription::prefix("room", ""));
     run_at(&mut session, 0, vec![]);
-    let joined = Notice::Joined { id: 1, through: 9, needs_state: true };
+    let joined = Notice::Joined { id: 1, through: 9, lacks: Lacks::State };
     assert_eq!(run_at(&mut session, 3400, vec![joined]), [Event::Reset]);
     assert_eq!(session.wake_at(Moment(0)), Moment(0) + Duration::from_millis(3500));
     assert_eq!(run_at(&mut session, 3500, vec![]), [Event::Ended(Error::DeadlinePassed)]);
@@ -170,7 +171,7 @@ fn an_add_that_waited_to_be_read_is_ended_that_much_sooner() {
 #[test]
 fn a_subscription_whose_add_goes_unanswered_is_ended_and_gets_nothing_after_that() {
     let event = Notice::Event(Audience::from_iter([1]), ShardId(0), Event::Record(record(1, 1)));
-    let joined = Notice::Joined { id: 1, through: 9, needs_state: false };
+    let joined = Notice::Joined { id: 1, through: 9, lacks: Lacks::Nothing };
     let left = Notice::Left { id: 1, name_bytes: 7, error: None };
     for late in [
         vec![event, joined, left],
@@ -280,7 +281,7 @@ fn beside_a_busy_watch(
             Wish::Poll => vec![Notice::Polled { is_sure: true, workers: 1 }],
             Wish::Add(..) if followed.contains(&Event::Record(record(3, 10))) => vec![
                 notice(0, Event::Record(record(4, 10))),
-                Notice::Joined { id: 0, through: 9, needs_state: false },
+                Notice::Joined { id: 0, through: 9, lacks: Lacks::Nothing },
             ],
             _ => Vec::new(),
         });
@@ -314,7 +315,7 @@ fn a_watch_gets_its_state_beside_one_that_keeps_the_client_busy() {
         assert_eq!(reads(&mut session), []);
         let change = Event::Item(Item::new("changed".into(), "new".into(), 10));
         let notices = vec![
-            Notice::Joined { id: 0, through: 9, needs_state: true },
+            Notice::Joined { id: 0, through: 9, lacks: Lacks::State },
             Notice::Event(Audience::from_slice(&[0]), ShardId(0), change.clone()),
         ];
         session.on_notices(notices, usize::MAX, Moment(0));
@@ -333,7 +334,7 @@ fn a_page_that_overtakes_a_watchs_own_change_leaves_caught_up_behind_it() {
     let notice = |id, event| Notice::Event(Audience::from_slice(&[id]), ShardId(0), event);
     session.add(0, ShardId(0), Subscription::prefix("room", ""));
     session.start(at(0), Ok(()), &mut Vec::new(), &mut reads);
-    let joined = Notice::Joined { id: 0, through: 9, needs_state: true };
+    let joined = Notice::Joined { id: 0, through: 9, lacks: Lacks::State };
     session.on_notices(vec![joined, notice(9, Event::Absent("key".into()))], usize::MAX, at(0));
     assert_eq!(session.take(at(0)).unwrap().unwrap().unshared().count(), 2);
 
@@ -352,7 +353,7 @@ fn a_page_that_overtakes_a_watchs_own_change_leaves_caught_up_behind_it() {
 fn a_record_overtakes_a_watch_only_once_that_is_behind() {
     for (waited_ms, order) in [(50, [9, 0]), (200, [0, 9])] {
         let mut session =
-            following(&[0], |id| Notice::Joined { id, through: 0, needs_state: false });
+            following(&[0], |id| Notice::Joined { id, through: 0, lacks: Lacks::Nothing });
         let events = [(9, Event::Absent("key".into())), (0, Event::Record(record(1, 1)))];
         let notices =
             events.map(|(id, it)| Notice::Event(Audience::from_slice(&[id]), ShardId(0), it));
@@ -361,4 +362,59 @@ fn a_record_overtakes_a_watch_only_once_that_is_behind() {
             session.take(Moment(0) + Duration::from_millis(waited_ms)).unwrap().unwrap();
         assert!(delivery.unshared().map(|it| it.0).eq(order));
     }
+}
+
+/// What a watch with a cursor at 5 is given, if its pages have these keys and versions.
+fn resumed(
+    deleted: &[&'static str],
+    change: Option<Event>,
+    pages: Vec<Vec<(String, u64)>>,
+) -> Vec<Event> {
+    let (mut session, mut events) = (Session::default(), Vec::new());
+    session.add(
+        0,
+        ShardId(0),
+        Subscription { start: Start::at(6), ..Subscription::prefix("room", "") },
+    );
+    assert_eq!(reads(&mut session), []);
+    let lacks = Lacks::Changes { deleted: deleted.iter().map(|&it| it.into()).collect() };
+    let change = change.map(|it| Notice::Event(Audience::from_slice(&[0]), ShardId(0), it));
+    let notices = [Notice::Joined { id: 0, through: 9, lacks }].into_iter().chain(change);
+    session.on_notices(notices.collect(), usize::MAX, Moment(0));
+    for (number, page) in pages.iter().enumerate() {
+        session.start(Moment(0), Ok(()), &mut Vec::new(), &mut Vec::new());
+        let items =
+            page.iter().map(|(key, version)| Item::new(key.clone().into(), "".into(), *version));
+        let next = pages.get(number + 1).map(|it| it[0].0.clone().into());
+        session.on_answer(0, Ok(Answer::Scan(ScanPage { items: items.collect(), next })));
+        let deliveries = std::iter::from_fn(|| session.take(Moment(0)).unwrap());
+        events.extend(deliveries.flat_map(|mut it| it.unshared()).map(|it| it.1));
+    }
+    assert_eq!((session.joining(), session.key_bytes()), (0, 0));
+    events
+}
+
+#[test]
+fn a_watch_that_resumes_gets_only_what_it_lacks_and_nothing_older_than_a_live_change() {
+    let pages = [[("b", 5), ("c", 6)], [("e", 2), ("g", 8)]];
+    let pages = pages.map(|page| page.map(|(key, version)| (key.to_string(), version)).into());
+    let item = |key: &'static str, version| Event::Item(Item::new(key.into(), "".into(), version));
+    let events = resumed(&["a", "b", "d", "e", "f", "h"], Some(item("f", 10)), pages.into());
+    let absent = |key: &'static str| Event::Absent(key.into());
+    let caught_up = Event::CaughtUp { shard: ShardId(0), through: 9 };
+    let of_pages = [absent("a"), absent("d"), item("c", 6), absent("h"), item("g", 8)];
+    assert_eq!(events, [&[item("f", 10)], &of_pages[..], &[caught_up]].concat());
+}
+
+#[test]
+fn a_watch_that_resumes_shows_signs_of_life_and_is_reset_if_it_lacks_more_than_a_client_keeps() {
+    let pages = |version| {
+        let page = |page| (0..500).map(|key| (format!("{page:03} {key:03}"), version)).collect();
+        (0..40).map(page).collect()
+    };
+    let quiet = resumed(&[], None, pages(1));
+    assert!(matches!(quiet[..], [Event::Item(_), _, _, _, Event::CaughtUp { .. }]), "{quiet:?}");
+    let busy = resumed(&[], None, pages(6));
+    assert!(busy.len() < 5000);
+    assert!(busy.ends_with(&[Event::Reset, Event::Ended(Error::Overloaded(Limit::Buffers))]));
 }

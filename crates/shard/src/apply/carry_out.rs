@@ -145,7 +145,7 @@ impl Shard {
             }
             Change::Put(value, None) => self.put(partition, name, ShardTime::NEVER, value, tell),
             Change::Put(value, Some(ttl)) => {
-                self.header.lifetimes.get_or_insert_default().note_ttl(ttl, self.header.time);
+                self.header.note_ttl(name, ttl);
                 self.put(partition, name, self.header.expiry_after(ttl), value, tell);
             }
             _ => unreachable!("the others are planned"),

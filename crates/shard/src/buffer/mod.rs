@@ -34,6 +34,8 @@ const LARGEST_PAGE_BYTES: usize = 128 << 10;
 const LEAST_ENTRIES_PER_PAGE: usize = 4;
 /// Room for an entry's preamble, its leading numbers and its checksum.
 const ENTRY_OVERHEAD: usize = 36;
+/// Bounds the work of a watch that resumes.
+const MOST_LISTED_DELETES: usize = 1024;
 
 /// Random, so that clients cannot choose colliding keys. No result depends on the index's order.
 static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::default);
@@ -47,6 +49,8 @@ pub(crate) struct Buffer {
     full_bytes: usize,
     /// The marks of dropped keys once more, in order, since a reader knows no mark's prefix.
     pub drops: Drops,
+    /// Up to one more than are ever listed.
+    deletes: Vec<Place>,
     /// Records came from a snapshot, newest first, so their links run the wrong way.
     pub installed: bool,
     /// Of a snapshot. Nothing can read them until the checkpoint.
@@ -188,6 +192,19 @@ impl Buffer {
 
     pub fn delete(&mut self, key: &[u8]) {
         self.push(key, 0, None::<fn(&mut Vec<u8>)>);
+        if self.deletes.len() <= MOST_LISTED_DELETES {
+            let pushed = self.places(key, GroupHash::of(key)).next().map(|(place, _)| place);
+            self.deletes.extend(pushed);
+        }
+    }
+
+    /// Each key that has been deleted, even if it was then put again. `None` if they are too many, or unknown.
+    pub fn deleted_keys(&self) -> Option<impl Iterator<Item = &[u8]>> {
+        let key_at = |&Place { page, offset }: &Place| {
+            self.full.get(page as usize).map_or(&self.open, |page| page).entry(offset).key
+        };
+        (!self.installed && self.deletes.len() <= MOST_LISTED_DELETES)
+            .then(|| self.deletes.iter().map(key_at))
     }
 
     /// The entries of `group`, newest first.

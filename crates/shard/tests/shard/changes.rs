@@ -80,7 +80,7 @@ fn a_room_is_known_to_be_quiet_only_as_far_back_as_the_lists_reach() {
     let last = replica.write(Mutation::Delete { key: "a".into() });
     checkpoint(&mut replica, &mut lists);
     let is_quiet = |shard: &Shard, room: &[u8], after, lists: &ChangeLists| {
-        shard.is_unchanged(room, None, Some(after), lists).unwrap()
+        shard.watch_lacks(room, (Target::Prefix, b""), Some(after), lists) == Ok(Lacks::Nothing)
     };
     assert!(is_quiet(&replica.shard, b"other", 0, &lists));
     assert!(is_quiet(&replica.shard, &ROOM, last, &lists));
@@ -95,6 +95,41 @@ fn a_room_is_known_to_be_quiet_only_as_far_back_as_the_lists_reach() {
     checkpoint(&mut copy, &mut lists);
     assert_eq!(copy.shard.counter(), last);
     assert!(!is_quiet(&copy.shard, &ROOM, first, &lists));
+}
+
+#[test]
+fn a_watch_that_resumes_learns_of_each_delete_under_its_prefix_or_else_gets_its_state() {
+    let (mut replica, mut lists) = (Replica::in_memory(), ChangeLists::default());
+    replica.propose(Command::leap(&Leap { term: 2, ..Leap::default() })).unwrap();
+    let delete = |key: &str| Mutation::Delete { key: key.to_string().into() };
+    let lacks = |shard: &Shard, prefix: &str, after, lists: &ChangeLists| {
+        shard.watch_lacks(&ROOM, (Target::Prefix, prefix.as_bytes()), Some(after), lists).unwrap()
+    };
+    let after = replica.write(put("member/a", 1));
+    let ttl = Duration::from_secs(1);
+    replica.write(Mutation::PutWithTtl { key: "online/a".into(), value: "".into(), ttl });
+    ["member/b", "members", "m"].into_iter().for_each(|it| _ = replica.write(delete(it)));
+    checkpoint(&mut replica, &mut lists);
+    replica.write(delete("member/a"));
+    let deleted = vec!["member/a".into(), "member/b".into()];
+    assert_eq!(lacks(&replica.shard, "member/", after, &lists), Lacks::Changes { deleted });
+    assert_eq!(lacks(&replica.shard, "member/", after, &ChangeLists::default()), Lacks::State);
+    for prefix in ["", "on", "online/", "online/a"] {
+        assert_eq!(lacks(&replica.shard, prefix, after, &lists), Lacks::State, "it may expire");
+    }
+
+    // Those of other keys fill a buffer's list, and then a checkpoint's.
+    (0..1100).for_each(|it| _ = replica.write(delete(&format!("{it:0300}"))));
+    assert_eq!(lacks(&replica.shard, "member/", after, &lists), Lacks::State);
+    checkpoint(&mut replica, &mut lists);
+    assert_eq!(lacks(&replica.shard, "member/", after, &lists), Lacks::State);
+
+    let after = replica.shard.counter();
+    replica.write(put("member/c", 1));
+    let deleted = Vec::new();
+    assert_eq!(lacks(&replica.shard, "member/", after, &lists), Lacks::Changes { deleted });
+    replica.write(Mutation::DropKeys { prefix: "mem".into() });
+    assert_eq!(lacks(&replica.shard, "member/", after, &lists), Lacks::State);
 }
 
 /// The buffers are then out of order until the next checkpoint, and cannot be searched.

@@ -3,10 +3,10 @@
 //!
 //! These shards have never leapt, so they have the rules of format 6. Those of format 7 are in `leaps`.
 
-use flotilla_shard::{ChangeLists, Command, EngineError, MemEngine, RestoreStep};
+use flotilla_shard::{ChangeLists, Command, EngineError, Lacks, MemEngine, RestoreStep};
 use flotilla_types::{
     Condition, Epoch, EpochStart, Error, FormatVersion, Guard, LogRange, Mutation, RESTORE_KEY,
-    Write,
+    Target, Write,
 };
 
 use crate::replica::*;
@@ -239,8 +239,9 @@ fn a_watch_of_a_lost_history_is_not_told_that_nothing_has_changed() {
     let own = append_to(&mut shard);
     let mut lists = ChangeLists::default();
     crate::changes::checkpoint(&mut shard, &mut lists);
-    let is_unchanged = |after| shard.shard.is_unchanged(b"quiet", None, Some(after), &lists);
-    assert_eq!([own, lost].map(is_unchanged), [Ok(true), Ok(false)]);
+    let lacks =
+        |after| shard.shard.watch_lacks(b"quiet", (Target::Prefix, b""), Some(after), &lists);
+    assert_eq!([own, lost].map(lacks), [Ok(Lacks::Nothing), Ok(Lacks::State)]);
 }
 
 #[test]
@@ -270,7 +271,8 @@ fn the_progress_of_a_blank_shard_passes_over_nothing_that_is_then_restored() {
     let copy = restore_into(blank, with_records(3), 32);
     assert!(through < copy.positions()[0], "a follower skips the restored records");
     assert!(takes_cursor(&copy, LogRange::From(through + 1)));
-    assert_eq!(copy.shard.is_unchanged(&ROOM, None, Some(through), &lists), Ok(false));
+    let lacks = copy.shard.watch_lacks(&ROOM, (Target::Prefix, b""), Some(through), &lists);
+    assert_eq!(lacks, Ok(Lacks::State));
 }
 
 #[test]
