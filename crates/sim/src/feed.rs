@@ -1,7 +1,8 @@
 //! A consumer of the whole change feed, with a stream to each node, served by the same `Session` as in a real one.
 //!
 //! It stops reading now and then, and crashes, even amid a batch, back to a cursor that it saved some time ago.
-//! [`crate::check::FeedRecord`] judges what it is given.
+//! [`crate::check::FeedRecord`] judges what it is given. In odd seeds it reads as a consumer group does, and so must
+//! also be told of each record that it misses.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -10,6 +11,7 @@ use bytes::Bytes;
 use flotilla_multiraft::feed::{Delivery, Reading, Session, Settings};
 use flotilla_multiraft::subscribe::{Notice, StreamId, Wish};
 use flotilla_shard::feed::{Position, Walk};
+use flotilla_types::feed::GroupView;
 use flotilla_types::{Error, Moment, NodeId, ShardId};
 
 use crate::check::FeedRecord;
@@ -110,6 +112,10 @@ impl Sim {
         }
     }
 
+    pub(crate) fn feeds_a_group(&self) -> bool {
+        !self.seed.0.is_multiple_of(2)
+    }
+
     fn feed_is_live(&self) -> bool {
         self.consumer.streams.values().map(|it| it.live_shards).sum::<usize>()
             == self.map.shard_count() as usize
@@ -145,7 +151,8 @@ impl Sim {
     fn connect_feed(&mut self, node: NodeId, started: Moment) -> Connection {
         let (awaits_expiry, page_bytes) =
             (self.dice.chance(0.3), self.dice.pick(&[2 << 10, 16 << 10, 512 << 10]));
-        let settings = Settings { prefix: Bytes::new(), awaits_expiry, page_bytes, group: None };
+        let group = self.feeds_a_group().then(GroupView::default);
+        let settings = Settings { prefix: Bytes::new(), awaits_expiry, page_bytes, group };
         Connection {
             stream: StreamId(self.clients.next_serial()),
             started,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_shard::Read;
 use flotilla_types::feed::{Change, Kind, Mirror, Mirrored};
-use flotilla_types::{Answer, LogRange, Moment, Mutation, NodeId, Query, ShardId, Token};
+use flotilla_types::{Answer, Epoch, LogRange, Moment, Mutation, NodeId, Query, ShardId, Token};
 
 use super::LEDGER;
 use crate::dice::secs;
@@ -24,6 +24,8 @@ pub(crate) struct FeedRecord {
     given: Vec<Given>,
     /// By when the feed was opened: how many it had given when it first said that it had caught up.
     caught_up: BTreeMap<Moment, usize>,
+    /// By partition and log, which is empty for all of them: the position before which records may have been missed.
+    missed: BTreeMap<(Bytes, Bytes), u64>,
 }
 
 struct Given {
@@ -54,6 +56,11 @@ impl Sim {
             let as_of = Moment(self.now().0.saturating_sub(slack));
             self.consumer.record.given.push(Given { change: change.clone(), as_of });
         }
+        if *kind == Kind::Missed {
+            let before =
+                self.consumer.record.missed.entry((partition.clone(), name.clone())).or_default();
+            *before = (*before).max(*version);
+        }
         self.consumer.record.mirror.apply(change);
     }
 
@@ -61,7 +68,10 @@ impl Sim {
         if let Some(difference) = self.feed_differs() {
             panic!("the feed's copy differs: {difference}");
         }
-        let FeedRecord { mirror, given, caught_up } = &self.consumer.record;
+        if self.feeds_a_group() {
+            self.judge_missed();
+        }
+        let FeedRecord { mirror, given, caught_up, .. } = &self.consumer.record;
         let (mut sent, mut acknowledged, mut edits) =
             (BTreeSet::new(), BTreeMap::new(), BTreeMap::new());
         for record in self.history.writes.iter().filter(|it| !it.attempts.is_empty()) {
@@ -115,6 +125,42 @@ impl Sim {
                 assert!(
                     owed_by.is_none_or(|(_, &count)| first_given[&(partition, version)] < count),
                     "the feed was called caught up without {version} of {partition:?}"
+                );
+            }
+        }
+    }
+
+    /// Each record that was acknowledged has been given, or said to be missed, unless it may have been erased.
+    /// A recovery may lose any from before it, and those were judged then.
+    fn judge_missed(&self) {
+        let FeedRecord { given, missed, .. } = &self.consumer.record;
+        let records =
+            given.iter().map(|it| &it.change).filter(|it| matches!(it.kind, Kind::Record(_)));
+        let mut settled = BTreeSet::from_iter(records.map(|it| (&it.partition, it.version)));
+        for write in self.history.writes.iter().map(|it| &it.write) {
+            settled.extend(write.mutations.iter().filter_map(|it| match it {
+                Mutation::Erase { position, .. } => Some((&write.partition, *position)),
+                _ => None,
+            }));
+        }
+        for record in &self.history.writes {
+            let (Some((_, Ok(effects))), partition) = (&record.outcome, &record.write.partition)
+            else {
+                continue;
+            };
+            for (mutation, effect) in record.write.mutations.iter().zip(effects) {
+                let Mutation::Append { log, .. } = mutation else { continue };
+                let is_told = |log: &Bytes| {
+                    missed.get(&(partition.clone(), log.clone())) > Some(&effect.version)
+                };
+                assert!(
+                    settled.contains(&(partition, effect.version))
+                        || Epoch::of(effect.version) < self.map.epoch()
+                        || is_told(log)
+                        || is_told(&Bytes::new())
+                        || self.shard_of(partition) == ShardId::DIRECTORY,
+                    "the group was never told that it had missed {} of {partition:?} {log:?}",
+                    effect.version
                 );
             }
         }
