@@ -300,6 +300,12 @@
 - [A leaving node was removed while it had the only copy of a rescued shard](rescued-onto-a-leaving-node.md)
 - [A set of snapshots held no replica of a shard that was moving](snapshots-missed-a-move.md)
 - [A damaged snapshot proved a shard whole, and a copy from before a move passed for a survivor](damaged-snapshot-proved-a-shard-whole.md)
+- [A feed that was cut from a leader asked that node to forward](feed-asked-the-cut-node-to-forward.md)
+- [A group from the beginning was not told of what went during its first pass](first-pass-missed-records-in-silence.md)
+- [No member could join while the list of groups had no majority](list-of-groups-kept-members-out.md)
+- [A signal stopped a command in the middle of a line](signal-tore-a-line.md)
+- [`changes --group` gave a slow pipe one batch for ever](slow-pipe-got-one-batch-for-ever.md)
+- [A slow worker's shards waited for half a minute](slow-worker-starved-shards.md)
 - [Snapshots read the disk many times over, so a catch-up lasted as long as the load](snapshots-read-the-disk-many-times-over.md)
 - [A spare node exited at each start after a recovery had left two nodes](spare-node-could-not-return.md)
 - [A split shard had a leader, took no writes, and passed for healthy](split-shard-stayed-down.md)

@@ -399,6 +399,40 @@ async fn the_command_keeps_its_lease_for_as_long_as_a_slow_pipe_is_taking_its_ba
 }
 
 #[tokio::test]
+async fn a_member_joins_while_the_list_of_groups_has_no_majority_and_is_listed_once_it_has() {
+    let mut cluster = new_cluster(5, 20).await;
+    let client = cluster.client().await;
+    let routes = client.routes();
+    let replicas = |name: &str| routes.replicas(routes.shard_of(name.as_bytes()));
+    let lost = &replicas("flotilla/group/")[..2];
+    let survivor = |prefix: &str| {
+        let is_served = |it: &String| !lost.iter().all(|node| replicas(it).contains(node));
+        (0..).map(|number| format!("{prefix}{number}")).find(is_served).unwrap()
+    };
+    let (room, partition) = (survivor("chat/"), survivor("flotilla/group/"));
+    client.append(room, "messages", "hello").await.unwrap();
+    let is_lost =
+        |node: &usize| lost.iter().any(|&it| routes.addr(it) == Some(&cluster.addr(*node)));
+    let lost = Vec::from_iter(cluster.nodes().filter(is_lost));
+    cluster.kill(lost.clone());
+    let name = partition.rsplit('/').next().unwrap();
+    let mut member = client.group(name, messages());
+    // With the leader of its own shard among those, the first attempts may fail.
+    let is_given = |changes: Vec<Change>| records(&changes) == ["hello"];
+    eventually("it is served", async || {
+        let is_given = member.next().await.is_ok_and(is_given);
+        member.acknowledge().await && is_given
+    })
+    .await;
+    lost.into_iter().for_each(|node| cluster.restart(node));
+    eventually("it is listed", async || {
+        _ = member.next().await;
+        client.groups().await.is_ok_and(|it| it.iter().any(|it| it.name == name))
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn the_commands_join_show_reset_and_delete_a_group_and_the_metrics_show_its_lag() {
     let cluster = new_cluster(1, 2).await;
     cluster.run("append chat/a messages old").await.text();

@@ -7,30 +7,37 @@
 //! - It confirms and delivers only before its lease can have run out, by this node's monotonic clock.
 //! - Its slices change only while the worker holds no batch.
 
+#[cfg(test)]
+mod model;
+
 use std::collections::BTreeMap;
 use std::future::poll_fn;
+use std::pin::pin;
 use std::task::{self, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_client::{ChangeBatch, Changes};
-use flotilla_multiraft::admission::Permit;
+use flotilla_client::ChangeBatch;
+use flotilla_multiraft::subscribe::LONGEST_WAIT;
 use flotilla_proto::v1::consume_request::Kind;
 use flotilla_proto::v1::{self, GroupDefinition, GroupMember};
 use flotilla_security::Role;
 use flotilla_types::feed::Change;
 use flotilla_types::{Condition, Error, Guard, Mutation, WallTime, limits};
 use futures::future::try_join_all;
+use futures::{Stream, StreamExt, stream};
 use prost::Message;
+use rand::prelude::*;
 use tokio::sync::mpsc::Sender;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tonic::Status;
 
 use super::roster::{Roster, Step};
 use super::store::{self, LEASE, Positions, Store};
+use super::surroundings::{Feed, Node, Serving};
 use super::{Caller, HEARTBEAT, Reply, check_name};
 use crate::api::grpc::framing::Messages;
-use crate::feed::{SHARD_BYTES, check_room, page_bytes};
+use crate::feed::{SHARD_BYTES, page_bytes};
 use crate::server::limits::connections::Class;
 use crate::server::limits::refusals::refuse;
 
@@ -42,14 +49,17 @@ const ROUND: Duration = Duration::from_secs(1);
 const SHORT_PAUSE: Duration = Duration::from_millis(200);
 /// A write ends with the cursor that takes it past this.
 const SAVED_AT_ONCE_BYTES: usize = limits::BATCH_BYTES / 2;
+/// A slow worker's batch is gathered for this fraction of the time that its last one took, up to a limit.
+const GATHERING_SHARE: u32 = 8;
+const LONGEST_GATHERING: Duration = Duration::from_millis(250);
 const LOST: Error = Error::DeadlinePassed;
 
 type Replies = Sender<Result<Reply, Status>>;
 
-struct Member<'a> {
-    caller: &'a Caller,
+struct Member<'a, N: Node> {
+    node: N,
     replies: &'a Replies,
-    store: Store,
+    store: Store<N::Partitions>,
     definition: GroupDefinition,
     name: String,
     batch_bytes: u32,
@@ -60,13 +70,15 @@ struct Member<'a> {
     round_at: Instant,
     slices: BTreeMap<u32, Slice>,
     /// Of those, unless there are none. It is ahead of their positions by the batch that the worker holds.
-    feed: Option<Changes>,
+    feed: Option<N::Feed>,
     held: Option<Held>,
     /// The number of the last batch, and when it was sent.
     sent: (u64, Instant),
+    /// How long the worker kept that.
+    took: Duration,
     /// The feed's changes from before then have all been acknowledged.
     caught_up_at: Option<Instant>,
-    buffers: Permit,
+    dice: StdRng,
 }
 
 struct Slice {
@@ -101,20 +113,33 @@ pub async fn serve(
         front.connections.acquire(Class::subscription(bytes), caller.context.pass.as_ref());
     let _permit = permit.map_err(refuse)?;
     let mut member = tokio::select! {
-        member = Member::join(caller, replies, join) => member?,
+        member = admit(caller, replies, join) => member?,
         () = replies.closed() => return Ok(()),
     };
     front.metrics.groups.look_again();
-    let outcome = member.run(&mut requests).await;
-    member.feed = None;
-    match outcome {
-        Ok(()) => member.leave().await,
-        // Its worker can join elsewhere meanwhile.
-        Err(error) => {
-            _ = replies.try_send(Err(flotilla_proto::status_from_error(error)));
-            member.leave().await
-        }
+    let requests =
+        stream::unfold(requests, async |mut it| Some((next(&mut it).await.transpose()?, it)));
+    member.serve(requests).await
+}
+
+async fn admit<'a>(
+    caller: &'a Caller,
+    replies: &'a Replies,
+    join: v1::JoinGroup,
+) -> Result<Member<'a, Serving<'a>>, Error> {
+    limits::check_name("prefix", &join.prefix)?;
+    limits::check_name("log", join.log.as_deref().unwrap_or_default())?;
+    if !join.member.is_empty() {
+        check_name("member", &join.member)?;
     }
+    caller.check(Role::Read, &join.prefix)?;
+    let store = caller.store(&join.group).await?;
+    let definition = store.open(&join, caller).await?;
+    let (buffers, _listing) = (caller.context.buffers.permit(), store.enlist().await);
+    let node = Serving { caller, buffers, _listing };
+    let dice = StdRng::seed_from_u64(rand::random());
+    let mut member = Member::new(node, replies, store, definition, join, dice);
+    member.join().await.map(|()| member)
 }
 
 /// `None` once the worker has ended its side of the call, or has gone.
@@ -129,28 +154,24 @@ async fn next(requests: &mut Messages) -> Result<Option<Kind>, Error> {
     kind.map(Some).ok_or_else(|| Error::Invalid("a request is of no known kind".into()))
 }
 
-impl<'a> Member<'a> {
-    async fn join(
-        caller: &'a Caller,
+impl<'a, N: Node> Member<'a, N> {
+    fn new(
+        node: N,
         replies: &'a Replies,
+        store: Store<N::Partitions>,
+        definition: GroupDefinition,
         join: v1::JoinGroup,
-    ) -> Result<Self, Error> {
-        limits::check_name("prefix", &join.prefix)?;
-        limits::check_name("log", join.log.as_deref().unwrap_or_default())?;
-        if !join.member.is_empty() {
-            check_name("member", &join.member)?;
-        }
-        caller.check(Role::Read, &join.prefix)?;
-        let store = caller.store(&join.group).await?;
-        let (definition, now) = (store.open(&join, caller).await?, Instant::now());
-        let mut member = Member {
-            caller,
+        mut dice: StdRng,
+    ) -> Self {
+        let now = Instant::now();
+        Member {
+            node,
             replies,
             store,
             definition,
             name: join.member,
             batch_bytes: join.batch_bytes,
-            key: store::new_member_key(),
+            key: store::member_key(dice.random()),
             version: 0,
             leased_until: now,
             round_at: now,
@@ -158,21 +179,43 @@ impl<'a> Member<'a> {
             feed: None,
             held: None,
             sent: (0, now),
+            took: Duration::ZERO,
             caught_up_at: None,
-            buffers: caller.context.buffers.permit(),
-        };
-        loop {
-            let asked_at = Instant::now();
-            if let Some(version) = member.store.join(&member.definition, member.lease(&[])).await? {
-                (member.version, member.leased_until) = (version, asked_at + LEASE);
-                return Ok(member);
-            }
-            sleep(short_pause()).await;
+            dice,
         }
     }
 
+    async fn join(&mut self) -> Result<(), Error> {
+        loop {
+            let asked_at = Instant::now();
+            if let Some(version) = self.store.join(&self.definition, self.lease(&[])).await? {
+                (self.version, self.leased_until) = (version, asked_at + LEASE);
+                return Ok(());
+            }
+            sleep(self.short_pause()).await;
+        }
+    }
+
+    /// Until its worker's requests end, or it fails. It then leaves.
+    async fn serve(
+        &mut self,
+        requests: impl Stream<Item = Result<Kind, Error>>,
+    ) -> Result<(), Error> {
+        let outcome = self.run(requests).await;
+        self.feed = None;
+        // Its worker can join elsewhere meanwhile.
+        if let Err(error) = outcome {
+            _ = self.replies.try_send(Err(flotilla_proto::status_from_error(error)));
+        }
+        self.leave().await
+    }
+
     /// Succeeds if the worker leaves.
-    async fn run(&mut self, requests: &mut Messages) -> Result<(), Error> {
+    async fn run(
+        &mut self,
+        requests: impl Stream<Item = Result<Kind, Error>>,
+    ) -> Result<(), Error> {
+        let mut requests = pin!(requests);
         loop {
             let (due_at, most_bytes) =
                 (self.held.as_ref().map(|it| it.due_at), page_bytes(self.batch_bytes));
@@ -180,14 +223,14 @@ impl<'a> Member<'a> {
             tokio::select! {
                 biased;
                 () = self.replies.closed() => return Ok(()),
-                request = next(requests) => match request? {
-                    Some(request) => self.on_request(request).await?,
+                request = requests.next() => match request {
+                    Some(request) => self.on_request(request?).await?,
                     None => return Ok(()),
                 },
                 () = sleep_until(due_at.unwrap_or(self.round_at)), if due_at.is_some() => return Err(LOST),
                 () = reached(self.round_at) => self.round().await?,
                 batch = poll_fn(|task| gather(feed, most_bytes, task)), if due_at.is_none() => {
-                    self.on_batch(batch?)?
+                    self.on_batch(batch?).await?
                 }
             }
         }
@@ -207,6 +250,7 @@ impl<'a> Member<'a> {
         match self.held.take_if(|_| matches!(request, Kind::Acknowledge(_))) {
             Some(Held { moved, caught_up_at, awaits_round, .. }) => {
                 self.advance(moved, caught_up_at);
+                self.took = self.sent.1.elapsed();
                 self.round_at = if awaits_round { Instant::now() } else { self.round_at };
             }
             None => self.held.iter_mut().for_each(|it| it.due_at = Instant::now() + PATIENCE),
@@ -214,12 +258,23 @@ impl<'a> Member<'a> {
         self.reply(Vec::new(), v1::ConsumeReply { confirmed: true, ..Default::default() })
     }
 
-    fn on_batch(&mut self, ChangeBatch { changes, moved, .. }: ChangeBatch) -> Result<(), Error> {
-        if changes.is_empty() {
-            self.advance(moved, self.feed.as_ref().and_then(Changes::drained_at));
+    async fn on_batch(&mut self, mut batch: ChangeBatch) -> Result<(), Error> {
+        if batch.changes.is_empty() {
+            self.advance(batch.moved, self.feed.as_ref().and_then(Feed::drained_at));
             return Ok(());
         }
-        self.deliver(changes, moved)
+        // What came while a slow worker was busy has been thrown away, and is being read again shard by shard.
+        // With only the first of those in each batch, it would never get through them all.
+        if self.took > LONGEST_WAIT {
+            let until = Instant::now() + (self.took / GATHERING_SHARE).min(LONGEST_GATHERING);
+            while let room @ 1.. = page_bytes(self.batch_bytes).saturating_sub(bytes_of(&batch))
+                && let Ok(more) =
+                    timeout_at(until, poll_fn(|task| gather(&mut self.feed, room, task))).await
+            {
+                append(&mut batch, more?);
+            }
+        }
+        self.deliver(batch.changes, batch.moved)
     }
 
     fn deliver(&mut self, changes: Vec<Change>, moved: Positions) -> Result<(), Error> {
@@ -227,9 +282,8 @@ impl<'a> Member<'a> {
         if Instant::now() >= self.leased_until {
             return Err(LOST);
         }
-        check_room(&changes, &self.buffers)?;
-        let (now, caught_up_at) =
-            (Instant::now(), self.feed.as_ref().and_then(Changes::drained_at));
+        self.node.check_room(&changes)?;
+        let (now, caught_up_at) = (Instant::now(), self.feed.as_ref().and_then(Feed::drained_at));
         (self.held, self.sent) = (
             Some(Held { moved, caught_up_at, due_at: now + PATIENCE, awaits_round: false }),
             (self.sent.0 + 1, now),
@@ -271,7 +325,7 @@ impl<'a> Member<'a> {
             self.deliver(Vec::new(), Positions::new())?;
         }
         // However long that took, the worker gets a turn.
-        let pause = if is_settled { SHORT_PAUSE } else { short_pause() };
+        let pause = if is_settled { SHORT_PAUSE } else { self.short_pause() };
         self.round_at =
             (Instant::now() + pause).max(if is_settled { self.round_at } else { began });
         Ok(())
@@ -302,7 +356,7 @@ impl<'a> Member<'a> {
         let positions = self.slices.values().flat_map(|it| it.positions.clone()).collect();
         let is_own = |slice| self.slices.contains_key(&slice);
         let open =
-            || self.store.feed(&self.definition, is_own, positions, self.batch_bytes, self.caller);
+            || self.node.feed(&self.store, &self.definition, is_own, positions, self.batch_bytes);
         (self.feed, self.caught_up_at) = ((!self.slices.is_empty()).then(open), None);
     }
 
@@ -376,7 +430,7 @@ impl<'a> Member<'a> {
     fn lease(&self, more: &[u32]) -> Mutation {
         let member = GroupMember {
             name: self.name.clone(),
-            node: self.caller.membership.node.0,
+            node: self.node.id().0,
             slices: self.slices.keys().chain(more).copied().collect(),
             busy: self.held.is_some() && self.sent.1.elapsed() > ROUND,
         };
@@ -384,7 +438,11 @@ impl<'a> Member<'a> {
     }
 
     fn check_rights(&self) -> Result<(), Error> {
-        self.caller.check(Role::Read, &self.definition.prefix)
+        self.node.check_rights(&self.definition.prefix)
+    }
+
+    fn short_pause(&mut self) -> Duration {
+        self.dice.random_range(SHORT_PAUSE / 10..SHORT_PAUSE)
     }
 }
 
@@ -400,26 +458,29 @@ async fn reached(time: Instant) {
     }
 }
 
-fn short_pause() -> Duration {
-    rand::random_range(SHORT_PAUSE / 10..SHORT_PAUSE)
-}
-
 /// Joins the replies that are ready, so that a batch does not cost a round trip for each leader.
 fn gather(
-    feed: &mut Option<Changes>,
+    feed: &mut Option<impl Feed>,
     most_bytes: usize,
     task: &mut task::Context,
 ) -> Poll<Result<ChangeBatch, Error>> {
     let Some(feed) = feed else { return Poll::Pending };
-    let bytes_of = |batch: &ChangeBatch| batch.changes.iter().map(|it| it.bytes()).sum::<usize>();
     let mut batch = ready!(feed.poll_next(task))?;
     let mut bytes = bytes_of(&batch);
     while bytes < most_bytes
         && let Poll::Ready(more) = feed.poll_next(task)?
     {
         bytes += bytes_of(&more);
-        batch.changes.extend(more.changes);
-        batch.moved.extend(more.moved);
+        append(&mut batch, more);
     }
     Poll::Ready(Ok(batch))
+}
+
+fn bytes_of(batch: &ChangeBatch) -> usize {
+    batch.changes.iter().map(|it| it.bytes()).sum()
+}
+
+fn append(batch: &mut ChangeBatch, later: ChangeBatch) {
+    batch.changes.extend(later.changes);
+    batch.moved.extend(later.moved);
 }

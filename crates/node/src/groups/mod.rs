@@ -8,6 +8,7 @@ mod member;
 pub mod metrics;
 mod roster;
 mod store;
+mod surroundings;
 
 use std::sync::Arc;
 use std::time::Duration;

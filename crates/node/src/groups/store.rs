@@ -19,12 +19,14 @@ use flotilla_client::{Changes, Client, FeedCursor, FeedOptions};
 use flotilla_proto::v1::{self, GroupDefinition, GroupMember};
 use flotilla_shard::feed::Position;
 use flotilla_types::feed::GROUPS_PREFIX;
-use flotilla_types::{Condition, Error, Guard, Item, Mutation, RequestId, WallTime, Write};
+use flotilla_types::{Condition, Error, Guard, Item, Mutation, WallTime};
 use futures::{StreamExt, TryStreamExt, stream};
 use prost::Message;
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
-use super::Caller;
 use super::roster::Roster;
+use super::{Caller, surroundings};
 
 const ROSTER: &str = "roster/";
 const DEFINITION: Bytes = Bytes::from_static(b"roster/definition");
@@ -38,12 +40,13 @@ pub const LEASE: Duration = Duration::from_secs(4);
 const MOST_MEMBERS: usize = 512;
 const MOST_SLICES: u32 = 256;
 const GROUPS_READ_AT_ONCE: usize = 16;
+const LISTING_PATIENCE: Duration = Duration::from_secs(1);
 
 /// By shard.
 pub type Positions = HashMap<u32, Bytes>;
 
-pub struct Store {
-    client: Arc<Client>,
+pub struct Store<P = Arc<Client>> {
+    client: P,
     name: String,
 }
 
@@ -51,8 +54,8 @@ pub fn partition_of(group: &str) -> Bytes {
     format!("{GROUPS_PREFIX}{group}").into()
 }
 
-pub fn new_member_key() -> Bytes {
-    format!("{MEMBERS}{:016x}", rand::random::<u64>()).into()
+pub fn member_key(random: u64) -> Bytes {
+    format!("{MEMBERS}{random:016x}").into()
 }
 
 pub fn lease(key: &Bytes, member: &GroupMember) -> Mutation {
@@ -74,8 +77,9 @@ impl Roster {
     }
 }
 
-impl Store {
-    pub fn new(client: Arc<Client>, name: &str) -> Store {
+/// What a member needs.
+impl<P: surroundings::Partitions> Store<P> {
+    pub fn new(client: P, name: &str) -> Self {
         Store { client, name: name.into() }
     }
 
@@ -85,7 +89,7 @@ impl Store {
 
     /// `None` if there is no such group.
     pub async fn roster(&self) -> Result<Option<Roster>, Error> {
-        let mut items = self.client.scan_prefix(self.partition(), ROSTER).await?.into_iter();
+        let mut items = self.client.scan(self.partition(), ROSTER).await?.into_iter();
         let Some(first) = items.next().filter(|it| it.key == DEFINITION) else { return Ok(None) };
         let definition: GroupDefinition = self.decode(&first)?;
         if !(1..=MOST_SLICES).contains(&definition.slices) {
@@ -98,12 +102,54 @@ impl Store {
 
     /// Returns the version of the first mutation.
     pub async fn write(&self, guards: Vec<Guard>, mutations: Vec<Mutation>) -> Result<u64, Error> {
-        let (id, partition) = (RequestId::generate(), self.partition());
-        let mut write = Write { id, partition, guards, mutations: mutations.into() };
-        Ok(self.client.write_or_redate(&mut write).await?.effects[0].version)
+        self.client.write(self.partition(), guards, mutations).await
     }
 
-    /// Returns the group's definition, after making the group if there was none. It is then listed.
+    /// Returns the version of the member's key, or `None` if it must try again.
+    pub async fn join(
+        &self,
+        definition: &GroupDefinition,
+        lease: Mutation,
+    ) -> Result<Option<u64>, Error> {
+        // It may have been deleted, and made again.
+        let roster = self.roster().await?.filter(|it| it.definition == *definition);
+        let roster = roster.ok_or(Error::DeadlinePassed)?;
+        if roster.members.len() >= MOST_MEMBERS {
+            return Err(Error::Invalid(format!("a group can have at most {MOST_MEMBERS} members")));
+        }
+        unless_raced(self.write(vec![roster.unchanged()], vec![lease, roster.turn()]).await)
+    }
+
+    /// A cursor of the cluster that this one was restored from counts as none.
+    pub async fn positions(&self, slice: u32) -> Result<Positions, Error> {
+        let item = self.client.get(self.partition(), format!("{CURSORS}{slice}").into()).await?;
+        let cursor: FeedCursor = item.map(|it| self.decode(&it)).transpose()?.unwrap_or_default();
+        let is_ours = cursor.cluster_id == self.client.cluster().0;
+        // Each would otherwise keep the whole reply that it came in.
+        let own = |(shard, position): (u32, Bytes)| (shard, Bytes::copy_from_slice(&position));
+        Ok(cursor.shards.into_iter().filter(|_| is_ours).map(own).collect())
+    }
+
+    pub fn save(&self, slice: u32, shards: Positions) -> Mutation {
+        let cursor =
+            FeedCursor { cluster_id: self.client.cluster().0, prefix: Bytes::new(), shards };
+        Mutation::Put { key: format!("{CURSORS}{slice}").into(), value: cursor.to_bytes().into() }
+    }
+
+    fn decode<T: Message + Default>(&self, item: &Item) -> Result<T, Error> {
+        T::decode(item.value.clone()).map_err(|_| self.damaged())
+    }
+
+    fn damaged(&self) -> Error {
+        let name = &self.name;
+        Error::Invalid(format!(
+            "somebody has written to {GROUPS_PREFIX}{name}, which holds a group's state. Delete the group"
+        ))
+    }
+}
+
+impl Store {
+    /// Returns the group's definition, after making the group if there was none.
     pub async fn open(
         &self,
         join: &v1::JoinGroup,
@@ -128,23 +174,20 @@ impl Store {
                 log.as_deref().unwrap_or("all keys and logs"),
             )));
         }
-        self.client.put(GROUPS_PREFIX, self.name.clone(), "").await?;
         Ok(definition)
     }
 
-    /// Returns the version of the member's key, or `None` if it must try again.
-    pub async fn join(
-        &self,
-        definition: &GroupDefinition,
-        lease: Mutation,
-    ) -> Result<Option<u64>, Error> {
-        // It may have been deleted, and made again.
-        let roster = self.roster().await?.filter(|it| it.definition == *definition);
-        let roster = roster.ok_or(Error::DeadlinePassed)?;
-        if roster.members.len() >= MOST_MEMBERS {
-            return Err(Error::Invalid(format!("a group can have at most {MOST_MEMBERS} members")));
-        }
-        unless_raced(self.write(vec![roster.unchanged()], vec![lease, roster.turn()]).await)
+    /// Puts the group in the list. That lies in another shard, whose outage must keep no member out. So after a
+    /// while this returns, and the task tries on.
+    pub async fn enlist(&self) -> AbortOnDropHandle<()> {
+        let (client, name) = (self.client.clone(), self.name.clone());
+        let mut task = AbortOnDropHandle::new(tokio::spawn(async move {
+            while client.put(GROUPS_PREFIX, name.clone(), "").await.is_err() {
+                sleep(LISTING_PATIENCE).await;
+            }
+        }));
+        _ = timeout(LISTING_PATIENCE, &mut task).await;
+        task
     }
 
     pub async fn reset(&self, from_now: bool, caller: &Caller) -> Result<(), Error> {
@@ -184,22 +227,6 @@ impl Store {
             unless_raced(self.client.delete_if(GROUPS_PREFIX, key, version).await)?;
         }
         Ok(existed)
-    }
-
-    /// A cursor of the cluster that this one was restored from counts as none.
-    pub async fn positions(&self, slice: u32) -> Result<Positions, Error> {
-        let item = self.client.get(self.partition(), format!("{CURSORS}{slice}")).await?;
-        let cursor: FeedCursor = item.map(|it| self.decode(&it)).transpose()?.unwrap_or_default();
-        let is_ours = cursor.cluster_id == self.client.cluster().0;
-        // Each would otherwise keep the whole reply that it came in.
-        let own = |(shard, position): (u32, Bytes)| (shard, Bytes::copy_from_slice(&position));
-        Ok(cursor.shards.into_iter().filter(|_| is_ours).map(own).collect())
-    }
-
-    pub fn save(&self, slice: u32, shards: Positions) -> Mutation {
-        let cursor =
-            FeedCursor { cluster_id: self.client.cluster().0, prefix: Bytes::new(), shards };
-        Mutation::Put { key: format!("{CURSORS}{slice}").into(), value: cursor.to_bytes().into() }
     }
 
     /// Of `slices`, from these positions.
@@ -276,17 +303,6 @@ impl Store {
             members: roster.members.into_values().collect(),
             name: self.name,
         }))
-    }
-
-    fn decode<T: Message + Default>(&self, item: &Item) -> Result<T, Error> {
-        T::decode(item.value.clone()).map_err(|_| self.damaged())
-    }
-
-    fn damaged(&self) -> Error {
-        let name = &self.name;
-        Error::Invalid(format!(
-            "somebody has written to {GROUPS_PREFIX}{name}, which holds a group's state. Delete the group"
-        ))
     }
 }
 
