@@ -31,10 +31,17 @@ pub(super) struct Slab {
 struct Class {
     cell_bytes: usize,
     pages: Vec<u32>,
+    /// How many of the last page's cells have ever been used. The rest are free too, but are not listed, or a row
+    /// that came and went at the start of a page would cost as much as the whole page.
+    cut: usize,
     free: Vec<Cell>,
 }
 
 impl Cell {
+    fn of(page: u32, number: usize, cell_bytes: usize) -> Cell {
+        Cell(page << OFFSET_BITS | (number * cell_bytes / UNIT) as u32)
+    }
+
     fn page(self) -> u32 {
         self.0 >> OFFSET_BITS
     }
@@ -77,11 +84,16 @@ impl Slab {
     }
 
     pub fn allocate(&mut self, len: usize) -> Cell {
-        let class = self.class_for(len);
-        if self.classes[class].free.is_empty() {
-            self.add_page(class);
+        let (number, page_bytes) = (self.class_for(len), self.pages.page_bytes());
+        let class = &mut self.classes[number];
+        if let Some(cell) = class.free.pop() {
+            return cell;
+        } else if class.pages.is_empty() || class.cut == page_bytes / class.cell_bytes {
+            self.add_page(number);
         }
-        self.classes[class].free.pop().expect("a page has a cell")
+        let class = &mut self.classes[number];
+        class.cut += 1;
+        Cell::of(*class.pages.last().expect("it has one"), class.cut - 1, class.cell_bytes)
     }
 
     /// Tells `moved` the contents, the old place and the new of any other cell that it moves.
@@ -90,14 +102,15 @@ impl Slab {
         let number = self.class_for(cell_bytes);
         let class = &mut self.classes[number];
         class.free.push(cell);
-        if class.free.len() < page_bytes / cell_bytes {
+        if class.free.len() < class.cut {
             return;
         }
         let page = class.pages.pop().expect("the free cells lie in pages");
         let (mut unused, mut elsewhere): (Vec<_>, Vec<_>) =
             class.free.drain(..).partition(|free| free.page() == page);
         unused.sort_unstable();
-        for from in cells(page, page_bytes, cell_bytes) {
+        let cut = std::mem::replace(&mut class.cut, page_bytes / cell_bytes);
+        for from in (0..cut).map(|number| Cell::of(page, number, cell_bytes)) {
             if unused.binary_search(&from).is_err() {
                 let to = elsewhere.pop().expect("as many are free elsewhere as are used here");
                 let (source, target) = (self.range(from), self.range(to));
@@ -123,11 +136,6 @@ impl Slab {
         self.cell_bytes.resize(self.cell_bytes.len().max(page as usize + 1), 0);
         self.cell_bytes[page as usize] = class.cell_bytes as u16;
         class.pages.push(page);
-        class.free.extend(cells(page, self.pages.page_bytes(), class.cell_bytes).rev());
+        class.cut = 0;
     }
-}
-
-fn cells(page: u32, page_bytes: usize, cell_bytes: usize) -> impl DoubleEndedIterator<Item = Cell> {
-    let cell = move |index| Cell(page << OFFSET_BITS | (index * cell_bytes / UNIT) as u32);
-    (0..page_bytes / cell_bytes).map(cell)
 }
