@@ -33,3 +33,14 @@ A shard knew only whether any key had ever had a TTL. The guide's own model has 
 ## Limits
 
 The leader still scans the prefix once for each watch. A prefix whose own keys have TTLs still gets a `reset`, and so does any watch after a drop in its shard.
+
+## Measured
+
+`benchmarks/subscriptions/large_watch.py` watches 200,000 members from Python, kills their leader, and changes two of them. It ran once for each build, on two cores of a shared machine.
+
+| | Events after the failover | Until it had the change and had caught up |
+|---|---|---|
+| Before | 200,002 | 1.85 s |
+| After | 27 | 0.27 s |
+
+So we did not see the trial's 17 s again, even before the change.
