@@ -4,6 +4,9 @@ run.py [--rate DELIVERIES_PER_S] [--deliveries COUNT] [--faults]
 
 With --faults a worker or a node is killed, paused or restarted every few seconds. Three nodes share --node-cpus, and
 the workers --client-cpus. Build target/release/examples/fan_out first.
+
+A new cluster has every index in its buffers until its first checkpoint, and then fills its caches all at once.
+warm_p99_ms leaves out the first --warm-up seconds, which have that. The other figures are of the whole run.
 """
 
 import argparse
@@ -26,9 +29,7 @@ PAUSE_S = 8
 
 
 def cpu_seconds(pids: list[int]) -> float:
-    fields = [
-        Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in pids
-    ]
+    fields = [Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in pids]
     return sum(int(it[11]) + int(it[12]) for it in fields) / os.sysconf("SC_CLK_TCK")
 
 
@@ -39,16 +40,9 @@ def percentile(values: list[float], percent: int) -> float:
 class Run:
     def __init__(self, options: argparse.Namespace, stack: ExitStack):
         self.options, self.stack = options, stack
-        self.folder = Path(
-            stack.enter_context(tempfile.TemporaryDirectory(dir=options.dir))
-        )
+        self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=options.dir)))
         listing = self.folder / "cluster/cluster.json"
-        flags = [
-            f"--dir={listing.parent}",
-            f"--shards={options.shards}",
-            f"--cpus={options.node_cpus}",
-            f"--port={options.port}",
-        ]
+        flags = [f"--dir={listing.parent}", f"--shards={options.shards}", f"--cpus={options.node_cpus}", f"--port={options.port}"]
         self.start([options.flotilla, "local", *flags], signal.SIGTERM)
         deadline = time.monotonic() + 120
         while not listing.exists() and time.monotonic() < deadline:
@@ -58,9 +52,7 @@ class Run:
         subprocess.run(self.program("join"), check=True)
         self.workers = [self.start_worker() for _ in range(options.workers)]
 
-    def start(
-        self, command: list[str], stop: int = signal.SIGKILL, output: str = "others"
-    ) -> subprocess.Popen[bytes]:
+    def start(self, command: list[str], stop: int = signal.SIGKILL, output: str = "others") -> subprocess.Popen[bytes]:
         with open(self.folder / output, "ab") as file:
             process = subprocess.Popen(command, stdout=file, stderr=subprocess.DEVNULL)
         self.stack.callback(process.wait)
@@ -68,14 +60,7 @@ class Run:
         return process
 
     def program(self, *words: str) -> list[str]:
-        return [
-            "taskset",
-            "-c",
-            self.options.client_cpus,
-            self.options.program,
-            self.addrs,
-            *words,
-        ]
+        return ["taskset", "-c", self.options.client_cpus, self.options.program, self.addrs, *words]
 
     def start_worker(self) -> subprocess.Popen[bytes]:
         return self.start(self.program("work"), output="delays")
@@ -83,15 +68,9 @@ class Run:
     def await_group(self, since: float) -> None:
         """Until all its members have slices, and it has acknowledged all from before then."""
         while time.monotonic() < since + 300:
-            listed = subprocess.run(
-                [self.options.flotilla, "groups", "--json", f"--addr={self.addrs}"],
-                capture_output=True,
-                check=False,
-            )
+            listed = subprocess.run([self.options.flotilla, "groups", "--json", f"--addr={self.addrs}"], capture_output=True, check=False)
             group = json.loads(listed.stdout or '{"members": []}')
-            is_shared = sum(bool(it["slices"]) for it in group["members"]) == len(
-                self.workers
-            )
+            is_shared = sum(bool(it["slices"]) for it in group["members"]) == len(self.workers)
             if is_shared and time.monotonic() - group["lag_seconds"] > since + 2:
                 return
             time.sleep(0.5)
@@ -118,11 +97,7 @@ class Run:
         self.await_group(time.monotonic())
         pids = [node["pid"] for node in self.nodes]
         cpu_before = cpu_seconds(pids)
-        poster = self.start(
-            self.program(
-                "post", str(options.deliveries // MEMBERS), str(options.rate // MEMBERS)
-            )
-        )
+        poster = self.start(self.program("post", str(options.deliveries // MEMBERS), str(options.rate // MEMBERS)))
         while poster.returncode is None:
             with suppress(subprocess.TimeoutExpired):
                 poster.wait(3)
@@ -130,64 +105,25 @@ class Run:
                 self.strike(faults)
                 faults += 1
         self.await_group(time.monotonic())
-        cpu_us = (
-            None
-            if faults
-            else round(1e6 * (cpu_seconds(pids) - cpu_before) / options.deliveries, 1)
-        )
-        exact = int(
-            subprocess.run(
-                self.program("check"), stdout=subprocess.PIPE, check=True
-            ).stdout
-        )
-        times = [
-            [int(it) / 1000 for it in line.split()]
-            for line in (self.folder / "delays").read_text().splitlines()
-        ]
+        cpu_us = None if faults else round(1e6 * (cpu_seconds(pids) - cpu_before) / options.deliveries, 1)
+        exact = int(subprocess.run(self.program("check"), stdout=subprocess.PIPE, check=True).stdout)
+        times = [[int(it) / 1000 for it in line.split()] for line in (self.folder / "delays").read_text().splitlines()]
         delays = [done - posted for posted, _, done in times]
         first = min(posted for posted, _, _ in times)
         quantiles = {f"p{it}_ms": percentile(delays, it) for it in (50, 99, 100)} | {
-            "feed_p50_p99_ms": [
-                percentile([received - posted for posted, received, _ in times], it)
-                for it in (50, 99)
-            ],
-            "writes_p50_p99_ms": [
-                percentile([done - received for _, received, done in times], it)
-                for it in (50, 99)
-            ],
-            "late_by_second": Counter(
-                int(posted - first) // 1000
-                for posted, _, done in sorted(times)
-                if done - posted > GOAL_MS and not faults
-            ),
+            "warm_p99_ms": percentile([done - posted for posted, _, done in times if posted > first + 1000 * options.warm_up] or delays, 99),
+            "feed_p50_p99_ms": [percentile([received - posted for posted, received, _ in times], it) for it in (50, 99)],
+            "writes_p50_p99_ms": [percentile([done - received for _, received, done in times], it) for it in (50, 99)],
+            "late_by_second": Counter(int(posted - first) // 1000 for posted, _, done in sorted(times) if done - posted > GOAL_MS and not faults),
         }
         repeats = len(delays) - exact // MEMBERS
-        return {
-            "rate": options.rate,
-            "exact_deliveries": exact,
-            "faults": faults,
-            "repeats": repeats,
-            "cpu_us_per_delivery": cpu_us,
-        } | quantiles
+        return {"rate": options.rate, "exact_deliveries": exact, "faults": faults, "repeats": repeats, "cpu_us_per_delivery": cpu_us} | quantiles
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
-    )
-    numbers = {
-        "rate": 50_000,
-        "deliveries": 1_000_000,
-        "workers": 4,
-        "shards": 390,
-        "port": 7400,
-    }
-    texts = {
-        "node-cpus": "0-5",
-        "client-cpus": "6-11",
-        "flotilla": "target/release/flotilla",
-        "program": "target/release/examples/fan_out",
-    }
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    numbers = {"rate": 50_000, "deliveries": 1_000_000, "workers": 4, "shards": 390, "port": 7400, "warm-up": 12}
+    texts = {"node-cpus": "0-5", "client-cpus": "6-11", "flotilla": "target/release/flotilla", "program": "target/release/examples/fan_out"}
     texts["dir"] = "target"
     for name, default in (numbers | texts).items():
         parser.add_argument(f"--{name}", type=type(default), default=default)
