@@ -37,7 +37,29 @@ Measured three times on a 32-core virtual machine, built without LTO. The two be
 | A group costs `chat` under 5% more than a plain feed, at 110,000 writes/s on 40,000 shards | 38.7, 38.3 and 40.6 µs a write, against 41.1, 38.7 and 39.3 | Met, within the noise |
 
 The first two are `benchmarks/groups/run.py`, with and without `--faults`. The third is `benchmarks/changes/run.py live`, with `feed` and `feed --group`.
-We have not traced the tail. The nodes were half busy, and a run has 2,000 messages, so one stall of a third of a second is enough to set its p99. The script has no warm-up.
+
+## Where the tail comes from
+
+The script now says in which second each late message was posted, and how long it waited for the feed and for its writes. On ten quiet cores of a shared machine, without LTO and with the data in memory, nearly every late message came in seconds 8 to 10.
+A profile by time showed why:
+
+1. Until then every index is in the buffers, and the engine is empty, so a guard reads nothing and the row cache stays empty.
+2. The first checkpoint takes one of each node's two cores for 0.9 s, on all three nodes at once.
+3. Then every user's keys miss at once, on three replicas. Fetches took 2.2 of the six cores for a second, and messages queued behind each worker's batch.
+
+Later checkpoints keep the rows up to date, and the second made few messages late or none. We had guessed at the members' rounds and at the disk. The rounds do not show, and data in memory did not remove the stall.
+
+A fifth of the fetches' time was in the cache's `Slab::free`. A row that came and went at the start of a page listed and sorted all that page's cells each time. Cells are now cut as they are needed.
+
+| Build, in the order of the runs | p50, ms | p99, ms | p99 after the first 12 s, ms |
+|---|---|---|---|
+| Before, twice, half an hour earlier | 36, 28 | 240, 216 | Not recorded |
+| After | 24 | 132 | 47 |
+| Before | 21 | 116 | 37 |
+| After, twice | 23, 25 | 99, 110 | 51, 64 |
+
+So the machine's state matters more than that change, and **its gain is not shown.** The build after it also has other changes to the front end. **A warm cluster meets the goal, and a new one's first 20 s miss it in most runs.** One run with its data on a disk that builds shared had a p99 of 440 ms.
+What would remove the stall is to make a row when a guard finds a partition absent, so that the first checkpoint fills it. That was not built, since it helps only a store with nothing in it. An old store that restarts has the same misses.
 
 ## Limits that we accepted
 
@@ -47,4 +69,7 @@ We have not traced the tail. The nodes were half busy, and a run has 2,000 messa
 
 ## How it is judged
 
-`faults run -groups` runs members beside the workload and the faults, and checks that every record was delivered or said to be missed, in order, and that no slice had two owners. Two planted bugs go with it.
+The simulator runs no `tokio` task, so it judges only the leaders' side. Members run in a model of their own, in simulated time, behind two small traits. See [the manual](../../docs/internals/groups.md#how-it-is-tested).
+The simulator's first check of `missed` was wrong in one seed of 1,000: it asked to be told of a record that a recovery had lost, for which a group gets a `reset`.
+
+`faults run -groups` runs members beside the workload and the faults, and checks that every record was delivered or said to be missed, in order, and that no slice had two owners.

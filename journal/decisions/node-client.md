@@ -31,6 +31,8 @@ The aim was 100,000, so that is a miss until it is measured on cores of its own.
 
 **Not done.** One package holds one platform's addon, and only Linux on x86-64 is tested. [The JVM client](jvm-client.md) now shares its runner of jobs.
 
+The later figures, on quiet cores, are [with the JVM client's](jvm-client.md#one-task-for-all-jobs).
+
 ## Bytes in place of objects
 
 A profile showed three fifths of the CPU on JavaScript's thread, much of it looking up each field of each job by its name. So jobs and outcomes now cross in the bytes that the JVM client uses, and the addon has no types of its own.
