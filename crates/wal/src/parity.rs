@@ -59,11 +59,13 @@ pub fn protect(group: &mut [u8], previous_seed: u64) {
     pages.iter().chain([&*last]).for_each(|page| xor(parity, page));
 }
 
-/// The group at `offset`, if it was written next after `previous` and has at most one bad page.
+/// The group at `offset`, if it was written next after `previous` and has at most one bad page. `on_header` is shown
+/// each header that can be read or worked out there, even if the rest of its group cannot.
 pub fn rebuild(
     segment: &Arc<Segment>,
     offset: u64,
     previous: &Group,
+    mut on_header: impl FnMut(&GroupHeader),
 ) -> io::Result<Option<Rebuilt>> {
     let (seed, previous_seed) = (segment.header.seed(offset), previous.seed());
     let mut scan = Scan::new(segment.clone(), offset)?;
@@ -73,6 +75,7 @@ pub fn rebuild(
         let Some(header) = find_header(&mut scan, offset, slot, seed, previous_seed)? else {
             continue;
         };
+        on_header(&header);
         let parity = slot.unwrap_or(offset + header.disk_bytes());
         let mut pages = scan.read(offset, header.disk_bytes() as usize)?.to_vec();
         pages.extend(scan.read(parity, PAGE_BYTES)?);

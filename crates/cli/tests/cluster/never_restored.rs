@@ -1,5 +1,6 @@
 //! With `disk_never_restored`, a rebooted node vouches for itself, wherever an operator's vouch would be taken.
 
+use flotilla_known_issue::known_issue;
 use flotilla_proto::v1::NodeStatus;
 
 use crate::harness::{Cluster, eventually};
@@ -102,6 +103,23 @@ async fn a_declared_node_that_knows_its_disk_to_be_old_loses_no_write() {
 
 #[tokio::test]
 async fn a_declared_node_whose_last_write_is_damaged_waits_and_loses_nothing() {
+    damage_the_last_write(|group| [2000, 6000].into_iter().for_each(|at| group[at] ^= 1)).await;
+}
+
+#[tokio::test]
+async fn a_declared_node_waits_even_if_the_damage_has_hit_that_writes_header() {
+    damage_the_last_write(|group| [3, 6000].into_iter().for_each(|at| group[at] ^= 1)).await;
+}
+
+/// That looks just like a write that was never begun, as it does on a disk that lies about its syncs.
+#[tokio::test]
+#[known_issue("false-vouch", fails_with = "it was served")]
+async fn a_declared_node_waits_even_if_the_first_pages_of_that_write_are_blank() {
+    damage_the_last_write(|group| group[..8192].fill(0)).await;
+}
+
+/// `damage` is given node 1's log from the start of an acknowledged write, which only node 0 has too.
+async fn damage_the_last_write(damage: impl Fn(&mut [u8])) {
     let mut cluster = declared().await;
     cluster.kill([2]);
     cluster.run("put lobby other key").await.text();
@@ -116,7 +134,7 @@ async fn a_declared_node_whose_last_write_is_damaged_waits_and_loses_nothing() {
         let path = segment.unwrap().path();
         let mut bytes = std::fs::read(&path).unwrap();
         if let Some(at) = bytes.windows(later.len()).position(|it| it == later.as_bytes()) {
-            [at + 10, at + 5000].into_iter().for_each(|at| bytes[at] ^= 1);
+            damage(&mut bytes[at / 4096 * 4096..]);
             std::fs::write(&path, bytes).unwrap();
             copies += 1;
         }
@@ -131,7 +149,8 @@ async fn a_declared_node_whose_last_write_is_damaged_waits_and_loses_nothing() {
             cluster.status().await.nodes.iter().filter(|it| it.up).count() == 2
         })
         .await;
-        assert_eq!(cluster.run("get lobby topic --timeout 4s").await.status, Some(1));
+        let read = cluster.run("get lobby topic --timeout 4s").await;
+        assert_eq!(read.status, Some(1), "it was served: {read:?}");
         cluster.cut_power([1]);
     }
     assert!(!cluster.log_text(1).contains(VOUCHES));
