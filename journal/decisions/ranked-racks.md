@@ -27,4 +27,6 @@ Ranks move no replica. Forcing one into the best rank would overfill a small rac
 
 ## Measured
 
+On quiet cores, in one run of 10 s each with the same shape as below, the writes' p99 was 122 ms with no ranks, 3.0 ms with the near racks ranked first, and 3.2 ms with the far node drained.
+
 One run of the same shape, with 400 shards and `chat` at 500 requests a second, on a busy machine. The writes' p99 was 123 ms with no ranks, 7.5 ms with the near racks ranked first, and 7.7 ms with the far node drained. It had given up its last shard 3 s after the command.

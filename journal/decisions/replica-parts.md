@@ -54,3 +54,10 @@ Measured: 600 seeds, 120 from each of five families, have the same fingerprints 
 
 **The aim of under 200 methods was missed.** Elections and chores were only 35 of them, and the new rule for numbers and the giving up of damage added others meanwhile. The largest groups left are the log-only voter (46), repair (about 55), and feeding followers (about 30).
 Moving those to a type that merely wraps the replica would lower the count and prove nothing. Feeding followers needs only four steps of Raft (pause, resume, suspend and send), so it is the next that a handle would suit.
+
+## The gateway's terms stay text
+
+The review wanted typed mutations in place of the two applications that the shard knew. A restore has them in format 7, and the code that reads a counter from a value is kept apart for old commands (`shard/apply/restore_of_format_6.rs`).
+
+A stream's terms did not get them. They live in the key `config`, which is an ordinary key: backups, imports, feeds and scans carry it as text, and a stream that is copied in that way must keep its rules. So the shard has to read that text for as long as it is the carrier, and a typed mutation would only be a second way to say the same thing, which the two could then contradict.
+Giving the value a binary form would break the gateways of release 0.3 and every exported file, and gain users nothing. The parser stays in a file of its own, `shard/stream_terms.rs`, and one test pins the gateway's bytes. This was weighed on paper.
