@@ -7,7 +7,7 @@ use std::time::SystemTime;
 
 use flotilla_types::Error;
 use parking_lot::{Mutex, RwLock};
-use rustls::{ClientConfig, ServerConfig};
+use rustls::ClientConfig;
 use tokio::net::TcpStream;
 use tonic::codegen::http::{HeaderMap, header};
 
@@ -29,7 +29,7 @@ pub struct Security {
     dir: PathBuf,
     dialer: Dialer,
     /// For each [`Port`].
-    acceptors: RwLock<[Arc<ServerConfig>; 2]>,
+    acceptors: RwLock<[tls::Acceptor; 2]>,
     passes: RwLock<Passes>,
     node_pass: Arc<Pass>,
     /// What the settings in use were made from.
@@ -102,8 +102,8 @@ impl Security {
 
     /// The caller must limit the time and the CPU that this takes.
     pub async fn accept(&self, socket: TcpStream, port: Port) -> io::Result<(Stream, Peer)> {
-        let config = self.acceptors.read()[port as usize].clone();
-        let stream = Tls::accept(socket, config).await?;
+        let acceptor = self.acceptors.read()[port as usize].clone();
+        let stream = Tls::accept(socket, acceptor).await?;
         let peer = stream.certificates.first().map_or(Peer::Anonymous, Peer::of);
         Ok((Stream::Right(stream), peer))
     }
@@ -142,9 +142,10 @@ fn read_tls_files(dir: &Path) -> Result<[File; 3], SetupError> {
 
 fn configure(
     [ca, node, key]: &[File; 3],
-) -> Result<([Arc<ServerConfig>; 2], ClientConfig), SetupError> {
-    let http = tls::server_config(ca, node, key)?;
-    let mut main = http.clone();
-    main.alpn_protocols = vec![tls::GRPC.into(), tls::LINK.into()];
-    Ok(([main, http].map(Arc::new), tls::client_config(ca, Some((node, key)))?))
+) -> Result<([tls::Acceptor; 2], ClientConfig), SetupError> {
+    let acceptor = |protocols| tls::Acceptor::new([ca, node, key], protocols);
+    Ok((
+        [acceptor(&[tls::GRPC, tls::LINK])?, acceptor(&[])?],
+        tls::client_config(ca, Some((node, key)))?,
+    ))
 }

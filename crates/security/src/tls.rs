@@ -15,8 +15,8 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::{
-    ClientConfig, DigitallySignedStruct, DistinguishedName, RootCertStore, ServerConfig,
-    SignatureScheme,
+    ClientConfig, DigitallySignedStruct, DistinguishedName, NamedGroup, RootCertStore,
+    ServerConfig, SignatureScheme,
 };
 use tokio_util::either::Either;
 use x509_parser::prelude::{ASN1Time, FromDer, GeneralName, X509Certificate};
@@ -123,10 +123,37 @@ pub fn check_not_expired(file: &File) -> Result<(), SetupError> {
     Ok(())
 }
 
-/// Refuses a certificate that other nodes would refuse.
-pub fn server_config(ca: &File, node: &File, key: &File) -> Result<ServerConfig, SetupError> {
+/// How a port answers a handshake.
+///
+/// A rustls server chooses P-384 for the key exchange whenever both ends know it, whatever their order. That costs
+/// each of them several times the CPU of the rest of the handshake, and a round trip to ask the client for another key.
+/// So only a client that knows no other group is answered by settings that have it.
+#[derive(Clone)]
+pub struct Acceptor {
+    pub(crate) usual: Arc<ServerConfig>,
+    pub(crate) with_every_group: Arc<ServerConfig>,
+}
+
+impl Acceptor {
+    /// Refuses a certificate that other nodes would refuse.
+    pub fn new(files: [&File; 3], protocols: &[&[u8]]) -> Result<Acceptor, SetupError> {
+        let mut usual = CryptoProvider::clone(&provider());
+        usual.kx_groups.retain(|group| group.name() != NamedGroup::secp384r1);
+        let config = |provider| {
+            let mut config = server_config(files, provider)?;
+            config.alpn_protocols = protocols.iter().map(|it| it.to_vec()).collect();
+            Ok(Arc::new(config))
+        };
+        Ok(Acceptor { usual: config(usual.into())?, with_every_group: config(provider())? })
+    }
+}
+
+fn server_config(
+    [ca, node, key]: [&File; 3],
+    provider: Arc<CryptoProvider>,
+) -> Result<ServerConfig, SetupError> {
     // A client may have a token instead of a certificate.
-    let verifier = WebPkiClientVerifier::builder_with_provider(roots(ca)?.into(), provider())
+    let verifier = WebPkiClientVerifier::builder_with_provider(roots(ca)?.into(), provider.clone())
         .allow_unauthenticated()
         .build()
         .map_err(|error| ca.error(error))?;
@@ -136,7 +163,7 @@ pub fn server_config(ca: &File, node: &File, key: &File) -> Result<ServerConfig,
     if Peer::of(&chain[0]) != Peer::Node {
         return Err(node.error("not a node's certificate; make one with `flotilla cert node`"));
     }
-    let mut config = ServerConfig::builder_with_provider(provider())
+    let mut config = ServerConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("the provider has TLS 1.3")
         .with_client_cert_verifier(verifier)

@@ -11,13 +11,14 @@ use rustls::server::{ServerConnectionData, UnbufferedServerConnection};
 use rustls::unbuffered::{
     ConnectionState, EncodeError, UnbufferedConnectionCommon, UnbufferedStatus,
 };
-use rustls::{ClientConfig, Error, InvalidMessage, ServerConfig};
+use rustls::{ClientConfig, Error, InvalidMessage, PeerIncompatible};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use super::records::{MOST_MESSAGE_BYTES, Records, Schedule, known_length};
 use super::{Session, Tls};
 use crate::NODE_NAME;
+use crate::tls::Acceptor;
 
 const READ_BYTES: usize = 2 << 10;
 /// A server that speaks no TLS is found out by its first byte, and not waited for.
@@ -59,12 +60,10 @@ impl End for UnbufferedServerConnection {
 }
 
 impl Tls {
-    pub(crate) async fn accept(
-        socket: TcpStream,
-        config: Arc<ServerConfig>,
-    ) -> io::Result<Box<Tls>> {
-        shake_hands(socket, Box::new(UnbufferedServerConnection::new(config).map_err(invalid)?))
-            .await
+    pub(crate) async fn accept(socket: TcpStream, acceptor: Acceptor) -> io::Result<Box<Tls>> {
+        let end = Box::new(UnbufferedServerConnection::new(acceptor.usual).map_err(invalid)?);
+        let second_choice = || UnbufferedServerConnection::new(acceptor.with_every_group);
+        shake_hands(socket, end, Some(Box::new(second_choice))).await
     }
 
     pub(crate) async fn connect(
@@ -74,7 +73,7 @@ impl Tls {
     ) -> io::Result<Box<Tls>> {
         let name = NODE_NAME.try_into().expect("it is a DNS name");
         let end = UnbufferedClientConnection::new_with_alpn(config, name, vec![protocol.into()]);
-        shake_hands(socket, Box::new(end.map_err(invalid)?)).await
+        shake_hands(socket, Box::new(end.map_err(invalid)?), None).await
     }
 }
 
@@ -86,19 +85,38 @@ struct Buffers {
     outgoing: Vec<u8>,
 }
 
-async fn shake_hands(mut socket: TcpStream, mut end: Box<impl End>) -> io::Result<Box<Tls>> {
+/// Makes the end that begins again with the same hello, if the first has no group in common with that.
+type SecondChoice<E> = Box<dyn FnOnce() -> Result<E, Error> + Send>;
+
+async fn shake_hands<E: End>(
+    mut socket: TcpStream,
+    mut end: Box<E>,
+    second_choice: Option<SecondChoice<E>>,
+) -> io::Result<Box<Tls>> {
     let mut buffers = Buffers::default();
+    // With all that has been read. It lapses once anything has been sent.
+    let mut second_choice = second_choice.map(|make| (make, Vec::new()));
     loop {
         let progress = buffers.advance(&mut *end);
+        if progress == Err(PeerIncompatible::NoKxGroupsInCommon.into())
+            && let Some((make, incoming)) = second_choice.take()
+        {
+            (*end, buffers) =
+                (make().map_err(invalid)?, Buffers { incoming, ..Buffers::default() });
+            continue;
+        }
+        second_choice.take_if(|_| !buffers.outgoing.is_empty());
         // After a failure it is the alert that says why.
         let sent = socket.write_all(&std::mem::take(&mut buffers.outgoing)).await;
         if progress.map_err(invalid).and_then(|is_done| sent.map(|()| is_done))? {
             break;
         }
         buffers.incoming.reserve(READ_BYTES);
+        let start = buffers.incoming.len();
         if socket.read_buf(&mut buffers.incoming).await? == 0 {
             return Err(io::Error::new(ErrorKind::UnexpectedEof, "closed in the TLS handshake"));
         }
+        second_choice.iter_mut().for_each(|(_, read)| read.extend(&buffers.incoming[start..]));
     }
     let certificates = end.peer_certificates().unwrap_or_default().to_vec();
     let protocol = end.alpn_protocol().unwrap_or_default().to_vec();

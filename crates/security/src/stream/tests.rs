@@ -21,13 +21,17 @@ pub(super) enum Side {
     Server,
 }
 
-fn configs() -> (ClientConfig, ServerConfig) {
+/// Of the authority, a node and its key.
+fn files() -> [File; 3] {
     let (dir, lifetime) = (tempfile::tempdir().unwrap(), Duration::from_secs(3600));
     Authority::create(dir.path(), lifetime).unwrap().issue_node(dir.path(), &[], lifetime).unwrap();
-    let [ca, node, key] =
-        [CA_CERT, NODE_CERT, NODE_KEY].map(|name| File::read(&dir.path().join(name)).unwrap());
+    [CA_CERT, NODE_CERT, NODE_KEY].map(|name| File::read(&dir.path().join(name)).unwrap())
+}
+
+fn configs() -> (ClientConfig, tls::Acceptor) {
+    let [ca, node, key] = files();
     let client = tls::client_config(&ca, Some((&node, &key))).unwrap();
-    (client, tls::server_config(&ca, &node, &key).unwrap())
+    (client, tls::Acceptor::new([&ca, &node, &key], &[]).unwrap())
 }
 
 async fn sockets() -> (TcpStream, TcpStream) {
@@ -74,7 +78,9 @@ pub(super) async fn pair_with(side: Side, suite: SupportedCipherSuite) -> (Box<T
     ours.enable_secret_extraction = true;
     let theirs = TlsConnector::from(Arc::new(dialling(provider)));
     let theirs = theirs.connect(NODE_NAME.try_into().unwrap(), near);
-    let (ours, theirs) = tokio::join!(Tls::accept(far, ours.into()), theirs);
+    let usual = Arc::new(ours);
+    let acceptor = tls::Acceptor { with_every_group: usual.clone(), usual };
+    let (ours, theirs) = tokio::join!(Tls::accept(far, acceptor), theirs);
     (ours.unwrap(), theirs.unwrap().into())
 }
 
@@ -86,7 +92,7 @@ pub(super) async fn pair(side: Side) -> (Box<Tls>, Reference) {
 pub(super) async fn own_pair() -> [Box<Tls>; 2] {
     let ((client, server), (near, far)) = (configs(), sockets().await);
     let (client, server) =
-        tokio::join!(Tls::connect(near, client.into(), tls::GRPC), Tls::accept(far, server.into()));
+        tokio::join!(Tls::connect(near, client.into(), tls::GRPC), Tls::accept(far, server));
     [client.unwrap(), server.unwrap()]
 }
 
@@ -138,7 +144,7 @@ async fn a_reader_with_little_room_gets_the_rest_later_and_then_learns_of_a_cut(
 #[tokio::test]
 async fn data_that_comes_with_the_end_of_the_handshake_is_kept() {
     let ((client, server), (near, far)) = (configs(), sockets().await);
-    let server = tokio::spawn(Tls::accept(far, server.into()));
+    let server = tokio::spawn(Tls::accept(far, server));
     // On this one thread, both are sent before the server has its next turn.
     let mut client = Tls::connect(near, client.into(), tls::GRPC).await.unwrap();
     client.write_all(b"ahoy").await.unwrap();
@@ -151,7 +157,7 @@ async fn an_end_whose_certificate_is_refused_is_told_why() {
     let (dir, lifetime) = (tempfile::tempdir().unwrap(), Duration::from_secs(3600));
     Authority::create(dir.path(), lifetime).unwrap().issue_node(dir.path(), &[], lifetime).unwrap();
     let other = crate::Security::open(dir.path()).unwrap().dialer();
-    let (client, server) = tokio::join!(other.open_grpc(near), Tls::accept(far, server.into()));
+    let (client, server) = tokio::join!(other.open_grpc(near), Tls::accept(far, server));
     assert!(client.unwrap_err().to_string().contains("invalid peer certificate"));
     assert!(server.unwrap_err().to_string().contains("received fatal alert"));
 }
@@ -162,4 +168,32 @@ async fn a_server_that_speaks_no_tls_is_not_waited_for() {
     far.write_all(b"HTTP/1.1 400").await.unwrap();
     let refusal = Tls::connect(near, client.into(), tls::GRPC).await.unwrap_err();
     assert_eq!(refusal.kind(), ErrorKind::InvalidData);
+}
+
+#[tokio::test]
+async fn the_key_exchange_is_the_one_that_the_client_begins_with_and_p384_only_if_it_has_no_other()
+{
+    use rustls::crypto::ring::kx_group::{SECP256R1, SECP384R1, X25519};
+    use rustls::pki_types::pem::PemObject;
+
+    let ([ca, node, key], mut roots) = (files(), rustls::RootCertStore::empty());
+    roots.add(CertificateDer::from_pem_slice(ca.text.as_bytes()).unwrap()).unwrap();
+    let acceptor = tls::Acceptor::new([&ca, &node, &key], &[]).unwrap();
+    for kx_groups in
+        [vec![X25519, SECP256R1, SECP384R1], vec![SECP256R1, SECP384R1, X25519], vec![SECP384R1]]
+    {
+        let (first, (near, far)) = (kx_groups[0].name(), sockets().await);
+        let provider = CryptoProvider { kx_groups, ..(*tls::provider()).clone() };
+        let config = ClientConfig::builder_with_provider(provider.into())
+            .with_safe_default_protocol_versions();
+        let config = config.unwrap().with_root_certificates(roots.clone()).with_no_client_auth();
+        let client =
+            TlsConnector::from(Arc::new(config)).connect(NODE_NAME.try_into().unwrap(), near);
+        let (mut client, mut server) =
+            tokio::try_join!(client, Tls::accept(far, acceptor.clone())).unwrap();
+        let state = client.get_ref().1;
+        assert_eq!(state.negotiated_key_exchange_group().unwrap().name(), first);
+        assert_eq!(state.handshake_kind(), Some(rustls::HandshakeKind::Full));
+        pass(b"ahoy", &mut client, &mut server).await;
+    }
 }
