@@ -16,6 +16,7 @@ use smallvec::{SmallVec, smallvec};
 use crate::v1;
 use crate::v1::call::Request;
 use crate::v1::mutation::Kind;
+use crate::v1::read_log_request::Range as LogRange;
 use crate::v1::read_request::Range;
 use crate::wire::Value::{Blob, Varint};
 use crate::wire::{field, parse};
@@ -36,6 +37,9 @@ const APPEND: u8 = 7;
 const READ: u8 = 8;
 const TRIM: u8 = 9;
 const BATCH: u8 = 11;
+const REVERSE_SCAN: u8 = 12;
+const READ_LOG: u8 = 13;
+const LIST_LOGS: u8 = 14;
 
 /// A `StreamRequest` that is known to be plain, still as its bytes.
 pub struct PlainMessage<B = Bytes> {
@@ -57,6 +61,7 @@ struct Outline {
     number: u64,
     number_field: u8,
     limit: u32,
+    wants_edits: bool,
 }
 
 /// A field that is present never starts at 0, since it follows its key.
@@ -242,7 +247,7 @@ impl Outline {
     #[inline]
     fn of_request(kind: u8, tag: u64, request: &[u8], start: u32) -> Option<Outline> {
         // Setting a log's age is rare.
-        matches!(kind, GET..=TRIM | BATCH).then_some(())?;
+        matches!(kind, GET..=TRIM | BATCH..=LIST_LOGS).then_some(())?;
         let span = Span { start, length: request.len() as u32 };
         let (mut it, mut input) =
             (Outline { tag, kind, request: span, ..Outline::default() }, request);
@@ -257,15 +262,18 @@ impl Outline {
             match (kind, field(&mut input)?) {
                 (_, (number @ 1..=2, Blob(blob)))
                 | (DELETE | INCREMENT | TRIM, (number @ 3, Blob(blob)))
-                | (SCAN | PUT | APPEND, (number @ 3..=4, Blob(blob))) => {
+                | (SCAN | REVERSE_SCAN | PUT | APPEND, (number @ 3..=4, Blob(blob))) => {
                     it.blobs[usize::from(number) - 1] = Span::before(input, blob, request);
                 }
                 (PUT, (field @ 5, Varint(number)))
                 | (DELETE | INCREMENT | TRIM, (field @ 4, Varint(number)))
-                | (READ, (field @ 3..=4, Varint(number))) => {
+                | (READ, (field @ 3..=4, Varint(number)))
+                | (READ_LOG, (field @ (3..=4 | 6), Varint(number))) => {
                     (it.number_field, it.number) = (field, number);
                 }
-                (SCAN | READ, (5, Varint(limit))) => it.limit = limit as u32,
+                (SCAN | REVERSE_SCAN | READ | READ_LOG, (5, Varint(limit)))
+                | (LIST_LOGS, (3, Varint(limit))) => it.limit = limit as u32,
+                (READ_LOG, (7, Varint(edits))) => it.wants_edits = edits != 0,
                 (BATCH, _) => {}
                 _ => return None,
             }
@@ -299,20 +307,28 @@ impl Outline {
         }
         match self.kind {
             GET => Request::Get(v1::GetRequest { partition, key: second }),
-            SCAN => {
+            SCAN | REVERSE_SCAN => {
                 let (prefix, start, end) = (second, blob(3), self.blobs[3].start > 0);
-                Request::Scan(v1::ScanRequest {
-                    partition,
-                    prefix,
-                    start,
-                    end: end.then(|| blob(4)),
-                    limit,
-                })
+                let kind = if self.kind == SCAN { Request::Scan } else { Request::ReverseScan };
+                kind(v1::ScanRequest { partition, prefix, start, end: end.then(|| blob(4)), limit })
             }
             READ => {
                 let range =
                     number.map(if self.number_field == 3 { Range::From } else { Range::Before });
                 Request::Read(v1::ReadRequest { partition, log: second, range, limit })
+            }
+            READ_LOG => {
+                let range = number.map(match self.number_field {
+                    3 => LogRange::From,
+                    4 => LogRange::Before,
+                    _ => LogRange::SinceMs,
+                });
+                let edits = self.wants_edits;
+                Request::ReadLog(v1::ReadLogRequest { partition, log: second, range, limit, edits })
+            }
+            LIST_LOGS => {
+                let cursor = (self.blobs[1].start > 0).then_some(second);
+                Request::ListLogs(v1::ListLogsRequest { partition, cursor, limit })
             }
             PUT => Request::Put(write_of!(PutRequest {
                 key: blob(3),
@@ -456,6 +472,11 @@ mod tests {
             request!(Append AppendRequest { request_id: id, log: key, record: value }),
             request!(Read ReadRequest { log: key, range: Some(Range::From(0)), limit: 10 }),
             request!(Read ReadRequest { log: key, range: Some(Range::Before(7)), limit: 0 }),
+            request!(ReverseScan ScanRequest { prefix: key, start: value, end: end, limit: 3 }),
+            request!(ReadLog ReadLogRequest { log: key, range: Some(LogRange::From(0)), limit: 1, edits: true }),
+            request!(ReadLog ReadLogRequest { log: key, range: Some(LogRange::Before(7)), limit: 0, edits: false }),
+            request!(ReadLog ReadLogRequest { log: key, range: Some(LogRange::SinceMs(9)), limit: 2, edits: true }),
+            request!(ListLogs ListLogsRequest { cursor: Some(Bytes::new()), limit: 4 }),
             request!(Trim TrimRequest { request_id: id, log: key, before: 5 }),
             request!(Batch BatchRequest { request_id: id, guards: guards, mutations: mutations }),
         ]
@@ -520,7 +541,7 @@ mod tests {
 
     /// Fields in any order, repeated, and of the wrong type.
     fn fields(blobs: impl Strategy<Value = Vec<u8>>) -> impl Strategy<Value = Vec<u8>> {
-        let number = (3..7u8, any::<u64>(), 0..64u32)
+        let number = (3..8u8, any::<u64>(), 0..64u32)
             .prop_map(|(field, bits, shift)| [vec![field << 3], varint(bits >> shift)].concat());
         let blob = (1..5u8, blobs).prop_map(|(field, bytes)| blob(field, &bytes));
         vec(prop_oneof![1 => number, 3 => blob], 0..5).prop_map(|fields| fields.concat())
@@ -531,7 +552,7 @@ mod tests {
 
         #[test]
         fn the_parsers_agree_on_fields_that_no_library_would_write(
-            requests in vec((2..12u8, fields(fields(vec(any::<u8>(), 0..3)))), 1..3),
+            requests in vec((2..16u8, fields(fields(vec(any::<u8>(), 0..3)))), 1..3),
         ) {
             let call = requests.iter().flat_map(|(kind, body)| blob(*kind, body));
             compare(&blob(2, &Vec::from_iter(call)));
