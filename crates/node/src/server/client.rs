@@ -13,7 +13,6 @@ use flotilla_security::Role;
 use flotilla_types::prefetch::{Reach, prefetch};
 use futures::future::BoxFuture;
 use hyper::{Request, Response};
-use smallvec::SmallVec;
 use tonic::metadata::MetadataMap;
 
 use crate::api::grpc::methods::Kind;
@@ -37,7 +36,32 @@ pub struct Client {
 }
 
 /// Whether a call writes, and all its headers that bear on its terms.
-type Signature = SmallVec<[u8; SIGNATURE_BYTES]>;
+struct Signature {
+    bytes: [u8; SIGNATURE_BYTES],
+    /// It goes on counting what does not fit.
+    length: usize,
+}
+
+impl Default for Signature {
+    fn default() -> Signature {
+        Signature { bytes: [0; SIGNATURE_BYTES], length: 0 }
+    }
+}
+
+impl Signature {
+    #[inline]
+    fn add(&mut self, text: &[u8]) {
+        if let Some(room) = self.bytes.get_mut(self.length..self.length + text.len()) {
+            room.copy_from_slice(text);
+        }
+        self.length += text.len();
+    }
+
+    /// `None` if it is too long.
+    fn whole(&self) -> Option<&[u8]> {
+        self.bytes.get(..self.length)
+    }
+}
 
 /// What one pass over a call's headers finds.
 #[derive(Default)]
@@ -67,8 +91,8 @@ impl<'a> Headers<'a> {
     /// Neither can hold a line break.
     fn sign(&mut self, name: &[u8], value: &[u8]) {
         for text in [name, value] {
-            self.signature.extend_from_slice(text);
-            self.signature.push(b'\n');
+            self.signature.add(text);
+            self.signature.add(b"\n");
         }
     }
 }
@@ -90,7 +114,7 @@ impl Client {
         match reach {
             _ if self.remembered.is_empty() => {}
             Reach::Near => {
-                prefetch(&*self.connection);
+                prefetch(&self.connection.slot);
                 prefetch(&self.remembered[..self.remembered.len().min(2)]);
                 self.screen.prefetch(reach);
             }
@@ -107,18 +131,20 @@ impl Client {
     fn begin_unary(
         &mut self,
         kind: Kind,
-        headers: Headers,
+        headers: &mut Headers,
         call: &Glance,
         round: &mut Round,
     ) -> Option<Start<Client>> {
-        let Headers { timeout, fingerprint, mut signature, .. } = headers;
-        signature.push(kind.is_write().into());
+        headers.signature.add(&[kind.is_write().into()]);
+        let (&Headers { timeout, fingerprint, .. }, signature) =
+            (&*headers, headers.signature.whole());
         let map = round.follow_map();
         if std::mem::replace(&mut self.map, map) != map {
             self.remembered.clear();
         }
-        let known =
-            self.remembered.iter().find(|it| are_equal(&it.0, &signature) && !it.1.have_lapsed());
+        let known = signature.and_then(|signature| {
+            self.remembered.iter().find(|it| are_equal(&it.0, signature) && !it.1.have_lapsed())
+        });
         let (terms, permit) = match known {
             Some((_, terms)) => match self.connection.admit_again(terms) {
                 Ok(permit) => (terms.clone(), permit),
@@ -139,13 +165,13 @@ impl Client {
         Some(Start::Row(Row::Unary(Unary::new(terms, opening, permit))))
     }
 
-    fn remember(&mut self, signature: Signature, terms: Terms) -> Arc<Terms> {
+    fn remember(&mut self, signature: Option<&[u8]>, terms: Terms) -> Arc<Terms> {
         let terms = Arc::new(terms);
         // Each call of a user with no data must be counted, and charged as a stranger's.
         let has_data = terms.context.pass.as_ref().is_none_or(|it| it.covers_data(Role::Read));
-        if has_data && !signature.spilled() {
+        if has_data && let Some(signature) = signature {
             self.remembered.drain(..self.remembered.len().saturating_sub(MOST_REMEMBERED - 1));
-            self.remembered.push((signature[..].into(), terms.clone()));
+            self.remembered.push((signature.into(), terms.clone()));
         }
         terms
     }
@@ -178,7 +204,7 @@ impl Service for Client {
     type Shared = Round;
 
     fn begin(&mut self, round: &mut Round, stream: u32, call: &Glance) -> Option<Start<Client>> {
-        let headers = Headers::of(call);
+        let headers = &mut Headers::of(call);
         if let Some(kind) = Kind::at(headers.path) {
             return self.begin_unary(kind, headers, call, round);
         }

@@ -348,3 +348,6 @@ impl Socket for Lent<'_> {
         Poll::Ready(self.wire.near.socket.shutdown(Shutdown::Write))
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -68,6 +68,9 @@ impl Open {
     }
 
     fn keep_at_most(&mut self, most: usize) {
+        if self.sheltered.is_empty() && self.count <= most {
+            return;
+        }
         self.end_shelters(most / 2);
         while self.count + self.sheltered.len() > most
             && let Some(&(.., source)) = self.ranks.last()
