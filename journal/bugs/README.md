@@ -92,6 +92,7 @@
 - [An emptied node called itself stoppable while its shards had no majority](emptied-node-was-stoppable.md)
 - [A seed with a new disk never rejoined, and advised an `init` that founded a second cluster](emptied-seed-never-rejoined.md)
 - [A subscriber was sent a record seconds after its erasure](erased-record-waited-in-a-page.md)
+- [Every TLS handshake still used P-384, and an extra round trip](every-handshake-used-p384.md)
 - [A command exited with 1 after its write, and with 0 without one](exit-status-did-not-tell-what-happened.md)
 - [A watch heard of an expiry only after a probe](expiry-waited-for-a-probe.md)
 - [A failed compaction was silent](failed-compaction-was-silent.md)
